@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "walwitness/file_system.h"
+#include "walwitness/network.h"
+#include "walwitness/types.h"
+
+namespace walwitness {
+
+using Task = std::function<void()>;
+
+/// A one-shot timer. Destruction cancels it, and its task may destroy or restart it.
+class Timer {
+ public:
+  virtual ~Timer() = default;
+  /// Runs the task after `delay`, replacing any earlier deadline.
+  virtual void start(Duration delay) = 0;
+  virtual void cancel() = 0;
+  virtual bool is_started() const = 0;
+};
+
+/// One thread's access to time, randomness, the network and disks. Components use nothing else,
+/// so a seeded simulator can run them. Only `post` is thread-safe. Every object that uses a loop
+/// is destroyed before it.
+class EventLoop {
+ public:
+  virtual ~EventLoop() = default;
+
+  virtual TimePoint get_time() const = 0;
+  virtual uint64_t generate_random() = 0;
+
+  /// Runs `task` on this loop, in order with other tasks posted by the same thread.
+  virtual void post(Task task) = 0;
+  /// Runs `task` after the events of the current iteration and before queued bytes are sent.
+  virtual void defer(Task task) = 0;
+  virtual std::unique_ptr<Timer> create_timer(Task task) = 0;
+
+  /// Returns the network, which uses mutual TLS if the loop was created with a TLS context.
+  virtual Network& get_network() = 0;
+  /// Returns the network without TLS, for protocols that negotiate it themselves.
+  virtual Network& get_plain_network() = 0;
+  virtual FileSystem& get_file_system() = 0;
+
+  /// Writes the concatenation of `parts`. Concurrent writes complete in any order.
+  virtual void write_file(std::shared_ptr<File> file, uint64_t offset, std::vector<Bytes> parts,
+                          Callback<void> on_done) = 0;
+  /// The result is shorter than `size` only at the end of the file.
+  virtual void read_file(std::shared_ptr<File> file, uint64_t offset, size_t size,
+                         Callback<Bytes> on_done) = 0;
+  /// Runs `work` on a worker thread, then `on_done` on this loop. `work` must own what it uses.
+  virtual void run_blocking(Task work, Task on_done) = 0;
+};
+
+/// An event loop on the operating system.
+class SystemLoop : public EventLoop {
+ public:
+  /// Processes events on the calling thread until `stop`. May be called again afterwards.
+  virtual void run() = 0;
+  /// Thread-safe.
+  virtual void stop() = 0;
+};
+
+class TlsContext;
+
+enum class IoBackend : uint8_t { kEpoll, kIoUring };
+
+struct LoopOptions {
+  IoBackend backend = IoBackend::kEpoll;
+  /// How long the loop polls for further events before it sleeps.
+  Duration poll_duration{};
+  std::shared_ptr<TlsContext> tls;
+};
+
+Result<std::unique_ptr<SystemLoop>> create_system_loop(const LoopOptions& options = {});
+
+/// PEM files for mutual TLS.
+struct TlsFiles {
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+};
+
+Result<std::shared_ptr<TlsContext>> load_tls_context(const TlsFiles& files);
+/// Reads the files again, for new connections. On error the old certificates stay in use.
+/// Thread-safe.
+Status reload_tls_context(TlsContext& context);
+
+}  // namespace walwitness

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "walwitness/event_loop.h"
+
+namespace walwitness {
+
+struct RegistryEntry {
+  std::string key;
+  std::string value;
+  /// Revision of the last change to the key. 0 means that the key does not exist.
+  int64_t revision = 0;
+};
+
+struct RegistryWrite {
+  std::string key;
+  /// nullopt deletes the key.
+  std::optional<std::string> value;
+  /// If set, the write fails with kConflict unless the key has this revision.
+  std::optional<int64_t> expected_revision;
+  /// If not 0, the key is deleted when this lease expires.
+  int64_t lease_id = 0;
+};
+
+/// Destruction ends the watch.
+class RegistryWatch {
+ public:
+  virtual ~RegistryWatch() = default;
+};
+
+/// A linearizable key-value store. Used only on its loop's thread. Every request completes within
+/// a bounded time; after kUnavailable or kTimeout the outcome of a write is unknown. No callback is
+/// invoked after destruction.
+class Registry {
+ public:
+  enum class Match : uint8_t { kKey, kPrefix };
+  /// The first call lists every matching key, as of a linearizable read made after `watch` was
+  /// called. Later calls list changed keys in revision order; a deleted key has revision 0.
+  /// Intermediate values can be skipped.
+  using WatchHandler = std::function<void(const std::vector<RegistryEntry>& entries)>;
+
+  virtual ~Registry() = default;
+
+  /// Returns the existing keys, sorted.
+  virtual void read(const std::string& key, Match match,
+                    Callback<std::vector<RegistryEntry>> on_done) = 0;
+  /// Returns the revision of the write.
+  virtual void write(RegistryWrite request, Callback<int64_t> on_done) = 0;
+  /// Retries by itself for as long as the registry is unavailable.
+  virtual std::unique_ptr<RegistryWatch> watch(const std::string& key, Match match,
+                                               WatchHandler on_change) = 0;
+  /// Returns the lease_id.
+  virtual void grant_lease(Duration time_to_live, Callback<int64_t> on_done) = 0;
+  /// Fails with kNotFound if the lease expired.
+  virtual void renew_lease(int64_t lease_id, Callback<void> on_done) = 0;
+};
+
+struct EtcdOptions {
+  /// http:// or https:// URLs of the members, tried in order.
+  std::vector<std::string> urls;
+  /// Client certificate and trusted CA for https:// URLs.
+  std::optional<TlsFiles> tls;
+  Duration request_timeout = std::chrono::seconds(2);
+};
+
+/// Fails only for invalid options; connections are made on demand.
+Result<std::unique_ptr<Registry>> create_etcd_registry(EventLoop& loop, const EtcdOptions& options);
+
+}  // namespace walwitness

@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Installs the missing Debian 12 packages of the given groups: build, test, lint.
+set -euo pipefail
+
+declare -A group_packages=(
+  [build]="g++ make cmake ninja-build ccache mold pkg-config python3 liburing-dev libexpected-dev
+    libfmt-dev libspdlog-dev libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libisal-dev
+    libssl-dev liblz4-dev libcpp-httplib-dev libcurl4-openssl-dev libpq-dev libgtest-dev
+    libgmock-dev postgresql-server-dev-15 etcd-server"
+  [test]="etcd-client postgresql-15 redis-tools python3-redis python3-pytest python3-pytest-xdist
+    python3-pytest-timeout python3-psycopg spin prometheus git"
+  [lint]="clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev flake8 mypy shellcheck"
+)
+
+missing_packages=()
+for group in "$@"; do
+  for package in ${group_packages[$group]}; do
+    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+      missing_packages+=("$package")
+    fi
+  done
+done
+((${#missing_packages[@]})) || exit 0
+
+as_root=(env DEBIAN_FRONTEND=noninteractive)
+((EUID == 0)) || as_root=(sudo "${as_root[@]}")
+"${as_root[@]}" apt-get update -qq
+"${as_root[@]}" apt-get install -y -qq --no-install-recommends "${missing_packages[@]}"

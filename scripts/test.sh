@@ -1,0 +1,9 @@
+#!/usr/bin/env bash
+# Installs the dependencies, builds everything and runs the tests.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install-packages.sh build test
+scripts/build.sh
+cmake --build build/release
+ctest --test-dir build/release --parallel "$(nproc)" --output-on-failure --no-tests=error

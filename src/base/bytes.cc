@@ -1,0 +1,41 @@
+#include "walwitness/bytes.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/check.h"
+
+namespace walwitness {
+
+Bytes::Bytes(std::string text) : size_(text.size()) {
+  auto owner = std::make_shared<std::string>(std::move(text));
+  const char* data = owner->data();
+  data_ = std::shared_ptr<const char>(owner, data);
+}
+
+Bytes Bytes::slice(size_t offset, size_t size) const {
+  CHECK(offset <= size_, "offset={} exceeds size={}", offset, size_);
+  return {std::shared_ptr<const char>(data_, data() + offset), std::min(size, size_ - offset)};
+}
+
+bool Bytes::try_extend(const Bytes& next) {
+  const bool has_same_owner = !data_.owner_before(next.data_) && !next.data_.owner_before(data_);
+  if (!has_same_owner || data() + size_ != next.data()) return false;
+  size_ += next.size_;
+  return true;
+}
+
+Buffer::Buffer(size_t size) : size_(size) {
+  void* memory = nullptr;
+  const size_t alignment = size >= kAlignment ? kAlignment : alignof(std::max_align_t);
+  CHECK(posix_memalign(&memory, alignment, size) == 0, "cannot allocate size={} bytes", size);
+  data_.reset(static_cast<char*>(memory), std::free);
+}
+
+Bytes Buffer::share(size_t offset, size_t size) const {
+  CHECK(offset + size <= size_, "offset={} + size={} exceeds the buffer size={}", offset, size,
+        size_);
+  return {std::shared_ptr<const char>(data_, data() + offset), size};
+}
+
+}  // namespace walwitness

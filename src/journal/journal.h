@@ -1,0 +1,108 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/histogram.h"
+#include "walwitness/log_store.h"
+
+namespace walwitness {
+
+/// Names one log within a journal. Chosen by the caller; never reused after remove_log.
+using LogId = TaggedInteger<struct LogIdTag>;
+
+/// Proof of how far a journal was written, kept outside the journal's directory.
+struct Watermark {
+  Incarnation incarnation;
+  uint64_t batch_sequence = 0;
+  WALWITNESS_FIELDS(incarnation, batch_sequence)
+};
+
+enum class FlushMode : uint8_t {
+  kShared,  ///< One write makes the bytes of all logs durable.
+  kPerLog,  ///< One write per log. Only for comparison; see journal/group-commit.md.
+};
+
+struct JournalOptions {
+  std::string directory;
+  /// Upper bound of the disk space in use. The segment pool grows towards it in the background.
+  /// 0 selects 80% of the space that is available to the journal when it is created.
+  uint64_t capacity_bytes = 0;
+  /// 0 derives the size from capacity_bytes. An existing journal keeps its segment size.
+  uint64_t segment_bytes = 0;
+  /// Free segment space that is kept written in advance, so that appends overwrite allocated
+  /// blocks.
+  uint64_t spare_bytes = 512 * kMiB;
+  uint64_t max_batch_bytes = 2 * kMiB;
+  size_t max_writes_in_flight = 1;
+  FlushMode flush_mode = FlushMode::kShared;
+  /// File on tmpfs that holds the watermark. If it is empty and trusted_watermark is unset, every
+  /// open starts a new incarnation.
+  std::string watermark_path;
+  /// The result of get_watermark at a clean shutdown, used if watermark_path holds none.
+  std::optional<Watermark> trusted_watermark;
+  /// Read rate of the background scrub. 0 disables it.
+  uint64_t scrub_bytes_per_second = 8 * kMiB;
+};
+
+struct JournalSpace {
+  /// Bytes of retained log that the journal can hold, after reserves and compaction slack. Falls
+  /// if the file system is full.
+  uint64_t usable_bytes = 0;
+  /// Sum of write_lsn - start_lsn over all logs.
+  uint64_t live_bytes = 0;
+  /// Size of the journal's files.
+  uint64_t disk_bytes = 0;
+};
+
+struct JournalStatistics {
+  uint64_t appended_bytes = 0;
+  /// All bytes written to the device: batches, padding, indexes, compaction and preallocation.
+  uint64_t written_bytes = 0;
+  uint64_t compacted_bytes = 0;
+  uint64_t read_bytes = 0;
+  uint64_t damaged_range_count = 0;
+  Histogram flush_latency_ns;
+  Histogram batch_bytes;
+};
+
+/// Stores many logs on one device, and makes them durable with shared writes. Knows no network and
+/// no terms. The journal runs on the loop given to open_journal, and each log on the loop given to
+/// open_log; the loops may be the same. Logs are destroyed before the journal, and the journal on
+/// its own loop's thread or after that loop has stopped.
+///
+/// Batches are filled fairly: a log with a large backlog delays a quiet log by at most one batch.
+/// Reads and compaction share an I/O budget that yields to appends.
+class Journal {
+ public:
+  virtual ~Journal() = default;
+
+  /// Continues across a restart only if the recovered journal reaches the watermark. Thread-safe.
+  virtual Incarnation get_incarnation() const = 0;
+  /// Covers every batch whose durability was reported. Thread-safe.
+  virtual Watermark get_watermark() const = 0;
+  /// Returns true if recovery found that durable batches are lost, as opposed to a torn last write.
+  virtual bool was_recovered_short() const = 0;
+
+  /// Returns the logs that recovery found.
+  virtual std::vector<LogId> list_recovered_logs() const = 0;
+  /// Opens a recovered log, or creates an empty one at LSN 0. Call it on `loop`'s thread, at most
+  /// once per log.
+  virtual std::unique_ptr<LogStore> open_log(EventLoop& loop, LogId log_id) = 0;
+  /// Deletes a log and its metadata, in order with its other mutations. Call it on the log's loop.
+  virtual void remove_log(std::unique_ptr<LogStore> log) = 0;
+
+  /// These three are thread-safe, and get_space is cheap.
+  virtual JournalSpace get_space() const = 0;
+  virtual JournalStatistics get_statistics() const = 0;
+  virtual std::optional<Error> get_failure() const = 0;
+};
+
+/// Recovers or creates the journal in options.directory, and locks it. Blocks. A damaged or missing
+/// file is not an error: the journal opens with what is provably intact, reports damaged ranges
+/// through LogStore::Handlers, and starts a new incarnation if the end of any log may be lost.
+Result<std::unique_ptr<Journal>> open_journal(EventLoop& loop, const JournalOptions& options);
+
+}  // namespace walwitness
