@@ -22,6 +22,13 @@ class Bytes {
   /// Returns up to `size` bytes from `offset`. Requires offset <= size().
   Bytes slice(size_t offset, size_t size = std::string_view::npos) const;
 
+  /// Requires size <= size().
+  void remove_prefix(size_t size) {
+    const char* remainder = data() + size;
+    data_ = std::shared_ptr<const char>(std::move(data_), remainder);
+    size_ -= size;
+  }
+
   /// Appends `next` without copying if it directly follows this range in the same allocation.
   /// Returns false, with no change, otherwise.
   bool try_extend(const Bytes& next);

@@ -23,7 +23,8 @@ class Connection {
     std::function<void(Bytes data)> on_data;
     /// Optional. Invoked after queued bytes were passed to the kernel.
     std::function<void()> on_sent;
-    /// Invoked at most once: on a failed connect, end of stream or a socket error.
+    /// Invoked at most once: with kUnavailable on a failed connect, end of stream or a socket
+    /// error, and with kPermissionDenied on a failed TLS handshake.
     std::function<void(Error error)> on_closed;
   };
 

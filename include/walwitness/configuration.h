@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "walwitness/history.h"
+#include "walwitness/result.h"
+
+namespace walwitness {
+
+enum class DatabaseKind : uint8_t { kNative, kPostgres };
+
+struct Member {
+  std::string name;
+  /// HOST:PORT at which other nodes reach this one.
+  std::string address;
+  /// The incarnation that may serve the term. Set only for the primary and the witness.
+  Incarnation incarnation;
+  WALWITNESS_FIELDS(name, address, incarnation)
+};
+
+/// One stream's members and limits. (term, revision) orders a stream's configurations.
+struct Configuration {
+  std::string stream;
+  DatabaseKind database = DatabaseKind::kNative;
+  SystemId system_id;
+  Term term;
+  /// Rises with each edit that needs no new term: replicas, addresses and limits.
+  uint64_t revision = 0;
+  Member primary;
+  Member witness;
+  std::vector<Member> replicas;
+  /// Earlier witnesses, newest first, that keep their log until the witness no longer needs it.
+  std::vector<Member> previous_witnesses;
+  /// Ends with this term's timeline, which starts at the sealed end of the previous term.
+  History history;
+  /// Bytes that the witness keeps for the slowest replica. 0 derives it from the host's capacity.
+  uint64_t retention_cap_bytes = 0;
+  /// If true, commits wait while no replica is usable.
+  bool require_replica = true;
+  /// Settings of the database adapter. Never secrets.
+  std::map<std::string, std::string> settings;
+  WALWITNESS_FIELDS(stream, database, system_id, term, revision, primary, witness, replicas,
+                    previous_witnesses, history, retention_cap_bytes, require_replica, settings)
+};
+
+enum class SlotState : uint8_t { kActive, kResyncing, kBroken };
+
+/// A replica's position and state on the witness.
+struct Slot {
+  std::string replica;
+  SlotState state = SlotState::kActive;
+  /// End of the committed log that the replica holds durably, or the position pinned for a resync.
+  Lsn flush_lsn;
+  WALWITNESS_FIELDS(replica, state, flush_lsn)
+  bool operator==(const Slot&) const = default;
+};
+
+inline constexpr size_t kMaxNameBytes = 63;
+inline constexpr size_t kMaxReplicaCount = 32;
+
+/// Names of streams, nodes and zones have 1 to kMaxNameBytes characters of [A-Za-z0-9._-] and
+/// start with a letter or digit. `role` names the value in the error message.
+Status validate_name(std::string_view role, std::string_view name);
+
+/// Checks a configuration from the network or the registry. Term 0 has no history and no witness.
+Status validate_configuration(const Configuration& configuration);
+
+/// Returns true if `left` follows `right` in (term, revision) order.
+bool is_newer(const Configuration& left, const Configuration& right);
+
+/// Returns nullptr if `members` has no member of that name.
+const Member* find_member(const std::vector<Member>& members, std::string_view name);
+
+std::string_view get_slot_state_name(SlotState state);
+
+}  // namespace walwitness

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "walwitness/log_writer.h"
+#include "walwitness/registry.h"
+
+namespace walwitness {
+
+/// A consistent image of the database, read in chunks while records continue to be applied.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+  /// Returns the next chunk, or nullopt at the end. Should return about 256 KiB in bounded time; a
+  /// chunk may be empty, and at most kMaxRecordBytes + 1 MiB.
+  virtual std::optional<std::string> read_chunk() = 0;
+};
+
+enum class NodeRole : uint8_t {
+  kLoading,  ///< Catching up or resyncing. Serve nothing.
+  kReplica,  ///< Serve reads that may be stale.
+  kPrimary,  ///< Accept writes, and confirm the term before each read.
+  kSealed,   ///< Was the primary, and a reconfiguration is under way. Hold requests until it ends.
+};
+
+/// What a database implements. Every method runs on the node's loop.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  /// Applies a committed record, on primaries and replicas alike. Must be deterministic.
+  virtual void apply_record(Lsn end_lsn, std::string_view payload) = 0;
+  /// The records that this node appended and that end above `end_lsn` will never commit. The others
+  /// are still applied, and later records can reuse the abandoned positions.
+  virtual void abandon_records(Lsn end_lsn) = 0;
+  virtual void handle_role_change(NodeRole role) = 0;
+  /// DatabaseNode::is_full may have become false.
+  virtual void handle_space_available() = 0;
+  /// The node cannot continue, for example after a disk error. The process should exit.
+  virtual void handle_failure(const Error& error) = 0;
+
+  /// Returns an image of the state after the last applied record. Several may exist at once.
+  virtual std::unique_ptr<Snapshot> create_snapshot() = 0;
+  /// Empties the database, and forgets appended records, whose outcome is unknown. No Snapshot
+  /// exists. The chunks of one snapshot may follow, in order.
+  virtual void clear_state() = 0;
+  virtual Status restore_chunk(std::string_view chunk) = 0;
+};
+
+struct DatabaseNodeOptions {
+  std::string name;
+  std::string stream;
+  std::string zone = "default";
+  std::string data_directory;
+  /// Listener for controllers, witnesses and other database nodes.
+  std::string listen_address = "127.0.0.1:0";
+  /// The address that is published in the registry. Empty selects the listener's address.
+  std::string advertise_address;
+  /// Published for information: where the database's own clients connect.
+  std::string client_address;
+  /// Disk space of the local log. 0 derives it from the available space.
+  uint64_t log_capacity_bytes = 0;
+  /// A checkpoint starts when the log since the last one exceeds both this size and its own size.
+  uint64_t checkpoint_interval_bytes = 256 * kMiB;
+  LogWriterOptions writer;
+};
+
+struct DatabaseNodeStatus {
+  NodeRole role = NodeRole::kLoading;
+  Term term;
+  Lsn flush_lsn;
+  Lsn applied_lsn;
+};
+
+/// Everything a database needs to use a witness: the local write-ahead log, checkpoints, crash
+/// recovery, the primary and replica roles, reconfiguration and resync. Used only on its loop's
+/// thread. The StateMachine is never invoked from inside a method.
+class DatabaseNode {
+ public:
+  virtual ~DatabaseNode() = default;
+
+  /// Appends one record and returns its end; apply_record reports the commit. Fails with
+  /// kNotPrimary unless the role is kPrimary.
+  virtual Result<Lsn> append(std::string_view payload) = 0;
+  virtual bool is_full() const = 0;
+  /// Succeeds if this node was the primary at some time after the call, so that a read of the
+  /// applied state is linearizable. Fails with kNotPrimary once the role is not kPrimary.
+  virtual void confirm_term(Callback<void> on_done) = 0;
+  virtual DatabaseNodeStatus get_status() const = 0;
+};
+
+/// Locks and recovers the data directory, which blocks and restores the last checkpoint into
+/// `state_machine`, and registers the node. The role starts as kLoading.
+Result<std::unique_ptr<DatabaseNode>> open_database_node(EventLoop& loop, Registry& registry,
+                                                         StateMachine& state_machine,
+                                                         const DatabaseNodeOptions& options);
+
+}  // namespace walwitness

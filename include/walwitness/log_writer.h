@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "walwitness/configuration.h"
+#include "walwitness/log_store.h"
+
+namespace walwitness {
+
+/// Largest payload of one record.
+inline constexpr size_t kMaxRecordBytes = 128 * kMiB;
+
+enum class Compression : uint8_t { kNone, kLz4 };
+
+struct LogWriterOptions {
+  Compression compression = Compression::kNone;
+  /// is_full returns true while more than this many bytes are uncommitted.
+  uint64_t max_uncommitted_bytes = 32 * kMiB;
+};
+
+/// The primary's side of the commit path, for one term: writes each record to the local log and to
+/// the witness at the same time. Reconnects by itself. Used only on its loop's thread; handlers are
+/// never invoked from inside a method, and may destroy the writer.
+class LogWriter {
+ public:
+  struct Handlers {
+    /// Records that end at or below `commit_lsn` are durable locally and on the witness.
+    std::function<void(Lsn commit_lsn)> on_commit;
+    /// The witness refuses this term for good. Nothing more commits.
+    std::function<void(Error error)> on_fenced;
+    /// Optional. The witness reported the replicas' positions.
+    std::function<void(const std::vector<Slot>& slots)> on_slots;
+    /// Optional. The local log failed. Nothing more commits.
+    std::function<void(Error error)> on_failed;
+  };
+
+  virtual ~LogWriter() = default;
+
+  /// Appends one record and returns its end. Fails with kLimitExceeded above kMaxRecordBytes.
+  virtual Result<Lsn> append(std::string_view payload) = 0;
+  /// Returns true if the caller should wait for on_commit before it appends more.
+  virtual bool is_full() const = 0;
+  virtual Lsn get_commit_lsn() const = 0;
+
+  /// Succeeds once the witness has confirmed, after this call, that the term is current. Waits
+  /// while the witness is unreachable. Concurrent calls share a round trip.
+  virtual void confirm_term(Callback<void> on_done) = 0;
+  /// Returns the time since the last message from the witness, or since creation.
+  virtual Duration get_witness_silence() const = 0;
+};
+
+/// `configuration` is active, and `log` is durable exactly through the start of its last timeline.
+/// The writer takes over the handlers of `log`, which must outlive it. The caller releases the log.
+std::unique_ptr<LogWriter> create_log_writer(EventLoop& loop, const Configuration& configuration,
+                                             LogStore& log, const LogWriterOptions& options,
+                                             LogWriter::Handlers handlers);
+
+}  // namespace walwitness

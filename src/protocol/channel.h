@@ -1,0 +1,99 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "protocol/frame.h"
+#include "walwitness/event_loop.h"
+#include "walwitness/lifetime.h"
+
+namespace walwitness {
+
+/// Sends and receives frames on a connection. A handler may destroy or move the channel, replace
+/// the handlers or pause reading. A malformed frame is answered with an Error and closes the
+/// channel.
+class Channel {
+ public:
+  struct Handlers {
+    std::function<void(const Frame& frame)> on_frame;
+    /// Optional. See Connection::Handlers.
+    std::function<void()> on_sent;
+    /// Invoked at most once. An Error frame without a request_id is reported here.
+    std::function<void(Error error)> on_closed;
+  };
+
+  Channel(EventLoop& loop, std::unique_ptr<Connection> connection);
+
+  void set_handlers(Handlers handlers);
+
+  /// Sends a request, or with request_id 0 a session message.
+  template <typename Message>
+  void send(const Message& message, uint32_t request_id = 0) {
+    send_prefix(Message::kType, request_id, message, 0);
+  }
+
+  /// Sends a message whose payload is the concatenation of `parts`, without copying them.
+  template <typename Message>
+  void send_with_payload(const Message& message, std::span<const Bytes> parts) {
+    size_t payload_size = 0;
+    for (const Bytes& part : parts) payload_size += part.size();
+    send_prefix(Message::kType, 0, message, payload_size);
+    for (const Bytes& part : parts) connection_->send(part);
+  }
+
+  template <typename Response>
+  void send_response(uint32_t request_id, const Result<Response>& response) {
+    if (!response) return send_error(response.error(), request_id);
+    send_prefix(MessageType::kResponse, request_id, *response, 0);
+  }
+
+  /// With request_id 0, tells the peer why the channel is about to be destroyed.
+  void send_error(const Error& error, uint32_t request_id = 0) {
+    send_prefix(MessageType::kError, request_id, error, 0);
+  }
+
+  void set_reading_paused(bool is_paused);
+  /// See Connection::move_to. Frames that are not yet delivered follow the next set_handlers.
+  void move_to(EventLoop& target, Task on_moved);
+
+  Connection& get_connection() { return *connection_; }
+
+ private:
+  template <typename Message>
+  void send_prefix(MessageType type, uint32_t request_id, const Message& message,
+                   size_t payload_size) {
+    encode_frame(send_buffer_, type, request_id, message, payload_size);
+    connection_->send_copy(send_buffer_);
+  }
+  void receive_data(Bytes data);
+  void schedule_delivery();
+  void deliver_frames();
+  void report_closed(const Error& error);
+
+  EventLoop* loop_;
+  std::unique_ptr<Connection> connection_;
+  /// Shared, so that a running handler survives its replacement.
+  std::shared_ptr<Handlers> handlers_;
+  FrameParser parser_;
+  Bytes input_;
+  /// The connection's close, held back until input_ is delivered.
+  std::optional<Error> pending_close_;
+  std::string send_buffer_;
+  bool is_paused_ = false;
+  bool is_closed_ = false;
+  Lifetime lifetime_;
+};
+
+/// Returns the response or error in a frame that answers a request.
+template <typename Response>
+Result<Response> decode_response(const Frame& frame) {
+  if (frame.type == MessageType::kResponse) return decode_struct<Response>(frame.body);
+  if (frame.type != MessageType::kError) {
+    return make_error(ErrorCode::kProtocolError, "expected a response, received message type={}",
+                      static_cast<int>(frame.type));
+  }
+  const Result<Error> error = decode_struct<Error>(frame.body);
+  return make_error(error ? *error : error.error());
+}
+
+}  // namespace walwitness

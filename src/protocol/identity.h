@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "walwitness/result.h"
+
+namespace walwitness {
+
+/// Who a peer is, from its certificate's common name: `operator:NAME`, `controller:NAME`,
+/// `witness:NAME` or `database:STREAM:NAME`.
+struct Identity {
+  enum class Role : uint8_t { kOperator, kController, kWitness, kDatabase };
+  Role role = Role::kOperator;
+  std::string stream;
+  std::string name;
+};
+
+/// A connection without TLS has no common name and acts as an operator.
+Result<Identity> parse_identity(const std::optional<std::string>& common_name);
+
+/// Sealing, synchronizing, configuring and host status: operators and controllers.
+Status authorize_control(const Identity& identity);
+/// Reading a stream's log or snapshot: also witnesses, and the stream's own database nodes.
+Status authorize_read(const Identity& identity, std::string_view stream);
+/// Opening a session as `node`: that database node of that stream, or an operator.
+Status authorize_session(const Identity& identity, std::string_view stream, std::string_view node);
+
+}  // namespace walwitness

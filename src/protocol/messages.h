@@ -1,0 +1,252 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "walwitness/configuration.h"
+
+/// Messages of the native protocol. A request names its Response; a failed request is answered by
+/// an Error. See docs/wire-format.md.
+namespace walwitness {
+
+/// The numeric values are part of the wire format.
+enum class MessageType : uint8_t {
+  kError = 1,
+  kResponse = 2,
+  kOpenWriter = 10,
+  kAppend = 11,
+  kAcknowledge = 12,
+  kOpenReader = 13,
+  kLogData = 14,
+  kReaderProgress = 15,
+  kSlotReport = 16,
+  kBeginResync = 17,
+  kReadLog = 18,
+  kGetHostStatus = 30,
+  kGetDatabaseStatus = 31,
+  kSeal = 32,
+  kSynchronize = 33,
+  kApplyConfiguration = 34,
+  kRequestResync = 35,
+  kOpenSnapshot = 40,
+  kReadSnapshot = 41,
+};
+
+/// Each side of a writer or reader session sends at least this often.
+inline constexpr Duration kKeepaliveInterval = std::chrono::milliseconds(100);
+/// A session that is silent for this long is closed, and its client connects again.
+inline constexpr Duration kSessionTimeout = std::chrono::seconds(3);
+
+struct EmptyResponse {
+  bool is_done = true;
+  WALWITNESS_FIELDS(is_done)
+};
+
+// Writer session: OpenWriter, then Append from the primary and Acknowledge and SlotReport from the
+// witness. An Error without a request_id ends a session.
+
+/// The witness's durable position and flow control.
+struct Acknowledge {
+  static constexpr MessageType kType = MessageType::kAcknowledge;
+  /// Highest record boundary that is verified and durable on the witness, and may commit.
+  Lsn flush_lsn;
+  /// The writer may send bytes up to here. Never falls within a session.
+  Lsn limit_lsn;
+  /// Highest Append::confirm_sequence that arrived while the term was current.
+  uint64_t confirm_sequence = 0;
+  WALWITNESS_FIELDS(flush_lsn, limit_lsn, confirm_sequence)
+};
+
+struct OpenWriterResponse {
+  /// End of the witness's log, a record boundary. The first Append starts here.
+  Lsn write_lsn;
+  Acknowledge progress;
+  WALWITNESS_FIELDS(write_lsn, progress)
+};
+
+/// Replaces any earlier writer session of the stream.
+struct OpenWriter {
+  static constexpr MessageType kType = MessageType::kOpenWriter;
+  using Response = OpenWriterResponse;
+  std::string stream;
+  SystemId system_id;
+  Term term;
+  std::string primary;
+  Incarnation incarnation;
+  WALWITNESS_FIELDS(stream, system_id, term, primary, incarnation)
+};
+
+/// The frame's payload is the log from begin_lsn, cut anywhere. It is empty in a keepalive.
+struct Append {
+  static constexpr MessageType kType = MessageType::kAppend;
+  Term term;
+  Lsn begin_lsn;
+  Lsn commit_lsn;
+  uint64_t confirm_sequence = 0;
+  WALWITNESS_FIELDS(term, begin_lsn, commit_lsn, confirm_sequence)
+};
+
+struct SlotReport {
+  static constexpr MessageType kType = MessageType::kSlotReport;
+  std::vector<Slot> slots;
+  WALWITNESS_FIELDS(slots)
+};
+
+// Reader session: OpenReader, then LogData and SlotReport from the witness and ReaderProgress from
+// the replica.
+
+struct OpenReaderResponse {
+  /// The witness's durable record boundary: the read floor of a restarted replica.
+  Lsn flush_lsn;
+  Lsn commit_lsn;
+  WALWITNESS_FIELDS(flush_lsn, commit_lsn)
+};
+
+/// Replaces any earlier session of the replica, and makes a resyncing slot active. Fails with
+/// kResyncRequired if the slot is broken.
+struct OpenReader {
+  static constexpr MessageType kType = MessageType::kOpenReader;
+  using Response = OpenReaderResponse;
+  std::string stream;
+  SystemId system_id;
+  Term term;
+  std::string replica;
+  /// End of the replica's durable log, a record boundary. Forwarding starts here.
+  LogPosition position;
+  WALWITNESS_FIELDS(stream, system_id, term, replica, position)
+};
+
+/// The frame's payload is committed log from begin_lsn, cut anywhere. It may be empty.
+struct LogData {
+  static constexpr MessageType kType = MessageType::kLogData;
+  Lsn begin_lsn;
+  Lsn commit_lsn;
+  WALWITNESS_FIELDS(begin_lsn, commit_lsn)
+};
+
+struct ReaderProgress {
+  static constexpr MessageType kType = MessageType::kReaderProgress;
+  /// The replica's durable record boundary.
+  Lsn flush_lsn;
+  WALWITNESS_FIELDS(flush_lsn)
+};
+
+struct BeginResyncResponse {
+  /// The slot durably pins the log from here. The replica needs a snapshot at or above it.
+  Lsn pinned_lsn;
+  WALWITNESS_FIELDS(pinned_lsn)
+};
+
+struct BeginResync {
+  static constexpr MessageType kType = MessageType::kBeginResync;
+  using Response = BeginResyncResponse;
+  std::string stream;
+  SystemId system_id;
+  Term term;
+  std::string replica;
+  WALWITNESS_FIELDS(stream, system_id, term, replica)
+};
+
+// Requests that witnesses and database nodes both answer.
+
+struct ReadLogResponse {
+  std::string data;
+  WALWITNESS_FIELDS(data)
+};
+
+/// Returns exactly the durable bytes [begin_lsn, end_lsn), committed or not, if the node's history
+/// agrees with `history` below end_lsn. Fails with kLogNotRetained, kHistoryDiverged or kCorruption
+/// if the node cannot supply them.
+struct ReadLog {
+  static constexpr MessageType kType = MessageType::kReadLog;
+  static constexpr uint64_t kMaxBytes = kMiB;
+  using Response = ReadLogResponse;
+  std::string stream;
+  SystemId system_id;
+  History history;
+  Lsn begin_lsn;
+  Lsn end_lsn;
+  WALWITNESS_FIELDS(stream, system_id, history, begin_lsn, end_lsn)
+};
+
+struct SealResponse {
+  Incarnation incarnation;
+  /// False if the node holds no log of this stream, or knows that the end of its log is lost.
+  bool is_log_intact = true;
+  Lsn start_lsn;
+  /// The durable record boundary after truncation against the history.
+  Lsn flush_lsn;
+  /// A lower bound of the committed log.
+  Lsn commit_lsn;
+  /// A witness's slots, or the last ones that a primary received.
+  std::vector<Slot> slots;
+  /// The adapter's opaque state.
+  std::string adapter_metadata;
+  WALWITNESS_FIELDS(incarnation, is_log_intact, start_lsn, flush_lsn, commit_lsn, slots,
+                    adapter_metadata)
+};
+
+/// On receipt the node stops acknowledging and confirming terms below `term`. It truncates against
+/// base.history, and answers once that, its log and `term` are durable. Idempotent. Fails with
+/// kStaleTerm if the node has promised a higher term or has seen `term` become active.
+struct Seal {
+  static constexpr MessageType kType = MessageType::kSeal;
+  using Response = SealResponse;
+  /// The active configuration at the claim.
+  Configuration base;
+  Term term;
+  WALWITNESS_FIELDS(base, term)
+};
+
+struct SynchronizeResponse {
+  Incarnation incarnation;
+  /// True once the log is durable exactly through end_lsn, and the slots are durable.
+  bool is_complete = false;
+  Lsn flush_lsn;
+  WALWITNESS_FIELDS(incarnation, is_complete, flush_lsn)
+};
+
+/// Acts as Seal, then makes the node's log match base.history through end_lsn. The node answers
+/// when it is complete or after kReplyInterval, and keeps copying; the caller repeats the request
+/// while flush_lsn advances. Fails with kLogNotRetained if no source can supply the log.
+struct Synchronize {
+  static constexpr MessageType kType = MessageType::kSynchronize;
+  static constexpr Duration kReplyInterval = std::chrono::milliseconds(250);
+  using Response = SynchronizeResponse;
+  Configuration base;
+  /// The claimed term. base.term instead asks for a copy of committed log before the claim, which
+  /// fences nothing, truncates nothing above end_lsn and does not interrupt a serving node.
+  Term term;
+  /// For a witness: the record boundary from which it needs the log. It keeps older log if it can.
+  Lsn start_lsn;
+  Lsn end_lsn;
+  /// Witnesses, and nodes of base.database, to copy from, in order of preference.
+  std::vector<Member> witness_sources;
+  std::vector<Member> database_sources;
+  /// The replicas of the new configuration.
+  std::vector<Slot> slots;
+  std::string adapter_metadata;
+  WALWITNESS_FIELDS(base, term, start_lsn, end_lsn, witness_sources, database_sources, slots,
+                    adapter_metadata)
+};
+
+/// Announces a configuration that is or was active, as the registry also does. Older ones are
+/// ignored. Answered once the node acts on it: a primary or witness serves, or has refused to.
+struct ApplyConfiguration {
+  static constexpr MessageType kType = MessageType::kApplyConfiguration;
+  using Response = EmptyResponse;
+  Configuration configuration;
+  WALWITNESS_FIELDS(configuration)
+};
+
+/// Makes a replica discard its state and resync from a snapshot.
+struct RequestResync {
+  static constexpr MessageType kType = MessageType::kRequestResync;
+  using Response = EmptyResponse;
+  std::string stream;
+  Term term;
+  WALWITNESS_FIELDS(stream, term)
+};
+
+}  // namespace walwitness

@@ -1,0 +1,47 @@
+#include "protocol/rpc_client.h"
+
+#include "base/units.h"
+
+namespace walwitness {
+
+RpcClient::RpcClient(EventLoop& loop, std::string address)
+    : loop_(loop), address_(std::move(address)) {}
+
+uint32_t RpcClient::begin_call(Duration timeout, Callback<const Frame*> on_done) {
+  if (!channel_) {
+    channel_ = std::make_unique<Channel>(loop_, loop_.get_network().connect(address_));
+    channel_->set_handlers({.on_frame =
+                                [this](const Frame& frame) {
+                                  ++received_frame_count_;
+                                  auto call = calls_.extract(frame.request_id);
+                                  if (call) call.mapped().on_done(&frame);
+                                },
+                            .on_closed = [this](Error error) { fail_all_calls(error); }});
+  }
+  if (++last_request_id_ == 0) ++last_request_id_;
+  const uint32_t request_id = last_request_id_;
+  auto timer =
+      loop_.create_timer([this, request_id, timeout] { handle_timeout(request_id, timeout); });
+  timer->start(timeout);
+  calls_[request_id] = Call{std::move(on_done), std::move(timer), received_frame_count_};
+  return request_id;
+}
+
+void RpcClient::handle_timeout(uint32_t request_id, Duration timeout) {
+  const Error error{ErrorCode::kTimeout, fmt::format("{} did not answer within timeout={}",
+                                                     address_, format_duration(timeout))};
+  if (calls_.at(request_id).received_frame_count == received_frame_count_) {
+    return fail_all_calls(error);
+  }
+  calls_.extract(request_id).mapped().on_done(make_error(error));
+}
+
+void RpcClient::fail_all_calls(const Error& error) {
+  channel_.reset();
+  const std::weak_ptr<void> token = lifetime_.get_token();
+  for (auto& [request_id, call] : std::exchange(calls_, {})) {
+    if (!token.expired()) call.on_done(make_error(error));
+  }
+}
+
+}  // namespace walwitness

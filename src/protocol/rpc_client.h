@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/channel.h"
+
+namespace walwitness {
+
+/// Sends concurrent requests to one address, connecting on demand. A request is never retried. A
+/// timeout closes the connection if nothing arrived since the request was sent, so that the next
+/// request does not wait behind TCP retransmission. A callback may destroy the client.
+class RpcClient {
+ public:
+  RpcClient(EventLoop& loop, std::string address);
+
+  template <typename Request>
+  void call(const Request& request, Duration timeout,
+            Callback<typename Request::Response> on_done) {
+    using Response = typename Request::Response;
+    const uint32_t request_id =
+        begin_call(timeout, [on_done = std::move(on_done)](Result<const Frame*> frame) {
+          if (!frame) return on_done(make_error(frame.error()));
+          on_done(decode_response<Response>(**frame));
+        });
+    channel_->send(request, request_id);
+  }
+
+  const std::string& get_address() const { return address_; }
+
+ private:
+  struct Call {
+    Callback<const Frame*> on_done;
+    std::unique_ptr<Timer> timer;
+    /// Value of received_frame_count_ when the request was sent.
+    uint64_t received_frame_count = 0;
+  };
+
+  uint32_t begin_call(Duration timeout, Callback<const Frame*> on_done);
+  void handle_timeout(uint32_t request_id, Duration timeout);
+  void fail_all_calls(const Error& error);
+
+  EventLoop& loop_;
+  std::string address_;
+  std::unique_ptr<Channel> channel_;
+  std::map<uint32_t, Call> calls_;
+  uint32_t last_request_id_ = 0;
+  uint64_t received_frame_count_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,103 @@
+#pragma once
+
+#include "protocol/messages.h"
+
+/// The status that controllers poll and that the status command prints.
+namespace walwitness {
+
+struct SlotStatus {
+  Slot slot;
+  bool is_connected = false;
+  /// Log that the stream can still append before this replica passes a cap.
+  uint64_t headroom_bytes = 0;
+  /// headroom_bytes at the rate at which the lag grows. nullopt if it does not grow.
+  std::optional<Duration> headroom_duration;
+  WALWITNESS_FIELDS(slot, is_connected, headroom_bytes, headroom_duration)
+};
+
+enum class WitnessRole : uint8_t {
+  kServing,  ///< Acknowledges the configuration's term.
+  kSealed,   ///< Has promised a term that is not known to be active.
+  kStale,    ///< Is the configured witness, but has another incarnation or a failed device.
+  kRetired,  ///< Is not the configured witness, and only answers ReadLog.
+};
+
+struct StreamStatus {
+  std::string stream;
+  WitnessRole role = WitnessRole::kRetired;
+  /// Of the newest configuration that the witness has applied.
+  Term term;
+  uint64_t revision = 0;
+  Term promised_term;
+  Incarnation incarnation;
+  Lsn start_lsn;
+  Lsn flush_lsn;
+  Lsn commit_lsn;
+  bool is_primary_connected = false;
+  /// Time since the primary's last message, or since this term was first served.
+  Duration primary_silence{};
+  std::vector<SlotStatus> slots;
+  /// True while a slot needs log that previous witnesses or database nodes must supply.
+  bool is_backfilling = false;
+  uint64_t effective_cap_bytes = 0;
+  uint64_t ingest_bytes_per_second = 0;
+  /// Empty unless commits are slowed or waiting.
+  std::string throttle_reason;
+  /// Empty unless a promise does not hold now, or would not survive the loss of the primary.
+  std::string unprotected_reason;
+  WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
+                    commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
+                    effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
+                    unprotected_reason)
+};
+
+struct HostStatus {
+  std::string name;
+  uint64_t usable_bytes = 0;
+  uint64_t live_bytes = 0;
+  uint64_t disk_bytes = 0;
+  /// Empty unless the host can accept no stream, because its devices failed.
+  std::string failure;
+  std::vector<StreamStatus> streams;
+  WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams)
+};
+
+struct GetHostStatus {
+  static constexpr MessageType kType = MessageType::kGetHostStatus;
+  using Response = HostStatus;
+  /// If not empty, only this stream is reported.
+  std::string stream;
+  WALWITNESS_FIELDS(stream)
+};
+
+struct DatabaseStatus {
+  std::string name;
+  /// 0 if the data directory belongs to no database yet.
+  SystemId system_id;
+  Incarnation incarnation;
+  /// Of the newest configuration that the node has applied.
+  Term term;
+  uint64_t revision = 0;
+  Term promised_term;
+  bool is_serving_primary = false;
+  /// For a serving primary: time since the witness's last message.
+  Duration witness_silence{};
+  /// Empty if the node has a consistent state that log alone can bring up to date.
+  std::string unusable_reason;
+  Lsn start_lsn;
+  /// End of the durable log, which can lie on an abandoned branch.
+  LogPosition flush_position;
+  /// End of the log that the node knows to be committed.
+  LogPosition commit_position;
+  WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
+                    witness_silence, unusable_reason, start_lsn, flush_position, commit_position)
+};
+
+struct GetDatabaseStatus {
+  static constexpr MessageType kType = MessageType::kGetDatabaseStatus;
+  using Response = DatabaseStatus;
+  std::string stream;
+  WALWITNESS_FIELDS(stream)
+};
+
+}  // namespace walwitness

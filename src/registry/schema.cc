@@ -1,0 +1,154 @@
+#include "registry/schema.h"
+
+#include <nlohmann/json.hpp>
+
+#include <array>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/logging.h"
+
+namespace walwitness {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kMaxRecordDepth = 16;
+
+constexpr auto get_enumerator_names(DatabaseKind) {
+  return std::to_array<std::string_view>({"native", "postgres"});
+}
+constexpr auto get_enumerator_names(NodeKind) {
+  return std::to_array<std::string_view>({"witness", "database"});
+}
+
+/// Calls visit(name, field) for each field of a struct.
+template <typename Struct, typename Visit>
+void visit_fields(Struct& value, Visit visit) {
+  std::string_view names = std::remove_const_t<Struct>::kFieldNames;
+  const auto take_name = [&] {
+    std::string name(names.substr(0, names.find(',')));
+    names.remove_prefix(std::min(names.size(), name.size() + 2));
+    return name;
+  };
+  std::apply([&](auto&... fields) { (visit(take_name(), fields), ...); }, value.tie_fields());
+}
+
+template <typename T>
+concept IsOptional = requires(T value) { value.has_value(); };
+template <typename T>
+concept IsTagged = requires(T integer) { integer.value + 1; };
+template <typename T>
+concept IsStructList = HasFields<typename T::value_type> && requires(T list) { list.front(); };
+
+template <typename T>
+Json convert_to_json(const T& value) {
+  if constexpr (HasFields<T>) {
+    Json object = Json::object();
+    visit_fields(value, [&](const std::string& name, const auto& field) {
+      object[name] = convert_to_json(field);
+    });
+    return object;
+  } else if constexpr (IsOptional<T>) {
+    return value ? convert_to_json(*value) : Json();
+  } else if constexpr (IsStructList<T>) {
+    Json array = Json::array();
+    for (const auto& element : value) array.push_back(convert_to_json(element));
+    return array;
+  } else if constexpr (std::is_enum_v<T>) {
+    return get_enumerator_names(value).at(static_cast<size_t>(value));
+  } else if constexpr (IsTagged<T>) {
+    return value.value;
+  } else {
+    return value;
+  }
+}
+
+/// Throws if `json` does not have the type of `value`. Missing fields keep their defaults.
+template <typename T>
+void convert_from_json(const Json& json, T& value) {
+  if constexpr (HasFields<T>) {
+    if (!json.is_object()) throw std::invalid_argument("expected an object");
+    visit_fields(value, [&](const std::string& name, auto& field) {
+      if (json.contains(name)) convert_from_json(json.at(name), field);
+    });
+  } else if constexpr (IsOptional<T>) {
+    if (!json.is_null()) convert_from_json(json, value.emplace());
+  } else if constexpr (IsStructList<T>) {
+    for (const Json& element : json.get_ref<const Json::array_t&>()) {
+      convert_from_json(element, value.emplace_back());
+    }
+  } else if constexpr (std::is_enum_v<T>) {
+    const auto names = get_enumerator_names(value);
+    const auto name = std::ranges::find(names, json.get<std::string>());
+    if (name == names.end()) throw std::invalid_argument("unknown value " + json.dump());
+    value = static_cast<T>(name - names.begin());
+  } else if constexpr (IsTagged<T>) {
+    convert_from_json(json, value.value);
+  } else if constexpr (std::is_same_v<T, uint64_t>) {
+    value = json.get_ref<const Json::number_unsigned_t&>();
+  } else {
+    json.get_to(value);
+  }
+}
+
+}  // namespace
+
+template <typename Record>
+std::string encode_record(const Record& record) {
+  Json json = convert_to_json(record);
+  json["version"] = kRegistryVersion;
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+template <typename Record>
+Result<Record> decode_record(std::string_view value) {
+  Record record;
+  try {
+    const Json json = Json::parse(value, [](int depth, Json::parse_event_t, const Json&) {
+      if (static_cast<size_t>(depth) > kMaxRecordDepth)
+        throw std::invalid_argument("nesting is too deep");
+      return true;
+    });
+    if (const int version = json.at("version").get<int>(); version != kRegistryVersion) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "registry value has version={}, expected {}", version, kRegistryVersion);
+    }
+    convert_from_json(json, record);
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::kCorruption, "registry value is malformed: {}", exception.what());
+  }
+  if constexpr (std::is_same_v<Record, StreamRecord>) {
+    RETURN_IF_ERROR(validate_configuration(record.active));
+  }
+  return record;
+}
+
+// NOLINTBEGIN(bugprone-macro-parentheses): a type cannot be parenthesized.
+#define INSTANTIATE_RECORD_CODEC(Record)             \
+  template std::string encode_record(const Record&); \
+  template Result<Record> decode_record(std::string_view)
+// NOLINTEND(bugprone-macro-parentheses)
+INSTANTIATE_RECORD_CODEC(StreamRecord);
+INSTANTIATE_RECORD_CODEC(NodeRecord);
+INSTANTIATE_RECORD_CODEC(ShutdownRecord);
+INSTANTIATE_RECORD_CODEC(DrainRecord);
+INSTANTIATE_RECORD_CODEC(LeaderRecord);
+
+NodeRegistration::NodeRegistration(EventLoop& loop, Registry& registry, const NodeRecord& record)
+    : registry_(registry),
+      request_{.key = kNodeKeyPrefix + record.name, .value = encode_record(record)},
+      retry_timer_(loop.create_timer([this] { write_record(); })) {
+  write_record();
+}
+
+void NodeRegistration::write_record() {
+  registry_.write(request_, lifetime_.guard([this](const Result<int64_t>& revision) {
+    is_registered_ = revision.has_value();
+    if (is_registered_) return;
+    log_warning("cannot register {}, retrying: {}", request_.key, revision.error());
+    retry_timer_->start(std::chrono::milliseconds(500));
+  }));
+}
+
+}  // namespace walwitness

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "journal/journal.h"
+#include "walwitness/configuration.h"
+#include "walwitness/lifetime.h"
+#include "walwitness/registry.h"
+
+/// The keys and JSON values in the registry. See docs/registry-format.md.
+namespace walwitness {
+
+inline constexpr int kRegistryVersion = 1;
+
+/// Followed by a stream name; the value is a StreamRecord. Written by controllers and operators.
+inline const std::string kStreamKeyPrefix = "/walwitness/streams/";
+/// Followed by a node name; the value is a NodeRecord. Written by that node.
+inline const std::string kNodeKeyPrefix = "/walwitness/nodes/";
+/// Followed by a witness name; the value is a ShutdownRecord. Written by that witness.
+inline const std::string kShutdownKeyPrefix = "/walwitness/shutdown/";
+/// Followed by a witness name; the value is a DrainRecord. Written by operators.
+inline const std::string kDrainKeyPrefix = "/walwitness/drain/";
+/// The value is a LeaderRecord, bound to the acting controller's lease.
+inline const std::string kLeaderKey = "/walwitness/leader";
+
+struct PendingConfiguration {
+  std::string primary;
+  std::string witness;
+  std::string cause;
+  /// Random. Tells an attempt whether a claim with an unknown outcome was its own.
+  uint64_t attempt_id = 0;
+  WALWITNESS_FIELDS(primary, witness, cause, attempt_id)
+};
+
+struct StreamRecord {
+  /// Has term 0 until the first activation.
+  Configuration active;
+  /// The highest term ever claimed for this name, which is the term of `pending`.
+  Term claimed_term;
+  std::optional<PendingConfiguration> pending;
+  /// A tombstone: nodes discard the stream and refuse terms up to claimed_term.
+  bool is_deleted = false;
+  WALWITNESS_FIELDS(active, claimed_term, pending, is_deleted)
+};
+
+enum class NodeKind : uint8_t { kWitness, kDatabase };
+
+struct NodeRecord {
+  std::string name;
+  NodeKind kind = NodeKind::kWitness;
+  std::string zone;
+  std::string address;
+  /// Where a database's clients, or a witness's PostgreSQL standbys, connect.
+  std::string client_address;
+  /// For a database node.
+  std::string stream;
+  /// For a witness: how many streams controllers may place on it.
+  uint64_t max_stream_count = 0;
+  WALWITNESS_FIELDS(name, kind, zone, address, client_address, stream, max_stream_count)
+};
+
+struct ShutdownRecord {
+  /// One per device.
+  std::vector<Watermark> watermarks;
+  WALWITNESS_FIELDS(watermarks)
+};
+
+/// Controllers place no stream on a host while its key exists.
+struct DrainRecord {
+  std::string host;
+  WALWITNESS_FIELDS(host)
+};
+
+struct LeaderRecord {
+  std::string controller;
+  WALWITNESS_FIELDS(controller)
+};
+
+/// Both are defined for the record types above. Decoding checks the version, and validates the
+/// configuration of a StreamRecord.
+template <typename Record>
+std::string encode_record(const Record& record);
+template <typename Record>
+Result<Record> decode_record(std::string_view value);
+
+/// Publishes a node's record, retrying until the registry has accepted it.
+class NodeRegistration {
+ public:
+  NodeRegistration(EventLoop& loop, Registry& registry, const NodeRecord& record);
+  bool is_registered() const { return is_registered_; }
+
+ private:
+  void write_record();
+
+  Registry& registry_;
+  RegistryWrite request_;
+  std::unique_ptr<Timer> retry_timer_;
+  bool is_registered_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness

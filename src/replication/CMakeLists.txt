@@ -1,0 +1,1 @@
+add_component(replication DEPENDS walwitness_protocol PkgConfig::LZ4)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "replication/log_source.h"
+#include "walwitness/lifetime.h"
+
+namespace walwitness {
+
+/// Copies a log range from other nodes into a LogStore, with pipelined reads and bounded memory.
+/// When a source fails, the next one continues from the same byte. Does not use the store's
+/// handlers.
+class LogFetcher {
+ public:
+  /// Copies from log.write_lsn to range.end_lsn, ignoring range.begin_lsn. range.end_lsn is marked
+  /// as a record boundary; if `is_archive` is set, so is the end of every part, which keeps the
+  /// progress across a crash for a log that is never appended to by a writer.
+  ///
+  /// `on_done` succeeds once the range is durable. After every source has failed at one position,
+  /// it fails with kLogNotRetained if each lacks the bytes, and otherwise with kUnavailable; the
+  /// log can then end inside a record. It may destroy the fetcher.
+  LogFetcher(EventLoop& loop, LogStore& log, ReadLog range, bool is_archive,
+             std::vector<std::unique_ptr<LogSource>> sources, Callback<void> on_done);
+
+ private:
+  void request_parts();
+  void receive_part(Lsn begin_lsn, Result<Bytes> data);
+  void switch_source(const Error& error);
+  void finish(const Status& status);
+
+  LogStore& log_;
+  ReadLog range_;
+  bool is_archive_;
+  std::vector<std::unique_ptr<LogSource>> sources_;
+  Callback<void> on_done_;
+  size_t source_index_ = 0;
+  /// Failures since the last appended part.
+  size_t failure_count_ = 0;
+  bool has_transient_failure_ = false;
+  std::string failure_messages_;
+  Lsn requested_lsn_;
+  /// Parts that arrived before an earlier one.
+  std::map<Lsn, Result<Bytes>> received_parts_;
+  /// Covers the reads from the current source.
+  Lifetime source_lifetime_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness
