@@ -1,0 +1,6 @@
+#pragma once
+
+#include "program/command_line.h"
+
+/// Each function adds one group of subcommands to the walwitness command.
+namespace walwitness {}  // namespace walwitness

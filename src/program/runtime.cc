@@ -1,0 +1,126 @@
+#include "program/runtime.h"
+
+#include <pthread.h>
+#include <semaphore.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "base/check.h"
+#include "base/logging.h"
+
+namespace walwitness {
+namespace {
+
+/// Turns signals into calls on a thread of its own, while it exists.
+class SignalThread {
+ public:
+  explicit SignalThread(std::function<void(int signal_number)> on_signal) {
+    sem_init(&semaphore, 0, 0);
+    struct sigaction action{};
+    action.sa_handler = [](int signal_number) {
+      pending_mask |= 1U << signal_number;
+      sem_post(&semaphore);
+    };
+    for (const int signal_number : kSignals) {
+      action.sa_flags = SA_RESTART | (signal_number == SIGHUP ? 0 : SA_RESETHAND);
+      sigaction(signal_number, &action, nullptr);
+    }
+    thread_ = std::jthread([on_signal = std::move(on_signal)](const std::stop_token& stop_token) {
+      const std::stop_callback wake_up(stop_token, [] { sem_post(&semaphore); });
+      while (!stop_token.stop_requested()) {
+        sem_wait(&semaphore);
+        const unsigned mask = pending_mask.exchange(0);
+        for (const int signal_number : kSignals) {
+          if (mask & (1U << signal_number)) on_signal(signal_number);
+        }
+      }
+    });
+  }
+  ~SignalThread() {
+    for (const int signal_number : kSignals) std::signal(signal_number, SIG_DFL);
+  }
+
+ private:
+  static constexpr std::array kSignals = {SIGHUP, SIGINT, SIGTERM};
+  static inline sem_t semaphore;
+  static inline std::atomic<unsigned> pending_mask;
+  std::jthread thread_;
+};
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) {
+  raise_open_file_limit();
+  auto runtime = std::make_unique<Runtime>();
+  runtime->loop_options_ = {.backend = options.io_backend, .poll_duration = options.poll_duration};
+  EtcdOptions etcd_options{.urls = options.etcd_urls};
+  const TlsFiles& tls = options.tls;
+  if (tls.ca_file.empty() != tls.certificate_file.empty() ||
+      tls.ca_file.empty() != tls.key_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--tls-ca, --tls-certificate and --tls-key must be set together");
+  }
+  if (!tls.ca_file.empty()) {
+    ASSIGN_OR_RETURN(runtime->loop_options_.tls, load_tls_context(tls));
+    etcd_options.tls = tls;
+  }
+  RETURN_IF_ERROR(runtime->add_loop("main"));
+  if (!options.etcd_urls.empty()) {
+    ASSIGN_OR_RETURN(runtime->registry_, create_etcd_registry(runtime->get_loop(), etcd_options));
+  }
+  return runtime;
+}
+
+Result<EventLoop*> Runtime::add_loop(std::string thread_name) {
+  ASSIGN_OR_RETURN(auto loop, create_system_loop(loop_options_));
+  return loops_.emplace_back(NamedLoop{std::move(loop), std::move(thread_name)}).loop.get();
+}
+
+Result<Registry*> Runtime::get_registry() {
+  if (registry_) return registry_.get();
+  return make_error(ErrorCode::kInvalidArgument,
+                    "no registry: pass --etcd URL or set WALWITNESS_ETCD");
+}
+
+Status Runtime::run(Task on_terminate) {
+  if (!on_terminate) on_terminate = [this] { stop(); };
+  const SignalThread signal_thread([this, on_terminate](int signal_number) {
+    get_loop().post(signal_number == SIGHUP ? [this] { reload_certificates(); } : on_terminate);
+  });
+  std::vector<std::jthread> threads;
+  for (size_t index = 1; index < loops_.size(); ++index) {
+    threads.emplace_back([&entry = loops_[index]](const std::stop_token& stop_token) {
+      pthread_setname_np(pthread_self(), entry.thread_name.c_str());
+      const std::stop_callback stop_loop(
+          stop_token, [&] { entry.loop->post([&loop = *entry.loop] { loop.stop(); }); });
+      entry.loop->run();
+    });
+  }
+  if (!exit_status_) loops_.front().loop->run();
+  return *std::exchange(exit_status_, std::nullopt);
+}
+
+void Runtime::stop(const Status& status) {
+  if (exit_status_) return;
+  exit_status_ = status;
+  loops_.front().loop->stop();
+}
+
+void Runtime::reload_certificates() {
+  if (!loop_options_.tls) return;
+  if (const Status status = reload_tls_context(*loop_options_.tls); !status) {
+    return log_error("keeping the current certificates: {}", status.error());
+  }
+  log_info("reloaded the certificates");
+}
+
+}  // namespace walwitness

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "program/command_line.h"
+#include "walwitness/registry.h"
+
+namespace walwitness {
+
+/// The options of every command that reaches other nodes.
+struct RuntimeOptions {
+  std::vector<std::string> etcd_urls;
+  TlsFiles tls;
+  bool is_insecure = false;
+  IoBackend io_backend = IoBackend::kEpoll;
+  Duration poll_duration{};
+};
+
+struct ServerOptions : RuntimeOptions {
+  /// The default is the host name.
+  std::string name;
+  std::string zone = "default";
+};
+
+/// Adds --etcd, --tls-* and --log-level.
+void add_runtime_options(CLI::App& command, RuntimeOptions& options);
+/// Also adds --config, --name, --zone, --insecure, --io-backend and --poll-duration.
+void add_server_options(CLI::App& command, ServerOptions& options);
+
+/// Refuses to listen outside loopback without TLS, unless --insecure was given.
+Status check_listen_address(const RuntimeOptions& options, const std::string& address);
+
+/// A process's event loops, TLS context and registry client. Objects that use them are destroyed
+/// after `run` has returned and before the runtime.
+class Runtime {
+ public:
+  static Result<std::unique_ptr<Runtime>> create(const RuntimeOptions& options);
+
+  /// The loop that `run` drives on the calling thread.
+  EventLoop& get_loop() { return *loops_.front().loop; }
+  /// Adds a loop, which gets its own thread during `run`.
+  Result<EventLoop*> add_loop(std::string thread_name);
+  /// Returns nullptr without --etcd.
+  Registry* find_registry() { return registry_.get(); }
+  Result<Registry*> get_registry();
+  /// Returns nullptr without TLS.
+  const std::shared_ptr<TlsContext>& get_tls_context() const { return loop_options_.tls; }
+
+  /// Runs every loop until `stop`, joins the threads and returns the status given to `stop`.
+  /// SIGTERM and SIGINT run `on_terminate` on the main loop, which by default stops with success; a
+  /// second signal ends the process. SIGHUP reloads the certificates.
+  Status run(Task on_terminate = {});
+  /// Call it on the main loop. The first status is kept.
+  void stop(const Status& status = {});
+
+ private:
+  struct NamedLoop {
+    std::unique_ptr<SystemLoop> loop;
+    std::string thread_name;
+  };
+
+  void reload_certificates();
+
+  LoopOptions loop_options_;
+  std::vector<NamedLoop> loops_;
+  std::unique_ptr<Registry> registry_;
+  std::optional<Status> exit_status_;
+};
+
+}  // namespace walwitness

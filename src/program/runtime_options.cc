@@ -1,0 +1,86 @@
+#include <arpa/inet.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/logging.h"
+#include "program/runtime.h"
+#include "walwitness/configuration.h"
+
+namespace walwitness {
+namespace {
+
+bool is_loopback_address(const std::string& address) {
+  const std::string host = address.substr(0, address.rfind(':'));
+  in_addr parsed{};
+  if (inet_pton(AF_INET, host.c_str(), &parsed) == 1) {
+    return ntohl(parsed.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  return host == "localhost" || host == "[::1]";
+}
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+CLI::Validator create_name_validator(const std::string& role) {
+  return {[role](const std::string& name) {
+            const Status status = validate_name(role, name);
+            return status ? std::string() : status.error().message;
+          },
+          ""};
+}
+
+}  // namespace
+
+void add_runtime_options(CLI::App& command, RuntimeOptions& options) {
+  command.add_option("--etcd", options.etcd_urls, "URLs of the etcd members, separated by commas")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->envname("WALWITNESS_ETCD");
+  command.add_option("--tls-ca", options.tls.ca_file, "PEM file of the certificate authority")
+      ->envname("WALWITNESS_TLS_CA");
+  command
+      .add_option("--tls-certificate", options.tls.certificate_file, "PEM file of the certificate")
+      ->envname("WALWITNESS_TLS_CERTIFICATE");
+  command
+      .add_option("--tls-key", options.tls.key_file, "PEM file of the certificate's private key")
+      ->envname("WALWITNESS_TLS_KEY");
+  add_choice_option<LogLevel>(command, "--log-level", set_log_level,
+                              {{"debug", LogLevel::kDebug},
+                               {"info", LogLevel::kInfo},
+                               {"warning", LogLevel::kWarning},
+                               {"error", LogLevel::kError}},
+                              "Lowest level that is logged");
+}
+
+void add_server_options(CLI::App& command, ServerOptions& options) {
+  add_config_option(command);
+  options.name = get_host_name();
+  command.add_option("--name", options.name, "Unique name of this node (default: the host name)")
+      ->check(create_name_validator("node"));
+  command.add_option("--zone", options.zone, "Nodes of one zone have a short round trip")
+      ->check(create_name_validator("zone"))
+      ->capture_default_str();
+  add_runtime_options(command, options);
+  command.add_flag("--insecure", options.is_insecure,
+                   "Allow listening outside loopback without TLS");
+  add_choice_option<IoBackend>(
+      command, "--io-backend", [&options](IoBackend backend) { options.io_backend = backend; },
+      {{"epoll", IoBackend::kEpoll}, {"io_uring", IoBackend::kIoUring}}, "Kernel I/O interface");
+  add_duration_option(command, "--poll-duration", options.poll_duration,
+                      "How long an event loop polls before it sleeps");
+}
+
+Status check_listen_address(const RuntimeOptions& options, const std::string& address) {
+  if (options.is_insecure || !options.tls.ca_file.empty() || is_loopback_address(address))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "address '{}' is not a loopback HOST:PORT; set --tls-ca, --tls-certificate and "
+                    "--tls-key, or pass --insecure",
+                    address);
+}
+
+}  // namespace walwitness
