@@ -1,0 +1,1 @@
+add_component(kv DEPENDS walwitness_protocol)

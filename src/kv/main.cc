@@ -1,0 +1,65 @@
+#include "base/check.h"
+#include "base/logging.h"
+#include "kv/server.h"
+#include "program/runtime.h"
+
+namespace walwitness {
+namespace {
+
+struct ProgramOptions {
+  ServerOptions process;
+  kv::ServerOptions server;
+};
+
+Status run_server(ProgramOptions options) {
+  DatabaseNodeOptions& node = options.server.node;
+  node.name = options.process.name;
+  node.zone = options.process.zone;
+  RETURN_IF_ERROR(check_listen_address(options.process, options.server.listen_address));
+  RETURN_IF_ERROR(check_listen_address(options.process, node.listen_address));
+  ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.process));
+  ASSIGN_OR_RETURN(Registry * registry, runtime->get_registry());
+  ASSIGN_OR_RETURN(const auto server,
+                   kv::Server::open(runtime->get_loop(), *registry, options.server,
+                                    [&](const Error& error) { runtime->stop(make_error(error)); }));
+  log_info("node {} of stream {} accepts clients on {}", node.name, node.stream,
+           server->get_address());
+  return runtime->run();
+}
+
+void add_options(CLI::App& program) {
+  auto options = std::make_shared<ProgramOptions>();
+  DatabaseNodeOptions& node = options->server.node;
+  add_server_options(program, options->process);
+  program.add_option("--stream", node.stream, "Stream that holds this database's log")->required();
+  program
+      .add_option("--data-directory", node.data_directory, "Directory of the log and checkpoints")
+      ->required();
+  program.add_option("--listen", options->server.listen_address, "HOST:PORT for Redis clients")
+      ->capture_default_str();
+  program.add_option("--peer-listen", node.listen_address, "HOST:PORT for other nodes")
+      ->capture_default_str();
+  program.add_option("--advertise", node.advertise_address,
+                     "HOST:PORT at which other nodes reach --peer-listen");
+  program.add_option("--advertise-client", node.client_address,
+                     "HOST:PORT at which clients reach --listen");
+  add_size_option(program, "--log-capacity", node.log_capacity_bytes,
+                  "Disk space of the log (default: from the available space)");
+  add_size_option(program, "--checkpoint-interval", node.checkpoint_interval_bytes,
+                  "Least amount of log between checkpoints");
+  add_choice_option<Compression>(
+      program, "--compression", [&node](Compression choice) { node.writer.compression = choice; },
+      {{"none", Compression::kNone}, {"lz4", Compression::kLz4}}, "Compression of log records");
+  add_duration_option(program, "--commit-timeout", options->server.commit_timeout,
+                      "How long a request waits before it is answered with TIMEOUT");
+  set_action(program, [options] { return run_server(*options); });
+}
+
+}  // namespace
+}  // namespace walwitness
+
+int main(int argument_count, char** arguments) {
+  return walwitness::run_program(argument_count, arguments, "walkv",
+                                 "A Redis-protocol store that commits through a witness",
+                                 walwitness::add_options);
+}

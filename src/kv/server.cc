@@ -1,0 +1,94 @@
+#include "kv/server.h"
+
+#include "base/check.h"
+#include "kv/session.h"
+
+namespace walwitness::kv {
+
+Server::Server(EventLoop& loop, ServerOptions options, std::function<void(const Error&)> on_failed)
+    : loop_(loop),
+      options_(std::move(options)),
+      on_failed_(std::move(on_failed)),
+      store_(options_.partition_count) {}
+
+Server::~Server() = default;
+
+Result<std::unique_ptr<Server>> Server::open(EventLoop& loop, Registry& registry,
+                                             const ServerOptions& options,
+                                             std::function<void(const Error&)> on_failed) {
+  std::unique_ptr<Server> server(new Server(loop, options, std::move(on_failed)));
+  ASSIGN_OR_RETURN(
+      server->listener_,
+      loop.get_network().listen(options.listen_address,
+                                std::bind_front(&Server::accept_connection, server.get())));
+  DatabaseNodeOptions node_options = options.node;
+  if (node_options.client_address.empty()) node_options.client_address = server->get_address();
+  StateMachine& state_machine = *server;
+  ASSIGN_OR_RETURN(server->node_, open_database_node(loop, registry, state_machine, node_options));
+  return server;
+}
+
+void Server::accept_connection(std::unique_ptr<Connection> connection) {
+  if (sessions_.size() >= options_.max_connection_count) {
+    return connection->send_copy(Reply().add_error("ERR max number of clients reached").get_text());
+  }
+  const uint64_t session_id = ++last_session_id_;
+  sessions_[session_id] = std::make_unique<Session>(*this, session_id, std::move(connection));
+}
+
+void Server::apply_record(Lsn end_lsn, std::string_view payload) {
+  if (has_failed_) return;
+  Reply reply;
+  if (const Status status = execute_commands(store_, payload, reply); !status) {
+    return handle_failure(
+        {status.error().code, fmt::format("cannot apply the record that ends at lsn={}: {}",
+                                          end_lsn, status.error().message)});
+  }
+  if (appended_writes_.empty() || appended_writes_.front().end_lsn != end_lsn) return;
+  complete_write(appended_writes_.front(), reply, true);
+  appended_writes_.pop_front();
+}
+
+void Server::complete_write(const AppendedWrite& write, const Reply& reply, bool is_executed) {
+  const auto session = sessions_.find(write.session_id);
+  if (session != sessions_.end())
+    session->second->complete_write(write.write_index, reply, is_executed);
+}
+
+void Server::fail_writes_above(Lsn end_lsn, std::string_view message) {
+  for (; !appended_writes_.empty() && appended_writes_.back().end_lsn > end_lsn;
+       appended_writes_.pop_back()) {
+    complete_write(appended_writes_.back(), Reply().add_error(message), false);
+  }
+}
+
+void Server::abandon_records(Lsn end_lsn) {
+  fail_writes_above(end_lsn,
+                    "READONLY this node is no longer the primary; the write was not executed");
+}
+
+void Server::clear_state() {
+  fail_writes_above(Lsn{}, "TIMEOUT this node is resyncing; the outcome of the write is unknown");
+  store_.clear();
+}
+
+void Server::handle_role_change(NodeRole role) {
+  if (has_failed_) return;
+  role_ = role;
+  wake_sessions();
+}
+
+void Server::handle_space_available() {
+  if (std::exchange(is_space_awaited_, false)) wake_sessions();
+}
+
+void Server::handle_failure(const Error& error) {
+  handle_role_change(NodeRole::kLoading);
+  if (!std::exchange(has_failed_, true)) on_failed_(error);
+}
+
+void Server::wake_sessions() {
+  for (const auto& [session_id, session] : sessions_) session->schedule_processing();
+}
+
+}  // namespace walwitness::kv

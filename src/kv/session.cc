@@ -1,0 +1,163 @@
+#include "kv/session.h"
+
+#include "base/check.h"
+
+namespace walwitness::kv {
+namespace {
+
+/// A connection is not read while it has more than this waiting to start, or waiting to be sent.
+constexpr size_t kMaxWaitingRequestCount = 4096;
+constexpr size_t kMaxWaitingRequestBytes = 4 * kMiB;
+constexpr size_t kMaxOutputBytes = 256 * kMiB;
+constexpr size_t kMaxPendingWriteCount = 65536;
+
+constexpr std::string_view kNotPrimaryError =
+    "READONLY this node is not the primary; the command was not executed";
+
+}  // namespace
+
+Session::Session(Server& server, uint64_t session_id, std::unique_ptr<Connection> connection)
+    : server_(server),
+      session_id_(session_id),
+      connection_(std::move(connection)),
+      deadline_timer_(server.loop_.create_timer([this] { handle_deadline(); })) {
+  connection_->set_handlers(
+      {.on_data = [this](const Bytes& data) { receive_data(data); },
+       .on_sent = [this] { process_requests(); },
+       .on_closed = [this](const Error&) { server_.sessions_.erase(uint64_t{session_id_}); }});
+  schedule_processing();
+}
+
+void Session::schedule_processing() {
+  has_seen_primary_ |= server_.role_ == NodeRole::kPrimary || server_.role_ == NodeRole::kSealed;
+  if (std::exchange(is_processing_scheduled_, true)) return;
+  server_.loop_.defer(lifetime_.guard([this] {
+    is_processing_scheduled_ = false;
+    process_requests();
+  }));
+}
+
+/// May destroy the session.
+void Session::process_requests() {
+  while (!requests_.empty() && connection_->get_queued_bytes() < kMaxOutputBytes &&
+         try_start_request(requests_.front())) {
+    request_bytes_ -= requests_.front().commands.size();
+    requests_.pop_front();
+    ++first_request_index_;
+  }
+  connection_->set_reading_paused(is_closing_ || requests_.size() > kMaxWaitingRequestCount ||
+                                  request_bytes_ > kMaxWaitingRequestBytes);
+  if (!pending_writes_.empty() || !requests_.empty()) {
+    if (deadline_timer_->is_started() || connection_->get_queued_bytes() >= kMaxOutputBytes) return;
+    const TimePoint deadline =
+        pending_writes_.empty() ? requests_.front().deadline : pending_writes_.front().deadline;
+    deadline_timer_->start(deadline - server_.loop_.get_time());
+  } else if (is_closing_ && connection_->get_queued_bytes() == 0) {
+    server_.sessions_.erase(uint64_t{session_id_});
+  }
+}
+
+bool Session::try_start_request(Request& request) {
+  if (request.access == Access::kNone) {
+    execute_request(request);
+    return true;
+  }
+  if (server_.role_ == NodeRole::kLoading) {
+    send_reply(Reply().add_error("LOADING this node is catching up; the command was not executed"));
+    return true;
+  }
+  return request.access == Access::kWrite ? try_append_write(request) : try_execute_read(request);
+}
+
+bool Session::try_append_write(Request& request) {
+  if (server_.role_ == NodeRole::kSealed) return try_expire_request(request, kNotPrimaryError);
+  if (pending_writes_.size() >= kMaxPendingWriteCount) return false;
+  if (server_.role_ == NodeRole::kPrimary && server_.node_->is_full()) {
+    server_.is_space_awaited_ = true;
+    return try_expire_request(request, "TIMEOUT earlier writes are not committing");
+  }
+  const Result<Lsn> end_lsn = server_.node_->append(request.commands);
+  if (!end_lsn) {
+    send_reply(end_lsn.error().code == ErrorCode::kNotPrimary
+                   ? Reply().add_error(kNotPrimaryError)
+                   : Reply().add_error(fmt::format("ERR {}", end_lsn.error())));
+    return true;
+  }
+  server_.appended_writes_.push_back(
+      {*end_lsn, session_id_, first_write_index_ + pending_writes_.size()});
+  pending_writes_.push_back({request.deadline, request.command_count});
+  return true;
+}
+
+bool Session::try_execute_read(Request& request) {
+  const bool needs_confirmation = has_seen_primary_ && !request.allows_stale_read &&
+                                  first_request_index_ >= confirmed_request_index_;
+  if (needs_confirmation && server_.role_ == NodeRole::kReplica) {
+    send_reply(Reply().add_error(
+        "READONLY this node is no longer the primary; send READONLY to read from it as a replica"));
+    return true;
+  }
+  if (needs_confirmation && server_.role_ == NodeRole::kPrimary) confirm_term();
+  if (!pending_writes_.empty()) return false;
+  if (needs_confirmation) {
+    return try_expire_request(request,
+                              "TIMEOUT the witness did not confirm that this node is the primary");
+  }
+  execute_request(request);
+  return true;
+}
+
+bool Session::try_expire_request(const Request& request, std::string_view message) {
+  if (server_.loop_.get_time() < request.deadline) return false;
+  send_reply(Reply().add_error(message));
+  return true;
+}
+
+void Session::execute_request(Request& request) {
+  if (request.command_count) request.reply.add_array(*request.command_count);
+  const Status status = execute_commands(server_.store_, request.commands, request.reply);
+  CHECK(status, "a validated command failed: {}", status.error());
+  send_reply(request.reply);
+}
+
+void Session::confirm_term() {
+  if (std::exchange(is_confirming_, true)) return;
+  server_.node_->confirm_term(lifetime_.guard(
+      [this, end_index = first_request_index_ + requests_.size()](const Status& status) {
+        is_confirming_ = false;
+        if (status) confirmed_request_index_ = end_index;
+        schedule_processing();
+      }));
+}
+
+void Session::send_reply(const Reply& reply) {
+  if (pending_writes_.empty()) return connection_->send_copy(reply.get_text());
+  pending_writes_.back().output += reply.get_text();
+}
+
+void Session::complete_write(uint64_t write_index, const Reply& reply, bool is_executed) {
+  if (write_index < first_write_index_) return;
+  PendingWrite& write = pending_writes_.at(write_index - first_write_index_);
+  write.is_complete = true;
+  write.output.insert(0, reply.get_text());
+  if (is_executed && write.command_count) {
+    write.output.insert(0, Reply().add_array(*write.command_count).get_text());
+  }
+  for (; !pending_writes_.empty() && pending_writes_.front().is_complete; ++first_write_index_) {
+    connection_->send_copy(pending_writes_.front().output);
+    pending_writes_.pop_front();
+  }
+  schedule_processing();
+}
+
+void Session::handle_deadline() {
+  while (!pending_writes_.empty() && pending_writes_.front().deadline <= server_.loop_.get_time()) {
+    complete_write(first_write_index_,
+                   Reply().add_error("TIMEOUT the write is not yet durable on both the primary and "
+                                     "the witness; its outcome is unknown"),
+                   false);
+  }
+  process_requests();
+}
+
+}  // namespace walwitness::kv

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <deque>
+
+#include "kv/commands.h"
+#include "kv/server.h"
+
+namespace walwitness::kv {
+
+/// One client connection. Requests take effect and are answered in order. Consecutive writes are
+/// appended without waiting for each other; a read waits for the connection's earlier writes.
+class Session {
+ public:
+  Session(Server& server, uint64_t session_id, std::unique_ptr<Connection> connection);
+
+  /// Answers the write, unless it has timed out. `is_executed` is false if `reply` is one error
+  /// for the whole request.
+  void complete_write(uint64_t write_index, const Reply& reply, bool is_executed);
+  /// Continues with the waiting requests later in this loop iteration.
+  void schedule_processing();
+
+ private:
+  /// A single command, or a whole transaction, that has not started.
+  struct Request {
+    Access access = Access::kNone;
+    /// Logged commands. With Access::kNone, an empty value means that `reply` is the answer.
+    std::string commands;
+    Reply reply;
+    /// Set for a transaction, whose replies form an array.
+    std::optional<size_t> command_count;
+    /// The value of READONLY when the request arrived.
+    bool allows_stale_read = false;
+    TimePoint deadline;
+  };
+  struct PendingWrite {
+    TimePoint deadline;
+    std::optional<size_t> command_count;
+    bool is_complete = false;
+    /// Its reply once complete, followed by the replies of later requests that needed no waiting.
+    std::string output;
+  };
+
+  void receive_data(const Bytes& data);
+  Status authorize_client();
+  void receive_command(std::string command);
+  bool receive_session_command();
+  void receive_exec();
+  void enqueue_request(Request request);
+  void enqueue_reply(Reply reply);
+  Reply describe_replication() const;
+
+  void process_requests();
+  /// These return false if the request has to wait.
+  bool try_start_request(Request& request);
+  bool try_append_write(Request& request);
+  bool try_execute_read(Request& request);
+  bool try_expire_request(const Request& request, std::string_view message);
+  void execute_request(Request& request);
+  void confirm_term();
+
+  void send_reply(const Reply& reply);
+  void handle_deadline();
+
+  Server& server_;
+  uint64_t session_id_;
+  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<Timer> deadline_timer_;
+  RequestParser parser_;
+  Arguments arguments_;
+
+  /// Set between MULTI and EXEC.
+  std::optional<Request> transaction_;
+  bool is_transaction_aborted_ = false;
+  bool allows_stale_read_ = false;
+  /// Once true, reads without READONLY are never answered by a replica.
+  bool has_seen_primary_ = false;
+  bool is_authorized_ = false;
+  bool is_closing_ = false;
+  bool is_processing_scheduled_ = false;
+
+  std::deque<Request> requests_;
+  size_t request_bytes_ = 0;
+  /// Requests and writes are numbered from 0. These are the numbers of the queues' first elements.
+  uint64_t first_request_index_ = 0;
+  uint64_t first_write_index_ = 0;
+  std::deque<PendingWrite> pending_writes_;
+  /// The term was confirmed after every request below this index had arrived.
+  uint64_t confirmed_request_index_ = 0;
+  bool is_confirming_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness::kv
