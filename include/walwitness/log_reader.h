@@ -32,6 +32,8 @@ class LogReader {
 
   /// Returns the end of the last delivered record.
   virtual Lsn get_applied_lsn() const = 0;
+  /// Follows a revision of the configuration that changes the witness's address.
+  virtual void set_witness_address(const std::string& address) = 0;
 };
 
 /// `log` is a prefix of configuration.history, and records are delivered from `applied_lsn`. The

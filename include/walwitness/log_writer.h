@@ -29,7 +29,8 @@ class LogWriter {
   struct Handlers {
     /// Records that end at or below `commit_lsn` are durable locally and on the witness.
     std::function<void(Lsn commit_lsn)> on_commit;
-    /// The witness refuses this term for good. Nothing more commits.
+    /// The witness refuses this term for good, or its log contradicts its acknowledgements
+    /// (kDataLoss). Nothing more commits.
     std::function<void(Error error)> on_fenced;
     /// Optional. The witness reported the replicas' positions.
     std::function<void(const std::vector<Slot>& slots)> on_slots;
@@ -39,7 +40,8 @@ class LogWriter {
 
   virtual ~LogWriter() = default;
 
-  /// Appends one record and returns its end. Fails with kLimitExceeded above kMaxRecordBytes.
+  /// Appends one record and returns its end. Fails with kLimitExceeded above kMaxRecordBytes, and
+  /// after on_fenced or on_failed with their error.
   virtual Result<Lsn> append(std::string_view payload) = 0;
   /// Returns true if the caller should wait for on_commit before it appends more.
   virtual bool is_full() const = 0;
@@ -50,6 +52,8 @@ class LogWriter {
   virtual void confirm_term(Callback<void> on_done) = 0;
   /// Returns the time since the last message from the witness, or since creation.
   virtual Duration get_witness_silence() const = 0;
+  /// Follows a revision of the configuration that changes the witness's address.
+  virtual void set_witness_address(const std::string& address) = 0;
 };
 
 /// `configuration` is active, and `log` is durable exactly through the start of its last timeline.

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "client/cached_log_store.h"
+#include "replication/record_format.h"
+
+namespace walwitness {
+
+/// Delivers a log's records that are committed and durable, in order: from the cache when caught
+/// up, and from the store otherwise. Does a bounded amount of work per loop iteration. Handlers are
+/// never invoked from inside a method, and may destroy the applier.
+class LogApplier {
+ public:
+  struct Handlers {
+    std::function<void(Lsn end_lsn, std::string_view payload)> on_record;
+    /// Follows each run of on_record.
+    std::function<void()> on_progress;
+    /// The next record is unreadable. Nothing more is delivered.
+    std::function<void(const Error& error)> on_failed;
+  };
+
+  LogApplier(EventLoop& loop, CachedLogStore& log, Lsn applied_lsn, Handlers handlers);
+
+  Lsn get_applied_lsn() const { return applied_lsn_; }
+  Lsn get_commit_lsn() const { return commit_lsn_; }
+  /// Returns the size of the records that can be delivered now.
+  uint64_t get_backlog_bytes() const { return get_limit_lsn() - applied_lsn_; }
+
+  /// Raises the end of the committed log, a record boundary that can lie beyond the local log.
+  void advance_commit_lsn(Lsn commit_lsn);
+  /// Must be called when the log's durable record boundary has advanced.
+  void schedule_delivery();
+
+ private:
+  Lsn get_limit_lsn() const;
+  void deliver_records();
+  /// Returns false if delivery failed or a handler destroyed the applier.
+  bool deliver_bytes(const Bytes& data);
+  void read_ahead();
+  void fail(const Error& error);
+
+  EventLoop& loop_;
+  CachedLogStore& log_;
+  /// Shared, so that a running handler survives the applier.
+  const std::shared_ptr<Handlers> handlers_;
+  Lsn applied_lsn_;
+  Lsn commit_lsn_;
+  /// Committed bytes that were read from the store. Starts at the decoder's next byte.
+  LogQueue input_;
+  /// Shared, so that a payload survives a handler that destroys the applier.
+  const std::shared_ptr<RecordDecoder> decoder_;
+  bool is_reading_ = false;
+  bool is_scheduled_ = false;
+  bool has_failed_ = false;
+  std::unique_ptr<Timer> resume_timer_;
+  std::unique_ptr<Timer> read_retry_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,100 @@
+#include "client/witness_session.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "base/units.h"
+
+namespace walwitness {
+namespace {
+
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(4);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kWarningInterval = std::chrono::seconds(10);
+
+}  // namespace
+
+WitnessSession::WitnessSession(EventLoop& loop, std::string description, std::string address,
+                               std::vector<ErrorCode> final_codes, Handlers handlers)
+    : loop_(loop),
+      description_(std::move(description)),
+      address_(std::move(address)),
+      final_codes_(std::move(final_codes)),
+      handlers_(std::move(handlers)),
+      timer_(loop.create_timer([this] { channel_ ? handle_tick() : connect(); })),
+      message_time_(loop.get_time()) {
+  timer_->start({});
+}
+
+void WitnessSession::set_address(const std::string& address) {
+  if (std::exchange(address_, address) == address || !timer_->is_started()) return;
+  stop();
+  timer_->start({});
+}
+
+void WitnessSession::set_reading_paused(bool is_paused) {
+  if (!is_open_ || is_paused == is_paused_) return;
+  is_paused_ = is_paused;
+  deadline_ = loop_.get_time() + kSessionTimeout;
+  channel_->set_reading_paused(is_paused);
+}
+
+void WitnessSession::stop() {
+  channel_.reset();
+  timer_->cancel();
+  is_open_ = is_paused_ = false;
+}
+
+void WitnessSession::connect() {
+  connect_time_ = loop_.get_time();
+  deadline_ = connect_time_ + kSessionTimeout;
+  timer_->start(kKeepaliveInterval);
+  channel_ = std::make_unique<Channel>(loop_, loop_.get_network().connect(address_));
+  channel_->set_handlers(
+      {.on_frame = [this](const Frame& frame) { receive_frame(frame); },
+       .on_closed = [this](Error error) { close_connection(std::move(error)); }});
+  handlers_.on_connecting(*channel_);
+}
+
+void WitnessSession::receive_frame(const Frame& frame) {
+  const Status status = is_open_ ? handlers_.on_frame(frame) : handlers_.on_open_response(frame);
+  if (!status) return close_connection(status.error());
+  is_open_ = true;
+  message_time_ = loop_.get_time();
+  deadline_ = message_time_ + kSessionTimeout;
+}
+
+void WitnessSession::handle_tick() {
+  if (!is_paused_ && loop_.get_time() >= deadline_) {
+    return close_connection({ErrorCode::kTimeout, fmt::format("no message within timeout={}",
+                                                              format_duration(kSessionTimeout))});
+  }
+  timer_->start(kKeepaliveInterval);
+  if (is_open_) handlers_.on_keepalive();
+}
+
+void WitnessSession::close_connection(Error error) {
+  const TimePoint now = loop_.get_time();
+  const bool was_open = is_open_;
+  stop();
+  if (std::ranges::count(final_codes_, error.code) > 0) {
+    const auto on_refused = handlers_.on_refused;
+    return on_refused(error);
+  }
+  // A session that fails right after each open keeps its backoff.
+  if (was_open && now - connect_time_ > kMaxRetryDelay) retry_delay_ = {};
+  // A witness can learn of a new term after its client does, so the first refusals are expected.
+  if ((was_open || retry_delay_ == kMaxRetryDelay) && now >= next_warning_time_) {
+    next_warning_time_ = now + kWarningInterval;
+    log_warning("{}: reconnecting to the witness at {}: {}", description_, address_, error);
+  }
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+  timer_->start(retry_delay_ - Duration(loop_.generate_random() % (retry_delay_.count() / 2)));
+}
+
+Status refuse_frame(const Frame& frame) {
+  return make_error(ErrorCode::kProtocolError, "the witness sent unexpected message type={}",
+                    static_cast<int>(frame.type));
+}
+
+}  // namespace walwitness
