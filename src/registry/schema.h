@@ -41,7 +41,13 @@ struct StreamRecord {
   std::optional<PendingConfiguration> pending;
   /// A tombstone: nodes discard the stream and refuse terms up to claimed_term.
   bool is_deleted = false;
-  WALWITNESS_FIELDS(active, claimed_term, pending, is_deleted)
+  /// Registry revision at which the stream was created, or 0 until its first claim. Orders
+  /// concurrent creations, so that each can tell where the earlier ones will be placed.
+  uint64_t creation_revision = 0;
+  /// The witness is outside the primary's zone only because no host there was usable.
+  bool is_placement_temporary = false;
+  WALWITNESS_FIELDS(active, claimed_term, pending, is_deleted, creation_revision,
+                    is_placement_temporary)
 };
 
 enum class NodeKind : uint8_t { kWitness, kDatabase };
