@@ -1,0 +1,1 @@
+add_component(controller DEPENDS walwitness_registry)

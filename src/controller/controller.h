@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/histogram.h"
+#include "controller/reconfiguration_options.h"
+#include "walwitness/registry.h"
+
+namespace walwitness {
+
+struct ControllerOptions {
+  std::string name = "controller";
+  /// If false, no replica is promoted and no witness is replaced, except to finish what an
+  /// operator began. Restarted members are still reconfigured in place.
+  bool is_auto_failover_enabled = true;
+  /// A primary that is silent for this long has failed. The poll interval, the timeout for log
+  /// hosts and the backoff delays are multiples of it.
+  Duration failure_timeout = std::chrono::seconds(1);
+  /// etcd raises a value below 2 s.
+  Duration lease_time_to_live = std::chrono::seconds(2);
+  size_t max_reconfiguration_count = 256;
+  /// Limit of concurrent probes, and separately of concurrent edits and notifications.
+  size_t max_request_count = 512;
+  ReconfigurationOptions reconfiguration;
+};
+
+struct CauseStatistics {
+  uint64_t activated_count = 0;
+  /// Ended before a claim, so that nothing was fenced.
+  uint64_t refused_count = 0;
+  /// Ended with an error after a claim.
+  uint64_t failed_count = 0;
+  /// Another controller or an operator changed the stream first.
+  uint64_t superseded_count = 0;
+  /// From the decision until the members were notified, for activated reconfigurations.
+  Histogram duration_microseconds;
+};
+
+struct ControllerStatistics {
+  bool is_leader = false;
+  /// How often this controller became the leader.
+  uint64_t leadership_count = 0;
+  uint64_t stream_count = 0;
+  uint64_t host_count = 0;
+  uint64_t unreachable_host_count = 0;
+  uint64_t running_reconfiguration_count = 0;
+  uint64_t edit_count = 0;
+  std::map<Cause, CauseStatistics> reconfigurations;
+};
+
+/// Detects failures and reconfigures streams while it holds the leader lease. Keeps no state of its
+/// own, and may be destroyed at any time.
+class Controller {
+ public:
+  virtual ~Controller() = default;
+
+  virtual ControllerStatistics get_statistics() const = 0;
+  /// Starts nothing new, lets running reconfigurations finish and releases the leadership, so that
+  /// a standby need not wait for the lease to expire.
+  virtual void stop(Task on_stopped) = 0;
+};
+
+std::unique_ptr<Controller> create_controller(EventLoop& loop, Registry& registry,
+                                              const ControllerOptions& options);
+
+}  // namespace walwitness

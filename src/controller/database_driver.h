@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "protocol/status_messages.h"
+#include "walwitness/event_loop.h"
+
+namespace walwitness {
+
+/// Where a new stream begins.
+struct StreamOrigin {
+  SystemId system_id;
+  /// The first timeline starts here, and so does the witness's log.
+  Lsn start_lsn;
+  /// Passed to the first witness as Synchronize::adapter_metadata.
+  std::string adapter_metadata;
+};
+
+/// Everything that controllers and operator commands do to the database nodes of one DatabaseKind.
+/// Each method has the contract of the message in protocol/messages.h that it stands for, completes
+/// within `timeout`, and may run concurrently with any other. Arguments are valid only during the
+/// call. Callbacks are never invoked from inside a method or after destruction, and may destroy
+/// the driver. A node that cannot be reached gives kUnavailable or kTimeout.
+class DatabaseDriver {
+ public:
+  virtual ~DatabaseDriver() = default;
+
+  /// Chooses the origin of a stream whose `configuration` has term 0. It is called before each
+  /// attempt to activate the first term, and must keep configuration.system_id unless that is 0.
+  virtual void choose_origin(const Configuration& configuration, Duration timeout,
+                             Callback<StreamOrigin> on_done) = 0;
+
+  /// The positions in the response must use the terms of configuration.history. A node is
+  /// promoted only if both its system_id and its commit_position belong to the configuration.
+  virtual void get_status(const Configuration& configuration, const Member& node, Duration timeout,
+                          Callback<DatabaseStatus> on_done) = 0;
+
+  /// Sent to the active primary, and to replicas if data loss is allowed. The primary's response
+  /// alone fixes the end of the log if it has the configured incarnation and is_log_intact, so
+  /// the primary must then acknowledge nothing above the reported flush_lsn in the old term.
+  virtual void seal(const Member& node, const Seal& request, Duration timeout,
+                    Callback<SealResponse> on_done) = 0;
+
+  /// Sent to the new primary, which can be the active one, and repeated until it is complete.
+  /// The incarnation in the last response becomes the configured one.
+  virtual void synchronize(const Member& node, const Synchronize& request, Duration timeout,
+                           Callback<SynchronizeResponse> on_done) = 0;
+
+  /// Sent to the primary and each replica after an activation or an edit, and again while the
+  /// witness reports the node as disconnected.
+  virtual void apply_configuration(const Member& node, const Configuration& configuration,
+                                   Duration timeout, Callback<void> on_done) = 0;
+
+  virtual void request_resync(const Member& node, const Configuration& configuration,
+                              Duration timeout, Callback<void> on_done) = 0;
+};
+
+/// Drivers for database kinds other than kNative, whose driver is built in.
+using DriverFactories =
+    std::map<DatabaseKind, std::function<std::unique_ptr<DatabaseDriver>(EventLoop& loop)>>;
+
+}  // namespace walwitness

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/reconfiguration_options.h"
+#include "walwitness/registry.h"
+
+namespace walwitness {
+
+struct OperatorOptions {
+  /// How long a command is repeated after conflicts and unreachable nodes.
+  Duration retry_timeout = std::chrono::seconds(5);
+  /// How many streams a drain moves at once.
+  size_t drain_concurrency = 8;
+  ReconfigurationOptions reconfiguration;
+  /// Optional. Receives one line per step, and must not destroy the Operator.
+  std::function<void(const std::string& message)> on_progress;
+};
+
+struct CreateStreamRequest {
+  std::string stream;
+  /// Database nodes that have a NodeRecord for this stream.
+  std::string primary;
+  std::vector<std::string> replicas;
+  /// Empty selects the least loaded host in the primary's zone.
+  std::string log_host;
+  uint64_t retention_cap_bytes = 0;
+  bool require_replica = true;
+  DatabaseKind database = DatabaseKind::kNative;
+  std::map<std::string, std::string> settings;
+};
+
+/// Fields without a value stay unchanged.
+struct SetStreamRequest {
+  std::string stream;
+  std::optional<uint64_t> retention_cap_bytes;
+  std::optional<bool> require_replica;
+};
+
+struct PromoteRequest {
+  std::string stream;
+  /// Empty selects the most advanced usable replica.
+  std::string primary;
+  /// Accepts the log of a restarted member although the other member is unreachable.
+  bool trust_disk = false;
+  /// Accepts the longest surviving log although it may lack committed records.
+  bool allow_data_loss = false;
+};
+
+struct ReplicaRequest {
+  std::string stream;
+  std::string replica;
+  /// Permits removing or resyncing the last usable replica of a stream that requires one.
+  bool force = false;
+};
+
+/// The operator's commands. They need no controller, and any number may run at once. Destruction
+/// abandons them, and a controller finishes what they had claimed. A callback may destroy the
+/// Operator. Those that return a Configuration complete once it is active.
+class Operator {
+ public:
+  virtual ~Operator() = default;
+
+  virtual void create_stream(CreateStreamRequest request, Callback<Configuration> on_done) = 0;
+  virtual void set_stream(SetStreamRequest request, Callback<Configuration> on_done) = 0;
+  virtual void delete_stream(std::string stream, Callback<void> on_done) = 0;
+
+  virtual void add_replica(ReplicaRequest request, Callback<Configuration> on_done) = 0;
+  virtual void remove_replica(ReplicaRequest request, Callback<Configuration> on_done) = 0;
+  /// Completes once the replica has accepted the request.
+  virtual void resync_replica(ReplicaRequest request, Callback<void> on_done) = 0;
+
+  virtual void promote(PromoteRequest request, Callback<Configuration> on_done) = 0;
+  virtual void move_stream(std::string stream, std::string host,
+                           Callback<Configuration> on_done) = 0;
+  /// Excludes `host` from placement, and completes once no configuration lists it.
+  virtual void drain_host(std::string host, Callback<void> on_done) = 0;
+  virtual void cancel_drain(std::string host, Callback<void> on_done) = 0;
+};
+
+std::unique_ptr<Operator> create_operator(EventLoop& loop, Registry& registry,
+                                          const OperatorOptions& options = {});
+
+}  // namespace walwitness

@@ -1,0 +1,16 @@
+#include "controller/reconfiguration_options.h"
+
+#include <array>
+
+namespace walwitness {
+
+std::string_view get_cause_name(Cause cause) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"create", "promote", "move", "drain", "primary_failed", "primary_restarted",
+       "witness_failed", "witness_stale", "link_failed", "not_serving", "unfinished",
+       "return_to_zone"});
+  static_assert(kNames.size() == static_cast<size_t>(Cause::kReturnToZone) + 1);
+  return kNames.at(static_cast<size_t>(cause));
+}
+
+}  // namespace walwitness
