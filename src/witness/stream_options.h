@@ -1,0 +1,31 @@
+#pragma once
+
+#include "walwitness/types.h"
+
+namespace walwitness {
+
+/// Sizes and intervals that apply to every stream of a witness. See docs/retention.md.
+struct StreamOptions {
+  /// Host-wide memory for log that is not durable yet. Each serving stream's credit window is an
+  /// equal share of it, within the two bounds below.
+  uint64_t window_budget_bytes = 512 * kMiB;
+  uint64_t min_window_bytes = 64 * kKiB;
+  uint64_t max_window_bytes = 4 * kMiB;
+  /// Largest disk read for a replica, and the send queue size at which forwarding to it pauses.
+  uint64_t read_bytes = kMiB;
+  /// Slot positions are saved, and log is released, after this much progress or this much time.
+  uint64_t slot_save_bytes = 8 * kMiB;
+  Duration slot_save_interval = std::chrono::milliseconds(500);
+  /// A throttled stream is granted its remaining headroom over this time.
+  Duration throttle_horizon = std::chrono::seconds(2);
+  /// How long a stream is throttled for a replica's second resync attempt before the slot breaks
+  /// again. Doubles with each further attempt.
+  Duration resync_throttle_duration = std::chrono::seconds(1);
+  Duration backfill_retry_interval = std::chrono::milliseconds(500);
+  /// A slot breaks after its backfill has made no progress for this long.
+  Duration backfill_timeout = std::chrono::hours(1);
+  /// The log of a retired stream is deleted after it was unlisted and unused for this long.
+  Duration retired_grace_period = std::chrono::seconds(30);
+};
+
+}  // namespace walwitness
