@@ -1,0 +1,1 @@
+add_component(environment DEPENDS walwitness_base)

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "tests/environment/random.h"
+
+namespace walwitness::simulation {
+
+inline constexpr uint64_t kSectorBytes = 512;
+inline constexpr uint64_t kPageBytes = 4096;
+
+/// The content of a file, in the page cache and on the medium. Copies share unchanged pages.
+class Inode {
+ public:
+  uint64_t get_size() const { return cached_.size; }
+  size_t read(uint64_t offset, std::span<char> target) const;
+  /// Changes the page cache only.
+  void write(uint64_t offset, std::string_view data);
+  void extend(uint64_t size) { cached_.size = std::max(cached_.size, size); }
+
+  void sync();
+  void sync_range(uint64_t offset, uint64_t size);
+  /// Writes each dirty sector back with `probability`, in any of its unsynced versions, and marks
+  /// every page clean, as Linux does after a failed fsync.
+  void sync_partially(Random& random, double probability);
+  /// Replaces the page cache with the content of the medium.
+  void drop_cache();
+
+  /// Changes both copies. Requires offset < get_size().
+  void flip_bit(uint64_t offset, unsigned bit_index);
+  /// Returns the offsets of the pages that have a byte other than zero.
+  std::vector<uint64_t> list_written_pages() const;
+
+ private:
+  using Page = std::array<char, kPageBytes>;
+  /// nullptr is a page of zeros.
+  using PagePointer = std::shared_ptr<const Page>;
+
+  struct Content {
+    const Page& get_page(uint64_t index) const;
+    void set_page(uint64_t index, PagePointer page);
+
+    std::map<uint64_t, PagePointer> pages;
+    uint64_t size = 0;
+  };
+
+  Content cached_;
+  Content durable_;
+  /// The unsynced versions of each page, oldest first.
+  std::map<uint64_t, std::vector<PagePointer>> dirty_pages_;
+};
+
+}  // namespace walwitness::simulation

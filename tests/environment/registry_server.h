@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "tests/environment/scheduler.h"
+#include "walwitness/registry.h"
+
+namespace walwitness::simulation {
+
+class Loop;
+class Machine;
+
+struct RegistryOptions {
+  /// One-way latency between a client and the registry.
+  DurationRange latency{std::chrono::microseconds(200), std::chrono::milliseconds(2)};
+  /// Added to the latency of each watch notification after the first.
+  DurationRange watch_delay{};
+  Duration request_timeout = std::chrono::seconds(2);
+  /// Probability that a request reports kTimeout or kUnavailable. It is then dropped, executed, or
+  /// executed up to request_timeout after the error was reported.
+  double failure_probability = 0;
+};
+
+/// A linearizable store with the semantics of etcd.
+class RegistryServer {
+ public:
+  explicit RegistryServer(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  RegistryOptions options;
+  /// Optional. Invoked inside each change of a key; a deleted key has revision 0.
+  std::function<void(const RegistryEntry&)> on_change;
+
+  /// Both act at once, regardless of faults.
+  std::vector<RegistryEntry> read(const std::string& key, Registry::Match match) const;
+  Result<int64_t> write(const RegistryWrite& request);
+
+  void set_available(bool is_available) { is_available_ = is_available; }
+  void set_partitioned(const Machine& machine, bool is_partitioned);
+  /// Ends the outage and all partitions.
+  void heal_all();
+  void expire_leases();
+
+  // The remaining members serve Process and the Registry implementation.
+
+  std::unique_ptr<Registry> create_client(Loop& loop);
+  bool is_reachable(const Machine& machine) const;
+  int64_t get_revision() const { return revision_; }
+  /// Returns the matching keys that changed after `revision`, in revision order.
+  std::vector<RegistryEntry> list_changes(const std::string& key, Registry::Match match,
+                                          int64_t revision) const;
+  /// Runs `task` once, inside the next change of any key.
+  void wait_for_change(Task task) { change_waiters_.push_back(std::move(task)); }
+  int64_t grant_lease(Duration time_to_live);
+  Status renew_lease(int64_t lease_id);
+
+ private:
+  struct Entry {
+    /// nullopt for a deleted key.
+    std::optional<std::string> value;
+    int64_t revision = 0;
+    int64_t lease_id = 0;
+  };
+  struct Lease {
+    Duration time_to_live;
+    TimePoint deadline;
+  };
+
+  void change_key(const std::string& key, std::optional<std::string> value, int64_t lease_id);
+  void expire_lease(int64_t lease_id);
+
+  Scheduler& scheduler_;
+  std::map<std::string, Entry> entries_;
+  int64_t revision_ = 1;
+  std::map<int64_t, Lease> leases_;
+  int64_t last_lease_id_ = 0;
+  std::vector<Task> change_waiters_;
+  bool is_available_ = true;
+  std::set<const Machine*> partitioned_machines_;
+};
+
+}  // namespace walwitness::simulation
