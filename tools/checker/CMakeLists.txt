@@ -1,0 +1,1 @@
+add_component(checker DEPENDS walwitness_base)
