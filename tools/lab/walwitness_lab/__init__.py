@@ -1,0 +1,1 @@
+"""Runs a walwitness cluster on one machine. See docs/lab.md."""

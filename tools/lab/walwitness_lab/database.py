@@ -1,0 +1,39 @@
+"""The interface behind which a lab runs one kind of database."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+
+from .model import Lab, Node
+from .processes import Command
+
+
+class Database(ABC):
+    """The check methods raise LabError or OSError while the node is not ready."""
+
+    has_peer_port: bool
+    """Whether other nodes connect to a different port than clients do."""
+    registers_itself: bool
+    """Whether a node writes its own record to the registry."""
+
+    def __init__(self, lab: Lab) -> None:
+        self.lab = lab
+
+    @abstractmethod
+    def prepare_command(self, node: Node) -> Command:
+        """Returns the command that runs `node` on whatever its data directory holds."""
+
+    @abstractmethod
+    def create_stream(self, primary: Node, replicas: Sequence[Node], host: Node) -> None:
+        """Creates the stream of running nodes. Called for several streams at once."""
+
+    @abstractmethod
+    def add_replica(self, node: Node) -> None:
+        """Adds a running node to its stream."""
+
+    @abstractmethod
+    def check_commit(self, node: Node) -> None:
+        """Commits a transaction that leaves no data behind."""
+
+    @abstractmethod
+    def check_read(self, node: Node) -> None:
+        """Reads from a replica."""

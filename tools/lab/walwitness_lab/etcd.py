@@ -1,0 +1,94 @@
+"""The lab's etcd members, one per region."""
+
+import http.client
+import json
+from pathlib import Path
+from typing import Any
+
+from .model import NODE_HOST, PROXY_HOST, Lab, LabError, Node
+from .processes import Command, get_process_state
+from .waiting import wait_until_ready
+
+
+def get_client_url(member: Node) -> str:
+    return f"http://{member.client_address}"
+
+
+def get_peer_url(member: Node) -> str:
+    """etcd bypasses the redirect library, so members advertise the proxy to each other."""
+    return f"http://{PROXY_HOST}:{member.peer_port}"
+
+
+def get_client_urls(lab: Lab, region: str) -> str:
+    """Returns the comma-separated URLs of all members, with the member of `region` first."""
+    members = sorted(lab.select_nodes("etcd"), key=lambda member: member.region != region)
+    return ",".join(map(get_client_url, members))
+
+
+def has_data(member: Node) -> bool:
+    return any(Path(member.data_directory).glob("member/wal/*.wal"))
+
+
+def build_etcd_command(lab: Lab, member: Node, is_joining: bool) -> Command:
+    members = lab.select_nodes("etcd")
+    round_trip_ms = round(1000 * (lab.options.region_rtt + lab.options.region_jitter))
+    heartbeat_ms = max(100, round_trip_ms)
+    flags = {
+        "name": member.name,
+        "data-dir": member.data_directory,
+        "listen-client-urls": get_client_url(member),
+        "advertise-client-urls": get_client_url(member),
+        "listen-peer-urls": f"http://{member.peer_address}",
+        "initial-advertise-peer-urls": get_peer_url(member),
+        "initial-cluster": ",".join(f"{peer.name}={get_peer_url(peer)}" for peer in members),
+        "initial-cluster-token": lab.identifier,
+        "initial-cluster-state": "existing" if is_joining else "new",
+        "heartbeat-interval": heartbeat_ms,
+        "election-timeout": min(10 * heartbeat_ms, 50000),
+        "pre-vote": "true",
+        "auto-compaction-retention": "1h",
+        "logger": "zap",
+    }
+    return Command(["etcd", *(f"--{name}={value}" for name, value in flags.items())])
+
+
+def send_request(member: Node, path: str, body: dict[str, Any]) -> Any:
+    connection = http.client.HTTPConnection(NODE_HOST, member.client_port, timeout=5)
+    try:
+        connection.request("POST", f"/v3/{path}", json.dumps(body))
+        response = connection.getresponse()
+        text = response.read().decode()
+    except http.client.HTTPException as error:
+        raise LabError(f"{member.name}: {path}: {error!r}") from None
+    finally:
+        connection.close()
+    if response.status != http.HTTPStatus.OK:
+        raise LabError(f"{member.name}: {path}: {text.strip()}")
+    return json.loads(text)
+
+
+def count_registered_nodes(member: Node) -> int:
+    # Base64 of "/walwitness/nodes/" and of its successor "/walwitness/nodes0".
+    key_range = {"key": "L3dhbHdpdG5lc3Mvbm9kZXMv", "range_end": "L3dhbHdpdG5lc3Mvbm9kZXMw"}
+    return int(send_request(member, "kv/range", key_range | {"count_only": True}).get("count", 0))
+
+
+def replace_member(lab: Lab, member: Node) -> None:
+    """Gives a member that lost its data a new identity; Raft forbids it to vote under the old."""
+    peers = [peer for peer in lab.select_nodes("etcd") if peer is not member]
+    for peer in peers:
+        if get_process_state(lab, peer.name) != "running":
+            raise LabError(f"{member.name} has no data and can rejoin only while {peer.name} runs")
+    peer_urls = [get_peer_url(member)]
+
+    def update_membership() -> None:
+        for entry in send_request(peers[0], "cluster/member/list", {})["members"]:
+            if entry["peerURLs"] == peer_urls:
+                if "name" not in entry:
+                    return
+                send_request(peers[0], "cluster/member/remove", {"ID": entry["ID"]})
+        send_request(peers[0], "cluster/member/add", {"peerURLs": peer_urls})
+
+    wait_until_ready(lab, peers[0], update_membership)
+    # The joining member validates its peer list against whichever peer answers first.
+    wait_until_ready(lab, peers[1], lambda: count_registered_nodes(peers[1]))

@@ -1,0 +1,50 @@
+"""Runs walkv as the lab's database."""
+
+import socket
+from collections.abc import Sequence
+
+from .database import Database
+from .model import NODE_HOST, PROGRAM_DIRECTORY, LabError, Node
+from .processes import Command
+from .product import MIB, build_server_flags, get_stream_flags, run_operator_command
+
+PROBE_KEY = "walwitness-lab:probe"
+
+
+class KvDatabase(Database):
+    has_peer_port = True
+    registers_itself = True
+
+    def prepare_command(self, node: Node) -> Command:
+        defaults = {
+            "stream": node.stream,
+            "listen": node.client_address,
+            "peer-listen": node.peer_address,
+            "data-directory": node.data_directory,
+            "log-capacity": max(self.lab.options.capacity, 1024 * MIB),
+        }
+        flags = build_server_flags(self.lab, node, defaults, self.lab.options.database_flags)
+        return Command([str(PROGRAM_DIRECTORY / "walkv"), *flags])
+
+    def create_stream(self, primary: Node, replicas: Sequence[Node], host: Node) -> None:
+        flags = get_stream_flags(self.lab, primary, replicas, host)
+        run_operator_command(self.lab, "stream", "create", str(primary.stream), *flags)
+
+    def add_replica(self, node: Node) -> None:
+        run_operator_command(self.lab, "replica", "add", str(node.stream), node.name)
+
+    def check_commit(self, node: Node) -> None:
+        commands = ["MULTI", f"SET {PROBE_KEY} 1", f"DEL {PROBE_KEY}", "EXEC"]
+        check_replies(node, commands, ["+OK", "+QUEUED", "+QUEUED", "*2", "+OK", ":1"])
+
+    def check_read(self, node: Node) -> None:
+        check_replies(node, ["READONLY", f"GET {PROBE_KEY}"], ["+OK", "$-1"])
+
+
+def check_replies(node: Node, commands: Sequence[str], expected_lines: Sequence[str]) -> None:
+    with socket.create_connection((NODE_HOST, node.client_port or 0), timeout=10) as connection:
+        connection.sendall("".join(f"{command}\r\n" for command in commands).encode())
+        with connection.makefile("r") as reader:
+            for expected_line in expected_lines:
+                if (line := reader.readline().strip()) != expected_line:
+                    raise LabError(f"{list(commands)} returned '{line}', not '{expected_line}'")

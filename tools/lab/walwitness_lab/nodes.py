@@ -1,0 +1,157 @@
+"""Defines, starts and stops single nodes."""
+
+import os
+import shutil
+import signal
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from . import etcd, product
+from .database import Database
+from .kv_database import KvDatabase
+from .link_table import NODE_CAPACITY, LinkTable
+from .model import LIBRARY_DIRECTORY, Lab, LabError, Node
+from .ports import is_listening
+from .processes import (
+    Command,
+    find_process,
+    get_process_state,
+    signal_nodes,
+    spawn_process,
+    wait_for_exits,
+)
+from .waiting import require_alive, wait_until_ready
+
+DATABASES: dict[str, Callable[[Lab], Database]] = {"kv": KvDatabase}
+REDIRECT_LIBRARY = "libwalwitness-redirect.so"
+EXIT_GRACE_SECONDS = 5
+CONTROLLER_STARTUP_SECONDS = 0.2
+
+
+def get_database(lab: Lab) -> Database:
+    return DATABASES[lab.options.database](lab)
+
+
+def define_node(lab: Lab, name: str, kind: str, region: str, stream: str | None = None) -> Node:
+    """Appends a node without ports to `lab`."""
+    if len(lab.nodes) + 1 >= NODE_CAPACITY:
+        raise LabError(f"a lab has at most {NODE_CAPACITY - 1} nodes")
+    parents = {
+        "witness": lab.options.witness_directory,
+        lab.options.database: lab.options.database_directory,
+    }
+    parent = parents.get(kind)
+    data_directory = (lab.get_external_directory(parent) if parent else lab.directory) / "data"
+    lab.nodes.append(
+        Node(name, kind, region, len(lab.nodes) + 1, str(data_directory / name), stream)
+    )
+    return lab.nodes[-1]
+
+
+def define_database_node(lab: Lab, stream: str, region: str) -> Node:
+    count = sum(node.stream == stream and node.region == region for node in lab.nodes)
+    name = f"{stream}-{region}-{count}" if count else f"{stream}-{region}"
+    return define_node(lab, name, lab.options.database, region, stream)
+
+
+def count_ports(lab: Lab, node: Node) -> int:
+    if node.stream:
+        return 2 if get_database(lab).has_peer_port else 1
+    return {"etcd": 2, "witness": 1, "controller": 0}[node.kind]
+
+
+def assign_ports(lab: Lab, node: Node) -> None:
+    port_count = count_ports(lab, node)
+    if port_count > len(lab.free_ports):
+        raise LabError(f"no reserved port is left for {node.name}; start with more --replicas")
+    if ports := [lab.free_ports.pop() for _ in range(port_count)]:
+        node.client_port, node.peer_port = ports[0], ports[-1]
+
+
+def spawn_node(lab: Lab, node: Node, is_joining_etcd: bool = False) -> None:
+    table = LinkTable(lab)
+    Path(node.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
+    if node.kind == "etcd":
+        command = etcd.build_etcd_command(lab, node, is_joining_etcd)
+        table.set_etcd_member(node, spawn_process(lab, node.name, command))
+        return
+    if node.kind == "witness":
+        (lab.runtime_directory / node.name).mkdir(exist_ok=True)
+        command = product.build_witness_command(lab, node)
+    elif node.kind == "controller":
+        command = product.build_controller_command(lab, node)
+    else:
+        command = get_database(lab).prepare_command(node)
+    add_redirect_environment(lab, node, command)
+    spawn_process(lab, node.name, command)
+
+
+def add_redirect_environment(lab: Lab, node: Node, command: Command) -> None:
+    def prepend_entry(variable: str, entry: str) -> str:
+        return ":".join(filter(None, (entry, os.environ.get(variable))))
+
+    command.environment = {
+        # LD_PRELOAD cannot hold a path with spaces.
+        "LD_PRELOAD": prepend_entry("LD_PRELOAD", REDIRECT_LIBRARY),
+        "LD_LIBRARY_PATH": prepend_entry("LD_LIBRARY_PATH", str(LIBRARY_DIRECTORY)),
+        "ASAN_OPTIONS": prepend_entry("ASAN_OPTIONS", "verify_asan_link_order=0"),
+        "WALWITNESS_LAB_LINK_TABLE": str(lab.link_table_path),
+        "WALWITNESS_LAB_NODE_INDEX": str(node.index),
+    } | command.environment
+
+
+def wait_until_listening(lab: Lab, node: Node) -> None:
+    def check_port() -> None:
+        if node.client_port and not is_listening(node.client_port):
+            raise LabError(f"{node.client_address} accepts no connection")
+
+    wait_until_ready(lab, node, check_port)
+
+
+def restart_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
+    for node in nodes:
+        # A process that was just killed needs a moment to exit.
+        process = find_process(lab, node.name)
+        if process and not process.wait_for_exit(EXIT_GRACE_SECONDS):
+            raise LabError(f"{node.name} is still {process.get_state()} with pid={process.pid}")
+    has_etcd_data = any(map(etcd.has_data, lab.select_nodes("etcd")))
+    for node in nodes:
+        is_joining_etcd = node.kind == "etcd" and has_etcd_data and not etcd.has_data(node)
+        if is_joining_etcd:
+            etcd.replace_member(lab, node)
+        spawn_node(lab, node, is_joining_etcd)
+    if any(node.client_port is None for node in nodes):
+        time.sleep(CONTROLLER_STARTUP_SECONDS)
+    for node in nodes:
+        wait_until_listening(lab, node)
+        require_alive(lab, node.name)
+
+
+def stop_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
+    processes = [process for node in nodes if (process := find_process(lab, node.name))]
+    for process in processes:
+        process.send_signal(signal.SIGTERM)
+    signal_nodes(lab, [node.name for node in nodes], signal.SIGCONT)
+    wait_for_exits(lab, processes)
+
+
+def pause_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
+    def check_paused() -> None:
+        if get_process_state(lab, node.name) != "paused":
+            raise LabError("SIGSTOP has not taken effect")
+
+    signal_nodes(lab, [node.name for node in nodes], signal.SIGSTOP)
+    for node in nodes:
+        wait_until_ready(lab, node, check_paused)
+
+
+def wipe_node(lab: Lab, node: Node) -> None:
+    """Deletes what the loss of the node's machine would."""
+    remove_directory(Path(node.data_directory))
+    remove_directory(lab.runtime_directory / node.name)
+
+
+def remove_directory(path: Path) -> None:
+    if path.exists():
+        shutil.rmtree(path)

@@ -1,0 +1,67 @@
+"""Command lines of the product's servers, and its operator commands."""
+
+import subprocess
+from collections.abc import Mapping, Sequence
+
+from .etcd import get_client_urls
+from .model import PROGRAM_DIRECTORY, Lab, LabError, Node
+from .processes import Command, get_base_environment
+
+MIB = 1 << 20
+WALWITNESS = str(PROGRAM_DIRECTORY / "walwitness")
+
+
+def build_server_flags(
+    lab: Lab, node: Node, defaults: Mapping[str, object], overrides: Sequence[str]
+) -> list[str]:
+    """Returns the flags that all servers share and `defaults`, unless `overrides` sets them."""
+    etcd_urls = get_client_urls(lab, node.region)
+    flags: dict[str, object] = {"name": node.name, "zone": node.region, "etcd": etcd_urls}
+    overridden_flags = {argument.partition("=")[0] for argument in overrides}
+    return [
+        f"--{name}={value}"
+        for name, value in {**flags, **defaults}.items()
+        if f"--{name}" not in overridden_flags
+    ] + [argument.replace("{node}", node.name) for argument in overrides]
+
+
+def build_witness_command(lab: Lab, node: Node) -> Command:
+    defaults = {
+        "listen": node.peer_address,
+        "data-directory": node.data_directory,
+        "runtime-directory": lab.runtime_directory / node.name,
+        "capacity": lab.options.capacity,
+        "spare-size": min(lab.options.capacity // 4, 32 * MIB),
+        "max-streams": max(lab.options.streams, 40),
+    }
+    flags = build_server_flags(lab, node, defaults, lab.options.witness_flags)
+    return Command([WALWITNESS, "serve", *flags])
+
+
+def build_controller_command(lab: Lab, node: Node) -> Command:
+    flags = build_server_flags(lab, node, {}, lab.options.controller_flags)
+    if lab.options.no_auto_failover:
+        flags.append("--no-auto-failover")
+    return Command([WALWITNESS, "controller", *flags])
+
+
+def run_operator_command(lab: Lab, *arguments: str) -> None:
+    result = subprocess.run(
+        [WALWITNESS, *arguments, f"--etcd={get_client_urls(lab, 'home')}"],
+        env=get_base_environment(),
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+    )
+    if result.returncode != 0:
+        raise LabError(f"'walwitness {' '.join(arguments)}' failed: {result.stderr.strip()}")
+
+
+def get_stream_flags(lab: Lab, primary: Node, replicas: Sequence[Node], host: Node) -> list[str]:
+    flags = [f"--primary={primary.name}", f"--log-host={host.name}"]
+    flags += [f"--replica={replica.name}" for replica in replicas]
+    if lab.options.stream_cap is not None:
+        flags.append(f"--cap={lab.options.stream_cap}")
+    if not replicas:
+        flags.append("--no-require-replica")
+    return flags

@@ -1,0 +1,41 @@
+"""The output of the status subcommand."""
+
+from typing import Any
+
+from .model import PROXY_NAME, Lab, Node
+from .processes import find_process
+
+TABLE_COLUMNS = ("name", "kind", "region", "state", "pid", "address")
+
+
+def describe_node(lab: Lab, node: Node) -> dict[str, Any]:
+    process = find_process(lab, node.name)
+    return {
+        "name": node.name,
+        "kind": node.kind,
+        "stream": node.stream,
+        "region": node.region,
+        "pid": process.pid if process else None,
+        "state": process.get_state() if process else "dead",
+        "address": node.client_address,
+        "peer_address": node.peer_address,
+        "data_directory": node.data_directory,
+        "log_file": str(lab.get_log_path(node.name)),
+    }
+
+
+def get_status(lab: Lab) -> dict[str, Any]:
+    proxy = find_process(lab, PROXY_NAME)
+    return {
+        "etcd": lab.etcd_url,
+        "proxy_pid": proxy.pid if proxy else None,
+        "nodes": [describe_node(lab, node) for node in lab.nodes],
+    }
+
+
+def format_status(status: dict[str, Any]) -> str:
+    rows = [[column.upper() for column in TABLE_COLUMNS]]
+    rows += [[str(node[column] or "-") for column in TABLE_COLUMNS] for node in status["nodes"]]
+    widths = [max(map(len, column)) for column in zip(*rows)]
+    lines = ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
+    return "\n".join([*lines, "", f"export WALWITNESS_ETCD={status['etcd']}"])
