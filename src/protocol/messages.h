@@ -227,8 +227,11 @@ struct Synchronize {
   /// The replicas of the new configuration.
   std::vector<Slot> slots;
   std::string adapter_metadata;
+  /// A lower bound of the committed log. A database node applies that part while it copies, so its
+  /// local log need not hold the whole range.
+  Lsn commit_lsn;
   WALWITNESS_FIELDS(base, term, start_lsn, end_lsn, witness_sources, database_sources, slots,
-                    adapter_metadata)
+                    adapter_metadata, commit_lsn)
 };
 
 /// Announces a configuration that is or was active, as the registry also does. Older ones are

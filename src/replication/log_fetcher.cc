@@ -54,6 +54,17 @@ void LogFetcher::request_parts() {
   }
 }
 
+Result<Lsn> LogFetcher::find_record_end(const Bytes& part, Lsn end_lsn) {
+  const bool is_last = end_lsn == range_.end_lsn;
+  if (!scanner_) return is_last || is_archive_ ? end_lsn : Lsn{};
+  ASSIGN_OR_RETURN(const Lsn record_end_lsn, scanner_->scan(part.view()));
+  if (is_last && record_end_lsn != end_lsn) {
+    return make_error(ErrorCode::kInvalidArgument, "stream {}: end_lsn={} is not a record boundary",
+                      range_.stream, end_lsn);
+  }
+  return record_end_lsn;
+}
+
 void LogFetcher::receive_part(Lsn begin_lsn, Result<Bytes> data) {
   received_parts_.emplace(begin_lsn, std::move(data));
   while (auto entry = received_parts_.extract(log_.get_positions().write_lsn)) {
@@ -64,7 +75,9 @@ void LogFetcher::receive_part(Lsn begin_lsn, Result<Bytes> data) {
     failure_messages_.clear();
     const Lsn end_lsn = entry.key() + part->size();
     const bool is_last = end_lsn == range_.end_lsn;
-    log_.append(std::move(*part), {.record_end_lsn = is_last || is_archive_ ? end_lsn : Lsn{}});
+    const Result<Lsn> record_end_lsn = find_record_end(*part, end_lsn);
+    if (!record_end_lsn) return finish(make_error(record_end_lsn.error()));
+    log_.append(std::move(*part), {.record_end_lsn = *record_end_lsn});
     log_.flush(lifetime_.guard([this, is_last](const Status& status) {
       if (is_last || !status) return finish(status);
       request_parts();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/log_source.h"
+#include "replication/record_scanner.h"
 #include "walwitness/lifetime.h"
 
 namespace walwitness {
@@ -24,7 +25,12 @@ class LogFetcher {
   LogFetcher(EventLoop& loop, LogStore& log, ReadLog range, bool is_archive,
              std::vector<std::unique_ptr<LogSource>> sources, Callback<void> on_done);
 
+  /// Verifies the parts, and marks the record boundaries in them. An invalid record fails the copy.
+  /// Must directly follow the constructor, with `scanner` at the log's write_lsn.
+  void set_scanner(std::unique_ptr<RecordScanner> scanner) { scanner_ = std::move(scanner); }
+
  private:
+  Result<Lsn> find_record_end(const Bytes& part, Lsn end_lsn);
   void request_parts();
   void receive_part(Lsn begin_lsn, Result<Bytes> data);
   void switch_source(const Error& error);
@@ -35,6 +41,7 @@ class LogFetcher {
   bool is_archive_;
   std::vector<std::unique_ptr<LogSource>> sources_;
   Callback<void> on_done_;
+  std::unique_ptr<RecordScanner> scanner_;
   size_t source_index_ = 0;
   /// Failures since the last appended part.
   size_t failure_count_ = 0;
