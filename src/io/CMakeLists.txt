@@ -1,0 +1,1 @@
+add_component(io DEPENDS walwitness_protocol OpenSSL::SSL PkgConfig::URING)

@@ -1,0 +1,206 @@
+#include "io/certificates.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/check.h"
+#include "io/openssl.h"
+#include "io/posix_file.h"
+#include "io/posix_file_system.h"
+#include "protocol/identity.h"
+#include "walwitness/configuration.h"
+
+namespace walwitness {
+namespace {
+
+using Bio = OpenSslPointer<BIO, BIO_free>;
+using Certificate = OpenSslPointer<X509, X509_free>;
+using Key = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
+
+constexpr std::chrono::days kAuthorityValidity{3650};
+/// Certificates start this long ago, for machines whose clocks are behind.
+constexpr std::chrono::seconds kMaxClockSkew = std::chrono::hours(1);
+constexpr std::string_view kEtcdPrefix = "etcd:";
+
+struct Authority {
+  Certificate certificate;
+  Key key;
+};
+
+Status validate_identity(const std::string& identity) {
+  if (identity.starts_with(kEtcdPrefix)) {
+    return validate_name("etcd member", identity.substr(kEtcdPrefix.size()));
+  }
+  if (const Result<Identity> parsed = parse_identity(identity); !parsed) {
+    return make_error(ErrorCode::kInvalidArgument, "{} or etcd:NAME", parsed.error().message);
+  }
+  return {};
+}
+
+/// Returns the subjectAltName value in OpenSSL's configuration syntax.
+Result<std::string> format_alternative_names(std::vector<std::string> hosts) {
+  if (hosts.empty()) hosts = {"localhost", "127.0.0.1", "::1"};
+  std::string names;
+  for (const std::string& host : hosts) {
+    const OpenSslPointer<ASN1_STRING, ASN1_STRING_free> address(a2i_IPADDRESS(host.c_str()));
+    const bool has_valid_characters = std::ranges::all_of(host, [&](unsigned char character) {
+      return std::isalnum(character) || std::strchr(address ? ":." : "-._*", character) != nullptr;
+    });
+    if (host.empty() || host.size() > 253 || !has_valid_characters) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "host '{}' is not a host name or an IP address without a port", host);
+    }
+    names += fmt::format("{}{}:{}", names.empty() ? "" : ",", address ? "IP" : "DNS", host);
+  }
+  return names;
+}
+
+template <typename Pointer>
+Result<Pointer> read_pem_file(const std::string& path, auto read_object) {
+  ERR_clear_error();
+  const Bio file(BIO_new_file(path.c_str(), "r"));
+  const auto refuse_password = [](char*, int, int, void*) { return 0; };
+  Pointer object(file ? read_object(file.get(), nullptr, refuse_password, nullptr) : nullptr);
+  if (object) return object;
+  return make_error(ErrorCode::kInvalidArgument, "cannot read {}: {}", path, take_openssl_error());
+}
+
+Status write_pem_file(const std::string& path, mode_t mode, auto write_object) {
+  const Bio memory(BIO_new(BIO_s_mem()));
+  CHECK(write_object(memory.get()) == 1, "cannot encode {}: {}", path, take_openssl_error());
+  char* data = nullptr;
+  const size_t size = BIO_get_mem_data(memory.get(), &data);
+
+  FileSystem& file_system = get_posix_file_system();
+  const std::string temporary_path = path + ".tmp";
+  std::ignore = file_system.remove_file(temporary_path);
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path, {.create = true}));
+  if (::chmod(temporary_path.c_str(), mode) != 0) return make_file_error("chmod", temporary_path);
+  RETURN_IF_ERROR(file->write(0, {data, size}));
+  RETURN_IF_ERROR(file->sync());
+  return file_system.rename_file(temporary_path, path);
+}
+
+Status write_certificate(const std::string& path, const Certificate& certificate) {
+  return write_pem_file(path, 0644,
+                        [&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
+}
+
+bool has_file(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::exists(path, error) || error;
+}
+
+Result<Key> load_or_create_key(const std::string& path) {
+  if (has_file(path)) return read_pem_file<Key>(path, PEM_read_bio_PrivateKey);
+  Key key(EVP_EC_gen("P-256"));
+  CHECK(key != nullptr, "cannot generate a key: {}", take_openssl_error());
+  RETURN_IF_ERROR(write_pem_file(path, 0600, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  }));
+  return key;
+}
+
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+/// The certificate is self-signed if `issuer` is nullptr.
+Result<Certificate> issue_certificate(std::string_view common_name, const Key& key,
+                                      std::chrono::days validity, Extensions extensions,
+                                      const Authority* issuer) {
+  Certificate owner(X509_new());
+  X509* certificate = owner.get();
+  X509* issuer_certificate = issuer ? issuer->certificate.get() : certificate;
+  const OpenSslPointer<BIGNUM, BN_free> serial_number(BN_new());
+  // V_ASN1_UTF8STRING, unlike MBSTRING_UTF8, admits common names of more than 64 characters.
+  bool is_valid =
+      X509_set_version(certificate, X509_VERSION_3) &&
+      BN_rand(serial_number.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
+      BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) &&
+      X509_gmtime_adj(X509_getm_notBefore(certificate), -kMaxClockSkew.count()) &&
+      X509_time_adj_ex(X509_getm_notAfter(certificate), validity.count(), 0, nullptr) &&
+      X509_NAME_add_entry_by_NID(
+          X509_get_subject_name(certificate), NID_commonName, V_ASN1_UTF8STRING,
+          reinterpret_cast<const unsigned char*>(common_name.data()), common_name.size(), -1, 0) &&
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer_certificate)) &&
+      X509_set_pubkey(certificate, key.get());
+
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer_certificate, certificate, nullptr, nullptr, 0);
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  if (issuer) extensions.emplace_back(NID_authority_key_identifier, "keyid,issuer");
+  for (const auto& [nid, value] : extensions) {
+    const OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, nid, value.c_str()));
+    is_valid = is_valid && extension && X509_add_ext(certificate, extension.get(), -1);
+  }
+  if (is_valid && X509_sign(certificate, (issuer ? issuer->key : key).get(), EVP_sha256()) > 0) {
+    return owner;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "cannot issue a certificate for {}: {}",
+                    common_name, take_openssl_error());
+}
+
+Result<Authority> load_or_create_authority(const std::string& directory) {
+  const TlsFiles files = get_certificate_files(directory, "ca");
+  Authority authority;
+  if (has_file(files.ca_file)) {
+    ASSIGN_OR_RETURN(authority.certificate,
+                     read_pem_file<Certificate>(files.ca_file, PEM_read_bio_X509));
+    ASSIGN_OR_RETURN(authority.key, read_pem_file<Key>(files.key_file, PEM_read_bio_PrivateKey));
+    if (X509_check_private_key(authority.certificate.get(), authority.key.get()) != 1) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is not the key of {}: {}", files.key_file,
+                        files.ca_file, take_openssl_error());
+    }
+    return authority;
+  }
+  ASSIGN_OR_RETURN(authority.key, load_or_create_key(files.key_file));
+  ASSIGN_OR_RETURN(authority.certificate,
+                   issue_certificate("walwitness CA", authority.key, kAuthorityValidity,
+                                     {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                      {NID_key_usage, "critical,keyCertSign,cRLSign"}},
+                                     nullptr));
+  RETURN_IF_ERROR(write_certificate(files.ca_file, authority.certificate));
+  return authority;
+}
+
+}  // namespace
+
+TlsFiles get_certificate_files(const std::string& directory, std::string_view identity) {
+  // curl and systemd split paths at colons, and names cannot contain a plus sign.
+  std::string stem(identity);
+  std::ranges::replace(stem, ':', '+');
+  const std::string prefix = std::filesystem::path(directory) / stem;
+  return {std::filesystem::path(directory) / "ca.crt", prefix + ".crt", prefix + ".key"};
+}
+
+Status create_certificates(const CertificateRequest& request) {
+  for (const std::string& identity : request.identities) {
+    RETURN_IF_ERROR(validate_identity(identity));
+  }
+  ASSIGN_OR_RETURN(const std::string alternative_names, format_alternative_names(request.hosts));
+  const Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                                 {NID_key_usage, "critical,digitalSignature"},
+                                 {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                 {NID_subject_alt_name, alternative_names}};
+
+  FileSystem& file_system = get_posix_file_system();
+  RETURN_IF_ERROR(file_system.create_directories(request.directory));
+  // Keeps two concurrent commands from creating two CAs.
+  ASSIGN_OR_RETURN(const auto lock,
+                   file_system.open_file(request.directory, {.read_only = true, .lock = true}));
+  ASSIGN_OR_RETURN(const Authority authority, load_or_create_authority(request.directory));
+  for (const std::string& identity : request.identities) {
+    const TlsFiles files = get_certificate_files(request.directory, identity);
+    ASSIGN_OR_RETURN(const Key key, load_or_create_key(files.key_file));
+    ASSIGN_OR_RETURN(const Certificate certificate,
+                     issue_certificate(identity, key, request.validity, extensions, &authority));
+    RETURN_IF_ERROR(write_certificate(files.certificate_file, certificate));
+  }
+  return file_system.sync_directory(request.directory);
+}
+
+}  // namespace walwitness

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "walwitness/event_loop.h"
+
+namespace walwitness {
+
+struct CertificateRequest {
+  std::string directory;
+  /// Common names: those of protocol/identity.h, or `etcd:NAME`.
+  std::vector<std::string> identities;
+  /// Host names and IP addresses at which the holders listen. Empty selects the loopback ones.
+  std::vector<std::string> hosts;
+  std::chrono::days validity{730};
+};
+
+/// Creates `ca.crt` and `ca.key` unless the directory has a CA, and a certificate and key for each
+/// identity, valid for both servers and clients. An identity that has a key is renewed with that
+/// key. Each file is replaced atomically, and an invalid request changes nothing.
+Status create_certificates(const CertificateRequest& request);
+
+/// Returns `ca.crt`, `STEM.crt` and `STEM.key`, where STEM is `identity` with `+` for each `:`.
+TlsFiles get_certificate_files(const std::string& directory, std::string_view identity);
+
+}  // namespace walwitness

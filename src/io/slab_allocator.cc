@@ -1,0 +1,61 @@
+#include "io/slab_allocator.h"
+
+#include <algorithm>
+#include <atomic>
+
+namespace walwitness {
+namespace {
+
+/// The slab grows after a shorter period than this.
+constexpr Duration kGrowthPeriod = std::chrono::milliseconds(100);
+/// The slab is released, and the next one is smaller, if a period lasts this long.
+constexpr Duration kShrinkPeriod = std::chrono::seconds(1);
+
+}  // namespace
+
+void SlabAllocator::set_loop(EventLoop* loop) {
+  loop_ = loop;
+  shrink_timer_ = loop ? loop->create_timer([this] { shrink_slab(); }) : nullptr;
+  if (loop) start_period();
+}
+
+std::span<char> SlabAllocator::reserve(size_t min_size) {
+  if (period_bytes_ >= target_size_) {
+    if (loop_->get_time() - period_start_ < kGrowthPeriod) {
+      target_size_ = std::min(4 * target_size_, kMaxSlabBytes);
+    }
+    start_period();
+  }
+  if (slab_.is_unique()) {
+    // Orders the reuse after the reads of a thread that released the last slice.
+    std::atomic_thread_fence(std::memory_order_acquire);
+    offset_ = slab_.size() < target_size_ ? slab_.size() : 0;
+  }
+  if (slab_.size() - offset_ < min_size) {
+    slab_ = Buffer(std::max(target_size_, min_size));
+    offset_ = 0;
+    if (slab_.size() > kMinSlabBytes) shrink_timer_->start(kShrinkPeriod);
+  }
+  return {slab_.data() + offset_, slab_.size() - offset_};
+}
+
+Bytes SlabAllocator::commit(size_t size) {
+  period_bytes_ += size;
+  offset_ += size;
+  return slab_.share(offset_ - size, size);
+}
+
+void SlabAllocator::start_period() {
+  period_start_ = loop_->get_time();
+  period_bytes_ = 0;
+  if (std::max(target_size_, slab_.size()) > kMinSlabBytes) shrink_timer_->start(kShrinkPeriod);
+}
+
+void SlabAllocator::shrink_slab() {
+  slab_ = {};
+  offset_ = 0;
+  target_size_ = std::max(target_size_ / 4, kMinSlabBytes);
+  start_period();
+}
+
+}  // namespace walwitness

@@ -1,0 +1,191 @@
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+#include <sys/random.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+#include "io/posix_file_system.h"
+#include "io/tcp_network.h"
+#include "io/timer_queue.h"
+#include "io/tls.h"
+
+namespace walwitness {
+namespace {
+
+constexpr size_t kMaxBlockingThreadCount = 16;
+constexpr size_t kMaxResolverThreadCount = 4;
+/// Bounds a chain of deferred tasks, so that it cannot starve the sockets.
+constexpr int kMaxDeferralDepth = 16;
+constexpr Duration kMaxSleepDuration = std::chrono::hours(1);
+/// The default of 50 us would be a visible part of a commit's latency.
+constexpr unsigned long kTimerSlackNanoseconds = 1000;
+/// No socket has this WatchId.
+constexpr WatchId kInboxWatchId = 0;
+
+/// A transfer that keeps its file and memory alive.
+struct OwningFileTransfer : FileTransfer {
+  OwningFileTransfer(std::shared_ptr<File> file, Direction direction, uint64_t offset,
+                     std::vector<Bytes> parts)
+      : FileTransfer(dynamic_cast<PosixFile&>(*file), direction, offset, make_iovecs(parts)),
+        file(std::move(file)),
+        parts(std::move(parts)) {}
+
+  static std::vector<iovec> make_iovecs(const std::vector<Bytes>& parts) {
+    std::vector<iovec> iovecs;
+    iovecs.reserve(parts.size());
+    for (const Bytes& part : parts) iovecs.push_back(make_iovec(part.view()));
+    return iovecs;
+  }
+
+  std::shared_ptr<File> file;
+  std::vector<Bytes> parts;
+};
+
+class LinuxLoop final : public SystemLoop {
+ public:
+  LinuxLoop(std::unique_ptr<TaskInbox> inbox, std::unique_ptr<IoDriver> driver,
+            const LoopOptions& options)
+      : poll_duration_(options.poll_duration),
+        inbox_(std::move(inbox)),
+        driver_(std::move(driver)),
+        sockets_(*driver_),
+        workers_("worker", kMaxBlockingThreadCount, *inbox_),
+        resolvers_("resolver", kMaxResolverThreadCount, *inbox_),
+        plain_network_(*this, sockets_, resolvers_),
+        tls_network_(options.tls ? create_tls_network(*this, options.tls) : nullptr) {}
+
+  ~LinuxLoop() override {
+    driver_->finish_file_transfers();
+    workers_.join_threads();
+    resolvers_.join_threads();
+    // Tasks that never ran can own connections and timers, whose destructors use this loop.
+    do {
+      running_tasks_.clear();
+      inbox_->take_tasks(running_tasks_);
+      if (running_tasks_.empty()) running_tasks_.swap(deferred_tasks_);
+    } while (!running_tasks_.empty());
+  }
+
+  void run() override {
+    ::prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
+    for (bool should_stop = false; !should_stop;) {
+      wait_for_events();
+      sockets_.dispatch_events(events_);
+      sockets_.run_scheduled_sockets(/*is_send=*/false);
+      should_stop = inbox_->take_tasks(running_tasks_);
+      has_had_activity_ = !events_.empty() || !running_tasks_.empty();
+      run_tasks();
+      timers_.run_expired_timers(get_time());
+      for (int depth = 0; depth < kMaxDeferralDepth && !deferred_tasks_.empty(); ++depth) {
+        running_tasks_.swap(deferred_tasks_);
+        run_tasks();
+      }
+      sockets_.run_scheduled_sockets(/*is_send=*/true);
+    }
+    inbox_->clear_stop_request();
+  }
+  void stop() override { inbox_->request_stop(); }
+
+  TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+
+  uint64_t generate_random() override {
+    if (random_count_ == 0) {
+      CHECK(::getentropy(random_values_.data(), sizeof random_values_) == 0,
+            "getentropy failed: {}", describe_errno());
+      random_count_ = random_values_.size();
+    }
+    return random_values_[--random_count_];
+  }
+
+  void post(Task task) override { inbox_->post(std::move(task)); }
+  void defer(Task task) override { deferred_tasks_.push_back(std::move(task)); }
+  std::unique_ptr<Timer> create_timer(Task task) override {
+    return timers_.create_timer(std::move(task));
+  }
+
+  Network& get_network() override { return tls_network_ ? *tls_network_ : plain_network_; }
+  Network& get_plain_network() override { return plain_network_; }
+  FileSystem& get_file_system() override { return get_posix_file_system(); }
+
+  void write_file(std::shared_ptr<File> file, uint64_t offset, std::vector<Bytes> parts,
+                  Callback<void> on_done) override {
+    driver_->start_file_transfer(
+        std::make_shared<OwningFileTransfer>(std::move(file), FileTransfer::Direction::kWrite,
+                                             offset, std::move(parts)),
+        [on_done = std::move(on_done)](Result<size_t> byte_count) {
+          on_done(byte_count ? Status() : make_error(byte_count.error()));
+        });
+  }
+
+  void read_file(std::shared_ptr<File> file, uint64_t offset, size_t size,
+                 Callback<Bytes> on_done) override {
+    const Bytes target = Buffer(size).share(0, size);
+    driver_->start_file_transfer(
+        std::make_shared<OwningFileTransfer>(std::move(file), FileTransfer::Direction::kRead,
+                                             offset, std::vector{target}),
+        [target, on_done = std::move(on_done)](Result<size_t> byte_count) {
+          if (!byte_count) return on_done(make_error(byte_count.error()));
+          on_done(target.slice(0, *byte_count));
+        });
+  }
+
+  void run_blocking(Task work, Task on_done) override {
+    workers_.submit(std::move(work), std::move(on_done));
+  }
+
+ private:
+  void wait_for_events() {
+    const TimePoint now = get_time();
+    if (has_had_activity_) poll_deadline_ = now + poll_duration_;
+    const Duration timeout = std::min(timers_.get_wakeup_time() - now, kMaxSleepDuration);
+    const bool can_sleep = timeout > Duration::zero() && now >= poll_deadline_ &&
+                           deferred_tasks_.empty() && !sockets_.has_scheduled_sockets() &&
+                           inbox_->prepare_sleep();
+    driver_->wait_for_events(can_sleep ? timeout : Duration::zero(), events_);
+    if (can_sleep) inbox_->finish_sleep();
+  }
+
+  void run_tasks() {
+    for (Task& task : running_tasks_) std::exchange(task, nullptr)();
+    running_tasks_.clear();
+  }
+
+  const Duration poll_duration_;
+  std::unique_ptr<TaskInbox> inbox_;
+  std::unique_ptr<IoDriver> driver_;
+  SocketScheduler sockets_;
+  TimerQueue timers_;
+  WorkerPool workers_;
+  WorkerPool resolvers_;
+  TcpNetwork plain_network_;
+  std::unique_ptr<Network> tls_network_;
+  std::vector<ReadinessEvent> events_;
+  std::vector<Task> running_tasks_;
+  std::vector<Task> deferred_tasks_;
+  bool has_had_activity_ = false;
+  TimePoint poll_deadline_;
+  /// 256 bytes, the limit of getentropy.
+  std::array<uint64_t, 32> random_values_{};
+  size_t random_count_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SystemLoop>> create_system_loop(const LoopOptions& options) {
+  FileDescriptor wakeup(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!wakeup.is_open()) {
+    return make_error(ErrorCode::kIoError, "eventfd failed: {}", describe_errno());
+  }
+  auto inbox = std::make_unique<TaskInbox>(std::move(wakeup));
+  ASSIGN_OR_RETURN(std::unique_ptr<IoDriver> driver,
+                   options.backend == IoBackend::kIoUring
+                       ? create_uring_driver(*inbox)
+                       : create_epoll_driver(*inbox, options.poll_duration));
+  RETURN_IF_ERROR(driver->watch(inbox->get_descriptor(), EPOLLIN, kInboxWatchId));
+  return std::make_unique<LinuxLoop>(std::move(inbox), std::move(driver), options);
+}
+
+}  // namespace walwitness

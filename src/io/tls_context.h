@@ -1,0 +1,30 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <mutex>
+
+#include "io/openssl.h"
+#include "walwitness/event_loop.h"
+
+namespace walwitness {
+
+using SslPointer = OpenSslPointer<SSL, SSL_free>;
+
+/// The current certificates of a process. Thread-safe.
+class TlsContext {
+ public:
+  explicit TlsContext(TlsFiles files) : files_(std::move(files)) {}
+
+  /// On error the previous certificates stay in use.
+  Status load_files();
+  /// The session keeps its certificates across later loads.
+  SslPointer create_session() const;
+
+ private:
+  const TlsFiles files_;
+  mutable std::mutex mutex_;
+  OpenSslPointer<SSL_CTX, SSL_CTX_free> context_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,76 @@
+#include "io/worker_pool.h"
+
+#include <pthread.h>
+
+namespace walwitness {
+
+WorkerPool::WorkerPool(std::string thread_name, size_t max_thread_count, TaskInbox& inbox,
+                       Duration poll_duration)
+    : thread_name_(std::move(thread_name)),
+      max_thread_count_(max_thread_count),
+      inbox_(inbox),
+      poll_duration_(poll_duration) {}
+
+void WorkerPool::submit(Task work, Task on_done) {
+  Job job{std::move(work), std::move(on_done)};
+  std::unique_lock lock(mutex_);
+  if (is_stopping_) return;
+  if (idle_workers_.empty()) {
+    if (workers_.size() == max_thread_count_) return waiting_jobs_.push_back(std::move(job));
+    Worker& worker = workers_.emplace_back();
+    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+    idle_workers_.push_back(&worker);
+  }
+  Worker& worker = *idle_workers_.back();
+  idle_workers_.pop_back();
+  worker.job = std::move(job);
+  worker.has_job = true;
+  lock.unlock();
+  worker.condition.notify_one();
+}
+
+void WorkerPool::join_threads() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(is_stopping_, true)) return;
+  }
+  for (Worker& worker : workers_) {
+    worker.condition.notify_one();
+    worker.thread.join();
+  }
+}
+
+void WorkerPool::run_worker(Worker& worker) {
+  ::pthread_setname_np(::pthread_self(), thread_name_.c_str());
+  while (wait_for_job(worker)) {
+    Job job = std::exchange(worker.job, {});
+    std::exchange(job.work, nullptr)();
+    // The worker becomes idle first, so that a job which on_done submits finds it.
+    assign_next_job(worker);
+    if (job.on_done) inbox_.post(std::move(job.on_done));
+  }
+}
+
+bool WorkerPool::wait_for_job(Worker& worker) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + poll_duration_;
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (worker.has_job) return true;
+    std::this_thread::yield();
+  }
+  std::unique_lock lock(mutex_);
+  worker.condition.wait(lock, [&] { return worker.has_job || is_stopping_; });
+  return worker.has_job;
+}
+
+void WorkerPool::assign_next_job(Worker& worker) {
+  const std::lock_guard lock(mutex_);
+  if (waiting_jobs_.empty()) {
+    worker.has_job = false;
+    idle_workers_.push_back(&worker);
+  } else {
+    worker.job = std::move(waiting_jobs_.front());
+    waiting_jobs_.pop_front();
+  }
+}
+
+}  // namespace walwitness
