@@ -62,8 +62,13 @@ struct DatabaseNodeOptions {
   std::string client_address;
   /// Disk space of the local log. 0 derives it from the available space.
   uint64_t log_capacity_bytes = 0;
-  /// A checkpoint starts when the log since the last one exceeds both this size and its own size.
+  /// Log space that is kept written in advance. A new log's files have at most a quarter of this.
+  uint64_t log_spare_bytes = 16 * kMiB;
+  /// A checkpoint starts when the log since the last one exceeds both this size and its own size,
+  /// or a quarter of the local log's space.
   uint64_t checkpoint_interval_bytes = 256 * kMiB;
+  /// Size of one write to a checkpoint, and of one message of a snapshot. At most 1 MiB.
+  uint64_t snapshot_part_bytes = 256 * kKiB;
   LogWriterOptions writer;
 };
 

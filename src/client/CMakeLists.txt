@@ -1,1 +1,1 @@
-add_component(client DEPENDS walwitness_replication)
+add_component(client DEPENDS walwitness_replication walwitness_registry)

@@ -38,8 +38,23 @@ void LogApplier::schedule_delivery() {
   loop_.defer(lifetime_.guard([this] { deliver_records(); }));
 }
 
+void LogApplier::stop() {
+  is_stopped_ = true;
+  lifetime_.reset();
+  resume_timer_->cancel();
+  read_retry_timer_->cancel();
+}
+
+void LogApplier::restart(Lsn applied_lsn) {
+  stop();
+  is_stopped_ = is_scheduled_ = is_reading_ = false;
+  applied_lsn_ = commit_lsn_ = applied_lsn;
+  input_ = LogQueue(applied_lsn);
+  decoder_ = std::make_shared<RecordDecoder>(applied_lsn);
+}
+
 void LogApplier::deliver_records() {
-  if (has_failed_) return;
+  if (is_stopped_) return;
   const Lsn end_lsn = std::min(get_limit_lsn(), input_.get_start_lsn() + kMaxBytesPerIteration);
   while (input_.get_start_lsn() < end_lsn) {
     const Lsn begin_lsn = input_.get_start_lsn();
@@ -92,7 +107,7 @@ void LogApplier::read_ahead() {
 }
 
 void LogApplier::fail(const Error& error) {
-  has_failed_ = true;
+  stop();
   const auto handlers = handlers_;
   handlers->on_failed(error);
 }

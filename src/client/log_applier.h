@@ -14,7 +14,7 @@ class LogApplier {
     std::function<void(Lsn end_lsn, std::string_view payload)> on_record;
     /// Follows each run of on_record.
     std::function<void()> on_progress;
-    /// The next record is unreadable. Nothing more is delivered.
+    /// The next record is unreadable, and the applier has stopped.
     std::function<void(const Error& error)> on_failed;
   };
 
@@ -29,11 +29,15 @@ class LogApplier {
   void advance_commit_lsn(Lsn commit_lsn);
   /// Must be called when the log's durable record boundary has advanced.
   void schedule_delivery();
+  /// Delivers nothing more until `restart`.
+  void stop();
+  /// Continues from `applied_lsn`, and forgets commit_lsn and the bytes that were read ahead.
+  void restart(Lsn applied_lsn);
 
  private:
   Lsn get_limit_lsn() const;
   void deliver_records();
-  /// Returns false if delivery failed or a handler destroyed the applier.
+  /// Returns false if delivery failed, or a handler stopped or destroyed the applier.
   bool deliver_bytes(const Bytes& data);
   void read_ahead();
   void fail(const Error& error);
@@ -47,10 +51,10 @@ class LogApplier {
   /// Committed bytes that were read from the store. Starts at the decoder's next byte.
   LogQueue input_;
   /// Shared, so that a payload survives a handler that destroys the applier.
-  const std::shared_ptr<RecordDecoder> decoder_;
+  std::shared_ptr<RecordDecoder> decoder_;
   bool is_reading_ = false;
   bool is_scheduled_ = false;
-  bool has_failed_ = false;
+  bool is_stopped_ = false;
   std::unique_ptr<Timer> resume_timer_;
   std::unique_ptr<Timer> read_retry_timer_;
   Lifetime lifetime_;

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "walwitness/configuration.h"
+
+namespace walwitness {
+
+struct RetentionInput {
+  std::string_view node_name;
+  bool is_primary = false;
+  /// nullopt until a witness has reported them.
+  std::optional<std::vector<Slot>> slots;
+  Lsn checkpoint_lsn;
+  Lsn write_lsn;
+  uint64_t usable_bytes = 0;
+};
+
+/// Returns the position from which a database node must keep its log. It keeps the log
+/// - from its checkpoint;
+/// - from the lowest other slot that is not broken, up to half of its space;
+/// - from the most advanced other active slot, or all of it while the slots are unknown. A replica
+///   does so up to three quarters of its space, because an offline peer must not stop it.
+Lsn get_retention_lsn(const RetentionInput& input);
+
+}  // namespace walwitness

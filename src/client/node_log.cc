@@ -1,0 +1,80 @@
+#include "client/node_log.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace walwitness {
+namespace {
+
+constexpr LogId kLogId{1};
+constexpr uint64_t kScrubBytesPerSecond = 256 * kKiB;
+/// The cache holds this much in addition to a primary's uncommitted log.
+constexpr uint64_t kCacheBytes = 32 * kMiB;
+
+}  // namespace
+
+Result<std::unique_ptr<NodeLog>> NodeLog::open(EventLoop& loop, const DatabaseNodeOptions& options,
+                                               LogStore::Handlers observer) {
+  std::unique_ptr<NodeLog> log(new NodeLog());
+  RETURN_IF_ERROR(loop.get_file_system().create_directories(options.data_directory));
+  const JournalOptions journal_options{.directory = options.data_directory + "/log",
+                                       .capacity_bytes = options.log_capacity_bytes,
+                                       .spare_bytes = options.log_spare_bytes,
+                                       .scrub_bytes_per_second = kScrubBytesPerSecond};
+  ASSIGN_OR_RETURN(log->journal_, open_journal(loop, journal_options));
+  log->journal_log_ = log->journal_->open_log(loop, kLogId);
+  log->store_.emplace(*log->journal_log_, kCacheBytes + options.writer.max_uncommitted_bytes,
+                      std::move(observer));
+  RETURN_IF_ERROR(log->load_metadata(options));
+  return log;
+}
+
+Status NodeLog::load_metadata(const DatabaseNodeOptions& options) {
+  if (store_->get_metadata().empty()) {
+    metadata_.stream = options.stream;
+    // Without a history, it is unknown which branch the bytes belong to.
+    if (get_positions().write_lsn > Lsn{}) store_->reset({});
+    return {};
+  }
+  const Result<NodeMetadata> metadata = decode_struct<NodeMetadata>(store_->get_metadata());
+  if (!metadata || metadata->version != NodeMetadata::kVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "data_directory={} does not have database node metadata of version={}",
+                      options.data_directory, NodeMetadata::kVersion);
+  }
+  if (metadata->stream != options.stream) {
+    return make_error(ErrorCode::kWrongSystemId,
+                      "data_directory={} belongs to stream {}, not to stream {}",
+                      options.data_directory, metadata->stream, options.stream);
+  }
+  metadata_ = *metadata;
+  if (journal_->was_recovered_short()) set_metadata(&NodeMetadata::is_log_intact, false);
+  truncate_to_durable_record(*store_);
+  return {};
+}
+
+Term NodeLog::get_active_term() const {
+  return metadata_.history.empty() ? Term{} : metadata_.history.back().term;
+}
+
+Lsn NodeLog::adopt_history(const History& history) {
+  const Lsn divergence_lsn = find_divergence(metadata_.history, history);
+  // In the opposite order, a crash would leave an abandoned branch under the new history.
+  if (divergence_lsn < get_positions().start_lsn) {
+    store_->reset(divergence_lsn);
+  } else if (divergence_lsn < get_positions().write_lsn) {
+    store_->truncate(divergence_lsn);
+  }
+  metadata_.history = history;
+  metadata_.promised_term = std::max(metadata_.promised_term, get_active_term());
+  put_metadata();
+  return divergence_lsn;
+}
+
+void NodeLog::put_metadata() {
+  store_->put_metadata(encode_struct(metadata_));
+}
+
+}  // namespace walwitness
