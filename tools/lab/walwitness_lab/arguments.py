@@ -56,6 +56,7 @@ def add_up_arguments(parser: ArgumentParser) -> None:
         help="journal capacity of each log host (default 1GiB)",
     )
     add("--no-auto-failover", action="store_true", help="leave failover to the operator")
+    add("--tls", action="store_true", help="require mutual TLS on every client and node port")
     for role in ("database", "witness"):
         text = f"keep {role} data in a temporary subdirectory of DIR, such as /dev/shm"
         add(f"--{role}-directory", type=parse_directory, metavar="DIR", help=text)

@@ -26,9 +26,11 @@ from .model import (
 from .partitions import can_cut_direct_links
 from .ports import reserve_ports
 from .processes import Command, defer_interrupts, get_process_state, kill_nodes, spawn_process
+from .product import create_certificates
+from .tls import OPERATOR_IDENTITY, get_identity
 from .waiting import require_alive, wait_until_ready
 
-SUBDIRECTORY_NAMES = ("data", "logs", "pids")
+SUBDIRECTORY_NAMES = ("certificates", "data", "logs", "pids")
 SPARE_PORT_COUNT = 32
 CPU_COUNT = len(os.sched_getaffinity(0))
 
@@ -53,6 +55,7 @@ def create_lab(directory: Path, options: Options) -> Lab:
     remove_previous_lab(directory)
     try:
         start_network(lab)
+        create_certificates(lab, [OPERATOR_IDENTITY, *map(get_identity, lab.nodes)])
         start_servers(lab)
         create_streams(lab)
     except BaseException:
@@ -94,7 +97,7 @@ def start_network(lab: Lab) -> None:
     for node in lab.nodes:
         nodes.assign_ports(lab, node)
     lab.save_state()
-    for name in SUBDIRECTORY_NAMES:
+    for name in ("logs", "pids"):
         (lab.directory / name).mkdir()
     lab.runtime_directory.mkdir(parents=True)
     LinkTable.create_file(lab)
@@ -123,7 +126,7 @@ def start_servers(lab: Lab) -> None:
         nodes.wait_until_listening(lab, member)
     require_alive(lab, PROXY_NAME)
     for member in members:
-        wait_until_ready(lab, member, lambda: etcd.count_registered_nodes(member))
+        wait_until_ready(lab, member, lambda: etcd.count_registered_nodes(lab, member))
     servers = [node for node in lab.nodes if node.kind != "etcd"]
     for node in servers:
         nodes.spawn_node(lab, node)
@@ -141,7 +144,7 @@ def wait_for_registrations(lab: Lab) -> None:
     member = lab.select_nodes("etcd")[0]
 
     def check_registrations() -> None:
-        if (count := etcd.count_registered_nodes(member)) < expected_count:
+        if (count := etcd.count_registered_nodes(lab, member)) < expected_count:
             raise LabError(f"{count} of {expected_count} nodes have registered")
 
     wait_until_ready(lab, member, check_registrations)
@@ -179,6 +182,7 @@ def add_replica(lab: Lab, stream: str, region: str) -> Node:
     nodes.assign_ports(lab, node)
     lab.save_state()
     table.add_node(node)
+    create_certificates(lab, [get_identity(node)])
     nodes.spawn_node(lab, node)
     nodes.wait_until_listening(lab, node)
     database = nodes.get_database(lab)

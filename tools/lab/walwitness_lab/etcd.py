@@ -7,11 +7,12 @@ from typing import Any
 
 from .model import NODE_HOST, PROXY_HOST, Lab, LabError, Node
 from .processes import Command, get_process_state
+from .tls import create_operator_context, get_identity, get_tls_files
 from .waiting import wait_until_ready
 
 
-def get_client_url(member: Node) -> str:
-    return f"http://{member.client_address}"
+def get_client_url(lab: Lab, member: Node) -> str:
+    return f"{lab.url_scheme}://{member.client_address}"
 
 
 def get_peer_url(member: Node) -> str:
@@ -22,7 +23,7 @@ def get_peer_url(member: Node) -> str:
 def get_client_urls(lab: Lab, region: str) -> str:
     """Returns the comma-separated URLs of all members, with the member of `region` first."""
     members = sorted(lab.select_nodes("etcd"), key=lambda member: member.region != region)
-    return ",".join(map(get_client_url, members))
+    return ",".join(get_client_url(lab, member) for member in members)
 
 
 def has_data(member: Node) -> bool:
@@ -36,8 +37,8 @@ def build_etcd_command(lab: Lab, member: Node, is_joining: bool) -> Command:
     flags = {
         "name": member.name,
         "data-dir": member.data_directory,
-        "listen-client-urls": get_client_url(member),
-        "advertise-client-urls": get_client_url(member),
+        "listen-client-urls": get_client_url(lab, member),
+        "advertise-client-urls": get_client_url(lab, member),
         "listen-peer-urls": f"http://{member.peer_address}",
         "initial-advertise-peer-urls": get_peer_url(member),
         "initial-cluster": ",".join(f"{peer.name}={get_peer_url(peer)}" for peer in members),
@@ -49,11 +50,21 @@ def build_etcd_command(lab: Lab, member: Node, is_joining: bool) -> Command:
         "auto-compaction-retention": "1h",
         "logger": "zap",
     }
+    if files := get_tls_files(lab, get_identity(member)):
+        flags["trusted-ca-file"] = files["ca"]
+        flags["cert-file"] = files["certificate"]
+        flags["key-file"] = files["key"]
+        flags["client-cert-auth"] = "true"
     return Command(["etcd", *(f"--{name}={value}" for name, value in flags.items())])
 
 
-def send_request(member: Node, path: str, body: dict[str, Any]) -> Any:
+def send_request(lab: Lab, member: Node, path: str, body: dict[str, Any]) -> Any:
     connection = http.client.HTTPConnection(NODE_HOST, member.client_port, timeout=5)
+    if lab.options.tls:
+        context = create_operator_context(lab)
+        connection = http.client.HTTPSConnection(
+            NODE_HOST, member.client_port, timeout=5, context=context
+        )
     try:
         connection.request("POST", f"/v3/{path}", json.dumps(body))
         response = connection.getresponse()
@@ -67,10 +78,11 @@ def send_request(member: Node, path: str, body: dict[str, Any]) -> Any:
     return json.loads(text)
 
 
-def count_registered_nodes(member: Node) -> int:
+def count_registered_nodes(lab: Lab, member: Node) -> int:
     # Base64 of "/walwitness/nodes/" and of its successor "/walwitness/nodes0".
     key_range = {"key": "L3dhbHdpdG5lc3Mvbm9kZXMv", "range_end": "L3dhbHdpdG5lc3Mvbm9kZXMw"}
-    return int(send_request(member, "kv/range", key_range | {"count_only": True}).get("count", 0))
+    response = send_request(lab, member, "kv/range", key_range | {"count_only": True})
+    return int(response.get("count", 0))
 
 
 def replace_member(lab: Lab, member: Node) -> None:
@@ -82,13 +94,13 @@ def replace_member(lab: Lab, member: Node) -> None:
     peer_urls = [get_peer_url(member)]
 
     def update_membership() -> None:
-        for entry in send_request(peers[0], "cluster/member/list", {})["members"]:
+        for entry in send_request(lab, peers[0], "cluster/member/list", {})["members"]:
             if entry["peerURLs"] == peer_urls:
                 if "name" not in entry:
                     return
-                send_request(peers[0], "cluster/member/remove", {"ID": entry["ID"]})
-        send_request(peers[0], "cluster/member/add", {"peerURLs": peer_urls})
+                send_request(lab, peers[0], "cluster/member/remove", {"ID": entry["ID"]})
+        send_request(lab, peers[0], "cluster/member/add", {"peerURLs": peer_urls})
 
     wait_until_ready(lab, peers[0], update_membership)
     # The joining member validates its peer list against whichever peer answers first.
-    wait_until_ready(lab, peers[1], lambda: count_registered_nodes(peers[1]))
+    wait_until_ready(lab, peers[1], lambda: count_registered_nodes(lab, peers[1]))

@@ -7,6 +7,7 @@ from .database import Database
 from .model import NODE_HOST, PROGRAM_DIRECTORY, LabError, Node
 from .processes import Command
 from .product import MIB, build_server_flags, get_stream_flags, run_operator_command
+from .tls import create_operator_context
 
 PROBE_KEY = "walwitness-lab:probe"
 
@@ -35,16 +36,20 @@ class KvDatabase(Database):
 
     def check_commit(self, node: Node) -> None:
         commands = ["MULTI", f"SET {PROBE_KEY} 1", f"DEL {PROBE_KEY}", "EXEC"]
-        check_replies(node, commands, ["+OK", "+QUEUED", "+QUEUED", "*2", "+OK", ":1"])
+        self._check_replies(node, commands, ["+OK", "+QUEUED", "+QUEUED", "*2", "+OK", ":1"])
 
     def check_read(self, node: Node) -> None:
-        check_replies(node, ["READONLY", f"GET {PROBE_KEY}"], ["+OK", "$-1"])
+        self._check_replies(node, ["READONLY", f"GET {PROBE_KEY}"], ["+OK", "$-1"])
 
+    def _connect_to_node(self, node: Node) -> socket.socket:
+        connection = socket.create_connection((NODE_HOST, node.client_port or 0), timeout=10)
+        if not self.lab.options.tls:
+            return connection
+        return create_operator_context(self.lab).wrap_socket(connection, server_hostname=NODE_HOST)
 
-def check_replies(node: Node, commands: Sequence[str], expected_lines: Sequence[str]) -> None:
-    with socket.create_connection((NODE_HOST, node.client_port or 0), timeout=10) as connection:
-        connection.sendall("".join(f"{command}\r\n" for command in commands).encode())
-        with connection.makefile("r") as reader:
+    def _check_replies(self, node: Node, commands: list[str], expected_lines: list[str]) -> None:
+        with self._connect_to_node(node) as connection, connection.makefile("r") as reader:
+            connection.sendall("".join(f"{command}\r\n" for command in commands).encode())
             for expected_line in expected_lines:
                 if (line := reader.readline().strip()) != expected_line:
-                    raise LabError(f"{list(commands)} returned '{line}', not '{expected_line}'")
+                    raise LabError(f"{commands} returned '{line}', not '{expected_line}'")

@@ -37,6 +37,7 @@ class Options:
     stream_cap: int | None
     capacity: int
     no_auto_failover: bool
+    tls: bool
     database_directory: str | None
     witness_directory: str | None
     witness_flags: list[str]
@@ -87,8 +88,16 @@ class Lab:
         return self.runtime_directory / "link-table"
 
     @property
+    def certificate_directory(self) -> Path:
+        return self.directory / "certificates"
+
+    @property
+    def url_scheme(self) -> str:
+        return "https" if self.options.tls else "http"
+
+    @property
     def etcd_url(self) -> str:
-        return f"http://{PROXY_HOST}:{self.gateway_port}"
+        return f"{self.url_scheme}://{PROXY_HOST}:{self.gateway_port}"
 
     def get_external_directory(self, parent: str) -> Path:
         return Path(parent) / f"walwitness-lab-{self.identifier}"

@@ -4,8 +4,9 @@ import subprocess
 from collections.abc import Mapping, Sequence
 
 from .etcd import get_client_urls
-from .model import PROGRAM_DIRECTORY, Lab, LabError, Node
+from .model import NODE_HOST, PROGRAM_DIRECTORY, PROXY_HOST, Lab, LabError, Node
 from .processes import Command, get_base_environment
+from .tls import get_identity, get_tls_files
 
 MIB = 1 << 20
 WALWITNESS = str(PROGRAM_DIRECTORY / "walwitness")
@@ -18,6 +19,8 @@ def build_server_flags(
     etcd_urls = get_client_urls(lab, node.region)
     flags: dict[str, object] = {"name": node.name, "zone": node.region, "etcd": etcd_urls}
     overridden_flags = {argument.partition("=")[0] for argument in overrides}
+    for name, path in get_tls_files(lab, get_identity(node)).items():
+        flags[f"tls-{name}"] = path
     return [
         f"--{name}={value}"
         for name, value in {**flags, **defaults}.items()
@@ -45,9 +48,21 @@ def build_controller_command(lab: Lab, node: Node) -> Command:
     return Command([WALWITNESS, "controller", *flags])
 
 
+def create_certificates(lab: Lab, identities: Sequence[str]) -> None:
+    if lab.options.tls:
+        flags = [f"--directory={lab.certificate_directory}"]
+        flags += [f"--host={host}" for host in (NODE_HOST, PROXY_HOST, "localhost")]
+        run_walwitness(["certificates", "create"], [*identities, *flags])
+
+
 def run_operator_command(lab: Lab, *arguments: str) -> None:
+    flags = [f"--tls-{name}={path}" for name, path in get_tls_files(lab).items()]
+    run_walwitness(arguments, [f"--etcd={get_client_urls(lab, 'home')}", *flags])
+
+
+def run_walwitness(arguments: Sequence[str], unreported_arguments: Sequence[str]) -> None:
     result = subprocess.run(
-        [WALWITNESS, *arguments, f"--etcd={get_client_urls(lab, 'home')}"],
+        [WALWITNESS, *arguments, *unreported_arguments],
         env=get_base_environment(),
         stdin=subprocess.DEVNULL,
         capture_output=True,

@@ -1,0 +1,27 @@
+"""Identities and certificate files of a lab that runs with --tls."""
+
+import ssl
+
+from .model import Lab, Node
+
+OPERATOR_IDENTITY = "operator:lab"
+
+
+def get_identity(node: Node) -> str:
+    return f"database:{node.stream}:{node.name}" if node.stream else f"{node.kind}:{node.name}"
+
+
+def get_tls_files(lab: Lab, identity: str = OPERATOR_IDENTITY) -> dict[str, str]:
+    """Returns the paths `ca`, `certificate` and `key`, or nothing without TLS."""
+    if not lab.options.tls:
+        return {}
+    stem = lab.certificate_directory / identity.replace(":", "+")
+    authority = lab.certificate_directory / "ca.crt"
+    return {"ca": str(authority), "certificate": f"{stem}.crt", "key": f"{stem}.key"}
+
+
+def create_operator_context(lab: Lab) -> ssl.SSLContext:
+    files = get_tls_files(lab)
+    context = ssl.create_default_context(cafile=files["ca"])
+    context.load_cert_chain(files["certificate"], files["key"])
+    return context
