@@ -1,2 +1,2 @@
 add_component(registry DEPENDS walwitness_protocol nlohmann_json::nlohmann_json CURL::libcurl
-              OpenSSL::Crypto)
+              OpenSSL::Crypto TEST_DEPENDS walwitness_io walwitness_environment)

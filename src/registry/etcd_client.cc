@@ -1,0 +1,151 @@
+#include "registry/etcd_client.h"
+
+namespace walwitness::etcd {
+namespace {
+
+constexpr int64_t kPageKeyCount = 500;
+constexpr Duration kElectionPollInterval = std::chrono::milliseconds(100);
+/// A request waits in the queue for at most this multiple of request_timeout.
+constexpr int kQueueTimeoutFactor = 4;
+
+}  // namespace
+
+Client::Client(EventLoop& loop, const EtcdOptions& options)
+    : loop_(loop),
+      options_(options),
+      http_(loop, options.tls),
+      election_timer_(loop.create_timer([this] {
+        for (const auto& call : std::exchange(calls_awaiting_leader_, {})) {
+          start_attempt(call, member_index_);
+        }
+      })) {
+  for (std::string& url : options_.urls) url.erase(url.find_last_not_of('/') + 1);
+}
+
+void Client::send_request(Request request, Callback<Response> on_done) {
+  start_attempt(std::make_shared<Call>(Call{std::move(request), std::move(on_done),
+                                            loop_.get_time() + options_.request_timeout}),
+                member_index_);
+}
+
+void Client::queue_request(Request request, Callback<Response> on_done) {
+  queued_calls_.push_back({std::move(request), std::move(on_done),
+                           loop_.get_time() + kQueueTimeoutFactor * options_.request_timeout});
+  start_queued_calls();
+}
+
+void Client::start_queued_calls() {
+  for (; !queued_calls_.empty(); queued_calls_.pop_front()) {
+    Call& call = queued_calls_.front();
+    if (loop_.get_time() > call.deadline) {
+      loop_.defer(lifetime_.guard([on_done = std::move(call.on_done)] {
+        on_done(make_error(ErrorCode::kTimeout, "etcd is too slow: the request was never sent"));
+      }));
+      continue;
+    }
+    if (running_call_count_ == kMaxConcurrentRequests) return;
+    ++running_call_count_;
+    send_request(std::move(call.request),
+                 [this, on_done = std::move(call.on_done)](Result<Response> response) {
+                   --running_call_count_;
+                   start_queued_calls();
+                   on_done(std::move(response));
+                 });
+  }
+}
+
+void Client::start_attempt(const std::shared_ptr<Call>& call, size_t member_index) {
+  http_.start_request(make_http_request(member_index, call->request),
+                      {.on_done = [this, call, member_index](const HttpResponse& response) {
+                        finish_attempt(call, member_index, response);
+                      }});
+}
+
+void Client::finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
+                            const HttpResponse& http_response) {
+  Result<Response> response = decode_http_response(member_index, http_response);
+  if (response || (response.error().code != ErrorCode::kUnavailable &&
+                   response.error().code != ErrorCode::kTimeout)) {
+    return call->on_done(std::move(response));
+  }
+  report_failure(member_index);
+  const bool has_no_leader = is_leader_missing(response.error());
+  call->has_found_election |= has_no_leader;
+  if (call->request.is_idempotent || !http_response.was_sent || has_no_leader) {
+    if (++call->attempt_count % options_.urls.size() != 0) {
+      return start_attempt(call, (member_index + 1) % options_.urls.size());
+    }
+    if (call->has_found_election && loop_.get_time() < call->deadline) {
+      calls_awaiting_leader_.push_back(call);
+      if (!election_timer_->is_started()) election_timer_->start(kElectionPollInterval);
+      return;
+    }
+  }
+  call->on_done(std::move(response));
+}
+
+void Client::report_failure(size_t member_index) {
+  if (member_index == member_index_) member_index_ = (member_index + 1) % options_.urls.size();
+}
+
+void Client::list_keys(KeyRange range, Callback<Response> on_done) {
+  list_next_page({.range = std::move(range), .limit = kPageKeyCount}, std::make_shared<Response>(),
+                 std::move(on_done));
+}
+
+void Client::list_next_page(RangeQuery query, std::shared_ptr<Response> listing,
+                            Callback<Response> on_done) {
+  queue_request(encode_range(query), [=, this](Result<Response> page) mutable {
+    if (!page) return on_done(std::move(page));
+    if (query.revision == 0) query.revision = listing->revision = page->revision;
+    const bool has_next_page = page->has_more && !page->entries.empty();
+    std::ranges::move(page->entries, std::back_inserter(listing->entries));
+    if (!has_next_page) return on_done(std::move(*listing));
+    query.range.key = listing->entries.back().key + '\0';
+    list_next_page(std::move(query), std::move(listing), std::move(on_done));
+  });
+}
+
+HttpClient::RequestId Client::send_to_member(size_t member_index, const Request& request,
+                                             Callback<Response> on_done) {
+  return http_.start_request(make_http_request(member_index, request),
+                             {.on_done = [=, this](const HttpResponse& response) {
+                               on_done(decode_http_response(member_index, response));
+                             }});
+}
+
+HttpClient::RequestId Client::open_stream(size_t member_index, const Request& request,
+                                          Callback<Response> on_response) {
+  HttpRequest http_request = make_http_request(member_index, request);
+  http_request.timeout = {};
+  const auto on_line = [=, this](const std::string& line) {
+    on_response(decode_http_response(member_index, {.body = line}));
+  };
+  const auto on_done = [=, this](HttpResponse response) {
+    // An error is the last line of a stream, and has no line break.
+    if (!response.error && (response.body.empty() || decode_response(response.body))) {
+      response.error = {ErrorCode::kUnavailable, "the stream ended"};
+    }
+    on_response(decode_http_response(member_index, response));
+  };
+  return http_.start_request(std::move(http_request), {on_line, on_done});
+}
+
+HttpRequest Client::make_http_request(size_t member_index, const Request& request) const {
+  return {.url = options_.urls[member_index] + std::string(request.path),
+          .body = request.body,
+          .connect_timeout = options_.request_timeout / 2,
+          .timeout = options_.request_timeout,
+          .is_idempotent = request.is_idempotent};
+}
+
+Result<Response> Client::decode_http_response(size_t member_index,
+                                              const HttpResponse& response) const {
+  Result<Response> result =
+      response.error ? make_error(*response.error) : decode_response(response.body);
+  if (result) return result;
+  return make_error(result.error().code, "etcd at {}: {}", options_.urls[member_index],
+                    result.error().message);
+}
+
+}  // namespace walwitness::etcd

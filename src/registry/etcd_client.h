@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+
+#include "registry/etcd_codec.h"
+#include "registry/etcd_http.h"
+
+namespace walwitness::etcd {
+
+/// Sends requests to the member that answered last, and fails over to the others. A callback may
+/// destroy the client.
+class Client {
+ public:
+  Client(EventLoop& loop, const EtcdOptions& options);
+
+  /// Tries each member once. A request that is not idempotent is repeated only if it certainly was
+  /// not executed.
+  void send_request(Request request, Callback<Response> on_done);
+  /// Like send_request, but waits while kMaxConcurrentRequests others are in flight.
+  void queue_request(Request request, Callback<Response> on_done);
+  /// Reads all keys in `range` at one revision, a page at a time.
+  void list_keys(KeyRange range, Callback<Response> on_done);
+
+  /// Makes a single attempt.
+  HttpClient::RequestId send_to_member(size_t member_index, const Request& request,
+                                       Callback<Response> on_done);
+  /// Invokes `on_response` for each streamed message, and with an error when the stream ends.
+  HttpClient::RequestId open_stream(size_t member_index, const Request& request,
+                                    Callback<Response> on_response);
+  void cancel_request(HttpClient::RequestId request_id) { http_.cancel_request(request_id); }
+
+  size_t get_member_index() const { return member_index_; }
+  /// Selects the next member, unless an earlier report already did.
+  void report_failure(size_t member_index);
+  Duration get_request_timeout() const { return options_.request_timeout; }
+
+ private:
+  static constexpr size_t kMaxConcurrentRequests = 64;
+
+  struct Call {
+    Request request;
+    Callback<Response> on_done;
+    /// Ends the wait in the queue, and then the wait for a leader.
+    TimePoint deadline;
+    size_t attempt_count = 0;
+    /// The leader may be elected soon, which makes another round of attempts worthwhile.
+    bool has_found_election = false;
+  };
+
+  HttpRequest make_http_request(size_t member_index, const Request& request) const;
+  Result<Response> decode_http_response(size_t member_index, const HttpResponse& response) const;
+  void start_attempt(const std::shared_ptr<Call>& call, size_t member_index);
+  void finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
+                      const HttpResponse& http_response);
+  void start_queued_calls();
+  void list_next_page(RangeQuery query, std::shared_ptr<Response> listing,
+                      Callback<Response> on_done);
+
+  EventLoop& loop_;
+  EtcdOptions options_;
+  HttpClient http_;
+  size_t member_index_ = 0;
+  std::deque<Call> queued_calls_;
+  size_t running_call_count_ = 0;
+  std::vector<std::shared_ptr<Call>> calls_awaiting_leader_;
+  std::unique_ptr<Timer> election_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness::etcd

@@ -1,0 +1,167 @@
+#include "registry/etcd_codec.h"
+
+#include <openssl/evp.h>
+#include <nlohmann/json.hpp>
+
+#include <charconv>
+
+namespace walwitness::etcd {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kMaxResponseDepth = 16;
+constexpr size_t kMaxQuotedBytes = 100;
+
+std::string encode_base64(std::string_view data) {
+  std::string text((data.size() + 2) / 3 * 4, '\0');
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                  reinterpret_cast<const unsigned char*>(data.data()), data.size());
+  return text;
+}
+
+/// The get_ functions throw if the field is malformed.
+std::string get_bytes(const Json& object, const char* name) {
+  const std::string text = object.value(name, "");
+  std::string data(text.size(), '\0');
+  const int size =
+      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(data.data()),
+                      reinterpret_cast<const unsigned char*>(text.data()), text.size());
+  const int padding_size = text.ends_with("==") ? 2 : text.ends_with('=');
+  if (size < padding_size) throw std::invalid_argument(fmt::format("{} is not base64", name));
+  data.resize(size - padding_size);
+  return data;
+}
+
+/// The gateway encodes 64-bit integers as strings. The upper bound leaves room for `revision + 1`.
+int64_t get_integer(const Json& object, const char* name) {
+  const std::string text = object.value(name, "0");
+  int64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error == std::errc() && end == text.data() + text.size() && value < INT64_MAX) return value;
+  throw std::invalid_argument(fmt::format("{} is not an integer", name));
+}
+
+RegistryEntry decode_entry(const Json& object) {
+  return {get_bytes(object, "key"), get_bytes(object, "value"),
+          get_integer(object, "mod_revision")};
+}
+
+Json encode_key_range(const KeyRange& range) {
+  return {{"key", encode_base64(range.key)}, {"range_end", encode_base64(range.range_end)}};
+}
+
+/// Unary calls report {"error": TEXT, "code": N}; streaming ones {"error": {"grpc_code": N, ...}}.
+Error decode_error(const Json& document) {
+  const Json& details = document.at("error").is_object() ? document.at("error") : document;
+  const std::string message = details.value("message", "no message");
+  const Json code = details.value("code", details.value("grpc_code", Json()));
+  const bool is_too_large = message.find("too large") != std::string::npos ||
+                            message.find("larger than max") != std::string::npos;
+  if (is_too_large) return {ErrorCode::kLimitExceeded, message};
+  if (message.find("space exceeded") != std::string::npos) return {ErrorCode::kNoSpace, message};
+  // The numbers are gRPC status codes.
+  if (code == 3) return {ErrorCode::kInvalidArgument, message};
+  if (code == 4) return {ErrorCode::kTimeout, message};
+  if (code == 5) return {ErrorCode::kNotFound, message};
+  if (code == 7 || code == 16) return {ErrorCode::kPermissionDenied, message};
+  return {ErrorCode::kUnavailable, message};
+}
+
+Response decode_fields(const Json& object) {
+  Response response{.revision = get_integer(object.at("header"), "revision"),
+                    .has_more = object.value("more", false),
+                    .key_count = get_integer(object, "count"),
+                    .has_succeeded = object.value("succeeded", false),
+                    .lease_id = get_integer(object, "ID"),
+                    .lease_seconds = get_integer(object, "TTL"),
+                    .is_canceled = object.value("canceled", false)};
+  for (const Json& entry : object.value("kvs", Json::array())) {
+    response.entries.push_back(decode_entry(entry));
+  }
+  for (const Json& event : object.value("events", Json::array())) {
+    RegistryEntry& entry = response.entries.emplace_back(decode_entry(event.at("kv")));
+    response.event_revisions.push_back(entry.revision);
+    if (event.value("type", "PUT") == "DELETE") entry.revision = 0;
+  }
+  return response;
+}
+
+}  // namespace
+
+KeyRange make_key_range(const std::string& key, Registry::Match match) {
+  if (match == Registry::Match::kKey) return {key};
+  // As range_end, a zero byte means no upper bound. As key, it is the first possible key.
+  const std::string zero_byte(1, '\0');
+  std::string range_end = key.substr(0, key.find_last_not_of('\xff') + 1);
+  if (!range_end.empty()) range_end.back() = static_cast<char>(range_end.back() + 1);
+  return {key.empty() ? zero_byte : key, range_end.empty() ? zero_byte : range_end};
+}
+
+Request encode_range(const RangeQuery& query) {
+  Json body = encode_key_range(query.range);
+  body["limit"] = std::to_string(query.limit);
+  body["revision"] = std::to_string(query.revision);
+  body["min_mod_revision"] = std::to_string(query.min_mod_revision);
+  body["keys_only"] = query.keys_only;
+  return {"/v3/kv/range", body.dump()};
+}
+
+Request encode_write(const RegistryWrite& write) {
+  const std::string key = encode_base64(write.key);
+  Json operation;
+  if (write.value) {
+    operation["request_put"] = {{"key", key},
+                                {"value", encode_base64(*write.value)},
+                                {"lease", std::to_string(write.lease_id)}};
+  } else {
+    operation["request_delete_range"]["key"] = key;
+  }
+  Json body;
+  body["success"].push_back(std::move(operation));
+  if (write.expected_revision) {
+    body["compare"].push_back({{"key", key},
+                               {"target", "MOD"},
+                               {"result", "EQUAL"},
+                               {"mod_revision", std::to_string(*write.expected_revision)}});
+  }
+  return {"/v3/kv/txn", body.dump(), /*is_idempotent=*/false};
+}
+
+Request encode_watch(const KeyRange& range, int64_t start_revision) {
+  Json body;
+  body["create_request"] = encode_key_range(range);
+  body["create_request"]["start_revision"] = std::to_string(start_revision);
+  return {"/v3/watch", body.dump()};
+}
+
+Request encode_lease_grant(Duration time_to_live) {
+  // A repeated grant leaves only an unused lease, which expires.
+  const auto seconds = std::chrono::ceil<std::chrono::seconds>(time_to_live).count();
+  return {"/v3/lease/grant", Json{{"TTL", std::to_string(seconds)}}.dump()};
+}
+
+Request encode_lease_renewal(int64_t lease_id) {
+  return {"/v3/lease/keepalive", Json{{"ID", std::to_string(lease_id)}}.dump()};
+}
+
+Result<Response> decode_response(std::string_view body) {
+  try {
+    const Json document = Json::parse(body, [](int depth, Json::parse_event_t, const Json&) {
+      if (depth > kMaxResponseDepth) throw std::invalid_argument("nesting is too deep");
+      return true;
+    });
+    if (document.contains("error")) return make_error(decode_error(document));
+    return decode_fields(document.contains("result") ? document.at("result") : document);
+  } catch (const std::exception&) {
+    // A proxy's error page says nothing about the outcome of a write.
+    return make_error(ErrorCode::kUnavailable, "'{}' is not a response of etcd's v3 API",
+                      body.substr(0, std::min(body.find('\n'), kMaxQuotedBytes)));
+  }
+}
+
+bool is_leader_missing(const Error& error) {
+  return error.message.ends_with("etcdserver: no leader");
+}
+
+}  // namespace walwitness::etcd

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "walwitness/registry.h"
+
+/// Requests and responses of etcd's JSON gateway. Performs no I/O.
+namespace walwitness::etcd {
+
+struct Request {
+  std::string_view path;
+  std::string body;
+  bool is_idempotent = true;
+};
+
+/// The keys in [key, range_end), or only `key` if range_end is empty.
+struct KeyRange {
+  std::string key;
+  std::string range_end;
+};
+KeyRange make_key_range(const std::string& key, Registry::Match match);
+
+struct RangeQuery {
+  KeyRange range;
+  /// For each number, 0 means no constraint.
+  int64_t limit = 0;
+  int64_t revision = 0;
+  int64_t min_mod_revision = 0;
+  bool keys_only = false;
+};
+
+Request encode_range(const RangeQuery& query);
+Request encode_write(const RegistryWrite& write);
+Request encode_watch(const KeyRange& range, int64_t start_revision);
+Request encode_lease_grant(Duration time_to_live);
+Request encode_lease_renewal(int64_t lease_id);
+
+/// The fields of all responses. The gateway omits those that are zero or false.
+struct Response {
+  int64_t revision = 0;
+  /// The keys of a range, or the events of a watch, in which a deleted key has revision 0.
+  std::vector<RegistryEntry> entries;
+  /// For a watch: the revision of each entry's event.
+  std::vector<int64_t> event_revisions;
+  bool has_more = false;
+  /// Keys in the range, regardless of limit and min_mod_revision.
+  int64_t key_count = 0;
+  bool has_succeeded = false;
+  int64_t lease_id = 0;
+  int64_t lease_seconds = 0;
+  bool is_canceled = false;
+};
+
+/// Decodes a response body, or one line of a watch. An error is kUnavailable or kTimeout if another
+/// attempt can succeed.
+Result<Response> decode_response(std::string_view body);
+
+/// Returns true for the error with which a member refuses a request without executing it.
+bool is_leader_missing(const Error& error);
+
+}  // namespace walwitness::etcd

@@ -1,0 +1,219 @@
+#include "registry/etcd_http.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+
+#include "base/check.h"
+
+namespace walwitness::etcd {
+namespace {
+
+constexpr size_t kMaxResponseBytes = 256 * kMiB;
+constexpr long kMaxIdleConnectionCount = 64;
+constexpr long kMaxIdleSeconds = 30;
+
+long count_milliseconds(Duration duration) {
+  return std::chrono::ceil<std::chrono::milliseconds>(duration).count();
+}
+
+}  // namespace
+
+struct HttpClient::Transfer {
+  ~Transfer() {
+    curl_multi_remove_handle(client.multi_, handle);
+    curl_easy_cleanup(handle);
+  }
+
+  static size_t handle_body(char* data, size_t, size_t size, void* argument) {
+    auto& transfer = *static_cast<Transfer*>(argument);
+    return transfer.client.receive_body(transfer, {data, size}) ? size : 0;
+  }
+
+  /// curl silently repeats a request whose reused connection closes without a response.
+  static int handle_request_start(void* argument, char*, char*, int, int) {
+    auto& transfer = *static_cast<Transfer*>(argument);
+    const bool is_repeated = std::exchange(transfer.response.was_sent, true);
+    return is_repeated && !transfer.request.is_idempotent ? CURL_PREREQFUNC_ABORT
+                                                          : CURL_PREREQFUNC_OK;
+  }
+
+  static int handle_new_socket(void*, curl_socket_t socket, curlsocktype) {
+    ::fcntl(socket, F_SETFD, FD_CLOEXEC);
+    return CURL_SOCKOPT_OK;
+  }
+
+  HttpClient& client;
+  RequestId request_id;
+  HttpRequest request;
+  bool is_streaming;
+  CURL* handle = curl_easy_init();
+  HttpResponse response;
+  char error_text[CURL_ERROR_SIZE] = "";
+};
+
+HttpClient::HttpClient(EventLoop& loop, std::optional<TlsFiles> tls)
+    : loop_(loop), tls_(std::move(tls)) {
+  curl_global_init(CURL_GLOBAL_DEFAULT);
+  multi_ = curl_multi_init();
+  CHECK(multi_ != nullptr, "curl_multi_init failed");
+  curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxIdleConnectionCount);
+  // With hasleader, a member that has no leader refuses requests and ends watches.
+  for (const char* header :
+       {"Content-Type: application/json", "Expect:", "Grpc-Metadata-hasleader: true"}) {
+    headers_ = curl_slist_append(headers_, header);
+  }
+  thread_ = std::jthread([this](const std::stop_token& token) { run_transfers(token); });
+}
+
+HttpClient::~HttpClient() {
+  thread_.request_stop();
+  curl_multi_wakeup(multi_);
+  thread_.join();
+  transfers_.clear();
+  curl_multi_cleanup(multi_);
+  curl_slist_free_all(headers_);
+  curl_global_cleanup();
+}
+
+HttpClient::RequestId HttpClient::start_request(HttpRequest request, Handlers handlers) {
+  const RequestId request_id = ++last_request_id_;
+  const bool is_streaming = handlers.on_line != nullptr;
+  handlers_[request_id] = std::make_shared<Handlers>(std::move(handlers));
+  post_command([this, request_id, request = std::move(request), is_streaming]() mutable {
+    add_transfer(request_id, std::move(request), is_streaming);
+  });
+  return request_id;
+}
+
+void HttpClient::cancel_request(RequestId request_id) {
+  if (handlers_.erase(request_id) == 0) return;
+  post_command([this, request_id] { transfers_.erase(request_id); });
+}
+
+void HttpClient::post_command(Task command) {
+  {
+    const std::lock_guard lock(mutex_);
+    commands_.push_back(std::move(command));
+  }
+  curl_multi_wakeup(multi_);
+}
+
+void HttpClient::run_transfers(const std::stop_token& stop_token) {
+  ::pthread_setname_np(::pthread_self(), "etcd-client");
+  while (!stop_token.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    const std::vector<Task> commands = std::exchange(commands_, {});
+    lock.unlock();
+    for (const Task& command : commands) command();
+    int count = 0;
+    curl_multi_perform(multi_, &count);
+    while (const CURLMsg* message = curl_multi_info_read(multi_, &count)) {
+      finish_transfer(message->easy_handle, message->data.result);
+    }
+    curl_multi_poll(multi_, nullptr, 0, count_milliseconds(std::chrono::minutes(1)), nullptr);
+  }
+}
+
+void HttpClient::add_transfer(RequestId request_id, HttpRequest request, bool is_streaming) {
+  auto* transfer = new Transfer{*this, request_id, std::move(request), is_streaming};
+  transfers_[request_id].reset(transfer);
+  CURL* handle = transfer->handle;
+  CHECK(handle != nullptr, "curl_easy_init failed");
+  curl_easy_setopt(handle, CURLOPT_PRIVATE, transfer);
+  curl_easy_setopt(handle, CURLOPT_URL, transfer->request.url.c_str());
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_);
+  curl_easy_setopt(handle, CURLOPT_POSTFIELDS, transfer->request.body.c_str());
+  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, count_milliseconds(transfer->request.timeout));
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS,
+                   count_milliseconds(transfer->request.connect_timeout));
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer->error_text);
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, &Transfer::handle_body);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, transfer);
+  curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, &Transfer::handle_request_start);
+  curl_easy_setopt(handle, CURLOPT_PREREQDATA, transfer);
+  set_connection_options(handle, is_streaming);
+  curl_multi_add_handle(multi_, handle);
+}
+
+void HttpClient::set_connection_options(CURL* handle, bool is_streaming) const {
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_PROXY, "");
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
+  curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, &Transfer::handle_new_socket);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
+  curl_easy_setopt(handle, CURLOPT_MAXAGE_CONN, kMaxIdleSeconds);
+  bool needs_new_connection = is_streaming;
+  if (last_failure_time_) {
+    // curl rounds a connection's age down to seconds.
+    const long max_age_seconds =
+        (std::chrono::steady_clock::now() - *last_failure_time_) / std::chrono::seconds(1) - 1;
+    curl_easy_setopt(handle, CURLOPT_MAXLIFETIME_CONN, std::max(max_age_seconds, 1L));
+    needs_new_connection |= max_age_seconds < 1;
+  }
+  curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, static_cast<long>(needs_new_connection));
+  if (!tls_) return;
+  curl_easy_setopt(handle, CURLOPT_CAINFO, tls_->ca_file.c_str());
+  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);
+  curl_easy_setopt(handle, CURLOPT_SSLCERT, tls_->certificate_file.c_str());
+  curl_easy_setopt(handle, CURLOPT_SSLKEY, tls_->key_file.c_str());
+}
+
+bool HttpClient::receive_body(Transfer& transfer, std::string_view data) {
+  std::string& body = transfer.response.body;
+  for (size_t line_size = 0;
+       transfer.is_streaming && (line_size = data.find('\n')) != std::string_view::npos;) {
+    body += data.substr(0, line_size);
+    data.remove_prefix(line_size + 1);
+    loop_.post(lifetime_.guard([this, id = transfer.request_id, line = std::exchange(body, {})] {
+      const auto entry = handlers_.find(id);
+      if (entry != handlers_.end()) std::shared_ptr<Handlers>(entry->second)->on_line(line);
+    }));
+  }
+  body += data;
+  return body.size() <= kMaxResponseBytes;
+}
+
+void HttpClient::finish_transfer(CURL* handle, CURLcode result) {
+  Transfer* transfer = nullptr;
+  curl_easy_getinfo(handle, CURLINFO_PRIVATE, &transfer);
+  HttpResponse response = std::move(transfer->response);
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
+  if (response.body.size() > kMaxResponseBytes) {
+    response.error = {ErrorCode::kLimitExceeded,
+                      fmt::format("the response exceeds {} bytes", kMaxResponseBytes)};
+  } else if (result == CURLE_ABORTED_BY_CALLBACK) {
+    response.error = {ErrorCode::kUnavailable, "the connection closed before the response"};
+  } else if (result != CURLE_OK) {
+    response.error = {
+        result == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+        transfer->error_text[0] != '\0' ? transfer->error_text : curl_easy_strerror(result)};
+  }
+  if (response.was_sent && (response.error || response.status >= 500)) {
+    last_failure_time_ = std::chrono::steady_clock::now();
+  }
+  const RequestId request_id = transfer->request_id;
+  transfers_.erase(request_id);
+  loop_.post(lifetime_.guard([this, request_id, response = std::move(response)]() mutable {
+    if (const auto entry = handlers_.extract(request_id)) {
+      entry.mapped()->on_done(std::move(response));
+    }
+  }));
+}
+
+Status validate_url(const std::string& url) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parser(curl_url(), curl_url_cleanup);
+  const bool has_scheme = url.starts_with("http://") || url.starts_with("https://");
+  if (url.find('@') != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an etcd URL contains credentials; use a client certificate instead");
+  }
+  if (has_scheme && url.find_first_of("?#") == std::string::npos &&
+      curl_url_set(parser.get(), CURLUPART_URL, url.c_str(), 0) == CURLUE_OK) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "etcd URL '{}' is not http://HOST:PORT or https://HOST:PORT", url);
+}
+
+}  // namespace walwitness::etcd

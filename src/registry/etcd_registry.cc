@@ -1,0 +1,88 @@
+#include <list>
+
+#include "base/check.h"
+#include "registry/etcd_watch.h"
+
+namespace walwitness {
+namespace etcd {
+namespace {
+
+/// May outlive the registry, which owns the watch itself.
+class WatchHandle final : public RegistryWatch {
+ public:
+  explicit WatchHandle(Task remove_watch) : remove_watch_(std::move(remove_watch)) {}
+  ~WatchHandle() override { remove_watch_(); }
+
+ private:
+  Task remove_watch_;
+};
+
+class EtcdRegistry final : public Registry {
+ public:
+  EtcdRegistry(EventLoop& loop, const EtcdOptions& options) : loop_(loop), client_(loop, options) {}
+
+  void read(const std::string& key, Match match,
+            Callback<std::vector<RegistryEntry>> on_done) override {
+    client_.list_keys(make_key_range(key, match), [=](Result<Response> listing) {
+      if (!listing) return on_done(make_error(listing.error()));
+      on_done(std::move(listing->entries));
+    });
+  }
+
+  void write(RegistryWrite request, Callback<int64_t> on_done) override {
+    client_.queue_request(encode_write(request), [on_done, key = request.key,
+                                                  expected_revision = request.expected_revision](
+                                                     Result<Response> response) {
+      if (!response) return on_done(make_error(response.error()));
+      if (response->has_succeeded) return on_done(response->revision);
+      on_done(make_error(ErrorCode::kConflict, "key {} does not have expected_revision={}", key,
+                         expected_revision.value_or(0)));
+    });
+  }
+
+  std::unique_ptr<RegistryWatch> watch(const std::string& key, Match match,
+                                       WatchHandler on_change) override {
+    const auto watch = watches_.emplace(watches_.end(), loop_, client_, make_key_range(key, match),
+                                        std::move(on_change));
+    return std::make_unique<WatchHandle>(lifetime_.guard([this, watch] { watches_.erase(watch); }));
+  }
+
+  /// Lease requests bypass the queue, so that a burst of writes cannot make a lease expire.
+  void grant_lease(Duration time_to_live, Callback<int64_t> on_done) override {
+    client_.send_request(encode_lease_grant(time_to_live), [=](Result<Response> response) {
+      if (!response) return on_done(make_error(response.error()));
+      on_done(response->lease_id);
+    });
+  }
+
+  void renew_lease(int64_t lease_id, Callback<void> on_done) override {
+    client_.send_request(encode_lease_renewal(lease_id), [=](Result<Response> response) {
+      if (!response) return on_done(make_error(response.error()));
+      // For an unknown lease etcd reports success, with a TTL of 0.
+      if (response->lease_seconds > 0) return on_done({});
+      on_done(make_error(ErrorCode::kNotFound, "lease_id={} has expired", lease_id));
+    });
+  }
+
+ private:
+  EventLoop& loop_;
+  Client client_;
+  std::list<Watch> watches_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+}  // namespace etcd
+
+Result<std::unique_ptr<Registry>> create_etcd_registry(EventLoop& loop,
+                                                       const EtcdOptions& options) {
+  if (options.urls.empty()) return make_error(ErrorCode::kInvalidArgument, "no etcd URL was given");
+  for (const std::string& url : options.urls) RETURN_IF_ERROR(etcd::validate_url(url));
+  if (options.request_timeout <= Duration::zero()) {
+    return make_error(ErrorCode::kInvalidArgument, "request_timeout={}ns is not positive",
+                      options.request_timeout.count());
+  }
+  return std::make_unique<etcd::EtcdRegistry>(loop, options);
+}
+
+}  // namespace walwitness
