@@ -114,6 +114,8 @@ std::shared_ptr<Socket> Fabric::connect(Process& process, const std::string& add
     client->state = Socket::State::kReset;
     return client;
   }
+  client->connection_id = server->connection_id = ++last_connection_id_;
+  client->is_client = true;
   client->process = &process;
   client->peer = server;
   server->peer = client;
@@ -134,6 +136,7 @@ size_t Fabric::get_window(const Socket& socket) const {
 
 void Fabric::send(Socket& socket, Bytes data) {
   const std::shared_ptr<Socket> peer = socket.peer.lock();
+  if (on_send) on_send(socket, *peer, data);
   peer->buffered_bytes += data.size();
   get_link(*socket.machine, *peer->machine).sent_bytes += data.size();
   world_.add_to_trace(std::hash<std::string_view>()(data.view()));

@@ -36,6 +36,9 @@ struct Socket {
     TimePoint arrival_time;
   };
 
+  /// Both ends have the same connection_id.
+  uint64_t connection_id = 0;
+  bool is_client = false;
   Machine* machine = nullptr;
   /// nullptr if no process has the socket open.
   Process* process = nullptr;
@@ -57,6 +60,8 @@ class Fabric {
   explicit Fabric(World& world) : world_(world) {}
 
   FabricOptions options;
+  /// Optional. Observes the bytes that a process passes to the kernel.
+  std::function<void(const Socket& source, const Socket& target, const Bytes& data)> on_send;
 
   /// Sets the one-way latency in both directions.
   void set_latency(const Machine& left, const Machine& right, DurationRange latency);
@@ -112,6 +117,7 @@ class Fabric {
   std::map<std::string, Binding> listeners_;
   std::vector<SocketPair> connections_;
   uint64_t allocated_port_count_ = 0;
+  uint64_t last_connection_id_ = 0;
 };
 
 }  // namespace walwitness::simulation

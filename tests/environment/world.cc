@@ -1,5 +1,7 @@
 #include "tests/environment/world.h"
 
+#include <utility>
+
 #include "base/check.h"
 #include "tests/environment/file_system.h"
 #include "tests/environment/loop.h"
@@ -51,7 +53,9 @@ void Process::crash() {
 
 void Process::run_in_process(const Task& task) {
   ++call_depth_;
+  const Process* caller = std::exchange(get_world().running_process_, this);
   task();
+  get_world().running_process_ = caller;
   --call_depth_;
 }
 
@@ -79,8 +83,9 @@ World::World(uint64_t seed) : Scheduler(seed), fabric_(*this), registry_server_(
 
 World::~World() {
   for (const auto& [name, machine] : machines_) machine->lose_power(PowerLossMode::kDropAll);
-  // Runs the destruction of objects that a crash postponed.
-  run_for({});
+  for (const auto& [name, machine] : machines_) {
+    for (const auto& process : machine->processes_) process->destroy_objects();
+  }
   discard_events();
 }
 

@@ -66,6 +66,8 @@ class Process {
   void run_in_process(const Task& task);
 
  private:
+  friend class World;
+
   void destroy_objects();
 
   Machine& machine_;
@@ -101,6 +103,8 @@ class Machine {
   bool is_powered() const { return is_powered_; }
 
  private:
+  friend class World;
+
   World& world_;
   std::string name_;
   Disk disk_;
@@ -122,10 +126,16 @@ class World : public Scheduler {
   Fabric& get_fabric() { return fabric_; }
   RegistryServer& get_registry_server() { return registry_server_; }
 
+  /// Returns the process whose code is running, or nullptr.
+  const Process* get_running_process() const { return running_process_; }
+
   /// Time from an event to the loop iteration that handles it.
   DurationRange wakeup_latency{std::chrono::microseconds(1), std::chrono::microseconds(20)};
 
  private:
+  friend class Process;
+
+  const Process* running_process_ = nullptr;
   Fabric fabric_;
   RegistryServer registry_server_;
   std::map<std::string, std::unique_ptr<Machine>> machines_;
