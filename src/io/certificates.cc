@@ -21,7 +21,7 @@ using Bio = OpenSslPointer<BIO, BIO_free>;
 using Certificate = OpenSslPointer<X509, X509_free>;
 using Key = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
 
-constexpr std::chrono::days kAuthorityValidity{3650};
+constexpr int kAuthorityValidityDays = 3650;
 /// Certificates start this long ago, for machines whose clocks are behind.
 constexpr std::chrono::seconds kMaxClockSkew = std::chrono::hours(1);
 constexpr std::string_view kEtcdPrefix = "etcd:";
@@ -109,7 +109,7 @@ using Extensions = std::vector<std::pair<int, std::string>>;
 
 /// The certificate is self-signed if `issuer` is nullptr.
 Result<Certificate> issue_certificate(std::string_view common_name, const Key& key,
-                                      std::chrono::days validity, Extensions extensions,
+                                      int validity_days, Extensions extensions,
                                       const Authority* issuer) {
   Certificate owner(X509_new());
   X509* certificate = owner.get();
@@ -121,7 +121,7 @@ Result<Certificate> issue_certificate(std::string_view common_name, const Key& k
       BN_rand(serial_number.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
       BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) &&
       X509_gmtime_adj(X509_getm_notBefore(certificate), -kMaxClockSkew.count()) &&
-      X509_time_adj_ex(X509_getm_notAfter(certificate), validity.count(), 0, nullptr) &&
+      X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr) &&
       X509_NAME_add_entry_by_NID(
           X509_get_subject_name(certificate), NID_commonName, V_ASN1_UTF8STRING,
           reinterpret_cast<const unsigned char*>(common_name.data()), common_name.size(), -1, 0) &&
@@ -159,7 +159,7 @@ Result<Authority> load_or_create_authority(const std::string& directory) {
   }
   ASSIGN_OR_RETURN(authority.key, load_or_create_key(files.key_file));
   ASSIGN_OR_RETURN(authority.certificate,
-                   issue_certificate("walwitness CA", authority.key, kAuthorityValidity,
+                   issue_certificate("walwitness CA", authority.key, kAuthorityValidityDays,
                                      {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                       {NID_key_usage, "critical,keyCertSign,cRLSign"}},
                                      nullptr));
@@ -197,7 +197,7 @@ Status create_certificates(const CertificateRequest& request) {
     const TlsFiles files = get_certificate_files(request.directory, identity);
     ASSIGN_OR_RETURN(const Key key, load_or_create_key(files.key_file));
     ASSIGN_OR_RETURN(const Certificate certificate,
-                     issue_certificate(identity, key, request.validity, extensions, &authority));
+                     issue_certificate(identity, key, request.validity_days, extensions, &authority));
     RETURN_IF_ERROR(write_certificate(files.certificate_file, certificate));
   }
   return file_system.sync_directory(request.directory);

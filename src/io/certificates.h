@@ -13,7 +13,7 @@ struct CertificateRequest {
   std::vector<std::string> identities;
   /// Host names and IP addresses at which the holders listen. Empty selects the loopback ones.
   std::vector<std::string> hosts;
-  std::chrono::days validity{730};
+  int validity_days = 730;
 };
 
 /// Creates `ca.crt` and `ca.key` unless the directory has a CA, and a certificate and key for each
