@@ -3,4 +3,8 @@
 #include "program/command_line.h"
 
 /// Each function adds one group of subcommands to the walwitness command.
-namespace walwitness {}  // namespace walwitness
+namespace walwitness {
+
+void add_certificate_command(CLI::App& program);
+
+}  // namespace walwitness

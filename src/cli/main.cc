@@ -4,5 +4,8 @@ int main(int argument_count, char** arguments) {
   using namespace walwitness;
   return run_program(argument_count, arguments, "walwitness",
                      "A log-only witness: the second durable copy of every commit",
-                     [](CLI::App& program) { program.require_subcommand(1); });
+                     [](CLI::App& program) {
+                       program.require_subcommand(1);
+                       add_certificate_command(program);
+                     });
 }

@@ -196,8 +196,9 @@ Status create_certificates(const CertificateRequest& request) {
   for (const std::string& identity : request.identities) {
     const TlsFiles files = get_certificate_files(request.directory, identity);
     ASSIGN_OR_RETURN(const Key key, load_or_create_key(files.key_file));
-    ASSIGN_OR_RETURN(const Certificate certificate,
-                     issue_certificate(identity, key, request.validity_days, extensions, &authority));
+    ASSIGN_OR_RETURN(
+        const Certificate certificate,
+        issue_certificate(identity, key, request.validity_days, extensions, &authority));
     RETURN_IF_ERROR(write_certificate(files.certificate_file, certificate));
   }
   return file_system.sync_directory(request.directory);

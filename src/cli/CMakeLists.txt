@@ -1,0 +1,1 @@
+add_component(cli PROGRAM walwitness DEPENDS walwitness_program)
