@@ -127,6 +127,13 @@ class ProcessFileSystem final : public FileSystem {
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) override {
     RETURN_IF_ERROR(check_alive(process_));
     const std::string file_path = normalize_path(path);
+    if (const auto& tmpfs = process_.get_machine().get_tmpfs(); tmpfs.contains(file_path)) {
+      CHECK(options.read_only, "path={} is on tmpfs, which is written only through a mapping",
+            path);
+      auto copy = std::make_shared<Inode>();
+      copy->write(0, *tmpfs.at(file_path).content);
+      return std::make_shared<DiskFile>(process_, std::move(copy), options);
+    }
     if (options.create && !disk_.find_inode(file_path)) {
       RETURN_IF_ERROR(check_directory(get_parent_path(file_path)));
       RETURN_IF_ERROR(begin_mutation(process_));
