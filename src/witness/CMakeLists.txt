@@ -1,0 +1,2 @@
+add_component(witness DEPENDS walwitness_journal walwitness_registry walwitness_replication
+              TEST_DEPENDS walwitness_environment)

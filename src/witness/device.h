@@ -1,0 +1,27 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "journal/journal.h"
+#include "witness/host_cap.h"
+
+namespace walwitness {
+
+/// A journal, and the counters by which streams on different shards share its space. Thread-safe
+/// once `journal` is set.
+struct Device {
+  explicit Device(std::atomic<size_t>& host_count) : host_stream_count(host_count) {}
+
+  DeviceUsage get_usage() const {
+    const JournalSpace space = journal->get_space();
+    return {space.usable_bytes, space.live_bytes, retired_bytes, stream_count, host_stream_count};
+  }
+
+  std::unique_ptr<Journal> journal;
+  std::atomic<uint64_t> retired_bytes = 0;
+  std::atomic<size_t> stream_count = 0;
+  std::atomic<size_t>& host_stream_count;
+};
+
+}  // namespace walwitness

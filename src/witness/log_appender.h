@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "witness/stream_context.h"
+
+namespace walwitness {
+
+class StreamService;
+
+/// The witness's side of a StreamWriter: checks positions and records, and holds the credit.
+class LogAppender final : public StreamWriter {
+ public:
+  LogAppender(StreamService& service, StreamContext context, Handlers handlers);
+  ~LogAppender() override;
+
+  Lsn get_write_lsn() const override { return write_lsn_; }
+  WriterProgress get_progress() const override { return progress_; }
+  Status append(Lsn begin_lsn, Bytes data) override;
+  Status advance_commit_lsn(Lsn commit_lsn) override;
+
+  /// Returns the end of the last complete record that was appended.
+  Lsn get_record_end_lsn() const { return record_end_lsn_; }
+  /// Returns true if either position rose.
+  bool raise_progress(WriterProgress progress);
+  /// Both may destroy this object.
+  void notify_progress();
+  void close(const Error& error);
+  /// Ends all use of the service, without notifying anyone.
+  void detach() { service_ = nullptr; }
+
+ private:
+  struct Arrival {
+    Lsn record_end_lsn;
+    TimePoint time;
+  };
+
+  StreamService* service_;
+  StreamContext context_;
+  Handlers handlers_;
+  Lsn write_lsn_;
+  Lsn record_end_lsn_;
+  std::unique_ptr<RecordScanner> scanner_;
+  WriterProgress progress_;
+  /// Record boundaries that are not acknowledged yet.
+  std::deque<Arrival> arrivals_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+
+#include "witness/stream_context.h"
+
+namespace walwitness {
+
+class StreamService;
+
+/// The witness's side of a StreamReader. Takes recent log from memory, and reads older log from
+/// disk one part ahead. At a gap it waits for the backfill, or for its slot to break.
+class LogCursor final : public StreamReader {
+ public:
+  LogCursor(StreamService& service, StreamContext context, const ReaderRequest& request);
+  ~LogCursor() override;
+
+  void set_handlers(Handlers handlers) override { handlers_ = std::move(handlers); }
+  Lsn get_next_lsn() const override { return next_lsn_; }
+  size_t take_log(size_t max_bytes, std::vector<Bytes>& parts) override;
+  void report_flush_lsn(Lsn flush_lsn) override;
+
+  /// Empty for a reader without a slot.
+  const std::string& get_replica() const { return replica_; }
+  /// Both may destroy this object.
+  void notify_if_readable();
+  void close(const Error& error);
+  /// Ends all use of the service, without notifying anyone.
+  void detach();
+
+ private:
+  bool is_in_memory() const;
+  void start_read();
+
+  StreamService* service_;
+  StreamContext context_;
+  std::string replica_;
+  Handlers handlers_;
+  Lsn next_lsn_;
+  /// Bytes from next_lsn_ that were read from disk.
+  Bytes prefetched_;
+  bool is_reading_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness

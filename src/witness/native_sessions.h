@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/channel.h"
+#include "witness/adapter.h"
+
+namespace walwitness {
+
+/// What the writer and reader sessions of the native protocol share. Every method except the
+/// constructor may invoke `on_ended`, which must destroy the session.
+class NativeSession {
+ public:
+  NativeSession(AdapterStream& stream, std::unique_ptr<Channel> channel, uint32_t request_id,
+                Task on_ended);
+  virtual ~NativeSession() = default;
+
+  /// Answers the request that opened the session.
+  virtual void open() = 0;
+  void handle_tick(TimePoint now);
+  void handle_slots_change();
+
+ protected:
+  /// Answers the request, and starts to receive.
+  template <typename Response>
+  void accept_request(const Response& response) {
+    channel_->send_response<Response>(std::exchange(request_id_, 0), response);
+    start_receiving();
+  }
+  /// Sends `error` to the peer and destroys this object.
+  void end(const Error& error);
+  /// Returns false while the peer does not read what was sent.
+  bool can_send() const;
+
+  AdapterStream& stream_;
+  std::unique_ptr<Channel> channel_;
+
+ private:
+  virtual Status handle_frame(const Frame& frame) = 0;
+  virtual void send_keepalive() = 0;
+  /// Sends what is due and was held back by can_send.
+  virtual void send_pending() = 0;
+  void start_receiving();
+  void send_slot_report();
+
+  /// 0 once the request is answered.
+  uint32_t request_id_;
+  Task on_ended_;
+  TimePoint receive_time_;
+  bool has_received_ = false;
+  bool is_slot_report_due_ = true;
+};
+
+class NativeWriterSession final : public NativeSession {
+ public:
+  using NativeSession::NativeSession;
+  void open() override;
+
+ private:
+  Status handle_frame(const Frame& frame) override;
+  void send_keepalive() override;
+  void send_pending() override;
+  Acknowledge make_acknowledge() const;
+
+  std::unique_ptr<StreamWriter> writer_;
+  Term term_;
+  uint64_t confirm_sequence_ = 0;
+  bool is_acknowledge_due_ = false;
+};
+
+class NativeReaderSession final : public NativeSession {
+ public:
+  NativeReaderSession(AdapterStream& stream, std::unique_ptr<Channel> channel, uint32_t request_id,
+                      Task on_ended, ReaderRequest request)
+      : NativeSession(stream, std::move(channel), request_id, std::move(on_ended)),
+        request_(std::move(request)) {}
+  void open() override;
+
+ private:
+  Status handle_frame(const Frame& frame) override;
+  void send_keepalive() override;
+  void send_pending() override;
+
+  ReaderRequest request_;
+  std::unique_ptr<StreamReader> reader_;
+  std::vector<Bytes> parts_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,75 @@
+#include "witness/shard.h"
+
+#include "base/check.h"
+
+namespace walwitness {
+
+Result<Stream*> Shard::recover_stream(Device& device, StreamKey key,
+                                      const std::vector<RunId>& runs) {
+  Journal& journal = *device.journal;
+  const auto open_log = [&](RunId run_id) {
+    return journal.open_log(context_.loop, make_log_id(key.stream_id, run_id));
+  };
+  std::vector<RunId> data_runs = runs;
+  std::erase(data_runs, kMetadataRunId);
+  std::unique_ptr<LogStore> metadata_log = open_log(kMetadataRunId);
+  if (metadata_log->get_metadata().empty()) {
+    for (const RunId run_id : data_runs) journal.remove_log(open_log(run_id));
+    journal.remove_log(std::move(metadata_log));
+    return static_cast<Stream*>(nullptr);
+  }
+  ASSIGN_OR_RETURN(StreamMetadata metadata, decode_stream_metadata(metadata_log->get_metadata()));
+  if (!context_.adapters.contains(metadata.configuration.database)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "stream {} has database kind={}, for which this witness has no adapter",
+                      metadata.configuration.stream,
+                      static_cast<int>(metadata.configuration.database));
+  }
+  std::unique_ptr<Stream>& stream = streams_[key].stream;
+  stream = std::make_unique<Stream>(context_, device, key.stream_id, std::move(metadata_log),
+                                    std::move(metadata), data_runs);
+  return stream.get();
+}
+
+void Shard::create_stream(Device& device, StreamKey key, const std::string& name) {
+  streams_[key].stream = std::make_unique<Stream>(
+      context_, device, key.stream_id,
+      device.journal->open_log(context_.loop, make_log_id(key.stream_id, kMetadataRunId)),
+      StreamMetadata{.configuration = {.stream = name}}, std::vector<RunId>());
+  start_stream(key, Term{});
+}
+
+void Shard::start_stream(StreamKey key, Term promised_term) {
+  streams_.at(key).is_started = true;
+  get_stream(key).start(promised_term);
+  if (tick_timer_) return;
+  tick_timer_ = context_.loop.create_timer([this] { handle_tick(); });
+  tick_timer_->start(kKeepaliveInterval);
+}
+
+void Shard::close_all_streams() {
+  tick_timer_.reset();
+  streams_.clear();
+}
+
+Stream* Shard::find_stream(StreamKey key) {
+  return streams_.contains(key) ? &get_stream(key) : nullptr;
+}
+
+std::vector<StreamStatus> Shard::list_stream_statuses() const {
+  std::vector<StreamStatus> statuses;
+  for (const auto& [key, entry] : streams_) {
+    if (auto status = entry.stream->get_status()) statuses.push_back(std::move(*status));
+  }
+  return statuses;
+}
+
+void Shard::handle_tick() {
+  tick_timer_->start(kKeepaliveInterval);
+  const TimePoint now = context_.loop.get_time();
+  for (const auto& [key, entry] : streams_) {
+    if (entry.is_started) entry.stream->handle_tick(now);
+  }
+}
+
+}  // namespace walwitness

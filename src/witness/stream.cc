@@ -1,0 +1,241 @@
+#include "witness/stream.h"
+
+#include "base/check.h"
+#include "base/logging.h"
+
+namespace walwitness {
+namespace {
+
+std::string_view get_role_name(WitnessRole role) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"serving", "sealed", "stale", "retired"});
+  return kNames.at(static_cast<size_t>(role));
+}
+
+}  // namespace
+
+Stream::Stream(ShardContext& shard, Device& device, StreamId stream_id,
+               std::unique_ptr<LogStore> metadata_log, StreamMetadata metadata,
+               const std::vector<RunId>& recovered_runs)
+    : shard_(shard),
+      device_(device),
+      identity_{shard.witness_name, device.journal->get_incarnation()},
+      store_(
+          std::move(metadata_log), std::move(metadata), [this] { handle_saved(); },
+          [this](const Error& error) { handle_device_failure(error); }),
+      metadata_(store_.get_metadata()),
+      log_(shard.loop, *device.journal, stream_id, store_, recovered_runs,
+           {.on_flushed =
+                [this] {
+                  if (service_) service_->update();
+                },
+            .on_failed = [this](const Error& error) { handle_device_failure(error); }}),
+      adapter_kind_(metadata_.configuration.database),
+      last_use_time_(shard.loop.get_time()) {
+  const LogStore* head = log_.find_head();
+  if (head) metadata_.commit_lsn = std::max(metadata_.commit_lsn, head->get_positions().commit_lsn);
+  if (!head || device.journal->was_recovered_short()) metadata_.is_log_complete = false;
+  if (!metadata_.is_log_complete) {
+    metadata_.is_synchronized = false;
+    metadata_.pending.reset();
+  }
+}
+
+Stream::~Stream() {
+  report_retired_bytes(0);
+}
+
+void Stream::start(Term promised_term) {
+  adapter_ = shard_.adapters.at(adapter_kind_)->create_stream_adapter(*this);
+  metadata_.promised_term = std::max(metadata_.promised_term, promised_term);
+  if (metadata_.promised_term != Term{}) store_.save();
+  update_role();
+}
+
+void Stream::handle_saved() {
+  if (service_) service_->handle_saved();
+  if (reported_slots_ == store_.get_durable_slots()) return;
+  reported_slots_ = store_.get_durable_slots();
+  adapter_->handle_slots_change();
+}
+
+void Stream::handle_device_failure(const Error& error) {
+  if (device_failure_) return;
+  device_failure_ = {ErrorCode::kIoError,
+                     fmt::format("stream {}: the device of witness {} has failed: {}",
+                                 metadata_.configuration.stream, identity_.name, error)};
+  identity_.has_failed_device = true;
+  stop_activity(*device_failure_);
+  if (adapter_) update_role();
+}
+
+void Stream::update_role() {
+  if (is_changing_term_) return;
+  if (adapter_kind_ != metadata_.configuration.database) {
+    adapter_kind_ = metadata_.configuration.database;
+    adapter_ = shard_.adapters.at(adapter_kind_)->create_stream_adapter(*this);
+  }
+  const WitnessRole role = compute_role(metadata_, identity_);
+  if (std::exchange(role_, role) != role) {
+    log_info("stream {}: {} with term={}, promised_term={}, flush_lsn={}",
+             metadata_.configuration.stream, get_role_name(role), metadata_.configuration.term,
+             metadata_.promised_term, log_.get_end_lsn());
+  }
+  if (!service_ && role != WitnessRole::kStale &&
+      is_configured_witness(metadata_, identity_.name)) {
+    service_ = std::make_unique<StreamService>(make_context());
+  }
+  adapter_->handle_state_change();
+}
+
+void Stream::stop_activity(const Error& error) {
+  if (const auto service = std::move(service_)) service->close(error);
+  if (const auto synchronizer = std::move(synchronizer_)) synchronizer->cancel(error);
+}
+
+Status Stream::check_session(SessionKind kind, SystemId system_id, Term term) const {
+  if (is_changing_term_) {
+    return make_error(ErrorCode::kUnavailable, "stream {}: term={} is being applied",
+                      metadata_.configuration.stream, get_newest_configuration().term);
+  }
+  return check_session_term(metadata_, identity_, kind, system_id, term);
+}
+
+Status Stream::check_current_term(SessionKind kind) const {
+  RETURN_IF_ERROR(
+      check_session(kind, metadata_.configuration.system_id, metadata_.configuration.term));
+  if (service_) return {};
+  return make_error(ErrorCode::kUnavailable, "stream {} is not served",
+                    metadata_.configuration.stream);
+}
+
+Result<std::unique_ptr<StreamWriter>> Stream::open_writer(StreamWriter::Handlers handlers) {
+  RETURN_IF_ERROR(check_current_term(SessionKind::kWriter));
+  return service_->open_writer(std::move(handlers));
+}
+
+void Stream::open_reader(ReaderRequest request, Callback<std::unique_ptr<StreamReader>> on_done) {
+  shard_.loop.defer(lifetime_.guard([this, system_id = metadata_.configuration.system_id,
+                                     term = metadata_.configuration.term,
+                                     request = std::move(request), on_done = std::move(on_done)] {
+    Status status = check_session(SessionKind::kReader, system_id, term);
+    if (status) status = check_current_term(SessionKind::kReader);
+    if (!status) return on_done(make_error(status.error()));
+    service_->open_reader(request, on_done);
+  }));
+}
+
+void Stream::begin_resync(BeginResync request, Callback<BeginResyncResponse> reply) {
+  const Status status = check_session(SessionKind::kReader, request.system_id, request.term);
+  if (!status) return reply(make_error(status.error()));
+  service_->begin_resync(request.replica, std::move(reply));
+}
+
+void Stream::put_adapter_metadata(std::string metadata, Callback<void> on_durable) {
+  Status status = check_current_term(SessionKind::kWriter);
+  if (metadata.size() > kMaxAdapterMetadataBytes) {
+    status = make_error(ErrorCode::kLimitExceeded, "adapter metadata has size={}; the limit is {}",
+                        metadata.size(), kMaxAdapterMetadataBytes);
+  }
+  if (!status)
+    return shard_.loop.defer(lifetime_.guard([status, on_durable] { on_durable(status); }));
+  metadata_.adapter_metadata = std::move(metadata);
+  store_.save(std::move(on_durable));
+}
+
+void Stream::read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
+  log_.read(begin_lsn, max_bytes, std::move(on_done));
+}
+
+void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply) {
+  const Configuration& configuration = metadata_.configuration;
+  if (log_.is_empty()) {
+    return reply(make_error(ErrorCode::kLogNotRetained, "witness {} stores no log of stream {}",
+                            identity_.name, request.stream));
+  }
+  if (request.system_id != configuration.system_id) {
+    return reply(make_error(ErrorCode::kWrongSystemId, "stream {} has system_id={}, not {}",
+                            request.stream, configuration.system_id, request.system_id));
+  }
+  last_use_time_ = shard_.loop.get_time();
+  serve_read_log(
+      std::move(request), [this]() -> const History& { return metadata_.configuration.history; },
+      std::bind_front(&Stream::read_log, this), std::move(reply));
+}
+
+void Stream::accept_session(DatabaseKind database, std::unique_ptr<IncomingSession> session) {
+  if (database == adapter_kind_) return adapter_->accept_session(std::move(session));
+  session->send_refusal(
+      {ErrorCode::kNotFound, fmt::format("stream {} belongs to another kind of database",
+                                         metadata_.configuration.stream)});
+}
+
+void Stream::handle_tick(TimePoint now) {
+  if (service_) service_->handle_tick(now);
+  adapter_->handle_tick(now);
+  collect_retired_log(now);
+}
+
+/// Returns true if the log is, or may still become, the durable copy of some term.
+bool Stream::is_log_needed() const {
+  if (!current_waiters_.empty() || is_configured_witness(metadata_, identity_.name)) return true;
+  if (record_ && record_->pending && record_->pending->witness == identity_.name) return true;
+  const Term promised_term = metadata_.promised_term;
+  const bool is_attempt_abandoned = record_ && record_->active.term < promised_term &&
+                                    (record_->claimed_term > promised_term ||
+                                     (record_->claimed_term == promised_term && !record_->pending));
+  return role_ == WitnessRole::kSealed && !is_attempt_abandoned;
+}
+
+void Stream::collect_retired_log(TimePoint now) {
+  if (log_.is_empty() || is_log_needed()) {
+    last_use_time_ = now;
+    return report_retired_bytes(0);
+  }
+  const bool is_listed = find_member(metadata_.configuration.previous_witnesses, identity_.name);
+  if (is_listed || (synchronizer_ && synchronizer_->is_running())) last_use_time_ = now;
+  const bool is_evicted = should_evict_retired_stream(device_.get_usage(), is_listed);
+  if (!is_evicted && now - last_use_time_ < shard_.options.retired_grace_period) {
+    return report_retired_bytes(log_.get_stored_bytes());
+  }
+  log_info("stream {}: deleting {} bytes of retired log{}", metadata_.configuration.stream,
+           log_.get_stored_bytes(), is_evicted ? " to free space" : "");
+  stop_activity({ErrorCode::kNoSpace, fmt::format("witness {} is short of space", identity_.name)});
+  log_.clear();
+  metadata_.pending.reset();
+  metadata_.is_log_complete = false;
+  store_.save();
+  report_retired_bytes(0);
+}
+
+void Stream::report_retired_bytes(uint64_t retired_bytes) {
+  if (retired_bytes == retired_bytes_) return;
+  device_.retired_bytes += retired_bytes - std::exchange(retired_bytes_, retired_bytes);
+}
+
+std::optional<StreamStatus> Stream::get_status() const {
+  if (role_ == WitnessRole::kRetired && log_.is_empty()) return std::nullopt;
+  const Configuration& configuration = metadata_.configuration;
+  StreamStatus status{.stream = configuration.stream,
+                      .role = role_,
+                      .term = configuration.term,
+                      .revision = configuration.revision,
+                      .promised_term = metadata_.promised_term,
+                      .incarnation = identity_.incarnation,
+                      .start_lsn = log_.get_start_lsn(),
+                      .flush_lsn = log_.get_end_lsn(),
+                      .commit_lsn = get_commit_lsn()};
+  for (const Slot& slot : metadata_.slot_table.slots) {
+    // A change of state is reported only once it is durable.
+    const Slot* durable = find_slot(store_.get_durable_slots(), slot.replica);
+    status.slots.push_back({durable && durable->state != slot.state ? *durable : slot});
+  }
+  if (service_) service_->fill_status(status);
+  if (role_ == WitnessRole::kStale) {
+    const Status session = check_current_term(SessionKind::kReader);
+    if (!session) status.unprotected_reason = device_failure_.value_or(session.error()).message;
+  }
+  return status;
+}
+
+}  // namespace walwitness

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "registry/schema.h"
+#include "witness/fencing.h"
+#include "witness/stream_service.h"
+#include "witness/synchronizer.h"
+
+namespace walwitness {
+
+/// One stream on one witness, across terms. Used only on its shard's loop. Requests must have
+/// passed validate_request. A reply may be sent from inside the call.
+///
+/// A promise takes effect in memory on receipt. It and a new configuration become durable in a
+/// transition of three steps, each durable before the next, so that every crash point is safe:
+///   1. Save the promise, so that the old term is not served again on a truncated log.
+///   2. Truncate the log against the new history.
+///   3. Save the new configuration, whose history now describes every stored byte.
+class Stream final : public AdapterStream {
+ public:
+  /// `metadata` is recovered from `metadata_log`, or names a new stream. The shard must have an
+  /// adapter for its database kind. The stream is inactive until `start`.
+  Stream(ShardContext& shard, Device& device, StreamId stream_id,
+         std::unique_ptr<LogStore> metadata_log, StreamMetadata metadata,
+         const std::vector<RunId>& recovered_runs);
+  ~Stream() override;
+
+  /// `promised_term` is a promise that the witness made elsewhere, or 0.
+  void start(Term promised_term);
+
+  void seal(Seal request, Callback<SealResponse> reply);
+  void synchronize(Synchronize request, Callback<SynchronizeResponse> reply);
+  void apply_configuration(ApplyConfiguration request, Callback<EmptyResponse> reply);
+  void apply_record(std::shared_ptr<const StreamRecord> record);
+  void serve_log(ReadLog request, Callback<ReadLogResponse> reply);
+  void begin_resync(BeginResync request, Callback<BeginResyncResponse> reply);
+  void accept_session(DatabaseKind database, std::unique_ptr<IncomingSession> session);
+  void handle_tick(TimePoint now);
+
+  const StreamMetadata& get_metadata() const { return metadata_; }
+  /// Returns nullopt if only a tombstone remains.
+  std::optional<StreamStatus> get_status() const;
+
+  EventLoop& get_loop() override { return shard_.loop; }
+  const StreamOptions& get_options() const override { return shard_.options; }
+  const Configuration& get_configuration() const override { return metadata_.configuration; }
+  WitnessRole get_role() const override { return role_; }
+  Lsn get_start_lsn() const override { return log_.get_start_lsn(); }
+  Lsn get_flush_lsn() const override { return log_.get_end_lsn(); }
+  Lsn get_commit_lsn() const override { return std::min(metadata_.commit_lsn, get_flush_lsn()); }
+  const std::vector<Slot>& get_durable_slots() const override { return store_.get_durable_slots(); }
+  const std::string& get_adapter_metadata() const override { return metadata_.adapter_metadata; }
+  void put_adapter_metadata(std::string metadata, Callback<void> on_durable) override;
+  Status check_session(SessionKind kind, SystemId system_id, Term term) const override;
+  Result<std::unique_ptr<StreamWriter>> open_writer(StreamWriter::Handlers handlers) override;
+  void open_reader(ReaderRequest request, Callback<std::unique_ptr<StreamReader>> on_done) override;
+  void read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) override;
+
+ private:
+  StreamContext make_context() { return {shard_, device_, store_, metadata_, log_, *adapter_}; }
+  const Configuration& get_newest_configuration() const;
+  Status check_current_term(SessionKind kind) const;
+  void handle_saved();
+  void handle_device_failure(const Error& error);
+  void update_role();
+  /// Ends the sessions and any copy.
+  void stop_activity(const Error& error);
+  Error make_term_end_error(Term next_term) const;
+
+  // Reconfiguration, in stream_transition.cc.
+  Status accept_claim(const Configuration& base, Term term);
+  Status announce_configuration(const Configuration& configuration);
+  void promise_term(Term term);
+  /// Forgets everything but the terms, for a deleted or recreated stream.
+  void reset_stream(Configuration configuration);
+  /// Completes once every promise and configuration accepted so far is durable and in effect.
+  void settle(Callback<void> on_done);
+  void start_transition();
+  void truncate_for_transition();
+  void install_for_transition();
+  void finish_transition(const Status& status);
+  void start_synchronizer(const Synchronize& request, Callback<SynchronizeResponse> reply);
+
+  bool is_log_needed() const;
+  void collect_retired_log(TimePoint now);
+  void report_retired_bytes(uint64_t retired_bytes);
+
+  ShardContext& shard_;
+  Device& device_;
+  WitnessIdentity identity_;
+  MetadataStore store_;
+  StreamMetadata& metadata_;
+  StreamLog log_;
+  std::optional<Error> device_failure_;
+  WitnessRole role_ = WitnessRole::kRetired;
+  DatabaseKind adapter_kind_;
+  std::unique_ptr<StreamAdapter> adapter_;
+  std::vector<Slot> reported_slots_;
+  std::unique_ptr<StreamService> service_;
+  std::unique_ptr<Synchronizer> synchronizer_;
+
+  /// For the next transition, and for the current one.
+  std::optional<Configuration> announced_;
+  std::optional<Configuration> adopting_;
+  std::vector<Callback<void>> next_waiters_;
+  std::vector<Callback<void>> current_waiters_;
+  /// True from step 2 of a transition to a new term until its end.
+  bool is_changing_term_ = false;
+
+  std::shared_ptr<const StreamRecord> record_;
+  TimePoint last_use_time_;
+  uint64_t retired_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "witness/adapter.h"
+#include "witness/device.h"
+#include "witness/stream_log.h"
+
+namespace walwitness {
+
+using AdapterMap = std::map<DatabaseKind, std::shared_ptr<Adapter>>;
+
+/// What the streams of one shard share.
+struct ShardContext {
+  EventLoop& loop;
+  const std::string& witness_name;
+  const StreamOptions& options;
+  const AdapterMap& adapters;
+  Histogram acknowledge_latency_ns;
+};
+
+/// What the parts of one stream share. Everything it refers to outlives those parts.
+struct StreamContext {
+  ShardContext& shard;
+  Device& device;
+  MetadataStore& store;
+  StreamMetadata& metadata;
+  StreamLog& log;
+  StreamAdapter& adapter;
+
+  const std::string& get_name() const { return metadata.configuration.stream; }
+  /// Returns a source per member other than this witness, witnesses first.
+  std::vector<std::unique_ptr<LogSource>> create_sources(const std::vector<Member>& witnesses,
+                                                         const std::vector<Member>& databases,
+                                                         const std::string& adapter_metadata) const;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,234 @@
+#include "witness/stream_directory.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/logging.h"
+
+namespace walwitness {
+
+StreamDirectory::StreamDirectory(const WitnessLoops& loops, const WitnessOptions& options,
+                                 const AdapterMap& adapters)
+    : loops_(loops),
+      options_(options),
+      shard_stream_counts_(loops.shards.size()),
+      device_stream_counts_(loops.devices.size()) {
+  while (devices_.size() < loops.devices.size()) devices_.emplace_back(host_stream_count_);
+  for (EventLoop* loop : loops.shards) {
+    shards_.emplace_back(*loop, options.name, options.stream, adapters);
+  }
+}
+
+template <typename Value>
+void StreamDirectory::gather(const std::vector<EventLoop*>& loops,
+                             std::function<Value(size_t index)> work,
+                             std::function<void(std::vector<Value>)> on_done) {
+  struct Gathering {
+    std::vector<Value> values;
+    size_t missing_count;
+    std::function<void(std::vector<Value>)> on_done;
+  };
+  const auto gathering = std::make_shared<Gathering>(
+      Gathering{std::vector<Value>(loops.size()), loops.size(), std::move(on_done)});
+  for (size_t index = 0; index < loops.size(); ++index) {
+    loops[index]->post(lifetime_.guard([this, work, gathering, index] {
+      loops_.control->post(lifetime_.guard([gathering, index, value = work(index)]() mutable {
+        gathering->values[index] = std::move(value);
+        if (--gathering->missing_count > 0) return;
+        std::exchange(gathering->on_done, {})(std::move(gathering->values));
+      }));
+    }));
+  }
+}
+
+void StreamDirectory::recover(const std::vector<JournalOptions>& journal_options,
+                              Callback<void> on_done) {
+  gather<Status>(
+      loops_.devices,
+      [this, journal_options](size_t index) -> Status {
+        ASSIGN_OR_RETURN(devices_[index].journal,
+                         open_journal(*loops_.devices[index], journal_options[index]));
+        return {};
+      },
+      [this, on_done](const std::vector<Status>& statuses) {
+        for (const Status& status : statuses) {
+          if (!status) return on_done(status);
+        }
+        recover_streams(on_done);
+      });
+}
+
+void StreamDirectory::recover_streams(Callback<void> on_done) {
+  using RunsByStream = std::map<StreamKey, std::vector<RunId>>;
+  RunsByStream all_runs;
+  for (size_t index = 0; index < devices_.size(); ++index) {
+    for (const LogId log_id : devices_[index].journal->list_recovered_logs()) {
+      all_runs[{index, get_stream_id(log_id)}].push_back(get_run_id(log_id));
+    }
+  }
+  const auto shard_runs = std::make_shared<std::vector<RunsByStream>>(shards_.size());
+  for (const auto& entry : all_runs) {
+    (*shard_runs)[used_keys_.size() % shards_.size()].insert(entry);
+    used_keys_.insert(entry.first);
+  }
+  using ShardResult = Result<std::vector<RecoveredStream>>;
+  gather<ShardResult>(
+      loops_.shards,
+      [this, shard_runs](size_t index) -> ShardResult {
+        std::vector<RecoveredStream> streams;
+        for (const auto& [key, runs] : (*shard_runs)[index]) {
+          ASSIGN_OR_RETURN(const Stream* stream,
+                           shards_[index].recover_stream(devices_[key.device_index], key, runs));
+          if (!stream) continue;
+          const StreamMetadata& metadata = stream->get_metadata();
+          streams.push_back({{index, key},
+                             metadata.configuration.stream,
+                             metadata.runs.head.has_value(),
+                             metadata.configuration.term,
+                             metadata.promised_term});
+        }
+        return streams;
+      },
+      [this, on_done](const std::vector<ShardResult>& results) {
+        std::vector<RecoveredStream> streams;
+        for (const ShardResult& result : results) {
+          if (!result) return on_done(make_error(result.error()));
+          streams.insert(streams.end(), result->begin(), result->end());
+        }
+        start_streams(std::move(streams));
+        on_done({});
+      });
+}
+
+/// Two devices hold the same stream if one of them was absent or replaced for a time. The copy with
+/// the newest log is used, under the highest promise of all copies.
+void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
+  std::map<std::string, Term> promised_terms;
+  for (const RecoveredStream& stream : streams) {
+    promised_terms[stream.name] = std::max(promised_terms[stream.name], stream.promised_term);
+  }
+  std::ranges::stable_sort(streams, std::greater(), [](const RecoveredStream& stream) {
+    return std::tuple(stream.has_log, stream.term, stream.promised_term);
+  });
+  for (const RecoveredStream& stream : streams) {
+    Shard& shard = get_shard(stream.location);
+    const StreamKey key = stream.location.key;
+    if (locations_.contains(stream.name)) {
+      log_warning("stream {}: ignoring a second copy with term={} in {}", stream.name, stream.term,
+                  options_.data_directories[key.device_index]);
+      shard.post([&shard, key] { shard.close_stream(key); });
+      continue;
+    }
+    add_location(stream.name, stream.location);
+    shard.post(
+        [&shard, key, term = promised_terms[stream.name]] { shard.start_stream(key, term); });
+  }
+}
+
+void StreamDirectory::add_location(const std::string& name, const Location& location) {
+  locations_[name] = location;
+  ++shard_stream_counts_[location.shard_index];
+  ++device_stream_counts_[location.key.device_index];
+}
+
+void StreamDirectory::close(std::function<void(std::vector<Watermark>)> on_done) {
+  gather<Status>(
+      loops_.shards,
+      [this](size_t index) {
+        shards_[index].close_all_streams();
+        return Status();
+      },
+      [this, on_done](const std::vector<Status>&) {
+        std::vector<Watermark> watermarks;
+        watermarks.reserve(devices_.size());
+        for (const Device& device : devices_) watermarks.push_back(device.journal->get_watermark());
+        on_done(std::move(watermarks));
+      });
+}
+
+const StreamDirectory::Location* StreamDirectory::find_location(const std::string& name) const {
+  const auto entry = locations_.find(name);
+  return entry == locations_.end() ? nullptr : &entry->second;
+}
+
+Result<const StreamDirectory::Location*> StreamDirectory::create_stream(const std::string& name) {
+  std::optional<size_t> device_index;
+  for (size_t index = 0; index < devices_.size(); ++index) {
+    if (!devices_[index].journal->get_failure() &&
+        (!device_index || device_stream_counts_[index] < device_stream_counts_[*device_index])) {
+      device_index = index;
+    }
+  }
+  if (!device_index) {
+    return make_error(ErrorCode::kIoError, "every device of witness {} has failed", options_.name);
+  }
+  Location location{.shard_index =
+                        static_cast<size_t>(std::ranges::min_element(shard_stream_counts_) -
+                                            shard_stream_counts_.begin())};
+  do {
+    location.key = {*device_index, static_cast<StreamId>(loops_.control->generate_random())};
+  } while (!used_keys_.insert(location.key).second);
+  add_location(name, location);
+  Shard& shard = get_shard(location);
+  shard.post([&shard, &device = devices_[*device_index], key = location.key, name] {
+    shard.create_stream(device, key, name);
+  });
+  return find_location(name);
+}
+
+void StreamDirectory::post_to_stream(const Location& location, std::function<void(Stream&)> task) {
+  Shard& shard = get_shard(location);
+  shard.post([&shard, key = location.key, task = std::move(task)] {
+    if (Stream* stream = shard.find_stream(key)) task(*stream);
+  });
+}
+
+void StreamDirectory::collect_status(const std::string& stream,
+                                     std::function<void(WitnessMetrics)> on_done) {
+  std::optional<StreamKey> key;
+  if (const Location* location = find_location(stream)) key = location->key;
+  gather<WitnessMetrics>(
+      loops_.shards,
+      [this, key, is_whole_host = stream.empty()](size_t index) {
+        Shard& shard = shards_[index];
+        WitnessMetrics part;
+        if (is_whole_host) {
+          part.status.streams = shard.list_stream_statuses();
+          part.acknowledge_latency_ns = shard.get_acknowledge_latency();
+        } else if (const Stream* selected = key ? shard.find_stream(*key) : nullptr) {
+          if (auto status = selected->get_status()) part.status.streams = {std::move(*status)};
+        }
+        return part;
+      },
+      [this, on_done = std::move(on_done)](std::vector<WitnessMetrics> parts) {
+        WitnessMetrics metrics{.status = {.name = options_.name}};
+        HostStatus& host = metrics.status;
+        for (WitnessMetrics& part : parts) {
+          std::ranges::move(part.status.streams, std::back_inserter(host.streams));
+          metrics.acknowledge_latency_ns.merge(part.acknowledge_latency_ns);
+        }
+        bool has_working_device = false;
+        for (const Device& device : devices_) {
+          const JournalSpace space = device.journal->get_space();
+          host.disk_bytes += space.disk_bytes;
+          if (const std::optional<Error> failure = device.journal->get_failure()) {
+            host.failure = failure->message;
+            continue;
+          }
+          has_working_device = true;
+          host.usable_bytes += space.usable_bytes;
+          host.live_bytes += space.live_bytes;
+        }
+        if (has_working_device) host.failure.clear();
+        on_done(std::move(metrics));
+      });
+}
+
+std::vector<JournalStatistics> StreamDirectory::list_journal_statistics() const {
+  std::vector<JournalStatistics> statistics;
+  statistics.reserve(devices_.size());
+  for (const Device& device : devices_) statistics.push_back(device.journal->get_statistics());
+  return statistics;
+}
+
+}  // namespace walwitness

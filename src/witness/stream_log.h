@@ -1,0 +1,115 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replication/log_fetcher.h"
+#include "witness/stream_metadata.h"
+
+namespace walwitness {
+
+struct LsnRange {
+  Lsn begin_lsn;
+  Lsn end_lsn;
+  bool operator==(const LsnRange&) const = default;
+};
+
+/// A stream's log bytes: a short list of contiguous runs, each a log of the journal. The head run
+/// ends the log and receives the primary's appends. Archive runs hold older log that was
+/// backfilled, and replacements of damaged ranges. Runs may overlap, and there may be gaps between
+/// them.
+class StreamLog {
+ public:
+  struct Handlers {
+    /// More bytes are durable in some run.
+    std::function<void()> on_flushed;
+    std::function<void(Error error)> on_failed;
+  };
+  using SourceFactory = std::function<std::vector<std::unique_ptr<LogSource>>()>;
+
+  /// Opens the runs that `store` lists and deletes the other `recovered_runs`. Keeps the list up to
+  /// date in memory; fetch saves it.
+  StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, MetadataStore& store,
+            const std::vector<RunId>& recovered_runs, Handlers handlers);
+
+  bool is_empty() const { return runs_.empty(); }
+  /// Returns nullptr if there is no head run.
+  LogStore* find_head() const { return head_; }
+  /// Returns the durable record boundary of the head run, or 0 without one.
+  Lsn get_end_lsn() const { return head_ ? head_->get_positions().record_end_lsn : Lsn{}; }
+  /// Returns the lowest position from which the runs reach get_end_lsn without a gap.
+  Lsn get_start_lsn() const;
+  uint64_t get_stored_bytes() const;
+  /// Returns the first part of `range` that is missing, damaged or not durable.
+  std::optional<LsnRange> find_gap(LsnRange range) const;
+
+  /// Starts an empty head run. The previous one becomes an archive run.
+  void start_head(Lsn start_lsn);
+  /// Discards what follows the head run's durable record boundary.
+  void drop_partial_record();
+  /// Discards the log from `end_lsn`, a record boundary. Cancels a fetch.
+  void truncate(Lsn end_lsn);
+  /// Discards every run. Cancels a fetch.
+  void clear();
+  void release(Lsn start_lsn);
+  /// Completes when all earlier changes to the remaining runs are durable.
+  void flush(Callback<void> on_done);
+
+  /// As LogStore::read. A corrupt range becomes a gap.
+  void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done);
+
+  /// Copies a prefix of `gap`, normally all of it, as LogFetcher does. If the gap starts at the end
+  /// of the head run, it must end at a record boundary. Replaces any earlier fetch.
+  void fetch(LsnRange gap, SourceFactory create_sources, Callback<void> on_done);
+  void cancel_fetch();
+  /// Returns true if a fetch is under way and has reached `lsn`.
+  bool is_fetching_at(Lsn lsn) const;
+
+ private:
+  struct Run {
+    void truncate(Lsn end_lsn);
+
+    std::unique_ptr<LogStore> store;
+    std::vector<LsnRange> damaged_ranges;
+  };
+  struct PendingRead {
+    RunId run_id = 0;
+    Callback<Bytes> on_done;
+  };
+  struct Extent {
+    RunId run_id = 0;
+    Lsn end_lsn;
+  };
+
+  LogStore& open_run(RunId run_id);
+  RunId create_run(Lsn start_lsn);
+  void remove_run(RunId run_id);
+  void mark_damaged(RunId run_id, LsnRange range);
+  /// Returns the readable range that starts at `lsn` and ends last.
+  std::optional<Extent> find_extent(Lsn lsn) const;
+  LogStore& select_fetch_target(Lsn begin_lsn);
+  void start_fetcher(Lsn end_lsn, SourceFactory create_sources, Callback<void> on_done);
+  void restart_flush();
+  void finish_flush(const Status& status);
+
+  EventLoop& loop_;
+  Journal& journal_;
+  StreamId stream_id_;
+  MetadataStore& metadata_store_;
+  RunList& run_list_;
+  Handlers handlers_;
+  std::map<RunId, Run> runs_;
+  LogStore* head_ = nullptr;
+  LogStore* fetch_target_ = nullptr;
+  std::unique_ptr<LogFetcher> fetcher_;
+  std::map<uint64_t, PendingRead> pending_reads_;
+  uint64_t last_read_id_ = 0;
+  std::vector<Callback<void>> flush_waiters_;
+  size_t unflushed_run_count_ = 0;
+  Lifetime flush_lifetime_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "journal/journal.h"
+#include "witness/slot_table.h"
+
+namespace walwitness {
+
+/// A stream owns several logs of its journal: one for its metadata, and one per run of log bytes.
+using StreamId = uint32_t;
+using RunId = uint32_t;
+inline constexpr RunId kMetadataRunId = 0;
+
+constexpr LogId make_log_id(StreamId stream_id, RunId run_id) {
+  return LogId{uint64_t{stream_id} << 32 | run_id};
+}
+constexpr StreamId get_stream_id(LogId log_id) {
+  return static_cast<StreamId>(log_id.value >> 32);
+}
+constexpr RunId get_run_id(LogId log_id) {
+  return static_cast<RunId>(log_id.value);
+}
+
+/// The result of a completed Synchronize, which takes effect if its term becomes active.
+struct SynchronizedTerm {
+  Term term;
+  Lsn end_lsn;
+  std::vector<Slot> slots;
+  std::string adapter_metadata;
+  WALWITNESS_FIELDS(term, end_lsn, slots, adapter_metadata)
+};
+
+/// The runs that hold a stream's log. A journal log that is not listed here is garbage.
+struct RunList {
+  /// The run that ends the log. Only its record_end_lsn is a record boundary.
+  std::optional<RunId> head;
+  std::vector<RunId> archives;
+  WALWITNESS_FIELDS(head, archives)
+};
+
+/// Everything that a witness knows durably about a stream, except the log bytes.
+struct StreamMetadata {
+  static constexpr uint32_t kVersion = 1;
+  uint32_t version = kVersion;
+  /// The newest configuration applied. Every stored byte follows its history.
+  Configuration configuration;
+  Term promised_term;
+  /// Terms up to this one belong to a deleted stream of the same name.
+  Term deleted_term;
+  /// The newest term in which the stream's creation was attempted. Lower terms are obsolete.
+  Term created_term;
+  /// True if this witness was synchronized for configuration.term.
+  bool is_synchronized = false;
+  std::optional<SynchronizedTerm> pending;
+  /// False if the end of the log is known to be missing.
+  bool is_log_complete = false;
+  /// A lower bound of the committed log. Can exceed the stored log.
+  Lsn commit_lsn;
+  SlotTable slot_table;
+  std::string adapter_metadata;
+  RunList runs;
+  WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
+                    is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
+                    adapter_metadata, runs)
+};
+
+/// Fails with kUnsupportedVersion or kCorruption.
+Result<StreamMetadata> decode_stream_metadata(std::string_view encoded);
+
+/// Keeps a stream's metadata in a journal log of its own, so that saving it never waits behind
+/// appends on a full device.
+class MetadataStore {
+ public:
+  /// `on_saved` runs after every successful save, before that save's callback.
+  MetadataStore(std::unique_ptr<LogStore> log, StreamMetadata metadata, Task on_saved,
+                std::function<void(Error)> on_failed);
+
+  /// Changes are volatile until the next save.
+  StreamMetadata& get_metadata() { return metadata_; }
+  const StreamMetadata& get_metadata() const { return metadata_; }
+  const std::vector<Slot>& get_durable_slots() const { return durable_slots_; }
+  Lsn get_durable_commit_lsn() const { return durable_commit_lsn_; }
+  bool is_saving() const { return pending_save_count_ > 0; }
+
+  /// `on_durable` is optional.
+  void save(Callback<void> on_durable = {});
+
+ private:
+  std::unique_ptr<LogStore> log_;
+  StreamMetadata metadata_;
+  Task on_saved_;
+  std::vector<Slot> durable_slots_;
+  Lsn durable_commit_lsn_;
+  size_t pending_save_count_ = 0;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,211 @@
+#include "witness/stream_service.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace walwitness {
+
+StreamService::StreamService(StreamContext context)
+    : context_(context),
+      slot_table_(context.metadata.slot_table),
+      policy_(context.shard.options),
+      backfill_(context,
+                {.list_needed_lsns = [this] { return list_needed_lsns(); },
+                 .on_unavailable = [this](Lsn lsn,
+                                          const Error& error) { break_slots_below(lsn, error); }}),
+      tail_(context.log.get_end_lsn()),
+      acknowledged_lsn_(context.adapter.is_durable_log_committed()
+                            ? context.metadata.configuration.history.back().start_lsn
+                            : get_commit_lsn()),
+      primary_message_time_(context.shard.loop.get_time()),
+      save_time_(primary_message_time_),
+      tick_time_(primary_message_time_),
+      rates_{.time = primary_message_time_, .commit_lsn = get_commit_lsn()} {
+  ++context_.device.stream_count;
+  ++context_.device.host_stream_count;
+  update();
+  if (!is_sealed()) backfill_.update();
+}
+
+StreamService::~StreamService() {
+  if (writer_) writer_->detach();
+  for (LogCursor* reader : readers_) reader->detach();
+  --context_.device.stream_count;
+  --context_.device.host_stream_count;
+}
+
+void StreamService::seal(const Error& error) {
+  backfill_.stop();
+  if (writer_) writer_->close(error);
+}
+
+void StreamService::close(const Error& error) {
+  seal(error);
+  while (!readers_.empty()) readers_.front()->close(error);
+}
+
+std::unique_ptr<StreamWriter> StreamService::open_writer(StreamWriter::Handlers handlers) {
+  if (writer_)
+    writer_->close({ErrorCode::kUnavailable, "a newer writer session replaced this one"});
+  auto writer = std::make_unique<LogAppender>(*this, context_, std::move(handlers));
+  writer_ = writer.get();
+  writer_->raise_progress(apply_retention());
+  primary_message_time_ = context_.shard.loop.get_time();
+  return writer;
+}
+
+void StreamService::remove_writer() {
+  writer_ = nullptr;
+  context_.log.drop_partial_record();
+  tail_.truncate(context_.log.get_end_lsn());
+}
+
+void StreamService::remove_reader(LogCursor& reader) {
+  readers_.remove(&reader);
+}
+
+void StreamService::store_log(Bytes data, Lsn previous_record_end_lsn, Lsn record_end_lsn) {
+  policy_.record_boundary_step(previous_record_end_lsn, record_end_lsn);
+  tail_.append(data);
+  context_.log.find_head()->append(std::move(data), {record_end_lsn, get_commit_lsn()});
+}
+
+void StreamService::schedule_update() {
+  if (std::exchange(is_update_scheduled_, true)) return;
+  context_.shard.loop.defer(lifetime_.guard([this] {
+    is_update_scheduled_ = false;
+    update();
+  }));
+}
+
+void StreamService::update() {
+  if (context_.adapter.is_durable_log_committed()) {
+    context_.metadata.commit_lsn =
+        std::max(context_.metadata.commit_lsn, context_.log.get_end_lsn());
+  }
+  update_writer();
+  for (auto reader = readers_.begin(); reader != readers_.end();) (*reader++)->notify_if_readable();
+  trim_tail();
+  if (!context_.store.is_saving() && has_slot_advanced(limits_.save_bytes)) context_.store.save();
+}
+
+bool StreamService::may_acknowledge() const {
+  return !context_.metadata.configuration.require_replica ||
+         (has_active_slot(slot_table_.slots) &&
+          has_active_slot(context_.store.get_durable_slots()));
+}
+
+WriterProgress StreamService::apply_retention() {
+  const Configuration& configuration = context_.metadata.configuration;
+  const LogPositions& head = context_.log.find_head()->get_positions();
+  limits_ =
+      compute_stream_limits(context_.shard.options, context_.device.get_usage(),
+                            context_.log.get_stored_bytes(), configuration.retention_cap_bytes);
+  RetentionInput input{.limits = limits_,
+                       .require_replica = configuration.require_replica,
+                       .is_sealed = is_sealed(),
+                       .commit_lsn = get_commit_lsn(),
+                       .record_end_lsn = writer_ ? writer_->get_record_end_lsn() : head.write_lsn,
+                       .write_lsn = head.write_lsn,
+                       .now = context_.shard.loop.get_time()};
+  std::vector<Slot>& slots = slot_table_.slots;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    input.connected_slots[index] = find_reader(slots[index].replica) != nullptr;
+  }
+  RetentionPolicy::clear_finished_resyncs(slot_table_, input);
+  const RetentionDecision decision = policy_.evaluate(slot_table_, input);
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (!decision.slots_to_break[index]) continue;
+    Slot& slot = slots[index];
+    break_slot(
+        slot,
+        fmt::format("its lag={} exceeds the cap={}", format_size(input.commit_lsn - slot.flush_lsn),
+                    format_size(RetentionPolicy::get_slot_cap(slot_table_, slot, limits_))));
+  }
+  const Lsn window_end_lsn = head.flush_lsn + limits_.window_bytes;
+  if (decision.is_near_cap && decision.limit_lsn < window_end_lsn) {
+    throttle_time_ = input.now;
+    throttling_replica_ = decision.limiting_slot ? slots[*decision.limiting_slot].replica : "";
+  }
+  if (may_acknowledge()) acknowledged_lsn_ = head.record_end_lsn;
+  return {acknowledged_lsn_, std::min(window_end_lsn, decision.limit_lsn)};
+}
+
+void StreamService::update_writer() {
+  const WriterProgress progress = apply_retention();
+  if (!writer_) return;
+  const uint64_t partial_bytes = writer_->get_write_lsn() - writer_->get_record_end_lsn();
+  if (partial_bytes > limits_.cap_bytes && !has_space_past_cap(context_.device.get_usage())) {
+    return writer_->close(
+        {ErrorCode::kNoSpace,
+         fmt::format("stream {}: the device is full after {} bytes of the record at lsn={}",
+                     context_.get_name(), partial_bytes, writer_->get_record_end_lsn())});
+  }
+  if (writer_->raise_progress(progress)) writer_->notify_progress();
+}
+
+void StreamService::trim_tail() {
+  Lsn start_lsn = get_commit_lsn();
+  for (const LogCursor* reader : readers_) start_lsn = std::min(start_lsn, reader->get_next_lsn());
+  const uint64_t end_offset = tail_.get_end_lsn().value;
+  tail_.release(
+      std::max(start_lsn, Lsn{end_offset - std::min(end_offset, 2 * limits_.window_bytes)}));
+}
+
+/// Compares the positions with their saved values. Without slots, commit_lsn alone frees log.
+bool StreamService::has_slot_advanced(uint64_t min_bytes) const {
+  const std::vector<Slot>& durable = context_.store.get_durable_slots();
+  const std::vector<Slot>& slots = slot_table_.slots;
+  bool has_pinning_slot = false;
+  for (size_t index = 0; index < std::min(slots.size(), durable.size()); ++index) {
+    if (slots[index].flush_lsn - durable[index].flush_lsn >= min_bytes) return true;
+    has_pinning_slot |= slots[index].state != SlotState::kBroken;
+  }
+  return !has_pinning_slot &&
+         context_.metadata.commit_lsn - context_.store.get_durable_commit_lsn() >= min_bytes;
+}
+
+void StreamService::handle_saved() {
+  save_time_ = context_.shard.loop.get_time();
+  for (auto entry = readers_.begin(); entry != readers_.end();) {
+    LogCursor& reader = **entry++;
+    if (reader.get_replica().empty()) continue;
+    const Slot* slot = find_slot(context_.store.get_durable_slots(), reader.get_replica());
+    if (!slot) {
+      reader.close({ErrorCode::kNotFound, fmt::format("stream {}: replica {} was removed",
+                                                      context_.get_name(), reader.get_replica())});
+    } else if (const Slot* current = slot_table_.find_slot(slot->replica);
+               slot->state == SlotState::kBroken && current &&
+               current->state == SlotState::kBroken) {
+      reader.close(make_broken_slot_error(context_.get_name(), *slot));
+    }
+  }
+  release_log();
+  schedule_update();
+}
+
+/// The next witness copies from the positions that Seal reported, so a sealed one frees nothing.
+void StreamService::release_log() {
+  if (is_sealed()) return;
+  Lsn durable_lsn = context_.store.get_durable_commit_lsn();
+  for (const Slot& slot : context_.store.get_durable_slots()) {
+    if (slot.state != SlotState::kBroken) durable_lsn = std::min(durable_lsn, slot.flush_lsn);
+  }
+  context_.log.release(std::min(get_floor_lsn(), context_.adapter.get_retained_lsn(durable_lsn)));
+}
+
+void StreamService::handle_tick(TimePoint now) {
+  const Duration elapsed = now - std::exchange(tick_time_, now);
+  if (writer_) policy_.advance_throttle(writer_->get_progress().limit_lsn, elapsed);
+  update();
+  if (!context_.store.is_saving() &&
+      now - save_time_ >= context_.shard.options.slot_save_interval && has_slot_advanced(1)) {
+    context_.store.save();
+  }
+  release_log();
+  if (!is_sealed()) backfill_.update();
+  sample_rates(now);
+}
+
+}  // namespace walwitness

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+
+#include "replication/log_queue.h"
+#include "witness/backfill.h"
+#include "witness/log_appender.h"
+#include "witness/log_cursor.h"
+#include "witness/retention_policy.h"
+
+namespace walwitness {
+
+/// Serves one term of one stream: acknowledges the writer, feeds the readers and applies the
+/// retention policy. Exists while the witness is the term's witness, sealed or not.
+class StreamService {
+ public:
+  explicit StreamService(StreamContext context);
+  ~StreamService();
+
+  /// Closes the writer and stops the backfill. The metadata must already promise a higher term.
+  void seal(const Error& error);
+  /// Also closes the readers. Must precede destruction, unless the whole stream is destroyed.
+  void close(const Error& error);
+
+  /// Requires that the stream is not sealed.
+  std::unique_ptr<StreamWriter> open_writer(StreamWriter::Handlers handlers);
+  /// These two may complete from inside the call.
+  void open_reader(const ReaderRequest& request, Callback<std::unique_ptr<StreamReader>> on_done);
+  void begin_resync(const std::string& replica, Callback<BeginResyncResponse> on_done);
+
+  /// Acts on new positions: breaks slots, and notifies the writer and the readers.
+  void update();
+  void handle_saved();
+  void handle_tick(TimePoint now);
+  void fill_status(StreamStatus& status) const;
+
+  // For LogAppender and LogCursor.
+
+  Lsn get_commit_lsn() const {
+    return std::min(context_.metadata.commit_lsn, context_.log.get_end_lsn());
+  }
+  const LogQueue& get_tail() const { return tail_; }
+  void schedule_update();
+  void record_primary_message(TimePoint now) { primary_message_time_ = now; }
+  void store_log(Bytes data, Lsn previous_record_end_lsn, Lsn record_end_lsn);
+  void remove_writer();
+  void remove_reader(LogCursor& reader);
+
+ private:
+  /// Rates over the last second.
+  struct RateSample {
+    TimePoint time;
+    Lsn commit_lsn;
+    std::vector<Slot> slots;
+    uint64_t ingest_bytes_per_second = 0;
+    std::map<std::string, double> lag_bytes_per_second;
+  };
+
+  bool is_sealed() const {
+    return context_.metadata.promised_term > context_.metadata.configuration.term;
+  }
+  bool may_acknowledge() const;
+  LogCursor* find_reader(const std::string& replica) const;
+  /// Returns the first position that `slot` needs.
+  Lsn get_needed_lsn(const Slot& slot) const;
+  /// Returns the first position that any slot needs, which is at most commit_lsn.
+  Lsn get_floor_lsn() const;
+  std::vector<Lsn> list_needed_lsns() const;
+
+  Status move_slot_to_reader(const ReaderRequest& request);
+  Status check_reader_range(const ReaderRequest& request) const;
+  void break_slot(Slot& slot, std::string_view cause);
+  void break_slots_below(Lsn lsn, const Error& error);
+
+  /// Applies the retention policy, and returns what the writer may be told.
+  WriterProgress apply_retention();
+  void update_writer();
+  void trim_tail();
+  bool has_slot_advanced(uint64_t min_bytes) const;
+  void release_log();
+  void sample_rates(TimePoint now);
+  std::string describe_throttle() const;
+  std::string describe_missing_protection() const;
+
+  StreamContext context_;
+  SlotTable& slot_table_;
+  RetentionPolicy policy_;
+  StreamLimits limits_;
+  Backfill backfill_;
+  /// The newest log, from the slowest reader, bounded by twice the credit window.
+  LogQueue tail_;
+  LogAppender* writer_ = nullptr;
+  std::list<LogCursor*> readers_;
+  Lsn acknowledged_lsn_;
+  bool is_update_scheduled_ = false;
+  TimePoint primary_message_time_;
+  TimePoint save_time_;
+  TimePoint tick_time_;
+  /// When a cap last limited the writer, and for which replica.
+  std::optional<TimePoint> throttle_time_;
+  std::string throttling_replica_;
+  RateSample rates_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness

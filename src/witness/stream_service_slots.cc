@@ -1,0 +1,167 @@
+// The parts of StreamService that open readers and change the state of slots.
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "witness/stream_service.h"
+
+namespace walwitness {
+namespace {
+
+constexpr size_t kMaxReaderCount = 2 * kMaxReplicaCount;
+
+auto make_missing_slot_error(const Configuration& configuration, const std::string& replica) {
+  return make_error(ErrorCode::kNotFound, "stream {}: revision={} of term={} has no replica {}",
+                    configuration.stream, configuration.revision, configuration.term, replica);
+}
+
+}  // namespace
+
+LogCursor* StreamService::find_reader(const std::string& replica) const {
+  const auto reader = std::ranges::find(readers_, replica, &LogCursor::get_replica);
+  return reader == readers_.end() ? nullptr : *reader;
+}
+
+Lsn StreamService::get_needed_lsn(const Slot& slot) const {
+  const LogCursor* reader = find_reader(slot.replica);
+  return std::min(context_.adapter.get_retained_lsn(slot.flush_lsn),
+                  reader ? reader->get_next_lsn() : kMaxLsn);
+}
+
+Lsn StreamService::get_floor_lsn() const {
+  Lsn floor_lsn = get_commit_lsn();
+  for (const Slot& slot : slot_table_.slots) {
+    if (slot.state != SlotState::kBroken) floor_lsn = std::min(floor_lsn, get_needed_lsn(slot));
+  }
+  return floor_lsn;
+}
+
+/// Connected replicas come first, and then those that need the least.
+std::vector<Lsn> StreamService::list_needed_lsns() const {
+  if (!context_.log.find_gap({get_floor_lsn(), get_commit_lsn()})) return {};
+  std::vector<Lsn> needed_lsns;
+  for (const bool is_connected : {true, false}) {
+    const size_t group_start = needed_lsns.size();
+    for (const Slot& slot : slot_table_.slots) {
+      if (slot.state != SlotState::kBroken &&
+          (find_reader(slot.replica) != nullptr) == is_connected) {
+        needed_lsns.push_back(get_needed_lsn(slot));
+      }
+    }
+    std::sort(needed_lsns.begin() + group_start, needed_lsns.end(), std::greater());
+  }
+  return needed_lsns;
+}
+
+void StreamService::break_slot(Slot& slot, std::string_view cause) {
+  log_warning("stream {}: slot {} at flush_lsn={} is broken: {}", context_.get_name(), slot.replica,
+              slot.flush_lsn, cause);
+  slot.state = SlotState::kBroken;
+  context_.store.save();
+}
+
+void StreamService::break_slots_below(Lsn lsn, const Error& error) {
+  for (Slot& slot : slot_table_.slots) {
+    if (slot.state != SlotState::kBroken && get_needed_lsn(slot) <= lsn) {
+      break_slot(slot, error.message);
+    }
+  }
+}
+
+/// Log from the floor is stored or being backfilled. A reader without a slot waits for neither.
+Status StreamService::check_reader_range(const ReaderRequest& request) const {
+  if (request.start_lsn > context_.log.get_end_lsn()) {
+    return make_error(ErrorCode::kLogGap, "stream {}: start_lsn={} exceeds flush_lsn={}",
+                      context_.get_name(), request.start_lsn, context_.log.get_end_lsn());
+  }
+  const std::optional<LsnRange> gap = context_.log.find_gap(
+      {request.start_lsn, request.replica.empty() ? get_commit_lsn() : get_floor_lsn()});
+  if (!gap) return {};
+  return make_error(ErrorCode::kLogNotRetained,
+                    "stream {}: start_lsn={} needs the log in [{}, {}), which is not stored",
+                    context_.get_name(), request.start_lsn, gap->begin_lsn, gap->end_lsn);
+}
+
+/// Updates the slot in memory. Succeeds also if the slot is broken. Idempotent.
+Status StreamService::move_slot_to_reader(const ReaderRequest& request) {
+  Slot* slot = slot_table_.find_slot(request.replica);
+  if (!slot) return make_missing_slot_error(context_.metadata.configuration, request.replica);
+  if (slot->state == SlotState::kBroken) return {};
+  LogCursor* earlier_reader = find_reader(request.replica);
+  if (Status range = check_reader_range(request); !range) {
+    if (!request.is_replica_position || range.error().code != ErrorCode::kLogNotRetained)
+      return range;
+    // While the replica has a live session, this request may be a late one from before it.
+    if (is_sealed() || earlier_reader) {
+      return make_error(ErrorCode::kUnavailable, "{}; the slot cannot break now",
+                        range.error().message);
+    }
+    break_slot(*slot, range.error().message);
+    return {};
+  }
+  if (earlier_reader) {
+    earlier_reader->close({ErrorCode::kUnavailable, "a newer reader session replaced this one"});
+  }
+  if (slot->state != SlotState::kActive) {
+    log_info("stream {}: slot {} is active at start_lsn={}", context_.get_name(), slot->replica,
+             request.start_lsn);
+  }
+  slot->state = SlotState::kActive;
+  if (request.is_replica_position) slot->flush_lsn = std::min(request.start_lsn, get_commit_lsn());
+  return {};
+}
+
+void StreamService::open_reader(const ReaderRequest& request,
+                                Callback<std::unique_ptr<StreamReader>> on_done) {
+  if (request.replica.empty() && readers_.size() >= kMaxReaderCount) {
+    return on_done(make_error(ErrorCode::kLimitExceeded, "stream {}: the limit is {} readers",
+                              context_.get_name(), kMaxReaderCount));
+  }
+  const Status status =
+      request.replica.empty() ? check_reader_range(request) : move_slot_to_reader(request);
+  if (!status) return on_done(make_error(status.error()));
+  if (const Slot* slot = slot_table_.find_slot(request.replica)) {
+    const Slot* durable = find_slot(context_.store.get_durable_slots(), request.replica);
+    if (!durable || durable->state != slot->state || durable->flush_lsn > slot->flush_lsn) {
+      return context_.store.save(
+          [this, token = lifetime_.get_token(), request, on_done](const Status& saved) {
+            if (!saved) return on_done(make_error(saved.error()));
+            if (token.expired())
+              return on_done(make_error(ErrorCode::kUnavailable, "the term ended"));
+            open_reader(request, on_done);
+          });
+    }
+    if (slot->state == SlotState::kBroken) {
+      return on_done(make_error(make_broken_slot_error(context_.get_name(), *slot)));
+    }
+  }
+  auto reader = std::make_unique<LogCursor>(*this, context_, request);
+  readers_.push_back(reader.get());
+  schedule_update();
+  on_done(std::unique_ptr<StreamReader>(std::move(reader)));
+}
+
+void StreamService::begin_resync(const std::string& replica,
+                                 Callback<BeginResyncResponse> on_done) {
+  Slot* slot = slot_table_.find_slot(replica);
+  if (!slot) return on_done(make_missing_slot_error(context_.metadata.configuration, replica));
+  if (is_sealed()) {
+    return on_done(
+        make_error(ErrorCode::kUnavailable,
+                   "stream {}: promised_term={} is not active yet, so no slot can change",
+                   context_.get_name(), context_.metadata.promised_term));
+  }
+  if (LogCursor* reader = find_reader(replica)) {
+    reader->close({ErrorCode::kUnavailable, "a resync of the replica began"});
+  }
+  slot_table_.begin_resync(*slot, get_commit_lsn());
+  log_info("stream {}: slot {} is resyncing from pinned_lsn={}", context_.get_name(), replica,
+           slot->flush_lsn);
+  context_.store.save([pinned_lsn = slot->flush_lsn, on_done](const Status& saved) {
+    if (!saved) return on_done(make_error(saved.error()));
+    on_done(BeginResyncResponse{pinned_lsn});
+  });
+}
+
+}  // namespace walwitness

@@ -1,0 +1,89 @@
+// The parts of StreamService that report its state.
+
+#include "base/units.h"
+#include "witness/stream_service.h"
+
+namespace walwitness {
+namespace {
+
+constexpr Duration kRateInterval = std::chrono::seconds(1);
+/// Longer estimates would overflow Duration.
+constexpr double kMaxHeadroomSeconds = 1e9;
+
+}  // namespace
+
+void StreamService::sample_rates(TimePoint now) {
+  if (now - rates_.time < kRateInterval) return;
+  const double seconds = std::chrono::duration<double>(now - rates_.time).count();
+  const uint64_t ingest_bytes = get_commit_lsn() - rates_.commit_lsn;
+  rates_.ingest_bytes_per_second = static_cast<uint64_t>(ingest_bytes / seconds);
+  rates_.lag_bytes_per_second.clear();
+  for (const Slot& slot : slot_table_.slots) {
+    const Slot* earlier = find_slot(rates_.slots, slot.replica);
+    const uint64_t advanced_bytes = earlier ? slot.flush_lsn - earlier->flush_lsn : ingest_bytes;
+    if (advanced_bytes < ingest_bytes) {
+      rates_.lag_bytes_per_second[slot.replica] = (ingest_bytes - advanced_bytes) / seconds;
+    }
+  }
+  rates_.time = now;
+  rates_.commit_lsn = get_commit_lsn();
+  rates_.slots = slot_table_.slots;
+}
+
+std::string StreamService::describe_throttle() const {
+  if (!may_acknowledge()) return "commits wait because no replica is active";
+  if (!throttle_time_ || context_.shard.loop.get_time() - *throttle_time_ > kRateInterval)
+    return {};
+  const std::string_view cap_name = limits_.cap_bytes < limits_.host_cap_bytes ? "stream" : "host";
+  const Slot* slot = slot_table_.find_slot(throttling_replica_);
+  if (!slot) {
+    return fmt::format("the uncommitted log is near the {} cap of {}", cap_name,
+                       format_size(limits_.cap_bytes));
+  }
+  return fmt::format("replica {} lags by {}, near the {} cap of {}, and {}", slot->replica,
+                     format_size(get_commit_lsn() - slot->flush_lsn), cap_name,
+                     format_size(RetentionPolicy::get_slot_cap(slot_table_, *slot, limits_)),
+                     slot_table_.get_resync_count(slot->replica) > 0
+                         ? "its resync must finish"
+                         : "no other replica is connected and current");
+}
+
+std::string StreamService::describe_missing_protection() const {
+  std::optional<Lsn> best_lsn;
+  for (const Slot& slot : slot_table_.slots) {
+    if (slot.state == SlotState::kActive)
+      best_lsn = std::max(best_lsn.value_or(Lsn{}), slot.flush_lsn);
+  }
+  if (!best_lsn) return "no replica is active, so none could replace the primary";
+  if (const auto gap = context_.log.find_gap({*best_lsn, context_.log.get_end_lsn()})) {
+    const std::optional<Error>& error = backfill_.get_last_error();
+    return fmt::format("the log in [{}, {}) is damaged or missing, and no replica has it{}",
+                       gap->begin_lsn, gap->end_lsn, error ? "; " + error->message : "");
+  }
+  return context_.adapter.get_unprotected_reason();
+}
+
+void StreamService::fill_status(StreamStatus& status) const {
+  status.is_primary_connected = writer_ != nullptr;
+  status.primary_silence = context_.shard.loop.get_time() - primary_message_time_;
+  status.is_backfilling = context_.log.find_gap({get_floor_lsn(), get_commit_lsn()}).has_value();
+  status.effective_cap_bytes = limits_.cap_bytes;
+  status.ingest_bytes_per_second = rates_.ingest_bytes_per_second;
+  status.throttle_reason = describe_throttle();
+  status.unprotected_reason = describe_missing_protection();
+  for (SlotStatus& entry : status.slots) {
+    const Slot& slot = entry.slot;
+    entry.is_connected = find_reader(slot.replica) != nullptr;
+    if (slot.state == SlotState::kBroken) continue;
+    entry.headroom_bytes = slot.flush_lsn +
+                           RetentionPolicy::get_slot_cap(slot_table_, slot, limits_) -
+                           get_commit_lsn();
+    if (const auto rate = rates_.lag_bytes_per_second.find(slot.replica);
+        rate != rates_.lag_bytes_per_second.end()) {
+      entry.headroom_duration = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+          std::min(entry.headroom_bytes / rate->second, kMaxHeadroomSeconds)));
+    }
+  }
+}
+
+}  // namespace walwitness

@@ -1,0 +1,200 @@
+// The parts of Stream that take part in a reconfiguration.
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "witness/stream.h"
+
+namespace walwitness {
+
+const Configuration& Stream::get_newest_configuration() const {
+  if (announced_) return *announced_;
+  return adopting_ ? *adopting_ : metadata_.configuration;
+}
+
+Error Stream::make_term_end_error(Term next_term) const {
+  return {ErrorCode::kStaleTerm,
+          fmt::format("stream {}: term={} is superseded by term={}", metadata_.configuration.stream,
+                      metadata_.configuration.term, next_term)};
+}
+
+void Stream::seal(Seal request, Callback<SealResponse> reply) {
+  if (const Status status = accept_claim(request.base, request.term); !status) {
+    return reply(make_error(status.error()));
+  }
+  settle([this, request = std::move(request), reply = std::move(reply)](Status status) {
+    if (status)
+      status = check_claim(metadata_, get_newest_configuration(), request.base, request.term);
+    if (!status) return reply(make_error(status.error()));
+    reply(SealResponse{.incarnation = identity_.incarnation,
+                       .is_log_intact = metadata_.is_log_complete && log_.find_head() &&
+                                        log_.get_end_lsn() >= metadata_.commit_lsn,
+                       .start_lsn = log_.get_start_lsn(),
+                       .flush_lsn = log_.get_end_lsn(),
+                       .commit_lsn = metadata_.commit_lsn,
+                       .slots = metadata_.slot_table.slots,
+                       .adapter_metadata = metadata_.adapter_metadata});
+  });
+}
+
+void Stream::synchronize(Synchronize request, Callback<SynchronizeResponse> reply) {
+  if (const Status status = accept_claim(request.base, request.term); !status) {
+    return reply(make_error(status.error()));
+  }
+  last_use_time_ = shard_.loop.get_time();
+  settle([this, request = std::move(request), reply = std::move(reply)](Status status) {
+    if (status)
+      status = check_claim(metadata_, get_newest_configuration(), request.base, request.term);
+    if (!status) return reply(make_error(status.error()));
+    start_synchronizer(request, reply);
+  });
+}
+
+void Stream::start_synchronizer(const Synchronize& request, Callback<SynchronizeResponse> reply) {
+  const Term running_term =
+      synchronizer_ && synchronizer_->is_running() ? synchronizer_->get_term() : Term{};
+  if (running_term == request.term) return synchronizer_->add_waiter(request, std::move(reply));
+  const std::optional<SynchronizedTerm>& pending = metadata_.pending;
+  const bool is_fencing = request.term > request.base.term;
+  if (!is_fencing && (service_ || running_term > request.term || pending)) {
+    const Lsn flush_lsn = log_.get_end_lsn();
+    return reply(
+        SynchronizeResponse{identity_.incarnation, flush_lsn >= request.end_lsn, flush_lsn});
+  }
+  if (pending && pending->term == request.term && pending->end_lsn != request.end_lsn) {
+    return reply(make_error(ErrorCode::kConflict, "stream {}: term={} has end_lsn={}, not {}",
+                            request.base.stream, request.term, pending->end_lsn, request.end_lsn));
+  }
+  if (synchronizer_) synchronizer_->cancel(make_term_end_error(request.term));
+  if (is_fencing && request.end_lsn < get_commit_lsn() && request.base.term != Term{}) {
+    log_error("stream {}: term={} discards the committed log in [{}, {})", request.base.stream,
+              request.term, request.end_lsn, get_commit_lsn());
+    stop_activity(make_term_end_error(request.term));
+    metadata_.is_synchronized = false;
+    update_role();
+  }
+  synchronizer_ = std::make_unique<Synchronizer>(make_context(), request, service_ != nullptr);
+  synchronizer_->add_waiter(request, std::move(reply));
+}
+
+void Stream::apply_configuration(ApplyConfiguration request, Callback<EmptyResponse> reply) {
+  if (const Status status = announce_configuration(request.configuration); !status) {
+    return reply(make_error(status.error()));
+  }
+  settle([reply = std::move(reply)](const Status& status) {
+    if (!status) return reply(make_error(status.error()));
+    reply(EmptyResponse{});
+  });
+}
+
+void Stream::apply_record(std::shared_ptr<const StreamRecord> record) {
+  record_ = std::move(record);
+  if (!record_ || device_failure_) return;
+  if (record_->is_deleted) {
+    const Term term = record_->claimed_term;
+    if (term < metadata_.promised_term || term <= metadata_.deleted_term) return;
+    log_info("stream {}: deleted with term={}", metadata_.configuration.stream, term);
+    metadata_.promised_term = metadata_.deleted_term = term;
+    reset_stream({.stream = metadata_.configuration.stream});
+    return settle([](const Status&) {});
+  }
+  const Configuration& active = record_->active;
+  const bool is_involved =
+      role_ != WitnessRole::kRetired || !log_.is_empty() || active.witness.name == identity_.name;
+  if (!is_involved || !shard_.adapters.contains(active.database)) return;
+  if (const Status status = announce_configuration(active); !status) {
+    return log_warning("ignoring the registry's configuration: {}", status.error());
+  }
+  if (announced_) settle([](const Status&) {});
+}
+
+Status Stream::accept_claim(const Configuration& base, Term term) {
+  if (device_failure_) return make_error(*device_failure_);
+  RETURN_IF_ERROR(check_claim(metadata_, get_newest_configuration(), base, term));
+  if (base.term == Term{} && term > metadata_.created_term) {
+    metadata_.promised_term = metadata_.created_term = term;
+    reset_stream(base);
+  }
+  if (term > base.term) promise_term(term);
+  return announce_configuration(base);
+}
+
+Status Stream::announce_configuration(const Configuration& configuration) {
+  if (device_failure_) return make_error(*device_failure_);
+  ASSIGN_OR_RETURN(const bool is_adopted,
+                   should_adopt(metadata_, get_newest_configuration(), configuration));
+  if (!is_adopted) return {};
+  announced_ = configuration;
+  promise_term(configuration.term);
+  return {};
+}
+
+void Stream::promise_term(Term term) {
+  if (term <= metadata_.promised_term) return;
+  metadata_.promised_term = term;
+  if (service_) service_->seal(make_term_end_error(term));
+  if (synchronizer_) synchronizer_->cancel(make_term_end_error(term));
+  update_role();
+}
+
+/// Needs no transition: one save drops the runs together with the history that describes them.
+void Stream::reset_stream(Configuration configuration) {
+  stop_activity(make_term_end_error(metadata_.promised_term));
+  log_.clear();
+  announced_.reset();
+  adopting_.reset();
+  is_changing_term_ = false;
+  metadata_ = {.configuration = std::move(configuration),
+               .promised_term = metadata_.promised_term,
+               .deleted_term = metadata_.deleted_term,
+               .created_term = metadata_.created_term};
+  update_role();
+}
+
+void Stream::settle(Callback<void> on_done) {
+  next_waiters_.push_back(std::move(on_done));
+  if (current_waiters_.empty()) start_transition();
+}
+
+void Stream::start_transition() {
+  current_waiters_ = std::exchange(next_waiters_, {});
+  adopting_ = std::exchange(announced_, std::nullopt);
+  store_.save([this](const Status& status) {
+    if (!status) return finish_transition(status);
+    truncate_for_transition();
+  });
+}
+
+void Stream::truncate_for_transition() {
+  if (adopting_ && adopting_->term != metadata_.configuration.term) {
+    is_changing_term_ = true;
+    stop_activity(make_term_end_error(adopting_->term));
+    if (const std::optional<Lsn> end_lsn = find_truncation_lsn(metadata_, *adopting_)) {
+      log_.truncate(*end_lsn);
+    } else {
+      log_.clear();
+    }
+  }
+  if (role_ == WitnessRole::kServing) return install_for_transition();
+  log_.flush([this](const Status& status) {
+    if (!status) return finish_transition(status);
+    install_for_transition();
+  });
+}
+
+void Stream::install_for_transition() {
+  if (!adopting_) return finish_transition({});
+  install_configuration(metadata_, *std::exchange(adopting_, std::nullopt), identity_.name);
+  store_.save([this](const Status& status) { finish_transition(status); });
+}
+
+void Stream::finish_transition(const Status& status) {
+  adopting_.reset();
+  is_changing_term_ = false;
+  if (!status) handle_device_failure(status.error());
+  update_role();
+  const Status result = device_failure_ ? Status(make_error(*device_failure_)) : Status();
+  for (const Callback<void>& waiter : std::exchange(current_waiters_, {})) waiter(result);
+  if (!next_waiters_.empty()) start_transition();
+}
+
+}  // namespace walwitness

@@ -1,0 +1,92 @@
+#include "witness/watermark_keeper.h"
+
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+#include <array>
+
+#include "base/logging.h"
+#include "registry/schema.h"
+
+namespace walwitness {
+
+WatermarkKeeper::WatermarkKeeper(EventLoop& loop, Registry* registry, const WitnessOptions& options)
+    : loop_(loop),
+      registry_(registry),
+      options_(options),
+      key_(kShutdownKeyPrefix + options.name),
+      retry_timer_(loop.create_timer([this] { read_record(); })) {}
+
+std::string WatermarkKeeper::get_watermark_path(size_t device_index) const {
+  if (options_.runtime_directory.empty()) return {};
+  const std::string& directory = options_.data_directories.at(device_index);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(directory.data()), directory.size(), digest.data());
+  return fmt::format("{}/watermark-{:02x}", options_.runtime_directory,
+                     fmt::join(digest.begin(), digest.begin() + 16, ""));
+}
+
+bool WatermarkKeeper::has_all_files() const {
+  if (options_.runtime_directory.empty()) return false;
+  for (size_t index = 0; index < options_.data_directories.size(); ++index) {
+    if (!loop_.get_file_system().open_file(get_watermark_path(index), {.read_only = true})) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Status WatermarkKeeper::remove_files() const {
+  if (options_.runtime_directory.empty()) return {};
+  for (size_t index = 0; index < options_.data_directories.size(); ++index) {
+    Status status = loop_.get_file_system().remove_file(get_watermark_path(index));
+    if (!status && status.error().code != ErrorCode::kNotFound) return status;
+  }
+  return {};
+}
+
+void WatermarkKeeper::take_watermarks(std::function<void(std::vector<Watermark>)> on_done) {
+  on_taken_ = std::move(on_done);
+  if (registry_ && !has_all_files()) return read_record();
+  loop_.post(lifetime_.guard([this] { on_taken_({}); }));
+}
+
+void WatermarkKeeper::read_record() {
+  registry_->read(key_, Registry::Match::kKey,
+                  lifetime_.guard([this](const Result<std::vector<RegistryEntry>>& entries) {
+                    if (!entries) return retry_read(entries.error());
+                    if (entries->empty()) return on_taken_({});
+                    delete_record(entries->front());
+                  }));
+}
+
+/// Only a deletion that is known to be this process's own makes the watermarks trustworthy.
+void WatermarkKeeper::delete_record(const RegistryEntry& entry) {
+  registry_->write({.key = key_, .expected_revision = entry.revision},
+                   lifetime_.guard([this, value = entry.value](const Result<int64_t>& revision) {
+                     if (!revision) return retry_read(revision.error());
+                     const Result<ShutdownRecord> record = decode_record<ShutdownRecord>(value);
+                     if (!record) log_warning("ignoring {}: {}", key_, record.error());
+                     on_taken_(record.value_or(ShutdownRecord{}).watermarks);
+                   }));
+}
+
+void WatermarkKeeper::retry_read(const Error& error) {
+  log_warning("waiting for the registry, to take {}: {}", key_, error);
+  retry_timer_->start(std::chrono::milliseconds(500));
+}
+
+void WatermarkKeeper::save_watermarks(std::vector<Watermark> watermarks, Callback<void> on_done) {
+  if (!registry_) return loop_.post(lifetime_.guard([on_done] { on_done({}); }));
+  const RegistryWrite request{key_, encode_record(ShutdownRecord{std::move(watermarks)})};
+  registry_->read(
+      key_, Registry::Match::kKey, lifetime_.guard([this, request, on_done](const auto& entries) {
+        if (!entries) return on_done(make_error(entries.error()));
+        if (const Status removed = remove_files(); !removed) return on_done(removed);
+        registry_->write(request, lifetime_.guard([on_done](const Result<int64_t>& revision) {
+          on_done(revision ? Status() : Status(make_error(revision.error())));
+        }));
+      }));
+}
+
+}  // namespace walwitness

@@ -1,0 +1,372 @@
+#include "witness/witness.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "witness/native_adapter.h"
+#include "witness/stream_directory.h"
+#include "witness/watermark_keeper.h"
+
+namespace walwitness {
+namespace {
+
+using Location = StreamDirectory::Location;
+
+Status validate_options(const WitnessLoops& loops, const WitnessOptions& options) {
+  RETURN_IF_ERROR(validate_name("witness", options.name));
+  RETURN_IF_ERROR(validate_name("zone", options.zone));
+  const std::vector<std::string>& directories = options.data_directories;
+  if (directories.empty() ||
+      std::set(directories.begin(), directories.end()).size() < directories.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a witness needs at least one data directory, and each only once");
+  }
+  if (!loops.control || loops.shards.empty() || loops.devices.size() != directories.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a witness needs a control loop, a shard loop and {} device loops",
+                      directories.size());
+  }
+  const StreamOptions& stream = options.stream;
+  if (stream.min_window_bytes == 0 || stream.max_window_bytes == 0 || stream.read_bytes == 0 ||
+      stream.slot_save_bytes == 0 || stream.throttle_horizon <= Duration::zero()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "min_window_bytes, max_window_bytes, read_bytes, slot_save_bytes and "
+                      "throttle_horizon must be positive");
+  }
+  return {};
+}
+
+/// The control loop's part of a witness: the listener, the registry and the routing of requests.
+class LogHost final : public Witness, private AdapterHost {
+ public:
+  LogHost(const WitnessLoops& loops, Registry* registry, WitnessOptions options)
+      : loop_(*loops.control),
+        registry_(registry),
+        options_(std::move(options)),
+        directory_(loops, options_, adapters_),
+        watermark_keeper_(loop_, registry, options_) {}
+
+  ~LogHost() override {
+    stop_listening();
+    for (const auto& transfer : transfers_) {
+      if (const auto session = transfer.lock()) session->reset();
+    }
+  }
+
+  Status start(Callback<void> on_started);
+
+  std::string get_address() const override { return address_; }
+  void collect_metrics(Callback<WitnessMetrics> on_done) override;
+  void shut_down(Callback<void> on_done) override;
+
+ private:
+  enum class State : uint8_t { kStarting, kRunning, kStopping };
+
+  EventLoop& get_control_loop() override { return loop_; }
+  void transfer_session(const std::string& stream, DatabaseKind database,
+                        std::unique_ptr<IncomingSession> session) override;
+
+  void add_request_handlers();
+  template <typename Request>
+  void add_stream_handler(void (Stream::*method)(Request, Callback<typename Request::Response>));
+  Result<const Location*> route_request(const Identity& identity, const Seal& request);
+  Result<const Location*> route_request(const Identity& identity, const Synchronize& request);
+  Result<const Location*> route_request(const Identity& identity,
+                                        const ApplyConfiguration& request);
+  Result<const Location*> route_request(const Identity& identity, const ReadLog& request);
+  Result<const Location*> route_request(const Identity& identity, const BeginResync& request);
+  template <typename Request>
+  Result<const Location*> route_claim(const Identity& identity, const Request& request);
+  Status check_running() const;
+  Status check_adapter(const Configuration& configuration) const;
+  Result<const Location*> locate_stream(const std::string& name) const;
+
+  void finish_start(const Status& status, const Callback<void>& on_started);
+  void apply_registry_entry(const RegistryEntry& entry);
+  void forward_record(const std::string& name);
+  void collect_status(const std::string& stream, Callback<WitnessMetrics> on_done);
+  void stop_listening();
+
+  EventLoop& loop_;
+  Registry* registry_;
+  WitnessOptions options_;
+  AdapterMap adapters_;
+  StreamDirectory directory_;
+  WatermarkKeeper watermark_keeper_;
+  State state_ = State::kStarting;
+  std::unique_ptr<RpcServer> server_;
+  std::string address_;
+  std::string client_address_;
+  std::unique_ptr<NodeRegistration> registration_;
+  std::unique_ptr<RegistryWatch> watch_;
+  std::map<std::string, std::shared_ptr<const StreamRecord>> records_;
+  /// Streams whose registry record names this witness, and which it does not have.
+  std::set<std::string> missing_streams_;
+  /// Sessions on their way to a shard. Tracked so that none outlives the witness.
+  std::deque<std::weak_ptr<std::unique_ptr<IncomingSession>>> transfers_;
+  Lifetime lifetime_;
+};
+
+Status LogHost::start(Callback<void> on_started) {
+  if (!options_.runtime_directory.empty()) {
+    RETURN_IF_ERROR(loop_.get_file_system().create_directories(options_.runtime_directory));
+  }
+  server_ = std::make_unique<RpcServer>(loop_);
+  add_request_handlers();
+  RETURN_IF_ERROR(server_->listen(options_.listen_address));
+  address_ = server_->get_address();
+  adapters_[DatabaseKind::kNative] = create_native_adapter(*server_);
+  for (const auto& adapter : options_.adapters) adapters_[adapter->get_database_kind()] = adapter;
+  for (const auto& [kind, adapter] : adapters_) {
+    ASSIGN_OR_RETURN(const std::string client_address, adapter->start_listening(*this));
+    if (!client_address.empty()) client_address_ = client_address;
+  }
+  watermark_keeper_.take_watermarks([this, on_started](const std::vector<Watermark>& watermarks) {
+    if (state_ != State::kStarting) return;
+    std::vector<JournalOptions> journals(options_.data_directories.size(), options_.journal);
+    for (size_t index = 0; index < journals.size(); ++index) {
+      journals[index].directory = options_.data_directories[index];
+      journals[index].watermark_path = watermark_keeper_.get_watermark_path(index);
+      journals[index].trusted_watermark.reset();
+      if (index < watermarks.size()) journals[index].trusted_watermark = watermarks[index];
+    }
+    directory_.recover(
+        journals, [this, on_started](const Status& status) { finish_start(status, on_started); });
+  });
+  return {};
+}
+
+void LogHost::finish_start(const Status& status, const Callback<void>& on_started) {
+  if (state_ != State::kStarting) return;
+  if (!status) return on_started(status);
+  state_ = State::kRunning;
+  log_info("witness {} is listening on {}", options_.name, address_);
+  if (registry_) {
+    registration_ = std::make_unique<NodeRegistration>(
+        loop_, *registry_,
+        NodeRecord{
+            .name = options_.name,
+            .kind = NodeKind::kWitness,
+            .zone = options_.zone,
+            .address = options_.advertise_address.empty() ? address_ : options_.advertise_address,
+            .client_address = client_address_,
+            .max_stream_count = options_.max_stream_count});
+    watch_ = registry_->watch(kStreamKeyPrefix, Registry::Match::kPrefix,
+                              [this](const std::vector<RegistryEntry>& entries) {
+                                for (const RegistryEntry& entry : entries)
+                                  apply_registry_entry(entry);
+                              });
+  }
+  on_started({});
+}
+
+void LogHost::apply_registry_entry(const RegistryEntry& entry) {
+  const std::string name = entry.key.substr(kStreamKeyPrefix.size());
+  if (entry.revision == 0) {
+    records_.erase(name);
+    return forward_record(name);
+  }
+  Result<StreamRecord> record = decode_record<StreamRecord>(entry.value);
+  Status status = record ? validate_request(ApplyConfiguration{record->active})
+                         : Status(make_error(record.error()));
+  if (status && record->active.stream != name) {
+    status = make_error(ErrorCode::kCorruption, "the value names stream {}", record->active.stream);
+  }
+  if (!status) return log_warning("ignoring registry key {}: {}", entry.key, status.error());
+  records_[name] = std::make_shared<const StreamRecord>(std::move(*record));
+  forward_record(name);
+}
+
+void LogHost::forward_record(const std::string& name) {
+  const std::shared_ptr<const StreamRecord> record =
+      records_.contains(name) ? records_.at(name) : nullptr;
+  missing_streams_.erase(name);
+  if (const Location* location = directory_.find_location(name)) {
+    directory_.post_to_stream(*location, [record](Stream& stream) { stream.apply_record(record); });
+  } else if (record && !record->is_deleted && record->active.term != Term{} &&
+             record->active.witness.name == options_.name) {
+    missing_streams_.insert(name);
+  }
+}
+
+void LogHost::add_request_handlers() {
+  add_stream_handler(&Stream::seal);
+  add_stream_handler(&Stream::synchronize);
+  add_stream_handler(&Stream::apply_configuration);
+  add_stream_handler(&Stream::serve_log);
+  add_stream_handler(&Stream::begin_resync);
+  server_->add_request_handler<GetHostStatus>(
+      [this](const Identity& identity, const GetHostStatus& request, Callback<HostStatus> reply) {
+        if (const Status status = authorize_control(identity); !status) {
+          return reply(make_error(status.error()));
+        }
+        collect_status(request.stream, [reply](Result<WitnessMetrics> metrics) {
+          if (!metrics) return reply(make_error(metrics.error()));
+          reply(std::move(metrics->status));
+        });
+      });
+}
+
+/// A null location means that the request needs no action.
+template <typename Request>
+void LogHost::add_stream_handler(void (Stream::*method)(Request,
+                                                        Callback<typename Request::Response>)) {
+  using Response = typename Request::Response;
+  server_->add_request_handler<Request>([this, method](const Identity& identity, Request request,
+                                                       Callback<Response> reply) {
+    const Result<const Location*> location = route_request(identity, request);
+    if (!location) return reply(make_error(location.error()));
+    if (!*location) return reply(Response{});
+    const Callback<Response> post_reply = [&loop = loop_, reply](Result<Response> response) {
+      loop.post([reply, response = std::move(response)]() mutable { reply(std::move(response)); });
+    };
+    directory_.post_to_stream(
+        **location, [method, request = std::move(request), post_reply](Stream& stream) mutable {
+          (stream.*method)(std::move(request), post_reply);
+        });
+  });
+}
+
+template <typename Request>
+Result<const Location*> LogHost::route_claim(const Identity& identity, const Request& request) {
+  RETURN_IF_ERROR(authorize_control(identity));
+  RETURN_IF_ERROR(check_running());
+  RETURN_IF_ERROR(validate_request(request));
+  RETURN_IF_ERROR(check_adapter(request.base));
+  const std::string& name = request.base.stream;
+  if (const Location* location = directory_.find_location(name)) return location;
+  ASSIGN_OR_RETURN(const Location* location, directory_.create_stream(name));
+  forward_record(name);
+  return location;
+}
+
+Result<const Location*> LogHost::route_request(const Identity& identity, const Seal& request) {
+  return route_claim(identity, request);
+}
+
+Result<const Location*> LogHost::route_request(const Identity& identity,
+                                               const Synchronize& request) {
+  return route_claim(identity, request);
+}
+
+Result<const Location*> LogHost::route_request(const Identity& identity,
+                                               const ApplyConfiguration& request) {
+  RETURN_IF_ERROR(authorize_control(identity));
+  RETURN_IF_ERROR(check_running());
+  RETURN_IF_ERROR(validate_request(request));
+  const Configuration& configuration = request.configuration;
+  RETURN_IF_ERROR(check_adapter(configuration));
+  if (configuration.witness.name == options_.name) return locate_stream(configuration.stream);
+  return directory_.find_location(configuration.stream);
+}
+
+Result<const Location*> LogHost::route_request(const Identity& identity, const ReadLog& request) {
+  RETURN_IF_ERROR(validate_name("stream", request.stream));
+  RETURN_IF_ERROR(authorize_read(identity, request.stream));
+  return locate_stream(request.stream);
+}
+
+Result<const Location*> LogHost::route_request(const Identity& identity,
+                                               const BeginResync& request) {
+  RETURN_IF_ERROR(validate_name("stream", request.stream));
+  RETURN_IF_ERROR(validate_name("replica", request.replica));
+  RETURN_IF_ERROR(authorize_session(identity, request.stream, request.replica));
+  return locate_stream(request.stream);
+}
+
+Status LogHost::check_running() const {
+  if (state_ == State::kRunning) return {};
+  return make_error(ErrorCode::kUnavailable, "witness {} is {}", options_.name,
+                    state_ == State::kStarting ? "starting" : "shutting down");
+}
+
+Status LogHost::check_adapter(const Configuration& configuration) const {
+  if (adapters_.contains(configuration.database)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "witness {} has no adapter for database kind={} of stream {}", options_.name,
+                    static_cast<int>(configuration.database), configuration.stream);
+}
+
+Result<const Location*> LogHost::locate_stream(const std::string& name) const {
+  RETURN_IF_ERROR(check_running());
+  if (const Location* location = directory_.find_location(name)) return location;
+  return make_error(ErrorCode::kNotFound, "witness {} has no stream {}", options_.name, name);
+}
+
+void LogHost::transfer_session(const std::string& stream, DatabaseKind database,
+                               std::unique_ptr<IncomingSession> session) {
+  const Result<const Location*> location = locate_stream(stream);
+  if (!location) return session->send_refusal(location.error());
+  while (!transfers_.empty() && transfers_.front().expired()) transfers_.pop_front();
+  IncomingSession& moving = *session;
+  const auto transfer = std::make_shared<std::unique_ptr<IncomingSession>>(std::move(session));
+  transfers_.push_back(transfer);
+  Shard& shard = directory_.get_shard(**location);
+  moving.move_to(shard.get_loop(),
+                 shard.guard([&shard, key = (*location)->key, database, transfer] {
+                   std::unique_ptr<IncomingSession> arrived = std::move(*transfer);
+                   if (Stream* target = shard.find_stream(key))
+                     target->accept_session(database, std::move(arrived));
+                 }));
+}
+
+void LogHost::collect_status(const std::string& stream, Callback<WitnessMetrics> on_done) {
+  if (const Status status = check_running(); !status) return on_done(make_error(status.error()));
+  std::vector<StreamStatus> missing;
+  for (const std::string& name : missing_streams_) {
+    if (!stream.empty() && name != stream) continue;
+    const Configuration& active = records_.at(name)->active;
+    missing.push_back({.stream = name,
+                       .role = WitnessRole::kStale,
+                       .term = active.term,
+                       .revision = active.revision,
+                       .unprotected_reason = "the witness has lost this stream's log"});
+  }
+  directory_.collect_status(stream, [missing, on_done](WitnessMetrics metrics) {
+    std::vector<StreamStatus>& streams = metrics.status.streams;
+    streams.insert(streams.end(), missing.begin(), missing.end());
+    std::ranges::sort(streams, {}, &StreamStatus::stream);
+    on_done(std::move(metrics));
+  });
+}
+
+void LogHost::collect_metrics(Callback<WitnessMetrics> on_done) {
+  loop_.post(lifetime_.guard([this, on_done = std::move(on_done)] {
+    collect_status({}, [this, on_done](Result<WitnessMetrics> metrics) {
+      if (metrics) metrics->journals = directory_.list_journal_statistics();
+      on_done(std::move(metrics));
+    });
+  }));
+}
+
+void LogHost::stop_listening() {
+  for (const auto& [kind, adapter] : adapters_) adapter->stop_listening();
+  server_.reset();
+  watch_.reset();
+  registration_.reset();
+}
+
+void LogHost::shut_down(Callback<void> on_done) {
+  stop_listening();
+  if (std::exchange(state_, State::kStopping) != State::kRunning) {
+    return loop_.post(lifetime_.guard([on_done] { on_done({}); }));
+  }
+  directory_.close([this, on_done](std::vector<Watermark> watermarks) {
+    watermark_keeper_.save_watermarks(std::move(watermarks), on_done);
+  });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Witness>> create_witness(const WitnessLoops& loops, Registry* registry,
+                                                const WitnessOptions& options,
+                                                Callback<void> on_started) {
+  RETURN_IF_ERROR(validate_options(loops, options));
+  auto witness = std::make_unique<LogHost>(loops, registry, options);
+  RETURN_IF_ERROR(witness->start(std::move(on_started)));
+  return std::unique_ptr<Witness>(std::move(witness));
+}
+
+}  // namespace walwitness
