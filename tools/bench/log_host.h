@@ -1,0 +1,54 @@
+#pragma once
+
+#include "protocol/rpc_client.h"
+#include "protocol/status_messages.h"
+#include "tools/bench/harness.h"
+#include "tools/bench/process.h"
+#include "tools/bench/resource_usage.h"
+
+namespace walwitness::bench {
+
+struct LogHostOptions {
+  /// If set, that running witness is used and the other fields are not.
+  std::string address;
+  /// The journal of each device is a temporary directory inside one of these.
+  std::vector<std::string> directories;
+  /// Further arguments of `walwitness serve`.
+  Arguments arguments;
+};
+
+/// A standalone witness, used from the coordinator thread.
+class LogHost {
+ public:
+  /// Returns once the witness answers and has stopped preparing spare segments.
+  static Result<std::unique_ptr<LogHost>> open(EventLoop& loop, const LogHostOptions& options);
+  LogHost(EventLoop& loop, std::string address);
+
+  /// Creates empty streams, and sets the term, witness and history of their configurations.
+  Status create_streams(std::span<Configuration* const> configurations);
+  /// Waits until every primary and replica of the streams is connected.
+  Status wait_for_sessions(std::span<Configuration* const> configurations);
+  /// Kills the process and starts it again, without waiting for its recovery.
+  Status restart_process();
+
+  /// Returns the usage summed over restarts, or nullopt for a witness that was already running.
+  std::optional<ProcessUsage> read_usage() const;
+  Status check_running() const;
+
+ private:
+  template <typename Request>
+  Result<typename Request::Response> call(const Request& request);
+  Status start_process(const LogHostOptions& options);
+  Status wait_until_ready();
+  Status create_stream(Configuration& configuration);
+
+  EventLoop& loop_;
+  Member witness_;
+  LoopObjects<RpcClient> client_;
+  std::vector<std::unique_ptr<TemporaryDirectory>> directories_;
+  Arguments command_;
+  std::unique_ptr<ChildProcess> process_;
+  ProcessUsage earlier_usage_;
+};
+
+}  // namespace walwitness::bench

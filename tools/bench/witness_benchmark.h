@@ -1,0 +1,34 @@
+#pragma once
+
+#include "tools/bench/log_host.h"
+#include "tools/bench/report.h"
+#include "tools/bench/synthetic_replica.h"
+
+namespace walwitness::bench {
+
+struct WitnessBenchmarkOptions {
+  Workload workload;
+  std::string stream_prefix;
+  uint64_t replica_count = 2;
+  Compression compression = Compression::kNone;
+  /// The first offline_replica_count replicas of this many streams follow offline_plan. These
+  /// streams come first in the workload.
+  uint64_t offline_stream_count = 0;
+  uint64_t offline_replica_count = 1;
+  OfflinePlan offline_plan;
+  /// Time after the warm-up at which the witness is killed and restarted. 0 is never.
+  Duration restart_offset{};
+  /// How far the replicas' p99 lag may exceed the commits' p99.9 in a valid run.
+  Duration max_replica_lag = std::chrono::milliseconds(250);
+  /// How long replicas may take, after the load, to receive the rest of the log.
+  Duration catch_up_timeout = std::chrono::seconds(60);
+  /// Of the harness's worker loops. The others run the replicas.
+  size_t primary_thread_count = 0;
+  std::vector<std::string> labels;
+};
+
+/// Creates new streams on `host`, runs the workload on them and returns the report.
+Result<Json> run_witness_benchmark(Harness& harness, LogHost& host,
+                                   const WitnessBenchmarkOptions& options);
+
+}  // namespace walwitness::bench

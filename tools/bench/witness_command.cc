@@ -1,0 +1,214 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/check.h"
+#include "program/runtime.h"
+#include "tools/bench/commands.h"
+#include "tools/bench/witness_benchmark.h"
+
+namespace walwitness::bench {
+namespace {
+
+struct WitnessOptions : LoadOptions {
+  RuntimeOptions runtime;
+  LogHostOptions host;
+  WitnessBenchmarkOptions benchmark;
+  Group idle_group{.name = "idle", .stream_count = 0};
+  double idle_stream_rate = 1;
+  Group bulk_group{.name = "bulk",
+                   .stream_count = 0,
+                   .arrival = Arrival::kClosed,
+                   .concurrency = 32,
+                   .sizes = {{kMiB}}};
+  std::string witness_flags;
+  bool uses_generated_tls = false;
+  size_t replica_thread_count = 0;
+};
+
+/// Splits the main group into its disturbed and undisturbed streams, and adds the other groups.
+std::vector<Group> list_groups(const WitnessOptions& options, double rate) {
+  Group undisturbed = options.group;
+  Group offline = options.group;
+  offline.name = "offline";
+  offline.stream_count = options.benchmark.offline_stream_count;
+  undisturbed.stream_count -= offline.stream_count;
+  for (Group* group : {&offline, &undisturbed}) {
+    group->rate = rate * static_cast<double>(group->stream_count) /
+                  static_cast<double>(options.group.stream_count);
+  }
+  Group idle = options.idle_group;
+  idle.rate = options.idle_stream_rate * static_cast<double>(idle.stream_count);
+  std::vector<Group> groups = {offline, undisturbed, idle, options.bulk_group};
+  std::erase_if(groups, [](const Group& group) { return group.stream_count == 0; });
+  return groups;
+}
+
+Status validate_options(const WitnessOptions& options) {
+  const auto refuse = [](std::string_view message) {
+    return make_error(ErrorCode::kInvalidArgument, "{}", message);
+  };
+  const WitnessBenchmarkOptions& benchmark = options.benchmark;
+  const Duration duration = options.workload.timing.duration;
+  if (options.host.address.empty() == options.host.directories.empty()) {
+    return refuse("pass either --directory, to start a witness, or --address of a running one");
+  }
+  if (options.group.stream_count == 0) return refuse("--streams must be at least 1");
+  if (benchmark.restart_offset >= duration) return refuse("--restart-at must be below --duration");
+  if (benchmark.offline_stream_count > options.group.stream_count) {
+    return refuse("--offline-streams must be at most --streams");
+  }
+  if (benchmark.offline_stream_count > 0) {
+    if (benchmark.offline_replica_count > benchmark.replica_count) {
+      return refuse("--offline-replicas must be at most --replicas");
+    }
+    if (benchmark.offline_plan.start_offset >= duration) {
+      return refuse("--offline-at must be below --duration");
+    }
+  }
+  return validate_workload(benchmark.workload);
+}
+
+/// Creates a CA and certificates in `directory`, for the witness and for this process.
+Status generate_certificates(const std::string& directory, WitnessOptions& options) {
+  RETURN_IF_ERROR(run_command({get_sibling_program("walwitness"), "certificates", "create",
+                               "--directory", directory, "witness:bench", "operator:bench"}));
+  const auto get_files = [&](std::string_view stem) {
+    return TlsFiles{directory + "/ca.crt", fmt::format("{}/{}.crt", directory, stem),
+                    fmt::format("{}/{}.key", directory, stem)};
+  };
+  options.runtime.tls = get_files("operator+bench");
+  const TlsFiles files = get_files("witness+bench");
+  options.host.arguments.insert(options.host.arguments.end(),
+                                {"--tls-ca", files.ca_file, "--tls-certificate",
+                                 files.certificate_file, "--tls-key", files.key_file});
+  return {};
+}
+
+void add_witness_arguments(WitnessOptions& options) {
+  Arguments& arguments = options.host.arguments;
+  const Arguments flags = CLI::detail::split_up(options.witness_flags);
+  arguments.insert(arguments.end(), flags.begin(), flags.end());
+  const std::map<std::string, std::string> defaults = {
+      {"--name", "bench"}, {"--log-level", "warning"}, {"--max-streams", "1000000"}};
+  for (const auto& [flag, value] : defaults) {
+    if (options.witness_flags.find(flag) != std::string::npos) continue;
+    arguments.insert(arguments.end(), {flag, value});
+  }
+}
+
+std::vector<std::string> list_labels(const WitnessOptions& options) {
+  std::vector<std::string> labels = {"primaries and replicas without a local disk"};
+  if (std::ranges::any_of(options.host.directories, is_on_tmpfs)) {
+    labels.emplace_back("witness on tmpfs");
+  }
+  if (!options.host.address.empty()) labels.emplace_back("external witness on unknown storage");
+  if (!options.runtime.tls.ca_file.empty()) labels.emplace_back("TLS");
+  if (options.benchmark.compression == Compression::kLz4) labels.emplace_back("LZ4");
+  return labels;
+}
+
+Status run_witness(WitnessOptions& options) {
+  WitnessBenchmarkOptions& benchmark = options.benchmark;
+  benchmark.workload = options.workload;
+  benchmark.workload.groups = list_groups(options, options.group.rate);
+  RETURN_IF_ERROR(validate_options(options));
+  std::unique_ptr<TemporaryDirectory> certificate_directory;
+  if (options.uses_generated_tls) {
+    ASSIGN_OR_RETURN(certificate_directory, TemporaryDirectory::create("/dev/shm"));
+    RETURN_IF_ERROR(generate_certificates(certificate_directory->get_path(), options));
+  }
+  add_witness_arguments(options);
+  options.runtime.etcd_urls.clear();
+  const size_t stream_count = list_streams(benchmark.workload).size();
+  benchmark.primary_thread_count = choose_thread_count(options.thread_count, stream_count);
+  const size_t replica_thread_count = choose_thread_count(
+      options.replica_thread_count, std::max<size_t>(1, stream_count * benchmark.replica_count));
+  const std::string prefix = benchmark.stream_prefix;
+  const auto coordinate = [&](Harness& harness) -> Status {
+    ASSIGN_OR_RETURN(const auto host, LogHost::open(harness.control_loop, options.host));
+    benchmark.labels = list_labels(options);
+    const auto run_trial = [&](double rate) {
+      benchmark.workload.groups = list_groups(options, rate);
+      benchmark.stream_prefix = fmt::format("{}-{:08x}", prefix, std::random_device()());
+      return run_witness_benchmark(harness, *host, benchmark);
+    };
+    ASSIGN_OR_RETURN(const Json report, search_rate(options.search, options.group.rate, run_trial));
+    return print_report(report, options.is_json);
+  };
+  return run_harness(options.runtime, benchmark.primary_thread_count + replica_thread_count,
+                     coordinate);
+}
+
+void add_host_options(CLI::App& command, WitnessOptions& options) {
+  CLI::Option* address = command.add_option("--address", options.host.address,
+                                            "HOST:PORT of a running standalone witness");
+  command
+      .add_option("--directory", options.host.directories,
+                  "Start a witness with a journal in this directory; repeat it for each device")
+      ->default_str("");
+  options.benchmark.stream_prefix = "bench";
+  command.add_option("--stream-prefix", options.benchmark.stream_prefix, "Start of stream names");
+  command
+      .add_option("--witness-flags", options.witness_flags,
+                  "More flags of `walwitness serve`, as in --witness-flags='--threads 4'")
+      ->excludes(address);
+  command.add_flag("--tls", options.uses_generated_tls, "Use TLS with temporary certificates")
+      ->excludes(address);
+  add_duration_option(command, "--restart-at", options.benchmark.restart_offset,
+                      "Kill and restart the witness this long after the warm-up")
+      ->excludes(address);
+  add_size_option(command, "--stream-cap", options.group.cap_bytes, "Retention cap per stream");
+  add_runtime_options(command, options.runtime);
+  command.remove_option(command.get_option("--etcd"));
+  add_choice_option<IoBackend>(
+      command, "--io-backend", [&options](IoBackend value) { options.runtime.io_backend = value; },
+      {{"epoll", IoBackend::kEpoll}, {"io_uring", IoBackend::kIoUring}}, "Of the load threads");
+  add_duration_option(command, "--poll-duration", options.runtime.poll_duration,
+                      "How long a load thread polls before it sleeps");
+}
+
+void add_replica_options(CLI::App& command, WitnessOptions& options) {
+  WitnessBenchmarkOptions& benchmark = options.benchmark;
+  command.add_option("--replicas", benchmark.replica_count, "Replicas per stream")
+      ->check(CLI::Range(size_t{0}, kMaxReplicaCount));
+  command
+      .add_option("--replica-threads", options.replica_thread_count, "0: a quarter of the cores")
+      ->check(CLI::Range(0, 1024));
+  add_duration_option(command, "--max-replica-lag", benchmark.max_replica_lag,
+                      "The run is invalid if the p99 lag exceeds the commits' p99.9 by more");
+  command.add_option("--offline-streams", benchmark.offline_stream_count,
+                     "How many of the streams have replicas that go offline");
+  command.add_option("--offline-replicas", benchmark.offline_replica_count, "Per such stream");
+  add_duration_option(command, "--offline-at", benchmark.offline_plan.start_offset,
+                      "When they disconnect, after the warm-up");
+  add_duration_option(command, "--offline-for", benchmark.offline_plan.duration,
+                      "They return after this time");
+  add_size_option(command, "--offline-bytes", benchmark.offline_plan.byte_count,
+                  "They return when each is this far behind");
+  add_duration_option(command, "--catch-up-timeout", benchmark.catch_up_timeout,
+                      "Time for replicas to receive the rest of the log after the load");
+}
+
+}  // namespace
+
+void add_witness_command(CLI::App& program) {
+  CLI::App& command = *program.add_subcommand(
+      "witness", "Drive one log host through the client library, and verify what replicas receive");
+  const auto options = std::make_shared<WitnessOptions>();
+  add_load_options(command, *options);
+  add_host_options(command, *options);
+  add_replica_options(command, *options);
+  add_choice_option<Compression>(
+      command, "--compression",
+      [&benchmark = options->benchmark](Compression value) { benchmark.compression = value; },
+      {{"none", Compression::kNone}, {"lz4", Compression::kLz4}}, "Compression by the writer");
+  command.add_option("--idle-streams", options->idle_group.stream_count, "Further, quiet streams");
+  command.add_option("--idle-rate", options->idle_stream_rate, "Commits per second of each");
+  command.add_option("--bulk-streams", options->bulk_group.stream_count,
+                     "Further streams that write 1 MiB records as fast as they can");
+  set_action(command, [options] { return run_witness(*options); });
+}
+
+}  // namespace walwitness::bench
