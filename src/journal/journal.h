@@ -30,10 +30,11 @@ struct JournalOptions {
   /// Upper bound of the disk space in use. The segment pool grows towards it in the background.
   /// 0 selects 80% of the space that is available to the journal when it is created.
   uint64_t capacity_bytes = 0;
-  /// 0 derives the size from capacity_bytes. An existing journal keeps its segment size.
+  /// 0 derives the size from capacity_bytes and spare_bytes. An existing journal keeps its segment
+  /// size.
   uint64_t segment_bytes = 0;
   /// Free segment space that is kept written in advance, so that appends overwrite allocated
-  /// blocks.
+  /// blocks. At least 4 segments are allocated, and at most a quarter of the capacity is written.
   uint64_t spare_bytes = 512 * kMiB;
   uint64_t max_batch_bytes = 2 * kMiB;
   size_t max_writes_in_flight = 1;
@@ -45,6 +46,11 @@ struct JournalOptions {
   std::optional<Watermark> trusted_watermark;
   /// Read rate of the background scrub. 0 disables it.
   uint64_t scrub_bytes_per_second = 8 * kMiB;
+  /// Time from the write or the last scrub of a segment to its next scrub. Recovered segments are
+  /// due at once.
+  Duration scrub_interval = std::chrono::minutes(10);
+  /// Age from which a mostly dead segment is compacted although the pool could still grow.
+  Duration compaction_delay = std::chrono::seconds(5);
 };
 
 struct JournalSpace {
@@ -64,6 +70,8 @@ struct JournalStatistics {
   uint64_t compacted_bytes = 0;
   uint64_t read_bytes = 0;
   uint64_t damaged_range_count = 0;
+  /// Damaged or missing files and batches that recovery found.
+  uint64_t recovery_problem_count = 0;
   Histogram flush_latency_ns;
   Histogram batch_bytes;
 };

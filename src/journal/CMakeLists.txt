@@ -1,0 +1,1 @@
+add_component(journal DEPENDS walwitness_base TEST_DEPENDS walwitness_environment)

@@ -1,0 +1,155 @@
+#include "journal/batch.h"
+
+#include <cstring>
+#include <utility>
+
+#include "base/checksum.h"
+
+namespace walwitness::journal {
+namespace {
+
+uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+void complete_mutation(SharedLog& log, const Mutation& mutation) {
+  auto& staging = log.staging;
+  if (mutation.ticket == 0) return;
+  // A release may have overtaken this mutation.
+  const Lsn start_lsn = mutation.type == EntryType::kReset
+                            ? mutation.lsn
+                            : std::max(staging.marks.start_lsn, mutation.marks.start_lsn);
+  staging.marks = mutation.marks;
+  staging.marks.start_lsn = start_lsn;
+  staging.last_entry->entry.marks = staging.marks;
+  staging.last_entry->ticket = staging.ticket = mutation.ticket;
+}
+
+}  // namespace
+
+uint64_t Batch::get_log_bytes(const SharedLog& log) const {
+  return log.staging.batch_number == number_ ? log.staging.batch_bytes : 0;
+}
+
+void Batch::stage_mutations(const SharedLogPointer& log, uint64_t share_bytes,
+                            uint64_t headroom_bytes, bool may_append,
+                            std::vector<PayloadCopy>& copies) {
+  for (std::deque<Mutation>& queue = log->staging.queue; !queue.empty(); queue.pop_front()) {
+    Mutation& mutation = queue.front();
+    if (mutation.type != EntryType::kAppend) {
+      if (!stage_control(log, mutation, copies)) return;
+    } else if (mutation.data.empty()) {
+      if (find_or_add_entry(log, mutation.lsn) == nullptr) return;
+    } else if (!may_append) {
+      return stage_release(log, mutation.lsn);
+    } else if (!stage_log_bytes(log, mutation, share_bytes, headroom_bytes, copies)) {
+      return;
+    }
+    complete_mutation(*log, mutation);
+  }
+}
+
+bool Batch::stage_log_bytes(const SharedLogPointer& log, Mutation& mutation, uint64_t share_bytes,
+                            uint64_t headroom_bytes, std::vector<PayloadCopy>& copies) {
+  while (!mutation.data.empty()) {
+    // An entry's checksum is computed by one thread, so only the caller's own entry can grow.
+    const Entry* last = entries_.empty() ? nullptr : &entries_.back().entry;
+    const bool can_extend = !copies.empty() && last != nullptr &&
+                            copies.back().checksum == &last->payload_checksum &&
+                            last->log_id == log->id && last->type == EntryType::kAppend &&
+                            last->payload_bytes < kMaxPayloadBytes;
+    const uint64_t room =
+        subtract_saturating(std::min(subtract_saturating(share_bytes, get_log_bytes(*log)),
+                                     subtract_saturating(get_free_bytes(), headroom_bytes)),
+                            can_extend ? 0 : kEntryOverheadBytes);
+    if (room == 0) return false;
+    const Entry& entry = can_extend ? *last : add_entry(log, EntryType::kAppend, mutation.lsn);
+    add_payload(*log, mutation, std::min(room, kMaxPayloadBytes - entry.payload_bytes), copies);
+  }
+  return true;
+}
+
+bool Batch::stage_control(const SharedLogPointer& log, Mutation& mutation,
+                          std::vector<PayloadCopy>& copies) {
+  while (get_free_bytes() > kEntryOverheadBytes) {
+    Entry& entry = add_entry(log, mutation.type, mutation.lsn);
+    ++log->staging.control_count;
+    if (!mutation.data.empty()) {
+      add_payload(*log, mutation, std::min(get_free_bytes(), kMaxPayloadBytes), copies);
+    }
+    if (mutation.data.empty()) {
+      if (mutation.commits_metadata) entry.flags = Entry::kCommitsMetadata;
+      return true;
+    }
+  }
+  return false;
+}
+
+/// A release overtakes appends that wait for space, since it may be what frees that space.
+void Batch::stage_release(const SharedLogPointer& log, Lsn lsn) {
+  auto& staging = log->staging;
+  const Lsn start_lsn = std::min(staging.queued_start_lsn, staging.marks.record_end_lsn);
+  if (start_lsn <= staging.marks.start_lsn) return;
+  if (Entry* entry = find_or_add_entry(log, lsn)) {
+    entry->marks.start_lsn = staging.marks.start_lsn = start_lsn;
+  }
+}
+
+Entry* Batch::find_or_add_entry(const SharedLogPointer& log, Lsn lsn) {
+  if (log->staging.batch_number == number_) return &log->staging.last_entry->entry;
+  if (get_free_bytes() < kEntryOverheadBytes) return nullptr;
+  return &add_entry(log, EntryType::kAppend, lsn);
+}
+
+Entry& Batch::add_entry(const SharedLogPointer& log, EntryType type, Lsn lsn) {
+  auto& staging = log->staging;
+  if (staging.batch_number == number_) {
+    staging.last_entry->is_last_of_log = false;
+  } else {
+    staging.batch_number = number_;
+    staging.batch_bytes = 0;
+  }
+  const Entry entry{.log_id = log->id,
+                    .lsn = lsn,
+                    .marks = staging.marks,
+                    .control_count = staging.control_count,
+                    .type = type};
+  entries_.push_back({entry, log, staging.ticket});
+  staging.last_entry = &entries_.back();
+  staging.batch_bytes += kEntryOverheadBytes;
+  used_bytes_ += kEntryOverheadBytes;
+  return entries_.back().entry;
+}
+
+void Batch::add_payload(SharedLog& log, Mutation& mutation, uint64_t size,
+                        std::vector<PayloadCopy>& copies) {
+  Bytes source;
+  if (size >= mutation.data.size()) {
+    source = std::exchange(mutation.data, {});
+  } else {
+    source = mutation.data.slice(0, size);
+    mutation.data.remove_prefix(size);
+  }
+  size = source.size();
+  Entry& entry = entries_.back().entry;
+  copies.push_back({std::move(source), buffer_.data() + payload_end_, &entry.payload_checksum});
+  entry.payload_bytes += size;
+  mutation.lsn += size;
+  payload_end_ += size;
+  used_bytes_ += size;
+  log.staging.batch_bytes += size;
+}
+
+void copy_payloads(const std::vector<PayloadCopy>& copies) {
+  const char* unchecked_begin = nullptr;
+  for (size_t index = 0; index < copies.size(); ++index) {
+    const PayloadCopy& copy = copies[index];
+    std::memcpy(copy.target, copy.source.data(), copy.source.size());
+    if (unchecked_begin == nullptr) unchecked_begin = copy.target;
+    if (index + 1 < copies.size() && copies[index + 1].checksum == copy.checksum) continue;
+    const char* end = copy.target + copy.source.size();
+    *copy.checksum = compute_checksum({std::exchange(unchecked_begin, nullptr), end});
+  }
+}
+
+}  // namespace walwitness::journal

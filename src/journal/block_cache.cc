@@ -1,0 +1,150 @@
+#include "journal/block_cache.h"
+
+#include <utility>
+
+namespace walwitness::journal {
+namespace {
+
+/// Larger reads delay an append on a serial device by more than its own write takes.
+constexpr uint64_t kMaxReadBytes = 256 * kKiB;
+/// Reading across a smaller gap is cheaper than a second read.
+constexpr uint64_t kMaxGapBytes = 16 * kKiB;
+constexpr double kHighDensity = 0.3;
+
+}  // namespace
+
+struct BlockCache::PendingRead {
+  struct Part {
+    RangePointer range;
+    uint64_t offset;
+    uint64_t size;
+  };
+  std::vector<Part> parts;
+  size_t missing_count = 1;
+  Callback<std::vector<Bytes>> on_done;
+
+  void count_arrival() {
+    if (--missing_count > 0) return;
+    std::vector<Bytes> slices;
+    slices.reserve(parts.size());
+    for (const auto& [range, offset, size] : parts) {
+      if (!*range->content) return on_done(make_error(range->content->error()));
+      slices.push_back((*range->content)->slice(offset - range->key.second, size));
+    }
+    on_done(std::move(slices));
+  }
+};
+
+void BlockCache::read_payloads(const Request& request, std::span<const IndexEntry> entries,
+                               Callback<std::vector<Bytes>> on_done) {
+  const uint64_t generation = context_.catalog.get_segment(request.segment_id).generation;
+  const auto pending = std::make_shared<PendingRead>();
+  pending->on_done = std::move(on_done);
+  RangePointer range;
+  for (; !entries.empty(); entries = entries.subspan(1)) {
+    const uint64_t end_offset = uint64_t{entries.front().offset} + entries.front().size;
+    for (uint64_t offset = entries.front().offset; offset < end_offset;) {
+      if (!range || offset >= range->get_end_offset()) {
+        range = request.bypasses_cache ? nullptr : find_range(generation, offset);
+        if (!range) range = load_range(request, offset, entries);
+        if (!range->content) {
+          ++pending->missing_count;
+          waiters_[range->load_number].push_back(pending);
+        }
+      }
+      const uint64_t size = std::min(end_offset, range->get_end_offset()) - offset;
+      pending->parts.push_back({range, offset, size});
+      offset += size;
+    }
+  }
+  pending->count_arrival();
+}
+
+BlockCache::RangePointer BlockCache::find_range(uint64_t generation, uint64_t offset) {
+  const auto next = ranges_.upper_bound({generation, offset});
+  if (next == ranges_.begin()) return nullptr;
+  const RangePointer& range = std::prev(next)->second;
+  if (range->key.first != generation || offset >= range->get_end_offset()) return nullptr;
+  if (range->content) {
+    range->use_time = context_.loop.get_time();
+    use_order_.splice(use_order_.end(), use_order_, range->use_position);
+  }
+  return range;
+}
+
+BlockCache::RangePointer BlockCache::load_range(const Request& request, uint64_t offset,
+                                                std::span<const IndexEntry> entries) {
+  const Segment& segment = context_.catalog.get_segment(request.segment_id);
+  const bool is_dense = request.density >= kHighDensity;
+  uint64_t begin = is_dense ? offset / kMaxReadBytes * kMaxReadBytes : align_down(offset);
+  uint64_t limit = std::min<uint64_t>(begin + kMaxReadBytes, segment.data_bytes);
+  if (!request.bypasses_cache) {
+    const auto next = ranges_.upper_bound({segment.generation, offset});
+    if (next != ranges_.end() && next->first.first == segment.generation) {
+      limit = std::min(limit, next->first.second);
+    }
+    if (next != ranges_.begin() && std::prev(next)->first.first == segment.generation) {
+      begin = std::max(begin, std::prev(next)->second->get_end_offset());
+    }
+  }
+  uint64_t needed_end = offset;
+  uint64_t needed_bytes = 0;
+  for (const IndexEntry& entry : entries) {
+    if (entry.offset >= limit || entry.offset > needed_end + kMaxGapBytes) break;
+    needed_end = std::min<uint64_t>(uint64_t{entry.offset} + entry.size, limit);
+    needed_bytes += needed_end - std::max<uint64_t>(entry.offset, offset);
+  }
+  const uint64_t size = (is_dense ? limit : align_up(needed_end)) - begin;
+  if (is_dense) needed_bytes = static_cast<uint64_t>(request.density * static_cast<double>(size));
+
+  auto range = std::make_shared<Range>(
+      Range{.key = {segment.generation, begin}, .size = size, .load_number = ++load_count_});
+  if (!request.bypasses_cache) ranges_[range->key] = range;
+  pin_segment(context_, request.segment_id);
+  budget_.submit(request.consumer, size, needed_bytes,
+                 [this, range, request, file = segment.file](Task on_finished) {
+                   context_.add_to_statistic(&JournalStatistics::read_bytes, range->size);
+                   context_.loop.read_file(file, range->key.second, range->size,
+                                           context_.guard([=, this](Result<Bytes> content) {
+                                             on_finished();
+                                             finish_load(range, !request.bypasses_cache,
+                                                         std::move(content));
+                                             unpin_segment(context_, request.segment_id);
+                                           }));
+                 });
+  return range;
+}
+
+void BlockCache::finish_load(const RangePointer& range, bool is_cached, Result<Bytes> content) {
+  if (!content) {
+    context_.fail(content.error());
+    if (is_cached) ranges_.erase(range->key);
+  } else {
+    if (content->size() < range->size) {
+      // The file is too short. The zeros fail the checksums of the missing payloads.
+      std::string padded(content->view());
+      padded.resize(range->size);
+      content = Bytes(std::move(padded));
+    }
+    if (is_cached) {
+      range->use_time = context_.loop.get_time();
+      range->use_position = use_order_.insert(use_order_.end(), range->key);
+      cached_bytes_ += range->size;
+      while (cached_bytes_ > context_.limits.cache_bytes) evict_oldest();
+    }
+  }
+  range->content = std::move(content);
+  const auto waiters = waiters_.extract(range->load_number);
+  for (const auto& pending : waiters.mapped()) pending->count_arrival();
+}
+
+void BlockCache::evict_oldest() {
+  cached_bytes_ -= ranges_.extract(use_order_.front()).mapped()->size;
+  use_order_.pop_front();
+}
+
+void BlockCache::expire(TimePoint time) {
+  while (!use_order_.empty() && ranges_.at(use_order_.front())->use_time < time) evict_oldest();
+}
+
+}  // namespace walwitness::journal

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "journal/manifest.h"
+#include "journal/segment_pool.h"
+
+namespace walwitness::journal {
+
+/// Writes the catalog's changes to the manifest, one record at a time.
+class Checkpointer {
+ public:
+  Checkpointer(Context& context, SegmentPool& pool, std::shared_ptr<Manifest> manifest);
+
+  /// Starts a checkpoint if the pool needs one.
+  void run_maintenance();
+  /// Requires that none is running.
+  void start_checkpoint();
+
+ private:
+  using RecordPointer = std::shared_ptr<const ManifestRecord>;
+
+  /// Gives free segments to the manifest if it has outgrown its share of the capacity, or if
+  /// `is_file_system_full`.
+  void write_snapshot(const RecordPointer& snapshot, bool is_file_system_full);
+  void finish_checkpoint(const Status& status);
+
+  Context& context_;
+  SegmentPool& pool_;
+  /// Belongs to the worker thread while a checkpoint is running.
+  std::shared_ptr<Manifest> manifest_;
+  uint64_t counted_bytes_ = 0;
+  bool is_running_ = false;
+};
+
+}  // namespace walwitness::journal

@@ -1,0 +1,64 @@
+#include "journal/context.h"
+
+#include <utility>
+
+#include "base/logging.h"
+
+namespace walwitness::journal {
+
+Context::Context(EventLoop& event_loop, JournalOptions journal_options,
+                 const Limits& derived_limits, Catalog recovered_catalog,
+                 std::shared_ptr<void> directory_lock)
+    : loop(event_loop),
+      options(std::move(journal_options)),
+      limits(derived_limits),
+      catalog(std::move(recovered_catalog)),
+      directory_lock_(std::move(directory_lock)) {}
+
+void Context::schedule_maintenance() {
+  if (std::exchange(is_maintenance_scheduled_, true) || is_opening_) return;
+  loop.defer(guard([this] { run_maintenance(); }));
+}
+
+void Context::run_maintenance() {
+  do {
+    is_maintenance_scheduled_ = false;
+    if (!has_failed_) on_maintenance();
+  } while (is_opening_ && is_maintenance_scheduled_);
+}
+
+void Context::fail(const Error& error) {
+  if (std::exchange(has_failed_, true)) return;
+  log_error("journal {}: no further write is acknowledged: {}", options.directory, error);
+  access_published([&](PublishedState& state) { state.failure = error; });
+  on_failure(error);
+}
+
+void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written) {
+  if (has_failed_) return;
+  Segment& segment = catalog.get_segment(segment_id);
+  segment.written_bytes = std::max<uint32_t>(segment.written_bytes, offset + blocks.size());
+  add_to_statistic(&JournalStatistics::written_bytes, blocks.size());
+  auto on_done = [this, segment_id, offset, on_written = std::move(on_written),
+                  lock = directory_lock_](const Status& status) {
+    if (!status) {
+      fail({ErrorCode::kIoError,
+            fmt::format("cannot write {} at offset={}: {}",
+                        get_segment_path(options.directory, segment_id), offset, status.error())});
+    }
+    if (!has_failed_) on_written();
+  };
+  if (is_opening_) return on_done(segment.file->write(offset, blocks.view()));
+  loop.write_file(segment.file, offset, {std::move(blocks)}, guard(std::move(on_done)));
+}
+
+void pin_segment(Context& context, SegmentId segment_id) {
+  ++context.catalog.get_segment(segment_id).pin_count;
+}
+
+void unpin_segment(Context& context, SegmentId segment_id) {
+  Segment& segment = context.catalog.get_segment(segment_id);
+  if (--segment.pin_count == 0 && segment.extent_count == 0) context.schedule_maintenance();
+}
+
+}  // namespace walwitness::journal

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <mutex>
+
+#include "journal/catalog.h"
+#include "journal/limits.h"
+#include "walwitness/lifetime.h"
+
+namespace walwitness::journal {
+
+/// What other threads may ask about a journal.
+struct PublishedState {
+  JournalStatistics statistics;
+  /// Without live_bytes, which the shards count.
+  JournalSpace space;
+  Watermark watermark;
+  std::optional<Error> failure;
+};
+
+/// What the components on the journal's loop share. They are destroyed together, and never invoke a
+/// user's callback, so one Lifetime guards all their callbacks.
+class Context {
+ public:
+  Context(EventLoop& event_loop, JournalOptions journal_options, const Limits& derived_limits,
+          Catalog recovered_catalog, std::shared_ptr<void> directory_lock);
+
+  EventLoop& loop;
+  const JournalOptions options;
+  const Limits limits;
+  Catalog catalog;
+  /// Starts whatever work is due.
+  Task on_maintenance;
+  std::function<void(const Error&)> on_failure;
+
+  /// Until this call, run_blocking and write_segment block, and nothing runs later on the loop.
+  void finish_opening() { is_opening_ = false; }
+  bool is_opening() const { return is_opening_; }
+  void schedule_maintenance();
+  /// Runs on_maintenance until no more is scheduled.
+  void run_maintenance();
+
+  /// Ends all writes and acknowledgements.
+  void fail(const Error& error);
+  bool has_failed() const { return has_failed_; }
+
+  /// Runs `work` on a worker thread. With `is_mutation`, the directory stays locked until it ends,
+  /// even if the journal is destroyed.
+  template <typename T>
+  void run_blocking(bool is_mutation, std::function<Result<T>()> work, Callback<T> on_done) {
+    if (is_opening_) return on_done(work());
+    auto result = std::make_shared<std::optional<Result<T>>>();
+    loop.run_blocking(
+        [result, work = std::move(work)] { *result = work(); },
+        guard([result, on_done = std::move(on_done),
+               lock = is_mutation ? directory_lock_ : nullptr] { on_done(std::move(**result)); }));
+  }
+  /// Writes to a segment. Runs `on_written` unless this or an earlier operation failed the journal.
+  void write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written);
+
+  /// Thread-safe.
+  template <typename Function>
+  auto guard(Function function) const {
+    return lifetime_.guard(std::move(function));
+  }
+  /// Runs `function` on the published state, under its lock. Thread-safe.
+  template <typename Function>
+  auto access_published(Function function) const {
+    const std::lock_guard lock(published_mutex_);
+    return function(published_);
+  }
+  void add_to_statistic(uint64_t JournalStatistics::* counter, uint64_t amount) const {
+    access_published([&](PublishedState& state) { state.statistics.*counter += amount; });
+  }
+
+ private:
+  std::shared_ptr<void> directory_lock_;
+  bool is_opening_ = true;
+  bool is_maintenance_scheduled_ = false;
+  bool has_failed_ = false;
+  mutable std::mutex published_mutex_;
+  mutable PublishedState published_;
+  Lifetime lifetime_;
+};
+
+/// A pinned segment is not recycled.
+void pin_segment(Context& context, SegmentId segment_id);
+void unpin_segment(Context& context, SegmentId segment_id);
+
+}  // namespace walwitness::journal

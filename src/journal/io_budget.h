@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "journal/format.h"
+
+namespace walwitness::journal {
+
+/// One sequential user of background I/O.
+struct Consumer {
+  /// Readers of one log use the cursors below these two.
+  static constexpr uint32_t kCompactionCursor = 100;
+  static constexpr uint32_t kScrubCursor = 101;
+
+  LogId log_id;
+  uint32_t cursor = 0;
+  friend auto operator<=>(const Consumer&, const Consumer&) = default;
+};
+
+/// Schedules reads and compaction around appends, round-robin among consumers.
+///
+/// Without recent appends only the queue depth is limited. Otherwise operations spend tokens, which
+/// come from two sources: a rate that falls when background I/O raises the flush latency, and twice
+/// the appended bytes of each consumer's log, so that every consumer gains on its log.
+class IoBudget {
+ public:
+  /// Starts the I/O, and calls its argument when that has ended.
+  using Operation = std::function<void(Task on_finished)>;
+
+  explicit IoBudget(EventLoop& loop);
+
+  /// `cost_bytes` is the part of `size` that consumers need. May start the operation at once.
+  void submit(Consumer consumer, uint64_t size, uint64_t cost_bytes, Operation operation);
+  /// Gives `consumer` its share of the floor for a while.
+  void record_activity(Consumer consumer);
+  uint64_t get_queued_bytes() const { return queued_bytes_; }
+
+  /// Returns the value to pass to finish_batch.
+  uint64_t begin_batch();
+  void record_append(LogId log_id, uint64_t size);
+  void finish_batch(uint64_t marker, Duration latency, uint64_t size);
+  /// Returns true if a batch is in flight, or ended within `duration`.
+  bool has_recent_batch(Duration duration) const;
+
+ private:
+  struct QueuedOperation {
+    uint64_t size;
+    uint64_t cost_bytes;
+    Operation start;
+  };
+
+  void start_operations();
+  bool has_free_depth(bool is_idle) const;
+  void add_tokens(double byte_count);
+  void adapt_rate(TimePoint now);
+
+  EventLoop& loop_;
+  std::map<Consumer, std::deque<QueuedOperation>> queues_;
+  Consumer last_consumer_;
+  std::map<Consumer, TimePoint> activity_times_;
+  uint64_t queued_bytes_ = 0;
+  uint64_t running_count_ = 0;
+  uint64_t running_bytes_ = 0;
+  uint64_t finished_count_ = 0;
+
+  double tokens_ = 0;
+  double bytes_per_second_;
+  TimePoint refill_time_;
+  uint64_t batches_in_flight_ = 0;
+  TimePoint last_batch_time_;
+  double mean_batch_bytes_ = 0;
+  /// Mean latency of the batches that ran without background I/O.
+  double undisturbed_latency_ns_ = 0;
+  struct {
+    TimePoint start_time;
+    double latency_sum_ns = 0;
+    uint64_t batch_count = 0;
+    bool was_disturbed = false;
+    bool was_throttled = false;
+  } window_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace walwitness::journal

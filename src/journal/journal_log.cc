@@ -1,0 +1,232 @@
+#include "journal/journal_log.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/logging.h"
+
+namespace walwitness::journal {
+namespace {
+
+/// Bounds the memory and the time that one read takes on the shard's loop.
+constexpr uint64_t kMaxReadBytes = 4 * kMiB;
+
+}  // namespace
+
+JournalLog::JournalLog(SharedLogPointer shared, InitialLog initial)
+    : shared_(std::move(shared)),
+      shard_(*shared_->shard),
+      positions_{initial.marks.start_lsn, initial.marks.record_end_lsn, initial.flush_lsn,
+                 initial.flush_lsn, initial.marks.commit_lsn},
+      written_marks_(initial.marks),
+      metadata_(std::move(initial.metadata)),
+      failure_(std::move(initial.failure)) {
+  shared_->outbox.store = this;
+  for (const LogRange& range : initial.damaged_ranges) record_damage(range);
+  if (initial.is_new) add_mutation({.is_lazy = true});
+}
+
+JournalLog::~JournalLog() {
+  shared_->outbox.store = nullptr;
+  shard_.detach_log();
+}
+
+void JournalLog::set_handlers(Handlers handlers) {
+  handlers_ = std::move(handlers);
+  if (failure_ || !unreported_damage_.empty()) schedule_callbacks();
+}
+
+void JournalLog::add_mutation(Mutation mutation) {
+  mutation.marks = written_marks_;
+  mutation.ticket = ++last_ticket_;
+  if (failure_) return;
+  shared_->outbox.mutations.push_back(std::move(mutation));
+  shard_.schedule_submit(shared_);
+}
+
+void JournalLog::set_range(Lsn start_lsn, Lsn write_lsn) {
+  shard_.add_live_bytes(static_cast<int64_t>(write_lsn - start_lsn) -
+                        static_cast<int64_t>(positions_.write_lsn - positions_.start_lsn));
+  written_marks_.start_lsn = positions_.start_lsn = start_lsn;
+  positions_.write_lsn = write_lsn;
+}
+
+void JournalLog::append(Bytes data, AppendMarks marks) {
+  const Lsn begin_lsn = positions_.write_lsn;
+  CHECK(data.size() <= kMaxLsn - begin_lsn, "{} bytes at write_lsn={} overflow the LSN",
+        data.size(), begin_lsn);
+  const LogMarks previous = written_marks_;
+  set_range(positions_.start_lsn, begin_lsn + data.size());
+  written_marks_.record_end_lsn =
+      std::clamp(marks.record_end_lsn, previous.record_end_lsn, positions_.write_lsn);
+  written_marks_.commit_lsn =
+      std::min(std::max(previous.commit_lsn, marks.commit_lsn), written_marks_.record_end_lsn);
+  if (data.empty() && written_marks_ == previous) return;
+  const bool is_lazy = data.empty() && written_marks_.record_end_lsn == previous.record_end_lsn;
+  add_mutation({.lsn = begin_lsn, .data = std::move(data), .is_lazy = is_lazy});
+}
+
+void JournalLog::truncate(Lsn end_lsn) {
+  CHECK(end_lsn >= positions_.start_lsn && end_lsn <= positions_.write_lsn,
+        "end_lsn={} is outside [start_lsn={}, write_lsn={}]", end_lsn, positions_.start_lsn,
+        positions_.write_lsn);
+  set_range(positions_.start_lsn, end_lsn);
+  if (end_lsn <= positions_.flush_lsn) positions_.record_end_lsn = positions_.flush_lsn = end_lsn;
+  positions_.commit_lsn = std::min(positions_.commit_lsn, end_lsn);
+  written_marks_.record_end_lsn = end_lsn;
+  written_marks_.commit_lsn = std::min(written_marks_.commit_lsn, end_lsn);
+  add_cut(EntryType::kTruncate, end_lsn);
+}
+
+void JournalLog::reset(Lsn start_lsn) {
+  set_range(start_lsn, start_lsn);
+  positions_ = {start_lsn, start_lsn, start_lsn, start_lsn, Lsn{}};
+  written_marks_ = {start_lsn, start_lsn, Lsn{}};
+  add_cut(EntryType::kReset, start_lsn);
+}
+
+void JournalLog::remove() {
+  set_range(Lsn{}, Lsn{});
+  add_mutation({.type = EntryType::kRemove});
+}
+
+void JournalLog::add_cut(EntryType type, Lsn lsn) {
+  add_mutation({.type = type, .lsn = lsn});
+  cut_ticket_ = last_ticket_;
+  known_damage_.clear();
+  for (LogRange& range : unreported_damage_) {
+    range.end_lsn = type == EntryType::kReset ? range.begin_lsn : std::min(range.end_lsn, lsn);
+  }
+}
+
+void JournalLog::release(Lsn start_lsn) {
+  start_lsn = std::min(start_lsn, positions_.record_end_lsn);
+  if (start_lsn <= positions_.start_lsn) return;
+  set_range(start_lsn, positions_.write_lsn);
+  add_mutation({.lsn = positions_.write_lsn, .is_lazy = true});
+}
+
+void JournalLog::put_metadata(std::string metadata) {
+  CHECK(metadata.size() <= kMaxMetadataBytes, "metadata size={} exceeds the limit of {} bytes",
+        metadata.size(), kMaxMetadataBytes);
+  metadata_ = metadata;
+  add_mutation({.type = EntryType::kMetadataPart,
+                .data = Bytes(std::move(metadata)),
+                .commits_metadata = true});
+}
+
+void JournalLog::flush(Callback<void> on_done) {
+  flush_waiters_.push_back({last_ticket_, std::move(on_done)});
+  if (failure_ || durable_ticket_ >= last_ticket_) return schedule_callbacks();
+  shared_->outbox.flush_ticket = last_ticket_;
+  shard_.schedule_submit(shared_);
+}
+
+void JournalLog::handle_acknowledgement(const Acknowledgement& acknowledgement) {
+  durable_ticket_ = acknowledgement.ticket;
+  bool has_advanced = false;
+  if (durable_ticket_ >= cut_ticket_) {
+    has_advanced = acknowledgement.flush_lsn > positions_.flush_lsn ||
+                   acknowledgement.marks.record_end_lsn > positions_.record_end_lsn;
+    positions_.flush_lsn = acknowledgement.flush_lsn;
+    positions_.record_end_lsn = acknowledgement.marks.record_end_lsn;
+    positions_.commit_lsn = acknowledgement.marks.commit_lsn;
+  }
+  const std::weak_ptr<void> token = lifetime_.get_token();
+  if (has_advanced && handlers_.on_flushed) std::function(handlers_.on_flushed)();
+  if (!token.expired()) run_callbacks();
+}
+
+void JournalLog::handle_failure(const Error& error) {
+  failure_ = error;
+  run_callbacks();
+}
+
+void JournalLog::handle_damage(const LogRange& range) {
+  record_damage(range);
+  run_callbacks();
+}
+
+void JournalLog::record_damage(LogRange range) {
+  range.begin_lsn = std::max(range.begin_lsn, positions_.start_lsn);
+  range.end_lsn = std::min(range.end_lsn, positions_.flush_lsn);
+  if (range.begin_lsn >= range.end_lsn) return;
+  const auto next = known_damage_.upper_bound({range.log_id, range.begin_lsn, kMaxLsn});
+  if (next != known_damage_.begin() && std::prev(next)->end_lsn >= range.end_lsn) return;
+  known_damage_.insert(range);
+  unreported_damage_.push_back(range);
+  log_error("journal: log {} is damaged in [{}, {})", range.log_id, range.begin_lsn, range.end_lsn);
+  shard_.get_port().count_damaged_range();
+}
+
+void JournalLog::schedule_callbacks() {
+  shard_.get_loop().defer(lifetime_.guard([this] { run_callbacks(); }));
+}
+
+void JournalLog::run_callbacks() {
+  const std::weak_ptr<void> token = lifetime_.get_token();
+  if (failure_ && handlers_.on_failed && !std::exchange(is_failure_reported_, true)) {
+    std::function(handlers_.on_failed)(*failure_);
+  }
+  while (!token.expired() && handlers_.on_damaged && !unreported_damage_.empty()) {
+    const LogRange range = unreported_damage_.front();
+    unreported_damage_.pop_front();
+    const Lsn begin_lsn = std::max(range.begin_lsn, positions_.start_lsn);
+    if (begin_lsn < range.end_lsn) std::function(handlers_.on_damaged)(begin_lsn, range.end_lsn);
+  }
+  // A flush that a callback adds waits for its own turn, so that a retry cannot loop here.
+  for (size_t count = token.expired() ? 0 : flush_waiters_.size(); count > 0; --count) {
+    if (token.expired() || (!failure_ && flush_waiters_.front().ticket > durable_ticket_)) return;
+    const Callback<void> on_done = std::move(flush_waiters_.front().on_done);
+    flush_waiters_.pop_front();
+    on_done(failure_ ? Status(make_error(*failure_)) : Status());
+  }
+}
+
+void JournalLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
+  if (begin_lsn < positions_.start_lsn || begin_lsn >= positions_.flush_lsn) {
+    const auto error = make_error(ErrorCode::kLogNotRetained, "lsn={} is outside [{}, {})",
+                                  begin_lsn, positions_.start_lsn, positions_.flush_lsn);
+    return shard_.get_loop().defer(
+        lifetime_.guard([error, on_done = std::move(on_done)] { on_done(error); }));
+  }
+  auto* cursor = std::ranges::find(cursors_, begin_lsn, &Cursor::end_lsn);
+  const bool is_sequential = cursor != cursors_.end();
+  if (!is_sequential) cursor = std::ranges::min_element(cursors_, {}, &Cursor::read_number);
+  *cursor = {.read_number = ++read_count_};
+
+  const uint64_t size =
+      std::min(std::clamp<uint64_t>(max_bytes, 1, kMaxReadBytes), positions_.flush_lsn - begin_lsn);
+  const ReadRequest request{{get_id(), begin_lsn, begin_lsn + size},
+                            static_cast<uint32_t>(cursor - cursors_.begin()),
+                            is_sequential};
+  shard_.get_port().submit_read(
+      shard_, request,
+      lifetime_.guard([this, request, cut_ticket = cut_ticket_,
+                       on_done = std::move(on_done)](Result<RawRead> read) {
+        on_done(finish_read(request, cut_ticket, std::move(read)));
+      }));
+}
+
+Result<Bytes> JournalLog::finish_read(const ReadRequest& request, uint64_t cut_ticket,
+                                      Result<RawRead> read) {
+  const Lsn begin_lsn = request.range.begin_lsn;
+  if (cut_ticket != cut_ticket_) {
+    return make_error(ErrorCode::kUnavailable, "a truncate or reset overtook the read at lsn={}",
+                      begin_lsn);
+  }
+  RETURN_IF_ERROR(read);
+  VerifiedRead verified = verify_read(*read);
+  if (verified.damaged_range) {
+    record_damage(*verified.damaged_range);
+    schedule_callbacks();
+  }
+  if (verified.data.empty()) {
+    return make_error(ErrorCode::kCorruption, "log {} is damaged in [{}, {})", get_id(),
+                      verified.damaged_range->begin_lsn, verified.damaged_range->end_lsn);
+  }
+  cursors_[request.cursor].end_lsn = begin_lsn + verified.data.size();
+  return std::move(verified.data);
+}
+
+}  // namespace walwitness::journal

@@ -1,0 +1,39 @@
+#include "journal/raw_read.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace walwitness::journal {
+
+Bytes join_parts(const std::vector<Bytes>& parts) {
+  if (parts.size() == 1) return parts.front();
+  size_t size = 0;
+  for (const Bytes& part : parts) size += part.size();
+  const Buffer buffer(size);
+  char* target = buffer.data();
+  for (const Bytes& part : parts) target = std::copy_n(part.data(), part.size(), target);
+  return buffer.share(0, size);
+}
+
+VerifiedRead verify_read(const RawRead& read) {
+  const LogRange& range = read.range;
+  if (read.entries.empty()) return {.damaged_range = range};
+  const Bytes payloads = join_parts(read.parts);
+  const Lsn first_lsn = read.entries.front().lsn;
+  VerifiedRead verified;
+  Lsn end_lsn = range.end_lsn;
+  for (const IndexEntry& entry : read.entries) {
+    if (compute_checksum(payloads.view().substr(entry.lsn - first_lsn, entry.size)) !=
+        entry.checksum) {
+      end_lsn = entry.lsn;
+      verified.damaged_range = {range.log_id, std::max(entry.lsn, read.extent_begin_lsn),
+                                std::min(entry.get_end_lsn(), read.extent_end_lsn)};
+      break;
+    }
+  }
+  verified.data = payloads.slice(range.begin_lsn - first_lsn, end_lsn - range.begin_lsn);
+  return verified;
+}
+
+}  // namespace walwitness::journal

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "journal/format.h"
+
+namespace walwitness::journal {
+
+/// Payloads as they came from the device. They are verified on the reader's thread.
+struct RawRead {
+  /// The requested range, shortened to what `entries` cover. Without entries, a damaged range.
+  LogRange range;
+  /// The entries may hold bytes outside these bounds, which are no longer part of the log.
+  Lsn extent_begin_lsn;
+  Lsn extent_end_lsn;
+  std::vector<IndexEntry> entries;
+  /// The concatenation is the payloads of `entries`.
+  std::vector<Bytes> parts;
+};
+
+struct VerifiedRead {
+  /// The intact bytes at the start of the range.
+  Bytes data;
+  /// The damage that follows `data`.
+  std::optional<LogRange> damaged_range;
+};
+
+VerifiedRead verify_read(const RawRead& read);
+
+/// Returns the concatenation of `parts`.
+Bytes join_parts(const std::vector<Bytes>& parts);
+
+}  // namespace walwitness::journal

@@ -1,0 +1,220 @@
+#include "journal/recovery.h"
+
+#include "base/check.h"
+#include "journal/block_reader.h"
+#include "journal/segment_scanner.h"
+
+namespace walwitness::journal {
+namespace {
+
+class Recovery {
+ public:
+  Recovery(FileSystem& file_system, const std::string& directory,
+           const std::optional<Watermark>& watermark)
+      : file_system_(file_system), directory_(directory), watermark_(watermark) {}
+
+  Result<RecoveredJournal> run(Manifest& manifest, bool is_read_only) {
+    RETURN_IF_ERROR(
+        manifest.load([&](ManifestRecord record) { catalog_.apply_record(std::move(record)); }));
+    RETURN_IF_ERROR(list_segment_files());
+    check_manifest(manifest);
+    RETURN_IF_ERROR(scan_active_segments(is_read_only));
+    replay_batches();
+    find_damaged_ranges();
+    judge_completeness();
+    return std::move(result_);
+  }
+
+ private:
+  struct ActiveBatch {
+    SegmentId segment_id;
+    ScannedBatch batch;
+  };
+
+  template <typename... Args>
+  void add_problem(fmt::format_string<Args...> format, Args&&... args) {
+    result_.problems.push_back(fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  Status list_segment_files() {
+    ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
+    std::vector<bool> is_present(catalog_.get_segments().size());
+    for (const std::string& name : names) {
+      const std::optional<SegmentId> segment_id = parse_segment_name(name);
+      if (!segment_id) continue;
+      if (catalog_.get_segment(*segment_id).state == SegmentState::kAbsent) {
+        result_.unlisted_segment_ids.push_back(*segment_id);
+      } else {
+        is_present[*segment_id] = true;
+      }
+    }
+    for (const Segment& segment : catalog_.get_segments()) {
+      if (segment.state == SegmentState::kAbsent || is_present[segment.id]) continue;
+      add_problem("{} is missing", get_segment_path(directory_, segment.id));
+      if (segment.state == SegmentState::kFree) {
+        catalog_.set_segment_state(segment.id, SegmentState::kAbsent);
+      } else {
+        missing_segment_ids_.insert(segment.id);
+      }
+    }
+    return {};
+  }
+
+  void check_manifest(const Manifest& manifest) {
+    if (const std::optional<size_t> copy_index = manifest.find_stale_copy()) {
+      add_problem("{} is missing, damaged or behind the other copy",
+                  Manifest::get_path(directory_, *copy_index));
+    }
+    // The first manifest record precedes the first segment file.
+    if (manifest.is_empty() && !result_.unlisted_segment_ids.empty()) {
+      add_problem("both copies of the manifest in {} are missing or damaged", directory_);
+      result_.is_short = true;
+    }
+  }
+
+  Status scan_active_segments(bool is_read_only) {
+    for (const SegmentId segment_id : catalog_.journal.active_segment_ids) {
+      Segment& segment = catalog_.get_segment(segment_id);
+      segment.index = std::make_shared<SegmentIndex>();
+      ASSIGN_OR_RETURN(
+          segment.file,
+          open_existing_file(file_system_, get_segment_path(directory_, segment_id), is_read_only));
+      if (!segment.file) continue;
+      // A write that a process crash interrupted can be readable without being durable.
+      if (!is_read_only) RETURN_IF_ERROR(segment.file->sync());
+      RETURN_IF_ERROR(scan_segment(
+          *segment.file, segment, catalog_.journal.segment_bytes,
+          [&](ScannedBatch batch) { batches_.push_back({segment_id, std::move(batch)}); }));
+    }
+    return {};
+  }
+
+  bool is_watermark_applicable() const {
+    return watermark_ && watermark_->incarnation == catalog_.journal.incarnation;
+  }
+
+  /// Returns the highest sequence that was durable for certain. Damage up to it is corruption, and
+  /// damage beyond it is a torn write.
+  uint64_t find_durable_sequence() const {
+    uint64_t sequence = catalog_.journal.batch_sequence;
+    if (is_watermark_applicable()) sequence = std::max(sequence, watermark_->batch_sequence);
+    for (const ActiveBatch& active : batches_) {
+      sequence = std::max(sequence, active.batch.header.durable_sequence);
+    }
+    return sequence;
+  }
+
+  void replay_batches() {
+    const uint64_t durable_sequence = find_durable_sequence();
+    uint64_t& applied_sequence = catalog_.journal.batch_sequence;
+    for (const auto& [segment_id, batch] : batches_) {
+      const uint64_t sequence = batch.header.sequence;
+      if (sequence > durable_sequence &&
+          (!batch.is_intact() || sequence != std::max(applied_sequence, durable_sequence) + 1)) {
+        break;
+      }
+      if (!batch.is_intact()) {
+        add_problem("batch {} at offset={} of {} is corrupt", sequence, batch.header.offset,
+                    get_segment_path(directory_, segment_id));
+      }
+      Segment& segment = catalog_.change_segment(segment_id);
+      segment.data_bytes = std::max<uint32_t>(segment.data_bytes, batch.get_end_offset());
+      batch.add_to_index(*segment.index);
+      if (sequence <= applied_sequence || !batch.has_intact_entries) continue;
+      record_lost_batches(applied_sequence, sequence - 1);
+      for (const ScannedEntry& entry : batch.entries) replay_entry(entry, segment_id);
+      applied_sequence = sequence;
+      catalog_.journal.is_recovered_short = false;
+    }
+    record_lost_batches(applied_sequence, durable_sequence);
+  }
+
+  void record_lost_batches(uint64_t applied_sequence, uint64_t last_sequence) {
+    if (last_sequence <= applied_sequence) return;
+    add_problem("the durable batches {} to {} in {} are lost", applied_sequence + 1, last_sequence,
+                directory_);
+    result_.is_short = true;
+  }
+
+  /// A log that lost anything but bytes ends there, so that it is a prefix of its mutations.
+  void replay_entry(const ScannedEntry& scanned, SegmentId segment_id) {
+    const Entry& entry = scanned.entry;
+    if (stopped_log_ids_.contains(entry.log_id)) return;
+    const LogState* found_log = catalog_.find_log(entry.log_id);
+    const LogState& log = found_log != nullptr ? *found_log : empty_log_;
+    const uint64_t lost_bytes =
+        entry.type == EntryType::kReset ? 0 : log.get_begin_lsn(entry) - log.flush_lsn;
+    if (entry.control_count != log.control_count || lost_bytes > kMaxSegmentBytes ||
+        (entry.type == EntryType::kMetadataPart && !scanned.is_payload_intact)) {
+      add_problem("log {} lost a mutation and ends at lsn={}", entry.log_id, log.flush_lsn);
+      stopped_log_ids_.insert(entry.log_id);
+      result_.is_short = true;
+      return;
+    }
+    catalog_.apply_entry(entry, segment_id, scanned.payload_offset, scanned.metadata_part);
+  }
+
+  void find_damaged_ranges() {
+    std::vector<LogRange>& ranges = result_.damaged_ranges;
+    std::vector<bool> is_suspect(catalog_.get_segments().size());
+    for (const SegmentId id : missing_segment_ids_) is_suspect[id] = true;
+    for (const SegmentId id : catalog_.journal.active_segment_ids) is_suspect[id] = true;
+    for (const auto& [log_id, log] : catalog_.get_logs()) {
+      std::vector<LogRange> gaps;
+      for (const Extent& extent : log.extents) {
+        if (!is_suspect[extent.segment_id]) continue;
+        if (missing_segment_ids_.contains(extent.segment_id)) {
+          ranges.push_back({log_id, extent.begin_lsn, extent.get_end_lsn()});
+        } else {
+          const SegmentIndex& index = *catalog_.get_segment(extent.segment_id).index;
+          std::ranges::copy(index.find_gaps(log_id, extent), std::back_inserter(gaps));
+        }
+      }
+      for (const LogRange& gap : gaps) {
+        catalog_.place_extent(log_id,
+                              {gap.begin_lsn, static_cast<uint32_t>(gap.end_lsn - gap.begin_lsn)});
+      }
+      std::ranges::copy(catalog_.list_holes(log_id), std::back_inserter(ranges));
+    }
+  }
+
+  void judge_completeness() {
+    const JournalRecord& journal = catalog_.journal;
+    const bool is_behind = watermark_ && watermark_->batch_sequence > journal.batch_sequence;
+    const bool is_end_known = is_watermark_applicable() && !is_behind;
+    if (is_behind && !result_.is_short) {
+      add_problem("{} ends at batch {}, but batch {} was durable", directory_,
+                  journal.batch_sequence, watermark_->batch_sequence);
+      result_.is_short = true;
+    }
+    for (const SegmentId segment_id : journal.active_segment_ids) {
+      result_.is_short |= !is_end_known && missing_segment_ids_.contains(segment_id);
+    }
+    for (const LogRange& range : result_.damaged_ranges) {
+      result_.is_short |= range.end_lsn == catalog_.find_log(range.log_id)->flush_lsn;
+    }
+    result_.reaches_watermark = is_end_known && !result_.is_short;
+    result_.is_short |= journal.is_recovered_short;
+  }
+
+  FileSystem& file_system_;
+  const std::string& directory_;
+  const std::optional<Watermark>& watermark_;
+  RecoveredJournal result_;
+  Catalog& catalog_ = result_.catalog;
+  std::vector<ActiveBatch> batches_;
+  std::set<SegmentId> missing_segment_ids_;
+  std::set<LogId> stopped_log_ids_;
+  const LogState empty_log_;
+};
+
+}  // namespace
+
+Result<RecoveredJournal> recover_journal(FileSystem& file_system, const std::string& directory,
+                                         Manifest& manifest,
+                                         const std::optional<Watermark>& watermark,
+                                         bool is_read_only) {
+  return Recovery(file_system, directory, watermark).run(manifest, is_read_only);
+}
+
+}  // namespace walwitness::journal

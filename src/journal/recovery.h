@@ -1,0 +1,30 @@
+#pragma once
+
+#include "journal/catalog.h"
+#include "journal/manifest.h"
+
+namespace walwitness::journal {
+
+struct RecoveredJournal {
+  /// The segments that were active have their `index`, and their `file` if it exists.
+  Catalog catalog;
+  /// Unreadable ranges that are known without reading the closed segments.
+  std::vector<LogRange> damaged_ranges;
+  /// One description for each damaged or missing part of the directory.
+  std::vector<std::string> problems;
+  /// Segment files that the manifest does not list.
+  std::vector<SegmentId> unlisted_segment_ids;
+  /// Durable mutations, or the last bytes of a log, are lost.
+  bool is_short = false;
+  /// The journal has the watermark's incarnation and every batch that the watermark covers.
+  bool reaches_watermark = false;
+};
+
+/// Loads the manifest and replays the active segments. Changes no file, and blocks. The cases are
+/// listed in docs/disk-format.md.
+Result<RecoveredJournal> recover_journal(FileSystem& file_system, const std::string& directory,
+                                         Manifest& manifest,
+                                         const std::optional<Watermark>& watermark,
+                                         bool is_read_only);
+
+}  // namespace walwitness::journal

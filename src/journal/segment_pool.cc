@@ -1,0 +1,341 @@
+#include "journal/segment_pool.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/logging.h"
+
+namespace walwitness::journal {
+namespace {
+
+/// The share of the pool that is usable. The rest keeps compaction productive at 100% use.
+constexpr double kUsableFraction = 0.8;
+
+}  // namespace
+
+void SegmentPool::adopt_recovered_segments(const std::vector<SegmentId>& unlisted_segment_ids) {
+  Catalog& catalog = context_.catalog;
+  for (const SegmentId segment_id : unlisted_segment_ids) {
+    static_cast<SegmentRecord&>(catalog.get_segment(segment_id)) = {.id = segment_id};
+    catalog.set_segment_state(segment_id, SegmentState::kFree);
+  }
+  for (const SegmentId segment_id : std::vector(catalog.journal.active_segment_ids)) {
+    close_segment(segment_id);
+  }
+  for (const Segment& segment : catalog.get_segments()) {
+    if (segment.state != SegmentState::kAbsent) ++segment_count_;
+    if (segment.state == SegmentState::kFree) add_free_segment(segment.id);
+  }
+}
+
+uint64_t SegmentPool::get_segment_limit() const {
+  return std::min(context_.limits.get_max_segment_count(manifest_bytes_), file_system_limit_);
+}
+
+uint64_t SegmentPool::count_available_segments() const {
+  const Catalog& catalog = context_.catalog;
+  const bool is_exchange_pending = exchanged_victim_id_ != kNoSegment &&
+                                   catalog.get_segments()[exchanged_victim_id_].extent_count > 0;
+  uint64_t count = free_segment_ids_.size() + successor_ids_.size() + freed_segment_ids_.size() +
+                   named_successor_ids_.size() + catalog.get_dead_segment_ids().size() +
+                   (is_exchange_pending ? 1 : 0);
+  // Compaction's output is dead until its extents are moved, but is not available.
+  for (const SegmentId segment_id : output_segment_ids_) {
+    count -= catalog.get_dead_segment_ids().count(segment_id);
+  }
+  return count;
+}
+
+Admission SegmentPool::get_admission() const {
+  const uint64_t count = count_available_segments();
+  if (count >= kAppendThresholdCount) return Admission::kAll;
+  return count >= kReservedSegmentCount ? Admission::kAwaited : Admission::kNone;
+}
+
+void SegmentPool::run_maintenance() {
+  if (is_file_operation_running_ || is_eviction_pending_) return;
+  if (is_probe_due_) return probe_file_system();
+  if (segment_count_ > context_.limits.get_max_segment_count(manifest_bytes_) &&
+      free_segment_ids_.size() > kAppendThresholdCount) {
+    return remove_surplus_segment();
+  }
+  if (is_preparation_suspended_) return;
+  if (const SegmentId segment_id = choose_segment_to_prepare(); segment_id != kNoSegment) {
+    prepare_segment(segment_id);
+  }
+}
+
+void SegmentPool::probe_file_system() {
+  is_probe_due_ = false;
+  is_file_operation_running_ = true;
+  context_.run_blocking<uint64_t>(
+      false,
+      [&file_system = context_.loop.get_file_system(), directory = context_.options.directory] {
+        return file_system.get_available_bytes(directory);
+      },
+      [this](const Result<uint64_t>& available_bytes) {
+        is_file_operation_running_ = is_preparation_suspended_ = false;
+        if (available_bytes) {
+          file_system_limit_ = segment_count_ + *available_bytes / context_.limits.segment_bytes;
+        }
+        publish_space();
+        context_.schedule_maintenance();
+      });
+}
+
+SegmentId SegmentPool::choose_segment_to_prepare() {
+  Catalog& catalog = context_.catalog;
+  const uint64_t target_count =
+      context_.is_opening() ? kAppendThresholdCount + 1 : context_.limits.spare_segment_count;
+  for (size_t index = 0; index < std::min(free_segment_ids_.size(), target_count); ++index) {
+    if (!catalog.get_segment(free_segment_ids_[index]).file) return free_segment_ids_[index];
+  }
+  if (count_available_segments() >= target_count || !can_grow()) return kNoSegment;
+  while (catalog.get_segment(lowest_unused_id_).state != SegmentState::kAbsent) ++lowest_unused_id_;
+  ++segment_count_;
+  publish_space();
+  return lowest_unused_id_;
+}
+
+void SegmentPool::prepare_segment(SegmentId segment_id) {
+  is_file_operation_running_ = true;
+  preparing_segment_id_ = segment_id;
+  context_.run_blocking<PreparedFile>(
+      true,
+      [&file_system = context_.loop.get_file_system(), directory = context_.options.directory,
+       record = SegmentRecord(context_.catalog.get_segment(segment_id)),
+       segment_bytes = context_.limits.segment_bytes] {
+        return prepare_segment_file(file_system, directory, record, segment_bytes);
+      },
+      [this, segment_id](const Result<PreparedFile>& prepared) {
+        is_file_operation_running_ = false;
+        preparing_segment_id_ = kNoSegment;
+        finish_preparation(segment_id, prepared);
+        publish_space();
+        context_.schedule_maintenance();
+      });
+}
+
+void SegmentPool::finish_preparation(SegmentId segment_id, const Result<PreparedFile>& prepared) {
+  Segment& segment = context_.catalog.change_segment(segment_id);
+  if (!prepared && prepared.error().code == ErrorCode::kNoSpace) {
+    remove_from_pool(segment_id);
+    file_system_limit_ = segment_count_;
+    return;
+  }
+  if (!prepared && prepared.error().code != ErrorCode::kUnavailable) {
+    return context_.fail(prepared.error());
+  }
+  if (prepared) {
+    if (prepared->was_allocated) segment.written_bytes = 0;
+    segment.file = prepared->file;
+  } else {
+    log_warning("journal {}: cannot prepare segment {}: {}", context_.options.directory, segment_id,
+                prepared.error());
+    is_preparation_suspended_ = true;
+  }
+  if (segment.state == SegmentState::kAbsent) {
+    context_.catalog.set_segment_state(segment_id, SegmentState::kFree);
+    add_free_segment(segment_id);
+  }
+}
+
+void SegmentPool::add_free_segment(SegmentId segment_id) {
+  const auto is_written = [&](SegmentId id) {
+    return context_.catalog.get_segment(id).written_bytes >= context_.limits.segment_bytes / 2;
+  };
+  auto position = free_segment_ids_.end();
+  while (is_written(segment_id) && position != free_segment_ids_.begin() &&
+         !is_written(*std::prev(position))) {
+    --position;
+  }
+  free_segment_ids_.insert(position, segment_id);
+}
+
+void SegmentPool::remove_from_pool(SegmentId segment_id) {
+  std::erase(free_segment_ids_, segment_id);
+  context_.catalog.set_segment_state(segment_id, SegmentState::kAbsent);
+  Segment& segment = context_.catalog.get_segment(segment_id);
+  segment.file.reset();
+  segment.written_bytes = 0;
+  --segment_count_;
+  lowest_unused_id_ = std::min(lowest_unused_id_, segment_id);
+}
+
+std::optional<std::string> SegmentPool::evict_free_segment() {
+  for (size_t index = free_segment_ids_.size(); index-- > 0;) {
+    const SegmentId segment_id = free_segment_ids_[index];
+    if (segment_id == filling_segment_id || segment_id == preparing_segment_id_) continue;
+    remove_from_pool(segment_id);
+    is_eviction_pending_ = true;
+    return get_segment_path(context_.options.directory, segment_id);
+  }
+  return std::nullopt;
+}
+
+void SegmentPool::remove_surplus_segment() {
+  const std::optional<std::string> path = evict_free_segment();
+  if (!path) return;
+  is_eviction_pending_ = false;
+  is_file_operation_running_ = true;
+  context_.run_blocking<void>(
+      true,
+      [&file_system = context_.loop.get_file_system(), path = *path] {
+        return remove_segment_file(file_system, path);
+      },
+      [this](const Status& status) {
+        if (!status) return context_.fail(status.error());
+        is_file_operation_running_ = false;
+        is_probe_due_ = true;
+        context_.schedule_maintenance();
+      });
+}
+
+std::deque<SegmentId>::const_iterator SegmentPool::find_ready_segment() const {
+  const auto end = free_segment_ids_.end();
+  const auto search_end =
+      free_segment_ids_.begin() +
+      std::min<size_t>(free_segment_ids_.size(), context_.limits.spare_segment_count);
+  const auto found = std::find_if(free_segment_ids_.begin(), search_end, [&](SegmentId id) {
+    return context_.catalog.get_segment(id).file && id != filling_segment_id;
+  });
+  return found == search_end ? end : found;
+}
+
+SegmentId SegmentPool::take_ready_segment(SegmentState state) {
+  const auto position = find_ready_segment();
+  const SegmentId segment_id = *position;
+  free_segment_ids_.erase(position);
+  Segment& segment = context_.catalog.get_segment(segment_id);
+  segment.generation = context_.loop.generate_random();
+  segment.data_bytes = segment.index_bytes = segment.index_checksum = 0;
+  segment.index = std::make_shared<SegmentIndex>();
+  segment.scrub_time = context_.loop.get_time();
+  context_.catalog.set_segment_state(segment_id, state);
+  context_.schedule_maintenance();
+  return segment_id;
+}
+
+std::optional<SegmentId> SegmentPool::take_successor() {
+  const bool was_head_missing = std::exchange(is_head_missing_, successor_ids_.empty());
+  if (!was_head_missing || !is_head_missing_) context_.schedule_maintenance();
+  if (is_head_missing_) return std::nullopt;
+  const SegmentId segment_id = successor_ids_.front();
+  successor_ids_.pop_front();
+  return segment_id;
+}
+
+std::optional<SegmentId> SegmentPool::take_compaction_output() {
+  if (find_ready_segment() == free_segment_ids_.end()) return std::nullopt;
+  const SegmentId segment_id = take_ready_segment(SegmentState::kClosed);
+  pin_segment(context_, segment_id);
+  output_segment_ids_.insert(segment_id);
+  return segment_id;
+}
+
+void SegmentPool::return_compaction_output(SegmentId segment_id) {
+  output_segment_ids_.erase(segment_id);
+  unpin_segment(context_, segment_id);
+}
+
+void SegmentPool::close_segment(SegmentId segment_id) {
+  const Segment& segment = context_.catalog.get_segment(segment_id);
+  const std::string_view encoded = view_array_as_bytes(segment.index->get_entries());
+  const bool has_index = !encoded.empty() && segment.file &&
+                         segment.data_bytes + encoded.size() <= context_.limits.segment_bytes;
+  auto finish = [this, segment_id, size = has_index ? encoded.size() : 0,
+                 checksum = compute_checksum(encoded)] {
+    Segment& closed = context_.catalog.get_segment(segment_id);
+    closed.index_bytes = static_cast<uint32_t>(size);
+    closed.index_checksum = checksum;
+    closed.close_time = context_.loop.get_time();
+    context_.catalog.set_segment_state(segment_id, SegmentState::kClosed);
+    index_cache_.insert(segment_id);
+    unpin_segment(context_, segment_id);
+    --closing_count_;
+    has_unrecorded_close_ = true;
+    context_.schedule_maintenance();
+  };
+  ++closing_count_;
+  pin_segment(context_, segment_id);
+  if (!has_index) return finish();
+  context_.write_segment(segment_id, segment.data_bytes, copy_to_blocks(encoded), finish);
+}
+
+std::vector<SegmentId> SegmentPool::list_spare_segments() const {
+  std::vector<SegmentId> segment_ids(successor_ids_.begin(), successor_ids_.end());
+  for (const SegmentId segment_id : free_segment_ids_) {
+    if (segment_ids.size() >= context_.limits.spare_segment_count) break;
+    segment_ids.push_back(segment_id);
+  }
+  return segment_ids;
+}
+
+bool SegmentPool::can_name_successor() const {
+  const size_t count = successor_ids_.size() + named_successor_ids_.size();
+  // The last free segment is for compaction, unless control mutations have nowhere to go. Their
+  // segments hold no log bytes, so the previous head is recycled in exchange.
+  const size_t kept_count = is_head_missing_ && count == 0 ? 0 : 1;
+  return count < context_.limits.successor_count && free_segment_ids_.size() > kept_count &&
+         find_ready_segment() != free_segment_ids_.end();
+}
+
+bool SegmentPool::has_recyclable_segment() const {
+  return std::ranges::any_of(context_.catalog.get_dead_segment_ids(), [&](SegmentId id) {
+    return context_.catalog.get_segment(id).pin_count == 0;
+  });
+}
+
+bool SegmentPool::needs_checkpoint() const {
+  // Waiting for the index lets one record cover the close and the next successor.
+  if (closing_count_ > 0) return false;
+  return has_unrecorded_close_ || can_name_successor() ||
+         (free_segment_ids_.size() <= 1 && has_recyclable_segment());
+}
+
+void SegmentPool::begin_checkpoint() {
+  Catalog& catalog = context_.catalog;
+  has_unrecorded_close_ = false;
+  for (const SegmentId segment_id : catalog.get_dead_segment_ids()) {
+    if (catalog.get_segment(segment_id).pin_count == 0) freed_segment_ids_.push_back(segment_id);
+  }
+  for (const SegmentId segment_id : freed_segment_ids_) {
+    index_cache_.erase(segment_id);
+    catalog.set_segment_state(segment_id, SegmentState::kFree);
+  }
+  while (can_name_successor()) {
+    named_successor_ids_.push_back(take_ready_segment(SegmentState::kActive));
+  }
+}
+
+void SegmentPool::finish_checkpoint() {
+  is_eviction_pending_ = false;
+  for (const SegmentId id : std::exchange(freed_segment_ids_, {})) add_free_segment(id);
+  for (const SegmentId id : std::exchange(named_successor_ids_, {})) successor_ids_.push_back(id);
+}
+
+uint64_t SegmentPool::get_manifest_room() const {
+  const Limits& limits = context_.limits;
+  const uint64_t pool_bytes = segment_count_ * limits.segment_bytes;
+  return align_down((limits.capacity_bytes - std::min(limits.capacity_bytes, pool_bytes)) / 2);
+}
+
+void SegmentPool::set_manifest_bytes(uint64_t file_bytes) {
+  manifest_bytes_ = file_bytes;
+  publish_space();
+}
+
+void SegmentPool::publish_space() const {
+  const Limits& limits = context_.limits;
+  const uint64_t limit = get_segment_limit();
+  const uint64_t payload_bytes =
+      (limit - std::min(limit, kOverheadSegmentCount)) * limits.get_segment_payload_bytes();
+  context_.access_published([&](PublishedState& state) {
+    state.space.usable_bytes =
+        static_cast<uint64_t>(static_cast<double>(payload_bytes) * kUsableFraction);
+    state.space.disk_bytes = segment_count_ * limits.segment_bytes + 2 * manifest_bytes_;
+  });
+}
+
+}  // namespace walwitness::journal

@@ -1,0 +1,106 @@
+#pragma once
+
+#include "journal/batch_queue.h"
+#include "journal/index_cache.h"
+#include "journal/segment_file.h"
+
+namespace walwitness::journal {
+
+/// Creates, assigns, closes and recycles segment files. A segment goes round this cycle, and each
+/// step marked * needs a durable manifest record:
+///
+///   free -*-> successor -> head -> closed -> dead -*-> free
+///     \-> output of compaction ------^
+class SegmentPool {
+ public:
+  SegmentPool(Context& context, IndexCache& index_cache)
+      : context_(context), index_cache_(index_cache) {}
+
+  /// Closes the segments that recovery scanned, and adopts `unlisted_segment_ids` as free.
+  void adopt_recovered_segments(const std::vector<SegmentId>& unlisted_segment_ids);
+
+  /// Grows the pool and opens the files that are needed next.
+  void run_maintenance();
+  /// Measures the free space of the file system again.
+  void request_probe() { is_probe_due_ = true; }
+  bool is_limited_by_file_system() const {
+    return is_preparation_suspended_ || segment_count_ >= file_system_limit_;
+  }
+
+  /// Returns the segments that are free, or will be without any further release.
+  uint64_t count_available_segments() const;
+  Admission get_admission() const;
+  bool can_grow() const { return segment_count_ < get_segment_limit(); }
+
+  /// Returns the next head, if the manifest names one.
+  std::optional<SegmentId> take_successor();
+  /// Returns a pinned, closed and empty segment to write to.
+  std::optional<SegmentId> take_compaction_output();
+  void return_compaction_output(SegmentId segment_id);
+  /// Counts `victim_id` as available, since compaction took a segment in exchange for it.
+  void set_exchanged_victim(SegmentId victim_id) { exchanged_victim_id_ = victim_id; }
+  /// Writes the index after the segment's last batch.
+  void close_segment(SegmentId segment_id);
+
+  /// Returns the segments that are about to be written, in that order.
+  std::vector<SegmentId> list_spare_segments() const;
+  /// Zero fill is writing to this segment, so nothing else may.
+  SegmentId filling_segment_id = kNoSegment;
+
+  bool needs_checkpoint() const;
+  /// Frees dead segments and names successors in the catalog. They take effect with
+  /// finish_checkpoint, once a manifest record of these changes is durable.
+  void begin_checkpoint();
+  void finish_checkpoint();
+
+  /// Returns the size that each manifest copy can have beside the existing segments.
+  uint64_t get_manifest_room() const;
+  void set_manifest_bytes(uint64_t file_bytes);
+  /// Takes a free segment out of the pool, and returns the path that the caller must remove.
+  std::optional<std::string> evict_free_segment();
+
+ private:
+  uint64_t get_segment_limit() const;
+  bool can_name_successor() const;
+  bool has_recyclable_segment() const;
+  /// Returns free_segment_ids_.end() if no free segment is ready.
+  std::deque<SegmentId>::const_iterator find_ready_segment() const;
+  SegmentId take_ready_segment(SegmentState state);
+  void add_free_segment(SegmentId segment_id);
+  void remove_from_pool(SegmentId segment_id);
+  SegmentId choose_segment_to_prepare();
+  void prepare_segment(SegmentId segment_id);
+  void finish_preparation(SegmentId segment_id, const Result<PreparedFile>& prepared);
+  void probe_file_system();
+  void remove_surplus_segment();
+  void publish_space() const;
+
+  Context& context_;
+  IndexCache& index_cache_;
+  /// Segment files, including one that is being created.
+  uint64_t segment_count_ = 0;
+  /// How many segments the file system had room for at the last probe.
+  uint64_t file_system_limit_ = UINT64_MAX;
+  uint64_t manifest_bytes_ = 0;
+  SegmentId lowest_unused_id_ = 0;
+  /// Written segments precede those that are only allocated.
+  std::deque<SegmentId> free_segment_ids_;
+  std::deque<SegmentId> successor_ids_;
+  /// Changed by the checkpoint in progress.
+  std::vector<SegmentId> freed_segment_ids_;
+  std::vector<SegmentId> named_successor_ids_;
+  std::set<SegmentId> output_segment_ids_;
+  SegmentId exchanged_victim_id_ = kNoSegment;
+  SegmentId preparing_segment_id_ = kNoSegment;
+  uint64_t closing_count_ = 0;
+  bool is_file_operation_running_ = false;
+  /// The checkpoint in progress removes files, whose names must not be reused yet.
+  bool is_eviction_pending_ = false;
+  bool is_probe_due_ = true;
+  /// Set by a failed preparation, until the next probe.
+  bool is_preparation_suspended_ = false;
+  bool is_head_missing_ = true;
+  bool has_unrecorded_close_ = false;
+};
+
+}  // namespace walwitness::journal
