@@ -49,12 +49,14 @@ class LogStore {
   /// device is full, so the caller must bound write_lsn - flush_lsn.
   virtual void append(Bytes data, AppendMarks marks) = 0;
   /// Discards the bytes from `end_lsn`, a record boundary in [start_lsn, write_lsn]. The positions
-  /// are lowered at once. Succeeds on a full device, as do all mutations below.
+  /// are lowered at once. Succeeds on a full device, as do all mutations below. They still follow
+  /// earlier appends, which get a limited reserve for that; truncating those appends never waits.
   virtual void truncate(Lsn end_lsn) = 0;
   /// Discards all bytes and sets every position to `start_lsn`, except commit_lsn, which becomes 0.
   virtual void reset(Lsn start_lsn) = 0;
   /// Raises start_lsn to min(`start_lsn`, record_end_lsn) and frees the space below it. Cheap, and
-  /// durable only with a later batch: after a crash start_lsn can be lower.
+  /// durable only with a later batch: after a crash start_lsn can be lower. On a full device it
+  /// overtakes appends that wait for space, and the mutations behind them.
   virtual void release(Lsn start_lsn) = 0;
 
   /// Replaces the metadata, which is at most kMaxMetadataBytes.

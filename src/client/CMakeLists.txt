@@ -1,1 +1,1 @@
-add_component(client DEPENDS walwitness_replication walwitness_registry)
+add_component(client DEPENDS walwitness_journal walwitness_replication walwitness_registry)

@@ -127,7 +127,7 @@ Status Manifest::append(const ManifestRecord& record) {
 Status Manifest::rewrite(const ManifestRecord& snapshot, uint64_t generation,
                          uint64_t preferred_bytes) {
   RETURN_IF_ERROR(extend_files(get_required_bytes(snapshot)));
-  const Status extension = extend_files(preferred_bytes);
+  Status extension = extend_files(preferred_bytes);
   if (!extension && extension.error().code != ErrorCode::kNoSpace) return extension;
   return write_record(snapshot, generation, 0);
 }

@@ -6,7 +6,6 @@ namespace walwitness::journal {
 namespace {
 
 using namespace std::chrono_literals;
-using simulation::PowerLossMode;
 
 /// Runs random operations and crashes, and compares the journal with one LogModel per log.
 class RandomWorkload : public SimulatedJournal {
