@@ -9,7 +9,8 @@ include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
-file(GLOB component_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLists.txt)
+file(GLOB component_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLists.txt
+     examples/*/CMakeLists.txt)
 if(WALWITNESS_TESTS)
   enable_testing()
   file(GLOB test_component_files CONFIGURE_DEPENDS tests/*/CMakeLists.txt)

@@ -1,1 +1,2 @@
-add_component(kv DEPENDS walwitness_protocol)
+add_component(kv PROGRAM walkv DEPENDS walwitness_client)
+target_link_libraries(walkv PRIVATE walwitness_program)

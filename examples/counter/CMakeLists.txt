@@ -1,0 +1,3 @@
+add_executable(counter counter.cc)
+set_target_properties(counter PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(counter PRIVATE walwitness_client walwitness_io)
