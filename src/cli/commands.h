@@ -5,6 +5,7 @@
 /// Each function adds one group of subcommands to the walwitness command.
 namespace walwitness {
 
+void add_serve_command(CLI::App& program);
 void add_certificate_command(CLI::App& program);
 
 }  // namespace walwitness

@@ -6,6 +6,7 @@ int main(int argument_count, char** arguments) {
                      "A log-only witness: the second durable copy of every commit",
                      [](CLI::App& program) {
                        program.require_subcommand(1);
+                       add_serve_command(program);
                        add_certificate_command(program);
                      });
 }

@@ -1,0 +1,125 @@
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <thread>
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "cli/commands.h"
+#include "program/runtime.h"
+#include "witness/witness.h"
+
+namespace walwitness {
+namespace {
+
+struct ServeOptions {
+  ServerOptions server;
+  WitnessOptions witness{.runtime_directory = fmt::format("/dev/shm/walwitness-{}", getuid())};
+  size_t thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
+};
+
+/// The watermark file is named after the directory, so every spelling must give the same path.
+Result<std::string> resolve_directory(const std::string& directory) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::absolute(directory, error);
+  if (!error) path = std::filesystem::weakly_canonical(path, error);
+  if (error) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot resolve data directory '{}': {}",
+                      directory, error.message());
+  }
+  return (path.has_filename() ? path : path.parent_path()).string();
+}
+
+Result<WitnessLoops> add_loops(Runtime& runtime, const ServeOptions& options) {
+  WitnessLoops loops{.control = &runtime.get_loop()};
+  for (size_t index = 0; index < options.thread_count; ++index) {
+    ASSIGN_OR_RETURN(loops.shards.emplace_back(), runtime.add_loop(fmt::format("shard-{}", index)));
+  }
+  for (size_t index = 0; index < options.witness.data_directories.size(); ++index) {
+    ASSIGN_OR_RETURN(loops.devices.emplace_back(),
+                     runtime.add_loop(fmt::format("journal-{}", index)));
+  }
+  return loops;
+}
+
+Status run_witness(ServeOptions options) {
+  options.witness.name = options.server.name;
+  options.witness.zone = options.server.zone;
+  for (std::string& directory : options.witness.data_directories) {
+    ASSIGN_OR_RETURN(directory, resolve_directory(directory));
+  }
+  RETURN_IF_ERROR(check_listen_address(options.server, options.witness.listen_address));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Runtime> runtime, Runtime::create(options.server));
+  ASSIGN_OR_RETURN(const WitnessLoops loops, add_loops(*runtime, options));
+  ASSIGN_OR_RETURN(
+      const std::unique_ptr<Witness> witness,
+      create_witness(loops, runtime->find_registry(), options.witness, [&](const Status& status) {
+        if (!status) runtime->stop(status);
+      }));
+  return runtime->run([&] {
+    witness->shut_down([&](const Status& status) {
+      if (!status) log_warning("the incarnation will not survive a reboot: {}", status.error());
+      runtime->stop();
+    });
+  });
+}
+
+void add_journal_options(CLI::App& command, JournalOptions& journal) {
+  add_size_option(command, "--capacity", journal.capacity_bytes,
+                  "Disk space per data directory; 0 selects 80% of the available space");
+  add_size_option(command, "--segment-size", journal.segment_bytes,
+                  "Size of a new journal's segments; 0 derives it from the capacity");
+  add_size_option(command, "--spare-size", journal.spare_bytes,
+                  "Free segment space that is written in advance");
+  add_size_option(command, "--scrub-rate", journal.scrub_bytes_per_second,
+                  "Bytes per second that the background scrub reads; 0 disables it");
+  add_choice_option<FlushMode>(
+      command, "--flush-mode", [&journal](FlushMode mode) { journal.flush_mode = mode; },
+      {{"shared", FlushMode::kShared}, {"per-stream", FlushMode::kPerLog}},
+      "One write for all streams (default), or one per stream for comparison");
+  command
+      .add_option("--writes-in-flight", journal.max_writes_in_flight,
+                  "Concurrent writes per device")
+      ->check(CLI::Range(1, 64))
+      ->capture_default_str();
+}
+
+}  // namespace
+
+void add_serve_command(CLI::App& program) {
+  const auto options = std::make_shared<ServeOptions>();
+  WitnessOptions& witness = options->witness;
+  CLI::App& command = *program.add_subcommand("serve", "Run a log host");
+  add_server_options(command, options->server);
+  command.add_option("--listen", witness.listen_address, "HOST:PORT to listen on")->required();
+  command.add_option("--advertise", witness.advertise_address,
+                     "HOST:PORT at which other nodes reach this one, if not --listen");
+  command
+      .add_option("--data-directory", witness.data_directories, "Journal directory; one per device")
+      ->required();
+  command
+      .add_option("--runtime-directory", witness.runtime_directory,
+                  "Directory on tmpfs whose files let a restarted process resume its terms")
+      ->capture_default_str();
+  command.add_option("--threads", options->thread_count, "Threads that serve streams")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  command
+      .add_option("--max-streams", witness.max_stream_count,
+                  "Streams that controllers may place on this host")
+      ->check(CLI::Range(1, 1000000))
+      ->capture_default_str();
+  add_journal_options(command, witness.journal);
+  add_size_option(command, "--max-window", witness.stream.max_window_bytes,
+                  "Log per stream that a primary may send ahead of the disk");
+  add_size_option(command, "--window-budget", witness.stream.window_budget_bytes,
+                  "Memory for the windows of all streams");
+  add_duration_option(command, "--backfill-timeout", witness.stream.backfill_timeout,
+                      "Time without backfill progress after which a slot breaks");
+  add_duration_option(command, "--retired-grace-period", witness.stream.retired_grace_period,
+                      "Time for which an unlisted, unused stream keeps its log");
+  set_action(command, [options] { return run_witness(*options); });
+}
+
+}  // namespace walwitness
