@@ -1,2 +1,2 @@
 add_component(witness DEPENDS walwitness_journal walwitness_registry walwitness_replication
-              TEST_DEPENDS walwitness_environment)
+              TEST_DEPENDS walwitness_environment walwitness_io)

@@ -9,7 +9,7 @@ constexpr uint32_t kMaxResyncThrottleDoublings = 12;
 
 /// Returns the replicas that could replace any other one: active, connected and well within the
 /// cap.
-SlotSet find_usable_slots(const SlotTable& table, const RetentionInput& input) {
+SlotSet find_usable_slots(const SlotTable& table, const RetentionPolicyInput& input) {
   SlotSet usable;
   for (size_t index = 0; index < table.slots.size(); ++index) {
     const Slot& slot = table.slots[index];
@@ -21,7 +21,8 @@ SlotSet find_usable_slots(const SlotTable& table, const RetentionInput& input) {
 
 }  // namespace
 
-RetentionDecision RetentionPolicy::evaluate(const SlotTable& table, const RetentionInput& input) {
+RetentionDecision RetentionPolicy::evaluate(const SlotTable& table,
+                                            const RetentionPolicyInput& input) {
   RetentionDecision decision;
   const SlotSet usable = find_usable_slots(table, input);
   floor_lsn_ = input.commit_lsn;
@@ -69,7 +70,7 @@ void RetentionPolicy::record_boundary_step(Lsn previous_lsn, Lsn record_end_lsn)
   large_record_bytes_ = record_end_lsn - previous_lsn;
 }
 
-void RetentionPolicy::clear_finished_resyncs(SlotTable& table, const RetentionInput& input) {
+void RetentionPolicy::clear_finished_resyncs(SlotTable& table, const RetentionPolicyInput& input) {
   if (table.resync_counts.empty()) return;
   const SlotSet usable = find_usable_slots(table, input);
   for (size_t index = 0; index < table.slots.size(); ++index) {
@@ -85,7 +86,7 @@ uint64_t RetentionPolicy::get_slot_cap(const SlotTable& table, const Slot& slot,
 /// From a replica's second attempt on, the stream is throttled for a time that doubles, so that
 /// some attempt finishes at any load, while a replica that has died costs one bounded delay.
 bool RetentionPolicy::is_protected_by_resync(const SlotTable& table, const Slot& slot,
-                                             const RetentionInput& input) {
+                                             const RetentionPolicyInput& input) {
   const uint32_t resync_count = table.get_resync_count(slot.replica);
   if (resync_count < 2) {
     resync_throttles_.erase(slot.replica);

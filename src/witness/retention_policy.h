@@ -12,7 +12,7 @@ namespace walwitness {
 /// Bit N stands for SlotTable::slots[N].
 using SlotSet = std::bitset<kMaxReplicaCount>;
 
-struct RetentionInput {
+struct RetentionPolicyInput {
   StreamLimits limits;
   SlotSet connected_slots;
   bool require_replica = true;
@@ -40,18 +40,18 @@ class RetentionPolicy {
  public:
   explicit RetentionPolicy(const StreamOptions& options) : options_(options) {}
 
-  RetentionDecision evaluate(const SlotTable& table, const RetentionInput& input);
+  RetentionDecision evaluate(const SlotTable& table, const RetentionPolicyInput& input);
 
   /// Grants a throttled stream the part of its headroom that is due for `elapsed`. `granted_lsn` is
   /// the writer's current limit.
   void advance_throttle(Lsn granted_lsn, Duration elapsed);
 
-  /// Reports the size of a step of RetentionInput::record_end_lsn. A connected replica does not
-  /// break merely because one large record committed.
+  /// Reports the size of a step of RetentionPolicyInput::record_end_lsn. A connected replica does
+  /// not break merely because one large record committed.
   void record_boundary_step(Lsn previous_lsn, Lsn record_end_lsn);
 
   /// Forgets the resync attempts of replicas that have caught up.
-  static void clear_finished_resyncs(SlotTable& table, const RetentionInput& input);
+  static void clear_finished_resyncs(SlotTable& table, const RetentionPolicyInput& input);
   static uint64_t get_slot_cap(const SlotTable& table, const Slot& slot,
                                const StreamLimits& limits);
 
@@ -62,7 +62,7 @@ class RetentionPolicy {
   };
 
   bool is_protected_by_resync(const SlotTable& table, const Slot& slot,
-                              const RetentionInput& input);
+                              const RetentionPolicyInput& input);
   Lsn get_soft_limit() const { return floor_lsn_ + cap_bytes_ / 4 * 3; }
 
   const StreamOptions& options_;

@@ -236,6 +236,12 @@ LogStore& StreamLog::select_fetch_target(Lsn begin_lsn) {
 
 void StreamLog::fetch(LsnRange gap, SourceFactory create_sources, Callback<void> on_done) {
   cancel_fetch();
+  if (run_list_.archives.size() >= kMaxArchiveRunCount && gap.begin_lsn != get_end_lsn()) {
+    const auto error = make_error(ErrorCode::kLogNotRetained,
+                                  "the log has reached the limit of {} archive runs at lsn={}",
+                                  kMaxArchiveRunCount, gap.begin_lsn);
+    return loop_.defer(fetch_lifetime_.guard([error, on_done] { on_done(error); }));
+  }
   fetch_target_ = &select_fetch_target(gap.begin_lsn);
   start_fetcher(gap.end_lsn, std::move(create_sources), std::move(on_done));
 }
@@ -262,6 +268,7 @@ void StreamLog::start_fetcher(Lsn end_lsn, SourceFactory create_sources, Callbac
 
 void StreamLog::cancel_fetch() {
   fetcher_.reset();
+  fetch_lifetime_.reset();
   // Appends that wait for space would otherwise delay every later flush.
   LogStore* target = std::exchange(fetch_target_, nullptr);
   for (auto& [run_id, run] : runs_) {

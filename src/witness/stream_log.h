@@ -108,6 +108,7 @@ class StreamLog {
   uint64_t last_read_id_ = 0;
   std::vector<Callback<void>> flush_waiters_;
   size_t unflushed_run_count_ = 0;
+  Lifetime fetch_lifetime_;
   Lifetime flush_lifetime_;
   Lifetime lifetime_;
 };

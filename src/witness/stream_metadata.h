@@ -33,6 +33,9 @@ struct SynchronizedTerm {
   WALWITNESS_FIELDS(term, end_lsn, slots, adapter_metadata)
 };
 
+/// Bounds the metadata of a stream with many repaired ranges.
+inline constexpr size_t kMaxArchiveRunCount = 1024;
+
 /// The runs that hold a stream's log. A journal log that is not listed here is garbage.
 struct RunList {
   /// The run that ends the log. Only its record_end_lsn is a record boundary.

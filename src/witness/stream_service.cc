@@ -102,13 +102,14 @@ WriterProgress StreamService::apply_retention() {
   limits_ =
       compute_stream_limits(context_.shard.options, context_.device.get_usage(),
                             context_.log.get_stored_bytes(), configuration.retention_cap_bytes);
-  RetentionInput input{.limits = limits_,
-                       .require_replica = configuration.require_replica,
-                       .is_sealed = is_sealed(),
-                       .commit_lsn = get_commit_lsn(),
-                       .record_end_lsn = writer_ ? writer_->get_record_end_lsn() : head.write_lsn,
-                       .write_lsn = head.write_lsn,
-                       .now = context_.shard.loop.get_time()};
+  RetentionPolicyInput input{
+      .limits = limits_,
+      .require_replica = configuration.require_replica,
+      .is_sealed = is_sealed(),
+      .commit_lsn = get_commit_lsn(),
+      .record_end_lsn = writer_ ? writer_->get_record_end_lsn() : head.write_lsn,
+      .write_lsn = head.write_lsn,
+      .now = context_.shard.loop.get_time()};
   std::vector<Slot>& slots = slot_table_.slots;
   for (size_t index = 0; index < slots.size(); ++index) {
     input.connected_slots[index] = find_reader(slots[index].replica) != nullptr;
