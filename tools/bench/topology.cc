@@ -69,7 +69,9 @@ std::vector<std::string> Topology::list_streams() const {
       names.push_back(name);
     }
   }
-  std::ranges::stable_sort(names, {}, &std::string::size);
+  std::ranges::sort(names, {}, [](const std::string& name) {
+    return std::pair(name.size(), std::string_view(name));
+  });
   return names;
 }
 
