@@ -167,7 +167,9 @@ Status print_report(const Json& report, bool is_json) {
   std::fflush(stdout);
   const std::vector<std::string> errors = report.at("errors");
   if (errors.empty()) return {};
-  return make_error(ErrorCode::kConflict, "the run is not valid:\n  {}", fmt::join(errors, "\n  "));
+  const bool has_wrong_answer = report.at("verification_errors") > 0;
+  return make_error(has_wrong_answer ? ErrorCode::kCorruption : ErrorCode::kUnavailable,
+                    "the run is not valid:\n  {}", fmt::join(errors, "\n  "));
 }
 
 }  // namespace walwitness::bench

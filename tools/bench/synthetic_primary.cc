@@ -24,7 +24,7 @@ bool SyntheticPrimary::try_append(TimePoint scheduled_time) {
   // One buffer per thread stays in the cache.
   thread_local std::string payload;
   payload = stream_.payloads->get_payload(stream_.load.seed, appended_count_);
-  const RecordStamp stamp{appended_count_, scheduled_time};
+  const RecordStamp stamp{appended_count_, loop_.get_time()};
   std::memcpy(payload.data(), &stamp, sizeof stamp);
   const Result<Lsn> end_lsn = writer_->append(payload);
   if (!end_lsn) {

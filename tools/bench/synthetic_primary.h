@@ -12,7 +12,7 @@ namespace walwitness::bench {
 /// Overwrites the start of each payload.
 struct RecordStamp {
   uint64_t record_index = 0;
-  TimePoint scheduled_time;
+  TimePoint append_time;
 };
 static_assert(sizeof(RecordStamp) == kMinRecordSize);
 

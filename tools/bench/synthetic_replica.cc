@@ -6,7 +6,7 @@ namespace walwitness::bench {
 namespace {
 
 constexpr Duration kOfflinePollInterval = std::chrono::milliseconds(10);
-/// A catch-up has ended when a record arrives within this time of its scheduled time.
+/// A catch-up has ended when a record arrives within this time of its append time.
 constexpr Duration kCaughtUpLag = std::chrono::milliseconds(20);
 
 }  // namespace
@@ -26,7 +26,7 @@ Result<TimePoint> RecordVerifier::verify_record(std::string_view payload) {
   if (payload.substr(sizeof stamp) != expected.substr(sizeof stamp)) {
     return make_error(ErrorCode::kCorruption, "record_index={} has wrong content", record_index);
   }
-  return stamp.scheduled_time;
+  return stamp.append_time;
 }
 
 SyntheticReplica::SyntheticReplica(EventLoop& loop, const SyntheticStream& stream, std::string name)
@@ -63,17 +63,17 @@ void SyntheticReplica::handle_record(Lsn end_lsn, std::string_view payload) {
       log_->release(applied_lsn_);
     }));
   }
-  const Result<TimePoint> scheduled_time = verifier_.verify_record(payload);
-  if (!scheduled_time) {
+  const Result<TimePoint> append_time = verifier_.verify_record(payload);
+  if (!append_time) {
     ++verification_error_count_;
-    return record_error(scheduled_time.error().message);
+    return record_error(append_time.error().message);
   }
   const TimePoint now = loop_.get_time();
-  const Duration lag = std::max(Duration{}, now - *scheduled_time);
+  const Duration lag = std::max(Duration{}, now - *append_time);
   if (catch_up_ && !catch_up_->end_time) {
     catch_up_->received_bytes = end_lsn - offline_lsn_;
     if (lag < kCaughtUpLag || end_lsn.value >= stream_.committed_bytes) catch_up_->end_time = now;
-  } else if (schedule_->is_measured(*scheduled_time)) {
+  } else if (schedule_->is_measured(*append_time)) {
     lags_ns_.record(lag.count());
   }
 }

@@ -28,7 +28,7 @@ class RecordVerifier {
  public:
   RecordVerifier(const PayloadPool& payloads, uint64_t seed) : payloads_(payloads), seed_(seed) {}
 
-  /// Returns the record's scheduled time, or kCorruption.
+  /// Returns the record's append time, or kCorruption.
   Result<TimePoint> verify_record(std::string_view payload);
   uint64_t get_record_count() const { return record_count_; }
 
@@ -50,7 +50,7 @@ class SyntheticReplica {
   /// Disconnects, and reports missing or surplus records as an error.
   void finish();
 
-  /// Time from a record's scheduled time to its delivery, except while offline or catching up.
+  /// Time from a record's append time to its delivery, except while offline or catching up.
   const Histogram& get_lags_ns() const { return lags_ns_; }
   uint64_t get_verification_error_count() const { return verification_error_count_; }
   /// Returns the first error.
