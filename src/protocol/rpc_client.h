@@ -26,6 +26,7 @@ class RpcClient {
   }
 
   const std::string& get_address() const { return address_; }
+  bool has_pending_calls() const { return !calls_.empty(); }
 
  private:
   struct Call {

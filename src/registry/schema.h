@@ -80,7 +80,9 @@ struct DrainRecord {
 
 struct LeaderRecord {
   std::string controller;
-  WALWITNESS_FIELDS(controller)
+  /// Tells a controller whether a write with an unknown outcome was its own.
+  uint64_t lease_id = 0;
+  WALWITNESS_FIELDS(controller, lease_id)
 };
 
 /// Both are defined for the record types above. Decoding checks the version, and validates the
