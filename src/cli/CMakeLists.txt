@@ -1,1 +1,1 @@
-add_component(cli PROGRAM walwitness DEPENDS walwitness_program walwitness_witness)
+add_component(cli PROGRAM walwitness DEPENDS walwitness_program walwitness_controller walwitness_witness)

@@ -6,6 +6,11 @@
 namespace walwitness {
 
 void add_serve_command(CLI::App& program);
+void add_controller_command(CLI::App& program);
+void add_stream_commands(CLI::App& program);
+void add_replica_commands(CLI::App& program);
+void add_status_command(CLI::App& program);
+void add_reconfiguration_commands(CLI::App& program);
 void add_certificate_command(CLI::App& program);
 
 }  // namespace walwitness

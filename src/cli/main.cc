@@ -7,6 +7,11 @@ int main(int argument_count, char** arguments) {
                      [](CLI::App& program) {
                        program.require_subcommand(1);
                        add_serve_command(program);
+                       add_controller_command(program);
+                       add_stream_commands(program);
+                       add_replica_commands(program);
+                       add_status_command(program);
+                       add_reconfiguration_commands(program);
                        add_certificate_command(program);
                      });
 }

@@ -21,7 +21,7 @@ struct ControllerOptions {
   /// etcd raises a value below 2 s.
   Duration lease_time_to_live = std::chrono::seconds(2);
   size_t max_reconfiguration_count = 256;
-  /// Limit of concurrent probes, and separately of concurrent edits and notifications.
+  /// Limits concurrent probes, edits and notifications, each kind separately.
   size_t max_request_count = 512;
   ReconfigurationOptions reconfiguration;
 };

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/cluster_status.h"
 #include "controller/reconfiguration_options.h"
 #include "walwitness/registry.h"
 
@@ -17,6 +18,8 @@ struct OperatorOptions {
   Duration retry_timeout = std::chrono::seconds(5);
   /// How many streams a drain moves at once.
   size_t drain_concurrency = 8;
+  /// How long a status query waits for each node.
+  Duration status_timeout = std::chrono::seconds(1);
   ReconfigurationOptions reconfiguration;
   /// Optional. Receives one line per step, and must not destroy the Operator.
   std::function<void(const std::string& message)> on_progress;
@@ -81,6 +84,9 @@ class Operator {
   /// Excludes `host` from placement, and completes once no configuration lists it.
   virtual void drain_host(std::string host, Callback<void> on_done) = 0;
   virtual void cancel_drain(std::string host, Callback<void> on_done) = 0;
+
+  /// Fails only if the registry cannot be read.
+  virtual void get_status(Callback<ClusterStatus> on_done) = 0;
 };
 
 std::unique_ptr<Operator> create_operator(EventLoop& loop, Registry& registry,

@@ -1,0 +1,53 @@
+#include "base/check.h"
+#include "base/logging.h"
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/operator_runner.h"
+#include "controller/controller.h"
+
+namespace walwitness {
+namespace {
+
+/// A healthy primary can be silent for one keepalive interval.
+constexpr Duration kMinFailureTimeout = 2 * kKeepaliveInterval;
+constexpr Duration kMaxFailureTimeout = std::chrono::minutes(10);
+
+struct ControllerCommandOptions {
+  ServerOptions server;
+  ControllerOptions controller;
+  bool is_auto_failover_disabled = false;
+};
+
+Status run_controller(ControllerCommandOptions options) {
+  const Duration timeout = options.controller.failure_timeout;
+  if (timeout < kMinFailureTimeout || timeout > kMaxFailureTimeout) {
+    return make_error(ErrorCode::kInvalidArgument, "--failure-timeout {} is outside {} to {}",
+                      format_duration(timeout), format_duration(kMinFailureTimeout),
+                      format_duration(kMaxFailureTimeout));
+  }
+  options.controller.name = options.server.name;
+  options.controller.is_auto_failover_enabled = !options.is_auto_failover_disabled;
+  options.controller.reconfiguration.driver_factories = get_driver_factories();
+  ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.server));
+  ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
+  const auto controller = create_controller(runtime->get_loop(), *registry, options.controller);
+  log_info("controller {} started: failure_timeout={} auto_failover={}", options.server.name,
+           format_duration(timeout), options.controller.is_auto_failover_enabled);
+  return runtime->run([&] { controller->stop([&] { runtime->stop(); }); });
+}
+
+}  // namespace
+
+void add_controller_command(CLI::App& program) {
+  CLI::App& command = *program.add_subcommand(
+      "controller", "Detect failures and reconfigure streams; run one in each region");
+  auto options = std::make_shared<ControllerCommandOptions>();
+  add_server_options(command, options->server);
+  command.add_flag("--no-auto-failover", options->is_auto_failover_disabled,
+                   "Leave promotion and the replacement of log hosts to the operator");
+  add_duration_option(command, "--failure-timeout", options->controller.failure_timeout,
+                      "Silence after which a primary has failed; a log host gets a quarter more");
+  set_action(command, [options] { return run_controller(*options); });
+}
+
+}  // namespace walwitness

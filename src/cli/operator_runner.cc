@@ -1,0 +1,47 @@
+#include "cli/operator_runner.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "controller/status_format.h"
+
+namespace walwitness {
+
+DriverFactories get_driver_factories() {
+  return {};
+}
+
+void set_operator_action(CLI::App& command, OperatorAction action) {
+  auto runtime_options = std::make_shared<RuntimeOptions>();
+  auto options = std::make_shared<OperatorOptions>();
+  add_runtime_options(command, *runtime_options);
+  add_duration_option(command, "--retry-timeout", options->retry_timeout,
+                      "How long to retry after conflicts and unreachable nodes");
+  options->reconfiguration.driver_factories = get_driver_factories();
+  options->on_progress = [](const std::string& message) {
+    fmt::print(stderr, "{}\n", replace_control_characters(message));
+  };
+  set_action(command, [runtime_options, options, action = std::move(action)]() -> Status {
+    ASSIGN_OR_RETURN(const auto runtime, Runtime::create(*runtime_options));
+    ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
+    const auto commands = create_operator(runtime->get_loop(), *registry, *options);
+    action(*commands, [&](const Status& status) { runtime->stop(status); });
+    return runtime->run([&] {
+      runtime->stop(make_error(ErrorCode::kUnavailable,
+                               "interrupted; a controller finishes any term that was claimed"));
+    });
+  });
+}
+
+Callback<Configuration> print_configuration(Callback<void> on_done) {
+  return [on_done = std::move(on_done)](const Result<Configuration>& active) {
+    if (!active) return on_done(make_error(active.error()));
+    std::vector<std::string> replicas;
+    for (const Member& replica : active->replicas) replicas.push_back(replica.name);
+    fmt::print("stream={} term={} primary={} log_host={} replicas={}\n", active->stream,
+               active->term, active->primary.name, active->witness.name, fmt::join(replicas, ","));
+    on_done({});
+  };
+}
+
+}  // namespace walwitness

@@ -1,0 +1,58 @@
+#include "cli/commands.h"
+#include "cli/operator_runner.h"
+
+namespace walwitness {
+namespace {
+
+void add_promote_command(CLI::App& program) {
+  CLI::App& command = *program.add_subcommand(
+      "promote", "Make a replica the primary, and wait until the new configuration is active");
+  auto request = std::make_shared<PromoteRequest>();
+  command.add_option("STREAM", request->stream, "Name of the stream")->required();
+  command.add_option("--to", request->primary, "Default: the most advanced usable replica")
+      ->type_name("NODE");
+  command.add_flag("--trust-disk", request->trust_disk,
+                   "Vouch that the disk of a restarted primary or log host is current, while the "
+                   "other of the two is unreachable");
+  command.add_flag("--allow-data-loss", request->allow_data_loss,
+                   "Continue from the longest surviving log, even if acknowledged commits are "
+                   "missing. First make sure that an unreachable primary is stopped");
+  set_operator_action(command, [request](Operator& commands, Callback<void> on_done) {
+    commands.promote(*request, print_configuration(std::move(on_done)));
+  });
+}
+
+void add_move_command(CLI::App& program) {
+  CLI::App& command = *program.add_subcommand(
+      "move", "Move a stream to another log host, and wait until it is active there");
+  auto stream = std::make_shared<std::string>();
+  auto host = std::make_shared<std::string>();
+  command.add_option("STREAM", *stream, "Name of the stream")->required();
+  command.add_option("--to", *host, "Name of the log host")->type_name("HOST")->required();
+  set_operator_action(command, [stream, host](Operator& commands, Callback<void> on_done) {
+    commands.move_stream(*stream, *host, print_configuration(std::move(on_done)));
+  });
+}
+
+void add_drain_command(CLI::App& program) {
+  CLI::App& command = *program.add_subcommand(
+      "drain", "Move every stream off a log host, and wait until the host may be stopped");
+  auto host = std::make_shared<std::string>();
+  command.add_option("HOST", *host, "Name of the log host")->required();
+  const CLI::Option* cancel =
+      command.add_flag("--cancel")->description("Let the host receive streams again");
+  set_operator_action(command, [host, cancel](Operator& commands, Callback<void> on_done) {
+    if (cancel->as<bool>()) return commands.cancel_drain(*host, std::move(on_done));
+    commands.drain_host(*host, std::move(on_done));
+  });
+}
+
+}  // namespace
+
+void add_reconfiguration_commands(CLI::App& program) {
+  add_promote_command(program);
+  add_move_command(program);
+  add_drain_command(program);
+}
+
+}  // namespace walwitness

@@ -1,0 +1,66 @@
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "base/check.h"
+#include "cli/commands.h"
+#include "cli/operator_runner.h"
+#include "controller/status_format.h"
+
+namespace walwitness {
+namespace {
+
+struct StatusOptions {
+  RuntimeOptions runtime;
+  OperatorOptions commands;
+  bool is_json = false;
+  bool is_watching = false;
+  Duration interval = std::chrono::seconds(1);
+};
+
+Status print_status(const ClusterStatus& status, const StatusOptions& options) {
+  const bool must_clear_screen = options.is_watching && !options.is_json && isatty(STDOUT_FILENO);
+  const std::string text = (must_clear_screen ? "\033[H\033[2J" : "") +
+                           (options.is_json ? format_status_json : format_status_table)(status);
+  if (std::fputs(text.c_str(), stdout) >= 0 && std::fflush(stdout) == 0) return {};
+  return make_error(ErrorCode::kIoError, "cannot write to standard output");
+}
+
+Status run_status(const StatusOptions& options) {
+  ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.runtime));
+  ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
+  const auto commands = create_operator(runtime->get_loop(), *registry, options.commands);
+  std::unique_ptr<Timer> timer;
+  const auto on_status = [&](const Result<ClusterStatus>& status) {
+    const Status printed = status ? print_status(*status, options) : make_error(status.error());
+    if (!options.is_watching || (status && !printed)) return runtime->stop(printed);
+    if (!status) fmt::print(stderr, "{}\n", status.error());
+    timer->start(options.interval);
+  };
+  timer = runtime->get_loop().create_timer([&] { commands->get_status(on_status); });
+  timer->start({});
+  return runtime->run([&] {
+    runtime->stop(options.is_watching ? Status{}
+                                      : make_error(ErrorCode::kUnavailable, "interrupted"));
+  });
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& program) {
+  CLI::App& command = *program.add_subcommand("status", "Show the streams, replicas and log hosts");
+  auto options = std::make_shared<StatusOptions>();
+  add_runtime_options(command, options->runtime);
+  command.add_flag("--json", options->is_json, "Print one line of JSON");
+  command.add_flag("--watch", options->is_watching, "Repeat until interrupted");
+  add_duration_option(command, "--interval", options->interval, "Delay between repetitions");
+  add_duration_option(command, "--timeout", options->commands.status_timeout,
+                      "How long to wait for each node");
+  options->commands.reconfiguration.driver_factories = get_driver_factories();
+  options->commands.on_progress = [](const std::string& message) {
+    fmt::print(stderr, "{}\n", replace_control_characters(message));
+  };
+  set_action(command, [options] { return run_status(*options); });
+}
+
+}  // namespace walwitness

@@ -1,0 +1,103 @@
+#include "cli/commands.h"
+#include "cli/operator_runner.h"
+
+namespace walwitness {
+namespace {
+
+constexpr const char* kCapDescription =
+    "Log that the host keeps for the slowest replica; 0 derives it from the host's capacity";
+constexpr const char* kRequireReplicaFlags = "--require-replica,!--no-require-replica";
+constexpr const char* kRequireReplicaDescription =
+    "Whether commits wait while no replica is usable (default: they do)";
+
+void add_create_command(CLI::App& group) {
+  CLI::App& command =
+      *group.add_subcommand("create", "Create a stream, and wait until it is active");
+  auto request = std::make_shared<CreateStreamRequest>();
+  command.add_option("STREAM", request->stream, "Name of the stream")->required();
+  command
+      .add_option("--primary", request->primary, "Running database node with an empty directory")
+      ->required();
+  command.add_option("--replica", request->replicas, "Registered database node; repeatable")
+      ->allow_extra_args(false);
+  command.add_option("--log-host", request->log_host,
+                     "Default: the least loaded host in the primary's zone");
+  add_size_option(command, "--cap", request->retention_cap_bytes, kCapDescription);
+  command.add_flag(kRequireReplicaFlags, request->require_replica, kRequireReplicaDescription);
+  set_operator_action(command, [request](Operator& commands, Callback<void> on_done) {
+    commands.create_stream(*request, print_configuration(std::move(on_done)));
+  });
+}
+
+void add_set_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand("set", "Change a stream's limits while it runs");
+  auto values = std::make_shared<CreateStreamRequest>();
+  command.add_option("STREAM", values->stream, "Name of the stream")->required();
+  const CLI::Option* cap =
+      add_size_option(command, "--cap", values->retention_cap_bytes, kCapDescription);
+  const CLI::Option* require_replica =
+      command.add_flag(kRequireReplicaFlags, values->require_replica, kRequireReplicaDescription);
+  set_operator_action(command, [=](Operator& commands, Callback<void> on_done) {
+    if (cap->empty() && require_replica->empty()) {
+      return on_done(make_error(ErrorCode::kInvalidArgument,
+                                "pass --cap, --require-replica or --no-require-replica"));
+    }
+    SetStreamRequest request{values->stream};
+    if (!cap->empty()) request.retention_cap_bytes = values->retention_cap_bytes;
+    if (!require_replica->empty()) request.require_replica = values->require_replica;
+    commands.set_stream(request, print_configuration(std::move(on_done)));
+  });
+}
+
+void add_delete_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand(
+      "delete", "Stop a stream and discard its log on the log hosts; databases keep their data");
+  auto stream = std::make_shared<std::string>();
+  command.add_option("STREAM", *stream, "Name of the stream")->required();
+  set_operator_action(command, [stream](Operator& commands, Callback<void> on_done) {
+    commands.delete_stream(*stream, std::move(on_done));
+  });
+}
+
+std::shared_ptr<ReplicaRequest> add_replica_options(CLI::App& command, bool has_force_flag) {
+  auto request = std::make_shared<ReplicaRequest>();
+  command.add_option("STREAM", request->stream, "Name of the stream")->required();
+  command.add_option("NODE", request->replica, "Name of the database node")->required();
+  if (has_force_flag) {
+    command.add_flag("--force", request->force, "Proceed even if no other replica is usable");
+  }
+  return request;
+}
+
+}  // namespace
+
+void add_stream_commands(CLI::App& program) {
+  CLI::App& group = *program.add_subcommand("stream", "Create, change and delete streams");
+  group.require_subcommand(1);
+  add_create_command(group);
+  add_set_command(group);
+  add_delete_command(group);
+}
+
+void add_replica_commands(CLI::App& program) {
+  CLI::App& group = *program.add_subcommand("replica", "Add and remove a stream's replicas");
+  group.require_subcommand(1);
+  CLI::App& add = *group.add_subcommand("add", "Add a registered node, which then catches up");
+  set_operator_action(
+      add, [request = add_replica_options(add, false)](Operator& commands, Callback<void> on_done) {
+        commands.add_replica(*request, print_configuration(std::move(on_done)));
+      });
+  CLI::App& remove = *group.add_subcommand("remove", "Remove a replica and release its log");
+  set_operator_action(remove, [request = add_replica_options(remove, true)](
+                                  Operator& commands, Callback<void> on_done) {
+    commands.remove_replica(*request, print_configuration(std::move(on_done)));
+  });
+  CLI::App& resync =
+      *program.add_subcommand("resync", "Make a replica discard its state and copy a snapshot");
+  set_operator_action(resync, [request = add_replica_options(resync, true)](
+                                  Operator& commands, Callback<void> on_done) {
+    commands.resync_replica(*request, std::move(on_done));
+  });
+}
+
+}  // namespace walwitness

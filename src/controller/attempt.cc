@@ -1,0 +1,287 @@
+#include "controller/attempt.h"
+
+#include "base/units.h"
+
+namespace walwitness {
+namespace {
+
+/// A copy that is slower than the stream's writes would never catch up.
+constexpr int kMaxPrecopyRoundCount = 8;
+
+/// A change that nothing forces, so that its length matters less than the pause in commits.
+bool is_planned(Cause cause) {
+  return cause == Cause::kPromote || cause == Cause::kMove || cause == Cause::kDrain ||
+         cause == Cause::kReturnToZone;
+}
+
+}  // namespace
+
+Attempt::Attempt(const ControlContext& context, ClusterState& cluster, StoredStream stream,
+                 ReconfigurationRequest request, ProgressHandler on_progress,
+                 std::function<void(AttemptResult)> on_done)
+    : context_(context),
+      cluster_(cluster),
+      request_(std::move(request)),
+      on_progress_(std::move(on_progress)),
+      on_done_(std::move(on_done)),
+      result_{.stream = std::move(stream)},
+      base_(result_.stream.record.active),
+      step_start_time_(context.loop.get_time()),
+      straggler_timer_(context.loop.create_timer([this] { claim_ ? end_seal() : end_survey(); })) {
+  cluster_.refresh_addresses(base_);
+  start_survey();
+}
+
+Attempt::~Attempt() {
+  cluster_.reserve_host(base_.stream, "");
+}
+
+void Attempt::start_survey() {
+  surveyor_ = std::make_unique<Surveyor>(context_, cluster_, base_, request_.unreachable_nodes,
+                                         [this] { review_survey(); });
+}
+
+void Attempt::review_survey() {
+  if (surveyor_->is_complete()) return end_survey();
+  // While commits wait, a good choice is not delayed by nodes that may be dead.
+  const Survey& survey = surveyor_->get_survey();
+  if (base_.term == Term{} || request_.policy.allow_data_loss || request_.policy.trust_disk ||
+      (is_planned(request_.cause) && is_serving(base_, survey))) {
+    return straggler_timer_->cancel();
+  }
+  if (straggler_timer_->is_started()) return;
+  const Result<MemberChoice> choice = choose_members(request_, base_, survey, cluster_);
+  if (choice && !choice->is_placement_temporary) {
+    straggler_timer_->start(context_.options.straggler_timeout);
+  }
+}
+
+void Attempt::end_survey() {
+  survey_ = surveyor_->get_survey();
+  end_step("probe");
+  const Result<MemberChoice> choice = choose_members(request_, base_, survey_, cluster_);
+  if (!choice) return finish(make_error(choice.error()));
+  choice_ = *choice;
+  cluster_.reserve_host(base_.stream, choice_.witness.name);
+  if (base_.term == Term{}) return choose_origin();
+  if (is_planned(request_.cause) && is_serving(base_, survey_)) return start_precopy();
+  claim_term();
+}
+
+void Attempt::choose_origin() {
+  auto on_origin = [this](const Result<StreamOrigin>& origin) {
+    if (!origin) return finish(make_error(origin.error()));
+    origin_ = *origin;
+    claim_term();
+  };
+  context_.nodes.get_driver(base_.database)
+      .choose_origin(base_, context_.options.request_timeout, step_lifetime_.guard(on_origin));
+}
+
+void Attempt::start_precopy() {
+  const SealResponses responses = predict_seal_responses(base_, survey_);
+  const Lsn commit_lsn = predict_log_end(base_, survey_, {})->commit_lsn;
+  const SealedLog log{base_, survey_, responses, {commit_lsn, commit_lsn}};
+  const uint64_t max_bytes = context_.options.max_blocking_copy_bytes;
+  Synchronize request = plan_synchronization(log, choice_.primary.name, max_bytes);
+  request.term = base_.term;
+
+  const bool is_primary_behind =
+      commit_lsn - responses.at(choice_.primary.name).flush_lsn > max_bytes;
+  const bool is_witness_behind =
+      choice_.witness.name != base_.witness.name &&
+      commit_lsn - std::max(request.start_lsn, precopied_lsn_) > max_bytes;
+  const bool is_behind = is_primary_behind || is_witness_behind;
+  // The first round also shows, before anything is fenced, that the host accepts the stream.
+  const bool is_first_contact =
+      precopy_round_count_ == 0 && choice_.witness.name != base_.witness.name;
+  if ((!is_behind && !is_first_contact) || ++precopy_round_count_ > kMaxPrecopyRoundCount) {
+    return claim_term();
+  }
+  std::vector<Member> targets;
+  if (is_primary_behind) targets.push_back(choice_.primary);
+  if (is_witness_behind || is_first_contact) targets.push_back(choice_.witness);
+  precopied_lsn_ = commit_lsn;
+  incomplete_copy_count_ = targets.size();
+  for (const Member& target : targets) {
+    on_progress_(fmt::format("copying committed log to {}, up to lsn={}", target.name, commit_lsn));
+    set_sources(request, log, target.name);
+    start_copy(target, request, [this, target, is_behind](const Result<Incarnation>& result) {
+      // The sources release log as the replicas advance, and then the witness no longer needs it.
+      const bool is_released = !result && result.error().code == ErrorCode::kLogNotRetained &&
+                               target.name == choice_.witness.name;
+      if (!result && !is_released) return finish(make_error(result.error()), target.name);
+      if (--incomplete_copy_count_ > 0) return;
+      end_step("precopy");
+      if (!is_behind) return claim_term();
+      request_.assignments.insert(request_.assignments.begin(),
+                                  {choice_.primary.name, choice_.witness.name});
+      request_.is_foreign_zone_intended = !choice_.is_placement_temporary;
+      start_survey();
+    });
+  }
+}
+
+void Attempt::claim_term() {
+  const PendingConfiguration pending{choice_.primary.name, choice_.witness.name,
+                                     std::string(get_cause_name(request_.cause)),
+                                     context_.loop.generate_random() | 1};
+  auto on_claimed = [this, pending](const Status& status) {
+    if (!status) return finish(status);
+    end_step("claim");
+    result_.attempt_id = pending.attempt_id;
+    on_progress_(fmt::format("claimed term {} for primary {} and log host {}", claim_->get_term(),
+                             pending.primary, pending.witness));
+    if (base_.term != Term{}) return start_seal();
+    start_synchronization({origin_.start_lsn, origin_.start_lsn});
+  };
+  claim_ = std::make_unique<TermClaim>(context_, result_.stream, pending, on_claimed,
+                                       [this](Error error) { finish(make_error(error)); });
+}
+
+void Attempt::start_seal() {
+  send_seal(base_.witness, DatabaseKind::kNative);
+  send_seal(base_.primary, base_.database);
+  if (request_.policy.allow_data_loss) {
+    for (const Member& replica : base_.replicas) send_seal(replica, base_.database);
+  }
+  review_seal();
+}
+
+void Attempt::send_seal(const Member& node, DatabaseKind kind) {
+  if (survey_.find_error(node.name)) return;
+  unsealed_nodes_.insert(node.name);
+  auto on_sealed = [this, name = node.name](const Result<SealResponse>& response) {
+    unsealed_nodes_.erase(name);
+    if (response) {
+      seal_responses_[name] = *response;
+    } else {
+      on_progress_(fmt::format("cannot seal {}: {}", name, response.error().message));
+    }
+    review_seal();
+  };
+  context_.nodes.get_driver(kind).seal(node, {base_, claim_->get_term()},
+                                       context_.options.request_timeout,
+                                       step_lifetime_.guard(on_sealed));
+}
+
+void Attempt::review_seal() {
+  if (unsealed_nodes_.empty()) return end_seal();
+  if (request_.policy.allow_data_loss || unsealed_nodes_.contains(choice_.primary.name) ||
+      !decide_log_end(base_, seal_responses_, survey_, {})) {
+    return;
+  }
+  // One member has vouched. The other is worth a short wait only if it has answered its probe.
+  const std::string& other = *unsealed_nodes_.begin();
+  if (!survey_.databases.contains(other) && !survey_.witnesses.contains(other)) return end_seal();
+  straggler_timer_->start(context_.options.straggler_timeout);
+}
+
+void Attempt::end_seal() {
+  end_step("seal");
+  const std::string& primary = choice_.primary.name;
+  if (primary == base_.primary.name && !seal_responses_.contains(primary)) {
+    return finish(make_error(ErrorCode::kUnavailable, "cannot seal {}", primary), primary);
+  }
+  Result<SealOutcome> outcome = decide_log_end(base_, seal_responses_, survey_, request_.policy);
+  if (!outcome) return finish(make_error(outcome.error()));
+  if (request_.policy.allow_data_loss) {
+    const auto ranges = list_sealed_ranges({base_, survey_, seal_responses_, *outcome});
+    const Lsn reachable_lsn = find_reachable_end(ranges.at(primary).end_lsn, ranges);
+    if (reachable_lsn < outcome->end_lsn) {
+      *outcome = {reachable_lsn, std::min(outcome->commit_lsn, reachable_lsn),
+                  fmt::format("{} cannot get the log up to lsn={}", primary, outcome->end_lsn)};
+    }
+  }
+  on_progress_(fmt::format("sealed term {} at lsn={}", base_.term, outcome->end_lsn));
+  if (!outcome->data_loss.empty()) {
+    on_progress_(fmt::format("commits after lsn={} are lost: {}", outcome->end_lsn,
+                             outcome->data_loss.substr(0, outcome->data_loss.rfind(';'))));
+  }
+  start_synchronization(*outcome);
+}
+
+void Attempt::start_synchronization(const SealOutcome& outcome) {
+  const SealedLog log{base_, survey_, seal_responses_, outcome};
+  const std::string& primary = choice_.primary.name;
+  const std::string& witness = choice_.witness.name;
+  end_lsn_ = outcome.end_lsn;
+  Synchronize request =
+      base_.term == Term{}
+          ? plan_first_synchronization(base_, origin_.start_lsn, origin_.adapter_metadata)
+          : plan_synchronization(log, primary, context_.options.max_blocking_copy_bytes);
+  request.term = claim_->get_term();
+  Synchronize witness_request = request;
+  set_sources(request, log, primary);
+  set_sources(witness_request, log, witness);
+
+  // A witness with its new slots may release log, so it waits while the primary copies from it.
+  const bool is_primary_complete =
+      seal_responses_.contains(primary) && seal_responses_.at(primary).flush_lsn >= end_lsn_;
+  const bool is_sequential = !is_primary_complete && find_member(request.witness_sources, witness);
+  incomplete_copy_count_ = 2;
+  start_copy(choice_.primary, request, [=, this](const Result<Incarnation>& incarnation) {
+    if (!incarnation) return finish(make_error(incarnation.error()), choice_.primary.name);
+    choice_.primary.incarnation = *incarnation;
+    if (is_sequential) synchronize_witness(witness_request);
+    if (--incomplete_copy_count_ == 0) activate_term();
+  });
+  if (!is_sequential) synchronize_witness(witness_request);
+}
+
+void Attempt::synchronize_witness(Synchronize request) {
+  start_copy(choice_.witness, request, [=, this](const Result<Incarnation>& incarnation) mutable {
+    if (!incarnation && incarnation.error().code == ErrorCode::kLogNotRetained &&
+        request.start_lsn < request.commit_lsn) {
+      on_progress_(incarnation.error().message);
+      skip_missing_log(request, request.commit_lsn);
+      return synchronize_witness(request);
+    }
+    if (!incarnation) return finish(make_error(incarnation.error()), choice_.witness.name);
+    choice_.witness.incarnation = *incarnation;
+    if (--incomplete_copy_count_ == 0) activate_term();
+  });
+}
+
+void Attempt::activate_term() {
+  end_step("synchronize");
+  const Configuration next = build_next_configuration(base_, claim_->get_term(), choice_.primary,
+                                                      choice_.witness, end_lsn_);
+  claim_->activate(next, choice_.is_placement_temporary, [this, next](const Status& status) {
+    if (!status) return finish(status);
+    end_step("activate");
+    notification_ = std::make_unique<Notification>(context_, next, [this] {
+      end_step("notify", notification_->get_serving_time());
+      finish({});
+    });
+  });
+}
+
+void Attempt::start_copy(const Member& node, Synchronize request, Callback<Incarnation> on_done) {
+  const bool is_witness = node.name == choice_.witness.name;
+  copies_.push_back(
+      std::make_unique<LogCopy>(context_, is_witness ? DatabaseKind::kNative : base_.database, node,
+                                std::move(request), on_progress_, std::move(on_done)));
+}
+
+void Attempt::end_step(std::string_view name, TimePoint end_time) {
+  step_lifetime_.reset();
+  straggler_timer_->cancel();
+  surveyor_.reset();
+  copies_.clear();
+  result_.step_durations +=
+      fmt::format("{}{}={}", result_.step_durations.empty() ? "" : " ", name,
+                  format_duration(end_time - std::exchange(step_start_time_, end_time)));
+}
+
+void Attempt::finish(Status status, std::string failed_node) {
+  if (!status) end_step("failed");
+  if (claim_) result_.stream = claim_->get_stream();
+  claim_.reset();
+  cluster_.store_stream(result_.stream);
+  result_.status = std::move(status);
+  result_.failed_node = std::move(failed_node);
+  std::exchange(on_done_, {})(std::move(result_));
+}
+
+}  // namespace walwitness

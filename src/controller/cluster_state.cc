@@ -1,0 +1,143 @@
+#include "controller/cluster_state.h"
+
+#include "base/check.h"
+
+namespace walwitness {
+namespace {
+
+template <typename Record>
+Result<Record> decode_entry(const RegistryEntry& entry) {
+  Result<Record> record = decode_record<Record>(entry.value);
+  if (record) return record;
+  return make_error(record.error().code, "key {}: {}", entry.key, record.error().message);
+}
+
+Status verify_key(const RegistryEntry& entry, const std::string& expected_key) {
+  if (entry.key == expected_key) return {};
+  return make_error(ErrorCode::kCorruption, "key {} holds the record of {}", entry.key,
+                    expected_key);
+}
+
+}  // namespace
+
+Result<StoredStream> decode_stream_entry(const RegistryEntry& entry) {
+  ASSIGN_OR_RETURN(StreamRecord record, decode_entry<StreamRecord>(entry));
+  RETURN_IF_ERROR(verify_key(entry, kStreamKeyPrefix + record.active.stream));
+  return StoredStream{std::move(record), entry.revision};
+}
+
+Status ClusterState::apply_entry(const RegistryEntry& entry) {
+  const bool is_deleted = entry.revision == 0;
+  if (entry.key.starts_with(kDrainKeyPrefix)) {
+    set_draining(entry.key.substr(kDrainKeyPrefix.size()), !is_deleted);
+  } else if (entry.key.starts_with(kNodeKeyPrefix)) {
+    if (is_deleted) {
+      erase_node(entry.key.substr(kNodeKeyPrefix.size()));
+      return {};
+    }
+    ASSIGN_OR_RETURN(const NodeRecord node, decode_entry<NodeRecord>(entry));
+    RETURN_IF_ERROR(verify_key(entry, kNodeKeyPrefix + node.name));
+    store_node(node);
+  } else if (entry.key.starts_with(kStreamKeyPrefix)) {
+    if (is_deleted) {
+      const std::string name = entry.key.substr(kStreamKeyPrefix.size());
+      index_stream(name, false);
+      streams_.erase(name);
+      return {};
+    }
+    ASSIGN_OR_RETURN(StoredStream stream, decode_stream_entry(entry));
+    store_stream(std::move(stream));
+  }
+  return {};
+}
+
+void ClusterState::store_stream(StoredStream stream) {
+  const std::string name = stream.record.active.stream;
+  StoredStream& stored = streams_[name];
+  if (stream.revision <= stored.revision) return;
+  index_stream(name, false);
+  stored = std::move(stream);
+  index_stream(name, true);
+}
+
+void ClusterState::store_node(const NodeRecord& node) {
+  erase_node(node.name);
+  nodes_[node.name] = node;
+  if (node.kind == NodeKind::kWitness) hosts_[node.name].node = node;
+}
+
+void ClusterState::erase_node(const std::string& name) {
+  nodes_.erase(name);
+  if (hosts_.contains(name)) hosts_[name].node.reset();
+}
+
+void ClusterState::set_draining(const std::string& host, bool is_draining) {
+  hosts_[host].is_draining = is_draining;
+}
+
+void ClusterState::record_host_status(const std::string& host, const Result<HostStatus>& status) {
+  HostState& state = hosts_[host];
+  state.failure = status ? status->failure : status.error().message;
+  state.health =
+      status && status->failure.empty() ? HostState::Health::kUsable : HostState::Health::kUnusable;
+  if (!status) return;
+  state.usable_bytes = status->usable_bytes;
+  state.live_bytes = status->live_bytes;
+}
+
+void ClusterState::reserve_host(const std::string& stream, const std::string& host) {
+  index_stream(stream, false);
+  reserved_hosts_.erase(stream);
+  if (!host.empty()) reserved_hosts_[stream] = host;
+  index_stream(stream, true);
+}
+
+void ClusterState::index_stream(const std::string& name, bool is_present) {
+  const auto update_host = [&](const std::string& host) {
+    if (host.empty()) return;
+    if (is_present) {
+      hosts_[host].streams.insert(name);
+    } else {
+      hosts_[host].streams.erase(name);
+    }
+  };
+  if (reserved_hosts_.contains(name)) update_host(reserved_hosts_.at(name));
+  if (const StoredStream* stream = find_stream(name)) {
+    update_host(stream->record.active.witness.name);
+    if (stream->record.pending) update_host(stream->record.pending->witness);
+  }
+}
+
+const StoredStream* ClusterState::find_stream(const std::string& name) const {
+  const auto stream = streams_.find(name);
+  return stream == streams_.end() || stream->second.record.is_deleted ? nullptr : &stream->second;
+}
+
+const NodeRecord* ClusterState::find_node(const std::string& name) const {
+  const auto node = nodes_.find(name);
+  return node == nodes_.end() ? nullptr : &node->second;
+}
+
+std::string ClusterState::get_zone(const std::string& node) const {
+  const NodeRecord* record = find_node(node);
+  return record ? record->zone : "";
+}
+
+bool ClusterState::refresh_addresses(Configuration& configuration) const {
+  bool is_changed = false;
+  const auto refresh_member = [&](Member& member, NodeKind kind) {
+    const NodeRecord* node = find_node(member.name);
+    if (!node || node->kind != kind || node->address == member.address) return;
+    if (kind == NodeKind::kDatabase && node->stream != configuration.stream) return;
+    member.address = node->address;
+    is_changed = true;
+  };
+  refresh_member(configuration.primary, NodeKind::kDatabase);
+  refresh_member(configuration.witness, NodeKind::kWitness);
+  for (Member& member : configuration.replicas) refresh_member(member, NodeKind::kDatabase);
+  for (Member& member : configuration.previous_witnesses)
+    refresh_member(member, NodeKind::kWitness);
+  return is_changed;
+}
+
+}  // namespace walwitness

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "protocol/status_messages.h"
+#include "registry/schema.h"
+
+namespace walwitness {
+
+/// Every key of the schema starts with this.
+inline const std::string kRootKeyPrefix = "/walwitness/";
+
+struct StoredStream {
+  StreamRecord record;
+  /// Registry revision of the record. 0 means that the key does not exist.
+  int64_t revision = 0;
+};
+
+struct HostState {
+  enum class Health : uint8_t { kUnknown, kUsable, kUnusable };
+
+  /// nullopt if the host is named somewhere but has not registered.
+  std::optional<NodeRecord> node;
+  bool is_draining = false;
+  Health health = Health::kUnknown;
+  /// Why the host is kUnusable.
+  std::string failure;
+  /// The host failed a short while ago, and may do so again.
+  bool is_unstable = false;
+  uint64_t usable_bytes = 0;
+  uint64_t live_bytes = 0;
+  /// Streams whose active, pending or reserved witness is this host.
+  std::set<std::string> streams;
+};
+
+/// The decoded registry, with what is known about each log host. Performs no I/O.
+class ClusterState {
+ public:
+  /// Applies a changed or deleted key. An error leaves the state unchanged. Ignores other keys
+  /// than those of streams, nodes and drains.
+  Status apply_entry(const RegistryEntry& entry);
+  /// Ignores a record that is older than the stored one.
+  void store_stream(StoredStream stream);
+  void store_node(const NodeRecord& node);
+  void set_draining(const std::string& host, bool is_draining);
+  void record_host_status(const std::string& host, const Result<HostStatus>& status);
+  HostState& get_host(const std::string& host) { return hosts_[host]; }
+
+  /// Counts `stream` on `host` before the registry does. An empty `host` ends the reservation.
+  void reserve_host(const std::string& stream, const std::string& host);
+
+  /// Returns nullptr for an unknown or deleted stream.
+  const StoredStream* find_stream(const std::string& name) const;
+  const NodeRecord* find_node(const std::string& name) const;
+  /// Returns an empty string for a node that has not registered.
+  std::string get_zone(const std::string& node) const;
+  /// Includes tombstones.
+  const std::map<std::string, StoredStream>& get_streams() const { return streams_; }
+  const std::map<std::string, HostState>& get_hosts() const { return hosts_; }
+
+  /// Gives each member the address that it last registered. Returns true if one changed.
+  bool refresh_addresses(Configuration& configuration) const;
+
+ private:
+  void index_stream(const std::string& name, bool is_present);
+  void erase_node(const std::string& name);
+
+  std::map<std::string, StoredStream> streams_;
+  std::map<std::string, NodeRecord> nodes_;
+  std::map<std::string, HostState> hosts_;
+  std::map<std::string, std::string> reserved_hosts_;
+};
+
+/// Decodes the entry of a stream key, and verifies that the record names that stream.
+Result<StoredStream> decode_stream_entry(const RegistryEntry& entry);
+
+}  // namespace walwitness

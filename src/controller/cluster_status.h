@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "controller/cluster_state.h"
+#include "controller/survey.h"
+
+/// What the status command shows.
+namespace walwitness {
+
+struct ReplicaSummary {
+  std::string name;
+  /// False if neither the witness nor the replica answered. The state is then kResyncing.
+  bool is_known = false;
+  SlotStatus status;
+  uint64_t lag_bytes = 0;
+};
+
+struct StreamSummary {
+  StreamRecord record;
+  /// serving, creating, reconfiguring, no_primary, stale_witness, not_serving or unknown.
+  std::string state;
+  /// False if the witness did not report the stream. The positions then come from the database
+  /// nodes, and are lower bounds.
+  bool is_known = false;
+  /// The witness's report, without its slots.
+  StreamStatus status;
+  std::vector<ReplicaSummary> replicas;
+};
+
+struct HostSummary {
+  NodeRecord node;
+  /// up, failed or unreachable.
+  std::string state;
+  std::string failure;
+  bool is_draining = false;
+  uint64_t stream_count = 0;
+  uint64_t usable_bytes = 0;
+  uint64_t live_bytes = 0;
+  uint64_t disk_bytes = 0;
+};
+
+struct ClusterStatus {
+  /// Empty if no controller is the leader.
+  std::string leader;
+  std::vector<StreamSummary> streams;
+  std::vector<HostSummary> hosts;
+};
+
+/// `host` is the answer of the stream's witness, or nullptr. `survey` holds the answers of the
+/// database nodes, which matter only if the witness does not report the stream.
+StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStatus>* host,
+                               const Survey& survey);
+HostSummary summarize_host(const HostState& state, const Result<HostStatus>& status);
+
+/// Returns nullptr unless the host answered and lists the stream.
+const StreamStatus* find_stream_report(const Configuration& active, const Result<HostStatus>* host);
+
+}  // namespace walwitness

@@ -1,0 +1,243 @@
+#include "controller/controller.h"
+
+#include "base/logging.h"
+#include "base/units.h"
+#include "controller/host_monitor.h"
+#include "controller/leader_election.h"
+#include "controller/stream_supervisor.h"
+
+namespace walwitness {
+namespace {
+
+constexpr size_t kMaxPlannedMoveCount = 8;
+
+class ControllerImpl final : public Controller {
+ public:
+  ControllerImpl(EventLoop& loop, Registry& registry, const ControllerOptions& options)
+      : loop_(loop),
+        options_(options),
+        nodes_(loop, options.reconfiguration.driver_factories),
+        supervision_{.context = {loop, registry, nodes_, options_.reconfiguration},
+                     .options = options_,
+                     .times = DetectionTimes(options.failure_timeout),
+                     .reconfiguration_limit = ConcurrencyLimit(options.max_reconfiguration_count),
+                     .move_limit = ConcurrencyLimit(kMaxPlannedMoveCount),
+                     .probe_limit = ConcurrencyLimit(options.max_request_count),
+                     .edit_limit = ConcurrencyLimit(options.max_request_count),
+                     .notification_limit = ConcurrencyLimit(options.max_request_count)},
+        cluster_(supervision_.cluster),
+        election_(loop, registry, options.name, options.lease_time_to_live),
+        tick_time_(loop.get_time()),
+        tick_timer_(loop.create_timer([this] { handle_tick(); })) {
+    // One watch, so that a stream is never seen before the nodes that it names.
+    watch_ = registry.watch(kRootKeyPrefix, Registry::Match::kPrefix,
+                            [this](const auto& entries) { apply_entries(entries); });
+    tick_timer_->start(supervision_.times.tick_interval);
+  }
+
+  ControllerStatistics get_statistics() const override {
+    ControllerStatistics statistics = supervision_.statistics;
+    statistics.is_leader = election_.is_leader();
+    statistics.stream_count = supervisors_.size();
+    statistics.host_count = monitors_.size();
+    statistics.unreachable_host_count = count_silent_hosts(supervision_.times.host_timeout);
+    statistics.running_reconfiguration_count = supervision_.reconfiguration_limit.get_count();
+    return statistics;
+  }
+
+  void stop(Task on_stopped) override {
+    on_stopped_ = std::move(on_stopped);
+    stop_deadline_ = loop_.get_time() + options_.reconfiguration.request_timeout;
+    supervision_.may_act = false;
+  }
+
+ private:
+  void apply_entries(const std::vector<RegistryEntry>& entries) {
+    has_registry_view_ = true;
+    bool have_nodes_changed = false;
+    for (const RegistryEntry& entry : entries) {
+      if (const Status status = cluster_.apply_entry(entry); !status) {
+        log_error("ignoring a registry entry: {}", status.error());
+      } else if (entry.key.starts_with(kStreamKeyPrefix)) {
+        update_supervisor(entry.key.substr(kStreamKeyPrefix.size()));
+      } else if (entry.key.starts_with(kNodeKeyPrefix)) {
+        have_nodes_changed = true;
+        handle_node_change(entry.key.substr(kNodeKeyPrefix.size()));
+      }
+    }
+    if (have_nodes_changed) update_monitors();
+  }
+
+  void update_supervisor(const std::string& name) {
+    const StoredStream* stream = cluster_.find_stream(name);
+    if (stream && !nodes_.has_driver(stream->record.active.database)) {
+      log_error("stream {} is not supervised: no driver for its kind of database", name);
+      stream = nullptr;
+    }
+    if (!stream) {
+      supervisors_.erase(name);
+      return;
+    }
+    if (!supervisors_.contains(name)) {
+      supervisors_[name] = std::make_unique<StreamSupervisor>(supervision_, *stream, [this, name] {
+        loop_.defer(lifetime_.guard([this, name] { review_stream(name); }));
+      });
+    }
+    unsettled_streams_.insert(name);
+  }
+
+  void handle_node_change(const std::string& name) {
+    const NodeRecord* node = cluster_.find_node(name);
+    if (!node) return;
+    const bool is_witness = node->kind == NodeKind::kWitness;
+    for (const std::string& stream :
+         is_witness ? list_streams_naming(name) : std::vector{node->stream}) {
+      if (!supervisors_.contains(stream)) continue;
+      supervisors_.at(stream)->mark_addresses_changed();
+      unsettled_streams_.insert(stream);
+    }
+  }
+
+  std::vector<std::string> list_streams_naming(const std::string& host) const {
+    std::vector<std::string> names;
+    for (const auto& [name, stream] : cluster_.get_streams()) {
+      const Configuration& active = stream.record.active;
+      if (active.witness.name == host || find_member(active.previous_witnesses, host)) {
+        names.push_back(name);
+      }
+    }
+    return names;
+  }
+
+  /// A host that has streams but no NodeRecord is monitored too, and counts as silent.
+  void update_monitors() {
+    for (const auto& [name, host] : cluster_.get_hosts()) {
+      if (!host.node && host.streams.empty()) {
+        monitors_.erase(name);
+      } else if (!monitors_.contains(name)) {
+        monitors_[name] = std::make_unique<HostMonitor>(
+            supervision_.context, cluster_, supervision_.times, name,
+            std::bind_front(&ControllerImpl::handle_poll, this, name));
+      }
+    }
+  }
+
+  void handle_poll(const std::string& host, TimePoint request_time,
+                   const Result<HostStatus>& status) {
+    if (is_tick_overdue()) return;
+    std::map<std::string_view, const StreamStatus*> reports;
+    if (status) {
+      for (const StreamStatus& stream : status->streams) reports[stream.stream] = &stream;
+    }
+    const HostContact contact = monitors_.at(host)->get_contact();
+    // Reviews change no host's streams before a later event, so the iteration stays valid.
+    for (const std::string& name : cluster_.get_hosts().at(host).streams) {
+      const StoredStream* stream = cluster_.find_stream(name);
+      const auto supervisor = supervisors_.find(name);
+      if (!stream || supervisor == supervisors_.end()) continue;
+      if (stream->record.active.witness.name != host) continue;
+      if (status) supervisor->second->record_report(*stream, request_time, reports[name]);
+      if (supervisor->second->review_stream(*stream, contact)) unsettled_streams_.insert(name);
+    }
+  }
+
+  void review_stream(const std::string& name) {
+    const StoredStream* stream = cluster_.find_stream(name);
+    const auto supervisor = supervisors_.find(name);
+    if (!stream || supervisor == supervisors_.end()) return;
+    const auto monitor = monitors_.find(stream->record.active.witness.name);
+    const HostContact contact =
+        monitor == monitors_.end() ? HostContact{} : monitor->second->get_contact();
+    if (is_tick_overdue() || supervisor->second->review_stream(*stream, contact)) {
+      unsettled_streams_.insert(name);
+    }
+  }
+
+  /// After a pause, timeouts fire for answers that arrived in time, and silence means nothing.
+  bool is_tick_overdue() const {
+    return loop_.get_time() - tick_time_ >= supervision_.times.probe_timeout;
+  }
+
+  void handle_tick() {
+    if (is_tick_overdue()) restart_observation();
+    tick_time_ = loop_.get_time();
+    tick_timer_->start(supervision_.times.tick_interval);
+    update_leadership();
+    for (const auto& [name, monitor] : monitors_) {
+      monitor->handle_tick();
+      if (!monitor->get_contact().is_in_doubt) continue;
+      const std::set<std::string>& streams = cluster_.get_hosts().at(name).streams;
+      unsettled_streams_.insert(streams.begin(), streams.end());
+    }
+    review_unsettled_streams();
+    if (on_stopped_ && (!election_.is_holding_key() || loop_.get_time() >= *stop_deadline_)) {
+      std::exchange(on_stopped_, {})();
+    }
+  }
+
+  /// Starts at a random stream, so that none is always the last to ask for a limited resource.
+  void review_unsettled_streams() {
+    if (unsettled_streams_.empty()) return;
+    std::vector<std::string> names(unsettled_streams_.begin(), unsettled_streams_.end());
+    unsettled_streams_.clear();
+    std::ranges::rotate(names, names.begin() + loop_.generate_random() % names.size());
+    for (const std::string& name : names) review_stream(name);
+  }
+
+  void restart_observation() {
+    log_warning("the controller did not run for {}; discarding its observations",
+                format_duration(loop_.get_time() - tick_time_));
+    for (const auto& [name, monitor] : monitors_) monitor->restart_observation();
+    for (const auto& [name, supervisor] : supervisors_) {
+      if (const StoredStream* stream = cluster_.find_stream(name)) {
+        supervisor->restart_observation(*stream);
+      }
+    }
+  }
+
+  void update_leadership() {
+    // A controller that reaches the registry but no log host would only block the standbys.
+    const bool is_cut_off =
+        !monitors_.empty() &&
+        count_silent_hosts(2 * supervision_.times.host_timeout) == monitors_.size();
+    const bool is_finished = stop_deadline_ && supervision_.reconfiguration_limit.get_count() == 0;
+    election_.set_eligible(has_registry_view_ && !is_cut_off && !is_finished);
+    const bool may_act = election_.is_leader() && !stop_deadline_;
+    if (std::exchange(supervision_.may_act, may_act) == may_act) return;
+    supervision_.statistics.leadership_count += may_act;
+    log_info("controller {} is {}", options_.name, may_act ? "the leader" : "a standby");
+  }
+
+  size_t count_silent_hosts(Duration min_silence) const {
+    return std::ranges::count_if(monitors_, [&](const auto& entry) {
+      return entry.second->get_contact().silence >= min_silence;
+    });
+  }
+
+  EventLoop& loop_;
+  ControllerOptions options_;
+  NodeClient nodes_;
+  Supervision supervision_;
+  ClusterState& cluster_;
+  LeaderElection election_;
+  std::map<std::string, std::unique_ptr<HostMonitor>> monitors_;
+  std::map<std::string, std::unique_ptr<StreamSupervisor>> supervisors_;
+  /// Reviewed at every tick. The others are reviewed only when their host answers a poll.
+  std::set<std::string> unsettled_streams_;
+  bool has_registry_view_ = false;
+  TimePoint tick_time_;
+  std::optional<TimePoint> stop_deadline_;
+  Task on_stopped_;
+  std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<RegistryWatch> watch_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<Controller> create_controller(EventLoop& loop, Registry& registry,
+                                              const ControllerOptions& options) {
+  return std::make_unique<ControllerImpl>(loop, registry, options);
+}
+
+}  // namespace walwitness

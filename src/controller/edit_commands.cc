@@ -1,0 +1,244 @@
+#include <algorithm>
+
+#include "base/check.h"
+#include "controller/commands.h"
+
+namespace walwitness {
+namespace {
+
+/// Reads a stream and the nodes, optionally checks them, edits the configuration and announces it.
+class EditCommand : public Command {
+ public:
+  EditCommand(const ControlContext& context, const OperatorOptions& options, std::string stream,
+              Callback<Configuration> on_done)
+      : Command(context, options), name_(std::move(stream)), on_done_(std::move(on_done)) {}
+
+  void run() final {
+    cluster_ = {};
+    read_cluster(
+        cluster_, {kNodeKeyPrefix, kStreamKeyPrefix + name_}, [this](const Status& status) {
+          if (!status) return fail(status.error());
+          const Result<StoredStream> stream = get_operable_stream(cluster_, context_.nodes, name_);
+          stream ? handle_stream(*stream) : fail(stream.error());
+        });
+  }
+
+ protected:
+  virtual void handle_stream(const StoredStream& stream) = 0;
+
+  void start_edit(const StoredStream& stream, std::function<Result<bool>(Configuration&)> change) {
+    auto on_updated = [this](const Result<StoredStream>& updated) {
+      if (!updated) return fail(updated.error());
+      const Configuration& active = updated->record.active;
+      notification_ =
+          std::make_unique<Notification>(context_, active, [this, active] { finish(active); });
+    };
+    update_ = std::make_unique<StreamUpdate>(
+        context_, name_, stream, make_configuration_edit(name_, std::move(change)), on_updated);
+  }
+
+  /// Runs `on_permitted` unless the stream would be left without a usable replica.
+  void check_other_replica(Configuration active, const ReplicaRequest& request, Task on_permitted) {
+    if (request.force || !active.require_replica) return on_permitted();
+    cluster_.refresh_addresses(active);
+    auto on_status = [=, this](const Result<HostStatus>& host) {
+      if (!host || host->streams.empty()) {
+        return fail({ErrorCode::kUnavailable,
+                     fmt::format("log host {} does not report the other replicas ({}); --force "
+                                 "skips this check",
+                                 active.witness.name,
+                                 host ? "it lacks the stream" : host.error().message)});
+      }
+      std::set<std::string> usable_replicas;
+      for (const SlotStatus& status : host->streams.front().slots) {
+        if (status.slot.state == SlotState::kActive &&
+            find_member(active.replicas, status.slot.replica)) {
+          usable_replicas.insert(status.slot.replica);
+        }
+      }
+      if (usable_replicas != std::set{request.replica}) return on_permitted();
+      fail({ErrorCode::kUnavailable,
+            fmt::format("{} is the last usable replica of stream {}, so commits would wait and the "
+                        "primary would hold the only copy of the database; --force accepts that",
+                        request.replica, name_)});
+    };
+    context_.nodes.get_host_status(active.witness, name_, context_.options.probe_timeout,
+                                   lifetime_.guard(on_status));
+  }
+
+  Error describe_non_replica(const Configuration& active, const std::string& node) const {
+    if (node == active.primary.name) {
+      return {ErrorCode::kInvalidArgument,
+              fmt::format("{} is the primary of stream {}; promote a replica first", node, name_)};
+    }
+    return {ErrorCode::kNotFound, fmt::format("{} is not a replica of stream {}", node, name_)};
+  }
+
+  void fail(const Error& error) { retry_or_fail(error, on_done_); }
+  void finish(Configuration active) { std::exchange(on_done_, {})(std::move(active)); }
+
+  std::string name_;
+  ClusterState cluster_;
+
+ private:
+  Callback<Configuration> on_done_;
+  std::unique_ptr<StreamUpdate> update_;
+  std::unique_ptr<Notification> notification_;
+};
+
+template <typename Request>
+class RequestCommand : public EditCommand {
+ public:
+  RequestCommand(const ControlContext& context, const OperatorOptions& options, Request request,
+                 Callback<Configuration> on_done)
+      : EditCommand(context, options, request.stream, std::move(on_done)),
+        request_(std::move(request)) {}
+
+ protected:
+  Request request_;
+};
+
+class SetStreamCommand final : public RequestCommand<SetStreamRequest> {
+  using RequestCommand::RequestCommand;
+
+  void handle_stream(const StoredStream& stream) override {
+    start_edit(stream, [this](Configuration& active) {
+      const auto limits = std::tie(active.retention_cap_bytes, active.require_replica);
+      const std::tuple<uint64_t, bool> previous_limits = limits;
+      active.retention_cap_bytes =
+          request_.retention_cap_bytes.value_or(active.retention_cap_bytes);
+      active.require_replica = request_.require_replica.value_or(active.require_replica);
+      return limits != previous_limits;
+    });
+  }
+};
+
+class AddReplicaCommand final : public RequestCommand<ReplicaRequest> {
+  using RequestCommand::RequestCommand;
+
+  void handle_stream(const StoredStream& stream) override {
+    const Result<Member> replica = get_registered_member(cluster_, name_, request_.replica);
+    if (!replica) return fail(replica.error());
+    start_edit(stream, [this, replica = *replica](Configuration& active) -> Result<bool> {
+      if (replica.name == active.primary.name) {
+        return make_error(ErrorCode::kInvalidArgument, "{} is the primary of stream {}",
+                          replica.name, name_);
+      }
+      if (find_member(active.replicas, replica.name)) return false;
+      active.replicas.push_back(replica);
+      return true;
+    });
+  }
+};
+
+class RemoveReplicaCommand final : public RequestCommand<ReplicaRequest> {
+  using RequestCommand::RequestCommand;
+
+  void handle_stream(const StoredStream& stream) override {
+    const Configuration& checked = stream.record.active;
+    const std::string& replica = request_.replica;
+    if (!find_member(checked.replicas, replica)) {
+      if (was_replica_ && replica != checked.primary.name) return finish(checked);
+      return fail(describe_non_replica(checked, replica));
+    }
+    was_replica_ = true;
+    auto remove_replica = [checked, replica](Configuration& active) -> Result<bool> {
+      if (is_newer(active, checked)) {
+        return make_error(ErrorCode::kConflict, "the configuration changed");
+      }
+      std::erase_if(active.replicas, [&](const Member& member) { return member.name == replica; });
+      return true;
+    };
+    check_other_replica(checked, request_, [=, this] { start_edit(stream, remove_replica); });
+  }
+
+  bool was_replica_ = false;
+};
+
+class ResyncCommand final : public RequestCommand<ReplicaRequest> {
+  using RequestCommand::RequestCommand;
+
+  void handle_stream(const StoredStream& stream) override {
+    Configuration active = stream.record.active;
+    cluster_.refresh_addresses(active);
+    const Member* replica = find_member(active.replicas, request_.replica);
+    if (!replica) return fail(describe_non_replica(active, request_.replica));
+    auto on_requested = [this, active](const Status& status) {
+      if (status) return finish(active);
+      const bool is_superseded = status.error().code == ErrorCode::kStaleTerm;
+      fail({is_superseded ? ErrorCode::kConflict : status.error().code,
+            fmt::format("replica {}: {}", request_.replica, status.error().message)});
+    };
+    check_other_replica(active, request_, [=, this, replica = *replica] {
+      context_.nodes.get_driver(active.database)
+          .request_resync(replica, active, context_.options.request_timeout,
+                          lifetime_.guard(on_requested));
+    });
+  }
+};
+
+class DeleteStreamCommand final : public Command {
+ public:
+  DeleteStreamCommand(const ControlContext& context, const OperatorOptions& options,
+                      std::string stream, Callback<void> on_done)
+      : Command(context, options), name_(std::move(stream)), on_done_(std::move(on_done)) {}
+
+  void run() override {
+    auto delete_record = [this](StoredStream& stream) -> Result<bool> {
+      RETURN_IF_ERROR(validate_name("stream", name_));
+      StreamRecord& record = stream.record;
+      // A retry must not delete a stream that was created again in the meantime.
+      if (system_id_ && (record.is_deleted || record.active.system_id != *system_id_)) return false;
+      RETURN_IF_ERROR(check_stream_exists(name_, stream));
+      system_id_ = record.active.system_id;
+      record.is_deleted = true;
+      record.pending.reset();
+      // A term of its own fences the active one on every node.
+      ++record.claimed_term.value;
+      return true;
+    };
+    update_ = std::make_unique<StreamUpdate>(
+        context_, name_, std::nullopt, delete_record, [this](const Result<StoredStream>& stream) {
+          stream ? std::exchange(on_done_, {})({}) : retry_or_fail(stream.error(), on_done_);
+        });
+  }
+
+ private:
+  std::string name_;
+  Callback<void> on_done_;
+  std::optional<SystemId> system_id_;
+  std::unique_ptr<StreamUpdate> update_;
+};
+
+}  // namespace
+
+CommandPointer start_delete_stream(const ControlContext& context, const OperatorOptions& options,
+                                   std::string stream, Callback<void> on_done) {
+  return std::make_unique<DeleteStreamCommand>(context, options, std::move(stream),
+                                               std::move(on_done));
+}
+
+CommandPointer start_set_stream(const ControlContext& context, const OperatorOptions& options,
+                                SetStreamRequest request, Callback<Configuration> on_done) {
+  return std::make_unique<SetStreamCommand>(context, options, std::move(request),
+                                            std::move(on_done));
+}
+
+CommandPointer start_add_replica(const ControlContext& context, const OperatorOptions& options,
+                                 ReplicaRequest request, Callback<Configuration> on_done) {
+  return std::make_unique<AddReplicaCommand>(context, options, std::move(request),
+                                             std::move(on_done));
+}
+
+CommandPointer start_remove_replica(const ControlContext& context, const OperatorOptions& options,
+                                    ReplicaRequest request, Callback<Configuration> on_done) {
+  return std::make_unique<RemoveReplicaCommand>(context, options, std::move(request),
+                                                std::move(on_done));
+}
+
+CommandPointer start_resync_replica(const ControlContext& context, const OperatorOptions& options,
+                                    ReplicaRequest request, Callback<Configuration> on_done) {
+  return std::make_unique<ResyncCommand>(context, options, std::move(request), std::move(on_done));
+}
+
+}  // namespace walwitness

@@ -1,0 +1,170 @@
+#include "controller/handover.h"
+
+#include <algorithm>
+
+namespace walwitness {
+namespace {
+
+/// Returns the member whose slots and metadata are the newest, or nullptr if none has any.
+template <typename Field>
+const SealResponse* find_newest_report(const SealedLog& log, Field SealResponse::* field) {
+  std::vector<std::string> names = {log.base.primary.name, log.base.witness.name};
+  if (can_vouch(log.base.witness, log.responses)) std::ranges::reverse(names);
+  for (const std::string& name : names) {
+    const auto entry = log.responses.find(name);
+    if (entry != log.responses.end() && !(entry->second.*field).empty()) return &entry->second;
+  }
+  return nullptr;
+}
+
+/// Returns nullopt if no member knows the node's position.
+std::optional<Slot> find_reported_slot(const SealedLog& log, const std::string& name) {
+  if (name == log.base.primary.name) {
+    const auto response = log.responses.find(name);
+    if (response == log.responses.end()) return Slot{name, {}, log.outcome.commit_lsn};
+    if (!response->second.is_log_intact) return std::nullopt;
+    return Slot{name, {}, std::min(log.outcome.commit_lsn, response->second.flush_lsn)};
+  }
+  const SealResponse* report = find_newest_report(log, &SealResponse::slots);
+  if (!report) return std::nullopt;
+  const auto slot = std::ranges::find(report->slots, name, &Slot::replica);
+  return slot == report->slots.end() ? std::nullopt : std::optional(*slot);
+}
+
+/// Returns nullopt if the replica has no known position from which it can continue.
+std::optional<Slot> derive_slot(const SealedLog& log, const std::string& name) {
+  std::optional<Slot> slot = find_reported_slot(log, name);
+  const DatabaseStatus* status = log.survey.find_database(name);
+  if (status && (!slot || slot->state == SlotState::kActive)) {
+    const Result<Lsn> end_lsn = get_usable_end(log.base, *status);
+    if (!end_lsn) return std::nullopt;
+    const Lsn probed_lsn = std::min(status->commit_position.lsn, *end_lsn);
+    const Lsn slot_lsn = std::max(probed_lsn, slot ? slot->flush_lsn : Lsn{});
+    // A replica with an old or empty disk can be far below what its slot says.
+    const bool has_gap =
+        find_reachable_end(*end_lsn, list_log_ranges(log.base, log.survey)) < slot_lsn;
+    slot = Slot{name, has_gap ? SlotState::kResyncing : SlotState::kActive, slot_lsn};
+  }
+  if (slot && slot->flush_lsn > log.outcome.end_lsn) {
+    // The replica has applied log that the new history drops.
+    slot = Slot{name, SlotState::kBroken, log.outcome.end_lsn};
+  }
+  return slot;
+}
+
+/// The most advanced active slot protects the stream. If its replica may be dead, a reachable one
+/// should be able to continue at once as well.
+Lsn choose_start_lsn(const SealedLog& log, const std::vector<Slot>& slots,
+                     uint64_t max_blocking_copy_bytes) {
+  const Lsn end_lsn = log.outcome.end_lsn;
+  std::optional<Lsn> advanced_lsn;
+  std::optional<Lsn> reachable_lsn;
+  for (const Slot& slot : slots) {
+    if (slot.state != SlotState::kActive) continue;
+    advanced_lsn = std::max(advanced_lsn.value_or(Lsn{}), slot.flush_lsn);
+    if (log.survey.find_database(slot.replica)) {
+      reachable_lsn = std::max(reachable_lsn.value_or(Lsn{}), slot.flush_lsn);
+    }
+  }
+  if (reachable_lsn && end_lsn - *reachable_lsn <= max_blocking_copy_bytes &&
+      find_reachable_end(*reachable_lsn, list_sealed_ranges(log)) >= end_lsn) {
+    return *reachable_lsn;
+  }
+  return advanced_lsn.value_or(end_lsn);
+}
+
+}  // namespace
+
+std::map<std::string, LogRange> list_sealed_ranges(const SealedLog& log) {
+  std::map<std::string, LogRange> ranges = list_log_ranges(log.base, log.survey);
+  for (const auto& [name, response] : log.responses) {
+    ranges[name] = {response.start_lsn, response.flush_lsn};
+  }
+  for (auto& [name, range] : ranges) range.end_lsn = std::min(range.end_lsn, log.outcome.end_lsn);
+  return ranges;
+}
+
+std::vector<Member> list_next_replicas(const Configuration& base, const std::string& primary) {
+  std::vector<Member> replicas = base.replicas;
+  for (Member& replica : replicas) {
+    if (replica.name == primary) replica = {base.primary.name, base.primary.address};
+  }
+  return replicas;
+}
+
+Synchronize plan_synchronization(const SealedLog& log, const std::string& primary,
+                                 uint64_t max_blocking_copy_bytes) {
+  Synchronize request{
+      .base = log.base, .end_lsn = log.outcome.end_lsn, .commit_lsn = log.outcome.commit_lsn};
+  std::vector<std::string> unknown_replicas;
+  for (const Member& replica : list_next_replicas(log.base, primary)) {
+    if (const std::optional<Slot> slot = derive_slot(log, replica.name)) {
+      request.slots.push_back(*slot);
+    } else {
+      unknown_replicas.push_back(replica.name);
+    }
+  }
+  request.start_lsn = choose_start_lsn(log, request.slots, max_blocking_copy_bytes);
+  for (const std::string& replica : unknown_replicas) {
+    request.slots.push_back({replica, SlotState::kResyncing, request.start_lsn});
+  }
+  if (const SealResponse* report = find_newest_report(log, &SealResponse::adapter_metadata)) {
+    request.adapter_metadata = report->adapter_metadata;
+  }
+  return request;
+}
+
+Synchronize plan_first_synchronization(const Configuration& base, Lsn start_lsn,
+                                       const std::string& adapter_metadata) {
+  Synchronize request{.base = base, .start_lsn = start_lsn, .end_lsn = start_lsn};
+  request.adapter_metadata = adapter_metadata;
+  for (const Member& replica : base.replicas) {
+    request.slots.push_back({replica.name, SlotState::kResyncing, start_lsn});
+  }
+  return request;
+}
+
+void set_sources(Synchronize& request, const SealedLog& log, const std::string& target) {
+  const std::map<std::string, LogRange> ranges = list_sealed_ranges(log);
+  const auto select_sources = [&](std::vector<Member> nodes) {
+    std::erase_if(nodes, [&](const Member& node) {
+      return node.name == target || !ranges.contains(node.name);
+    });
+    std::ranges::stable_sort(nodes, std::greater{},
+                             [&](const Member& node) { return ranges.at(node.name).end_lsn; });
+    return nodes;
+  };
+  std::vector<Member> witnesses = log.base.previous_witnesses;
+  witnesses.insert(witnesses.begin(), log.base.witness);
+  request.witness_sources = select_sources(std::move(witnesses));
+  request.database_sources = select_sources(list_database_nodes(log.base));
+}
+
+void skip_missing_log(Synchronize& request, Lsn start_lsn) {
+  request.start_lsn = start_lsn;
+  for (Slot& slot : request.slots) {
+    if (slot.state != SlotState::kBroken && slot.flush_lsn < start_lsn) {
+      slot = {slot.replica, SlotState::kResyncing, start_lsn};
+    }
+  }
+}
+
+Configuration build_next_configuration(const Configuration& base, Term term, const Member& primary,
+                                       const Member& witness, Lsn start_lsn) {
+  Configuration next = base;
+  next.term = term;
+  next.revision = 0;
+  next.primary = primary;
+  next.witness = witness;
+  next.replicas = list_next_replicas(base, primary.name);
+  next.history = extend_history(base.history, {term, start_lsn});
+  if (base.term != Term{}) {
+    next.previous_witnesses.insert(next.previous_witnesses.begin(),
+                                   {base.witness.name, base.witness.address});
+  }
+  std::erase_if(next.previous_witnesses,
+                [&](const Member& previous) { return previous.name == witness.name; });
+  return next;
+}
+
+}  // namespace walwitness

@@ -1,0 +1,84 @@
+#include "controller/leader_election.h"
+
+#include "base/logging.h"
+
+namespace walwitness {
+
+LeaderElection::LeaderElection(EventLoop& loop, Registry& registry, std::string name,
+                               Duration time_to_live)
+    : loop_(loop),
+      registry_(registry),
+      name_(std::move(name)),
+      time_to_live_(time_to_live),
+      lease_timer_(loop.create_timer([this] { maintain_lease(); })) {
+  watch_ = registry_.watch(kLeaderKey, Registry::Match::kKey,
+                           [this](const std::vector<RegistryEntry>& entries) {
+                             handle_key(entries.empty() ? RegistryEntry{} : entries.back());
+                           });
+  maintain_lease();
+}
+
+bool LeaderElection::is_leader() const {
+  return is_eligible_ && owned_revision_ != 0 && loop_.get_time() < lease_deadline_;
+}
+
+void LeaderElection::set_eligible(bool is_eligible) {
+  if (std::exchange(is_eligible_, is_eligible) != is_eligible) reconcile_key();
+}
+
+void LeaderElection::maintain_lease() {
+  const TimePoint request_time = loop_.get_time();
+  if (lease_id_ != 0) {
+    return registry_.renew_lease(lease_id_, lifetime_.guard([=, this](const Status& status) {
+      handle_lease(request_time, status);
+    }));
+  }
+  registry_.grant_lease(time_to_live_, lifetime_.guard([=, this](const Result<int64_t>& lease_id) {
+    lease_id_ = lease_id.value_or(0);
+    handle_lease(request_time, lease_id ? Status{} : make_error(lease_id.error()));
+  }));
+}
+
+void LeaderElection::handle_lease(TimePoint request_time, const Status& status) {
+  if (status) {
+    lease_deadline_ = request_time + time_to_live_;
+  } else if (status.error().code == ErrorCode::kNotFound) {
+    lease_id_ = 0;
+    owned_revision_ = 0;
+  } else {
+    log_debug("cannot maintain the controller's lease: {}", status.error());
+  }
+  lease_timer_->start(time_to_live_ / (status ? 5 : 20));
+  reconcile_key();
+}
+
+void LeaderElection::handle_key(const RegistryEntry& entry) {
+  is_key_present_ = entry.revision != 0;
+  // The watch can lag behind this controller's own write, but then it shows that write next.
+  if (entry.revision == 0 || entry.revision > owned_revision_) owned_revision_ = 0;
+  const Result<LeaderRecord> record = decode_record<LeaderRecord>(entry.value);
+  if (record && lease_id_ != 0 && record->lease_id == static_cast<uint64_t>(lease_id_)) {
+    owned_revision_ = entry.revision;
+  }
+  reconcile_key();
+}
+
+void LeaderElection::reconcile_key() {
+  const bool must_acquire = is_eligible_ && owned_revision_ == 0 && is_key_present_ == false &&
+                            lease_id_ != 0 && loop_.get_time() < lease_deadline_;
+  const bool must_release = !is_eligible_ && owned_revision_ != 0;
+  if (is_writing_ || (!must_acquire && !must_release)) return;
+  RegistryWrite request{.key = kLeaderKey, .expected_revision = owned_revision_};
+  if (must_acquire) {
+    request.value = encode_record(LeaderRecord{name_, static_cast<uint64_t>(lease_id_)});
+    request.lease_id = lease_id_;
+  }
+  is_writing_ = true;
+  // A failed write is repeated with the next renewal, unless the watch shows that it took effect.
+  registry_.write(request, lifetime_.guard([this, must_acquire](const Result<int64_t>& revision) {
+    is_writing_ = false;
+    if (revision) owned_revision_ = must_acquire ? *revision : 0;
+  }));
+}
+
+}  // namespace walwitness

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "registry/schema.h"
+
+namespace walwitness {
+
+/// Holds the leader key under a lease. Standbys keep a lease of their own and watch the key, so a
+/// takeover needs one write. Leadership only avoids wasted work: no promise depends on it.
+class LeaderElection {
+ public:
+  LeaderElection(EventLoop& loop, Registry& registry, std::string name, Duration time_to_live);
+
+  /// False as soon as the lease may have expired.
+  bool is_leader() const;
+  /// A controller that is not eligible releases the key, and does not campaign.
+  void set_eligible(bool is_eligible);
+  /// True while the key may be this controller's.
+  bool is_holding_key() const { return is_writing_ || owned_revision_ != 0; }
+
+ private:
+  void maintain_lease();
+  void handle_lease(TimePoint request_time, const Status& status);
+  void handle_key(const RegistryEntry& entry);
+  void reconcile_key();
+
+  EventLoop& loop_;
+  Registry& registry_;
+  std::string name_;
+  Duration time_to_live_;
+  bool is_eligible_ = false;
+  int64_t lease_id_ = 0;
+  TimePoint lease_deadline_;
+  /// Whether the key exists, as far as the watch has shown. nullopt until it has shown anything.
+  std::optional<bool> is_key_present_;
+  /// Revision of the key if this controller wrote it, else 0.
+  int64_t owned_revision_ = 0;
+  bool is_writing_ = false;
+  std::unique_ptr<Timer> lease_timer_;
+  std::unique_ptr<RegistryWatch> watch_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,171 @@
+#include "controller/member_choice.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/check.h"
+#include "controller/placement.h"
+
+namespace walwitness {
+namespace {
+
+/// Collects why each alternative was refused.
+class Refusals {
+ public:
+  void add(const Error& error) {
+    if (!error_) {
+      error_ = error;
+    } else if (error_->message.find(error.message) == std::string::npos) {
+      error_->message += "; " + error.message;
+    }
+  }
+  Error get_error(std::string default_message) const {
+    return error_.value_or(Error{ErrorCode::kInvalidArgument, std::move(default_message)});
+  }
+
+ private:
+  std::optional<Error> error_;
+};
+
+class MemberChooser {
+ public:
+  MemberChooser(const ReconfigurationRequest& request, const Configuration& base,
+                const Survey& survey, const ClusterState& cluster)
+      : request_(request), base_(base), survey_(survey), cluster_(cluster) {}
+
+  Result<MemberChoice> choose_members() {
+    if (base_.term != Term{}) {
+      ASSIGN_OR_RETURN(const SealOutcome outcome, predict_log_end(base_, survey_, request_.policy));
+      end_lsn_ = outcome.end_lsn;
+      ranges_ = list_log_ranges(base_, survey_);
+      // A member that keeps its incarnation will have the log up to any later end.
+      const SealResponses responses = predict_seal_responses(base_, survey_);
+      for (const Member* member : {&base_.primary, &base_.witness}) {
+        if (can_vouch(*member, responses)) ranges_.at(member->name).end_lsn = end_lsn_;
+      }
+    }
+    Refusals refusals;
+    for (const Assignment& assignment : request_.assignments) {
+      const Result<MemberChoice> choice = choose_with_primary(assignment.primary);
+      if (choice) return choice;
+      refusals.add(choice.error());
+    }
+    std::optional<MemberChoice> best;
+    for (const std::string& primary : list_promotion_candidates()) {
+      const Result<MemberChoice> choice = choose_with_primary(primary);
+      if (!choice) {
+        refusals.add(choice.error());
+      } else if (!best || rank_choice(*choice) < rank_choice(*best)) {
+        best = *choice;
+      }
+    }
+    if (best) return *best;
+    return make_error(refusals.get_error("the stream has no replica to promote"));
+  }
+
+ private:
+  /// A primary that no longer serves is a candidate too.
+  std::vector<std::string> list_promotion_candidates() const {
+    std::vector<std::string> names;
+    if (!request_.may_promote || base_.term == Term{}) return names;
+    for (const Member& replica : base_.replicas) names.push_back(replica.name);
+    const DatabaseStatus* primary = survey_.find_database(base_.primary.name);
+    if (primary && primary->incarnation != base_.primary.incarnation) {
+      names.push_back(base_.primary.name);
+    }
+    return names;
+  }
+
+  /// Lower is better. Without data loss every candidate reaches the same end of the log.
+  std::tuple<uint64_t, bool, bool, bool, uint64_t> rank_choice(const MemberChoice& choice) const {
+    const std::string& name = choice.primary.name;
+    const Lsn own_end_lsn = ranges_.at(name).end_lsn;
+    return {end_lsn_ - find_reachable_end(own_end_lsn, ranges_), name == base_.primary.name,
+            choice.is_placement_temporary, request_.avoided_nodes.contains(name),
+            end_lsn_ - own_end_lsn};
+  }
+
+  Status check_primary(const std::string& name) const {
+    if (request_.excluded_nodes.contains(name)) {
+      return make_error(ErrorCode::kUnavailable, "{} is excluded", name);
+    }
+    const DatabaseStatus* status = survey_.find_database(name);
+    if (!status) {
+      const Error* error = survey_.find_error(name);
+      return make_error(ErrorCode::kUnavailable, "{} is unreachable: {}", name,
+                        error ? error->message : "no answer yet");
+    }
+    if (base_.term == Term{}) return {};
+    RETURN_IF_ERROR(get_usable_end(base_, *status));
+    const Lsn reachable_lsn = find_reachable_end(ranges_.at(name).end_lsn, ranges_);
+    if (reachable_lsn >= end_lsn_ || request_.policy.allow_data_loss) return {};
+    return make_error(ErrorCode::kLogNotRetained,
+                      "{} needs the log from lsn={} to lsn={}, which no reachable node retains",
+                      name, reachable_lsn, end_lsn_);
+  }
+
+  Status check_assigned_witness(const std::string& name) const {
+    if (request_.excluded_nodes.contains(name) || request_.unreachable_nodes.contains(name)) {
+      return make_error(ErrorCode::kUnavailable, "{} is excluded", name);
+    }
+    // The active witness may stay even on a host that is draining or over its limit.
+    const auto host = cluster_.get_hosts().find(name);
+    const bool may_stay = name == base_.witness.name && host != cluster_.get_hosts().end() &&
+                          host->second.health == HostState::Health::kUsable;
+    return may_stay ? Status{} : check_host(cluster_, name, base_.stream);
+  }
+
+  Result<MemberChoice> choose_with_primary(const std::string& name) const {
+    const std::vector<Member> nodes = list_database_nodes(base_);
+    const Member* primary = find_member(nodes, name);
+    if (!primary) {
+      return make_error(ErrorCode::kNotFound, "{} is not a database node of the stream", name);
+    }
+    RETURN_IF_ERROR(check_primary(name));
+    Refusals refusals;
+    for (const Assignment& assignment : request_.assignments) {
+      if (assignment.primary != name || assignment.witness.empty()) continue;
+      const Status status = check_assigned_witness(assignment.witness);
+      if (status) {
+        return build_choice(*primary, assignment.witness, request_.is_foreign_zone_intended);
+      }
+      refusals.add(status.error());
+    }
+    if (request_.may_place) {
+      PlacementRequest placement{base_.stream, cluster_.get_zone(name), base_.witness.name,
+                                 request_.excluded_nodes, request_.avoided_nodes};
+      placement.excluded_hosts.insert(request_.unreachable_nodes.begin(),
+                                      request_.unreachable_nodes.end());
+      const Result<std::string> host = choose_host(cluster_, placement);
+      if (host) return build_choice(*primary, *host, false);
+      refusals.add(host.error());
+    }
+    return make_error(refusals.get_error("no log host is assigned to " + name));
+  }
+
+  MemberChoice build_choice(const Member& primary, const std::string& host,
+                            bool is_foreign_zone_intended) const {
+    const bool is_foreign = cluster_.get_zone(host) != cluster_.get_zone(primary.name);
+    const Member witness = host == base_.witness.name
+                               ? base_.witness
+                               : Member{host, cluster_.find_node(host)->address};
+    return {primary, witness, is_foreign && !is_foreign_zone_intended};
+  }
+
+  const ReconfigurationRequest& request_;
+  const Configuration& base_;
+  const Survey& survey_;
+  const ClusterState& cluster_;
+  Lsn end_lsn_;
+  std::map<std::string, LogRange> ranges_;
+};
+
+}  // namespace
+
+Result<MemberChoice> choose_members(const ReconfigurationRequest& request,
+                                    const Configuration& base, const Survey& survey,
+                                    const ClusterState& cluster) {
+  return MemberChooser(request, base, survey, cluster).choose_members();
+}
+
+}  // namespace walwitness

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "controller/cluster_state.h"
+#include "controller/reconfiguration_options.h"
+#include "controller/seal_rules.h"
+
+/// Chooses the primary and the witness of a new configuration. Performs no I/O.
+namespace walwitness {
+
+struct Assignment {
+  std::string primary;
+  /// Empty leaves the choice to placement.
+  std::string witness;
+};
+
+/// Which members a reconfiguration may choose.
+struct ReconfigurationRequest {
+  Cause cause = Cause::kPromote;
+  /// Tried first, in order.
+  std::vector<Assignment> assignments;
+  /// If no assigned primary is usable, the replicas are tried, the most advanced first.
+  bool may_promote = false;
+  /// If no assigned witness is usable, placement chooses one.
+  bool may_place = false;
+  /// An assigned witness outside the primary's zone is intended, and is not moved back.
+  bool is_foreign_zone_intended = false;
+  SealPolicy policy;
+  /// Nodes that are not contacted, so that nothing waits for their timeout.
+  std::set<std::string> unreachable_nodes;
+  /// Nodes that become neither the primary nor the witness.
+  std::set<std::string> excluded_nodes;
+  /// Nodes that failed this stream a short while ago, and are chosen last.
+  std::set<std::string> avoided_nodes;
+};
+
+struct MemberChoice {
+  Member primary;
+  Member witness;
+  bool is_placement_temporary = false;
+};
+
+/// Returns members with which an attempt can succeed, given `survey`, or why there are none.
+Result<MemberChoice> choose_members(const ReconfigurationRequest& request,
+                                    const Configuration& base, const Survey& survey,
+                                    const ClusterState& cluster);
+
+}  // namespace walwitness

@@ -1,0 +1,61 @@
+#include "controller/node_client.h"
+
+namespace walwitness {
+namespace {
+
+/// Less than half of the servers' idle timeout, so that no request races with their close.
+constexpr Duration kIdleTimeout = std::chrono::seconds(20);
+
+template <typename NodeStatus>
+Callback<NodeStatus> verify_name(const Member& node, Callback<NodeStatus> on_done) {
+  return [node, on_done = std::move(on_done)](Result<NodeStatus> status) {
+    if (!status || status->name == node.name) return on_done(std::move(status));
+    on_done(make_error(ErrorCode::kUnavailable, "node {} answers at {}, expected {}", status->name,
+                       node.address, node.name));
+  };
+}
+
+}  // namespace
+
+NodeClient::NodeClient(EventLoop& loop, const DriverFactories& driver_factories)
+    : loop_(loop), idle_timer_(loop.create_timer([this] { close_idle_clients(); })) {
+  for (const auto& [kind, create_driver] : driver_factories) drivers_[kind] = create_driver(loop);
+  drivers_.try_emplace(DatabaseKind::kNative, create_native_driver(loop, *this));
+}
+
+void NodeClient::get_host_status(const Member& host, const std::string& stream, Duration timeout,
+                                 Callback<HostStatus> on_done) {
+  call(host, GetHostStatus{stream}, timeout, verify_name(host, std::move(on_done)));
+}
+
+void NodeClient::get_database_status(const Configuration& configuration, const Member& node,
+                                     Duration timeout, Callback<DatabaseStatus> on_done) {
+  get_driver(configuration.database)
+      .get_status(configuration, node, timeout, verify_name(node, std::move(on_done)));
+}
+
+void NodeClient::apply_configuration(const Member& node, const Configuration& configuration,
+                                     Duration timeout, Callback<void> on_done) {
+  const bool is_witness = node.name == configuration.witness.name ||
+                          find_member(configuration.previous_witnesses, node.name);
+  get_driver(is_witness ? DatabaseKind::kNative : configuration.database)
+      .apply_configuration(node, configuration, timeout, std::move(on_done));
+}
+
+RpcClient& NodeClient::get_client(const std::string& address) {
+  PooledClient& pooled = clients_[address];
+  if (!pooled.client) pooled.client = std::make_unique<RpcClient>(loop_, address);
+  pooled.last_use_time = loop_.get_time();
+  if (!idle_timer_->is_started()) idle_timer_->start(kIdleTimeout);
+  return *pooled.client;
+}
+
+void NodeClient::close_idle_clients() {
+  std::erase_if(clients_, [&](const auto& entry) {
+    return entry.second.last_use_time + kIdleTimeout <= loop_.get_time() &&
+           !entry.second.client->has_pending_calls();
+  });
+  if (!clients_.empty()) idle_timer_->start(kIdleTimeout);
+}
+
+}  // namespace walwitness

@@ -1,0 +1,110 @@
+#include "controller/placement.h"
+
+#include <algorithm>
+#include <tuple>
+#include <vector>
+
+#include "base/check.h"
+#include "base/checksum.h"
+
+namespace walwitness {
+namespace {
+
+using Hosts = std::map<std::string, HostState>;
+
+constexpr size_t kMaxReportedHostCount = 5;
+constexpr uint64_t kNearlyFullTenths = 8;
+
+size_t count_other_streams(const HostState& host, const std::string& stream) {
+  return host.streams.size() - host.streams.count(stream);
+}
+
+/// Returns an empty string if the host can take `stream`.
+std::string find_obstacle(const HostState& host, const std::string& stream) {
+  if (!host.node) return "is not a registered log host";
+  if (host.is_draining) return "is draining";
+  if (host.health == HostState::Health::kUnknown) return "has not answered";
+  if (host.health == HostState::Health::kUnusable) return "is unusable: " + host.failure;
+  if (count_other_streams(host, stream) >= host.node->max_stream_count) {
+    return fmt::format("is at max_stream_count={}", host.node->max_stream_count);
+  }
+  return "";
+}
+
+/// Lower is better.
+auto rank_host(const HostState& host, const PlacementRequest& request) {
+  const NodeRecord& node = *host.node;
+  // Coarse, so that processes that ask at different times agree on the order.
+  const uint64_t used_tenths = host.live_bytes / std::max<uint64_t>(host.usable_bytes / 10, 1);
+  const double load = static_cast<double>(count_other_streams(host, request.stream)) /
+                      static_cast<double>(node.max_stream_count);
+  // Breaks ties differently for each stream, which spreads commands that do not see each other. A
+  // checksum alone is linear, and would order the hosts alike for many streams.
+  const uint64_t hash = compute_checksum(request.stream + node.name) * 0x9E3779B97F4A7C15;
+  return std::tuple(request.avoided_hosts.contains(node.name), node.zone != request.zone,
+                    host.is_unstable, node.name != request.current_host,
+                    used_tenths >= kNearlyFullTenths, load, used_tenths, hash);
+}
+
+Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& request) {
+  const HostState* best = nullptr;
+  std::string obstacles;
+  size_t refused_count = 0;
+  for (const auto& [name, host] : hosts) {
+    if (!host.node) continue;
+    const std::string obstacle =
+        request.excluded_hosts.contains(name) ? "is excluded" : find_obstacle(host, request.stream);
+    if (obstacle.empty()) {
+      if (!best || rank_host(host, request) < rank_host(*best, request)) best = &host;
+    } else if (++refused_count <= kMaxReportedHostCount) {
+      obstacles += fmt::format("; {} {}", name, obstacle);
+    }
+  }
+  if (best) return best->node->name;
+  return make_error(ErrorCode::kUnavailable, "none of {} registered log hosts can take stream {}{}",
+                    refused_count, request.stream, obstacles);
+}
+
+/// Until the first claim, the record is still the one that created the stream.
+uint64_t get_creation_revision(const StoredStream& stream) {
+  const bool is_unclaimed =
+      stream.record.creation_revision == 0 && stream.record.active.term == Term{};
+  return is_unclaimed ? stream.revision : stream.record.creation_revision;
+}
+
+}  // namespace
+
+Status check_host(const ClusterState& cluster, const std::string& host, const std::string& stream) {
+  const auto entry = cluster.get_hosts().find(host);
+  const HostState state = entry == cluster.get_hosts().end() ? HostState{} : entry->second;
+  const std::string obstacle = find_obstacle(state, stream);
+  if (obstacle.empty()) return {};
+  const bool is_transient = state.node && state.health != HostState::Health::kUsable;
+  return make_error(is_transient ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument, "{} {}",
+                    host, obstacle);
+}
+
+Result<std::string> choose_host(const ClusterState& cluster, const PlacementRequest& request) {
+  return choose_among(cluster.get_hosts(), request);
+}
+
+Result<std::string> choose_first_host(const ClusterState& cluster, const std::string& stream) {
+  Hosts hosts = cluster.get_hosts();
+  for (auto& [name, host] : hosts) host.streams.clear();
+  std::multimap<uint64_t, const StreamRecord*> records;
+  for (const auto& [name, stored] : cluster.get_streams()) {
+    if (!stored.record.is_deleted) records.emplace(get_creation_revision(stored), &stored.record);
+  }
+  for (const auto& [revision, record] : records) {
+    const Configuration& active = record->active;
+    Result<std::string> host = record->pending ? record->pending->witness : active.witness.name;
+    if (host->empty()) {
+      host = choose_among(hosts, {active.stream, cluster.get_zone(active.primary.name)});
+    }
+    if (active.stream == stream) return host;
+    if (host) hosts[*host].streams.insert(active.stream);
+  }
+  return make_error(ErrorCode::kNotFound, "stream {} does not exist", stream);
+}
+
+}  // namespace walwitness

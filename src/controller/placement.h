@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "controller/cluster_state.h"
+
+/// Chooses log hosts. Performs no I/O.
+namespace walwitness {
+
+struct PlacementRequest {
+  std::string stream;
+  /// The primary's zone.
+  std::string zone;
+  /// Preferred over the other hosts of its zone, because it needs no copy.
+  std::string current_host;
+  std::set<std::string> excluded_hosts;
+  /// Hosts that the stream's primary could not reach a short while ago. Chosen last.
+  std::set<std::string> avoided_hosts;
+};
+
+/// Succeeds if `host` is usable, is not draining and has room for `stream`.
+Status check_host(const ClusterState& cluster, const std::string& host, const std::string& stream);
+
+/// Returns the best host that passes check_host. It prefers, in this order: hosts that are not
+/// avoided, are in the zone, are stable, are the current one, are not nearly full, have the lowest
+/// share of their stream limit, and have the most free space.
+Result<std::string> choose_host(const ClusterState& cluster, const PlacementRequest& request);
+
+/// Returns the host that `stream` would get if all streams had been created one after another, in
+/// the order of their first registry write. Concurrent creations thus spread evenly.
+Result<std::string> choose_first_host(const ClusterState& cluster, const std::string& stream);
+
+}  // namespace walwitness

@@ -1,0 +1,172 @@
+#include "base/check.h"
+#include "controller/commands.h"
+
+namespace walwitness {
+namespace {
+
+/// Runs the reconfiguration procedure unless the stream already serves as the command asks.
+class ReconfigureCommand : public Command {
+ public:
+  ReconfigureCommand(const ControlContext& context, const OperatorOptions& options,
+                     std::string stream, Callback<Configuration> on_done)
+      : Command(context, options), name_(std::move(stream)), on_done_(std::move(on_done)) {}
+
+  void run() final {
+    surveyor_.reset();
+    reconfiguration_.reset();
+    cluster_ = {};
+    read_cluster(cluster_, {kRootKeyPrefix}, [this](const Status& status) {
+      if (!status) return retry_or_fail(status.error(), on_done_);
+      const Result<StoredStream> stream = get_operable_stream(cluster_, context_.nodes, name_);
+      stream ? review_stream(*stream) : retry_or_fail(stream.error(), on_done_);
+    });
+  }
+
+ protected:
+  /// Returns true if `active` has the members that the command asks for. `first` is the
+  /// configuration that the command found when it began.
+  virtual bool is_goal_reached(const Configuration& first, const Configuration& active) const = 0;
+  virtual Result<ReconfigurationRequest> make_request(const StreamRecord& record) const = 0;
+
+  ClusterState cluster_;
+
+ private:
+  void review_stream(const StoredStream& stream) {
+    const StreamRecord& record = stream.record;
+    if (!first_configuration_) first_configuration_ = record.active;
+    if (is_competitor_running(stream)) {
+      // Superseding each other in turn, two attempts might never finish.
+      return retry_or_fail({ErrorCode::kConflict, fmt::format("stream {} is being reconfigured "
+                                                              "(cause={})",
+                                                              name_, record.pending->cause)},
+                           on_done_);
+    }
+    if (!is_goal_reached(*first_configuration_, record.active)) return reconfigure(stream);
+    if (record.active.term != first_configuration_->term) return finish(record.active);
+    if (record.pending) return reconfigure(stream);
+    Configuration active = record.active;
+    cluster_.refresh_addresses(active);
+    auto on_change = [this, stream] {
+      if (is_serving(stream.record.active, surveyor_->get_survey())) {
+        return finish(stream.record.active);
+      }
+      if (surveyor_->is_complete()) reconfigure(stream);
+    };
+    surveyor_ =
+        std::make_unique<Surveyor>(context_, cluster_, active, std::set<std::string>{}, on_change);
+  }
+
+  bool is_competitor_running(const StoredStream& stream) {
+    const TimePoint now = context_.loop.get_time();
+    if (std::exchange(seen_revision_, stream.revision) != stream.revision) seen_time_ = now;
+    return was_superseded_ && stream.record.pending &&
+           now - seen_time_ < context_.options.pending_timeout;
+  }
+
+  void reconfigure(const StoredStream& stream) {
+    Result<ReconfigurationRequest> request = make_request(stream.record);
+    if (!request) return finish(make_error(request.error()));
+    reconfiguration_ = std::make_unique<Reconfiguration>(
+        context_, cluster_, stream, std::move(*request),
+        [this](const std::string& message) { report_progress(message); },
+        [this](ReconfigurationResult result) { handle_result(std::move(result)); });
+  }
+
+  void handle_result(ReconfigurationResult result) {
+    if (result.configuration) {
+      report_progress(result.summary);
+      return finish(std::move(result.configuration));
+    }
+    const Error& error = result.configuration.error();
+    was_superseded_ = error.code == ErrorCode::kConflict;
+    // Each further try would pause commits again.
+    if (!was_superseded_ && result.attempt_id != 0) return finish(make_error(error));
+    retry_or_fail(error, on_done_);
+  }
+
+  void finish(Result<Configuration> result) { std::exchange(on_done_, {})(std::move(result)); }
+
+  std::string name_;
+  Callback<Configuration> on_done_;
+  std::optional<Configuration> first_configuration_;
+  bool was_superseded_ = false;
+  int64_t seen_revision_ = 0;
+  TimePoint seen_time_;
+  std::unique_ptr<Surveyor> surveyor_;
+  std::unique_ptr<Reconfiguration> reconfiguration_;
+};
+
+class PromoteCommand final : public ReconfigureCommand {
+ public:
+  PromoteCommand(const ControlContext& context, const OperatorOptions& options,
+                 PromoteRequest request, Callback<Configuration> on_done)
+      : ReconfigureCommand(context, options, request.stream, std::move(on_done)),
+        request_(std::move(request)) {}
+
+ private:
+  /// Without a named node, a failover that someone else has completed is enough.
+  bool is_goal_reached(const Configuration& first, const Configuration& active) const override {
+    return request_.primary.empty() ? active.primary.name != first.primary.name
+                                    : active.primary.name == request_.primary;
+  }
+
+  Result<ReconfigurationRequest> make_request(const StreamRecord& record) const override {
+    const Configuration& active = record.active;
+    ReconfigurationRequest request{.cause = Cause::kPromote,
+                                   .may_promote = request_.primary.empty(),
+                                   .may_place = true,
+                                   .policy = {request_.trust_disk, request_.allow_data_loss}};
+    if (request_.primary.empty()) return request;
+    if (!find_member(list_database_nodes(active), request_.primary)) {
+      return make_error(ErrorCode::kNotFound, "{} is not a replica of stream {}", request_.primary,
+                        active.stream);
+    }
+    request.assignments = {{request_.primary, ""}};
+    return request;
+  }
+
+  PromoteRequest request_;
+};
+
+class MoveCommand final : public ReconfigureCommand {
+ public:
+  MoveCommand(const ControlContext& context, const OperatorOptions& options, std::string stream,
+              std::string host, Callback<Configuration> on_done)
+      : ReconfigureCommand(context, options, std::move(stream), std::move(on_done)),
+        host_(std::move(host)) {}
+
+ private:
+  bool is_goal_reached(const Configuration&, const Configuration& active) const override {
+    return active.witness.name == host_;
+  }
+
+  Result<ReconfigurationRequest> make_request(const StreamRecord& record) const override {
+    RETURN_IF_ERROR(check_host_registered(cluster_, host_));
+    const std::string& primary = record.active.primary.name;
+    if (cluster_.get_zone(host_) != cluster_.get_zone(primary)) {
+      report_progress(
+          fmt::format("{} is in zone {} and the primary in zone {}: every commit will "
+                      "cross zones",
+                      host_, cluster_.get_zone(host_), cluster_.get_zone(primary)));
+    }
+    return ReconfigurationRequest{
+        .cause = Cause::kMove, .assignments = {{primary, host_}}, .is_foreign_zone_intended = true};
+  }
+
+  std::string host_;
+};
+
+}  // namespace
+
+CommandPointer start_promote(const ControlContext& context, const OperatorOptions& options,
+                             PromoteRequest request, Callback<Configuration> on_done) {
+  return std::make_unique<PromoteCommand>(context, options, std::move(request), std::move(on_done));
+}
+
+CommandPointer start_move(const ControlContext& context, const OperatorOptions& options,
+                          std::string stream, std::string host, Callback<Configuration> on_done) {
+  return std::make_unique<MoveCommand>(context, options, std::move(stream), std::move(host),
+                                       std::move(on_done));
+}
+
+}  // namespace walwitness

@@ -1,0 +1,161 @@
+#include "controller/seal_rules.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace walwitness {
+namespace {
+
+const SealResponse* find_response(const Member& member, const SealResponses& responses) {
+  const auto entry = responses.find(member.name);
+  return entry == responses.end() ? nullptr : &entry->second;
+}
+
+/// The highest position that is known to be committed, and what shows that.
+struct CommitEvidence {
+  Lsn lsn;
+  std::string description;
+};
+
+CommitEvidence find_commit_evidence(const Configuration& base, const SealResponses& responses,
+                                    const Survey& survey) {
+  const Lsn start_lsn = base.history.back().start_lsn;
+  CommitEvidence evidence{start_lsn, fmt::format("term {} starts at lsn={}", base.term, start_lsn)};
+  const auto add_evidence = [&](const std::string& node, Lsn lsn) {
+    if (lsn > evidence.lsn) evidence = {lsn, fmt::format("{} has commit_lsn={}", node, lsn)};
+  };
+  for (const auto& [name, response] : responses) add_evidence(name, response.commit_lsn);
+  for (const auto& [name, status] : survey.databases) {
+    if (status && status->system_id == base.system_id &&
+        contains_position(base.history, status->commit_position)) {
+      add_evidence(name, status->commit_position.lsn);
+    }
+  }
+  return evidence;
+}
+
+std::string describe_member(const Member& member, const SealResponses& responses,
+                            const Survey& survey) {
+  const SealResponse* response = find_response(member, responses);
+  if (!response) {
+    const Error* error = survey.find_error(member.name);
+    return member.name + (error ? " is unreachable (" + error->message + ")" : " did not answer");
+  }
+  std::string_view state = response->incarnation == member.incarnation ? "" : " restarted and";
+  if (!response->is_log_intact) state = " lost its log, or the end of it, and";
+  return fmt::format("{}{} has flush_lsn={}", member.name, state, response->flush_lsn);
+}
+
+/// Succeeds if no record can have been committed beyond the members' logs.
+Status check_completeness(const Configuration& base, const SealResponses& responses,
+                          const Survey& survey, const CommitEvidence& evidence, bool trust_disk) {
+  const bool have_both_answered =
+      responses.contains(base.primary.name) && responses.contains(base.witness.name);
+  bool has_complete_log = false;
+  for (const Member* member : {&base.primary, &base.witness}) {
+    const SealResponse* response = find_response(*member, responses);
+    if (!response || !response->is_log_intact || response->flush_lsn < evidence.lsn) continue;
+    if (can_vouch(*member, responses) || have_both_answered || trust_disk) return {};
+    has_complete_log = true;
+  }
+  const std::string members = fmt::format(
+      "primary {}, witness {}, and {}", describe_member(base.primary, responses, survey),
+      describe_member(base.witness, responses, survey), evidence.description);
+  if (has_complete_log) {
+    return make_error(ErrorCode::kUnavailable,
+                      "a restarted member cannot show that its disk is current: {}; wait for the "
+                      "other member, or vouch for the disk with promote --trust-disk",
+                      members);
+  }
+  if (!have_both_answered) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no reachable member has all committed log: {}; wait for the unreachable "
+                      "member, or accept the loss with promote --allow-data-loss",
+                      members);
+  }
+  return make_error(ErrorCode::kDataLoss,
+                    "neither member has all committed log: {}; restore a disk, or accept the loss "
+                    "with promote --allow-data-loss",
+                    members);
+}
+
+/// A damaged log without bytes has positions that stand for no log.
+Lsn get_held_end(const SealResponse& response) {
+  const bool holds_log = response.is_log_intact || response.flush_lsn > response.start_lsn;
+  return holds_log ? response.flush_lsn : Lsn{};
+}
+
+SealResponse predict_database_response(const Configuration& base, const DatabaseStatus& status) {
+  SealResponse response{.incarnation = status.incarnation, .is_log_intact = false};
+  if (const Result<Lsn> end_lsn = get_usable_end(base, status)) {
+    response.is_log_intact = true;
+    response.start_lsn = status.start_lsn;
+    response.flush_lsn = *end_lsn;
+    response.commit_lsn = std::min(status.commit_position.lsn, *end_lsn);
+  }
+  return response;
+}
+
+SealResponse predict_witness_response(const Member& witness,
+                                      const std::optional<StreamStatus>& status) {
+  if (!status) return {.is_log_intact = false};
+  // A witness that is stale although it has the configured incarnation has a failed device.
+  const bool has_failed =
+      status->role == WitnessRole::kStale && status->incarnation == witness.incarnation;
+  SealResponse response{status->incarnation, !has_failed, status->start_lsn, status->flush_lsn,
+                        status->commit_lsn};
+  for (const SlotStatus& slot : status->slots) response.slots.push_back(slot.slot);
+  return response;
+}
+
+}  // namespace
+
+bool can_vouch(const Member& member, const SealResponses& responses) {
+  const SealResponse* response = find_response(member, responses);
+  return response && response->is_log_intact && response->incarnation == member.incarnation;
+}
+
+Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponses& responses,
+                                   const Survey& survey, SealPolicy policy) {
+  const CommitEvidence evidence = find_commit_evidence(base, responses, survey);
+  const Status completeness =
+      check_completeness(base, responses, survey, evidence, policy.trust_disk);
+  if (!policy.allow_data_loss) RETURN_IF_ERROR(completeness);
+  SealOutcome outcome;
+  if (!completeness) outcome.data_loss = completeness.error().message;
+  for (const auto& [name, response] : responses) {
+    if (!completeness || name == base.primary.name || name == base.witness.name) {
+      outcome.end_lsn = std::max(outcome.end_lsn, get_held_end(response));
+    }
+  }
+  outcome.commit_lsn = std::min(evidence.lsn, outcome.end_lsn);
+  return outcome;
+}
+
+SealResponses predict_seal_responses(const Configuration& base, const Survey& survey) {
+  SealResponses responses;
+  for (const auto& [name, status] : survey.databases) {
+    if (status) responses[name] = predict_database_response(base, *status);
+  }
+  const auto witness = survey.witnesses.find(base.witness.name);
+  if (witness != survey.witnesses.end() && witness->second) {
+    responses[witness->first] = predict_witness_response(base.witness, *witness->second);
+  }
+  return responses;
+}
+
+Result<SealOutcome> predict_log_end(const Configuration& base, const Survey& survey,
+                                    SealPolicy policy) {
+  SealResponses responses = predict_seal_responses(base, survey);
+  // While a member keeps its incarnation, commits can continue between the answers of two nodes.
+  const Lsn commit_lsn = find_commit_evidence(base, responses, survey).lsn;
+  for (const Member* member : {&base.primary, &base.witness}) {
+    if (!can_vouch(*member, responses)) continue;
+    Lsn& flush_lsn = responses.at(member->name).flush_lsn;
+    flush_lsn = std::max(flush_lsn, commit_lsn);
+  }
+  return decide_log_end(base, responses, survey, policy);
+}
+
+}  // namespace walwitness

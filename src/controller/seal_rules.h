@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "controller/survey.h"
+
+/// Decides where the log of a sealed configuration ends. Performs no I/O.
+namespace walwitness {
+
+/// The successful responses to one Seal, by node name.
+using SealResponses = std::map<std::string, SealResponse>;
+
+struct SealPolicy {
+  bool trust_disk = false;
+  bool allow_data_loss = false;
+};
+
+struct SealOutcome {
+  /// The end of the log, E.
+  Lsn end_lsn;
+  /// A record boundary at or below end_lsn, up to which the log was committed before the seal.
+  Lsn commit_lsn;
+  /// Empty, or why committed log may lie beyond end_lsn. Set only if the policy allows that.
+  std::string data_loss;
+};
+
+/// Returns true if the member's response alone fixes the end of the log.
+bool can_vouch(const Member& member, const SealResponses& responses);
+
+/// Fails with kUnavailable if a member that has not answered is needed, and with kDataLoss if the
+/// log is known to be short. `survey` must be older than `responses`.
+Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponses& responses,
+                                   const Survey& survey, SealPolicy policy);
+
+/// Returns what the nodes in `survey` would answer to a Seal.
+SealResponses predict_seal_responses(const Configuration& base, const Survey& survey);
+
+/// Returns what decide_log_end would, without fencing anything.
+Result<SealOutcome> predict_log_end(const Configuration& base, const Survey& survey,
+                                    SealPolicy policy);
+
+}  // namespace walwitness

@@ -1,0 +1,103 @@
+#include "controller/commands.h"
+
+namespace walwitness {
+namespace {
+
+/// Bounds the connections and the duration of a status query while many hosts are down.
+constexpr size_t kMaxProbedNodeCount = 600;
+
+/// Asks every log host at once, and then the database nodes of the streams that none reported.
+class StatusCommand final : public Command {
+ public:
+  StatusCommand(const ControlContext& context, const OperatorOptions& options,
+                Callback<ClusterStatus> on_done)
+      : Command(context, options), on_done_(std::move(on_done)) {}
+
+  void run() override {
+    auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
+      if (!entries) {
+        return std::exchange(on_done_, {})(make_error(
+            entries.error().code, "cannot read the registry: {}", entries.error().message));
+      }
+      for (const RegistryEntry& entry : *entries) {
+        const Status status = cluster_.apply_entry(entry);
+        if (!status) report_progress("ignoring " + status.error().message);
+        if (entry.key != kLeaderKey) continue;
+        leader_ = decode_record<LeaderRecord>(entry.value).value_or(LeaderRecord{}).controller;
+      }
+      poll_hosts();
+    };
+    context_.registry.read(kRootKeyPrefix, Registry::Match::kPrefix, lifetime_.guard(on_read));
+  }
+
+ private:
+  void poll_hosts() {
+    ++outstanding_count_;
+    for (const auto& [name, host] : cluster_.get_hosts()) {
+      if (!host.node) continue;
+      ++outstanding_count_;
+      auto on_status = [this, name = name](Result<HostStatus> status) {
+        hosts_.emplace(name, std::move(status));
+        probe_databases(name);
+        count_answer();
+      };
+      context_.nodes.get_host_status({name, host.node->address}, "", options_.status_timeout,
+                                     lifetime_.guard(on_status));
+    }
+    count_answer();
+  }
+
+  void probe_databases(const std::string& host) {
+    for (const std::string& name : cluster_.get_host(host).streams) {
+      Configuration active = cluster_.find_stream(name)->record.active;
+      const StreamStatus* report = find_stream_report(active, &hosts_.at(host));
+      if (active.witness.name != host || (report && report->role != WitnessRole::kStale) ||
+          !context_.nodes.has_driver(active.database)) {
+        continue;
+      }
+      cluster_.refresh_addresses(active);
+      for (const Member& node : list_database_nodes(active)) {
+        if (++probed_node_count_ > kMaxProbedNodeCount) return;
+        ++outstanding_count_;
+        auto on_status = [this, name, node](Result<DatabaseStatus> status) {
+          surveys_[name].databases.emplace(node.name, std::move(status));
+          count_answer();
+        };
+        context_.nodes.get_database_status(active, node, options_.status_timeout,
+                                           lifetime_.guard(on_status));
+      }
+    }
+  }
+
+  void count_answer() {
+    if (--outstanding_count_ > 0) return;
+    ClusterStatus status{.leader = leader_};
+    for (const auto& [name, stream] : cluster_.get_streams()) {
+      if (stream.record.is_deleted) continue;
+      const auto host = hosts_.find(stream.record.active.witness.name);
+      status.streams.push_back(summarize_stream(
+          stream.record, host == hosts_.end() ? nullptr : &host->second, surveys_[name]));
+    }
+    for (const auto& [name, host] : hosts_) {
+      status.hosts.push_back(summarize_host(cluster_.get_host(name), host));
+    }
+    std::exchange(on_done_, {})(std::move(status));
+  }
+
+  Callback<ClusterStatus> on_done_;
+  ClusterState cluster_;
+  std::string leader_;
+  std::map<std::string, Result<HostStatus>> hosts_;
+  std::map<std::string, Survey> surveys_;
+  size_t outstanding_count_ = 0;
+  size_t probed_node_count_ = 0;
+};
+
+}  // namespace
+
+CommandPointer start_status(const ControlContext& context, const OperatorOptions& options,
+                            Callback<ClusterStatus> on_done) {
+  return std::make_unique<StatusCommand>(context, options, std::move(on_done));
+}
+
+}  // namespace walwitness

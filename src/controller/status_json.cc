@@ -1,0 +1,96 @@
+#include <nlohmann/json.hpp>
+
+#include "controller/status_format.h"
+
+namespace walwitness {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kStatusVersion = 1;
+
+Json convert_replica(const ReplicaSummary& replica) {
+  const SlotStatus& status = replica.status;
+  Json headroom_seconds;
+  if (status.headroom_duration) {
+    headroom_seconds = std::chrono::duration<double>(*status.headroom_duration).count();
+  }
+  return {{"name", replica.name},
+          {"state", get_slot_state_name(status.slot.state)},
+          {"flush_lsn", status.slot.flush_lsn.value},
+          {"is_known", replica.is_known},
+          {"is_connected", status.is_connected},
+          {"lag_bytes", replica.lag_bytes},
+          {"headroom_bytes", status.headroom_bytes},
+          {"headroom_seconds", headroom_seconds}};
+}
+
+Json convert_pending(const StreamRecord& record) {
+  if (!record.pending) return nullptr;
+  return {{"term", record.claimed_term.value},
+          {"primary", record.pending->primary},
+          {"log_host", record.pending->witness},
+          {"cause", record.pending->cause}};
+}
+
+Json convert_stream(const StreamSummary& stream) {
+  const Configuration& active = stream.record.active;
+  const StreamStatus& status = stream.status;
+  Json replicas = Json::array();
+  for (const ReplicaSummary& replica : stream.replicas)
+    replicas.push_back(convert_replica(replica));
+  Json previous_hosts = Json::array();
+  for (const Member& witness : active.previous_witnesses) previous_hosts.push_back(witness.name);
+  return {{"name", active.stream},
+          {"term", active.term.value},
+          {"primary", active.primary.name},
+          {"log_host", active.witness.name},
+          {"commit_lsn", status.commit_lsn.value},
+          {"replicas", replicas},
+          {"state", stream.state},
+          {"is_known", stream.is_known},
+          {"database", active.database == DatabaseKind::kNative ? "native" : "postgres"},
+          {"revision", active.revision},
+          {"start_lsn", status.start_lsn.value},
+          {"flush_lsn", status.flush_lsn.value},
+          {"ingest_bytes_per_second", status.ingest_bytes_per_second},
+          {"retention_cap_bytes", active.retention_cap_bytes},
+          {"effective_cap_bytes", status.effective_cap_bytes},
+          {"require_replica", active.require_replica},
+          {"is_throttled", !status.throttle_reason.empty()},
+          {"throttle_reason", status.throttle_reason},
+          {"is_protected", status.unprotected_reason.empty()},
+          {"unprotected_reason", status.unprotected_reason},
+          {"is_backfilling", status.is_backfilling},
+          {"previous_log_hosts", previous_hosts},
+          {"pending", convert_pending(stream.record)}};
+}
+
+Json convert_host(const HostSummary& host) {
+  return {{"name", host.node.name},
+          {"zone", host.node.zone},
+          {"address", host.node.address},
+          {"state", host.state},
+          {"failure", host.failure},
+          {"is_draining", host.is_draining},
+          {"stream_count", host.stream_count},
+          {"max_stream_count", host.node.max_stream_count},
+          {"usable_bytes", host.usable_bytes},
+          {"live_bytes", host.live_bytes},
+          {"disk_bytes", host.disk_bytes}};
+}
+
+}  // namespace
+
+std::string format_status_json(const ClusterStatus& status) {
+  Json json = {{"streams", Json::array()},
+               {"hosts", Json::array()},
+               {"controller", status.leader.empty() ? Json() : Json(status.leader)},
+               {"version", kStatusVersion}};
+  for (const StreamSummary& stream : status.streams)
+    json["streams"].push_back(convert_stream(stream));
+  for (const HostSummary& host : status.hosts) json["hosts"].push_back(convert_host(host));
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace walwitness

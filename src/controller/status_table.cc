@@ -1,0 +1,129 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "controller/status_format.h"
+
+namespace walwitness {
+namespace {
+
+using Row = std::vector<std::string>;
+
+/// Returns nothing if `rows` has only the header.
+std::string format_table(const std::vector<Row>& rows) {
+  if (rows.size() == 1) return "";
+  std::vector<size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (size_t index = 0; index < row.size(); ++index) {
+      widths[index] = std::max(widths[index], row[index].size());
+    }
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t index = 0; index < row.size(); ++index) {
+      const size_t width = index + 1 == row.size() ? 0 : widths[index] + 2;
+      text += fmt::format("{:{}}", replace_control_characters(row[index]), width);
+    }
+    text += '\n';
+  }
+  return text + '\n';
+}
+
+std::string format_known_size(bool is_known, uint64_t byte_count) {
+  return is_known ? format_size(byte_count) : "?";
+}
+
+Row format_stream(const StreamSummary& stream) {
+  const Configuration& active = stream.record.active;
+  const StreamStatus& status = stream.status;
+  return {active.stream,
+          stream.state,
+          std::to_string(active.term.value),
+          active.primary.name,
+          active.witness.name.empty() ? "-" : active.witness.name,
+          fmt::format("{}{}", stream.is_known ? "" : ">=", status.commit_lsn),
+          stream.is_known ? format_size(status.ingest_bytes_per_second) + "/s" : "?",
+          format_known_size(stream.is_known, status.flush_lsn - status.start_lsn),
+          format_known_size(stream.is_known, status.effective_cap_bytes)};
+}
+
+Row format_replica(const StreamSummary& stream, const ReplicaSummary& replica) {
+  const SlotStatus& status = replica.status;
+  std::string headroom = format_known_size(stream.is_known, status.headroom_bytes);
+  if (status.headroom_duration) headroom += " (" + format_duration(*status.headroom_duration) + ")";
+  const char* connection = status.is_connected ? "yes" : "no";
+  return {stream.record.active.stream,
+          replica.name,
+          replica.is_known ? std::string(get_slot_state_name(status.slot.state)) : "unknown",
+          stream.is_known ? connection : "?",
+          replica.is_known ? std::to_string(status.slot.flush_lsn.value) : "?",
+          format_known_size(replica.is_known, replica.lag_bytes),
+          headroom};
+}
+
+Row format_host(const HostSummary& host) {
+  const bool is_known = host.state != "unreachable";
+  return {host.node.name,
+          host.state + (host.is_draining ? ",draining" : ""),
+          host.node.zone,
+          host.node.address,
+          fmt::format("{}/{}", host.stream_count, host.node.max_stream_count),
+          format_known_size(is_known, host.live_bytes),
+          format_known_size(is_known, host.usable_bytes)};
+}
+
+std::vector<std::string> list_notes(const ClusterStatus& status) {
+  std::vector<std::string> notes;
+  for (const StreamSummary& stream : status.streams) {
+    const auto add_note = [&](std::string_view label, const std::string& text) {
+      if (text.empty()) return;
+      notes.push_back(fmt::format("stream {} {}: {}", stream.record.active.stream, label, text));
+    };
+    add_note("is throttled", stream.status.throttle_reason);
+    add_note("is unprotected", stream.status.unprotected_reason);
+    if (const auto& pending = stream.record.pending) {
+      add_note("is being reconfigured",
+               fmt::format("term={} primary={} log_host={} cause={}", stream.record.claimed_term,
+                           pending->primary, pending->witness, pending->cause));
+    }
+  }
+  for (const HostSummary& host : status.hosts) {
+    if (host.failure.empty()) continue;
+    notes.push_back(fmt::format("log host {} is {}: {}", host.node.name, host.state, host.failure));
+  }
+  if (status.streams.empty()) notes.emplace_back("no streams");
+  notes.push_back(status.leader.empty() ? "no controller is the leader: failures are not repaired"
+                                        : "controller " + status.leader + " is the leader");
+  return notes;
+}
+
+}  // namespace
+
+std::string replace_control_characters(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char code) { return code < 0x20 || code == 0x7f; }, '?');
+  return text;
+}
+
+std::string format_status_table(const ClusterStatus& status) {
+  std::vector<Row> streams = {
+      {"STREAM", "STATE", "TERM", "PRIMARY", "LOG HOST", "COMMIT LSN", "RATE", "RETAINED", "CAP"}};
+  std::vector<Row> replicas = {
+      {"STREAM", "REPLICA", "STATE", "CONNECTED", "FLUSH LSN", "LAG", "HEADROOM"}};
+  std::vector<Row> hosts = {
+      {"LOG HOST", "STATE", "ZONE", "ADDRESS", "STREAMS", "USED", "CAPACITY"}};
+  for (const StreamSummary& stream : status.streams) {
+    streams.push_back(format_stream(stream));
+    for (const ReplicaSummary& replica : stream.replicas) {
+      replicas.push_back(format_replica(stream, replica));
+    }
+  }
+  for (const HostSummary& host : status.hosts) hosts.push_back(format_host(host));
+  std::string text = format_table(streams) + format_table(replicas) + format_table(hosts);
+  for (const std::string& note : list_notes(status))
+    text += replace_control_characters(note) + '\n';
+  return text;
+}
+
+}  // namespace walwitness

@@ -1,0 +1,240 @@
+#include "controller/stream_supervisor.h"
+
+#include "base/logging.h"
+#include "controller/placement.h"
+#include "controller/recovery_policy.h"
+
+namespace walwitness {
+namespace {
+
+/// After this many witnesses in a row, the fault is more likely the primary's.
+constexpr int kMaxLinkFailureCount = 3;
+/// A command that has written a new stream still has to read the registry and place it.
+constexpr int kUnclaimedTimeoutFactor = 5;
+
+void count_result(CauseStatistics& statistics, const ReconfigurationResult& result) {
+  if (result.configuration) {
+    ++statistics.activated_count;
+    statistics.duration_microseconds.record(result.duration / std::chrono::microseconds(1));
+  } else if (result.configuration.error().code == ErrorCode::kConflict) {
+    ++statistics.superseded_count;
+  } else {
+    ++(result.attempt_id == 0 ? statistics.refused_count : statistics.failed_count);
+  }
+}
+
+}  // namespace
+
+StreamSupervisor::StreamSupervisor(Supervision& supervision, const StoredStream& stream,
+                                   std::function<void()> request_review)
+    : supervision_(supervision),
+      request_review_(std::move(request_review)),
+      detector_(supervision.times, stream.record.active, get_time()),
+      upkeep_(supervision),
+      flapping_backoff_(supervision.times.failure_timeout, 30 * supervision.times.failure_timeout,
+                        5 * supervision.times.failure_timeout),
+      retry_backoff_(supervision.times.tick_interval, 2 * supervision.times.failure_timeout,
+                     supervision.times.failure_timeout),
+      placement_backoff_(5 * supervision.times.failure_timeout,
+                         300 * supervision.times.failure_timeout,
+                         60 * supervision.times.failure_timeout) {
+  follow_record(stream);
+}
+
+void StreamSupervisor::follow_record(const StoredStream& stream) {
+  if (std::exchange(record_revision_, stream.revision) == stream.revision) return;
+  record_time_ = get_time();
+  const Configuration& active = stream.record.active;
+  const auto previous = std::exchange(configuration_version_, {active.term, active.revision});
+  if (previous != configuration_version_) upkeep_.restart();
+  if (previous.first == active.term) return;
+  restart_observation(stream);
+  retry_backoff_.reset();
+  placement_backoff_.restart(get_time());
+  last_obstacle_.clear();
+}
+
+void StreamSupervisor::restart_observation(const StoredStream& stream) {
+  detector_ = FailureDetector(supervision_.times, stream.record.active, get_time());
+  record_time_ = get_time();
+  probe_lifetime_.reset();
+  probe_permit_.reset();
+}
+
+void StreamSupervisor::record_report(const StoredStream& stream, TimePoint request_time,
+                                     const StreamStatus* status) {
+  follow_record(stream);
+  detector_.record_report(request_time, status);
+  if (!reconfiguration_ && request_time >= record_time_) upkeep_.review_report(stream, status);
+}
+
+bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact host) {
+  follow_record(stream);
+  if (reconfiguration_) return false;
+  if (stream.record.pending || stream.record.active.term == Term{}) {
+    review_pending(stream, host);
+    return true;
+  }
+  upkeep_.update_addresses(stream);
+  if (detector_.is_in_doubt(host)) {
+    review_health(stream, host);
+    return true;
+  }
+  are_replicas_contacted_ = false;
+  if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) link_failure_count_ = 0;
+  if (stream.record.is_placement_temporary) review_placement(stream);
+  return upkeep_.has_work();
+}
+
+void StreamSupervisor::review_pending(const StoredStream& stream, HostContact host) {
+  const StreamRecord& record = stream.record;
+  const bool is_unclaimed = record.active.term == Term{} && record.creation_revision == 0;
+  const Duration timeout =
+      supervision_.context.options.pending_timeout * (is_unclaimed ? kUnclaimedTimeoutFactor : 1);
+  const bool is_own = record.pending && record.pending->attempt_id == own_attempt_id_;
+  if (is_own || get_time() - record_time_ >= timeout) {
+    start_reconfiguration(stream, {Cause::kUnfinished}, host);
+  }
+}
+
+void StreamSupervisor::review_health(const StoredStream& stream, HostContact host) {
+  const Configuration& active = stream.record.active;
+  Diagnosis diagnosis = detector_.diagnose(get_time(), host);
+  if (diagnosis.cause == Cause::kLinkFailed && link_failure_count_ == kMaxLinkFailureCount) {
+    diagnosis.cause = Cause::kPrimaryFailed;
+  }
+  if (diagnosis.cause) {
+    start_reconfiguration(stream, diagnosis, host);
+  } else if (!diagnosis.obstacle.empty()) {
+    report_obstacle(active.stream, fmt::format("cannot be reconfigured: {}", diagnosis.obstacle));
+  }
+  if (reconfiguration_) return;
+  if (!probe_permit_ && detector_.is_probe_due(get_time(), host)) probe_primary(active);
+  if (host.is_in_doubt && detector_.is_primary_behind()) {
+    upkeep_.resend_configuration(active, {active.primary});
+  }
+}
+
+void StreamSupervisor::review_placement(const StoredStream& stream) {
+  if (!supervision_.may_act || !supervision_.options.is_auto_failover_enabled ||
+      !placement_backoff_.is_ready(get_time())) {
+    return;
+  }
+  const ClusterState& cluster = supervision_.cluster;
+  const Configuration& active = stream.record.active;
+  const PlacementRequest request{active.stream, cluster.get_zone(active.primary.name), "",
+                                 list_avoided_nodes()};
+  const Result<std::string> host = choose_host(cluster, request);
+  if (host && cluster.get_zone(*host) == request.zone &&
+      !cluster.get_hosts().at(*host).is_unstable) {
+    start_reconfiguration(stream, {Cause::kReturnToZone}, {});
+  } else {
+    placement_backoff_.restart(get_time());
+  }
+}
+
+void StreamSupervisor::probe_primary(const Configuration& active) {
+  probe_permit_ = supervision_.probe_limit.try_acquire();
+  if (!probe_permit_) return;
+  NodeClient& nodes = supervision_.context.nodes;
+  const Duration timeout = supervision_.times.probe_timeout;
+  auto on_status = [this, request_time = get_time()](const Result<DatabaseStatus>& status) {
+    probe_permit_.reset();
+    detector_.record_probe(request_time, status);
+    request_review_();
+  };
+  nodes.get_database_status(active, active.primary, timeout, probe_lifetime_.guard(on_status));
+  if (!supervision_.may_act || std::exchange(are_replicas_contacted_, true)) return;
+  // Opens the connections that a reconfiguration will need, while the timeout is still running.
+  for (const Member& replica : active.replicas) {
+    nodes.get_database_status(active, replica, timeout, [](const Result<DatabaseStatus>&) {});
+  }
+}
+
+void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis,
+                                             HostContact host) {
+  if (!supervision_.may_act || !retry_backoff_.is_ready(get_time()) ||
+      (diagnosis.is_inferred && !flapping_backoff_.is_ready(get_time()))) {
+    return;
+  }
+  const Configuration& active = stream.record.active;
+  const Cause cause = *diagnosis.cause;
+  std::optional<ReconfigurationRequest> request =
+      make_recovery_request(stream.record, cause, supervision_.options.is_auto_failover_enabled);
+  if (!request) {
+    return report_obstacle(active.stream,
+                           fmt::format("cause={} is left to the operator", get_cause_name(cause)));
+  }
+  std::vector permits = {supervision_.reconfiguration_limit.try_acquire()};
+  if (cause == Cause::kReturnToZone) permits.push_back(supervision_.move_limit.try_acquire());
+  if (std::ranges::count(permits, nullptr) > 0) return;
+  reconfiguration_permits_ = std::move(permits);
+
+  request->avoided_nodes = list_avoided_nodes();
+  if (host.silence >= supervision_.times.host_timeout) {
+    request->unreachable_nodes.insert(active.witness.name);
+  }
+  if (cause == Cause::kPrimaryFailed && detector_.is_primary_unreachable()) {
+    request->unreachable_nodes.insert(active.primary.name);
+  }
+  reconfiguration_ = std::make_unique<Reconfiguration>(
+      supervision_.context, supervision_.cluster, stream, std::move(*request),
+      [name = active.stream](const std::string& line) { log_debug("stream {}: {}", name, line); },
+      [this, diagnosis, active](ReconfigurationResult result) {
+        handle_result(diagnosis, active, std::move(result));
+      });
+}
+
+void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& base,
+                                     ReconfigurationResult result) {
+  const Cause cause = *diagnosis.cause;
+  count_result(supervision_.statistics.reconfigurations[cause], result);
+  if (result.attempt_id != 0) own_attempt_id_ = result.attempt_id;
+  for (const std::string& node : result.failed_nodes) avoid_node(node);
+  if (cause == Cause::kReturnToZone) placement_backoff_.record_event(get_time());
+  if (diagnosis.is_inferred && result.attempt_id != 0) flapping_backoff_.record_event(get_time());
+  if (result.configuration) {
+    log_info("{}", result.summary);
+    if (cause == Cause::kLinkFailed) avoid_node(base.witness.name);
+    if (cause == Cause::kPrimaryFailed) avoid_node(base.primary.name);
+    link_failure_count_ = cause == Cause::kLinkFailed ? link_failure_count_ + 1 : 0;
+  } else {
+    retry_backoff_.record_event(get_time());
+    if (link_failure_count_ == kMaxLinkFailureCount) link_failure_count_ = 0;
+    if (result.attempt_id != 0) {
+      log_warning("{}", result.summary);
+    } else {
+      report_obstacle(base.stream,
+                      fmt::format("cause={} cannot be repaired: {}", get_cause_name(cause),
+                                  result.configuration.error().message));
+    }
+  }
+  reconfiguration_.reset();
+  reconfiguration_permits_.clear();
+  request_review_();
+}
+
+std::set<std::string> StreamSupervisor::list_avoided_nodes() const {
+  std::set<std::string> names;
+  for (const auto& [name, backoff] : avoided_nodes_) {
+    if (!backoff.is_ready(get_time())) names.insert(name);
+  }
+  return names;
+}
+
+void StreamSupervisor::avoid_node(const std::string& name) {
+  const Duration unit = supervision_.times.failure_timeout;
+  avoided_nodes_.try_emplace(name, 30 * unit, 600 * unit, 120 * unit)
+      .first->second.record_event(get_time());
+}
+
+void StreamSupervisor::report_obstacle(const std::string& stream, const std::string& message) {
+  const bool is_recent = !last_obstacle_.empty() &&
+                         get_time() - last_obstacle_time_ < 10 * supervision_.times.failure_timeout;
+  if (!supervision_.may_act || message == last_obstacle_ || is_recent) return;
+  last_obstacle_ = message;
+  last_obstacle_time_ = get_time();
+  log_warning("stream {}: {}", stream, message);
+}
+
+}  // namespace walwitness

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "controller/reconfiguration.h"
+#include "controller/stream_upkeep.h"
+
+namespace walwitness {
+
+/// Keeps one stream in service: probes its primary when in doubt, and starts reconfigurations.
+/// Each method takes the stream's current record.
+class StreamSupervisor {
+ public:
+  StreamSupervisor(Supervision& supervision, const StoredStream& stream,
+                   std::function<void()> request_review);
+
+  void record_report(const StoredStream& stream, TimePoint request_time,
+                     const StreamStatus* status);
+  void mark_addresses_changed() { upkeep_.mark_addresses_changed(); }
+  /// Forgets what was observed so far, because the controller itself was not running.
+  void restart_observation(const StoredStream& stream);
+
+  /// Acts on what is known. Returns true if time alone can make further action necessary.
+  bool review_stream(const StoredStream& stream, HostContact host);
+
+ private:
+  void follow_record(const StoredStream& stream);
+  void review_pending(const StoredStream& stream, HostContact host);
+  void review_health(const StoredStream& stream, HostContact host);
+  void review_placement(const StoredStream& stream);
+  void probe_primary(const Configuration& active);
+  void start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis, HostContact host);
+  void handle_result(Diagnosis diagnosis, const Configuration& base, ReconfigurationResult result);
+  std::set<std::string> list_avoided_nodes() const;
+  void avoid_node(const std::string& name);
+  /// Logs `message` unless it was the stream's last one, or one was logged a short while ago.
+  void report_obstacle(const std::string& stream, const std::string& message);
+  TimePoint get_time() const { return supervision_.context.loop.get_time(); }
+
+  Supervision& supervision_;
+  std::function<void()> request_review_;
+  /// The record that was last seen, and since when.
+  int64_t record_revision_ = 0;
+  TimePoint record_time_;
+  std::pair<Term, uint64_t> configuration_version_;
+
+  FailureDetector detector_;
+  StreamUpkeep upkeep_;
+  ConcurrencyLimit::Permit probe_permit_;
+  bool are_replicas_contacted_ = false;
+
+  std::unique_ptr<Reconfiguration> reconfiguration_;
+  std::vector<ConcurrencyLimit::Permit> reconfiguration_permits_;
+  uint64_t own_attempt_id_ = 0;
+  /// Spaces reconfigurations that silence alone caused.
+  Backoff flapping_backoff_;
+  /// Spaces attempts after a failed one.
+  Backoff retry_backoff_;
+  Backoff placement_backoff_;
+  std::map<std::string, Backoff> avoided_nodes_;
+  /// Witnesses that were replaced in a row because the same primary could not reach them.
+  int link_failure_count_ = 0;
+  std::string last_obstacle_;
+  TimePoint last_obstacle_time_;
+  Lifetime probe_lifetime_;
+};
+
+}  // namespace walwitness

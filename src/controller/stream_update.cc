@@ -1,0 +1,96 @@
+#include "controller/stream_update.h"
+
+#include "base/check.h"
+
+namespace walwitness {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+
+}  // namespace
+
+StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& stream,
+                           std::optional<StoredStream> known, Edit edit,
+                           Callback<StoredStream> on_done)
+    : context_(context),
+      key_(kStreamKeyPrefix + stream),
+      edit_(std::move(edit)),
+      on_done_(std::move(on_done)),
+      deadline_(context.loop.get_time() + context.options.registry_timeout),
+      retry_timer_(context.loop.create_timer([this] { read_record(); })) {
+  if (!known) {
+    read_record();
+    return;
+  }
+  context_.loop.defer(lifetime_.guard([this, known = std::move(*known)] { edit_record(known); }));
+}
+
+void StreamUpdate::read_record() {
+  auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
+    if (!entries) return retry_update(entries.error());
+    if (entries->empty()) return edit_record({});
+    Result<StoredStream> stream = decode_stream_entry(entries->front());
+    if (!stream) return finish(std::move(stream));
+    edit_record(std::move(*stream));
+  };
+  context_.registry.read(key_, Registry::Match::kKey, lifetime_.guard(on_read));
+}
+
+void StreamUpdate::edit_record(StoredStream stream) {
+  const Result<bool> is_changed = edit_(stream);
+  if (!is_changed) return finish(make_error(is_changed.error()));
+  if (!*is_changed) return finish(std::move(stream));
+  if (const Status status = validate_configuration(stream.record.active); !status) {
+    return finish(make_error(status.error()));
+  }
+  RegistryWrite request{key_, encode_record(stream.record), stream.revision};
+  auto on_written = [this, record = std::move(stream.record)](const Result<int64_t>& revision) {
+    if (!revision) return retry_update(revision.error());
+    finish(StoredStream{record, *revision});
+  };
+  context_.registry.write(std::move(request), lifetime_.guard(std::move(on_written)));
+}
+
+void StreamUpdate::retry_update(const Error& error) {
+  if (error.code != ErrorCode::kConflict && error.code != ErrorCode::kUnavailable &&
+      error.code != ErrorCode::kTimeout) {
+    return finish(make_error(error));
+  }
+  // The first failure is always followed by a read: after a pause it shows that a write succeeded.
+  if (++failure_count_ == 1) return read_record();
+  if (context_.loop.get_time() < deadline_) return retry_timer_->start(kRetryDelay);
+  finish(make_error(ErrorCode::kTimeout, "the update of {} has an unknown outcome: {}", key_,
+                    error.message));
+}
+
+void StreamUpdate::finish(Result<StoredStream> result) {
+  std::exchange(on_done_, {})(std::move(result));
+}
+
+Status check_stream_exists(const std::string& name, const StoredStream& stream) {
+  if (stream.revision != 0 && !stream.record.is_deleted) return {};
+  return make_error(ErrorCode::kNotFound, "stream {} does not exist", name);
+}
+
+StreamUpdate::Edit make_configuration_edit(const std::string& stream,
+                                           std::function<Result<bool>(Configuration&)> change) {
+  return [stream, change = std::move(change)](StoredStream& stored) -> Result<bool> {
+    RETURN_IF_ERROR(check_stream_exists(stream, stored));
+    ASSIGN_OR_RETURN(const bool is_changed, change(stored.record.active));
+    if (!is_changed) return false;
+    if (stored.record.pending) {
+      return make_error(ErrorCode::kConflict, "stream {} is being reconfigured (cause={})", stream,
+                        stored.record.pending->cause);
+    }
+    ++stored.record.active.revision;
+    return true;
+  };
+}
+
+bool can_prune_witnesses(const Configuration& configuration, const StreamStatus& status) {
+  return !configuration.previous_witnesses.empty() && status.role == WitnessRole::kServing &&
+         status.term == configuration.term && status.revision == configuration.revision &&
+         status.incarnation == configuration.witness.incarnation && !status.is_backfilling;
+}
+
+}  // namespace walwitness

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "controller/cluster_state.h"
+#include "controller/control_context.h"
+
+namespace walwitness {
+
+/// Changes one StreamRecord by compare-and-swap. After a conflict or a write with an unknown
+/// outcome, it reads the record back and edits it again. Destruction abandons the update.
+class StreamUpdate {
+ public:
+  /// Changes stream.record and returns true, or returns false if it needs no change. It must
+  /// recognize its own earlier change. A missing key is passed with revision 0.
+  using Edit = std::function<Result<bool>(StoredStream& stream)>;
+
+  /// `known` saves the first read. `on_done` receives the record as it is stored, and may destroy
+  /// the update. After kTimeout the change may still take effect.
+  StreamUpdate(const ControlContext& context, const std::string& stream,
+               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done);
+
+ private:
+  void read_record();
+  void edit_record(StoredStream stream);
+  void retry_update(const Error& error);
+  void finish(Result<StoredStream> result);
+
+  ControlContext context_;
+  std::string key_;
+  Edit edit_;
+  Callback<StoredStream> on_done_;
+  TimePoint deadline_;
+  int failure_count_ = 0;
+  std::unique_ptr<Timer> retry_timer_;
+  Lifetime lifetime_;
+};
+
+/// Fails with kNotFound for a missing or deleted stream.
+Status check_stream_exists(const std::string& name, const StoredStream& stream);
+
+/// Returns an Edit that applies `change` to the active configuration and raises its revision, if
+/// `change` returns true. It fails with kConflict while a configuration is pending.
+StreamUpdate::Edit make_configuration_edit(const std::string& stream,
+                                           std::function<Result<bool>(Configuration&)> change);
+
+/// Returns true if the witness that reported `status` no longer needs the previous witnesses.
+bool can_prune_witnesses(const Configuration& configuration, const StreamStatus& status);
+
+}  // namespace walwitness

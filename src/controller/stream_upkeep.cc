@@ -1,0 +1,98 @@
+#include "controller/stream_upkeep.h"
+
+#include "base/logging.h"
+
+namespace walwitness {
+
+StreamUpkeep::StreamUpkeep(Supervision& supervision)
+    : supervision_(supervision),
+      edit_backoff_(supervision.times.poll_interval, 5 * supervision.times.failure_timeout,
+                    supervision.times.failure_timeout),
+      resend_backoff_(supervision.times.poll_interval, 30 * supervision.times.failure_timeout,
+                      supervision.times.failure_timeout) {}
+
+void StreamUpkeep::restart() {
+  may_addresses_differ_ = true;
+  // Whoever changed the configuration is sending it right now.
+  resend_backoff_.reset();
+  resend_backoff_.record_event(supervision_.context.loop.get_time());
+}
+
+void StreamUpkeep::review_report(const StoredStream& stream, const StreamStatus* status) {
+  const Configuration& active = stream.record.active;
+  if (!supervision_.may_act || stream.record.pending) return;
+  if (!status ||
+      std::tie(status->term, status->revision) < std::tie(active.term, active.revision)) {
+    return resend_configuration(active, {active.witness, active.primary});
+  }
+  if (can_prune_witnesses(active, *status)) {
+    Configuration edited = active;
+    edited.previous_witnesses.clear();
+    start_edit(stream, std::move(edited), "released the previous witnesses");
+  }
+  std::vector<Member> disconnected_nodes;
+  if (!status->is_primary_connected) disconnected_nodes.push_back(active.primary);
+  for (const SlotStatus& slot : status->slots) {
+    const Member* replica =
+        slot.is_connected ? nullptr : find_member(active.replicas, slot.slot.replica);
+    if (replica) disconnected_nodes.push_back(*replica);
+  }
+  if (!disconnected_nodes.empty()) resend_configuration(active, disconnected_nodes);
+}
+
+void StreamUpkeep::update_addresses(const StoredStream& stream) {
+  if (!may_addresses_differ_) return;
+  Configuration edited = stream.record.active;
+  // An activation stores the registered addresses too.
+  may_addresses_differ_ = supervision_.cluster.refresh_addresses(edited) && !stream.record.pending;
+  if (may_addresses_differ_) start_edit(stream, std::move(edited), "updated addresses");
+}
+
+void StreamUpkeep::resend_configuration(const Configuration& configuration,
+                                        const std::vector<Member>& nodes) {
+  const ControlContext& context = supervision_.context;
+  if (!supervision_.may_act || !resend_backoff_.is_ready(context.loop.get_time())) return;
+  const ConcurrencyLimit::Permit permit = supervision_.notification_limit.try_acquire();
+  if (!permit) return;
+  resend_backoff_.record_event(context.loop.get_time());
+  for (const Member& node : nodes) {
+    context.nodes.apply_configuration(node, configuration, context.options.request_timeout,
+                                      [permit, name = node.name](const Status& status) {
+                                        if (!status)
+                                          log_debug("cannot send a configuration to {}: {}", name,
+                                                    status.error());
+                                      });
+  }
+}
+
+void StreamUpkeep::start_edit(const StoredStream& stream, Configuration edited,
+                              std::string description) {
+  const ControlContext& context = supervision_.context;
+  if (!supervision_.may_act || edit_permit_ || !edit_backoff_.is_ready(context.loop.get_time())) {
+    return;
+  }
+  edit_permit_ = supervision_.edit_limit.try_acquire();
+  if (!edit_permit_) return;
+  const std::string name = edited.stream;
+  auto replace_configuration = [edited = std::move(edited)](Configuration& active) -> Result<bool> {
+    // A newer configuration, even this edit's own, is reviewed afresh.
+    if (is_newer(active, edited)) return false;
+    active = edited;
+    return true;
+  };
+  auto on_updated = [this, name, description](const Result<StoredStream>& updated) {
+    edit_permit_.reset();
+    edit_backoff_.record_event(supervision_.context.loop.get_time());
+    if (!updated) return log_debug("stream {}: cannot edit: {}", name, updated.error());
+    const Configuration& active = updated->record.active;
+    log_info("stream {}: {}; term={} revision={}", name, description, active.term, active.revision);
+    ++supervision_.statistics.edit_count;
+    supervision_.cluster.store_stream(*updated);
+    notification_ = std::make_unique<Notification>(supervision_.context, active, [] {});
+  };
+  update_ = std::make_unique<StreamUpdate>(
+      context, name, stream, make_configuration_edit(name, std::move(replace_configuration)),
+      std::move(on_updated));
+}
+
+}  // namespace walwitness

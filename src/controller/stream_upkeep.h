@@ -1,0 +1,39 @@
+#pragma once
+
+#include "controller/backoff.h"
+#include "controller/notification.h"
+#include "controller/stream_update.h"
+#include "controller/supervision.h"
+
+namespace walwitness {
+
+/// The work on one stream that needs no new term: it updates addresses, prunes previous witnesses,
+/// and sends the configuration again to members that seem to lack it.
+class StreamUpkeep {
+ public:
+  explicit StreamUpkeep(Supervision& supervision);
+
+  /// Call it when the active configuration has changed.
+  void restart();
+  /// `status` is nullptr if the host did not list the stream.
+  void review_report(const StoredStream& stream, const StreamStatus* status);
+  /// Call it if a member's NodeRecord may have changed.
+  void mark_addresses_changed() { may_addresses_differ_ = true; }
+  bool has_work() const { return may_addresses_differ_; }
+  void update_addresses(const StoredStream& stream);
+  /// Sends the configuration to `nodes`, unless that was done a short while ago.
+  void resend_configuration(const Configuration& configuration, const std::vector<Member>& nodes);
+
+ private:
+  void start_edit(const StoredStream& stream, Configuration edited, std::string description);
+
+  Supervision& supervision_;
+  bool may_addresses_differ_ = true;
+  Backoff edit_backoff_;
+  Backoff resend_backoff_;
+  ConcurrencyLimit::Permit edit_permit_;
+  std::unique_ptr<StreamUpdate> update_;
+  std::unique_ptr<Notification> notification_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "controller/cluster_state.h"
+#include "controller/concurrency_limit.h"
+#include "controller/control_context.h"
+#include "controller/controller.h"
+#include "controller/failure_detector.h"
+
+namespace walwitness {
+
+/// What a controller shares with the objects that look after one stream each.
+struct Supervision {
+  ControlContext context;
+  const ControllerOptions& options;
+  DetectionTimes times;
+  ClusterState cluster;
+  ControllerStatistics statistics;
+  ConcurrencyLimit reconfiguration_limit;
+  /// Planned moves copy log, so only a few run at once.
+  ConcurrencyLimit move_limit;
+  ConcurrencyLimit probe_limit;
+  ConcurrencyLimit edit_limit;
+  ConcurrencyLimit notification_limit;
+  /// A standby observes like the leader, and changes nothing.
+  bool may_act = false;
+};
+
+}  // namespace walwitness

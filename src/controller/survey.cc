@@ -1,0 +1,84 @@
+#include "controller/survey.h"
+
+#include <algorithm>
+
+namespace walwitness {
+
+const DatabaseStatus* Survey::find_database(const std::string& name) const {
+  const auto entry = databases.find(name);
+  return entry != databases.end() && entry->second ? &*entry->second : nullptr;
+}
+
+const StreamStatus* Survey::find_witness(const std::string& name) const {
+  const auto entry = witnesses.find(name);
+  return entry != witnesses.end() && entry->second && *entry->second ? &**entry->second : nullptr;
+}
+
+const Error* Survey::find_error(const std::string& name) const {
+  if (databases.contains(name) && !databases.at(name)) return &databases.at(name).error();
+  if (witnesses.contains(name) && !witnesses.at(name)) return &witnesses.at(name).error();
+  return nullptr;
+}
+
+std::vector<Member> list_database_nodes(const Configuration& configuration) {
+  std::vector<Member> nodes = configuration.replicas;
+  nodes.insert(nodes.begin(), configuration.primary);
+  return nodes;
+}
+
+bool is_serving(const Configuration& configuration, const Survey& survey) {
+  const DatabaseStatus* primary = survey.find_database(configuration.primary.name);
+  const StreamStatus* witness = survey.find_witness(configuration.witness.name);
+  return primary && primary->is_serving_primary && primary->term == configuration.term &&
+         primary->incarnation == configuration.primary.incarnation && witness &&
+         witness->role == WitnessRole::kServing && witness->term == configuration.term &&
+         witness->incarnation == configuration.witness.incarnation;
+}
+
+Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseStatus& node) {
+  if (!node.unusable_reason.empty()) {
+    return make_error(ErrorCode::kUnavailable, "{} is unusable: {}", node.name,
+                      node.unusable_reason);
+  }
+  if (node.system_id != configuration.system_id) {
+    return make_error(ErrorCode::kUnavailable, "{} has system_id={}, expected {}", node.name,
+                      node.system_id, configuration.system_id);
+  }
+  if (!contains_position(configuration.history, node.commit_position)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} has committed term={} lsn={}, which is not in the stream's history",
+                      node.name, node.commit_position.term, node.commit_position.lsn);
+  }
+  const bool is_on_branch = !contains_position(configuration.history, node.flush_position);
+  return is_on_branch ? node.commit_position.lsn : node.flush_position.lsn;
+}
+
+std::map<std::string, LogRange> list_log_ranges(const Configuration& configuration,
+                                                const Survey& survey) {
+  std::map<std::string, LogRange> ranges;
+  for (const auto& [name, status] : survey.databases) {
+    if (!status) continue;
+    if (const Result<Lsn> end_lsn = get_usable_end(configuration, *status)) {
+      ranges[name] = {status->start_lsn, *end_lsn};
+    }
+  }
+  for (const auto& [name, status] : survey.witnesses) {
+    if (!status || !*status) continue;
+    const StreamStatus& witness = **status;
+    // The uncommitted log of a previous witness can lie on an abandoned branch.
+    const bool is_active = name == configuration.witness.name;
+    ranges[name] = {witness.start_lsn, is_active ? witness.flush_lsn : witness.commit_lsn};
+  }
+  return ranges;
+}
+
+Lsn find_reachable_end(Lsn end_lsn, const std::map<std::string, LogRange>& ranges) {
+  std::multimap<Lsn, Lsn> ordered_ranges;
+  for (const auto& [name, range] : ranges) ordered_ranges.emplace(range.begin_lsn, range.end_lsn);
+  for (const auto& [range_begin_lsn, range_end_lsn] : ordered_ranges) {
+    if (range_begin_lsn <= end_lsn) end_lsn = std::max(end_lsn, range_end_lsn);
+  }
+  return end_lsn;
+}
+
+}  // namespace walwitness

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/status_messages.h"
+
+namespace walwitness {
+
+/// What the nodes of one stream answered before a claim. A node that has not answered is absent.
+struct Survey {
+  std::map<std::string, Result<DatabaseStatus>> databases;
+  /// The active and the previous witnesses. nullopt if the host does not hold the stream.
+  std::map<std::string, Result<std::optional<StreamStatus>>> witnesses;
+
+  /// Both return nullptr unless the node answered with a status of the stream.
+  const DatabaseStatus* find_database(const std::string& name) const;
+  const StreamStatus* find_witness(const std::string& name) const;
+  /// Returns nullptr unless the node's probe failed.
+  const Error* find_error(const std::string& name) const;
+};
+
+/// Returns the primary followed by the replicas.
+std::vector<Member> list_database_nodes(const Configuration& configuration);
+
+/// Returns true if both members answered, with their configured incarnations, that they serve.
+bool is_serving(const Configuration& configuration, const Survey& survey);
+
+/// Returns the end of the node's log that agrees with the configuration, or why that log cannot
+/// be continued.
+Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseStatus& node);
+
+/// The log that one node can supply.
+struct LogRange {
+  Lsn begin_lsn;
+  Lsn end_lsn;
+};
+
+/// Returns the log of every node that answered, by node name.
+std::map<std::string, LogRange> list_log_ranges(const Configuration& configuration,
+                                                const Survey& survey);
+
+/// Returns how far a log that ends at `end_lsn` can be extended from `ranges` without a gap.
+Lsn find_reachable_end(Lsn end_lsn, const std::map<std::string, LogRange>& ranges);
+
+}  // namespace walwitness
