@@ -36,7 +36,9 @@ Result<Identity> parse_identity(const std::optional<std::string>& common_name) {
     Identity identity{.role = role->second};
     if (identity.role == Role::kDatabase) identity.stream = take_component(remainder);
     identity.name = remainder;
-    if (validate_name("node", identity.name)) return identity;
+    const bool is_stream_valid =
+        identity.role != Role::kDatabase || validate_name("stream", identity.stream);
+    if (is_stream_valid && validate_name("node", identity.name)) return identity;
   }
   return make_error(ErrorCode::kPermissionDenied,
                     "common name '{}' is not operator:NAME, controller:NAME, witness:NAME or "

@@ -110,7 +110,9 @@ Result<Record> decode_record(std::string_view value) {
         throw std::invalid_argument("nesting is too deep");
       return true;
     });
-    if (const int version = json.at("version").get<int>(); version != kRegistryVersion) {
+    uint64_t version = 0;
+    convert_from_json(json.at("version"), version);
+    if (version != kRegistryVersion) {
       return make_error(ErrorCode::kUnsupportedVersion,
                         "registry value has version={}, expected {}", version, kRegistryVersion);
     }

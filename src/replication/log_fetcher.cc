@@ -8,6 +8,8 @@ namespace {
 constexpr uint64_t kPartBytes = 256 * kKiB;
 /// Requested bytes that are not durable yet. Sustains 160 MB/s at a round trip of 100 ms.
 constexpr uint64_t kWindowBytes = 16 * kMiB;
+/// A part that no single source holds is requested again in this many pieces.
+constexpr uint64_t kSplitCount = 64;
 
 bool is_missing_log(const Error& error) {
   switch (error.code) {
@@ -41,12 +43,17 @@ LogFetcher::LogFetcher(EventLoop& loop, LogStore& log, ReadLog range, bool is_ar
   }));
 }
 
+uint64_t LogFetcher::get_part_size(Lsn begin_lsn) const {
+  if (begin_lsn < split_end_lsn_) return std::min(split_part_bytes_, split_end_lsn_ - begin_lsn);
+  return std::min(kPartBytes, range_.end_lsn - begin_lsn);
+}
+
 void LogFetcher::request_parts() {
   while (requested_lsn_ < range_.end_lsn &&
          requested_lsn_ - log_.get_positions().flush_lsn < kWindowBytes) {
     ReadLog request = range_;
     request.begin_lsn = requested_lsn_;
-    request.end_lsn = requested_lsn_ = std::min(requested_lsn_ + kPartBytes, range_.end_lsn);
+    request.end_lsn = requested_lsn_ = requested_lsn_ + get_part_size(requested_lsn_);
     sources_[source_index_]->read_log(
         request, source_lifetime_.guard([this, begin_lsn = request.begin_lsn](Result<Bytes> data) {
           receive_part(begin_lsn, std::move(data));
@@ -70,9 +77,7 @@ void LogFetcher::receive_part(Lsn begin_lsn, Result<Bytes> data) {
   while (auto entry = received_parts_.extract(log_.get_positions().write_lsn)) {
     Result<Bytes>& part = entry.mapped();
     if (!part) return switch_source(part.error());
-    failure_count_ = 0;
-    has_transient_failure_ = false;
-    failure_messages_.clear();
+    failures_ = {};
     const Lsn end_lsn = entry.key() + part->size();
     const bool is_last = end_lsn == range_.end_lsn;
     const Result<Lsn> record_end_lsn = find_record_end(*part, end_lsn);
@@ -89,18 +94,28 @@ void LogFetcher::switch_source(const Error& error) {
   source_lifetime_.reset();
   received_parts_.clear();
   requested_lsn_ = log_.get_positions().write_lsn;
-  has_transient_failure_ |= !is_missing_log(error);
+  ++failures_.count;
+  failures_.missing_log_count += is_missing_log(error);
   if (!sources_.empty()) {
-    failure_messages_ += fmt::format("; {}: {}", sources_[source_index_]->get_name(), error);
+    failures_.messages += fmt::format("; {}: {}", sources_[source_index_]->get_name(), error);
   }
-  if (++failure_count_ >= sources_.size()) {
-    return finish(
-        make_error(has_transient_failure_ ? ErrorCode::kUnavailable : ErrorCode::kLogNotRetained,
-                   "stream {}: none of {} sources supplies the log at lsn={}{}", range_.stream,
-                   sources_.size(), requested_lsn_, failure_messages_));
+  if (failures_.count >= sources_.size() && !split_failed_part()) {
+    const bool is_final = failures_.missing_log_count == failures_.count;
+    return finish(make_error(is_final ? ErrorCode::kLogNotRetained : ErrorCode::kUnavailable,
+                             "stream {}: none of {} sources supplies the log at lsn={}{}",
+                             range_.stream, sources_.size(), requested_lsn_, failures_.messages));
   }
   source_index_ = (source_index_ + 1) % sources_.size();
   request_parts();
+}
+
+bool LogFetcher::split_failed_part() {
+  const uint64_t part_size = get_part_size(requested_lsn_);
+  if (failures_.missing_log_count < 2 || part_size == 1) return false;
+  split_end_lsn_ = requested_lsn_ + part_size;
+  split_part_bytes_ = (part_size + kSplitCount - 1) / kSplitCount;
+  failures_ = {};
+  return true;
 }
 
 void LogFetcher::finish(const Status& status) {

@@ -31,9 +31,13 @@ class LogFetcher {
 
  private:
   Result<Lsn> find_record_end(const Bytes& part, Lsn end_lsn);
+  uint64_t get_part_size(Lsn begin_lsn) const;
   void request_parts();
   void receive_part(Lsn begin_lsn, Result<Bytes> data);
   void switch_source(const Error& error);
+  /// One source can hold the start of a part and another its end. Returns false if smaller parts
+  /// cannot help.
+  bool split_failed_part();
   void finish(const Status& status);
 
   LogStore& log_;
@@ -44,9 +48,14 @@ class LogFetcher {
   std::unique_ptr<RecordScanner> scanner_;
   size_t source_index_ = 0;
   /// Failures since the last appended part.
-  size_t failure_count_ = 0;
-  bool has_transient_failure_ = false;
-  std::string failure_messages_;
+  struct {
+    size_t count = 0;
+    size_t missing_log_count = 0;
+    std::string messages;
+  } failures_;
+  /// Below split_end_lsn_, a part has split_part_bytes_.
+  Lsn split_end_lsn_;
+  uint64_t split_part_bytes_ = 0;
   Lsn requested_lsn_;
   /// Parts that arrived before an earlier one.
   std::map<Lsn, Result<Bytes>> received_parts_;

@@ -6,20 +6,33 @@
 namespace walwitness {
 namespace {
 
+/// Pipelined reads wait behind each other on a slow link, so their timeout is long.
+constexpr Duration kReadTimeout = std::chrono::seconds(30);
+constexpr Duration kFirstProbeTimeout = std::chrono::seconds(1);
+constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
+
+/// Detects a dead node early with probes: reads of an empty range, which need no disk. RpcClient
+/// fails every call if a probe times out and nothing has arrived since it was sent.
 class NativeSource final : public LogSource {
  public:
   NativeSource(EventLoop& loop, const Member& member)
-      : name_(member.name), client_(loop, member.address) {}
+      : name_(member.name), client_(loop, member.address), probe_timer_(loop.create_timer([this] {
+          if (pending_read_count_ > 0) send_probe();
+        })) {}
 
   const std::string& get_name() const override { return name_; }
 
   void read_log(const ReadLog& request, Callback<Bytes> on_done) override {
-    // A source that has answered once is alive, so later reads may wait for a slow link or disk.
-    const Duration timeout = std::chrono::seconds(has_answered_ ? 10 : 1);
-    client_.call(request, timeout,
+    ++pending_read_count_;
+    if (!probe_timer_->is_started()) {
+      probe_ = {.stream = request.stream, .system_id = request.system_id};
+      send_probe();
+    }
+    client_.call(request, kReadTimeout,
                  [this, size = request.end_lsn - request.begin_lsn,
                   on_done = std::move(on_done)](Result<ReadLogResponse> response) {
-                   has_answered_ = response.has_value();
+                   --pending_read_count_;
+                   has_answered_ |= response.has_value();
                    if (!response) return on_done(make_error(response.error()));
                    if (response->data.size() != size) {
                      return on_done(make_error(ErrorCode::kProtocolError,
@@ -31,8 +44,18 @@ class NativeSource final : public LogSource {
   }
 
  private:
+  void send_probe() {
+    probe_timer_->start(kProbeInterval);
+    client_.call(
+        probe_, has_answered_ ? kSessionTimeout : kFirstProbeTimeout,
+        [this](const Result<ReadLogResponse>& response) { has_answered_ |= response.has_value(); });
+  }
+
   std::string name_;
   RpcClient client_;
+  ReadLog probe_;
+  std::unique_ptr<Timer> probe_timer_;
+  size_t pending_read_count_ = 0;
   bool has_answered_ = false;
 };
 

@@ -27,12 +27,14 @@ class MemoryLogStore final : public LogStore {
   }
 
   void truncate(Lsn end_lsn) override {
+    ++truncation_count_;
     queue_.truncate(end_lsn);
     positions_.record_end_lsn = positions_.flush_lsn = positions_.write_lsn = end_lsn;
     positions_.commit_lsn = std::min(positions_.commit_lsn, end_lsn);
   }
 
   void reset(Lsn start_lsn) override {
+    ++truncation_count_;
     queue_ = LogQueue(start_lsn);
     positions_ = {start_lsn, start_lsn, start_lsn, start_lsn, Lsn{}};
   }
@@ -50,7 +52,12 @@ class MemoryLogStore final : public LogStore {
   }
 
   void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) override {
-    loop_.defer(lifetime_.guard([this, begin_lsn, max_bytes, on_done = std::move(on_done)] {
+    loop_.defer(lifetime_.guard([this, begin_lsn, max_bytes, truncation_count = truncation_count_,
+                                 on_done = std::move(on_done)] {
+      if (truncation_count != truncation_count_) {
+        return on_done(make_error(ErrorCode::kUnavailable,
+                                  "the log was truncated during a read at lsn={}", begin_lsn));
+      }
       if (begin_lsn < positions_.start_lsn || begin_lsn >= positions_.flush_lsn) {
         return on_done(make_error(ErrorCode::kLogNotRetained, "lsn={} is outside [{}, {})",
                                   begin_lsn, positions_.start_lsn, positions_.flush_lsn));
@@ -65,6 +72,7 @@ class MemoryLogStore final : public LogStore {
   LogQueue queue_;
   LogPositions positions_;
   std::string metadata_;
+  uint64_t truncation_count_ = 0;
   bool is_notification_pending_ = false;
   Lifetime lifetime_;
 };
