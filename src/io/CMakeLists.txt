@@ -1,1 +1,2 @@
-add_component(io DEPENDS walwitness_protocol OpenSSL::SSL PkgConfig::URING)
+add_component(io DEPENDS walwitness_protocol OpenSSL::SSL PkgConfig::URING
+              TEST_DEPENDS walwitness_environment)

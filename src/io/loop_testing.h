@@ -6,24 +6,11 @@
 #include <filesystem>
 #include <optional>
 
-#include "base/check.h"
+#include "base/result_testing.h"
 #include "walwitness/event_loop.h"
 
 /// Support for tests that use a real loop.
 namespace walwitness {
-
-/// Returns the value of a result that the test requires.
-template <typename T>
-T get_value(Result<T> result) {
-  CHECK(result.has_value(), "unexpected {}", result.error());
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
-
-/// Returns nullopt for a successful result.
-template <typename T>
-std::optional<ErrorCode> get_error_code(const Result<T>& result) {
-  return result ? std::nullopt : std::optional(result.error().code);
-}
 
 /// Runs `loop` until `condition` holds. Returns false after `timeout`.
 inline bool run_until(SystemLoop& loop, const std::function<bool()>& condition,

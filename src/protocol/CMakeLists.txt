@@ -1,1 +1,1 @@
-add_component(protocol DEPENDS walwitness_base)
+add_component(protocol DEPENDS walwitness_base TEST_DEPENDS walwitness_environment)

@@ -1,0 +1,75 @@
+#include "io/certificates.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "io/loop_testing.h"
+
+namespace walwitness {
+namespace {
+
+namespace fs = std::filesystem;
+
+class CertificatesTest : public testing::Test {
+ protected:
+  std::string read_file(std::string_view name) {
+    return (std::ostringstream() << std::ifstream(directory_.get_path(name)).rdbuf()).str();
+  }
+
+  TemporaryDirectory directory_;
+  CertificateRequest request_{directory_.get_path(), {"database:stream:node"}};
+};
+
+TEST_F(CertificatesTest, RenewalKeepsAuthorityAndPrivateKey) {
+  ASSERT_TRUE(create_certificates(request_));
+  const std::string authority = read_file("ca.crt");
+  const std::string key = read_file("database+stream+node.key");
+  const std::string certificate = read_file("database+stream+node.crt");
+  ASSERT_TRUE(create_certificates(request_));
+  EXPECT_EQ(read_file("ca.crt"), authority);
+  EXPECT_EQ(read_file("database+stream+node.key"), key);
+  EXPECT_NE(read_file("database+stream+node.crt"), certificate);
+  for (const char* name : {"ca.key", "database+stream+node.key"}) {
+    EXPECT_EQ(fs::status(directory_.get_path(name)).permissions(), fs::perms{0600});
+  }
+}
+
+TEST_F(CertificatesTest, InvalidRequestCreatesNoFile) {
+  for (const char* identity : {"ca", "etcd:", "witness:../a", "database:../a:b", "admin:a"}) {
+    EXPECT_EQ(get_error_code(create_certificates({directory_.get_path(), {"etcd:a", identity}})),
+              ErrorCode::kInvalidArgument)
+        << identity;
+  }
+  for (const char* host : {"", "localhost:1", "a,IP:127.0.0.1", "[::1]"}) {
+    request_.hosts = {host};
+    EXPECT_EQ(get_error_code(create_certificates(request_)), ErrorCode::kInvalidArgument) << host;
+  }
+  EXPECT_TRUE(fs::is_empty(directory_.get_path()));
+}
+
+TEST_F(CertificatesTest, NeverReplacesAuthorityWhoseKeyIsWrongOrMissing) {
+  ASSERT_TRUE(create_certificates(request_));
+  const std::string authority = read_file("ca.crt");
+  fs::rename(directory_.get_path("database+stream+node.key"), directory_.get_path("ca.key"));
+  EXPECT_THAT(create_certificates(request_).error().message, testing::HasSubstr("not the key of"));
+  fs::remove(directory_.get_path("ca.key"));
+  EXPECT_THAT(create_certificates(request_).error().message, testing::HasSubstr("ca.key"));
+  EXPECT_EQ(read_file("ca.crt"), authority);
+}
+
+TEST_F(CertificatesTest, LoadsFilesWithCrlfAndByteOrderMark) {
+  ASSERT_TRUE(create_certificates(request_));
+  for (const char* name : {"ca.crt", "database+stream+node.crt", "database+stream+node.key"}) {
+    std::istringstream lines(read_file(name));
+    std::ofstream file(directory_.get_path(name));
+    file << "\xef\xbb\xbf";
+    for (std::string line; std::getline(lines, line);) file << line << "\r\n";
+  }
+  EXPECT_TRUE(
+      load_tls_context(get_certificate_files(directory_.get_path(), request_.identities[0])));
+}
+
+}  // namespace
+}  // namespace walwitness

@@ -1,0 +1,171 @@
+#include "io/tls.h"
+
+#include <gmock/gmock.h>
+
+#include "io/connection_testing.h"
+#include "io/tls_context.h"
+
+namespace walwitness {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+namespace fs = std::filesystem;
+
+class TlsTest : public testing::Test {
+ protected:
+  /// Connects client_ and server_ without TLS.
+  void connect_plain() {
+    client_ = {};
+    server_ = {};
+    const auto listener = get_value(loop_->get_network().listen(
+        "127.0.0.1:0", [this](auto connection) { server_.attach(std::move(connection)); }));
+    client_.attach(loop_->get_network().connect(listener->get_address()));
+    ASSERT_TRUE(run_until(*loop_, [&] { return server_.connection != nullptr; }));
+  }
+  void upgrade(Endpoint& endpoint, const TlsContext& context, const TlsOptions& options = {}) {
+    endpoint.received.clear();
+    endpoint.attach(start_tls(*loop_, std::move(endpoint.connection), context, options));
+  }
+
+  /// Returns true if data flows both ways. Otherwise both sides have an error.
+  bool exchange_data(const TlsContext& client_context,
+                     const std::string& server_host = "localhost") {
+    connect_plain();
+    upgrade(server_, *server_context_);
+    upgrade(client_, client_context,
+            {.role = TlsOptions::Role::kClient, .server_host = server_host});
+    client_.connection->send_copy("request");
+    server_.connection->send_copy("response");
+    EXPECT_TRUE(run_until(*loop_, [&] {
+      return (client_.error && server_.error) ||
+             (server_.received == "request" && client_.received == "response");
+    }));
+    return !client_.error;
+  }
+
+  void expect_rejection(const Endpoint& rejecting_side, const std::string& reason) {
+    ASSERT_TRUE(client_.error && server_.error);
+    EXPECT_EQ(client_.error->code, ErrorCode::kPermissionDenied) << client_.error->message;
+    EXPECT_EQ(server_.error->code, ErrorCode::kPermissionDenied) << server_.error->message;
+    EXPECT_THAT(rejecting_side.error->message, HasSubstr(reason));
+    EXPECT_EQ(client_.received + server_.received, "");
+  }
+
+  /// Runs a client that has no certificate, and sends "request" if the handshake succeeds.
+  void run_anonymous_client(bool require_client_certificate);
+
+  TestCertificates certificates_;
+  TlsFiles server_files_ = certificates_.create_files("witness:server");
+  std::shared_ptr<TlsContext> server_context_ = get_value(load_tls_context(server_files_));
+  std::shared_ptr<TlsContext> client_context_ = certificates_.load_context("database:stream:node");
+  std::unique_ptr<SystemLoop> loop_ = get_value(create_system_loop());
+  Endpoint client_;
+  Endpoint server_;
+};
+
+void TlsTest::run_anonymous_client(bool require_client_certificate) {
+  connect_plain();
+  upgrade(server_, *server_context_, {.require_client_certificate = require_client_certificate});
+  const SslPointer ssl = client_context_->create_session();
+  SSL_certs_clear(ssl.get());
+  BIO* input = BIO_new(BIO_s_mem());
+  BIO* output = BIO_new(BIO_s_mem());
+  SSL_set_bio(ssl.get(), input, output);
+  SSL_set_connect_state(ssl.get());
+  bool has_sent = false;
+  ASSERT_TRUE(run_until(*loop_, [&] {
+    BIO_write(input, client_.received.data(), client_.received.size());
+    client_.received.clear();
+    has_sent = has_sent || SSL_write(ssl.get(), "request", 7) > 0;
+    std::string ciphertext(BIO_ctrl_pending(output), '\0');
+    BIO_read(output, ciphertext.data(), ciphertext.size());
+    client_.connection->send_copy(ciphertext);
+    return server_.error || !server_.received.empty();
+  }));
+  EXPECT_STREQ(SSL_get_cipher_name(ssl.get()), "TLS_AES_128_GCM_SHA256");
+}
+
+TEST_F(TlsTest, ReportsVerifiedNamesOfBothPeers) {
+  ASSERT_TRUE(exchange_data(*client_context_, "::1"));
+  EXPECT_EQ(client_.connection->get_peer_name(), "witness:server");
+  EXPECT_EQ(server_.connection->get_peer_name(), "database:stream:node");
+}
+
+TEST_F(TlsTest, ClientRejectsServerWithoutItsHostName) {
+  server_context_ =
+      get_value(load_tls_context(certificates_.create_files("witness:a", {"a.test"})));
+  EXPECT_TRUE(exchange_data(*client_context_, "a.test"));
+  for (const char* host : {"localhost", "127.0.0.1", "witness:a"}) {
+    EXPECT_FALSE(exchange_data(*client_context_, host));
+    expect_rejection(client_, "mismatch");
+  }
+}
+
+TEST_F(TlsTest, EachSideRejectsCertificateOfAnotherAuthority) {
+  TestCertificates other_certificates;
+  TlsFiles files = other_certificates.create_files("operator:other");
+  files.ca_file = server_files_.ca_file;
+  const std::shared_ptr<TlsContext> other_context = get_value(load_tls_context(files));
+  EXPECT_FALSE(exchange_data(*other_context));
+  expect_rejection(server_, "certificate verify failed");
+  server_context_ = other_context;
+  EXPECT_FALSE(exchange_data(*client_context_));
+  expect_rejection(client_, "certificate verify failed");
+}
+
+TEST_F(TlsTest, ServerRejectsExpiredCertificate) {
+  const std::string directory = fs::path(server_files_.ca_file).parent_path();
+  get_value(create_certificates({directory, {"operator:old"}, {}, /*validity_days=*/-1}));
+  EXPECT_FALSE(exchange_data(
+      *get_value(load_tls_context(get_certificate_files(directory, "operator:old")))));
+  expect_rejection(server_, "expired");
+}
+
+TEST_F(TlsTest, ClientCertificateIsRequiredUnlessOptional) {
+  run_anonymous_client(true);
+  ASSERT_TRUE(server_.error);
+  EXPECT_EQ(server_.error->code, ErrorCode::kPermissionDenied);
+  EXPECT_EQ(server_.received, "");
+  run_anonymous_client(false);
+  EXPECT_EQ(server_.received, "request");
+  EXPECT_EQ(server_.connection->get_peer_name(), std::nullopt);
+}
+
+TEST_F(TlsTest, ServerRejectsPlaintextClient) {
+  connect_plain();
+  upgrade(server_, *server_context_);
+  client_.connection->send_copy("WW plaintext frame of twenty bytes");
+  ASSERT_TRUE(run_until(*loop_, [&] { return server_.error.has_value(); }));
+  EXPECT_EQ(server_.error->code, ErrorCode::kPermissionDenied);
+  EXPECT_EQ(server_.received, "");
+}
+
+TEST_F(TlsTest, HandshakeTimesOutAfterQueuedPlaintextWasSent) {
+  connect_plain();
+  server_.connection->send_copy("S");
+  upgrade(server_, *server_context_, {.handshake_timeout = 20ms});
+  ASSERT_TRUE(run_until(*loop_, [&] { return server_.error && client_.received == "S"; }));
+  EXPECT_THAT(server_.error->message, HasSubstr("did not finish within 20ms"));
+}
+
+TEST_F(TlsTest, ReloadAffectsOnlyNewConnectionsAndKeepsCertificatesOnError) {
+  ASSERT_TRUE(exchange_data(*client_context_));
+  const TlsFiles new_files = certificates_.create_files("witness:new");
+  fs::rename(new_files.certificate_file, server_files_.certificate_file);
+  const Status mismatch = reload_tls_context(*server_context_);
+  ASSERT_EQ(get_error_code(mismatch), ErrorCode::kInvalidArgument);
+  EXPECT_THAT(mismatch.error().message, HasSubstr(server_files_.key_file));
+  ASSERT_TRUE(exchange_data(*client_context_));
+
+  fs::rename(new_files.key_file, server_files_.key_file);
+  ASSERT_TRUE(reload_tls_context(*server_context_));
+  server_.connection->send_copy("!");
+  ASSERT_TRUE(run_until(*loop_, [&] { return client_.received == "response!"; }));
+  EXPECT_EQ(client_.connection->get_peer_name(), "witness:server");
+  ASSERT_TRUE(exchange_data(*client_context_));
+  EXPECT_EQ(client_.connection->get_peer_name(), "witness:new");
+}
+
+}  // namespace
+}  // namespace walwitness

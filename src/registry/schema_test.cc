@@ -1,0 +1,91 @@
+#include "registry/schema.h"
+
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "base/result_testing.h"
+#include "tests/environment/world.h"
+
+namespace walwitness {
+namespace {
+
+using namespace std::chrono_literals;
+
+StreamRecord make_stream_record() {
+  return {.active = {.stream = "stream",
+                     .database = DatabaseKind::kPostgres,
+                     .system_id = SystemId{UINT64_MAX},
+                     .term = Term{3},
+                     .primary = {"primary", "host:1", Incarnation{UINT64_MAX - 1}},
+                     .witness = {"witness", "[::1]:2", Incarnation{5}},
+                     .replicas = {{"east"}, {"west"}},
+                     .history = {{Term{1}, Lsn{}}, {Term{3}, Lsn{100}}},
+                     .require_replica = false,
+                     .settings = {{"key", "\"quoted\"\n"}}},
+          .claimed_term = Term{4},
+          .pending = PendingConfiguration{"east", "witness", "cause", 9}};
+}
+
+template <typename Record>
+void expect_round_trip(const Record& record) {
+  EXPECT_EQ(encode_struct(get_value(decode_record<Record>(encode_record(record)))),
+            encode_struct(record));
+}
+
+TEST(SchemaTest, RoundTripsEveryRecordType) {
+  expect_round_trip(make_stream_record());
+  expect_round_trip(NodeRecord{"node", NodeKind::kDatabase, "zone", "a:1", "a:2", "stream", 7});
+  expect_round_trip(ShutdownRecord{{{Incarnation{UINT64_MAX}, 2}, {Incarnation{3}, 0}}});
+  expect_round_trip(DrainRecord{"host"});
+  expect_round_trip(LeaderRecord{"controller"});
+}
+
+TEST(SchemaTest, IgnoresUnknownFieldsAndDefaultsMissingOnes) {
+  const NodeRecord node = get_value(decode_record<NodeRecord>(
+      "\xef\xbb\xbf{\"version\": 1,\r\n\"name\": \"a\", \"future\": [1]}"));
+  EXPECT_EQ(node.name, "a");
+  EXPECT_EQ(node.kind, NodeKind::kWitness);
+}
+
+TEST(SchemaTest, RejectsMalformedValues) {
+  for (const std::string& value : std::vector<std::string>{
+           "", "[]", "{}", R"({"version":true})", R"({"version":1.5})", R"({"version":1,"name":1})",
+           R"({"version":1,"kind":"other"})", R"({"version":1,"max_stream_count":-1})",
+           R"({"version":1,"max_stream_count":1e30})", std::string(100'000, '[')}) {
+    EXPECT_EQ(get_error_code(decode_record<NodeRecord>(value)), ErrorCode::kCorruption)
+        << value.substr(0, 50);
+  }
+  for (const char* value : {R"({"version":2})", R"({"version":4294967297})"}) {
+    EXPECT_EQ(get_error_code(decode_record<NodeRecord>(value)), ErrorCode::kUnsupportedVersion);
+  }
+}
+
+TEST(SchemaTest, RejectsInvalidConfigurations) {
+  const std::function<void(Configuration&)> edits[] = {
+      [](Configuration& edited) { edited.stream = "../stream"; },
+      [](Configuration& edited) { edited.witness = {}; },
+      [](Configuration& edited) { edited.replicas.push_back(edited.primary); },
+      [](Configuration& edited) { edited.history.pop_back(); },
+      [](Configuration& edited) { edited.history.front().start_lsn = Lsn{100}; }};
+  for (const auto& edit : edits) {
+    StreamRecord record = make_stream_record();
+    edit(record.active);
+    const std::string value = encode_record(record);
+    EXPECT_EQ(get_error_code(decode_record<StreamRecord>(value)), ErrorCode::kInvalidArgument)
+        << value;
+  }
+}
+
+TEST(SchemaTest, RegistrationRetriesUntilTheRegistryIsAvailable) {
+  simulation::World world;
+  simulation::Process& process = world.add_machine("host").start_process();
+  world.get_registry_server().set_available(false);
+  const NodeRegistration registration(process.get_loop(), process.get_registry(), {.name = "node"});
+  world.run_for(5s);
+  EXPECT_FALSE(registration.is_registered());
+  world.get_registry_server().set_available(true);
+  EXPECT_TRUE(world.run_until([&] { return registration.is_registered(); }));
+}
+
+}  // namespace
+}  // namespace walwitness
