@@ -63,7 +63,9 @@ void append_posting(Random& random, uint64_t timestamp_us, std::string& output) 
 }  // namespace
 
 PayloadPool::PayloadPool(const Group& group, uint64_t seed)
-    : sizes_(group.sizes), size_choice_(list_weights(group.sizes)) {
+    : sizes_(group.sizes),
+      size_choice_(list_weights(group.sizes)),
+      stride_(std::ranges::max(sizes_, {}, &SizeClass::weight).byte_count | 1) {
   const uint64_t pool_size =
       kOffsetRange + std::ranges::max(sizes_, {}, &SizeClass::byte_count).byte_count;
   Random random(seed);
@@ -79,7 +81,7 @@ PayloadPool::PayloadPool(const Group& group, uint64_t seed)
 
 std::string_view PayloadPool::get_payload(uint64_t stream_seed, uint64_t record_index) const {
   Random random(stream_seed + record_index);
-  const uint64_t offset = random.draw_below(kOffsetRange);
+  const uint64_t offset = (stream_seed + record_index * stride_) % kOffsetRange;
   return std::string_view(pool_).substr(offset, sizes_[size_choice_.draw_index(random)].byte_count);
 }
 

@@ -19,6 +19,8 @@ class PayloadPool {
  private:
   std::vector<SizeClass> sizes_;
   WeightedChoice size_choice_;
+  /// Distance between consecutive records. Sequential access suits the hardware prefetcher.
+  uint64_t stride_;
   std::string pool_;
 };
 
