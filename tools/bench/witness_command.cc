@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/logging.h"
 #include "program/runtime.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/witness_benchmark.h"
@@ -197,6 +198,8 @@ void add_witness_command(CLI::App& program) {
   CLI::App& command = *program.add_subcommand(
       "witness", "Drive one log host through the client library, and verify what replicas receive");
   const auto options = std::make_shared<WitnessOptions>();
+  // Every session would warn about each restart of the witness.
+  command.preparse_callback([](size_t) { set_log_level(LogLevel::kError); });
   add_load_options(command, *options);
   add_host_options(command, *options);
   add_replica_options(command, *options);
