@@ -125,6 +125,8 @@ void Disk::release_process(const Process& process) {
     const auto current = entry++;
     if (current->second.process != &process) continue;
     if (random_.draw_bool(0.75)) {
+      // The kill can arrive between the data transfer and the cache flush of O_DSYNC.
+      current->second.is_direct &= random_.draw_bool();
       std::ignore = finish_write(current->first);
     } else {
       pending_writes_.erase(current);

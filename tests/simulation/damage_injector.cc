@@ -1,0 +1,168 @@
+#include "tests/simulation/damage_injector.h"
+
+#include <algorithm>
+
+namespace walwitness::simulation {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(200);
+constexpr double kImageProbability = 0.05;
+
+}  // namespace
+
+DamageInjector::DamageInjector(Cluster& cluster, OperatorConsole& console)
+    : cluster_(cluster), world_(cluster.get_world()), console_(console) {
+  world_.schedule(kPollInterval, [this] { poll_cluster(); });
+}
+
+bool DamageInjector::begin_damage(Node& node, const std::string& fault) {
+  if (damaged_node_ != nullptr) return false;
+  if (node.type == NodeType::kDatabase) {
+    // Before the first commit no replica has a copy, and the opt-out waives the second copy.
+    if (!node.stream->last_commit_time || !node.stream->require_replica) return false;
+  } else if (node.type != NodeType::kWitness) {
+    return false;
+  }
+  cluster_.get_report().add_trace("damage: {} {}", fault, node.get_name());
+  cluster_.get_report().add_count("damage: " + fault);
+  damaged_node_ = &node;
+  node.damage_time = TimePoint::max();
+  exposure_time_.reset();
+  repair_lsns_.clear();
+  return true;
+}
+
+void DamageInjector::restart_after(Node& node, Duration delay) {
+  world_.schedule(delay, [this, &node] {
+    cluster_.get_report().add_trace("damage: restart {}", node.get_name());
+    node.machine.get_disk().options.read_error_probability = 0;
+    if (world_.get_random().draw_bool()) node.machine.lose_power();
+    node.process->crash();
+    exposure_time_ = world_.get_time();
+  });
+}
+
+void DamageInjector::flip_bit(Node& node, Duration duration) {
+  Disk& disk = node.machine.get_disk();
+  std::vector<std::pair<std::string, uint64_t>> offsets;
+  Random& random = world_.get_random();
+  // Most of a page is padding, so the choice is among the bytes that are not zero.
+  for (const std::string& path : disk.list_files()) {
+    const std::string content = disk.read_file(path);
+    for (int attempt = 0; attempt < 20 && !content.empty(); ++attempt) {
+      const size_t offset = content.find_first_not_of('\0', random.draw_below(content.size()));
+      if (offset == std::string::npos) continue;
+      offsets.emplace_back(path, std::min(content.size() - 1, offset + random.draw_below(200)));
+    }
+  }
+  if (offsets.empty() || !begin_damage(node, "bit flip")) return;
+  for (int count = random.draw_element({1, 1, 4, 30}); count > 0; --count) {
+    const auto [path, offset] = random.draw_element(offsets);
+    cluster_.get_report().add_trace("damage: {} offset={}", path, offset);
+    disk.flip_bit(path, offset, random.draw_below(8));
+  }
+  restart_after(node, duration);
+}
+
+void DamageInjector::delete_file(Node& node, Duration duration) {
+  const std::vector<std::string> paths = node.machine.get_disk().list_files();
+  if (paths.empty() || !begin_damage(node, "file deletion")) return;
+  const std::string path = world_.get_random().draw_element(paths);
+  cluster_.get_report().add_trace("damage: {}", path);
+  // Commits into a file that a running process holds open are not durable, which no node can know.
+  node.process->crash();
+  node.machine.get_disk().delete_file(path);
+  node.restart_time = world_.get_time() + duration;
+  restart_after(node, {});
+}
+
+void DamageInjector::fail_reads(Node& node, Duration duration) {
+  if (!begin_damage(node, "read errors")) return;
+  Random& random = world_.get_random();
+  node.machine.get_disk().options.read_error_probability = random.draw_element({0.05, 0.5, 1.0});
+  if (random.draw_bool()) node.process->crash();
+  restart_after(node, duration);
+}
+
+void DamageInjector::restore_old_disk(Node& node, Duration duration) {
+  const auto image = old_images_.find(node.get_name());
+  if (image == old_images_.end() || !begin_damage(node, "old disk")) return;
+  replace_disk(node, image->second, duration);
+}
+
+void DamageInjector::erase_disk(Node& node, Duration duration) {
+  if (begin_damage(node, "empty disk")) replace_disk(node, {}, duration);
+}
+
+void DamageInjector::replace_disk(Node& node, DiskImage image, Duration downtime) {
+  Random& random = world_.get_random();
+  const bool is_stop_clean = random.draw_bool(0.3);
+  if (is_stop_clean) cluster_.stop_node(node, [] {});
+  const Duration delay = is_stop_clean ? std::chrono::milliseconds(50) : Duration{};
+  node.restart_time = world_.get_time() + delay + downtime;
+  world_.schedule(delay, [this, &node, &random, image = std::move(image)] {
+    if (random.draw_bool()) node.machine.lose_power();
+    node.process->crash();
+    node.machine.get_disk().restore_image(image);
+    exposure_time_ = world_.get_time();
+  });
+}
+
+void DamageInjector::destroy_machine(Node& node, Duration) {
+  if (!begin_damage(node, "machine loss")) return;
+  is_machine_lost_ = true;
+  node.restart_time = TimePoint::max();
+  node.machine.lose_power();
+  node.machine.get_disk().restore_image({});
+}
+
+void DamageInjector::replace_lost_machine() {
+  if (std::exchange(is_machine_lost_, false)) damaged_node_->restart_time = {};
+}
+
+void DamageInjector::resync_replica(Node& node, Duration) {
+  if (node.type != NodeType::kDatabase || node.stream->is_retired ||
+      find_member(node.stream->record.active.replicas, node.get_name()) == nullptr ||
+      !begin_damage(node, "resync")) {
+    return;
+  }
+  // After a failure the request may still arrive, so the damage never ends.
+  console_.resync_replica(node, [this] { exposure_time_ = world_.get_time(); });
+}
+
+void DamageInjector::poll_cluster() {
+  world_.schedule(kPollInterval, [this] { poll_cluster(); });
+  for (const Node& node : cluster_.get_nodes()) {
+    const bool is_due = world_.get_random().draw_bool(
+        old_images_.contains(node.get_name()) ? kImageProbability : 4 * kImageProbability);
+    if (is_due && &node != damaged_node_) {
+      old_images_[node.get_name()] = node.machine.get_disk().copy_image();
+    }
+  }
+  if (damaged_node_ == nullptr || !is_repaired()) return;
+  cluster_.get_report().add_trace("damage: repaired");
+  cluster_.get_report().add_count("damage: repaired");
+  std::exchange(damaged_node_, nullptr)->damage_time = world_.get_time();
+}
+
+bool DamageInjector::is_repaired() {
+  if (!exposure_time_ || !damaged_node_->is_running()) return false;
+  bool is_repaired = true;
+  for (const Stream* stream : cluster_.list_live_streams()) {
+    if (stream->last_commit_time <= exposure_time_) return false;
+    for (const Node* node : cluster_.list_members(*stream)) {
+      if (node->get_database() == nullptr) return false;
+      const DatabaseNodeStatus status = node->get_database()->get_status();
+      if (status.role == NodeRole::kLoading || status.term != stream->record.active.term) {
+        return false;
+      }
+      // The primary is the first member.
+      const Lsn repair_lsn =
+          repair_lsns_.try_emplace(stream->name, status.applied_lsn).first->second;
+      is_repaired &= status.applied_lsn > repair_lsn;
+    }
+  }
+  return is_repaired;
+}
+
+}  // namespace walwitness::simulation

@@ -1,0 +1,186 @@
+// The part of FaultInjector that defines the fault kinds.
+#include "tests/simulation/fault_injector.h"
+
+namespace walwitness::simulation {
+
+using namespace std::chrono_literals;
+
+std::vector<FaultInjector::Fault> FaultInjector::list_process_faults() {
+  return {
+      {"crash", 3, [this](Node& node, Duration duration) { kill_node(node, duration, false); }},
+      {"power loss", 3, [this](Node& node, Duration duration) { kill_node(node, duration, true); }},
+      {"zone power loss", 1,
+       [this](Node& node, Duration duration) {
+         for (Node& other : cluster_.get_nodes()) {
+           if (other.zone_index != node.zone_index) continue;
+           kill_node(other, random_.draw_duration({{}, duration}), true);
+         }
+       }},
+      {"crash in a disk operation", 3,
+       [this](Node& node, Duration duration) {
+         Disk& disk = node.machine.get_disk();
+         // A crash first aims the trigger at recovery.
+         if (random_.draw_bool(0.3)) kill_node(node, {}, random_.draw_bool());
+         disk.set_mutation_trigger(random_.draw_below(12), [this, &node, duration] {
+           cluster_.get_report().add_trace("fault: {} fails in a disk operation", node.get_name());
+           kill_node(node, duration, random_.draw_bool(0.7));
+         });
+         schedule_undo(1min, [&disk] { disk.set_mutation_trigger(0, {}); });
+       }},
+      {"clean restart", 2,
+       [this](Node& node, Duration duration) {
+         cluster_.stop_node(node, [this, &node, duration] {
+           if (is_active_) kill_node(node, duration, random_.draw_bool());
+         });
+       }},
+      {"pause", 3,
+       [this](Node& node, Duration duration) {
+         if (node.type == NodeType::kOperator) console_.pause_commands(duration);
+         node.process->pause();
+         schedule_undo(duration, [process = node.process] { process->resume(); });
+       }},
+  };
+}
+
+std::vector<FaultInjector::Fault> FaultInjector::list_network_faults() {
+  return {
+      {"partition", 2,
+       [this](Node& node, Duration duration) {
+         const Node& peer = draw_peer(node);
+         block_link(node, peer, duration);
+         block_link(peer, node, duration);
+       }},
+      {"one-way partition", 2,
+       [this](Node& node, Duration duration) { block_link(node, draw_peer(node), duration); }},
+      {"isolation", 3,
+       [this](Node& node, Duration duration) {
+         // The node, and possibly one peer, can reach only each other and the clients.
+         const Node& peer = random_.draw_bool() ? node : draw_peer(node);
+         for (const Node* isolated : std::array<const Node*, 2>{&node, &peer}) {
+           for (const Node& other : cluster_.get_nodes()) {
+             if (&other == &node || &other == &peer) continue;
+             block_link(*isolated, other, duration);
+             block_link(other, *isolated, duration);
+           }
+           RegistryServer& registry = world_.get_registry_server();
+           registry.set_partitioned(isolated->machine, true);
+           schedule_undo(duration, [&registry, isolated] {
+             registry.set_partitioned(isolated->machine, false);
+           });
+         }
+       }},
+      {"connection reset", 1,
+       [this](Node& node, Duration) {
+         world_.get_fabric().reset_connections(node.machine, draw_peer(node).machine);
+       }},
+  };
+}
+
+std::vector<FaultInjector::Fault> FaultInjector::list_disk_faults() {
+  return {
+      {"write errors", 2,
+       [this](Node& node, Duration duration) {
+         Disk& disk = node.machine.get_disk();
+         disk.options.write_error_probability = random_.draw_element({0.02, 0.3, 1.0});
+         schedule_undo(duration, [this, &node, &disk, count = disk.counters.injected_error_count] {
+           disk.options.write_error_probability = 0;
+           // A witness does not use a failed device again until the operator restarts it.
+           if (node.type == NodeType::kWitness && disk.counters.injected_error_count > count) {
+             kill_node(node, {}, random_.draw_bool(0.3));
+           }
+         });
+       }},
+      {"full disk", 2,
+       [this](Node& node, Duration duration) {
+         Disk& disk = node.machine.get_disk();
+         disk.options.capacity_bytes = disk.get_used_bytes() + random_.draw_below(32 * kKiB);
+         schedule_undo(duration,
+                       [&disk] { disk.options.capacity_bytes = DiskOptions().capacity_bytes; });
+       }},
+      {"slow disk", 2,
+       [this](Node& node, Duration duration) {
+         Disk& disk = node.machine.get_disk();
+         disk.options.latency = {5ms, random_.draw_element({50ms, 1500ms})};
+         schedule_undo(duration, [this, &disk] {
+           disk.options.latency = cluster_.get_scenario().disk_latency;
+         });
+       }},
+  };
+}
+
+std::vector<FaultInjector::Fault> FaultInjector::list_registry_faults() {
+  RegistryServer& registry = world_.get_registry_server();
+  return {
+      {"registry outage", 1,
+       [&](Node&, Duration duration) {
+         registry.set_available(false);
+         schedule_undo(duration, [&] { registry.set_available(true); });
+       }},
+      {"registry partition", 1,
+       [&](Node& node, Duration duration) {
+         registry.set_partitioned(node.machine, true);
+         schedule_undo(duration, [&] { registry.set_partitioned(node.machine, false); });
+       }},
+      {"registry errors", 1,
+       [&](Node&, Duration duration) {
+         registry.options.failure_probability = random_.draw_element({0.1, 0.5});
+         schedule_undo(duration, [&] { registry.options.failure_probability = 0; });
+       }},
+      {"delayed watches", 1,
+       [&](Node&, Duration duration) {
+         registry.options.watch_delay = {{}, duration};
+         schedule_undo(2 * duration, [&] { registry.options.watch_delay = {}; });
+       }},
+      {"lease expiry", 1, [&](Node&, Duration) { registry.expire_leases(); }},
+  };
+}
+
+std::vector<FaultInjector::Fault> FaultInjector::list_damage_faults() {
+  return {
+      {"bit flip", 2, std::bind_front(&DamageInjector::flip_bit, &damage_)},
+      {"file deletion", 2, std::bind_front(&DamageInjector::delete_file, &damage_)},
+      {"read errors", 1, std::bind_front(&DamageInjector::fail_reads, &damage_)},
+      {"old disk", 3, std::bind_front(&DamageInjector::restore_old_disk, &damage_)},
+      {"empty disk", 2, std::bind_front(&DamageInjector::erase_disk, &damage_)},
+      {"machine loss", 1, std::bind_front(&DamageInjector::destroy_machine, &damage_)},
+      {"resync", 1, std::bind_front(&DamageInjector::resync_replica, &damage_)},
+  };
+}
+
+std::vector<FaultInjector::Fault> FaultInjector::list_operator_commands() {
+  const auto for_stream = [this](std::function<void(Stream&)> run_command) {
+    return [this, run_command = std::move(run_command)](Node& node, Duration) {
+      if (Stream* stream = draw_stream(node)) run_command(*stream);
+    };
+  };
+  const auto draw_host = [this] {
+    return random_.draw_element(cluster_.list_nodes(NodeType::kWitness));
+  };
+  return {
+      {"promote", 3, for_stream([this](const Stream& stream) {
+         const Node* target = random_.draw_element(stream.nodes);
+         console_.promote({stream.name, random_.draw_bool() ? target->get_name() : ""});
+       })},
+      {"move", 3, for_stream([this, draw_host](const Stream& stream) {
+         console_.move_stream(stream, *draw_host());
+       })},
+      {"drain", 1,
+       [this, draw_host](Node&, Duration duration) {
+         console_.drain_host(*draw_host());
+         schedule_undo(duration, [this] { console_.cancel_commands(); });
+       }},
+      {"replica change", 2, for_stream([this](const Stream& stream) {
+         console_.toggle_replica(*random_.draw_element(stream.nodes));
+       })},
+      {"cap change", 1, for_stream([this](const Stream& stream) {
+         console_.set_retention_cap(stream, draw_retention_cap(random_));
+       })},
+      {"stream re-creation", 1, for_stream([this](Stream& stream) {
+         if (cluster_.get_streams().size() <= cluster_.get_scenario().stream_count) {
+           console_.recreate_stream(stream);
+         }
+       })},
+  };
+}
+
+}  // namespace walwitness::simulation

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "tests/simulation/damage_injector.h"
+
+namespace walwitness::simulation {
+
+/// Injects a random subset of the fault kinds, at random times and at the steps of reconfigurations
+/// and resyncs. Any number of faults that destroy no durable data can overlap.
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, OperatorConsole& console, DamageInjector& damage);
+
+  void start();
+  /// Injects nothing more, and ends every fault except the loss of a machine.
+  void heal();
+  /// May inject a fault at one of the two nodes of a step.
+  void handle_step(Node& source, Node& target);
+
+ private:
+  struct Fault {
+    std::string name;
+    /// Relative frequency among the enabled faults.
+    size_t weight;
+    std::function<void(Node& node, Duration duration)> inject;
+  };
+
+  std::vector<Fault> list_process_faults();
+  std::vector<Fault> list_network_faults();
+  std::vector<Fault> list_disk_faults();
+  std::vector<Fault> list_registry_faults();
+  std::vector<Fault> list_damage_faults();
+  std::vector<Fault> list_operator_commands();
+
+  void inject_periodically();
+  void inject_fault(Node& node);
+  /// Prefers primaries and their witnesses.
+  Node& draw_node();
+  Node& draw_peer(const Node& node);
+  /// Returns an active stream that uses `node` if there is one, another one, or nullptr.
+  Stream* draw_stream(const Node& node);
+  void kill_node(Node& node, Duration downtime, bool is_power_lost);
+  void delay_restart(Node& node, Duration downtime);
+  void block_link(const Node& source, const Node& target, Duration duration);
+  /// Runs `undo` after `duration`, or in `heal` if that is earlier.
+  void schedule_undo(Duration duration, Task undo);
+
+  Cluster& cluster_;
+  World& world_;
+  Random& random_;
+  OperatorConsole& console_;
+  DamageInjector& damage_;
+  std::vector<Fault> faults_;
+  bool is_active_ = false;
+  std::map<uint64_t, Task> undo_tasks_;
+  uint64_t next_undo_id_ = 0;
+};
+
+}  // namespace walwitness::simulation

@@ -1,0 +1,198 @@
+#include "tests/simulation/log_oracle.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "tests/simulation/durable_log.h"
+
+namespace walwitness::simulation {
+namespace {
+
+/// Share of the replies after which both disks are recovered in a copy.
+constexpr double kDurabilityCheckProbability = 0.01;
+
+bool has_active_slot(const std::vector<Slot>& slots) {
+  return std::ranges::count(slots, SlotState::kActive, &Slot::state) > 0;
+}
+
+}  // namespace
+
+LogOracle::LogOracle(Cluster& cluster) : cluster_(cluster), report_(cluster.get_report()) {
+  cluster.get_world().get_registry_server().on_change =
+      std::bind_front(&LogOracle::observe_registry_change, this);
+}
+
+void LogOracle::observe_registry_change(const RegistryEntry& entry) {
+  report_.add_trace("registry: {} = {}", entry.key, entry.value);
+  if (!entry.key.starts_with(kStreamKeyPrefix)) return;
+  const Result<StreamRecord> record = decode_record<StreamRecord>(entry.value);
+  if (!record) return report_.add_violation("invalid_record", "{}", record.error());
+  // A name's earlier streams have tombstones, and the next one is added after the tombstone.
+  Stream& stream = *std::ranges::find_if(cluster_.get_streams(), [&](const Stream& candidate) {
+    return kStreamKeyPrefix + candidate.name == entry.key && !candidate.record.is_deleted;
+  });
+  const StreamRecord& previous = stream.record;
+  if (record->is_deleted) {
+    stream.record.is_deleted = true;
+    return;
+  }
+  if (record->claimed_term < previous.claimed_term || is_newer(previous.active, record->active)) {
+    report_.add_violation("registry_rollback", "{} went from term={} to {}, claimed_term={} to {}",
+                          stream.name, previous.active.term, record->active.term,
+                          previous.claimed_term, record->claimed_term);
+  }
+  if (record->claimed_term > previous.claimed_term && record->pending) {
+    states_[&stream].claim_time = cluster_.get_world().get_time();
+    report_.add_count("claim: " + record->pending->cause);
+    report_.add_count("claim: supersedes a pending claim", previous.pending.has_value());
+  }
+  if (is_newer(record->active, previous.active)) states_[&stream].slots.clear();
+  if (record->active.term > previous.active.term) observe_activation(stream, record->active);
+  stream.record = *record;
+}
+
+void LogOracle::observe_activation(Stream& stream, const Configuration& configuration) {
+  StreamState& state = states_[&stream];
+  const Lsn end_lsn = configuration.history.back().start_lsn;
+  if (end_lsn < std::max(state.commit_lsn, state.visible_lsn)) {
+    report_.add_violation("lost_commit", "term={} of {} starts at lsn={}, below commit_lsn={}",
+                          configuration.term, stream.name, end_lsn,
+                          std::max(state.commit_lsn, state.visible_lsn));
+  }
+  if (stream.is_active()) {
+    state.terms.at(stream.record.active.term).end_lsn = end_lsn;
+    check_term_end(stream, stream.record.active.term);
+  }
+  Node* primary = cluster_.find_node(configuration.primary.name);
+  Node* witness = cluster_.find_node(configuration.witness.name);
+  state.terms[configuration.term] = {witness, state.claim_time, kMaxLsn, end_lsn};
+  state.commit_lsn = end_lsn;
+  state.log.resize(end_lsn.value);
+  state.is_byte_known.resize(end_lsn.value);
+  check_durability(stream, *primary, end_lsn);
+  check_durability(stream, *witness, end_lsn);
+  const auto node_index = std::ranges::find(stream.nodes, primary) - stream.nodes.begin();
+  stream.history.promotions.push_back(
+      {configuration.term, static_cast<uint64_t>(node_index), cluster_.get_world().get_time()});
+  report_.add_count("total: activations");
+}
+
+/// The next term must include all that the witness acknowledged, before or after the activation.
+void LogOracle::check_term_end(const Stream& stream, Term term) {
+  const TermState& state = states_[&stream].terms.at(term);
+  if (state.acknowledged_lsn <= state.end_lsn || state.witness->damage_time >= state.claim_time) {
+    return;
+  }
+  report_.add_violation("unfenced_acknowledgement",
+                        "{} acknowledged flush_lsn={} in term={} of {}, which ends at lsn={}",
+                        state.witness->get_name(), state.acknowledged_lsn, term, stream.name,
+                        state.end_lsn);
+}
+
+void LogOracle::check_durability(const Stream& stream, Node& node, Lsn end_lsn) {
+  if (end_lsn == Lsn{} || node.damage_time >= states_[&stream].terms.rbegin()->second.claim_time) {
+    return;
+  }
+  const Lsn durable_lsn = find_durable_end(cluster_.get_scenario(), node, stream.name);
+  report_.add_count("total: durability checks");
+  if (durable_lsn >= end_lsn) return;
+  report_.add_violation("commit_not_durable",
+                        "{} has commit_lsn={}, but a power loss on {} would leave flush_lsn={}",
+                        stream.name, end_lsn, node.get_name(), durable_lsn);
+}
+
+void LogOracle::observe_append(Stream& stream, Term term, Lsn begin_lsn, std::string_view data) {
+  if (term == stream.record.active.term) compare_log(stream, begin_lsn, data);
+}
+
+void LogOracle::observe_acknowledgement(Stream& stream, Term term, Lsn flush_lsn) {
+  const auto found = states_[&stream].terms.find(term);
+  if (found == states_[&stream].terms.end()) {
+    return report_.add_violation("inactive_term", "term={} of {} is served, but was never active",
+                                 term, stream.name);
+  }
+  found->second.acknowledged_lsn = std::max(found->second.acknowledged_lsn, flush_lsn);
+  check_term_end(stream, term);
+}
+
+void LogOracle::observe_commit(Stream& stream, Term term, Lsn commit_lsn) {
+  StreamState& state = states_[&stream];
+  const TermState& term_state = state.terms[term];
+  if (commit_lsn > std::min(term_state.acknowledged_lsn, term_state.end_lsn)) {
+    report_.add_violation("commit_without_witness",
+                          "term={} of {} has commit_lsn={}, acknowledged_lsn={} and end_lsn={}",
+                          term, stream.name, commit_lsn, term_state.acknowledged_lsn,
+                          term_state.end_lsn);
+  }
+  state.commit_lsn = std::max(state.commit_lsn, commit_lsn);
+}
+
+void LogOracle::observe_forwarding(Stream& stream, Lsn begin_lsn, std::string_view data) {
+  const Lsn commit_lsn = states_[&stream].commit_lsn;
+  if (data.empty()) return;
+  if (begin_lsn + data.size() > commit_lsn) {
+    return report_.add_violation("forwarded_uncommitted",
+                                 "{} was forwarded through lsn={}, above commit_lsn={}",
+                                 stream.name, begin_lsn + data.size(), commit_lsn);
+  }
+  compare_log(stream, begin_lsn, data);
+}
+
+void LogOracle::compare_log(Stream& stream, Lsn begin_lsn, std::string_view data) {
+  StreamState& state = states_[&stream];
+  const size_t begin = begin_lsn.value;
+  state.log.resize(std::max(state.log.size(), begin + data.size()));
+  state.is_byte_known.resize(state.log.size());
+  if (state.log.compare(begin, data.size(), data) != 0) {
+    const auto known = state.is_byte_known.begin() + static_cast<ptrdiff_t>(begin);
+    for (size_t index = 0; index < data.size(); ++index) {
+      if (!known[index] || state.log[begin + index] == data[index]) continue;
+      return report_.add_violation("diverged_log", "{} was sent with two values at lsn={}",
+                                   stream.name, begin + index);
+    }
+    state.log.replace(begin, data.size(), data);
+  }
+  std::fill_n(state.is_byte_known.begin() + static_cast<ptrdiff_t>(begin), data.size(), true);
+}
+
+void LogOracle::observe_slots(Stream& stream, Term term, const std::vector<Slot>& slots) {
+  StreamState& state = states_[&stream];
+  if (term != stream.record.active.term) return;
+  const std::vector<Slot> previous_slots = std::exchange(state.slots, slots);
+  const bool has_damage = std::ranges::any_of(
+      cluster_.get_nodes(), [](const Node& node) { return node.damage_time == TimePoint::max(); });
+  for (const Slot& slot : slots) {
+    const auto previous = std::ranges::find(previous_slots, slot.replica, &Slot::replica);
+    if (previous == previous_slots.end() || previous->state == slot.state) continue;
+    report_.add_count(fmt::format("slot: {} to {}", get_slot_state_name(previous->state),
+                                  get_slot_state_name(slot.state)));
+    if (previous->state == SlotState::kActive && slot.state == SlotState::kBroken &&
+        stream.require_replica && !has_active_slot(slots) && !has_damage) {
+      report_.add_violation("last_replica_broken", "the slot of {} was the last active one of {}",
+                            slot.replica, stream.name);
+    }
+  }
+}
+
+void LogOracle::observe_client_reply(Node& node) {
+  if (node.get_database() == nullptr) return;
+  const Stream& stream = *node.stream;
+  StreamState& state = states_[&stream];
+  const DatabaseNodeStatus status = node.get_database()->get_status();
+  if (status.role == NodeRole::kLoading || status.applied_lsn <= state.visible_lsn) return;
+  state.visible_lsn = status.applied_lsn;
+  const TermState& term_state = state.terms.rbegin()->second;
+  if (status.applied_lsn > term_state.acknowledged_lsn) {
+    report_.add_violation("commit_without_witness",
+                          "{} has applied_lsn={}, above flush_lsn={} of {}", node.get_name(),
+                          status.applied_lsn, term_state.acknowledged_lsn,
+                          term_state.witness->get_name());
+  }
+  const bool is_sampled = cluster_.get_world().get_random().draw_bool(kDurabilityCheckProbability);
+  if (!is_sampled || stream.record.pending || stream.record.is_deleted) return;
+  check_durability(stream, *cluster_.find_node(stream.record.active.primary.name),
+                   status.applied_lsn);
+  check_durability(stream, *term_state.witness, status.applied_lsn);
+}
+
+}  // namespace walwitness::simulation

@@ -1,0 +1,83 @@
+#include <regex>
+
+#include "base/check.h"
+#include "program/command_line.h"
+#include "tests/simulation/batch.h"
+#include "tests/simulation/simulation.h"
+
+namespace walwitness::simulation {
+namespace {
+
+struct ProgramOptions {
+  uint64_t seed = 0;
+  std::string seed_range;
+  BatchOptions batch;
+  bool is_tracing = false;
+  bool prints_coverage = false;
+};
+
+Status run_one_seed(const ProgramOptions& options) {
+  const SeedResult result = run_simulation(options.seed, options.is_tracing);
+  if (options.prints_coverage) {
+    for (const auto& [name, count] : result.counters) fmt::print("{:>12} {}\n", count, name);
+  }
+  fmt::print("seed {} has trace_hash={:016x}\n", options.seed, result.trace_hash);
+  if (result.violation.empty()) return {};
+  return make_error(ErrorCode::kDataLoss, "seed {} failed: {}", options.seed, result.violation);
+}
+
+Status run_seed_range(ProgramOptions options) {
+  std::smatch bounds;
+  if (!std::regex_match(options.seed_range, bounds, std::regex(R"((\d{1,18})\.\.(\d{1,18}))")) ||
+      std::stoull(bounds[1]) > std::stoull(bounds[2])) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--seeds {} is not FIRST..LAST with FIRST <= LAST", options.seed_range);
+  }
+  options.batch.first_seed = std::stoull(bounds[1]);
+  options.batch.last_seed = std::stoull(bounds[2]);
+  const BatchResult result =
+      run_batch(options.batch, [](uint64_t seed) { return run_simulation(seed); });
+  fmt::print("{:>12} {:>8}\n", "count", "seeds");
+  for (const auto& [name, total] : result.counters) {
+    if (!options.prints_coverage && !name.starts_with("total: ")) continue;
+    fmt::print("{:>12} {:>8} {}\n", total.sum, total.seed_count, name);
+  }
+  fmt::print("{} seeds, {} failed, {:.3f} CPU seconds per seed\n", result.seed_count,
+             result.failures.size(), result.cpu_seconds / static_cast<double>(result.seed_count));
+  if (result.failures.empty()) return {};
+  return make_error(ErrorCode::kDataLoss, "replay the first failure with --seed {} --trace",
+                    result.failures.begin()->first);
+}
+
+void add_options(CLI::App& program) {
+  auto options = std::make_shared<ProgramOptions>();
+  CLI::App* selection = program.add_option_group("Seeds")->require_option(1);
+  CLI::Option* seed = selection->add_option("--seed", options->seed, "Runs one seed");
+  CLI::Option* seeds = selection->add_option("--seeds", options->seed_range,
+                                             "Runs FIRST..LAST, each seed in its own process");
+  program.add_option("--jobs", options->batch.job_count, "Seeds that run at once")
+      ->check(CLI::Range(1, 512))
+      ->needs(seeds);
+  program
+      .add_option("--max-failures", options->batch.max_failure_count,
+                  "Starts no further seed after this many failures")
+      ->check(CLI::PositiveNumber)
+      ->needs(seeds);
+  program.add_flag("--trace", options->is_tracing, "Prints every fault, frame and log message")
+      ->needs(seed);
+  program.add_flag("--coverage", options->prints_coverage,
+                   "Prints how often each fault, error and log statement occurred");
+  set_action(program, [options, seed] {
+    return seed->count() > 0 ? run_one_seed(*options) : run_seed_range(*options);
+  });
+}
+
+}  // namespace
+}  // namespace walwitness::simulation
+
+int main(int argument_count, char** arguments) {
+  return walwitness::run_program(
+      argument_count, arguments, "walwitness-simulator",
+      "Runs the whole system under seeded faults and checks its promises",
+      walwitness::simulation::add_options);
+}

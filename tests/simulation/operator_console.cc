@@ -1,0 +1,143 @@
+#include "tests/simulation/operator_console.h"
+
+namespace walwitness::simulation {
+namespace {
+
+constexpr Duration kRepeatInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+OperatorConsole::OperatorConsole(Cluster& cluster, std::function<void(Stream&)> on_stream_added)
+    : cluster_(cluster),
+      random_(cluster.get_world().get_random()),
+      on_stream_added_(std::move(on_stream_added)) {}
+
+Operator& OperatorConsole::start_command() {
+  Machine& machine = random_.draw_element(cluster_.list_nodes(NodeType::kOperator))->machine;
+  Process& process = *processes_.emplace_back(&machine.start_process());
+  return process.own(
+      create_operator(process.get_loop(), process.get_registry(),
+                      {.reconfiguration = cluster_.get_scenario().controller.reconfiguration}));
+}
+
+template <typename T>
+Callback<T> OperatorConsole::create_callback(std::string command, Task on_succeeded) {
+  cluster_.get_report().add_trace("command: {}", command);
+  return [=, &report = cluster_.get_report(), process = processes_.back()](Result<T> result) {
+    report.add_trace("command: {}: {}", command,
+                     result ? "success" : fmt::format("{}", result.error()));
+    report.add_count(fmt::format("command: {} {}", get_message_template(command),
+                                 result ? "success" : get_error_name(result.error().code)));
+    if (result && on_succeeded) on_succeeded();
+    process->crash();
+  };
+}
+
+void OperatorConsole::repeat_command(Task start, std::function<bool()> is_done, Task on_done,
+                                     const Process* previous) {
+  cluster_.get_world().schedule(kRepeatInterval, [=, this] {
+    if (is_done()) return on_done();
+    const bool is_running = previous != nullptr && previous->is_alive();
+    if (!is_running) start();
+    repeat_command(start, is_done, on_done, is_running ? previous : processes_.back());
+  });
+}
+
+void OperatorConsole::create_stream(const std::string& name) {
+  Stream& stream = cluster_.add_stream(name);
+  on_stream_added_(stream);
+  CreateStreamRequest request{.stream = name,
+                              .primary = stream.nodes.front()->get_name(),
+                              .retention_cap_bytes = draw_retention_cap(random_),
+                              .require_replica = stream.require_replica};
+  for (size_t index = 1; index < stream.nodes.size(); ++index) {
+    if (index > 1 && random_.draw_bool(0.15)) continue;
+    request.replicas.push_back(stream.nodes[index]->get_name());
+  }
+  repeat_command(
+      [this, request] {
+        Operator& commands = start_command();
+        commands.create_stream(request, create_callback<Configuration>("create " + request.stream));
+      },
+      [&stream] { return stream.is_active() || stream.is_retired; }, [] {});
+}
+
+void OperatorConsole::recreate_stream(Stream& stream) {
+  stream.is_retired = true;
+  repeat_command(
+      [this, &stream] {
+        Operator& commands = start_command();
+        commands.delete_stream(stream.name, create_callback<void>("delete " + stream.name));
+      },
+      [&stream] { return stream.record.is_deleted; },
+      [this, &stream] {
+        // A command for the old stream would otherwise act on the new one.
+        kill_commands();
+        create_stream(stream.name);
+      });
+}
+
+void OperatorConsole::promote(PromoteRequest request) {
+  Operator& commands = start_command();
+  commands.promote(request, create_callback<Configuration>(
+                                fmt::format("promote {} {}{}", request.stream, request.primary,
+                                            request.trust_disk ? " --trust-disk" : "")));
+}
+
+void OperatorConsole::move_stream(const Stream& stream, const Node& host) {
+  Operator& commands = start_command();
+  commands.move_stream(
+      stream.name, host.get_name(),
+      create_callback<Configuration>(fmt::format("move {} {}", stream.name, host.get_name())));
+}
+
+void OperatorConsole::drain_host(const Node& host) {
+  Operator& commands = start_command();
+  commands.drain_host(host.get_name(), create_callback<void>("drain " + host.get_name()));
+}
+
+void OperatorConsole::toggle_replica(const Node& node) {
+  const ReplicaRequest request{node.stream->name, node.get_name()};
+  Operator& commands = start_command();
+  if (find_member(node.stream->record.active.replicas, node.get_name()) == nullptr) {
+    commands.add_replica(request, create_callback<Configuration>("add " + node.get_name()));
+  } else {
+    commands.remove_replica(request, create_callback<Configuration>("remove " + node.get_name()));
+  }
+}
+
+void OperatorConsole::set_retention_cap(const Stream& stream, uint64_t cap_bytes) {
+  Operator& commands = start_command();
+  commands.set_stream(
+      {.stream = stream.name, .retention_cap_bytes = cap_bytes},
+      create_callback<Configuration>(fmt::format("set {} cap={}", stream.name, cap_bytes)));
+}
+
+void OperatorConsole::resync_replica(const Node& node, Task on_accepted) {
+  Operator& commands = start_command();
+  commands.resync_replica(
+      {node.stream->name, node.get_name()},
+      create_callback<void>("resync " + node.get_name(), std::move(on_accepted)));
+}
+
+void OperatorConsole::pause_commands(Duration duration) {
+  for (Process* process : processes_) {
+    if (!process->is_alive()) continue;
+    process->pause();
+    cluster_.get_world().schedule(duration, [process] { process->resume(); });
+  }
+}
+
+void OperatorConsole::kill_commands() {
+  for (Process* process : processes_) process->crash();
+}
+
+void OperatorConsole::cancel_commands() {
+  kill_commands();
+  RegistryServer& registry = cluster_.get_world().get_registry_server();
+  for (const RegistryEntry& entry : registry.read(kDrainKeyPrefix, Registry::Match::kPrefix)) {
+    std::ignore = registry.write({.key = entry.key});
+  }
+}
+
+}  // namespace walwitness::simulation

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "controller/operations.h"
+#include "tests/simulation/cluster.h"
+
+namespace walwitness::simulation {
+
+/// Runs the operator's commands, each in a process of its own that faults can reach.
+class OperatorConsole {
+ public:
+  /// `on_stream_added` is invoked for every stream before its creation starts.
+  OperatorConsole(Cluster& cluster, std::function<void(Stream&)> on_stream_added);
+
+  /// Both repeat their command until the registry shows its effect.
+  void create_stream(const std::string& name);
+  void recreate_stream(Stream& stream);
+
+  void promote(PromoteRequest request);
+  void move_stream(const Stream& stream, const Node& host);
+  void drain_host(const Node& host);
+  /// Adds the node if it is not a member, and removes it otherwise.
+  void toggle_replica(const Node& node);
+  void set_retention_cap(const Stream& stream, uint64_t cap_bytes);
+  /// `on_accepted` runs only if the command succeeds.
+  void resync_replica(const Node& node, Task on_accepted);
+
+  /// Both act on all running commands.
+  void pause_commands(Duration duration);
+  void kill_commands();
+  /// Kills the running commands and makes all hosts available for placement.
+  void cancel_commands();
+
+ private:
+  /// Returns the Operator of a new process. The process ends when `create_callback` is invoked.
+  Operator& start_command();
+  template <typename T>
+  Callback<T> create_callback(std::string command, Task on_succeeded = {});
+  /// Runs `start` whenever its previous process has ended, until `is_done`, then runs `on_done`.
+  void repeat_command(Task start, std::function<bool()> is_done, Task on_done,
+                      const Process* previous = nullptr);
+
+  Cluster& cluster_;
+  Random& random_;
+  std::function<void(Stream&)> on_stream_added_;
+  std::vector<Process*> processes_;
+};
+
+}  // namespace walwitness::simulation

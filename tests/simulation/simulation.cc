@@ -1,0 +1,195 @@
+#include "tests/simulation/simulation.h"
+
+#include <algorithm>
+
+#include "tests/simulation/fault_injector.h"
+#include "tests/simulation/wire_monitor.h"
+#include "tests/simulation/workload.h"
+
+namespace walwitness::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kStatisticsInterval = 1s;
+/// Simulated time that the system gets for each step of its recovery.
+constexpr Duration kRecoveryTimeout = 120s;
+/// After this long without progress, the operator does what the documentation prescribes.
+constexpr Duration kOperatorDelay = 10s;
+
+class Simulation {
+ public:
+  Simulation(uint64_t seed, bool is_tracing) : world_(seed), report_(world_, is_tracing) {}
+  ~Simulation() {
+    // The components hold callbacks into the members below.
+    for (Node& node : cluster_.get_nodes()) node.machine.lose_power();
+    cluster_.get_client_machine().lose_power();
+  }
+
+  SeedResult run() {
+    for (size_t index = 0; index < scenario_.stream_count; ++index) {
+      console_.create_stream(fmt::format("stream-{}", index));
+    }
+    if (random_.draw_bool(0.85)) wait_for_streams("no_progress", create_progress_check());
+    run_faults();
+    recover_cluster();
+    if (random_.draw_bool(0.1)) {
+      report_.add_trace("phase: power loss on every machine");
+      for (Node& node : cluster_.get_nodes()) node.machine.lose_power();
+      recover_cluster();
+    }
+    report_.add_trace("phase: quiescence");
+    for (const auto& workload : workloads_) workload->stop();
+    world_.run_for(kPollInterval);
+    wait_for_streams("no_convergence", std::bind_front(&Simulation::find_difference, this));
+    if (!report_.has_violation()) {
+      for (const auto& workload : workloads_) workload->check_history();
+      check_disk_usage();
+    }
+    return report_.get_result();
+  }
+
+ private:
+  /// Returns what the stream still lacks, or an empty string.
+  using StreamCheck = std::function<std::string(const Stream&)>;
+
+  void run_faults() {
+    report_.add_trace("phase: faults");
+    faults_.start();
+    const TimePoint deadline = world_.get_time() + scenario_.fault_phase_duration;
+    while (world_.get_time() < deadline && !report_.has_violation()) {
+      world_.run_for(kStatisticsInterval);
+      cluster_.collect_statistics();
+    }
+    report_.add_trace("phase: recovery");
+    faults_.heal();
+  }
+
+  void recover_cluster() {
+    if (damage_.get_lost_node() != nullptr) {
+      wait_for_streams("no_failover",
+                       [this, check = create_progress_check()](const Stream& stream) {
+                         return can_fail_over(stream) ? check(stream) : "";
+                       });
+      damage_.replace_lost_machine();
+    }
+    wait_for_streams("no_progress", create_progress_check());
+    // Replicas must catch up while the load continues.
+    wait_for_streams("no_catch_up", std::bind_front(&Simulation::find_unready_member, this));
+  }
+
+  /// Returns false if the stream depends on the lost machine by design.
+  bool can_fail_over(const Stream& stream) {
+    const Node* lost_node = damage_.get_lost_node();
+    if (lost_node->type == NodeType::kWitness) return scenario_.controller.is_auto_failover_enabled;
+    return lost_node->stream != &stream || (stream.record.active.replicas.size() > 1 &&
+                                            scenario_.controller.is_auto_failover_enabled);
+  }
+
+  StreamCheck create_progress_check() {
+    return [start_time = world_.get_time()](const Stream& stream) {
+      return stream.last_commit_time > start_time ? "" : "no write was acknowledged";
+    };
+  }
+
+  std::string find_unready_member(const Stream& stream) {
+    const Configuration& active = stream.record.active;
+    if (!stream.is_active() || stream.record.pending) return "a configuration is pending";
+    if (!active.previous_witnesses.empty()) return "a previous witness is still listed";
+    for (const Node* node : cluster_.list_members(stream)) {
+      if (node->get_database() == nullptr) return node->get_name() + " is not running";
+      const DatabaseNodeStatus status = node->get_database()->get_status();
+      const bool is_primary = node->get_name() == active.primary.name;
+      if (status.term != active.term ||
+          status.role != (is_primary ? NodeRole::kPrimary : NodeRole::kReplica)) {
+        return fmt::format("{} does not serve term={}", node->get_name(), active.term);
+      }
+    }
+    return "";
+  }
+
+  std::string find_difference(const Stream& stream) {
+    if (std::string reason = find_unready_member(stream); !reason.empty()) return reason;
+    const std::vector<Node*> members = cluster_.list_members(stream);
+    const Lsn end_lsn = members.front()->get_database()->get_status().flush_lsn;
+    for (const Node* node : members) {
+      const Lsn applied_lsn = node->get_database()->get_status().applied_lsn;
+      if (applied_lsn == end_lsn) continue;
+      return fmt::format("{} has applied_lsn={}, expected {}", node->get_name(), applied_lsn,
+                         end_lsn);
+    }
+    return "";
+  }
+
+  /// Runs until `check` accepts every stream, and reports `violation` if that does not happen.
+  void wait_for_streams(std::string_view violation, const StreamCheck& check) {
+    const TimePoint deadline = world_.get_time() + kRecoveryTimeout;
+    for (uint64_t poll_count = 1; !report_.has_violation(); ++poll_count) {
+      const std::vector<Stream*> streams = cluster_.list_live_streams();
+      std::string reason = streams.size() < scenario_.stream_count ? "a deletion is pending" : "";
+      for (const Stream* stream : streams) {
+        const std::string stream_reason = check(*stream);
+        if (stream_reason.empty()) continue;
+        reason = fmt::format("{}: {}", stream->name, stream_reason);
+        if (poll_count % (kOperatorDelay / kPollInterval) == 0) assist_stream(*stream);
+      }
+      if (reason.empty()) return;
+      if (world_.get_time() > deadline) report_.add_violation(violation, "{}", reason);
+      world_.run_for(kPollInterval);
+    }
+  }
+
+  /// Acts only in the two cases in which a controller waits by design.
+  void assist_stream(const Stream& stream) {
+    if (!stream.is_active()) return;
+    const Node* primary = cluster_.find_node(stream.record.active.primary.name);
+    const Node* witness = cluster_.find_node(stream.record.active.witness.name);
+    const Node* lost_node = damage_.get_lost_node();
+    if (lost_node == primary || lost_node == witness) {
+      const Node* survivor = lost_node == primary ? witness : primary;
+      if (oracle_.get_claim_time(stream) > survivor->start_time) return;
+      console_.promote(
+          {stream.name, lost_node == primary ? "" : primary->get_name(), /*trust_disk=*/true});
+    } else if (!scenario_.controller.is_auto_failover_enabled) {
+      console_.promote({stream.name, random_.draw_bool() ? "" : primary->get_name()});
+    }
+  }
+
+  void check_disk_usage() {
+    const uint64_t capacity_bytes =
+        scenario_.witness.journal.capacity_bytes * scenario_.witness.data_directories.size();
+    for (const Node* node : cluster_.list_nodes(NodeType::kWitness)) {
+      const uint64_t used_bytes = node->machine.get_disk().counters.peak_used_bytes;
+      if (used_bytes <= capacity_bytes) continue;
+      report_.add_violation("capacity_exceeded", "{} used {} bytes, above capacity_bytes={}",
+                            node->get_name(), used_bytes, capacity_bytes);
+    }
+  }
+
+  void add_workload(Stream& stream) {
+    workloads_.push_back(&client_process_.own(
+        std::make_unique<Workload>(cluster_, stream, client_process_.get_loop())));
+  }
+
+  World world_;
+  Random& random_ = world_.get_random();
+  Report report_;
+  const Scenario scenario_ = draw_scenario(random_);
+  Cluster cluster_{world_, report_, scenario_};
+  Process& client_process_ = cluster_.get_client_machine().start_process();
+  std::vector<Workload*> workloads_;
+  OperatorConsole console_{cluster_, std::bind_front(&Simulation::add_workload, this)};
+  DamageInjector damage_{cluster_, console_};
+  FaultInjector faults_{cluster_, console_, damage_};
+  LogOracle oracle_{cluster_};
+  WireMonitor monitor_{cluster_, oracle_, std::bind_front(&FaultInjector::handle_step, &faults_)};
+};
+
+}  // namespace
+
+SeedResult run_simulation(uint64_t seed, bool is_tracing) {
+  return Simulation(seed, is_tracing).run();
+}
+
+}  // namespace walwitness::simulation
