@@ -36,7 +36,10 @@ void Compactor::run_maintenance() {
   if (output_id_ != kNoSegment && context_.catalog.get_segment(output_id_).extent_count == 0) {
     close_output();
   }
-  if (pool_.count_available_segments() >= context_.limits.spare_segment_count + 2) return;
+  if (pool_.has_victim() ||
+      pool_.count_available_segments() >= context_.limits.spare_segment_count + 2) {
+    return;
+  }
   is_search_due_ = search_timer_->is_started();
   if (is_search_due_) return;
   const SegmentId victim_id = choose_victim();
@@ -46,7 +49,7 @@ void Compactor::run_maintenance() {
   }
   const std::vector<LogExtent> extents = context_.catalog.list_extents(victim_id);
   job_ = Job{victim_id, {extents.begin(), extents.end()}};
-  pin_segment(context_, victim_id);
+  pool_.begin_compaction(victim_id);
   continue_job();
 }
 
@@ -215,7 +218,6 @@ bool Compactor::switch_output() {
   const std::optional<SegmentId> segment_id = pool_.take_compaction_output();
   if (!segment_id) return false;
   output_id_ = *segment_id;
-  pool_.set_exchanged_victim(job_->victim_id);
   return true;
 }
 
@@ -228,10 +230,8 @@ void Compactor::finish_job() {
     }
   }
   for (const SegmentId id : job_->filled_segment_ids) pool_.return_compaction_output(id);
-  pool_.set_exchanged_victim(kNoSegment);
-  unpin_segment(context_, job_->victim_id);
   job_.reset();
-  context_.schedule_maintenance();
+  pool_.finish_compaction();
 }
 
 void Compactor::close_output() {

@@ -35,11 +35,14 @@ uint64_t SegmentPool::get_segment_limit() const {
 
 uint64_t SegmentPool::count_available_segments() const {
   const Catalog& catalog = context_.catalog;
-  const bool is_exchange_pending = exchanged_victim_id_ != kNoSegment &&
-                                   catalog.get_segments()[exchanged_victim_id_].extent_count > 0;
   uint64_t count = free_segment_ids_.size() + successor_ids_.size() + freed_segment_ids_.size() +
-                   named_successor_ids_.size() + catalog.get_dead_segment_ids().size() +
-                   (is_exchange_pending ? 1 : 0);
+                   named_successor_ids_.size() + catalog.get_dead_segment_ids().size();
+  if (victim_) {
+    // A crash would make the victim live again, and free only the segment taken in exchange.
+    count += victim_->is_exchanged ? 1 : 0;
+    count -= catalog.get_dead_segment_ids().count(victim_->segment_id) +
+             std::ranges::count(freed_segment_ids_, victim_->segment_id);
+  }
   // Compaction's output is dead until its extents are moved, but is not available.
   for (const SegmentId segment_id : output_segment_ids_) {
     count -= catalog.get_dead_segment_ids().count(segment_id);
@@ -231,12 +234,25 @@ std::optional<SegmentId> SegmentPool::take_compaction_output() {
   const SegmentId segment_id = take_ready_segment(SegmentState::kClosed);
   pin_segment(context_, segment_id);
   output_segment_ids_.insert(segment_id);
+  victim_->is_exchanged = true;
   return segment_id;
 }
 
 void SegmentPool::return_compaction_output(SegmentId segment_id) {
   output_segment_ids_.erase(segment_id);
   unpin_segment(context_, segment_id);
+}
+
+void SegmentPool::begin_compaction(SegmentId victim_id) {
+  victim_ = Victim{victim_id};
+  pin_segment(context_, victim_id);
+}
+
+void SegmentPool::finish_compaction() {
+  victim_->phase = Victim::Phase::kMoved;
+  has_unrecorded_change_ = true;
+  unpin_segment(context_, victim_->segment_id);
+  context_.schedule_maintenance();
 }
 
 void SegmentPool::close_segment(SegmentId segment_id) {
@@ -254,7 +270,7 @@ void SegmentPool::close_segment(SegmentId segment_id) {
     index_cache_.insert(segment_id);
     unpin_segment(context_, segment_id);
     --closing_count_;
-    has_unrecorded_close_ = true;
+    has_unrecorded_change_ = true;
     context_.schedule_maintenance();
   };
   ++closing_count_;
@@ -290,13 +306,15 @@ bool SegmentPool::has_recyclable_segment() const {
 bool SegmentPool::needs_checkpoint() const {
   // Waiting for the index lets one record cover the close and the next successor.
   if (closing_count_ > 0) return false;
-  return has_unrecorded_close_ || can_name_successor() ||
+  return has_unrecorded_change_ || can_name_successor() ||
          (free_segment_ids_.size() <= 1 && has_recyclable_segment());
 }
 
 void SegmentPool::begin_checkpoint() {
   Catalog& catalog = context_.catalog;
-  has_unrecorded_close_ = false;
+  has_unrecorded_change_ = false;
+  if (victim_ && victim_->phase == Victim::Phase::kMoved)
+    victim_->phase = Victim::Phase::kRecording;
   for (const SegmentId segment_id : catalog.get_dead_segment_ids()) {
     if (catalog.get_segment(segment_id).pin_count == 0) freed_segment_ids_.push_back(segment_id);
   }
@@ -310,6 +328,7 @@ void SegmentPool::begin_checkpoint() {
 }
 
 void SegmentPool::finish_checkpoint() {
+  if (victim_ && victim_->phase == Victim::Phase::kRecording) victim_.reset();
   is_eviction_pending_ = false;
   for (const SegmentId id : std::exchange(freed_segment_ids_, {})) add_free_segment(id);
   for (const SegmentId id : std::exchange(named_successor_ids_, {})) successor_ids_.push_back(id);

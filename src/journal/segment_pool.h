@@ -27,7 +27,8 @@ class SegmentPool {
     return is_preparation_suspended_ || segment_count_ >= file_system_limit_;
   }
 
-  /// Returns the segments that are free, or will be without any further release.
+  /// Returns the segments that are free, or will be without any further release, also after a
+  /// crash.
   uint64_t count_available_segments() const;
   Admission get_admission() const;
   bool can_grow() const { return segment_count_ < get_segment_limit(); }
@@ -37,8 +38,10 @@ class SegmentPool {
   /// Returns a pinned, closed and empty segment to write to.
   std::optional<SegmentId> take_compaction_output();
   void return_compaction_output(SegmentId segment_id);
-  /// Counts `victim_id` as available, since compaction took a segment in exchange for it.
-  void set_exchanged_victim(SegmentId victim_id) { exchanged_victim_id_ = victim_id; }
+  /// Compaction has one victim at a time. It lasts until the manifest has the moved extents.
+  bool has_victim() const { return victim_.has_value(); }
+  void begin_compaction(SegmentId victim_id);
+  void finish_compaction();
   /// Writes the index after the segment's last batch.
   void close_segment(SegmentId segment_id);
 
@@ -60,6 +63,14 @@ class SegmentPool {
   std::optional<std::string> evict_free_segment();
 
  private:
+  struct Victim {
+    enum class Phase : uint8_t { kCopying, kMoved, kRecording };
+    SegmentId segment_id = kNoSegment;
+    Phase phase = Phase::kCopying;
+    /// Compaction took a free segment for the copies.
+    bool is_exchanged = false;
+  };
+
   uint64_t get_segment_limit() const;
   bool can_name_successor() const;
   bool has_recyclable_segment() const;
@@ -90,7 +101,7 @@ class SegmentPool {
   std::vector<SegmentId> freed_segment_ids_;
   std::vector<SegmentId> named_successor_ids_;
   std::set<SegmentId> output_segment_ids_;
-  SegmentId exchanged_victim_id_ = kNoSegment;
+  std::optional<Victim> victim_;
   SegmentId preparing_segment_id_ = kNoSegment;
   uint64_t closing_count_ = 0;
   bool is_file_operation_running_ = false;
@@ -100,7 +111,7 @@ class SegmentPool {
   /// Set by a failed preparation, until the next probe.
   bool is_preparation_suspended_ = false;
   bool is_head_missing_ = true;
-  bool has_unrecorded_close_ = false;
+  bool has_unrecorded_change_ = false;
 };
 
 }  // namespace walwitness::journal
