@@ -1,1 +1,2 @@
-add_component(cli PROGRAM walwitness DEPENDS walwitness_program walwitness_controller walwitness_witness)
+add_component(cli PROGRAM walwitness
+              DEPENDS walwitness_program walwitness_controller walwitness_witness walwitness_journal)

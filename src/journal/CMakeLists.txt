@@ -1,1 +1,1 @@
-add_component(journal DEPENDS walwitness_base TEST_DEPENDS walwitness_environment)
+add_component(journal DEPENDS walwitness_base TEST_DEPENDS walwitness_environment walwitness_io)

@@ -32,7 +32,7 @@ BatchQueue::Wakeup BatchQueue::submit(const std::vector<SharedLogPointer>& logs)
   bool is_urgent = admission_ != Admission::kAll;
   for (const SharedLogPointer& log : logs) {
     is_urgent |= take_outbox(*log);
-    stage_early(log, copies);
+    stage_early(log, logs.size(), copies);
     if (!log->staging.queue.empty() && !std::exchange(log->staging.is_pending, true)) {
       pending_logs_.push_back(log);
     }
@@ -69,7 +69,7 @@ void BatchQueue::open_batch(Buffer buffer, uint64_t capacity_bytes, TimePoint no
   std::unique_lock lock(mutex_);
   batch_ = std::make_unique<Batch>(++batch_count_, std::move(buffer), capacity_bytes);
   open_time_ = now;
-  for (const SharedLogPointer& log : pending_logs_) stage_early(log, copies);
+  for (const SharedLogPointer& log : pending_logs_) stage_early(log, pending_logs_.size(), copies);
   copy_in_parallel(lock, copies);
 }
 
@@ -125,14 +125,17 @@ uint64_t BatchQueue::get_max_share(const SharedLog& log, TimePoint now) const {
   return std::max({min_share_bytes_, kMinGrantBytes, quiet_bytes_ / 2});
 }
 
-void BatchQueue::stage_early(const SharedLogPointer& log, std::vector<PayloadCopy>& copies) {
+void BatchQueue::stage_early(const SharedLogPointer& log, size_t competitor_count,
+                             std::vector<PayloadCopy>& copies) {
   if (!batch_ || flush_mode_ != FlushMode::kShared ||
       count_queued_bytes(*log, kMinEarlyBytes) < kMinEarlyBytes) {
     return;
   }
   const size_t entry_count = batch_->get_entries().size();
-  batch_->stage_mutations(log, std::min(early_share_bytes_, get_max_share(*log, open_time_)),
-                          batch_->get_capacity_bytes() / 8, may_append(*log), copies);
+  const uint64_t capacity_bytes = batch_->get_capacity_bytes();
+  const uint64_t share_bytes = std::min(
+      {early_share_bytes_, capacity_bytes / competitor_count, get_max_share(*log, open_time_)});
+  batch_->stage_mutations(log, share_bytes, capacity_bytes / 8, may_append(*log), copies);
   is_write_requested_ |= batch_->get_entries().size() > entry_count;
 }
 
@@ -140,8 +143,10 @@ void BatchQueue::stage_early(const SharedLogPointer& log, std::vector<PayloadCop
 void BatchQueue::stage_fair_shares(TimePoint now, std::vector<PayloadCopy>& copies) {
   std::vector<std::pair<uint64_t, size_t>> demands;
   demands.reserve(pending_logs_.size());
+  uint64_t staged_bytes = 0;
   for (size_t index = 0; index < pending_logs_.size(); ++index) {
     const SharedLog& log = *pending_logs_[index];
+    staged_bytes += batch_->get_log_bytes(log);
     demands.emplace_back(
         batch_->get_log_bytes(log) + count_queued_bytes(log, batch_->get_free_bytes()), index);
   }
@@ -149,10 +154,12 @@ void BatchQueue::stage_fair_shares(TimePoint now, std::vector<PayloadCopy>& copi
   size_t remaining_count = demands.size();
   for (const auto& [demand, index] : demands) {
     const SharedLogPointer& log = pending_logs_[index];
-    const uint64_t grant = std::max(batch_->get_free_bytes() / remaining_count--, kMinGrantBytes);
-    batch_->stage_mutations(log,
-                            std::min(batch_->get_log_bytes(*log) + grant, get_max_share(*log, now)),
-                            0, may_append(*log), copies);
+    const uint64_t log_bytes = batch_->get_log_bytes(*log);
+    const uint64_t share_bytes = std::max(
+        (batch_->get_free_bytes() + staged_bytes) / remaining_count--, log_bytes + kMinGrantBytes);
+    staged_bytes -= log_bytes;
+    batch_->stage_mutations(log, std::min(share_bytes, get_max_share(*log, now)), 0,
+                            may_append(*log), copies);
   }
 }
 

@@ -49,7 +49,9 @@ class BatchQueue {
   static bool take_outbox(SharedLog& log);
   bool may_append(const SharedLog& log) const;
   uint64_t get_max_share(const SharedLog& log, TimePoint now) const;
-  void stage_early(const SharedLogPointer& log, std::vector<PayloadCopy>& copies);
+  /// Stages a bounded share before the batch is sealed, so that the copy overlaps the last write.
+  void stage_early(const SharedLogPointer& log, size_t competitor_count,
+                   std::vector<PayloadCopy>& copies);
   void stage_fair_shares(TimePoint now, std::vector<PayloadCopy>& copies);
   void stage_one_log(std::vector<PayloadCopy>& copies);
   void record_shares(TimePoint now);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "journal/raw_read.h"
+
 namespace walwitness::journal {
 namespace {
 
@@ -120,12 +122,7 @@ void BlockCache::finish_load(const RangePointer& range, bool is_cached, Result<B
     context_.fail(content.error());
     if (is_cached) ranges_.erase(range->key);
   } else {
-    if (content->size() < range->size) {
-      // The file is too short. The zeros fail the checksums of the missing payloads.
-      std::string padded(content->view());
-      padded.resize(range->size);
-      content = Bytes(std::move(padded));
-    }
+    if (content->size() < range->size) content = pad_with_zeros(content->view(), range->size);
     if (is_cached) {
       range->use_time = context_.loop.get_time();
       range->use_position = use_order_.insert(use_order_.end(), range->key);

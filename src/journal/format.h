@@ -45,6 +45,10 @@ struct LogMarks {
   friend bool operator==(const LogMarks&, const LogMarks&) = default;
 };
 
+inline LogPositions get_durable_positions(const LogMarks& marks, Lsn flush_lsn) {
+  return {marks.start_lsn, marks.record_end_lsn, flush_lsn, flush_lsn, marks.commit_lsn};
+}
+
 enum class EntryType : uint16_t { kAppend, kTruncate, kReset, kMetadataPart, kRemove };
 
 /// One mutation, or a part of one, in a batch.

@@ -16,8 +16,7 @@ constexpr uint64_t kMaxReadBytes = 4 * kMiB;
 JournalLog::JournalLog(SharedLogPointer shared, InitialLog initial)
     : shared_(std::move(shared)),
       shard_(*shared_->shard),
-      positions_{initial.marks.start_lsn, initial.marks.record_end_lsn, initial.flush_lsn,
-                 initial.flush_lsn, initial.marks.commit_lsn},
+      positions_(get_durable_positions(initial.marks, initial.flush_lsn)),
       written_marks_(initial.marks),
       metadata_(std::move(initial.metadata)),
       failure_(std::move(initial.failure)) {
@@ -216,17 +215,13 @@ Result<Bytes> JournalLog::finish_read(const ReadRequest& request, uint64_t cut_t
                       begin_lsn);
   }
   RETURN_IF_ERROR(read);
-  VerifiedRead verified = verify_read(*read);
+  const VerifiedRead verified = verify_read(*read);
   if (verified.damaged_range) {
     record_damage(*verified.damaged_range);
     schedule_callbacks();
   }
-  if (verified.data.empty()) {
-    return make_error(ErrorCode::kCorruption, "log {} is damaged in [{}, {})", get_id(),
-                      verified.damaged_range->begin_lsn, verified.damaged_range->end_lsn);
-  }
   cursors_[request.cursor].end_lsn = begin_lsn + verified.data.size();
-  return std::move(verified.data);
+  return verified.get_data();
 }
 
 }  // namespace walwitness::journal

@@ -64,16 +64,15 @@ Result<std::shared_ptr<Manifest>> Manifest::open(FileSystem& file_system,
   auto manifest = std::make_shared<Manifest>();
   for (size_t index = 0; index < kCopyCount; ++index) {
     const std::string path = get_path(directory, index);
-    auto file = is_read_only
-                    ? open_existing_file(file_system, path, true)
-                    : file_system.open_file(path, {.create = true, .direct = true, .lock = true});
+    auto file = file_system.open_file(
+        path, {.create = !is_read_only, .read_only = is_read_only, .direct = true, .lock = true});
+    if (!file && is_read_only && file.error().code == ErrorCode::kNotFound) continue;
     if (!file && file.error().code == ErrorCode::kAlreadyExists) {
       return make_error(ErrorCode::kAlreadyExists,
                         "the journal in {} is in use by another process or an unfinished write",
                         directory);
     }
     ASSIGN_OR_RETURN(manifest->files_[index], std::move(file));
-    if (!manifest->files_[index]) continue;
     // A write that a process crash interrupted can be readable without being durable.
     if (!is_read_only) RETURN_IF_ERROR(manifest->files_[index]->sync());
     ASSIGN_OR_RETURN(manifest->file_sizes_[index], manifest->files_[index]->get_size());

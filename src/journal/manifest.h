@@ -40,7 +40,7 @@ class Manifest {
   static constexpr size_t kCopyCount = 2;
   static std::string get_path(const std::string& directory, size_t copy_index);
 
-  /// Unless `is_read_only`, creates missing copies and locks them.
+  /// Locks the copies, and creates missing ones unless `is_read_only`.
   static Result<std::shared_ptr<Manifest>> open(FileSystem& file_system,
                                                 const std::string& directory, bool is_read_only);
 

@@ -39,7 +39,7 @@ bool is_valid(const SegmentRecord& segment, uint64_t segment_bytes) {
 bool is_valid(const LogRecord& log) {
   return log.marks.start_lsn <= log.flush_lsn && log.marks.record_end_lsn <= log.flush_lsn &&
          std::ranges::all_of(log.extents, [](const Extent& extent) {
-           return extent.size <= kMaxLsn - extent.begin_lsn &&
+           return extent.size > 0 && extent.size <= kMaxLsn - extent.begin_lsn &&
                   (extent.segment_id < kMaxSegmentCount || extent.segment_id == kNoSegment);
          });
 }

@@ -125,7 +125,7 @@ class RandomWorkload : public SimulatedJournal {
   }
 
   void replace_log(uint64_t id) {
-    journal->remove_log(std::move(logs.extract(id).mapped()));
+    remove_log(id);
     removed_models_.insert(models_.extract(id));
     models_[next_id_];
     set_handlers(next_id_++);

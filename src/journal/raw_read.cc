@@ -6,6 +6,18 @@
 
 namespace walwitness::journal {
 
+Result<Bytes> VerifiedRead::get_data() const {
+  if (!data.empty()) return data;
+  return make_error(ErrorCode::kCorruption, "log {} is damaged in [{}, {})", damaged_range->log_id,
+                    damaged_range->begin_lsn, damaged_range->end_lsn);
+}
+
+Bytes pad_with_zeros(std::string_view content, size_t size) {
+  std::string padded(content);
+  padded.resize(size);
+  return Bytes(std::move(padded));
+}
+
 Bytes join_parts(const std::vector<Bytes>& parts) {
   if (parts.size() == 1) return parts.front();
   size_t size = 0;

@@ -21,9 +21,15 @@ struct VerifiedRead {
   Bytes data;
   /// The damage that follows `data`.
   std::optional<LogRange> damaged_range;
+
+  /// Fails with kCorruption if `data` is empty.
+  Result<Bytes> get_data() const;
 };
 
 VerifiedRead verify_read(const RawRead& read);
+
+/// Extends the result of a read beyond the end of a file. The zeros fail their checksums.
+Bytes pad_with_zeros(std::string_view content, size_t size);
 
 /// Returns the concatenation of `parts`.
 Bytes join_parts(const std::vector<Bytes>& parts);

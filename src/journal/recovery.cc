@@ -111,6 +111,7 @@ class Recovery {
       const uint64_t sequence = batch.header.sequence;
       if (sequence > durable_sequence &&
           (!batch.is_intact() || sequence != std::max(applied_sequence, durable_sequence) + 1)) {
+        result_.has_torn_write = true;
         break;
       }
       if (!batch.is_intact()) {

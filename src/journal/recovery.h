@@ -14,6 +14,8 @@ struct RecoveredJournal {
   std::vector<std::string> problems;
   /// Segment files that the manifest does not list.
   std::vector<SegmentId> unlisted_segment_ids;
+  /// Replay stopped at a batch that is incomplete, or follows one, and not known to be durable.
+  bool has_torn_write = false;
   /// Durable mutations, or the last bytes of a log, are lost.
   bool is_short = false;
   /// The journal has the watermark's incarnation and every batch that the watermark covers.
