@@ -7,3 +7,4 @@ scripts/install-packages.sh build test
 scripts/build.sh
 cmake --build build/release
 ctest --test-dir build/release --parallel "$(nproc)" --output-on-failure --no-tests=error
+/usr/bin/python3 -m pytest tests/integration --numprocesses auto --dist loadgroup

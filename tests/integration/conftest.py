@@ -1,0 +1,53 @@
+import os
+import re
+
+import pytest
+
+pytest.register_assert_rewrite("lab", "workload")
+
+from lab import Lab  # noqa: E402
+from workload import Workload  # noqa: E402
+
+
+def pytest_xdist_auto_num_workers():
+    """A lab has about 15 processes, which mostly wait for timers."""
+    return min(max(len(os.sched_getaffinity(0)) // 2, 3), 12)
+
+
+def manage_labs(tmp_path_factory, name):
+    labs = []
+
+    def start_lab(*flags):
+        labs.append(Lab(tmp_path_factory.mktemp(re.sub(r"\W", "_", name)[:60])))
+        labs[-1].start_cluster(*flags)
+        return labs[-1]
+
+    yield start_lab
+    crashes = [crash for lab in labs for crash in lab.stop_cluster()]
+    assert not crashes
+
+
+@pytest.fixture
+def start_lab(request, tmp_path_factory):
+    """Starts a lab with the given `up` flags. A crashed node fails the test. Logs are kept."""
+    yield from manage_labs(tmp_path_factory, request.node.name)
+
+
+@pytest.fixture(scope="module")
+def start_module_lab(request, tmp_path_factory):
+    yield from manage_labs(tmp_path_factory, request.node.name)
+
+
+@pytest.fixture
+def start_workload(start_lab):
+    """Starts a Workload, and returns once it commits."""
+    workloads = []
+
+    def start(lab, stream="stream-0", **options):
+        workloads.append(Workload(lab, stream, **options))
+        workloads[-1].wait_for_commits()
+        return workloads[-1]
+
+    yield start
+    for workload in workloads:
+        workload.stop_threads()

@@ -1,0 +1,181 @@
+"""Malformed frames, flags and configuration give a clear error and disturb no stream."""
+
+import contextlib
+import random
+import socket
+import struct
+import tempfile
+
+import pytest
+from lab import (
+    EAST_NODE,
+    HOME_NODE,
+    LOG_HOST,
+    STREAM,
+    TIMEOUT_SECONDS,
+    CommandError,
+    run_program,
+)
+
+pytestmark = pytest.mark.xdist_group("bad_input")
+
+MAGIC, VERSION = 0x5757, 1
+APPEND, OPEN_WRITER, SEAL = 11, 10, 32
+
+
+def compute_crc32c(data):
+    checksum = 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ (0x82F63B78 if checksum & 1 else 0)
+    return checksum ^ 0xFFFFFFFF
+
+
+def encode_frame(message_type, body=b"", version=VERSION, body_size=None, payload_size=0):
+    size = len(body) if body_size is None else body_size
+    header = struct.pack("<HBBIII", MAGIC, version, message_type, 1, size, payload_size)
+    return header + struct.pack("<I", compute_crc32c(header + body)) + body
+
+
+# Each value is the input, and a pattern of the error that it must get.
+NATIVE_INPUTS = {
+    "http": (b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n", b"magic"),
+    "random": (random.Random(1).randbytes(1000), b"magic"),
+    "future_version": (encode_frame(SEAL, version=99), b"version"),
+    "oversized_body": (encode_frame(SEAL, body_size=2**32 - 1), b"4294967295"),
+    "oversized_payload": (encode_frame(APPEND, payload_size=2**32 - 1), b"4294967295"),
+    "wrong_checksum": (encode_frame(SEAL, b"body")[:-1] + b"!", b"checksum"),
+    "unknown_type": (encode_frame(200), b"200"),
+    "malformed_body": (encode_frame(SEAL, b"\xff" * 7), b"not a valid encoding"),
+}
+REDIS_INPUTS = {
+    "oversized_array": (b"*99999999999\r\n", b"too large"),
+    "oversized_string": (b"*1\r\n$99999999999\r\n", b"too large"),
+    "negative_size": (b"*1\r\n$-5\r\n", b"expected '$'"),
+    "wrong_size": (b"*1\r\n$2\r\nPING\r\n", b"declared size"),
+    "unknown_command": (b"NONSENSE\r\n", b"unknown command"),
+    "missing_argument": (b"SET key\r\n", b"wrong number of arguments"),
+}
+
+
+@pytest.fixture(scope="module")
+def lab(start_module_lab):
+    return start_module_lab("--streams=2", "--log-hosts=1", "--no-auto-failover")
+
+
+@pytest.fixture
+def undisturbed_lab(lab):
+    old_terms = [lab.get_stream(f"stream-{index}")["term"] for index in range(2)]
+    yield lab
+    for index, old_term in enumerate(old_terms):
+        assert lab.create_client(f"stream-{index}-home").set("key", 1)
+        assert lab.get_stream(f"stream-{index}")["term"] == old_term
+
+
+def connect_to_port(port):
+    return socket.create_connection(("127.0.0.1", port), TIMEOUT_SECONDS)
+
+
+def exchange_bytes(port, request):
+    with connect_to_port(port) as connection:
+        connection.sendall(request)
+        return connection.recv(65536)
+
+
+@pytest.mark.parametrize("name", [LOG_HOST, HOME_NODE])
+@pytest.mark.parametrize("case", NATIVE_INPUTS)
+def test_malformed_native_frame(undisturbed_lab, name, case):
+    request, expected_text = NATIVE_INPUTS[case]
+    assert expected_text in exchange_bytes(undisturbed_lab.get_port(name, "peer_address"), request)
+
+
+@pytest.mark.parametrize("case", REDIS_INPUTS)
+def test_malformed_redis_request(undisturbed_lab, case):
+    request, expected_text = REDIS_INPUTS[case]
+    reply = exchange_bytes(undisturbed_lab.get_port(HOME_NODE), request)
+    assert reply.startswith(b"-ERR") and expected_text in reply
+
+
+def test_truncated_frames_block_nothing(undisturbed_lab):
+    lab = undisturbed_lab
+    frame = encode_frame(OPEN_WRITER, bytes(20))
+    inputs = [
+        (lab.get_port(LOG_HOST), frame),
+        (lab.get_port(HOME_NODE, "peer_address"), frame),
+        (lab.get_port(HOME_NODE), b"*3\r\n$3\r\nSET\r\n$9\r\ntruncated\r\n$5\r\nvalue\r\n"),
+    ]
+    with contextlib.ExitStack() as connections:
+        for port, request in inputs:
+            for size in range(len(request)):
+                connections.enter_context(connect_to_port(port)).sendall(request[:size])
+        assert lab.create_client(HOME_NODE).set("key", 1)
+    assert lab.create_client(HOME_NODE).get("truncated") is None
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        (["promote", "missing"], "missing"),
+        (["promote", STREAM, "--to", "missing"], "missing"),
+        (["promote", STREAM, "--to", "stream-1-east"], "stream-1-east"),
+        (["move", STREAM, "--to", "missing"], "missing"),
+        (["move", STREAM, "--to", EAST_NODE], EAST_NODE),
+        (["drain", "missing"], "missing"),
+        (["resync", STREAM, HOME_NODE], HOME_NODE),
+        (["replica", "add", STREAM, "stream-1-east"], "stream-1-east"),
+        (["stream", "create", STREAM, "--primary", HOME_NODE, "--replica", EAST_NODE], "exists"),
+        (["stream", "create", "../name", "--primary", HOME_NODE, "--replica", EAST_NODE], "name"),
+        (["stream", "set", STREAM, "--cap", "large"], "not a size"),
+        (["stream", "delete", "missing"], "missing"),
+    ],
+    ids=lambda value: "_".join(value) if isinstance(value, list) else "",
+)
+def test_invalid_operator_command(undisturbed_lab, arguments, message):
+    with pytest.raises(CommandError, match=message):
+        undisturbed_lab.run_walwitness(*arguments)
+
+
+def run_witness(data_directory, *flags):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as runtime_directory:
+        flags = ["--data-directory", data_directory, *flags]
+        flags += ["--runtime-directory", runtime_directory, "--name=second"]
+        run_program("walwitness", "serve", *flags, timeout=TIMEOUT_SECONDS)
+
+
+def test_second_witness_on_one_directory_or_port_is_refused(undisturbed_lab, tmp_path):
+    with pytest.raises(CommandError, match="lock|in use"):
+        run_witness(undisturbed_lab.get_data_directory(LOG_HOST), "--listen=127.0.0.1:0")
+    with pytest.raises(CommandError, match="in use"):
+        run_witness(tmp_path, "--listen", undisturbed_lab.nodes[LOG_HOST]["address"])
+
+
+@pytest.mark.parametrize(
+    "flag, message",
+    [
+        ("--capacity=large", "not a size"),
+        ("--capacity=1KiB", "capacity"),
+        ("--threads=-1", "--threads"),
+        ("--flush-mode=never", "--flush-mode"),
+        ("--unknown", "--unknown"),
+        ("--config=missing.toml", "missing.toml"),
+    ],
+)
+def test_invalid_server_flag(tmp_path, flag, message):
+    with pytest.raises(CommandError, match=message):
+        run_witness(tmp_path, "--listen=127.0.0.1:0", flag)
+
+
+@pytest.mark.parametrize(
+    "contents, message",
+    [
+        (b"capacity = \n", "line 1|:1"),
+        (b"capacty = '1GiB'\n", "capacty"),
+        (b"\xef\xbb\xbf# comment\r\ncapacity = 'large'\r\n", "not a size"),
+    ],
+)
+def test_invalid_configuration_file(tmp_path, contents, message):
+    path = tmp_path / "witness.toml"
+    path.write_bytes(contents)
+    with pytest.raises(CommandError, match=message):
+        run_witness(tmp_path / "data", "--listen=127.0.0.1:0", "--config", path)
