@@ -45,6 +45,8 @@ void add_options(CLI::App& program) {
                      "HOST:PORT at which clients reach --listen");
   add_size_option(program, "--log-capacity", node.log_capacity_bytes,
                   "Disk space of the log (default: from the available space)");
+  add_size_option(program, "--log-spare-size", node.log_spare_bytes,
+                  "Log space that is kept written in advance");
   add_size_option(program, "--checkpoint-interval", node.checkpoint_interval_bytes,
                   "Least amount of log between checkpoints");
   add_choice_option<Compression>(
