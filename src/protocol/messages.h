@@ -33,8 +33,10 @@ enum class MessageType : uint8_t {
   kReadSnapshot = 41,
 };
 
-/// Each side of a writer or reader session sends at least this often.
+/// Each side of a writer session sends at least this often. Failure detection depends on it.
 inline constexpr Duration kKeepaliveInterval = std::chrono::milliseconds(100);
+/// The same for a reader session, where only kSessionTimeout depends on it.
+inline constexpr Duration kReaderKeepaliveInterval = std::chrono::seconds(1);
 /// A session that is silent for this long is closed, and its client connects again.
 inline constexpr Duration kSessionTimeout = std::chrono::seconds(3);
 
