@@ -152,7 +152,17 @@ Status NativeReaderSession::handle_frame(const Frame& frame) {
 }
 
 void NativeReaderSession::send_keepalive() {
-  if (can_send()) channel_->send(LogData{reader_->get_next_lsn(), stream_.get_commit_lsn()});
+  idle_duration_ += kKeepaliveInterval;
+  const bool is_due =
+      idle_duration_ >= kReaderKeepaliveInterval || sent_commit_lsn_ < stream_.get_commit_lsn();
+  if (is_due && can_send()) send_log_data(reader_->get_next_lsn());
+}
+
+void NativeReaderSession::send_log_data(Lsn begin_lsn) {
+  sent_commit_lsn_ = stream_.get_commit_lsn();
+  idle_duration_ = {};
+  channel_->send_with_payload(LogData{begin_lsn, sent_commit_lsn_}, parts_);
+  parts_.clear();
 }
 
 void NativeReaderSession::send_pending() {
@@ -160,8 +170,7 @@ void NativeReaderSession::send_pending() {
   while (can_send()) {
     const Lsn begin_lsn = reader_->get_next_lsn();
     if (reader_->take_log(max_bytes, parts_) == 0) return;
-    channel_->send_with_payload(LogData{begin_lsn, stream_.get_commit_lsn()}, parts_);
-    parts_.clear();
+    send_log_data(begin_lsn);
   }
 }
 

@@ -38,6 +38,7 @@ class NativeSession {
 
  private:
   virtual Status handle_frame(const Frame& frame) = 0;
+  /// Called on every tick.
   virtual void send_keepalive() = 0;
   /// Sends what is due and was held back by can_send.
   virtual void send_pending() = 0;
@@ -82,9 +83,14 @@ class NativeReaderSession final : public NativeSession {
   void send_keepalive() override;
   void send_pending() override;
 
+  void send_log_data(Lsn begin_lsn);
+
   ReaderRequest request_;
   std::unique_ptr<StreamReader> reader_;
   std::vector<Bytes> parts_;
+  Lsn sent_commit_lsn_;
+  /// Time since the last LogData, in whole ticks.
+  Duration idle_duration_{};
   Lifetime lifetime_;
 };
 

@@ -190,6 +190,7 @@ class WitnessTest : public testing::Test {
   /// Creates the stream on `host`, with an active slot per replica.
   void create_stream(TestStream& stream, const TestHost& host, Term term = Term{1}) {
     std::vector<Slot> slots;
+    slots.reserve(stream.configuration.replicas.size());
     for (const Member& replica : stream.configuration.replicas) {
       slots.push_back({replica.name, SlotState::kActive, stream.get_end_lsn()});
     }
