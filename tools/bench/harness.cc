@@ -1,6 +1,5 @@
 #include "tools/bench/harness.h"
 
-#include <malloc.h>
 #include <sched.h>
 #include <sys/prctl.h>
 
@@ -27,9 +26,6 @@ void catch_termination_signals() {
 
 Status run_harness(const RuntimeOptions& options, size_t worker_count,
                    const std::function<Status(Harness&)>& coordinate) {
-  // Returning buffers to the kernel would add page faults to the measured latency.
-  mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, 256 * kMiB);
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options));
   Harness harness{runtime->get_loop(), runtime->find_registry()};
   for (size_t index = 0; index < worker_count; ++index) {
