@@ -34,7 +34,7 @@ void Checkpointer::write_snapshot(const RecordPointer& snapshot, bool is_file_sy
   std::vector<std::string> evicted_paths;
   while (std::exchange(is_file_system_full, false) ||
          required_bytes > std::max(file_bytes, pool_.get_manifest_room())) {
-    std::optional<std::string> path = pool_.evict_free_segment();
+    std::optional<std::string> path = pool_.evict_for_manifest();
     if (!path) {
       return context_.fail(
           {ErrorCode::kNoSpace, fmt::format("no space for two manifest copies of {} bytes; raise "

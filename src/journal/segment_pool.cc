@@ -158,6 +158,7 @@ void SegmentPool::add_free_segment(SegmentId segment_id) {
 
 void SegmentPool::remove_from_pool(SegmentId segment_id) {
   std::erase(free_segment_ids_, segment_id);
+  std::erase(freed_segment_ids_, segment_id);
   context_.catalog.set_segment_state(segment_id, SegmentState::kAbsent);
   Segment& segment = context_.catalog.get_segment(segment_id);
   segment.file.reset();
@@ -166,25 +167,37 @@ void SegmentPool::remove_from_pool(SegmentId segment_id) {
   lowest_unused_id_ = std::min(lowest_unused_id_, segment_id);
 }
 
-std::optional<std::string> SegmentPool::evict_free_segment() {
-  for (size_t index = free_segment_ids_.size(); index-- > 0;) {
-    const SegmentId segment_id = free_segment_ids_[index];
-    if (segment_id == filling_segment_id || segment_id == preparing_segment_id_) continue;
-    remove_from_pool(segment_id);
-    is_eviction_pending_ = true;
-    return get_segment_path(context_.options.directory, segment_id);
-  }
-  return std::nullopt;
+std::string SegmentPool::evict_segment(SegmentId segment_id) {
+  remove_from_pool(segment_id);
+  has_unrecorded_change_ = true;
+  return get_segment_path(context_.options.directory, segment_id);
+}
+
+SegmentId SegmentPool::find_idle_free_segment() const {
+  const auto found = std::find_if(
+      free_segment_ids_.rbegin(), free_segment_ids_.rend(),
+      [&](SegmentId id) { return id != filling_segment_id && id != preparing_segment_id_; });
+  return found == free_segment_ids_.rend() ? kNoSegment : *found;
+}
+
+std::optional<std::string> SegmentPool::evict_for_manifest() {
+  // Replay reaches the same releases, so the old manifest does not need a dead segment unless it
+  // lists it as active, or lacks the move that emptied it.
+  const auto dead = std::ranges::find_if(freed_segment_ids_, [&](SegmentId id) {
+    return !recently_closed_ids_.contains(id) && !(victim_ && victim_->segment_id == id);
+  });
+  const SegmentId segment_id = dead != freed_segment_ids_.end() ? *dead : find_idle_free_segment();
+  if (segment_id == kNoSegment) return std::nullopt;
+  is_eviction_pending_ = true;
+  return evict_segment(segment_id);
 }
 
 void SegmentPool::remove_surplus_segment() {
-  const std::optional<std::string> path = evict_free_segment();
-  if (!path) return;
-  is_eviction_pending_ = false;
   is_file_operation_running_ = true;
   context_.run_blocking<void>(
       true,
-      [&file_system = context_.loop.get_file_system(), path = *path] {
+      [&file_system = context_.loop.get_file_system(),
+       path = evict_segment(find_idle_free_segment())] {
         return remove_segment_file(file_system, path);
       },
       [this](const Status& status) {
@@ -270,7 +283,7 @@ void SegmentPool::close_segment(SegmentId segment_id) {
     index_cache_.insert(segment_id);
     unpin_segment(context_, segment_id);
     --closing_count_;
-    has_unrecorded_change_ = true;
+    unrecorded_closed_ids_.insert(segment_id);
     context_.schedule_maintenance();
   };
   ++closing_count_;
@@ -306,13 +319,14 @@ bool SegmentPool::has_recyclable_segment() const {
 bool SegmentPool::needs_checkpoint() const {
   // Waiting for the index lets one record cover the close and the next successor.
   if (closing_count_ > 0) return false;
-  return has_unrecorded_change_ || can_name_successor() ||
+  return has_unrecorded_change_ || !unrecorded_closed_ids_.empty() || can_name_successor() ||
          (free_segment_ids_.size() <= 1 && has_recyclable_segment());
 }
 
 void SegmentPool::begin_checkpoint() {
   Catalog& catalog = context_.catalog;
   has_unrecorded_change_ = false;
+  recently_closed_ids_ = std::exchange(unrecorded_closed_ids_, {});
   if (victim_ && victim_->phase == Victim::Phase::kMoved)
     victim_->phase = Victim::Phase::kRecording;
   for (const SegmentId segment_id : catalog.get_dead_segment_ids()) {

@@ -59,8 +59,8 @@ class SegmentPool {
   /// Returns the size that each manifest copy can have beside the existing segments.
   uint64_t get_manifest_room() const;
   void set_manifest_bytes(uint64_t file_bytes);
-  /// Takes a free segment out of the pool, and returns the path that the caller must remove.
-  std::optional<std::string> evict_free_segment();
+  /// Takes a segment out of the pool during a checkpoint, and returns the path to remove.
+  std::optional<std::string> evict_for_manifest();
 
  private:
   struct Victim {
@@ -83,6 +83,8 @@ class SegmentPool {
   void prepare_segment(SegmentId segment_id);
   void finish_preparation(SegmentId segment_id, const Result<PreparedFile>& prepared);
   void probe_file_system();
+  std::string evict_segment(SegmentId segment_id);
+  SegmentId find_idle_free_segment() const;
   void remove_surplus_segment();
   void publish_space() const;
 
@@ -100,6 +102,9 @@ class SegmentPool {
   /// Changed by the checkpoint in progress.
   std::vector<SegmentId> freed_segment_ids_;
   std::vector<SegmentId> named_successor_ids_;
+  std::set<SegmentId> recently_closed_ids_;
+  /// Closed since the last checkpoint began.
+  std::set<SegmentId> unrecorded_closed_ids_;
   std::set<SegmentId> output_segment_ids_;
   std::optional<Victim> victim_;
   SegmentId preparing_segment_id_ = kNoSegment;

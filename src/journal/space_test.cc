@@ -131,6 +131,32 @@ TEST_F(SpaceTest, GivesSegmentsToAGrowingManifest) {
   EXPECT_LE(get_disk().counters.peak_used_bytes, options.capacity_bytes);
 }
 
+TEST_F(SpaceTest, RecoversFromACrashAtEachStepOfGrowingTheManifest) {
+  options.capacity_bytes = 2 * kMiB;
+  start();
+  append_durably(2, 100'000);
+  fill_device(1);
+  lose_power();
+  const simulation::DiskImage image = get_disk().copy_image();
+  for (uint64_t step = 0; step < 120; ++step) {
+    SCOPED_TRACE(fmt::format("step={}", step));
+    get_disk().restore_image(image);
+    start();
+    release_all(1);
+    for (uint64_t id = 100; id < 400; ++id) get_log(id).put_metadata(std::string(1000, 'x'));
+    get_disk().set_mutation_trigger(step, [&] { machine.lose_power(); });
+    run_until_idle();
+    ASSERT_FALSE(journal->get_failure());
+    get_disk().set_mutation_trigger(0, nullptr);
+    restart();
+    ASSERT_FALSE(journal->was_recovered_short());
+    ASSERT_TRUE(has_appended_bytes(1));
+    ASSERT_TRUE(has_appended_bytes(2));
+    lose_power();
+  }
+  EXPECT_LE(get_disk().counters.peak_used_bytes, options.capacity_bytes);
+}
+
 TEST_F(SpaceTest, FullFileSystemOnlyLowersUsableBytes) {
   options.capacity_bytes = 8 * kMiB;
   start();
