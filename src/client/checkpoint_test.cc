@@ -150,7 +150,7 @@ TEST_F(CheckpointFileTest, ReplacesCheckpointAtomicallyAcrossPowerLoss) {
     machine_.get_disk().set_mutation_trigger(mutation_count, [&] { machine_.lose_power(); });
     const bool is_durable = write_checkpoint(new_chunks_).has_value();
     machine_.get_disk().set_mutation_trigger(0, {});
-    machine_.lose_power();
+    machine_.lose_power(simulation::PowerLossMode::kDropAll);
     start_process();
 
     ASSERT_TRUE(directory_->remove_temporary_files());

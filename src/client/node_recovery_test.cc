@@ -100,6 +100,35 @@ TEST_F(NodeRecoveryTest, RecoversFromLossOrCorruptionOfEachFile) {
   }
 }
 
+TEST_F(NodeRecoveryTest, ContinuesFromCheckpointWithoutLog) {
+  commit_until_log_is_released();
+  first_.crash();
+  simulation::Disk& disk = first_.machine.get_disk();
+  for (const std::string& path : disk.list_files()) {
+    if (path != "/data/checkpoint") disk.delete_file(path);
+  }
+  ASSERT_TRUE(first_.start());
+  EXPECT_GT(first_.node->get_status().applied_lsn, Lsn{});
+  EXPECT_EQ(first_.node->get_status().flush_lsn, first_.node->get_status().applied_lsn);
+  EXPECT_FALSE(call(active_.primary, Seal{active_, Term{2}}).value().is_log_intact);
+
+  promote(second_);
+  wait_for_convergence();
+}
+
+TEST_F(NodeRecoveryTest, ResyncsIfCheckpointIsOlderThanLog) {
+  commit_until_log_is_released();
+  simulation::Disk& disk = third_.machine.get_disk();
+  const std::string old_checkpoint = disk.read_file("/data/checkpoint");
+  for (int round = 0; round < 3; ++round) commit_until_log_is_released();
+  third_.crash();
+  disk.overwrite_file("/data/checkpoint", 0, old_checkpoint);
+
+  ASSERT_TRUE(third_.start());
+  EXPECT_TRUE(third_.records.empty());
+  wait_for_convergence();
+}
+
 TEST_F(NodeRecoveryTest, PrimaryWithCorruptCheckpointIsUnusableUntilItResyncs) {
   commit_until_log_is_released();
   first_.crash();
@@ -220,6 +249,7 @@ TEST_F(NodeRecoveryTest, ResyncsIfItAppliedLogThatNewHistoryAbandons) {
   fabric_.partition(second_.machine, witness_);
   commit_records(100, 2000);
   wait_for_records(third_);
+  world_.run_for(1s);
   first_.machine.lose_power();
   witness_.lose_power();
   // The loss of both copies is the one case in which reads go backward.
@@ -228,8 +258,16 @@ TEST_F(NodeRecoveryTest, ResyncsIfItAppliedLogThatNewHistoryAbandons) {
 
   seal(get_member(second_));
   EXPECT_EQ(get_error_code(synchronize(get_member(third_), claimed_term_)), ErrorCode::kDataLoss);
+  fabric_.partition(first_.machine, second_.machine);
+  fabric_.partition(first_.machine, third_.machine);
   activate(second_, spare_witness_);
   ASSERT_TRUE(first_.start());
+  world_.run_for(1s);
+  EXPECT_THAT(get_status(first_).unusable_reason, HasSubstr("diverges"));
+  // This start finds a checkpoint of the abandoned branch under the new history.
+  ASSERT_TRUE(first_.start());
+  EXPECT_TRUE(first_.records.empty());
+  fabric_.heal_all();
   ASSERT_TRUE(world_.run_until([&] { return first_.clear_count > 0 && third_.clear_count > 0; }));
   commit_records(3);
   wait_for_convergence();

@@ -87,8 +87,12 @@ TEST_F(NodeRolesTest, DeposedPrimaryAppliesSurvivorsAndAbandonsItsBranch) {
 }
 
 TEST_F(NodeRolesTest, RestartedPrimaryWaitsForReconfiguration) {
-  commit_records(3);
-  first_.machine.lose_power();
+  // The local log ends at the term's start, so only the incarnation shows that a record was lost.
+  first_.machine.get_disk().options.latency = {100s, 100s};
+  append_record("only on the witness");
+  world_.run_for(100ms);
+  first_.machine.get_disk().options = {};
+  first_.machine.lose_power(simulation::PowerLossMode::kDropAll);
   ASSERT_TRUE(first_.start());
   ASSERT_TRUE(call(active_.primary, ApplyConfiguration{active_}));
   world_.run_for(5s);
@@ -105,6 +109,8 @@ TEST_F(NodeRolesTest, ReplicaOnOldDiskServesNothingBelowWhatItServed) {
   wait_for_convergence();
   const simulation::DiskImage image = third_.machine.get_disk().copy_durable_image();
   const Configuration old_configuration = active_;
+  // The old witness keeps serving its term, with a flush_lsn that is too low for a read floor.
+  world_.get_registry_server().set_partitioned(witness_, true);
   fabric_.partition(first_.machine, witness_);
   seal(active_.primary);
   activate(first_, spare_witness_);
