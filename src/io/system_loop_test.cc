@@ -1,5 +1,9 @@
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <future>
 #include <thread>
@@ -156,6 +160,9 @@ TEST_P(SystemLoopTest, DestructionFinishesWritesAndReleasesPendingTasks) {
 }
 
 TEST_P(SystemLoopTest, AcceptResumesAfterDescriptorsRunOut) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer needs free descriptors for its type checks";
+#endif
   size_t accepted_count = 0;
   const auto listener =
       get_value(loop_->get_network().listen("127.0.0.1:0", [&](auto) { ++accepted_count; }));
@@ -168,6 +175,23 @@ TEST_P(SystemLoopTest, AcceptResumesAfterDescriptorsRunOut) {
   ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &original), 0);
   EXPECT_EQ(accepted_count, 0);
   EXPECT_TRUE(run_until(*loop_, [&] { return accepted_count == 1; }));
+}
+
+TEST(UringDriverTest, ExplainsDeniedSetup) {
+  Result<std::unique_ptr<SystemLoop>> loop;
+  // The filter, like that of a container runtime, applies only to this thread.
+  std::thread([&] {
+    sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
+                                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+    const sock_fprog filter{std::size(instructions), instructions};
+    ASSERT_EQ(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+    loop = create_system_loop({.backend = IoBackend::kIoUring});
+  }).join();
+  ASSERT_EQ(get_error_code(loop), ErrorCode::kUnavailable);
+  EXPECT_THAT(loop.error().message, testing::HasSubstr("use the epoll backend"));
 }
 
 INSTANTIATE_TEST_SUITE_P(, SystemLoopTest, testing::Values(IoBackend::kEpoll, IoBackend::kIoUring),

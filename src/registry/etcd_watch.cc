@@ -42,7 +42,7 @@ void Watch::apply_listing(Response listing) {
   if (std::exchange(has_reported_listing_, true)) {
     if (changes.empty()) return;
     // The revisions of the deletions are unknown, so they come first.
-    std::ranges::stable_sort(changes, {}, &RegistryEntry::revision);
+    std::ranges::sort(changes, {}, &RegistryEntry::revision);
   }
   report_entries(changes);
 }

@@ -36,6 +36,8 @@ LogFetcher::LogFetcher(EventLoop& loop, LogStore& log, ReadLog range, bool is_ar
       requested_lsn_(log.get_positions().write_lsn) {
   loop.defer(lifetime_.guard([this] {
     if (requested_lsn_ >= range_.end_lsn) {
+      // An interrupted copy to a later end can have stopped exactly here, without a mark.
+      if (requested_lsn_ == range_.end_lsn) log_.append({}, {.record_end_lsn = range_.end_lsn});
       return log_.flush(lifetime_.guard([this](const Status& status) { finish(status); }));
     }
     if (sources_.empty()) return switch_source({ErrorCode::kNotFound, "no source"});

@@ -142,8 +142,8 @@ TEST_F(LogFetcherTest, FailsWithoutSources) {
   EXPECT_EQ(get_error_code(finish_fetch()), ErrorCode::kLogNotRetained);
 }
 
-TEST_F(LogFetcherTest, NeedsNoSourceForACompleteLog) {
-  log_->append(data_, {.record_end_lsn = Lsn{data_.size()}});
+TEST_F(LogFetcherTest, MarksTheEndOfACompleteLogWithoutASource) {
+  log_->append(data_, {});
   expect_complete_copy();
 }
 
