@@ -57,6 +57,7 @@ Status Node::open(Registry& registry) {
   RETURN_IF_ERROR(state_->recover());
   snapshot_server_.emplace(loop_, *state_, options_.snapshot_part_bytes);
   max_log_bytes_ = log_->get_usable_bytes() / 8 * 7;
+  max_record_bytes_ = log_->get_max_usable_bytes() / 16 * 7;
 
   add_request_handlers();
   RETURN_IF_ERROR(server_.listen(options_.listen_address));
@@ -81,10 +82,10 @@ Result<Lsn> Node::append(std::string_view payload) {
                       options_.name, options_.stream);
   }
   // A record is released only after it is applied, so a larger one could fill the log for good.
-  if (payload.size() > max_log_bytes_ / 2) {
+  if (payload.size() > max_record_bytes_) {
     return make_error(ErrorCode::kLimitExceeded,
                       "record has size={}; the local log's capacity permits {} bytes",
-                      payload.size(), max_log_bytes_ / 2);
+                      payload.size(), max_record_bytes_);
   }
   ASSIGN_OR_RETURN(appended_lsn_, writer_->append(payload));
   return appended_lsn_;
@@ -95,6 +96,8 @@ bool Node::is_full() const {
       writer_ &&
       (writer_->is_full() || appended_lsn_ - log_->get_positions().start_lsn > max_log_bytes_);
   is_space_awaited_ |= is_full;
+  // max_log_bytes_ may date from a full file system, and an idle node has no other event.
+  if (is_full) schedule_maintenance();
   return is_full;
 }
 
@@ -137,7 +140,7 @@ void Node::receive_slots(const std::vector<Slot>& slots) {
   schedule_maintenance();
 }
 
-void Node::schedule_maintenance() {
+void Node::schedule_maintenance() const {
   if (!maintenance_timer_->is_started()) maintenance_timer_->start(kMaintenanceDelay);
 }
 

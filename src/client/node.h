@@ -30,7 +30,7 @@ class Node final : public DatabaseNode {
   void handle_flush();
   void handle_applied_records();
   void receive_slots(const std::vector<Slot>& slots);
-  void schedule_maintenance();
+  void schedule_maintenance() const;
   void maintain_log();
   void report_available_space();
   void fail(const Error& error);
@@ -98,6 +98,7 @@ class Node final : public DatabaseNode {
   std::optional<std::vector<Slot>> slots_;
   /// The local log counts as full above this size.
   uint64_t max_log_bytes_ = 0;
+  uint64_t max_record_bytes_ = 0;
   std::unique_ptr<Timer> maintenance_timer_;
 
   std::unique_ptr<LogWriter> writer_;

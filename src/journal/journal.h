@@ -57,6 +57,8 @@ struct JournalSpace {
   /// Bytes of retained log that the journal can hold, after reserves and compaction slack. Falls
   /// if the file system is full.
   uint64_t usable_bytes = 0;
+  /// The value of usable_bytes while the file system has room.
+  uint64_t max_usable_bytes = 0;
   /// Sum of write_lsn - start_lsn over all logs.
   uint64_t live_bytes = 0;
   /// Size of the journal's files.

@@ -361,12 +361,14 @@ void SegmentPool::set_manifest_bytes(uint64_t file_bytes) {
 
 void SegmentPool::publish_space() const {
   const Limits& limits = context_.limits;
-  const uint64_t limit = get_segment_limit();
-  const uint64_t payload_bytes =
-      (limit - std::min(limit, kOverheadSegmentCount)) * limits.get_segment_payload_bytes();
+  const auto get_usable_bytes = [&](uint64_t limit) {
+    const uint64_t payload_bytes =
+        (limit - std::min(limit, kOverheadSegmentCount)) * limits.get_segment_payload_bytes();
+    return static_cast<uint64_t>(static_cast<double>(payload_bytes) * kUsableFraction);
+  };
   context_.access_published([&](PublishedState& state) {
-    state.space.usable_bytes =
-        static_cast<uint64_t>(static_cast<double>(payload_bytes) * kUsableFraction);
+    state.space.usable_bytes = get_usable_bytes(get_segment_limit());
+    state.space.max_usable_bytes = get_usable_bytes(limits.get_max_segment_count(manifest_bytes_));
     state.space.disk_bytes = segment_count_ * limits.segment_bytes + 2 * manifest_bytes_;
   });
 }
