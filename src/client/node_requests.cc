@@ -111,12 +111,15 @@ Status Node::answer(const Identity& peer, Seal request, Callback<SealResponse> r
     if (status) status = check_claim(request.base, request.term);
     if (!status) return reply(make_error(status.error()));
     const LogPositions& positions = log_->get_positions();
-    reply(SealResponse{.incarnation = incarnation_,
-                       .is_log_intact = log_->get_metadata().is_log_intact,
-                       .start_lsn = positions.start_lsn,
-                       .flush_lsn = positions.record_end_lsn,
-                       .commit_lsn = get_commit_lsn(),
-                       .slots = slots_.value_or(std::vector<Slot>())});
+    // Damaged log that the witness never received would make the end of the log unreachable.
+    const bool is_readable = state_->get_log_damage().empty();
+    reply(SealResponse{
+        .incarnation = incarnation_,
+        .is_log_intact = log_->get_metadata().is_log_intact && is_readable,
+        .start_lsn = positions.start_lsn,
+        .flush_lsn = is_readable ? positions.record_end_lsn : state_->get_applied_lsn(),
+        .commit_lsn = get_commit_lsn(),
+        .slots = slots_.value_or(std::vector<Slot>())});
   });
   return {};
 }

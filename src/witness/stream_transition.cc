@@ -25,11 +25,13 @@ void Stream::seal(Seal request, Callback<SealResponse> reply) {
     if (status)
       status = check_claim(metadata_, get_newest_configuration(), request.base, request.term);
     if (!status) return reply(make_error(status.error()));
+    // Damaged log that the primary lost would make the end of the log unreachable.
+    const bool is_readable = !log_.find_gap({metadata_.commit_lsn, log_.get_end_lsn()});
     reply(SealResponse{.incarnation = identity_.incarnation,
                        .is_log_intact = metadata_.is_log_complete && log_.find_head() &&
-                                        log_.get_end_lsn() >= metadata_.commit_lsn,
+                                        is_readable && log_.get_end_lsn() >= metadata_.commit_lsn,
                        .start_lsn = log_.get_start_lsn(),
-                       .flush_lsn = log_.get_end_lsn(),
+                       .flush_lsn = is_readable ? log_.get_end_lsn() : metadata_.commit_lsn,
                        .commit_lsn = metadata_.commit_lsn,
                        .slots = metadata_.slot_table.slots,
                        .adapter_metadata = metadata_.adapter_metadata});
