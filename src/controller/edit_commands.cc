@@ -142,6 +142,12 @@ class RemoveReplicaCommand final : public RequestCommand<ReplicaRequest> {
       return fail(describe_non_replica(checked, replica));
     }
     was_replica_ = true;
+    if (checked.require_replica && checked.replicas.size() == 1 && !request_.force) {
+      return fail({ErrorCode::kInvalidArgument,
+                   fmt::format("{} is the only replica of stream {}, so commits would wait until "
+                               "another one is added; --force accepts that",
+                               replica, name_)});
+    }
     auto remove_replica = [checked, replica](Configuration& active) -> Result<bool> {
       if (is_newer(active, checked)) {
         return make_error(ErrorCode::kConflict, "the configuration changed");
