@@ -34,7 +34,7 @@ class Simulation {
     if (random_.draw_bool(0.85)) wait_for_streams("no_progress", create_progress_check());
     run_faults();
     recover_cluster();
-    if (random_.draw_bool(0.1)) {
+    if (!report_.has_violation() && random_.draw_bool(0.1)) {
       report_.add_trace("phase: power loss on every machine");
       for (Node& node : cluster_.get_nodes()) node.machine.lose_power();
       recover_cluster();

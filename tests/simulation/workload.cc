@@ -11,6 +11,9 @@ namespace {
 constexpr size_t kMaxPendingRequestCount = 50;
 /// Probability that it closes such a connection instead. A peer without power never closes it.
 constexpr double kClientTimeoutProbability = 0.01;
+/// Probability that the clients pause after a TIMEOUT. Otherwise a load above the simulated disk's
+/// capacity would time out every write.
+constexpr double kBackoffProbability = 0.003;
 constexpr size_t kLargeValueBytes = 80 * kKiB;
 
 }  // namespace
@@ -89,7 +92,11 @@ void Workload::handle_write_reply(checker::WriteId write_id, const Result<bench:
   write.reply_time = loop_.get_time();
   if (reply->is_error) {
     report_error(write.node_index, *reply->text);
-    if (!reply->text->starts_with("TIMEOUT")) write.outcome = checker::WriteOutcome::kRefused;
+    if (!reply->text->starts_with("TIMEOUT")) {
+      write.outcome = checker::WriteOutcome::kRefused;
+    } else if (timer_->is_started() && random_.draw_bool(kBackoffProbability)) {
+      timer_->start(cluster_.get_scenario().database.commit_timeout);
+    }
     return;
   }
   write.outcome = checker::WriteOutcome::kAcknowledged;
