@@ -1,0 +1,61 @@
+#include "postgres/naming.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/units.h"
+
+namespace walwitness::postgres {
+
+std::string get_witness_name(Term term) {
+  return fmt::format("{}{}", kNamePrefix, term);
+}
+
+std::string get_slot_name(std::string_view replica) {
+  std::string slot_name(replica);
+  for (char& character : slot_name) {
+    if (character == '.' || character == '-') character = '_';
+    if (character >= 'A' && character <= 'Z') character = static_cast<char>(character - 'A' + 'a');
+  }
+  return slot_name;
+}
+
+const Member* find_replica_by_slot_name(const Configuration& configuration,
+                                        std::string_view slot_name) {
+  const auto has_slot_name = [&](const Member& replica) {
+    return get_slot_name(replica.name) == slot_name;
+  };
+  if (std::ranges::count_if(configuration.replicas, has_slot_name) != 1) return nullptr;
+  return &*std::ranges::find_if(configuration.replicas, has_slot_name);
+}
+
+std::string get_setting(const Configuration& configuration, const Setting& setting) {
+  const auto entry = configuration.settings.find(std::string(setting.key));
+  return entry == configuration.settings.end() ? std::string(setting.default_value) : entry->second;
+}
+
+std::string get_standby_user(const Configuration& configuration) {
+  const std::string user = get_setting(configuration, kStandbyUserSetting);
+  return user.empty() ? configuration.stream : user;
+}
+
+Status validate_postgres_configuration(const Configuration& configuration) {
+  if (const auto size = parse_size(get_setting(configuration, kPrimaryRetentionSetting)); !size) {
+    return make_error(ErrorCode::kInvalidArgument, "stream {}: setting {}: {}",
+                      configuration.stream, kPrimaryRetentionSetting.key, size.error().message);
+  }
+  std::map<std::string, std::string> node_by_slot_name = {
+      {get_slot_name(configuration.primary.name), configuration.primary.name}};
+  for (const Member& replica : configuration.replicas) {
+    const auto [entry, is_new] =
+        node_by_slot_name.emplace(get_slot_name(replica.name), replica.name);
+    if (!is_new) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "stream {}: nodes {} and {} would both use the slot name {}; rename one",
+                        configuration.stream, entry->second, replica.name, entry->first);
+    }
+  }
+  return {};
+}
+
+}  // namespace walwitness::postgres
