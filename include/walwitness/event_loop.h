@@ -23,6 +23,12 @@ class Timer {
   virtual bool is_started() const = 0;
 };
 
+/// Destruction ends the notifications.
+class DescriptorWatch {
+ public:
+  virtual ~DescriptorWatch() = default;
+};
+
 /// One thread's access to time, randomness, the network and disks. Components use nothing else,
 /// so a seeded simulator can run them. Only `post` is thread-safe. Every object that uses a loop
 /// is destroyed before it.
@@ -53,6 +59,14 @@ class EventLoop {
                          Callback<Bytes> on_done) = 0;
   /// Runs `work` on a worker thread, then `on_done` on this loop. `work` must own what it uses.
   virtual void run_blocking(Task work, Task on_done) = 0;
+
+  /// For a socket that a library owns: runs `on_ready` once, and then whenever more input or more
+  /// buffer space arrives (edge-triggered). `on_ready` may destroy the watch. The socket stays
+  /// open until the watch is destroyed. A simulated loop has no descriptors.
+  virtual Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(
+      int descriptor, [[maybe_unused]] const Task& on_ready) {
+    return make_error(ErrorCode::kUnavailable, "this loop cannot watch descriptor {}", descriptor);
+  }
 };
 
 /// An event loop on the operating system.

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
@@ -42,6 +43,32 @@ struct OwningFileTransfer : FileTransfer {
 
   std::shared_ptr<File> file;
   std::vector<Bytes> parts;
+};
+
+/// Watches a duplicate, because the owner of the descriptor can close it at any time.
+class DuplicateWatch final : public DescriptorWatch, public ScheduledSocket {
+ public:
+  DuplicateWatch(SocketScheduler& sockets, FileDescriptor duplicate, Task on_ready)
+      : sockets_(sockets),
+        duplicate_(std::move(duplicate)),
+        on_ready_(std::make_shared<Task>(std::move(on_ready))),
+        watch_id_(sockets.add_socket(*this)) {}
+  ~DuplicateWatch() override {
+    sockets_.get_driver().unwatch(duplicate_.get(), watch_id_);
+    sockets_.remove_socket(watch_id_);
+  }
+
+  Status start() {
+    return sockets_.get_driver().watch(duplicate_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP,
+                                       watch_id_);
+  }
+  void handle_readiness(uint32_t) override { (*std::shared_ptr(on_ready_))(); }
+
+ private:
+  SocketScheduler& sockets_;
+  FileDescriptor duplicate_;
+  std::shared_ptr<Task> on_ready_;
+  WatchId watch_id_;
 };
 
 class LinuxLoop final : public SystemLoop {
@@ -134,6 +161,18 @@ class LinuxLoop final : public SystemLoop {
 
   void run_blocking(Task work, Task on_done) override {
     workers_.submit(std::move(work), std::move(on_done));
+  }
+
+  Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor,
+                                                            const Task& on_ready) override {
+    FileDescriptor duplicate(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+    if (!duplicate.is_open()) {
+      return make_error(ErrorCode::kUnavailable, "cannot duplicate descriptor {}: {}", descriptor,
+                        describe_errno());
+    }
+    auto watch = std::make_unique<DuplicateWatch>(sockets_, std::move(duplicate), on_ready);
+    RETURN_IF_ERROR(watch->start());
+    return watch;
   }
 
  private:

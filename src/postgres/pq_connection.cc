@@ -1,0 +1,311 @@
+#include "postgres/pq_connection.h"
+
+#include <libpq-fe.h>
+#include <openssl/ssl.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "io/socket_address.h"
+
+namespace walwitness::postgres {
+namespace {
+
+/// Bounds the work of one loop iteration.
+constexpr int kMaxReadCount = 16;
+
+bool is_socket_ready(const PGconn* connection, int16_t events) {
+  pollfd request{.fd = PQsocket(connection), .events = events};
+  return ::poll(&request, 1, 0) != 0;
+}
+
+/// Joins the lines of a libpq message.
+std::string format_message(const char* text) {
+  std::string message = text == nullptr ? "" : text;
+  std::erase(message, '\t');
+  std::ranges::replace(message, '\n', ' ');
+  return message.substr(0, message.find_last_not_of(' ') + 1);
+}
+
+ErrorCode get_error_code(std::string_view sqlstate) {
+  if (sqlstate == "42501" || sqlstate.starts_with("28")) return ErrorCode::kPermissionDenied;
+  if (sqlstate == "42704" || sqlstate == "58P01") return ErrorCode::kNotFound;
+  if (sqlstate == "42710") return ErrorCode::kAlreadyExists;
+  if (sqlstate.starts_with("42") || sqlstate.starts_with("22")) return ErrorCode::kInvalidArgument;
+  return ErrorCode::kUnavailable;
+}
+
+PGconn* start_connection(const std::map<std::string, std::string>& parameters) {
+  std::vector<const char*> keywords;
+  std::vector<const char*> values;
+  for (const auto& [keyword, value] : parameters) {
+    keywords.push_back(keyword.c_str());
+    values.push_back(value.c_str());
+  }
+  keywords.push_back(nullptr);
+  values.push_back(nullptr);
+  PGconn* connection = PQconnectStartParams(keywords.data(), values.data(), /*expand_dbname=*/0);
+  PQsetNoticeProcessor(
+      connection,
+      [](void*, const char* text) { log_debug("PostgreSQL notice: {}", format_message(text)); },
+      nullptr);
+  return connection;
+}
+
+}  // namespace
+
+std::string PqResult::get_text(size_t row_index, size_t column_index) const {
+  if (row_index >= rows.size() || column_index >= rows[row_index].size()) return {};
+  return rows[row_index][column_index].value_or("");
+}
+
+struct PqConnection::Handle {
+  std::map<std::string, std::string> parameters;
+  std::unique_ptr<PGconn, decltype(&PQfinish)> connection{nullptr, PQfinish};
+  PostgresPollingStatusType polling_status = PGRES_POLLING_WRITING;
+};
+
+PqConnection::PqConnection(EventLoop& loop, PqOptions options)
+    : loop_(loop),
+      options_(std::move(options)),
+      handle_(std::make_shared<Handle>(Handle{.parameters = options_.parameters})),
+      connect_timer_(loop.create_timer([this] {
+        fail({ErrorCode::kTimeout,
+              fmt::format("PostgreSQL at {} did not accept a connection in {} ms", options_.address,
+                          options_.connect_timeout / std::chrono::milliseconds(1))});
+      })),
+      process_timer_(loop.create_timer([this] { process_socket(); })) {
+  const Result<HostAndPort> address = parse_address(options_.address);
+  if (!address) {
+    fail(address.error());
+    return;
+  }
+  handle_->parameters["host"] = address->host;
+  handle_->parameters["port"] = std::to_string(address->port);
+  connect_timer_->start(options_.connect_timeout);
+  run_handshake_step();
+}
+
+PqConnection::~PqConnection() = default;
+
+PGconn* PqConnection::get_connection() const {
+  return handle_->connection.get();
+}
+
+// Name resolution, the password file, TLS and SCRAM each block for milliseconds or longer.
+void PqConnection::run_handshake_step() {
+  watch_.reset();
+  loop_.run_blocking(
+      [handle = handle_] {
+        if (handle->connection) {
+          handle->polling_status = PQconnectPoll(handle->connection.get());
+        } else {
+          handle->connection.reset(start_connection(handle->parameters));
+        }
+      },
+      lifetime_.guard([this] { finish_handshake_step(); }));
+}
+
+void PqConnection::finish_handshake_step() {
+  if (failure_) return;
+  if (PQstatus(get_connection()) == CONNECTION_BAD) return fail_with_libpq_error();
+  if (handle_->polling_status != PGRES_POLLING_OK) {
+    // Each step can replace the socket.
+    watch_socket([this] { continue_handshake(); });
+    return;
+  }
+  connect_timer_->cancel();
+  if (PQsetnonblocking(get_connection(), 1) != 0) return fail_with_libpq_error();
+  is_connected_ = watch_socket([this] { process_socket(); });
+}
+
+void PqConnection::continue_handshake() {
+  const bool is_reading = handle_->polling_status == PGRES_POLLING_READING;
+  if (is_socket_ready(get_connection(), is_reading ? POLLIN : POLLOUT)) run_handshake_step();
+}
+
+bool PqConnection::watch_socket(const Task& on_ready) {
+  Result<std::unique_ptr<DescriptorWatch>> watch =
+      loop_.watch_descriptor(PQsocket(get_connection()), on_ready);
+  if (watch) {
+    watch_ = std::move(*watch);
+  } else {
+    fail(watch.error());
+  }
+  return watch.has_value();
+}
+
+void PqConnection::execute(std::string text, std::vector<std::string> parameters,
+                           Callback<PqResult> on_done) {
+  start_copy(std::move(text), {.on_done = std::move(on_done)});
+  commands_.back()->parameters = std::move(parameters);
+}
+
+void PqConnection::start_copy(std::string text, CopyHandlers handlers) {
+  commands_.push_back(
+      std::make_shared<Command>(Command{.text = std::move(text), .handlers = std::move(handlers)}));
+  process_timer_->start({});
+}
+
+void PqConnection::send_copy_data(std::string_view message) {
+  if (!is_copying_) return;
+  // After a write error, libpq reports the server's last message or the end of the stream when it
+  // next reads. An incomplete flush reads input, for which no further event is reported.
+  if (PQputCopyData(get_connection(), message.data(), static_cast<int>(message.size())) != 1 ||
+      PQflush(get_connection()) != 0) {
+    process_timer_->start({});
+  }
+}
+
+void PqConnection::set_reading_paused(bool is_paused) {
+  if (std::exchange(is_reading_paused_, is_paused) && !is_paused) process_timer_->start({});
+}
+
+std::string PqConnection::get_server_parameter(const std::string& name) const {
+  const char* value = is_connected_ ? PQparameterStatus(get_connection(), name.c_str()) : nullptr;
+  return value == nullptr ? "" : value;
+}
+
+void PqConnection::process_socket() {
+  const std::weak_ptr<void> token = lifetime_.get_token();
+  for (int read_count = 0; is_connected_; ++read_count) {
+    if (read_count == kMaxReadCount) return process_timer_->start({});
+    const bool is_open =
+        PQflush(get_connection()) >= 0 && (is_reading_paused_ || PQconsumeInput(get_connection()));
+    // Input that preceded the end of the stream is still delivered.
+    while (advance_command()) {
+    }
+    if (token.expired() || failure_) break;
+    if (!is_open) fail_with_libpq_error();
+    if (is_open && (is_reading_paused_ || !has_unread_input())) return;
+  }
+  while (!token.expired() && failure_ && !commands_.empty()) {
+    Command& command = *commands_.front();
+    if (command.result) command.result = make_error(*failure_);
+    finish_command();
+  }
+}
+
+// libpq does not tell whether a read emptied the socket, and the watch is edge-triggered.
+bool PqConnection::has_unread_input() const {
+  const auto* session = static_cast<const SSL*>(PQsslStruct(get_connection(), "OpenSSL"));
+  return (session != nullptr && SSL_pending(session) > 0) ||
+         is_socket_ready(get_connection(), POLLIN);
+}
+
+bool PqConnection::advance_command() {
+  if (commands_.empty() || failure_) return false;
+  // A handler can destroy `this` while it runs.
+  const std::shared_ptr<Command> command = commands_.front();
+  if (!command->is_sent) send_command(*command);
+  if (failure_) return false;
+  return is_copying_ ? read_copy_messages(*command) : read_result(*command);
+}
+
+void PqConnection::send_command(Command& command) {
+  command.is_sent = true;
+  std::vector<const char*> values;
+  values.reserve(command.parameters.size());
+  for (const std::string& parameter : command.parameters) values.push_back(parameter.c_str());
+  const int is_queued = values.empty() ? PQsendQuery(get_connection(), command.text.c_str())
+                                       : PQsendQueryParams(get_connection(), command.text.c_str(),
+                                                           static_cast<int>(values.size()), nullptr,
+                                                           values.data(), nullptr, nullptr, 0);
+  if (is_queued == 0) fail_with_libpq_error();
+}
+
+bool PqConnection::read_copy_messages(Command& command) {
+  const std::weak_ptr<void> token = lifetime_.get_token();
+  int size = 0;
+  bool has_delivered = false;
+  while (is_copying_ && !is_reading_paused_) {
+    char* data = nullptr;
+    size = PQgetCopyData(get_connection(), &data, /*async=*/1);
+    if (size <= 0) break;
+    has_delivered = true;
+    command.handlers.on_data(Bytes(std::shared_ptr<char>(data, PQfreemem), size));
+    if (token.expired()) return false;
+  }
+  if (size == -1) is_copying_ = false;
+  if (size == -2) fail_with_libpq_error();
+  if (has_delivered && command.handlers.on_batch_end) command.handlers.on_batch_end();
+  return !token.expired() && size == -1;
+}
+
+bool PqConnection::read_result(Command& command) {
+  if (PQisBusy(get_connection()) != 0) return false;
+  if (PQstatus(get_connection()) == CONNECTION_BAD) {
+    fail_with_libpq_error();
+    return false;
+  }
+  const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQgetResult(get_connection()),
+                                                             PQclear);
+  if (!result) return finish_command();
+  const ExecStatusType status = PQresultStatus(result.get());
+  if (status == PGRES_COPY_BOTH && command.handlers.on_data) {
+    const std::weak_ptr<void> token = lifetime_.get_token();
+    is_copying_ = true;
+    if (command.handlers.on_started) command.handlers.on_started();
+    return !token.expired();
+  }
+  if (status == PGRES_COPY_IN) {
+    if (PQputCopyEnd(get_connection(), nullptr) < 0) fail_with_libpq_error();
+  } else if (status == PGRES_COPY_BOTH || status == PGRES_COPY_OUT) {
+    fail({ErrorCode::kProtocolError,
+          fmt::format("PostgreSQL at {} started an unexpected COPY", options_.address)});
+  } else {
+    record_result(command, *result);
+  }
+  return true;
+}
+
+void PqConnection::record_result(Command& command, const PGresult& result) {
+  if (!command.result) return;
+  if (PQresultStatus(&result) == PGRES_FATAL_ERROR) {
+    command.sqlstate = format_message(PQresultErrorField(&result, PG_DIAG_SQLSTATE));
+    command.result = make_error(get_error_code(command.sqlstate), "PostgreSQL at {}: {}",
+                                options_.address, format_message(PQresultErrorMessage(&result)));
+  }
+  if (PQresultStatus(&result) != PGRES_TUPLES_OK) return;
+  command.result->rows.clear();
+  for (int row_index = 0; row_index < PQntuples(&result); ++row_index) {
+    PqResult::Row& row = command.result->rows.emplace_back(PQnfields(&result));
+    for (int column_index = 0; column_index < PQnfields(&result); ++column_index) {
+      if (PQgetisnull(&result, row_index, column_index) != 0) continue;
+      row[column_index].emplace(PQgetvalue(&result, row_index, column_index),
+                                PQgetlength(&result, row_index, column_index));
+    }
+  }
+}
+
+bool PqConnection::finish_command() {
+  const std::weak_ptr<void> token = lifetime_.get_token();
+  const std::shared_ptr<Command> command = std::move(commands_.front());
+  commands_.pop_front();
+  sqlstate_ = command->sqlstate;
+  command->handlers.on_done(std::move(command->result));
+  return !token.expired();
+}
+
+void PqConnection::fail_with_libpq_error() {
+  const std::string message = format_message(PQerrorMessage(get_connection()));
+  // libpq exposes no SQLSTATE for a failed handshake.
+  const bool is_denied = message.find("password") != std::string::npos ||
+                         message.find("pg_hba.conf") != std::string::npos;
+  fail({is_denied ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
+        fmt::format("PostgreSQL at {}: {}", options_.address, message)});
+}
+
+void PqConnection::fail(Error error) {
+  if (failure_) return;
+  failure_ = std::move(error);
+  is_connected_ = is_copying_ = false;
+  watch_.reset();
+  handle_.reset();
+  connect_timer_->cancel();
+  process_timer_->start({});
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "walwitness/event_loop.h"
+#include "walwitness/lifetime.h"
+
+struct pg_conn;
+struct pg_result;
+
+namespace walwitness::postgres {
+
+struct PqOptions {
+  /// HOST:PORT.
+  std::string address;
+  /// libpq keywords, such as `user` and `replication`. Values are literal. libpq takes the others,
+  /// and the password, from its environment variables and its password file.
+  std::map<std::string, std::string> parameters;
+  Duration connect_timeout = std::chrono::seconds(5);
+};
+
+/// The last rows that a command returned, as text. NULL is nullopt.
+struct PqResult {
+  using Row = std::vector<std::optional<std::string>>;
+  std::vector<Row> rows;
+
+  /// Returns an empty string for NULL, and for a row or column that does not exist.
+  std::string get_text(size_t row_index, size_t column_index) const;
+};
+
+/// A libpq connection that never blocks its loop. Commands run in order, and can be queued before
+/// the connection is established. No callback runs inside a method, and any callback may destroy
+/// the connection. Destruction closes it and cancels all callbacks.
+///
+/// A failed connection fails every queued and later command with the same error: kTimeout,
+/// kPermissionDenied (authentication) or kUnavailable. An error from the server fails one command.
+/// Only connecting has a timeout.
+class PqConnection {
+ public:
+  struct CopyHandlers {
+    /// Optional. The server entered COPY BOTH mode.
+    std::function<void()> on_started;
+    /// One CopyData message, without a further copy.
+    std::function<void(Bytes message)> on_data;
+    /// Optional. Follows the last message of each read from the socket.
+    std::function<void()> on_batch_end;
+    /// The command ended, with the row that follows the end of a timeline if there is one. The
+    /// server's CopyDone is answered automatically. A server that shuts down can yield no error.
+    Callback<PqResult> on_done;
+  };
+
+  /// Starts to connect.
+  PqConnection(EventLoop& loop, PqOptions options);
+  ~PqConnection();
+
+  /// Runs SQL or a replication command. With `parameters` ($1, $2, ...), `text` must be one SQL
+  /// statement. Without, the simple query protocol is used.
+  void execute(std::string text, std::vector<std::string> parameters, Callback<PqResult> on_done);
+  void execute(std::string text, Callback<PqResult> on_done) {
+    execute(std::move(text), {}, std::move(on_done));
+  }
+
+  /// Runs a command that can enter COPY BOTH mode.
+  void start_copy(std::string text, CopyHandlers handlers);
+  /// Sends at once. Discards `message` outside COPY BOTH mode.
+  void send_copy_data(std::string_view message);
+  /// While reading is paused, no on_data is invoked and a closed socket is not noticed.
+  void set_reading_paused(bool is_paused);
+
+  bool has_failed() const { return failure_.has_value(); }
+  /// Returns true if no command is queued or running.
+  bool is_idle() const { return commands_.empty(); }
+  /// Returns the SQLSTATE of the last completed command, or an empty string if it had none.
+  const std::string& get_sqlstate() const { return sqlstate_; }
+  /// Returns a value that the server reported, such as `server_version`, or an empty string.
+  std::string get_server_parameter(const std::string& name) const;
+
+ private:
+  struct Command {
+    std::string text;
+    std::vector<std::string> parameters;
+    CopyHandlers handlers;
+    bool is_sent = false;
+    Result<PqResult> result;
+    std::string sqlstate;
+  };
+  /// Shared with the worker thread that runs a step of the handshake.
+  struct Handle;
+
+  void run_handshake_step();
+  void finish_handshake_step();
+  void continue_handshake();
+  bool watch_socket(const Task& on_ready);
+
+  void process_socket();
+  /// These return false if nothing more can be done without input, or if `this` was destroyed.
+  bool advance_command();
+  bool read_copy_messages(Command& command);
+  bool read_result(Command& command);
+  bool finish_command();
+
+  void send_command(Command& command);
+  void record_result(Command& command, const pg_result& result);
+  bool has_unread_input() const;
+  void fail_with_libpq_error();
+  void fail(Error error);
+  pg_conn* get_connection() const;
+
+  EventLoop& loop_;
+  const PqOptions options_;
+  std::shared_ptr<Handle> handle_;
+  std::unique_ptr<DescriptorWatch> watch_;
+  std::unique_ptr<Timer> connect_timer_;
+  std::unique_ptr<Timer> process_timer_;
+  std::deque<std::shared_ptr<Command>> commands_;
+  std::optional<Error> failure_;
+  std::string sqlstate_;
+  bool is_connected_ = false;
+  bool is_copying_ = false;
+  bool is_reading_paused_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness::postgres
