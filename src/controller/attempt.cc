@@ -185,14 +185,7 @@ void Attempt::end_seal() {
   }
   Result<SealOutcome> outcome = decide_log_end(base_, seal_responses_, survey_, request_.policy);
   if (!outcome) return finish(make_error(outcome.error()));
-  if (request_.policy.allow_data_loss) {
-    const auto ranges = list_sealed_ranges({base_, survey_, seal_responses_, *outcome});
-    const Lsn reachable_lsn = find_reachable_end(ranges.at(primary).end_lsn, ranges);
-    if (reachable_lsn < outcome->end_lsn) {
-      *outcome = {reachable_lsn, std::min(outcome->commit_lsn, reachable_lsn),
-                  fmt::format("{} cannot get the log up to lsn={}", primary, outcome->end_lsn)};
-    }
-  }
+  *outcome = limit_log_end(base_, seal_responses_, survey_, request_.policy, *outcome, primary);
   on_progress_(fmt::format("sealed term {} at lsn={}", base_.term, outcome->end_lsn));
   if (!outcome->data_loss.empty()) {
     on_progress_(fmt::format("commits after lsn={} are lost: {}", outcome->end_lsn,
@@ -279,6 +272,7 @@ void Attempt::finish(Status status, std::string failed_node) {
   if (claim_) result_.stream = claim_->get_stream();
   claim_.reset();
   cluster_.store_stream(result_.stream);
+  result_.end_time = step_start_time_;
   result_.status = std::move(status);
   result_.failed_node = std::move(failed_node);
   std::exchange(on_done_, {})(std::move(result_));

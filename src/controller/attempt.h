@@ -19,6 +19,8 @@ struct AttemptResult {
   std::string failed_node;
   /// The duration of each step, as "probe=31ms claim=60ms ...".
   std::string step_durations;
+  /// When the last step ended.
+  TimePoint end_time;
 };
 
 /// One pass through probe, pre-copy, claim, seal, synchronize, activate and notify, with one term

@@ -34,7 +34,7 @@ struct CauseStatistics {
   uint64_t failed_count = 0;
   /// Another controller or an operator changed the stream first.
   uint64_t superseded_count = 0;
-  /// From the decision until the members were notified, for activated reconfigurations.
+  /// From the decision until the primary and the witness served, for activated reconfigurations.
   Histogram duration_microseconds;
 };
 

@@ -5,6 +5,10 @@
 namespace walwitness {
 namespace {
 
+std::map<std::string, LogRange> list_source_ranges(const SealedLog& log) {
+  return list_sealed_ranges(log.base, log.responses, log.survey, log.outcome.end_lsn);
+}
+
 /// Returns the member whose slots and metadata are the newest, or nullptr if none has any.
 template <typename Field>
 const SealResponse* find_newest_report(const SealedLog& log, Field SealResponse::* field) {
@@ -31,6 +35,15 @@ std::optional<Slot> find_reported_slot(const SealedLog& log, const std::string& 
   return slot == report->slots.end() ? std::nullopt : std::optional(*slot);
 }
 
+/// A replica with an old or empty disk can be far below its slot. The sealed positions cannot show
+/// that, because every node has advanced and released log since the survey.
+bool can_catch_up(const SealedLog& log, Lsn surveyed_lsn) {
+  const std::map<std::string, LogRange> ranges = list_log_ranges(log.base, log.survey);
+  const Lsn reachable_lsn = find_reachable_end(surveyed_lsn, ranges);
+  return std::ranges::all_of(
+      ranges, [&](const auto& entry) { return entry.second.end_lsn <= reachable_lsn; });
+}
+
 /// Returns nullopt if the replica has no known position from which it can continue.
 std::optional<Slot> derive_slot(const SealedLog& log, const std::string& name) {
   std::optional<Slot> slot = find_reported_slot(log, name);
@@ -40,9 +53,7 @@ std::optional<Slot> derive_slot(const SealedLog& log, const std::string& name) {
     if (!end_lsn) return std::nullopt;
     const Lsn probed_lsn = std::min(status->commit_position.lsn, *end_lsn);
     const Lsn slot_lsn = std::max(probed_lsn, slot ? slot->flush_lsn : Lsn{});
-    // A replica with an old or empty disk can be far below what its slot says.
-    const bool has_gap =
-        find_reachable_end(*end_lsn, list_log_ranges(log.base, log.survey)) < slot_lsn;
+    const bool has_gap = *end_lsn < slot_lsn && !can_catch_up(log, *end_lsn);
     slot = Slot{name, has_gap ? SlotState::kResyncing : SlotState::kActive, slot_lsn};
   }
   if (slot && slot->flush_lsn > log.outcome.end_lsn) {
@@ -67,22 +78,13 @@ Lsn choose_start_lsn(const SealedLog& log, const std::vector<Slot>& slots,
     }
   }
   if (reachable_lsn && end_lsn - *reachable_lsn <= max_blocking_copy_bytes &&
-      find_reachable_end(*reachable_lsn, list_sealed_ranges(log)) >= end_lsn) {
+      find_reachable_end(*reachable_lsn, list_source_ranges(log)) >= end_lsn) {
     return *reachable_lsn;
   }
   return advanced_lsn.value_or(end_lsn);
 }
 
 }  // namespace
-
-std::map<std::string, LogRange> list_sealed_ranges(const SealedLog& log) {
-  std::map<std::string, LogRange> ranges = list_log_ranges(log.base, log.survey);
-  for (const auto& [name, response] : log.responses) {
-    ranges[name] = {response.start_lsn, response.flush_lsn};
-  }
-  for (auto& [name, range] : ranges) range.end_lsn = std::min(range.end_lsn, log.outcome.end_lsn);
-  return ranges;
-}
 
 std::vector<Member> list_next_replicas(const Configuration& base, const std::string& primary) {
   std::vector<Member> replicas = base.replicas;
@@ -125,7 +127,7 @@ Synchronize plan_first_synchronization(const Configuration& base, Lsn start_lsn,
 }
 
 void set_sources(Synchronize& request, const SealedLog& log, const std::string& target) {
-  const std::map<std::string, LogRange> ranges = list_sealed_ranges(log);
+  const std::map<std::string, LogRange> ranges = list_source_ranges(log);
   const auto select_sources = [&](std::vector<Member> nodes) {
     std::erase_if(nodes, [&](const Member& node) {
       return node.name == target || !ranges.contains(node.name);

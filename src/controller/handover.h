@@ -16,9 +16,6 @@ struct SealedLog {
   SealOutcome outcome;
 };
 
-/// Returns the log that each sealed or surveyed node holds below outcome.end_lsn.
-std::map<std::string, LogRange> list_sealed_ranges(const SealedLog& log);
-
 /// Returns the replicas once `primary` is the primary: an old primary takes its position.
 std::vector<Member> list_next_replicas(const Configuration& base, const std::string& primary);
 

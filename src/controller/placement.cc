@@ -79,7 +79,7 @@ Status check_host(const ClusterState& cluster, const std::string& host, const st
   const HostState state = entry == cluster.get_hosts().end() ? HostState{} : entry->second;
   const std::string obstacle = find_obstacle(state, stream);
   if (obstacle.empty()) return {};
-  const bool is_transient = state.node && state.health != HostState::Health::kUsable;
+  const bool is_transient = !state.node || state.health != HostState::Health::kUsable;
   return make_error(is_transient ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument, "{} {}",
                     host, obstacle);
 }

@@ -38,6 +38,7 @@ void Reconfiguration::start_attempt(StoredStream stream, ReconfigurationRequest 
 
 void Reconfiguration::handle_attempt(AttemptResult attempt) {
   step_durations_ += fmt::format(" [{}]", attempt.step_durations);
+  result_.duration = attempt.end_time - start_time_;
   if (attempt.attempt_id != 0) result_.attempt_id = attempt.attempt_id;
   const StreamRecord& record = attempt.stream.record;
   if (is_restoring_) {
@@ -64,8 +65,7 @@ void Reconfiguration::handle_attempt(AttemptResult attempt) {
   }
   if (!attempt.failed_node.empty() && result_.failed_nodes.size() < kMaxFailedNodeCount) {
     on_progress_(error.message);
-    result_.failed_nodes.insert(attempt.failed_node);
-    request_.excluded_nodes.insert(attempt.failed_node);
+    exclude_failed_node(attempt);
     if (request_.may_promote || request_.may_place || request_.assignments.size() > 1) {
       return start_attempt(attempt.stream, request_);
     }
@@ -77,9 +77,28 @@ void Reconfiguration::handle_attempt(AttemptResult attempt) {
   start_attempt(attempt.stream, std::move(restoration));
 }
 
+void Reconfiguration::exclude_failed_node(const AttemptResult& attempt) {
+  result_.failed_nodes.insert(attempt.failed_node);
+  request_.excluded_nodes.insert(attempt.failed_node);
+  const StreamRecord& record = attempt.stream.record;
+  const std::string& primary = record.active.primary.name;
+  if (attempt.attempt_id == 0 || !request_.may_promote || record.active.term == Term{} ||
+      record.pending->primary != primary || record.pending->witness != attempt.failed_node) {
+    return;
+  }
+  // The primary alone has the end of the log. If two hosts cannot copy it, the primary is cut off.
+  const std::string first_host = std::exchange(failed_host_, attempt.failed_node);
+  if (first_host.empty()) return;
+  for (const std::string& host : {first_host, failed_host_}) {
+    result_.failed_nodes.erase(host);
+    request_.excluded_nodes.erase(host);
+  }
+  result_.failed_nodes.insert(primary);
+  request_.excluded_nodes.insert(primary);
+}
+
 void Reconfiguration::finish() {
   attempt_.reset();
-  result_.duration = context_.loop.get_time() - start_time_;
   const Result<Configuration>& next = result_.configuration;
   const std::string outcome =
       next ? fmt::format("activated term={} primary={} log_host={} start_lsn={}", next->term,

@@ -30,6 +30,7 @@ class Reconfiguration {
  private:
   void start_attempt(StoredStream stream, ReconfigurationRequest request);
   void handle_attempt(AttemptResult attempt);
+  void exclude_failed_node(const AttemptResult& attempt);
   void finish();
 
   ControlContext context_;
@@ -41,6 +42,8 @@ class Reconfiguration {
   TimePoint start_time_;
   ReconfigurationResult result_;
   std::string step_durations_;
+  /// The last host that failed as the witness of the active primary.
+  std::string failed_host_;
   bool is_restoring_ = false;
   std::unique_ptr<Attempt> attempt_;
 };

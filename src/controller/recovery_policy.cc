@@ -38,6 +38,7 @@ std::optional<ReconfigurationRequest> make_recovery_request(const StreamRecord& 
     case Cause::kReturnToZone:
       request.assignments = {{active.primary.name, ""}};
       request.excluded_nodes = {active.witness.name};
+      request.may_promote = cause == Cause::kLinkFailed;
       break;
     default:
       request = cause == Cause::kUnfinished ? make_finishing_request(record)

@@ -133,6 +133,33 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
   return outcome;
 }
 
+SealOutcome limit_log_end(const Configuration& base, const SealResponses& responses,
+                          const Survey& survey, SealPolicy policy, SealOutcome outcome,
+                          const std::string& primary) {
+  if (primary != base.primary.name && can_vouch(base.witness, responses)) {
+    const Lsn witness_lsn = responses.at(base.witness.name).flush_lsn;
+    if (witness_lsn >= outcome.commit_lsn && outcome.data_loss.empty())
+      outcome.end_lsn = witness_lsn;
+  }
+  if (!policy.allow_data_loss) return outcome;
+  const auto ranges = list_sealed_ranges(base, responses, survey, outcome.end_lsn);
+  const Lsn reachable_lsn = find_reachable_end(ranges.at(primary).end_lsn, ranges);
+  if (reachable_lsn == outcome.end_lsn) return outcome;
+  return {reachable_lsn, std::min(outcome.commit_lsn, reachable_lsn),
+          fmt::format("{} cannot get the log up to lsn={}", primary, outcome.end_lsn)};
+}
+
+std::map<std::string, LogRange> list_sealed_ranges(const Configuration& base,
+                                                   const SealResponses& responses,
+                                                   const Survey& survey, Lsn end_lsn) {
+  std::map<std::string, LogRange> ranges = list_log_ranges(base, survey);
+  for (const auto& [name, response] : responses) {
+    ranges[name] = {response.start_lsn, response.flush_lsn};
+  }
+  for (auto& [name, range] : ranges) range.end_lsn = std::min(range.end_lsn, end_lsn);
+  return ranges;
+}
+
 SealResponses predict_seal_responses(const Configuration& base, const Survey& survey) {
   SealResponses responses;
   for (const auto& [name, status] : survey.databases) {

@@ -33,6 +33,18 @@ bool can_vouch(const Member& member, const SealResponses& responses);
 Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponses& responses,
                                    const Survey& survey, SealPolicy policy);
 
+/// Returns the outcome for a configuration in which `primary` is the primary. The end is lowered to
+/// the witness's if that vouches and the primary is replaced: the rest is uncommitted, and only a
+/// node that may be cut off has it. With allow_data_loss, it is lowered to what `primary` can get.
+SealOutcome limit_log_end(const Configuration& base, const SealResponses& responses,
+                          const Survey& survey, SealPolicy policy, SealOutcome outcome,
+                          const std::string& primary);
+
+/// Returns the log that each sealed or surveyed node holds below `end_lsn`.
+std::map<std::string, LogRange> list_sealed_ranges(const Configuration& base,
+                                                   const SealResponses& responses,
+                                                   const Survey& survey, Lsn end_lsn);
+
 /// Returns what the nodes in `survey` would answer to a Seal.
 SealResponses predict_seal_responses(const Configuration& base, const Survey& survey);
 

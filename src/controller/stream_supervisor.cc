@@ -195,9 +195,11 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
   if (diagnosis.is_inferred && result.attempt_id != 0) flapping_backoff_.record_event(get_time());
   if (result.configuration) {
     log_info("{}", result.summary);
-    if (cause == Cause::kLinkFailed) avoid_node(base.witness.name);
-    if (cause == Cause::kPrimaryFailed) avoid_node(base.primary.name);
-    link_failure_count_ = cause == Cause::kLinkFailed ? link_failure_count_ + 1 : 0;
+    const bool is_promotion = result.configuration->primary.name != base.primary.name;
+    const bool is_link_failure = cause == Cause::kLinkFailed && !is_promotion;
+    if (is_promotion) avoid_node(base.primary.name);
+    if (is_link_failure) avoid_node(base.witness.name);
+    link_failure_count_ = is_link_failure ? link_failure_count_ + 1 : 0;
   } else {
     retry_backoff_.record_event(get_time());
     if (link_failure_count_ == kMaxLinkFailureCount) link_failure_count_ = 0;
