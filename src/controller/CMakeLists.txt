@@ -1,1 +1,2 @@
-add_component(controller DEPENDS walwitness_registry)
+add_component(controller DEPENDS walwitness_registry
+              TEST_DEPENDS walwitness_client walwitness_environment walwitness_witness)

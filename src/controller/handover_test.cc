@@ -1,0 +1,117 @@
+#include "controller/handover.h"
+
+#include "controller/decision_testing.h"
+
+namespace walwitness {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::UnorderedElementsAre;
+
+Slot make_slot(const std::string& name, uint64_t lsn, SlotState state = SlotState::kActive) {
+  return {name, state, Lsn{lsn}};
+}
+
+auto has_name(const std::string& name) {
+  return Field(&Member::name, name);
+}
+
+class HandoverTest : public testing::Test {
+ protected:
+  HandoverTest() { get_witness().slots = {make_slot("east", 800), make_slot("west", 700)}; }
+
+  SealResponse& get_witness() { return responses_.at("host-home-0"); }
+  SealedLog get_log() const { return {base_, survey_, responses_, {Lsn{1000}, Lsn{900}}}; }
+  Synchronize plan(const std::string& primary, uint64_t max_blocking_copy_bytes = 500) const {
+    return plan_synchronization(get_log(), primary, max_blocking_copy_bytes);
+  }
+
+  Configuration base_ = make_base();
+  Survey survey_;
+  SealResponses responses_ = {{"host-home-0", make_seal_response(1000)}};
+};
+
+TEST_F(HandoverTest, OldPrimaryGetsAnActiveSlotAtTheCommitLsn) {
+  EXPECT_THAT(plan("east").slots, ElementsAre(make_slot("home", 900), make_slot("west", 700)));
+}
+
+TEST_F(HandoverTest, WitnessStartsAtAReachableReplicaOnlyIfThatIsCheap) {
+  EXPECT_EQ(plan("east").start_lsn, Lsn{900});
+  survey_.databases.emplace("west", make_database_status("west", 690));
+  EXPECT_EQ(plan("east").start_lsn, Lsn{700});
+  EXPECT_EQ(plan("east", 299).start_lsn, Lsn{900});
+}
+
+TEST_F(HandoverTest, SlotsComeFromThePrimaryIfTheWitnessRestarted) {
+  responses_["home"] = make_seal_response(1000);
+  responses_["home"].slots = {make_slot("east", 850), make_slot("west", 100, SlotState::kBroken)};
+  EXPECT_THAT(plan("home").slots, ElementsAre(make_slot("east", 800), make_slot("west", 700)));
+  get_witness().incarnation = kRestarted;
+  EXPECT_EQ(plan("home").slots, responses_["home"].slots);
+}
+
+TEST_F(HandoverTest, ReplicaWithoutAKnownPositionIsResyncing) {
+  get_witness().slots = {make_slot("east", 800)};
+  EXPECT_THAT(plan("home").slots,
+              ElementsAre(make_slot("east", 800), make_slot("west", 800, SlotState::kResyncing)));
+  survey_.databases.emplace("west", make_database_status("west", 750));
+  EXPECT_THAT(plan("home").slots, ElementsAre(make_slot("east", 800), make_slot("west", 750)));
+}
+
+TEST_F(HandoverTest, ReplicaThatLostItsDiskIsNotActive) {
+  StreamStatus witness = make_stream_status(1000);
+  witness.start_lsn = Lsn{700};
+  survey_.witnesses.emplace("host-home-0", witness);
+  survey_.databases.emplace("east", make_database_status("east", 0));
+  const Synchronize request = plan("home");
+  EXPECT_THAT(request.slots,
+              ElementsAre(make_slot("east", 800, SlotState::kResyncing), make_slot("west", 700)));
+  EXPECT_EQ(request.start_lsn, Lsn{700});
+}
+
+TEST_F(HandoverTest, ReplicaThatAdvancedSinceTheSurveyStaysActive) {
+  survey_.witnesses.emplace("host-home-0", make_stream_status(600));
+  survey_.databases.emplace("east", make_database_status("east", 550));
+  EXPECT_EQ(plan("home").slots[0], make_slot("east", 800));
+}
+
+TEST_F(HandoverTest, ReplicaBeyondTheEndIsBroken) {
+  get_witness().slots[0].flush_lsn = Lsn{1200};
+  EXPECT_EQ(plan("home").slots[0], make_slot("east", 1000, SlotState::kBroken));
+}
+
+TEST_F(HandoverTest, SourcesAreTheNodesThatAnsweredWithTheLongestLogFirst) {
+  base_.previous_witnesses = {{"host-dead-0", "host-dead-0:1"}};
+  survey_.databases = {{"east", make_database_status("east", 800)},
+                       {"west", make_database_status("west", 850)},
+                       {"home", make_error(ErrorCode::kTimeout, "silent")}};
+  Synchronize request;
+  set_sources(request, get_log(), "host-east-0");
+  EXPECT_THAT(request.witness_sources, ElementsAre(has_name("host-home-0")));
+  EXPECT_THAT(request.database_sources, ElementsAre(has_name("west"), has_name("east")));
+  set_sources(request, get_log(), "west");
+  EXPECT_THAT(request.database_sources, ElementsAre(has_name("east")));
+}
+
+TEST_F(HandoverTest, SlotsBelowMissingLogStopCountingAsActive) {
+  Synchronize request = plan("east");
+  skip_missing_log(request, Lsn{900});
+  EXPECT_THAT(request.slots,
+              ElementsAre(make_slot("home", 900), make_slot("west", 900, SlotState::kResyncing)));
+}
+
+TEST_F(HandoverTest, NextConfigurationListsTheOldMembers) {
+  base_.previous_witnesses = {{"host-east-0", "a"}, {"host-home-1", "b"}};
+  const Configuration next = build_next_configuration(
+      base_, Term{5}, {"east", "east:1", kRestarted}, {"host-east-0", "a", kRestarted}, Lsn{1000});
+  EXPECT_TRUE(validate_configuration(next));
+  EXPECT_EQ(next.history.back(), (Timeline{Term{5}, Lsn{1000}}));
+  EXPECT_THAT(next.replicas, UnorderedElementsAre(has_name("home"), has_name("west")));
+  EXPECT_EQ(find_member(next.replicas, "home")->incarnation, Incarnation{});
+  EXPECT_THAT(next.previous_witnesses,
+              ElementsAre(has_name("host-home-0"), has_name("host-home-1")));
+}
+
+}  // namespace
+}  // namespace walwitness

@@ -1,0 +1,140 @@
+#include "controller/seal_rules.h"
+
+#include "controller/decision_testing.h"
+
+namespace walwitness {
+namespace {
+
+using testing::HasSubstr;
+
+class SealRulesTest : public testing::Test {
+ protected:
+  Result<SealOutcome> decide(SealPolicy policy = {}) const {
+    return decide_log_end(base_, responses_, survey_, policy);
+  }
+  void seal_primary(SealResponse response) { responses_["home"] = std::move(response); }
+  void seal_witness(SealResponse response) { responses_["host-home-0"] = std::move(response); }
+
+  Configuration base_ = make_base();
+  SealResponses responses_;
+  Survey survey_;
+};
+
+TEST_F(SealRulesTest, WitnessWithItsIncarnationSuffices) {
+  seal_witness(make_seal_response(500));
+  EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+}
+
+TEST_F(SealRulesTest, PrimaryWithItsIncarnationSuffices) {
+  seal_primary(make_seal_response(600));
+  EXPECT_EQ(decide().value().end_lsn, Lsn{600});
+}
+
+TEST_F(SealRulesTest, RestartedPrimaryKeepsTheLongerLog) {
+  seal_witness(make_seal_response(500));
+  seal_primary(make_seal_response(600, kRestarted));
+  EXPECT_EQ(decide().value().end_lsn, Lsn{600});
+  seal_primary(make_seal_response(200, kRestarted));
+  EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+}
+
+TEST_F(SealRulesTest, RestartedMemberAloneNeedsTrustDisk) {
+  for (const std::string name : {"home", "host-home-0"}) {
+    responses_ = {{name, make_seal_response(500, kRestarted)}};
+    EXPECT_THAT(decide(), HasError(ErrorCode::kUnavailable, "--trust-disk"));
+    const SealOutcome outcome = decide({.trust_disk = true}).value();
+    EXPECT_EQ(outcome.end_lsn, Lsn{500});
+    EXPECT_EQ(outcome.data_loss, "");
+  }
+}
+
+TEST_F(SealRulesTest, TwoRestartedMembersGiveTheLongerLog) {
+  seal_primary(make_seal_response(300, kRestarted));
+  seal_witness(make_seal_response(500, kRestarted));
+  EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+}
+
+TEST_F(SealRulesTest, DamagedMemberDoesNotVouchEvenWithTrustDisk) {
+  seal_witness({.incarnation = kConfigured, .is_log_intact = false, .flush_lsn = Lsn{500}});
+  EXPECT_THAT(decide({.trust_disk = true}), HasError(ErrorCode::kUnavailable, "--allow-data-loss"));
+  seal_primary({.incarnation = kRestarted, .is_log_intact = false});
+  EXPECT_THAT(decide({.trust_disk = true}), HasError(ErrorCode::kDataLoss, "flush_lsn=500"));
+}
+
+TEST_F(SealRulesTest, RefusesLogBelowTheStartOfTheTerm) {
+  seal_primary(make_seal_response(40, kRestarted));
+  seal_witness(make_seal_response(60, kRestarted));
+  EXPECT_THAT(decide(), HasError(ErrorCode::kDataLoss, "term 2 starts at lsn=100"));
+}
+
+TEST_F(SealRulesTest, RefusesLogBelowWhatAReplicaHasCommitted) {
+  seal_witness(make_seal_response(500, kRestarted));
+  survey_.databases.emplace("east", make_database_status("east", 700));
+  EXPECT_THAT(decide({.trust_disk = true}),
+              HasError(ErrorCode::kUnavailable, "east has commit_lsn=700"));
+  seal_primary(make_seal_response(400, kRestarted));
+  EXPECT_THAT(decide(), HasError(ErrorCode::kDataLoss, "restarted and has flush_lsn=500"));
+}
+
+TEST_F(SealRulesTest, RefusesIntactLogThatTheDamagedMemberShowsToBeOld) {
+  seal_primary(make_seal_response(200, kRestarted));
+  seal_witness({kRestarted, false, Lsn{0}, Lsn{500}, Lsn{450}});
+  EXPECT_THAT(decide(), HasError(ErrorCode::kDataLoss, "host-home-0 has commit_lsn=450"));
+}
+
+TEST_F(SealRulesTest, IgnoresReplicasOfAnotherBranchOrDatabase) {
+  seal_witness(make_seal_response(500));
+  DatabaseStatus on_branch = make_database_status("east", 700);
+  on_branch.commit_position.term = Term{1};
+  DatabaseStatus foreign = make_database_status("west", 900);
+  foreign.system_id = SystemId{8};
+  survey_.databases = {{"east", on_branch}, {"west", foreign}};
+  EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+}
+
+TEST_F(SealRulesTest, DataLossSelectsTheLongestSurvivingLog) {
+  responses_ = {{"east", make_seal_response(300)}, {"west", make_seal_response(400)}};
+  EXPECT_THAT(decide(), HasError(ErrorCode::kUnavailable, "--allow-data-loss"));
+  const SealOutcome outcome = decide({.allow_data_loss = true}).value();
+  EXPECT_EQ(outcome.end_lsn, Lsn{400});
+  EXPECT_THAT(outcome.data_loss, HasSubstr("home did not answer"));
+}
+
+TEST_F(SealRulesTest, AllowingDataLossLosesNothingIfAMemberVouches) {
+  responses_ = {{"host-home-0", make_seal_response(500)}, {"east", make_seal_response(300)}};
+  const SealOutcome outcome = decide({.allow_data_loss = true}).value();
+  EXPECT_EQ(outcome.end_lsn, Lsn{500});
+  EXPECT_EQ(outcome.data_loss, "");
+}
+
+TEST_F(SealRulesTest, ReplacedPrimaryExtendsTheLogOnlyIfTheWitnessCannotVouch) {
+  const auto get_end_lsn = [&](const std::string& primary) {
+    return limit_log_end(base_, responses_, survey_, {}, decide().value(), primary).end_lsn;
+  };
+  seal_primary(make_seal_response(600));
+  seal_witness(make_seal_response(500));
+  EXPECT_EQ(get_end_lsn("home"), Lsn{600});
+  EXPECT_EQ(get_end_lsn("east"), Lsn{500});
+  seal_witness(make_seal_response(500, kRestarted));
+  EXPECT_EQ(get_end_lsn("east"), Lsn{600});
+}
+
+TEST_F(SealRulesTest, DataLossEndsTheLogBeforeAGap) {
+  const SealPolicy policy{.allow_data_loss = true};
+  seal_witness({kConfigured, true, Lsn{450}, Lsn{500}, Lsn{500}});
+  responses_["east"] = make_seal_response(300);
+  const SealOutcome outcome =
+      limit_log_end(base_, responses_, survey_, policy, decide(policy).value(), "east");
+  EXPECT_EQ(outcome.end_lsn, Lsn{300});
+  EXPECT_EQ(outcome.commit_lsn, Lsn{300});
+  EXPECT_THAT(outcome.data_loss, HasSubstr("east cannot get the log up to lsn=500"));
+}
+
+TEST_F(SealRulesTest, PredictionToleratesCommitsBetweenTwoAnswers) {
+  survey_.witnesses.emplace("host-home-0", make_stream_status(500));
+  survey_.databases.emplace("east", make_database_status("east", 520));
+  EXPECT_EQ(predict_log_end(base_, survey_, {}).value().end_lsn, Lsn{520});
+}
+
+}  // namespace
+}  // namespace walwitness

@@ -1,0 +1,67 @@
+#include "controller/status_format.h"
+
+#include <nlohmann/json.hpp>
+
+#include "controller/decision_testing.h"
+
+namespace walwitness {
+namespace {
+
+using Json = nlohmann::json;
+using testing::HasSubstr;
+using testing::Not;
+
+ClusterStatus summarize(const Result<HostStatus>& host, const Survey& survey = {}) {
+  return {.streams = {summarize_stream({make_base()}, &host, survey)}};
+}
+
+Json get_stream_json(const ClusterStatus& status) {
+  return Json::parse(format_status_json(status)).at("streams").at(0);
+}
+
+HostStatus make_host_status() {
+  StreamStatus stream = make_stream_status(500);
+  stream.slots = {{{"east", SlotState::kActive, Lsn{480}}, true, 1000, std::chrono::seconds(2)},
+                  {{"west", SlotState::kBroken, Lsn{100}}}};
+  stream.throttle_reason = "east lags\x1b[2J";
+  return {.streams = {stream}};
+}
+
+TEST(StatusFormatTest, JsonHasTheDocumentedFields) {
+  const Json stream = get_stream_json(summarize(make_host_status()));
+  const Json expected = {{"name", "ledger"},          {"term", 2},           {"primary", "home"},
+                         {"log_host", "host-home-0"}, {"commit_lsn", 500},   {"state", "serving"},
+                         {"is_throttled", true},      {"is_protected", true}};
+  for (const auto& field : expected.items()) EXPECT_EQ(stream.at(field.key()), field.value());
+  EXPECT_EQ(stream["replicas"][0], Json::parse(R"({"name": "east", "state": "active",
+      "flush_lsn": 480, "is_known": true, "is_connected": true, "lag_bytes": 20,
+      "headroom_bytes": 1000, "headroom_seconds": 2.0})"));
+  EXPECT_EQ(stream["replicas"][1]["state"], "broken");
+}
+
+TEST(StatusFormatTest, UnreachableHostKeepsTheFieldsAndTheirTypes) {
+  Survey survey;
+  survey.databases.emplace("east", make_database_status("east", 450));
+  const ClusterStatus status = summarize(make_error(ErrorCode::kTimeout, "silent"), survey);
+  const Json stream = get_stream_json(status);
+  const Json known_stream = get_stream_json(summarize(make_host_status()));
+  for (const auto& field : known_stream.items()) {
+    EXPECT_EQ(stream.at(field.key()).type(), field.value().type()) << field.key();
+  }
+  EXPECT_EQ(stream["is_known"], false);
+  EXPECT_EQ(stream["is_protected"], false);
+  EXPECT_EQ(stream["commit_lsn"], 450);
+  EXPECT_EQ(stream["replicas"][0]["flush_lsn"], 450);
+  EXPECT_EQ(stream["replicas"][1]["is_known"], false);
+  EXPECT_THAT(format_status_table(status), HasSubstr(">=450"));
+  EXPECT_THAT(format_status_table(status), HasSubstr("host-home-0 is unreachable: silent"));
+}
+
+TEST(StatusFormatTest, TablePassesNoControlCharacters) {
+  const std::string table = format_status_table(summarize(make_host_status()));
+  EXPECT_THAT(table, HasSubstr("stream ledger is throttled: east lags"));
+  EXPECT_THAT(table, Not(HasSubstr("\x1b")));
+}
+
+}  // namespace
+}  // namespace walwitness
