@@ -67,6 +67,39 @@ TEST_F(NodeRecoveryTest, PrimaryIsFullUntilItsLastReplicaReturns) {
   wait_for_convergence();
 }
 
+TEST_F(NodeRecoveryTest, PrimaryOnAFullFileSystemHoldsWritesUntilSpaceReturns) {
+  simulation::Disk& disk = first_.machine.get_disk();
+  const uint64_t capacity_bytes = std::exchange(disk.options.capacity_bytes, disk.get_used_bytes());
+  third_.crash();
+  second_.crash();
+  while (!first_.node->is_full()) {
+    append_record(std::string(10000, 'x'));
+    world_.run_for(10ms);
+  }
+  ASSERT_GT(disk.counters.no_space_count, 0);
+  append_record(std::string(kLogCapacityBytes / 5, 'x'));
+  world_.run_for(5s);
+  EXPECT_EQ(first_.space_event_count, 0);
+
+  disk.options.capacity_bytes = capacity_bytes;
+  ASSERT_TRUE(world_.run_until([&] { return first_.space_event_count > 0; }));
+  wait_for_convergence();
+}
+
+TEST_F(NodeRecoveryTest, IdlePrimaryNoticesSpaceThatReturnedBeforeItWasAsked) {
+  simulation::Disk& disk = first_.machine.get_disk();
+  const uint64_t capacity_bytes = std::exchange(disk.options.capacity_bytes, disk.get_used_bytes());
+  third_.crash();
+  second_.crash();
+  while (disk.counters.no_space_count == 0) commit_records(1, 10000);
+  commit_records(1);
+  world_.run_for(5s);
+  disk.options.capacity_bytes = capacity_bytes;
+  world_.run_for(5s);
+
+  EXPECT_TRUE(world_.run_until([&] { return !first_.node->is_full(); }));
+}
+
 TEST_F(NodeRecoveryTest, OfflineReplicaDoesNotStopTheOther) {
   third_.crash();
   commit_records(2 * kLogCapacityBytes / 100000, 100000);
@@ -157,6 +190,25 @@ TEST_F(NodeRecoveryTest, PrimaryWithCorruptLogIsUnusableUntilItFollows) {
 
   promote(second_);
   wait_for_convergence();
+}
+
+TEST_F(NodeRecoveryTest, SealEndsTheLogBeforeUncommittedDamage) {
+  commit_records(3);
+  const Lsn commit_lsn = first_.node->get_status().applied_lsn;
+  fabric_.partition(first_.machine, witness_);
+  for (int index = 0; index < 100; ++index) append_record(world_.get_random().draw_bytes(3000));
+  world_.run_for(1s);
+  first_.crash();
+  corrupt_record(first_, expected_records_.at(5));
+  ASSERT_TRUE(first_.start());
+  for (int minute = 0; minute < 60 && get_status(first_).unusable_reason.empty(); ++minute) {
+    world_.run_for(1min);
+  }
+  ASSERT_THAT(get_status(first_).unusable_reason, HasSubstr("is damaged"));
+
+  const SealResponse response = call(active_.primary, Seal{active_, Term{2}}).value();
+  EXPECT_FALSE(response.is_log_intact);
+  EXPECT_EQ(response.flush_lsn, commit_lsn);
 }
 
 TEST_F(NodeRecoveryTest, CheckpointsPastDamageThatItHasApplied) {

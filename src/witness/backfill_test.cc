@@ -112,6 +112,24 @@ TEST_F(BackfillTest, BreaksSlotInsteadOfSkippingDamage) {
   EXPECT_EQ(get_slot(stream_, host_a_, "east").slot.state, SlotState::kActive);
 }
 
+TEST_F(BackfillTest, SealEndsTheLogBeforeUncommittedDamage) {
+  const Lsn commit_lsn = stream_.get_end_lsn();
+  const auto writer = open_writer(stream_);
+  writer->is_committing = false;
+  const Lsn end_lsn = stream_.add_records(50'000);
+  writer->send_log();
+  wait_until([&] { return writer->progress.flush_lsn == end_lsn; });
+  stream_.start_lsn = end_lsn;
+  world_.run_for(1s);
+  restart_host(host_a_);
+  damage_log(host_a_, commit_lsn + 20'100);
+  ASSERT_FALSE(read_log(stream_, host_a_, commit_lsn + 20'000, end_lsn));
+
+  const SealResponse response = get_value(call(host_a_, Seal{stream_.configuration, Term{2}}));
+  EXPECT_FALSE(response.is_log_intact);
+  EXPECT_EQ(response.flush_lsn, commit_lsn);
+}
+
 TEST_F(BackfillTest, DeletesRetiredLogOnlyAfterItIsUnlistedAndUnused) {
   move_stream(stream_, host_a_, host_b_);
   world_.run_for(2min);
