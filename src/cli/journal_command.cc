@@ -1,7 +1,7 @@
 #include "base/check.h"
 #include "base/units.h"
 #include "cli/commands.h"
-#include "journal/offline_journal.h"
+#include "cli/journal_export.h"
 
 namespace walwitness {
 namespace {
@@ -17,7 +17,22 @@ void print_summary(const OfflineJournal::Summary& summary) {
   }
 }
 
-Status list_logs(OfflineJournal& journal) {
+Status list_streams(OfflineJournal& journal) {
+  ASSIGN_OR_RETURN(const std::vector<OfflineStream> streams, list_offline_streams(journal));
+  if (streams.empty()) return {};
+  constexpr std::string_view kRow = "{:<20} {:>16} {:>16} {:>16} {:>16} {:>10}\n";
+  fmt::print("\n");
+  fmt::print(kRow, "STREAM", "TERM", "START_LSN", "COMMIT_LSN", "END_LSN", "RETAINED");
+  for (const OfflineStream& stream : streams) {
+    const Configuration& configuration = stream.get_metadata().configuration;
+    fmt::print(kRow, configuration.stream, configuration.term, stream.get_start_lsn(),
+               stream.get_commit_lsn(), stream.get_end_lsn(),
+               format_size(stream.get_end_lsn() - stream.get_start_lsn()));
+  }
+  return {};
+}
+
+Status list_logs(FileSystem&, OfflineJournal& journal) {
   constexpr std::string_view kRow = "{:<20} {:>16} {:>16} {:>16} {:>16} {:>10} {:>14}\n";
   fmt::print(kRow, "LOG", "START_LSN", "COMMIT_LSN", "RECORD_END_LSN", "FLUSH_LSN", "RETAINED",
              "METADATA_BYTES");
@@ -26,10 +41,10 @@ Status list_logs(OfflineJournal& journal) {
                positions.flush_lsn, format_size(positions.flush_lsn - positions.start_lsn),
                metadata.size());
   }
-  return {};
+  return list_streams(journal);
 }
 
-Status verify_journal(OfflineJournal& journal) {
+Status verify_journal(FileSystem&, OfflineJournal& journal) {
   ASSIGN_OR_RETURN(const OfflineJournal::Verification verification, journal.verify());
   fmt::print("verified {} batches, {}\n", verification.batch_count,
              format_size(verification.verified_bytes));
@@ -42,8 +57,9 @@ Status verify_journal(OfflineJournal& journal) {
                     verification.problems.size(), verification.damaged_ranges.size());
 }
 
-void add_offline_command(CLI::App& group, const std::string& name, const std::string& description,
-                         Status (*run)(OfflineJournal&)) {
+CLI::App& add_offline_command(CLI::App& group, const std::string& name,
+                              const std::string& description,
+                              const std::function<Status(FileSystem&, OfflineJournal&)>& run) {
   CLI::App& command = *group.add_subcommand(name, description);
   auto directory = std::make_shared<std::string>();
   command
@@ -54,8 +70,24 @@ void add_offline_command(CLI::App& group, const std::string& name, const std::st
     ASSIGN_OR_RETURN(const auto loop, create_system_loop());
     ASSIGN_OR_RETURN(const auto journal, OfflineJournal::open(loop->get_file_system(), *directory));
     print_summary(journal->get_summary());
-    return run(*journal);
+    return run(loop->get_file_system(), *journal);
   });
+  return command;
+}
+
+void add_export_command(CLI::App& group) {
+  auto request = std::make_shared<ExportRequest>();
+  CLI::App& command =
+      add_offline_command(group, "export", "Copy one stream's log to files",
+                          [request](FileSystem& file_system, OfflineJournal& journal) {
+                            return export_stream(file_system, journal, *request);
+                          });
+  command.add_option("--stream", request->stream, "Stream to export")->required();
+  command.add_option("--output-directory", request->output_directory, "New or empty directory")
+      ->required();
+  command.add_option_function<uint64_t>(
+      "--start-lsn", [request](uint64_t lsn) { request->start_lsn = Lsn{lsn}; },
+      "First byte to export (default: the start of the stored log)");
 }
 
 }  // namespace
@@ -64,9 +96,10 @@ void add_journal_command(CLI::App& program) {
   CLI::App& group =
       *program.add_subcommand("journal", "Inspect the journal of a stopped node; changes no file");
   group.require_subcommand(1);
-  add_offline_command(group, "list", "List the logs and their positions", list_logs);
+  add_offline_command(group, "list", "List the logs, the streams and their positions", list_logs);
   add_offline_command(group, "verify", "Check every checksum, and list what is damaged",
                       verify_journal);
+  add_export_command(group);
 }
 
 }  // namespace walwitness

@@ -1,0 +1,89 @@
+#include "cli/journal_export.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+#include "base/units.h"
+
+namespace walwitness {
+namespace {
+
+constexpr int kExportVersion = 1;
+constexpr size_t kReadBytes = 4 * kMiB;
+
+Result<OfflineStream> find_stream(OfflineJournal& journal, const std::string& name) {
+  ASSIGN_OR_RETURN(const std::vector<OfflineStream> streams, list_offline_streams(journal));
+  for (const OfflineStream& stream : streams) {
+    if (stream.get_metadata().configuration.stream == name) return stream;
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "the journal has no log of stream '{}'; 'journal list' shows its streams",
+                    name);
+}
+
+Status create_empty_directory(FileSystem& file_system, const std::string& path) {
+  RETURN_IF_ERROR(file_system.create_directories(path));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(path));
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kAlreadyExists, "the output directory {} is not empty", path);
+}
+
+Status write_log_file(FileSystem& file_system, const OfflineStream& stream, Lsn start_lsn,
+                      const std::string& directory) {
+  const std::string path = directory + "/log.bin";
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, {.create = true}));
+  for (Lsn lsn = start_lsn; lsn < stream.get_end_lsn();) {
+    const Result<Bytes> data = stream.read(lsn, kReadBytes);
+    if (!data) {
+      RETURN_IF_ERROR(file->sync());
+      return make_error(data.error().code,
+                        "{}; {} holds only [{}, {}). 'journal verify' lists the unreadable ranges, "
+                        "and --start-lsn skips them",
+                        data.error().message, path, start_lsn, lsn);
+    }
+    RETURN_IF_ERROR(file->write(lsn - start_lsn, data->view()));
+    lsn += data->size();
+  }
+  return file->sync();
+}
+
+Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn start_lsn,
+                      const std::string& directory) {
+  const Configuration& configuration = stream.get_metadata().configuration;
+  nlohmann::ordered_json manifest = {{"version", kExportVersion},
+                                     {"stream", configuration.stream},
+                                     {"system_id", configuration.system_id.value},
+                                     {"term", configuration.term.value},
+                                     {"start_lsn", start_lsn.value},
+                                     {"commit_lsn", stream.get_commit_lsn().value},
+                                     {"end_lsn", stream.get_end_lsn().value}};
+  for (const auto& [term, timeline_lsn] : configuration.history) {
+    manifest["history"].push_back({{"term", term.value}, {"start_lsn", timeline_lsn.value}});
+  }
+  ASSIGN_OR_RETURN(const auto file,
+                   file_system.open_file(directory + "/manifest.json", {.create = true}));
+  RETURN_IF_ERROR(file->write(0, manifest.dump(2) + "\n"));
+  RETURN_IF_ERROR(file->sync());
+  return file_system.sync_directory(directory);
+}
+
+}  // namespace
+
+Status export_stream(FileSystem& file_system, OfflineJournal& journal,
+                     const ExportRequest& request) {
+  ASSIGN_OR_RETURN(const OfflineStream stream, find_stream(journal, request.stream));
+  const Lsn start_lsn = request.start_lsn.value_or(stream.get_start_lsn());
+  if (start_lsn < stream.get_start_lsn() || start_lsn > stream.get_end_lsn()) {
+    return make_error(ErrorCode::kLogNotRetained, "--start-lsn {} is outside the log [{}, {}]",
+                      start_lsn, stream.get_start_lsn(), stream.get_end_lsn());
+  }
+  const std::string& directory = request.output_directory;
+  RETURN_IF_ERROR(create_empty_directory(file_system, directory));
+  RETURN_IF_ERROR(write_log_file(file_system, stream, start_lsn, directory));
+  RETURN_IF_ERROR(write_manifest(file_system, stream, start_lsn, directory));
+  fmt::print("exported [{}, {}) of stream {}, {}, to {}\n", start_lsn, stream.get_end_lsn(),
+             request.stream, format_size(stream.get_end_lsn() - start_lsn), directory);
+  return {};
+}
+
+}  // namespace walwitness

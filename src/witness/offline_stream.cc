@@ -1,0 +1,64 @@
+#include "witness/offline_stream.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace walwitness {
+
+using Log = OfflineJournal::Log;
+
+OfflineStream::OfflineStream(OfflineJournal& journal, StreamMetadata metadata,
+                             std::vector<Log> runs)
+    : journal_(&journal), metadata_(std::move(metadata)), runs_(std::move(runs)) {
+  for (const Log& run : runs_) {
+    if (get_run_id(run.id) != metadata_.runs.head) continue;
+    start_lsn_ = run.positions.start_lsn;
+    end_lsn_ = run.positions.record_end_lsn;
+    commit_lsn_ = std::min(std::max(run.positions.commit_lsn, metadata_.commit_lsn), end_lsn_);
+  }
+  std::ranges::sort(runs_, std::greater(), [](const Log& run) { return run.positions.flush_lsn; });
+  for (const Log& run : runs_) {
+    if (run.positions.flush_lsn < start_lsn_) break;
+    start_lsn_ = std::min(start_lsn_, run.positions.start_lsn);
+  }
+}
+
+Result<Bytes> OfflineStream::read(Lsn begin_lsn, size_t max_bytes) const {
+  Result<Bytes> data = make_error(ErrorCode::kLogNotRetained,
+                                  "lsn={} is outside the stored log [{}, {}) of stream {}",
+                                  begin_lsn, start_lsn_, end_lsn_, metadata_.configuration.stream);
+  if (begin_lsn >= end_lsn_) return data;
+  for (const Log& run : runs_) {
+    if (begin_lsn < run.positions.start_lsn || begin_lsn >= run.positions.flush_lsn) continue;
+    data = journal_->read(run.id, begin_lsn, std::min(max_bytes, end_lsn_ - begin_lsn));
+    if (data) break;
+  }
+  return data;
+}
+
+Result<std::vector<OfflineStream>> list_offline_streams(OfflineJournal& journal) {
+  std::map<LogId, Log> logs;
+  for (Log& log : journal.list_logs()) logs[log.id] = std::move(log);
+  std::vector<OfflineStream> streams;
+  for (const auto& [log_id, log] : logs) {
+    // A stream with log has two journal logs. The journal of a database node has one in all.
+    if (get_run_id(log_id) != kMetadataRunId || log.metadata.empty() || logs.size() == 1) continue;
+    ASSIGN_OR_RETURN(StreamMetadata metadata, decode_stream_metadata(log.metadata));
+    if (!metadata.runs.head) continue;
+    std::vector<RunId> run_ids = metadata.runs.archives;
+    run_ids.push_back(*metadata.runs.head);
+    std::vector<Log> runs;
+    for (const RunId run_id : run_ids) {
+      const auto run = logs.find(make_log_id(get_stream_id(log_id), run_id));
+      if (run != logs.end()) runs.push_back(run->second);
+    }
+    streams.emplace_back(journal, std::move(metadata), std::move(runs));
+  }
+  std::ranges::sort(streams, {}, [](const OfflineStream& stream) {
+    return stream.get_metadata().configuration.stream;
+  });
+  return streams;
+}
+
+}  // namespace walwitness

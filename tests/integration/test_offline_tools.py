@@ -1,0 +1,77 @@
+"""`walwitness journal` on the data directory of a dead log host."""
+
+import json
+import struct
+
+import pytest
+from lab import EAST_NODE, LOG_HOST, STREAM, WEST_NODE, CommandError, run_program
+
+VALUES = [f"value-{index:04}-".encode() * 2000 for index in range(50)]
+
+
+def read_records(directory):
+    log = (directory / "log.bin").read_bytes()
+    records, offset = [], 0
+    while offset < len(log):
+        _, size = struct.unpack_from("<II", log, offset)
+        records.append(log[offset + 8:][:size])
+        offset += 8 + size
+    assert offset == len(log)
+    return records
+
+
+def export_stream(data_directory, output_directory, *flags, stream=STREAM):
+    flags = (f"--stream={stream}", f"--output-directory={output_directory}", *flags)
+    run_program("walwitness", "journal", "export", data_directory, *flags)
+    return json.loads((output_directory / "manifest.json").read_text())
+
+
+def test_export_recovers_commits_that_only_the_log_host_has(start_lab, tmp_path):
+    lab = start_lab("--streams=2", "--log-hosts=1", "--no-auto-failover")
+    lab.kill_nodes(EAST_NODE, WEST_NODE)
+    client, other_client = lab.create_client("stream-0-home"), lab.create_client("stream-1-home")
+    for index, value in enumerate(VALUES):
+        client.set(f"key-{index}", value)
+        other_client.set("key", "other-stream")
+    commit_lsn = lab.get_info("stream-0-home")["applied_lsn"]
+    data_directory = lab.get_data_directory(LOG_HOST)
+    with pytest.raises(CommandError, match="(?i)in use|lock"):
+        export_stream(data_directory, tmp_path / "running")
+    lab.kill_nodes(LOG_HOST, "stream-0-home")
+
+    assert "\nstream-1 " in run_program("walwitness", "journal", "list", data_directory)
+    database_log_directory = lab.get_data_directory("stream-0-home") / "log"
+    assert "STREAM" not in run_program("walwitness", "journal", "list", database_log_directory)
+    manifest = export_stream(data_directory, tmp_path / "all")
+    assert manifest["start_lsn"] <= manifest["commit_lsn"] <= manifest["end_lsn"] == commit_lsn
+    records = read_records(tmp_path / "all")
+    assert all(value in record for value, record in zip(VALUES, records[-len(VALUES):]))
+    assert not any(b"other-stream" in record for record in records)
+    assert (tmp_path / "all/log.bin").stat().st_mode & 0o077 == 0
+
+    last_record_lsn = commit_lsn - len(records[-1]) - 8
+    export_stream(data_directory, tmp_path / "last", f"--start-lsn={last_record_lsn}")
+    assert read_records(tmp_path / "last") == records[-1:]
+
+    with pytest.raises(CommandError, match="is not empty"):
+        export_stream(data_directory, tmp_path / "all")
+    with pytest.raises(CommandError, match="no log of stream 'missing'"):
+        export_stream(data_directory, tmp_path / "missing", stream="missing")
+    with pytest.raises(CommandError, match="outside the log"):
+        export_stream(data_directory, tmp_path / "beyond", f"--start-lsn={commit_lsn + 1}")
+
+    damage_value(data_directory, VALUES[10])
+    with pytest.raises(CommandError, match="holds only"):
+        export_stream(data_directory, tmp_path / "damaged")
+    assert not (tmp_path / "damaged/manifest.json").exists()
+    intact_log = (tmp_path / "damaged/log.bin").read_bytes()
+    assert VALUES[9] in intact_log
+    assert (tmp_path / "all/log.bin").read_bytes().startswith(intact_log)
+
+
+def damage_value(data_directory, value):
+    for path in data_directory.iterdir():
+        if (offset := path.read_bytes().find(value[:100])) >= 0:
+            with path.open("r+b") as file:
+                file.seek(offset)
+                file.write(b"?")
