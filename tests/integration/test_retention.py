@@ -1,5 +1,7 @@
 """Caps, broken replicas, resync and throttling."""
 
+import contextlib
+
 import pytest
 from lab import (
     EAST_NODE,
@@ -15,8 +17,12 @@ MIB = 1 << 20
 BULK_LOAD = {"payload_bytes": 100_000}
 
 
-def get_disk_bytes(lab, name):
-    return sum(path.stat().st_size for path in lab.get_data_directory(name).rglob("*"))
+def get_disk_bytes(directory):
+    disk_bytes = 0
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            disk_bytes += path.stat().st_size if path.is_file() else 0
+    return disk_bytes
 
 
 def test_replica_past_the_cap_is_broken_durably_and_resyncs(start_lab, start_workload):
@@ -48,7 +54,8 @@ def test_resync_survives_a_crash(start_lab, start_workload, crashed_node):
     workload = start_workload(lab, payload_bytes=1000)
     lab.kill_nodes(WEST_NODE, wipe=True)
     lab.start_nodes(WEST_NODE)
-    lab.wait_for_replica_state(WEST_NODE, "resyncing")
+    checkpoint_directory = lab.get_data_directory(WEST_NODE) / "checkpoint"
+    wait_until(lambda: get_disk_bytes(checkpoint_directory) > MIB, "the transfer is under way")
 
     lab.kill_nodes(crashed_node)
     lab.start_nodes(crashed_node)
@@ -125,7 +132,7 @@ def test_lagging_stream_pins_no_segments_of_a_busy_one(start_lab, start_workload
 
     for _ in range(12):
         busy_workload.wait_for_bytes(capacity_bytes // 4)
-        assert get_disk_bytes(lab, LOG_HOST) <= capacity_bytes
+        assert get_disk_bytes(lab.get_data_directory(LOG_HOST)) <= capacity_bytes
     busy_workload.verify_history()
     lab.start_nodes(WEST_NODE)
 
@@ -143,7 +150,7 @@ def test_full_host_still_promotes_and_recovers(start_lab, start_workload):
     lab.run_lab("partition", LOG_HOST, "west")
     for workload in workloads:
         workload.wait_for_stall()
-    assert get_disk_bytes(lab, LOG_HOST) <= capacity_bytes
+    assert get_disk_bytes(lab.get_data_directory(LOG_HOST)) <= capacity_bytes
 
     lab.kill_nodes(HOME_NODE, wipe=True)
     lab.run_lab("heal")

@@ -17,12 +17,15 @@ class KvDatabase(Database):
     registers_itself = True
 
     def prepare_command(self, node: Node) -> Command:
+        # All databases together preallocate about 1 GiB.
+        spare_mib = min(max(1024 // len(self.lab.nodes), 1), 16)
         defaults = {
             "stream": node.stream,
             "listen": node.client_address,
             "peer-listen": node.peer_address,
             "data-directory": node.data_directory,
             "log-capacity": max(self.lab.options.capacity, 1024 * MIB),
+            "log-spare-size": spare_mib * MIB,
         }
         flags = build_server_flags(self.lab, node, defaults, self.lab.options.database_flags)
         return Command([str(PROGRAM_DIRECTORY / "walkv"), *flags])
