@@ -16,7 +16,7 @@ namespace {
 struct ServeOptions {
   ServerOptions server;
   WitnessOptions witness{.runtime_directory = fmt::format("/dev/shm/walwitness-{}", getuid())};
-  size_t thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
+  size_t thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
 };
 
 /// The watermark file is named after the directory, so every spelling must give the same path.

@@ -105,6 +105,17 @@ TEST_F(RetentionTest, PassesRecordsLargerThanTheCapWithoutBreakingConnectedRepli
   EXPECT_EQ(get_state("west"), SlotState::kActive);
 }
 
+TEST_F(RetentionTest, PassesLargestRecordThroughSmallWindowAndCap) {
+  TestHost& host = add_host("host-b", 256 * kMiB);
+  host.options.stream.max_window_bytes = 64 * kKiB;
+  TestStream& stream = add_stream("large", {"east"});
+  stream.configuration.retention_cap_bytes = kCapBytes;
+  create_stream(stream, start_host(host));
+  const auto east = open_reader(stream, "east");
+  commit_records(stream, *open_writer(stream), 1, get_max_record_size(kMaxRecordBytes));
+  expect_whole_log(stream, *east);
+}
+
 TEST_F(RetentionTest, RefusesRecordLargerThanTheDevice) {
   stream_.add_records(40 * kMiB, 40 * kMiB);
   wait_until([&] { return writer_->error.has_value(); });
