@@ -62,7 +62,7 @@ def test_added_replica_can_replace_the_others(start_lab, start_workload):
     for name in (EAST_NODE, WEST_NODE):
         lab.run_walwitness("replica", "remove", STREAM, name)
     assert get_replica_states(lab.get_stream()) == {replica: "active"}
-    with pytest.raises(CommandError, match="last"):
+    with pytest.raises(CommandError, match="only replica"):
         lab.run_walwitness("replica", "remove", STREAM, replica)
     workload.wait_for_commits()
     lab.kill_nodes(HOME_NODE, wipe=True)
