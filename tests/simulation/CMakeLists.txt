@@ -2,3 +2,14 @@ add_component(simulation PROGRAM walwitness-simulator
               DEPENDS walwitness_environment walwitness_bench walwitness_controller walwitness_kv
                       walwitness_witness)
 target_link_libraries(walwitness-simulator PRIVATE walwitness_program)
+
+foreach(first_seed RANGE 1 1000 100)
+  math(EXPR last_seed "${first_seed} + 99")
+  add_test(NAME Simulator.Seeds${first_seed}To${last_seed}
+           COMMAND walwitness-simulator --seeds ${first_seed}..${last_seed} --jobs 1)
+  # Sanitized builds run only the first batch.
+  if(WALWITNESS_SANITIZE)
+    break()
+  endif()
+endforeach()
+add_test(NAME Simulator.MutationsApply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_mutations.py --dry-run)
