@@ -13,7 +13,7 @@ cmake --preset fuzz --log-level=WARNING >/dev/null
 list_files '\.(c|cc|h)$' | xargs -r clang-format-19 --dry-run --Werror
 list_files '\.sh$|^\.ci/run$' | xargs -r shellcheck
 list_files '\.py$' | xargs -r /usr/bin/python3 -m flake8
-list_files '^(tools|scripts|spec)/.*\.py$' |
+list_files '^(tools|scripts|spec|tests/simulation)/.*\.py$' |
   xargs -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports
 list_files '\.(c|cc)$' | xargs -r -n 1 -P "$(nproc)" clang-tidy-19 -p build/fuzz --quiet \
   --extra-arg=-fno-caret-diagnostics
