@@ -12,6 +12,7 @@ constexpr size_t kMaxMessageCount = 20;
 void Verification::add_history(const checker::StreamHistory& history) {
   for (const checker::WriteOperation& write : history.writes) ++write_counts_[write.outcome];
   read_count_ += history.reads.size();
+  outage_count_ += history.outages.size();
   final_state_count_ += history.final_states.size();
   const checker::CheckResult result = checker::check_history(history);
   for (const auto& [kind, count] : result.violation_counts) violation_counts_[kind] += count;
@@ -35,6 +36,7 @@ void Verification::add_figures(Json& report) const {
   report["refused_writes"] = write_counts[WriteOutcome::kRefused];
   report["verified_reads"] = read_count_;
   report["verified_final_states"] = final_state_count_;
+  report["verified_outages"] = outage_count_;
   report["violations"] = Json::array();
   for (const auto& [kind, count] : violation_counts_) {
     report["violations"].push_back({{"kind", get_violation_name(kind)}, {"count", count}});

@@ -21,6 +21,7 @@ class Verification {
   std::map<checker::WriteOutcome, uint64_t> write_counts_;
   uint64_t read_count_ = 0;
   uint64_t final_state_count_ = 0;
+  uint64_t outage_count_ = 0;
   std::map<checker::ViolationKind, uint64_t> violation_counts_;
   std::vector<std::string> messages_;
 };
