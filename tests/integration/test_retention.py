@@ -17,9 +17,9 @@ MIB = 1 << 20
 BULK_LOAD = {"payload_bytes": 100_000}
 
 
-def get_disk_bytes(directory):
+def get_disk_bytes(directory, pattern="*"):
     disk_bytes = 0
-    for path in directory.rglob("*"):
+    for path in directory.rglob(pattern):
         with contextlib.suppress(FileNotFoundError):
             disk_bytes += path.stat().st_size if path.is_file() else 0
     return disk_bytes
@@ -54,8 +54,8 @@ def test_resync_survives_a_crash(start_lab, start_workload, crashed_node):
     workload = start_workload(lab, payload_bytes=1000)
     lab.kill_nodes(WEST_NODE, wipe=True)
     lab.start_nodes(WEST_NODE)
-    checkpoint_directory = lab.get_data_directory(WEST_NODE) / "checkpoint"
-    wait_until(lambda: get_disk_bytes(checkpoint_directory) > MIB, "the transfer is under way")
+    directory = lab.get_data_directory(WEST_NODE)
+    wait_until(lambda: get_disk_bytes(directory, "checkpoint*") > MIB, "the transfer is under way")
 
     lab.kill_nodes(crashed_node)
     lab.start_nodes(crashed_node)

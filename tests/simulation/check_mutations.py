@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Removes each safeguard in mutations.toml from a copy of the sources, and expects a seed to fail."""
+"""Removes each safeguard in mutations.toml from a scratch copy, and expects a seed to fail."""
 
 import argparse
 import dataclasses
