@@ -157,6 +157,17 @@ Status Disk::write(Inode& inode, uint64_t offset, std::string_view data, bool is
   return {};
 }
 
+Duration Disk::schedule_transfer(TimePoint now, uint64_t size, bool is_write) {
+  if (!options.serial_device) return draw_latency();
+  const SerialDevice& device = *options.serial_device;
+  const Duration transfer_time =
+      Duration(std::chrono::seconds(size)) /
+      (is_write ? device.write_bytes_per_second : device.read_bytes_per_second);
+  device_idle_time_ = std::max(device_idle_time_, now) + transfer_time +
+                      (is_write ? device.write_overhead : device.read_overhead);
+  return device_idle_time_ - now + draw_latency();
+}
+
 uint64_t Disk::start_write(PendingWrite write) {
   pending_writes_.emplace(next_write_id_, std::move(write));
   return next_write_id_++;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,6 +22,14 @@ enum class PowerLossMode : uint8_t {
   kTear,     ///< Each 512-byte sector and each directory operation survives or not.
 };
 
+/// A device that serves one asynchronous read or write at a time, in order of submission.
+struct SerialDevice {
+  Duration read_overhead{};
+  Duration write_overhead{};
+  uint64_t read_bytes_per_second = 0;
+  uint64_t write_bytes_per_second = 0;
+};
+
 struct DiskOptions {
   DurationRange latency{std::chrono::microseconds(50), std::chrono::microseconds(300)};
   /// Bounds the sum of the file sizes, each rounded up to a page.
@@ -28,6 +37,8 @@ struct DiskOptions {
   /// Probabilities of kIoError. A failed write or sync leaves a random subset of its sectors.
   double read_error_probability = 0;
   double write_error_probability = 0;
+  /// If set, its queueing and service time are added to `latency`.
+  std::optional<SerialDevice> serial_device;
 };
 
 struct DiskCounters {
@@ -90,6 +101,8 @@ class Disk {
   };
 
   Duration draw_latency() { return random_.draw_duration(options.latency); }
+  /// Queues an asynchronous transfer, and returns the time until it completes.
+  Duration schedule_transfer(TimePoint now, uint64_t size, bool is_write);
   void count_mutation();
   void lose_power(PowerLossMode mode);
   void release_process(const Process& process);
@@ -137,6 +150,7 @@ class Disk {
   std::map<const Inode*, const Process*> lock_holders_;
   uint64_t trigger_countdown_ = 0;
   Task trigger_;
+  TimePoint device_idle_time_;
 };
 
 /// Returns "/" for an entry of the root directory.

@@ -56,11 +56,16 @@ class DiskFile final : public File {
     if (const Status status = check_writable(); !status) {
       return loop.post([=] { on_done(status); });
     }
-    for (const Bytes& part : parts) check_alignment(offset, part.view());
+    uint64_t size = 0;
+    for (const Bytes& part : parts) {
+      check_alignment(offset, part.view());
+      size += part.size();
+    }
     const uint64_t write_id =
         disk_.start_write({&process_, inode_, offset, std::move(parts), options_.direct});
     loop.get_world().schedule(
-        disk_.draw_latency(), [&loop, &disk = disk_, write_id, on_done = std::move(on_done)] {
+        disk_.schedule_transfer(loop.get_time(), size, true),
+        [&loop, &disk = disk_, write_id, on_done = std::move(on_done)] {
           if (!begin_mutation(loop.get_process())) return;
           loop.post([on_done, status = disk.finish_write(write_id)] { on_done(status); });
         });

@@ -69,7 +69,8 @@ void Loop::write_file(std::shared_ptr<File> file, uint64_t offset, std::vector<B
 
 void Loop::read_file(std::shared_ptr<File> file, uint64_t offset, size_t size,
                      Callback<Bytes> on_done) {
-  const Duration latency = process_.get_machine().get_disk().draw_latency();
+  const Duration latency =
+      process_.get_machine().get_disk().schedule_transfer(get_time(), size, false);
   world_.schedule(latency, [=, this, file = std::move(file), on_done = std::move(on_done)] {
     const Buffer buffer(size);
     const Result<size_t> byte_count = file->read(offset, {buffer.data(), size});

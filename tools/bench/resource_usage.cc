@@ -25,12 +25,14 @@ uint64_t read_counter(pid_t pid, std::string_view file_name, std::string_view la
 void ProcessUsage::merge(const ProcessUsage& other) {
   cpu_time += other.cpu_time;
   written_bytes += other.written_bytes;
+  read_bytes += other.read_bytes;
   peak_resident_bytes = std::max(peak_resident_bytes, other.peak_resident_bytes);
 }
 
 ProcessUsage ProcessUsage::subtract(const ProcessUsage& earlier) const {
   return {cpu_time - std::min(cpu_time, earlier.cpu_time),
-          written_bytes - std::min(written_bytes, earlier.written_bytes), peak_resident_bytes};
+          written_bytes - std::min(written_bytes, earlier.written_bytes), peak_resident_bytes,
+          read_bytes - std::min(read_bytes, earlier.read_bytes)};
 }
 
 ProcessUsage read_process_usage(pid_t pid) {
@@ -38,7 +40,8 @@ ProcessUsage read_process_usage(pid_t pid) {
   timespec time{};
   if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return {};
   return {std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec),
-          read_counter(pid, "io", "write_bytes:"), read_counter(pid, "status", "VmHWM:") * kKiB};
+          read_counter(pid, "io", "write_bytes:"), read_counter(pid, "status", "VmHWM:") * kKiB,
+          read_counter(pid, "io", "read_bytes:")};
 }
 
 MachineUsage read_machine_usage() {

@@ -14,6 +14,8 @@ struct ProcessUsage {
   /// Bytes sent to a block device, which excludes tmpfs.
   uint64_t written_bytes = 0;
   uint64_t peak_resident_bytes = 0;
+  /// Bytes fetched from a block device.
+  uint64_t read_bytes = 0;
 
   /// Adds the counters, and keeps the larger peak.
   void merge(const ProcessUsage& other);

@@ -13,6 +13,17 @@ SyntheticPrimary::SyntheticPrimary(EventLoop& loop, SyntheticStream& stream,
                                 {.on_commit = [this](Lsn commit_lsn) { handle_commit(commit_lsn); },
                                  .on_fenced = [this](const Error& error) { error_ = error; }})) {}
 
+void SyntheticPrimary::start_preload(uint64_t byte_count) {
+  remaining_preload_bytes_ = byte_count;
+  continue_preload();
+}
+
+void SyntheticPrimary::continue_preload() {
+  while (remaining_preload_bytes_ > 0 && try_append({})) {
+    remaining_preload_bytes_ -= std::min(remaining_preload_bytes_, pending_.back().byte_count);
+  }
+}
+
 void SyntheticPrimary::start_load(StreamMeter& meter) {
   meter_ = &meter;
   generator_.emplace(loop_, stream_.load, meter,
@@ -39,14 +50,15 @@ bool SyntheticPrimary::try_append(TimePoint scheduled_time) {
 void SyntheticPrimary::handle_commit(Lsn commit_lsn) {
   const TimePoint now = loop_.get_time();
   for (; !pending_.empty() && pending_.front().end_lsn <= commit_lsn; pending_.pop_front()) {
-    meter_->record_commit(pending_.front().scheduled_time, now, pending_.front().byte_count);
     committed_payload_bytes_ += pending_.front().byte_count;
+    if (!generator_) continue;
+    meter_->record_commit(pending_.front().scheduled_time, now, pending_.front().byte_count);
     generator_->release_slot(now);
   }
   stream_.committed_count.store(appended_count_ - pending_.size(), std::memory_order_relaxed);
   stream_.committed_bytes.store(commit_lsn.value, std::memory_order_relaxed);
   log_->release(commit_lsn);
-  generator_->send_due();
+  generator_ ? generator_->send_due() : continue_preload();
 }
 
 void SyntheticPrimary::finish() {

@@ -30,6 +30,9 @@ class SyntheticPrimary {
  public:
   SyntheticPrimary(EventLoop& loop, SyntheticStream& stream, Compression compression);
 
+  /// Commits about `byte_count` bytes as fast as possible, unmeasured. Precedes start_load.
+  void start_preload(uint64_t byte_count);
+  bool is_preloaded() const { return error_ || pending_.empty(); }
   void start_load(StreamMeter& meter);
   bool is_finished() const { return error_ || generator_->is_finished(); }
   /// Fails the outstanding commits and disconnects.
@@ -46,6 +49,7 @@ class SyntheticPrimary {
   };
 
   bool try_append(TimePoint scheduled_time);
+  void continue_preload();
   void handle_commit(Lsn commit_lsn);
 
   EventLoop& loop_;
@@ -56,6 +60,7 @@ class SyntheticPrimary {
   std::optional<LoadGenerator> generator_;
   std::deque<PendingCommit> pending_;
   uint64_t appended_count_ = 0;
+  uint64_t remaining_preload_bytes_ = 0;
   uint64_t committed_payload_bytes_ = 0;
   std::optional<Error> error_;
 };

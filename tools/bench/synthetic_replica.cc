@@ -46,6 +46,11 @@ void SyntheticReplica::connect() {
        .on_stopped = [this](const Error& error) { handle_stop(error); }});
 }
 
+void SyntheticReplica::disconnect() {
+  reader_.reset();
+  offline_lsn_ = applied_lsn_;
+}
+
 void SyntheticReplica::start_run(const Schedule& schedule,
                                  const std::optional<OfflinePlan>& offline_plan) {
   schedule_ = &schedule;
@@ -73,7 +78,7 @@ void SyntheticReplica::handle_record(Lsn end_lsn, std::string_view payload) {
   if (catch_up_ && !catch_up_->end_time) {
     catch_up_->received_bytes = end_lsn - offline_lsn_;
     if (lag < kCaughtUpLag || end_lsn.value >= stream_.committed_bytes) catch_up_->end_time = now;
-  } else if (schedule_->is_measured(*append_time)) {
+  } else if (schedule_ != nullptr && schedule_->is_measured(*append_time)) {
     lags_ns_.record(lag.count());
   }
 }
@@ -86,10 +91,7 @@ void SyntheticReplica::handle_stop(const Error& error) {
 }
 
 void SyntheticReplica::handle_offline_timer() {
-  if (reader_) {
-    reader_.reset();
-    offline_lsn_ = applied_lsn_;
-  }
+  disconnect();
   const TimePoint now = loop_.get_time();
   const uint64_t backlog_bytes = Lsn{stream_.committed_bytes} - offline_lsn_;
   const OfflinePlan& plan = offline_plan_;

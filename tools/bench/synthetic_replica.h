@@ -13,6 +13,8 @@ struct OfflinePlan {
   /// 0 is no limit.
   Duration duration{};
   uint64_t byte_count = 0;
+  /// If not 0, the replica disconnects before the warm-up, and its stream commits this much first.
+  uint64_t preload_bytes = 0;
 };
 
 struct CatchUp {
@@ -43,6 +45,7 @@ class SyntheticReplica {
  public:
   SyntheticReplica(EventLoop& loop, const SyntheticStream& stream, std::string name);
 
+  void disconnect();
   /// `schedule` must outlive the replica.
   void start_run(const Schedule& schedule, const std::optional<OfflinePlan>& offline_plan);
   /// Returns true if the replica has stopped, or holds every committed record.

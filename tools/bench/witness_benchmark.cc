@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "tools/bench/catch_up_report.h"
 
 namespace walwitness::bench {
 namespace {
@@ -21,12 +22,13 @@ class WitnessBenchmark {
 
   Result<Json> run() {
     RETURN_IF_ERROR(connect_streams());
+    RETURN_IF_ERROR(preload_offline_streams());
     start_load();
     RETURN_IF_ERROR(observe_load());
     RETURN_IF_ERROR(finish_load());
     Json report = build_report(*measurement_, facts_);
     add_volume_figures(report);
-    add_catch_up_figures(report);
+    add_catch_up_figures(*measurement_, collect_catch_up_facts(), report);
     return report;
   }
 
@@ -67,13 +69,43 @@ class WitnessBenchmark {
 
   size_t get_replica_count() const { return streams_.size() * options_.replica_count; }
 
+  bool is_offline_replica(size_t index) const {
+    return index / options_.replica_count < options_.offline_stream_count &&
+           index % options_.replica_count < options_.offline_replica_count;
+  }
+
+  Status preload_offline_streams() {
+    const uint64_t byte_count = options_.offline_plan.preload_bytes;
+    if (byte_count == 0) return {};
+    for (size_t index = 0; index < get_replica_count(); ++index) {
+      if (is_offline_replica(index)) replicas_->post(index, &SyntheticReplica::disconnect);
+    }
+    replicas_->visit([](SyntheticReplica&) {});
+    for (size_t index = 0; index < options_.offline_stream_count; ++index) {
+      primaries_->post(index,
+                       [=](SyntheticPrimary& primary) { primary.start_preload(byte_count); });
+    }
+    const auto is_preloaded = [&] {
+      return primaries_->is_true_for_all(&SyntheticPrimary::is_preloaded);
+    };
+    while (!is_preloaded()) {
+      const uint64_t committed_bytes = sum_committed_bytes();
+      RETURN_IF_ERROR(
+          poll_until(get_time() + options_.workload.timing.commit_timeout, is_preloaded));
+      if (sum_committed_bytes() > committed_bytes || is_preloaded()) continue;
+      return make_error(ErrorCode::kTimeout,
+                        "--offline-preload stalled after {}; check --stream-cap and --capacity",
+                        format_size(committed_bytes));
+    }
+    return {};
+  }
+
   void start_load() {
     measurement_.emplace(options_.workload, get_time() + kStartDelay, options_.primary_thread_count,
                          false);
     for (size_t index = 0; index < get_replica_count(); ++index) {
-      const bool goes_offline = index / options_.replica_count < options_.offline_stream_count &&
-                                index % options_.replica_count < options_.offline_replica_count;
-      const auto plan = goes_offline ? std::optional(options_.offline_plan) : std::nullopt;
+      const auto plan =
+          is_offline_replica(index) ? std::optional(options_.offline_plan) : std::nullopt;
       replicas_->post(index, [this, plan](SyntheticReplica& replica) {
         replica.start_run(measurement_->get_schedule(), plan);
       });
@@ -107,6 +139,7 @@ class WitnessBenchmark {
     const auto on_end = [&] {
       if (start_usage) facts_.witness_usage = host_.read_usage()->subtract(*start_usage);
       measured_log_bytes_ = sum_committed_bytes() - start_bytes;
+      loaded_catch_up_bytes_ = sum_catch_ups().received_bytes;
       return host_.check_running();
     };
     return observe_interval(schedule, facts_, on_start, on_end);
@@ -158,8 +191,7 @@ class WitnessBenchmark {
         divide(facts_.witness_usage.value_or(ProcessUsage{}).written_bytes, measured_log_bytes_);
   }
 
-  void add_catch_up_figures(Json& report) const {
-    if (options_.offline_stream_count == 0) return;
+  CatchUp sum_catch_ups() const {
     CatchUp total{.begin_time = TimePoint::max(), .end_time = TimePoint{}};
     replicas_->visit([&](const SyntheticReplica& replica) {
       const std::optional<CatchUp>& catch_up = replica.get_catch_up();
@@ -169,14 +201,20 @@ class WitnessBenchmark {
       total.backlog_bytes += catch_up->backlog_bytes;
       total.received_bytes += catch_up->received_bytes;
     });
-    if (total.received_bytes == 0) return;
-    const TimePoint measure_time = measurement_->get_schedule().measure_time;
-    report["catch_up_start_s"] = round_figure(convert_to_seconds(total.begin_time - measure_time));
-    report["catch_up_end_s"] = round_figure(convert_to_seconds(*total.end_time - measure_time));
-    report["catch_up_backlog_mb"] = round_figure(static_cast<double>(total.backlog_bytes) / 1e6);
-    report["catch_up_mb_per_s"] =
-        round_figure(static_cast<double>(total.received_bytes) / 1e6 /
-                     convert_to_seconds(*total.end_time - total.begin_time));
+    return total;
+  }
+
+  CatchUpFacts collect_catch_up_facts() const {
+    const OfflinePlan& plan = options_.offline_plan;
+    const std::vector<Group>& groups = options_.workload.groups;
+    CatchUpFacts facts{.total = sum_catch_ups(), .loaded_received_bytes = loaded_catch_up_bytes_};
+    if (plan.preload_bytes == 0) {
+      facts.offline_time = measurement_->get_schedule().measure_time + plan.start_offset;
+    }
+    if (facts_.witness_usage) facts.disk_read_bytes = facts_.witness_usage->read_bytes;
+    // The streams with offline replicas are observed only if there are no undisturbed ones.
+    if (groups.size() > 1 && groups[1].name == "main") facts.observed_group_index = 1;
+    return facts;
   }
 
   Harness& harness_;
@@ -186,6 +224,7 @@ class WitnessBenchmark {
   RunFacts facts_;
   uint64_t payload_bytes_ = 0;
   uint64_t measured_log_bytes_ = 0;
+  uint64_t loaded_catch_up_bytes_ = 0;
   std::deque<SyntheticStream> streams_;
   std::optional<Measurement> measurement_;
   std::optional<LoopObjects<SyntheticReplica>> replicas_;

@@ -188,6 +188,8 @@ void add_replica_options(CLI::App& command, WitnessOptions& options) {
                       "They return after this time");
   add_size_option(command, "--offline-bytes", benchmark.offline_plan.byte_count,
                   "They return when each is this far behind");
+  add_size_option(command, "--offline-preload", benchmark.offline_plan.preload_bytes,
+                  "They disconnect before the load, and each such stream first commits this much");
   add_duration_option(command, "--catch-up-timeout", benchmark.catch_up_timeout,
                       "Time for replicas to receive the rest of the log after the load");
 }
