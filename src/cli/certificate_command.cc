@@ -22,7 +22,8 @@ void add_certificate_command(CLI::App& program) {
       ->capture_default_str();
   command
       .add_option("IDENTITY", request->identities,
-                  "operator:NAME, controller:NAME, witness:NAME, database:STREAM:NAME or etcd:NAME")
+                  "operator:NAME, controller:NAME, witness:NAME, database:STREAM:NAME, "
+                  "monitor:NAME or etcd:NAME")
       ->required();
   set_action(command, [request]() -> Status {
     RETURN_IF_ERROR(create_certificates(*request));

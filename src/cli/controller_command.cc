@@ -2,8 +2,9 @@
 #include "base/logging.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/monitoring.h"
 #include "cli/operator_runner.h"
-#include "controller/controller.h"
+#include "metrics/sources.h"
 
 namespace walwitness {
 namespace {
@@ -15,6 +16,7 @@ constexpr Duration kMaxFailureTimeout = std::chrono::minutes(10);
 struct ControllerCommandOptions {
   ServerOptions server;
   ControllerOptions controller;
+  std::string metrics_address;
   bool is_auto_failover_disabled = false;
 };
 
@@ -31,6 +33,9 @@ Status run_controller(ControllerCommandOptions options) {
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.server));
   ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
   const auto controller = create_controller(runtime->get_loop(), *registry, options.controller);
+  ASSIGN_OR_RETURN(const auto monitoring,
+                   start_monitoring(*runtime, options.server, options.metrics_address,
+                                    create_controller_source(*controller, *registry)));
   log_info("controller {} started: failure_timeout={} auto_failover={}", options.server.name,
            format_duration(timeout), options.controller.is_auto_failover_enabled);
   return runtime->run([&] { controller->stop([&] { runtime->stop(); }); });
@@ -43,6 +48,7 @@ void add_controller_command(CLI::App& program) {
       "controller", "Detect failures and reconfigure streams; run one in each region");
   auto options = std::make_shared<ControllerCommandOptions>();
   add_server_options(command, options->server);
+  add_monitoring_option(command, options->metrics_address);
   command.add_flag("--no-auto-failover", options->is_auto_failover_disabled,
                    "Leave promotion and the replacement of log hosts to the operator");
   add_duration_option(command, "--failure-timeout", options->controller.failure_timeout,

@@ -7,8 +7,8 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "cli/commands.h"
-#include "program/runtime.h"
-#include "witness/witness.h"
+#include "cli/monitoring.h"
+#include "metrics/sources.h"
 
 namespace walwitness {
 namespace {
@@ -16,6 +16,7 @@ namespace {
 struct ServeOptions {
   ServerOptions server;
   WitnessOptions witness{.runtime_directory = fmt::format("/dev/shm/walwitness-{}", getuid())};
+  std::string metrics_address;
   size_t thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
 };
 
@@ -57,6 +58,10 @@ Status run_witness(ServeOptions options) {
       create_witness(loops, runtime->find_registry(), options.witness, [&](const Status& status) {
         if (!status) runtime->stop(status);
       }));
+  ASSIGN_OR_RETURN(
+      const auto monitoring,
+      start_monitoring(*runtime, options.server, options.metrics_address,
+                       create_witness_source(*witness, options.witness.data_directories)));
   return runtime->run([&] {
     witness->shut_down([&](const Status& status) {
       if (!status) log_warning("the incarnation will not survive a reboot: {}", status.error());
@@ -95,6 +100,7 @@ void add_serve_command(CLI::App& program) {
   command.add_option("--listen", witness.listen_address, "HOST:PORT to listen on")->required();
   command.add_option("--advertise", witness.advertise_address,
                      "HOST:PORT at which other nodes reach this one, if not --listen");
+  add_monitoring_option(command, options->metrics_address);
   command
       .add_option("--data-directory", witness.data_directories, "Journal directory; one per device")
       ->required();

@@ -9,7 +9,7 @@ std::string_view get_cause_name(Cause cause) {
       {"create", "promote", "move", "drain", "primary_failed", "primary_restarted",
        "witness_failed", "witness_stale", "link_failed", "not_serving", "unfinished",
        "return_to_zone"});
-  static_assert(kNames.size() == static_cast<size_t>(Cause::kReturnToZone) + 1);
+  static_assert(kNames.size() == kCauseCount);
   return kNames.at(static_cast<size_t>(cause));
 }
 

@@ -23,6 +23,8 @@ enum class Cause : uint8_t {
   kReturnToZone,  ///< The witness is outside the primary's zone, which has a usable host again.
 };
 
+inline constexpr size_t kCauseCount = static_cast<size_t>(Cause::kReturnToZone) + 1;
+
 std::string_view get_cause_name(Cause cause);
 
 /// Settings of the procedure that controllers and operator commands share.

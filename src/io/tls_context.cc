@@ -49,6 +49,13 @@ SslPointer TlsContext::create_session() const {
   return session;
 }
 
+time_t TlsContext::get_expiry_time() const {
+  const std::lock_guard lock(mutex_);
+  tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())), &time);
+  return timegm(&time);
+}
+
 Result<std::shared_ptr<TlsContext>> load_tls_context(const TlsFiles& files) {
   auto context = std::make_shared<TlsContext>(files);
   RETURN_IF_ERROR(context->load_files());

@@ -20,6 +20,8 @@ class TlsContext {
   Status load_files();
   /// The session keeps its certificates across later loads.
   SslPointer create_session() const;
+  /// Returns the Unix time at which the loaded certificate expires.
+  time_t get_expiry_time() const;
 
  private:
   const TlsFiles files_;

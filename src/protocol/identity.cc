@@ -30,6 +30,7 @@ Result<Identity> parse_identity(const std::optional<std::string>& common_name) {
   static const std::map<std::string_view, Role> kRoles = {{"operator", Role::kOperator},
                                                           {"controller", Role::kController},
                                                           {"witness", Role::kWitness},
+                                                          {"monitor", Role::kMonitor},
                                                           {"database", Role::kDatabase}};
   std::string_view remainder = *common_name;
   if (const auto role = kRoles.find(take_component(remainder)); role != kRoles.end()) {
@@ -41,8 +42,8 @@ Result<Identity> parse_identity(const std::optional<std::string>& common_name) {
     if (is_stream_valid && validate_name("node", identity.name)) return identity;
   }
   return make_error(ErrorCode::kPermissionDenied,
-                    "common name '{}' is not operator:NAME, controller:NAME, witness:NAME or "
-                    "database:STREAM:NAME",
+                    "common name '{}' is not operator:NAME, controller:NAME, witness:NAME, "
+                    "monitor:NAME or database:STREAM:NAME",
                     *common_name);
 }
 
@@ -51,9 +52,15 @@ Status authorize_control(const Identity& identity) {
                             identity, "control requests");
 }
 
+Status authorize_monitoring(const Identity& identity) {
+  return require_permission(identity.role == Role::kMonitor || authorize_control(identity),
+                            identity, "reading metrics");
+}
+
 Status authorize_read(const Identity& identity, std::string_view stream) {
-  return require_permission(identity.role != Role::kDatabase || identity.stream == stream, identity,
-                            fmt::format("reading stream {}", stream));
+  const bool is_permitted = identity.role == Role::kDatabase ? identity.stream == stream
+                                                             : identity.role != Role::kMonitor;
+  return require_permission(is_permitted, identity, fmt::format("reading stream {}", stream));
 }
 
 Status authorize_session(const Identity& identity, std::string_view stream, std::string_view node) {

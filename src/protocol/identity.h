@@ -8,9 +8,9 @@
 namespace walwitness {
 
 /// Who a peer is, from its certificate's common name: `operator:NAME`, `controller:NAME`,
-/// `witness:NAME` or `database:STREAM:NAME`.
+/// `witness:NAME`, `monitor:NAME` or `database:STREAM:NAME`.
 struct Identity {
-  enum class Role : uint8_t { kOperator, kController, kWitness, kDatabase };
+  enum class Role : uint8_t { kOperator, kController, kWitness, kDatabase, kMonitor };
   Role role = Role::kOperator;
   std::string stream;
   std::string name;
@@ -21,7 +21,10 @@ Result<Identity> parse_identity(const std::optional<std::string>& common_name);
 
 /// Sealing, synchronizing, configuring and host status: operators and controllers.
 Status authorize_control(const Identity& identity);
-/// Reading a stream's log or snapshot: also witnesses, and the stream's own database nodes.
+/// Reading metrics, which name every stream: also monitors.
+Status authorize_monitoring(const Identity& identity);
+/// Reading a stream's log or snapshot: operators, controllers, witnesses and the stream's own
+/// database nodes.
 Status authorize_read(const Identity& identity, std::string_view stream);
 /// Opening a session as `node`: that database node of that stream, or an operator.
 Status authorize_session(const Identity& identity, std::string_view stream, std::string_view node);

@@ -25,6 +25,7 @@ TEST(IdentityTest, GrantsEachRoleOnlyItsActions) {
                {"operator:x", true, true, true},
                {"controller:node", true, true, false},
                {"witness:node", false, true, false},
+               {"monitor:node", false, false, false},
                {"database:stream:node", false, true, true},
                {"database:stream:other", false, true, false},
                {"database:other:node", false, false, false}};

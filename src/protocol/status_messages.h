@@ -45,10 +45,12 @@ struct StreamStatus {
   std::string throttle_reason;
   /// Empty unless a promise does not hold now, or would not survive the loss of the primary.
   std::string unprotected_reason;
+  /// effective_cap_bytes is the lower of this and the stream cap.
+  uint64_t host_cap_bytes = 0;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
-                    unprotected_reason)
+                    unprotected_reason, host_cap_bytes)
 };
 
 struct HostStatus {

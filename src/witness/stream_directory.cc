@@ -213,6 +213,7 @@ void StreamDirectory::collect_status(const std::string& stream,
           host.disk_bytes += space.disk_bytes;
           if (const std::optional<Error> failure = device.journal->get_failure()) {
             host.failure = failure->message;
+            ++metrics.failed_device_count;
             continue;
           }
           has_working_device = true;

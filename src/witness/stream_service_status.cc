@@ -68,6 +68,7 @@ void StreamService::fill_status(StreamStatus& status) const {
   status.primary_silence = context_.shard.loop.get_time() - primary_message_time_;
   status.is_backfilling = context_.log.find_gap({get_floor_lsn(), get_commit_lsn()}).has_value();
   status.effective_cap_bytes = limits_.cap_bytes;
+  status.host_cap_bytes = limits_.host_cap_bytes;
   status.ingest_bytes_per_second = rates_.ingest_bytes_per_second;
   status.throttle_reason = describe_throttle();
   status.unprotected_reason = describe_missing_protection();

@@ -46,6 +46,7 @@ struct WitnessMetrics {
   HostStatus status;
   /// One per data directory.
   std::vector<JournalStatistics> journals;
+  size_t failed_device_count = 0;
   /// From the receipt of a record's last byte until it may be acknowledged.
   Histogram acknowledge_latency_ns;
 };

@@ -1,9 +1,11 @@
 """Drives a cluster through the walwitness-lab and walwitness commands."""
 
+import http.client
 import json
 import os
 import re
 import shutil
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -167,6 +169,38 @@ class Lab:
             ssl_certfile=self.tls_files.get("certificate"),
             ssl_keyfile=self.tls_files.get("key"),
         )
+
+    def issue_certificate(self, identity, *flags):
+        """Creates or renews a certificate of the lab's CA, and returns a value for tls_files."""
+        directory = self.directory / "certificates"
+        hosts = ("--host=127.0.0.1", "--host=127.0.0.2")
+        arguments = ("certificates", "create", identity, f"--directory={directory}", *hosts, *flags)
+        run_program("walwitness", *arguments)
+        stem = directory / identity.replace(":", "+")
+        return {"ca": f"{directory}/ca.crt", "certificate": f"{stem}.crt", "key": f"{stem}.key"}
+
+    def fetch_page(self, name, path):
+        """Returns the HTTP status and body from the node's monitoring listener."""
+        address = self.nodes[name]["metrics_address"]
+        connection = http.client.HTTPConnection(address)
+        if self.tls_files:
+            connection = http.client.HTTPSConnection(address, context=self.create_tls_context())
+        connection.request("GET", path)
+        with connection.getresponse() as response:
+            return response.status, response.read().decode()
+
+    def read_metrics(self, name):
+        """Returns the value of each series, by its name and labels as the page spells them."""
+        status, page = self.fetch_page(name, "/metrics")
+        assert status == 200, page
+        samples = (line.rpartition(" ") for line in page.splitlines() if not line.startswith("#"))
+        return {series: float(value) for series, _, value in samples}
+
+    def create_tls_context(self):
+        context = ssl.create_default_context(cafile=self.tls_files["ca"])
+        if "key" in self.tls_files:
+            context.load_cert_chain(self.tls_files["certificate"], self.tls_files["key"])
+        return context
 
     def get_info(self, name):
         return self.create_client(name).info("replication")

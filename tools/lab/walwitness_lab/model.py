@@ -58,6 +58,7 @@ class Node:
     client_port: int | None = None
     peer_port: int | None = None
     """Equal to client_port if one listener serves both clients and other nodes."""
+    metrics_port: int | None = None
 
     @property
     def client_address(self) -> str | None:
@@ -66,6 +67,10 @@ class Node:
     @property
     def peer_address(self) -> str | None:
         return f"{NODE_HOST}:{self.peer_port}" if self.peer_port else None
+
+    @property
+    def metrics_address(self) -> str | None:
+        return f"{NODE_HOST}:{self.metrics_port}" if self.metrics_port else None
 
 
 @dataclass

@@ -3,7 +3,6 @@
 import os
 import shutil
 import signal
-import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -26,7 +25,6 @@ from .waiting import require_alive, wait_until_ready
 DATABASES: dict[str, Callable[[Lab], Database]] = {"kv": KvDatabase}
 REDIRECT_LIBRARY = "libwalwitness-redirect.so"
 EXIT_GRACE_SECONDS = 5
-CONTROLLER_STARTUP_SECONDS = 0.2
 
 
 def get_database(lab: Lab) -> Database:
@@ -58,14 +56,17 @@ def define_database_node(lab: Lab, stream: str, region: str) -> Node:
 def count_ports(lab: Lab, node: Node) -> int:
     if node.stream:
         return 2 if get_database(lab).has_peer_port else 1
-    return {"etcd": 2, "witness": 1, "controller": 0}[node.kind]
+    return {"etcd": 2, "witness": 2, "controller": 1}[node.kind]
 
 
 def assign_ports(lab: Lab, node: Node) -> None:
     port_count = count_ports(lab, node)
     if port_count > len(lab.free_ports):
         raise LabError(f"no reserved port is left for {node.name}; start with more --replicas")
-    if ports := [lab.free_ports.pop() for _ in range(port_count)]:
+    ports = [lab.free_ports.pop() for _ in range(port_count)]
+    if node.kind in ("witness", "controller"):
+        node.metrics_port = ports.pop()
+    if ports:
         node.client_port, node.peer_port = ports[0], ports[-1]
 
 
@@ -103,8 +104,9 @@ def add_redirect_environment(lab: Lab, node: Node, command: Command) -> None:
 
 def wait_until_listening(lab: Lab, node: Node) -> None:
     def check_port() -> None:
-        if node.client_port and not is_listening(node.client_port):
-            raise LabError(f"{node.client_address} accepts no connection")
+        for port in filter(None, (node.client_port, node.metrics_port)):
+            if not is_listening(port):
+                raise LabError(f"port {port} accepts no connection")
 
     wait_until_ready(lab, node, check_port)
 
@@ -121,8 +123,6 @@ def restart_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
         if is_joining_etcd:
             etcd.replace_member(lab, node)
         spawn_node(lab, node, is_joining_etcd)
-    if any(node.client_port is None for node in nodes):
-        time.sleep(CONTROLLER_STARTUP_SECONDS)
     for node in nodes:
         wait_until_listening(lab, node)
         require_alive(lab, node.name)

@@ -31,6 +31,7 @@ def build_server_flags(
 def build_witness_command(lab: Lab, node: Node) -> Command:
     defaults = {
         "listen": node.peer_address,
+        "metrics-listen": node.metrics_address,
         "data-directory": node.data_directory,
         "runtime-directory": lab.runtime_directory / node.name,
         "capacity": lab.options.capacity,
@@ -42,7 +43,8 @@ def build_witness_command(lab: Lab, node: Node) -> Command:
 
 
 def build_controller_command(lab: Lab, node: Node) -> Command:
-    flags = build_server_flags(lab, node, {}, lab.options.controller_flags)
+    defaults = {"metrics-listen": node.metrics_address}
+    flags = build_server_flags(lab, node, defaults, lab.options.controller_flags)
     if lab.options.no_auto_failover:
         flags.append("--no-auto-failover")
     return Command([WALWITNESS, "controller", *flags])

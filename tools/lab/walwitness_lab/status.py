@@ -21,6 +21,7 @@ def describe_node(lab: Lab, node: Node) -> dict[str, Any]:
         "state": process.get_state() if process else "dead",
         "address": node.client_address,
         "peer_address": node.peer_address,
+        "metrics_address": node.metrics_address,
         "data_directory": node.data_directory,
         "runtime_directory": str(lab.runtime_directory / node.name),
         "log_file": str(lab.get_log_path(node.name)),

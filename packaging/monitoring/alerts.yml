@@ -1,0 +1,105 @@
+# Prometheus alert rules. docs/runbook.md has an entry for each. The scrape job must be named
+# "walwitness", and cover every log host and controller of one cluster.
+groups:
+  - name: walwitness
+    rules:
+      - alert: WalwitnessTargetDown
+        expr: up{job="walwitness"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped"
+      - alert: WalwitnessNoLeader
+        expr: absent(walwitness_controller_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller is the leader, so no failure is repaired"
+      - alert: WalwitnessHostUnreachable
+        expr: >-
+          max(walwitness_controller_unreachable_hosts and walwitness_controller_leader == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader cannot reach {{ $value }} log hosts"
+      - alert: WalwitnessStreamsNotServed
+        expr: >-
+          max(walwitness_controller_streams)
+          - (count(max by (stream) (walwitness_stream_primary_connected) == 1) or vector(0)) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} streams cannot commit"
+      - alert: WalwitnessStreamUnprotected
+        expr: max by (stream) (walwitness_stream_protected) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Stream {{ $labels.stream }} would not survive the loss of its primary"
+      - alert: WalwitnessStreamThrottled
+        expr: max by (stream) (walwitness_stream_throttled) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Commits of stream {{ $labels.stream }} are slowed or waiting"
+      - alert: WalwitnessReplicaDisconnected
+        expr: max by (stream, replica) (walwitness_replica_connected) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is disconnected"
+      - alert: WalwitnessReplicaNearCap
+        expr: >-
+          max by (stream, replica) (walwitness_replica_lag_bytes
+          / (walwitness_replica_lag_bytes + walwitness_replica_headroom_bytes)) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.replica }} has used more than half of its cap"
+      - alert: WalwitnessReplicaNotActive
+        expr: max by (stream, replica) (walwitness_replica_state{state="active"}) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is broken or still resyncing"
+      - alert: WalwitnessCommitLatencyHigh
+        expr: histogram_quantile(0.99, rate(walwitness_commit_latency_seconds_bucket[5m])) > 0.002
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The commit p99 on {{ $labels.instance }} exceeds 2 ms"
+      - alert: WalwitnessHostNearlyFull
+        expr: walwitness_host_live_bytes / walwitness_host_usable_bytes > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The journals on {{ $labels.instance }} are more than 70% full"
+      - alert: WalwitnessDeviceFailed
+        expr: walwitness_host_failed_devices > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A device of {{ $labels.instance }} had an I/O error"
+      - alert: WalwitnessJournalDamaged
+        expr: walwitness_journal_damaged_ranges_total + walwitness_journal_recovery_problems > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The journal in {{ $labels.directory }} on {{ $labels.instance }} is damaged"
+      - alert: WalwitnessFailover
+        expr: >-
+          sum by (cause) (increase(walwitness_reconfigurations_total{outcome="activated",
+          cause=~"primary_failed|witness_failed|witness_stale|link_failed"}[10m])) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "Streams were reconfigured because of {{ $labels.cause }}"
+      - alert: WalwitnessReconfigurationFailing
+        expr: >-
+          sum by (cause) (increase(walwitness_reconfigurations_total{outcome=~"refused|failed"}[2m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Reconfigurations for {{ $labels.cause }} keep failing"
+      - alert: WalwitnessCertificateExpiring
+        expr: walwitness_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"

@@ -1,0 +1,84 @@
+# Run with `promtool test rules`. The cluster is healthy for 30 minutes; then everything fails.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - series: up{job="walwitness",instance="h"}
+        values: 1x29 0x30
+      - series: walwitness_controller_leader{instance="c"}
+        values: 1x60 0x10
+      - series: walwitness_controller_unreachable_hosts{instance="c"}
+        values: 0x29 1x30
+      - series: walwitness_controller_streams{instance="c"}
+        values: 1x60
+      - series: walwitness_stream_primary_connected{instance="h",stream="s"}
+        values: 1x29 0x30
+      - series: walwitness_stream_protected{instance="h",stream="s"}
+        values: 1x29 0x30
+      - series: walwitness_stream_protected{instance="stale",stream="s"}
+        values: 0x60
+      - series: walwitness_stream_throttled{instance="h",stream="s"}
+        values: 0x29 1x30
+      - series: walwitness_replica_connected{instance="h",stream="s",replica="r"}
+        values: 1x29 0x30
+      - series: walwitness_replica_lag_bytes{instance="h",stream="s",replica="r"}
+        values: 40x29 60x30
+      - series: walwitness_replica_headroom_bytes{instance="h",stream="s",replica="r"}
+        values: 60x29 40x30
+      - series: walwitness_replica_state{instance="h",stream="s",replica="r",state="active"}
+        values: 1x29 0x30
+      - series: walwitness_replica_state{instance="h",stream="s",replica="r",state="broken"}
+        values: 0x29 1x30
+      - series: walwitness_commit_latency_seconds_bucket{instance="h",le="0.002"}
+        values: 0+1000x29 29900+900x30
+      - series: walwitness_commit_latency_seconds_bucket{instance="h",le="0.005"}
+        values: 0+1000x60
+      - series: walwitness_commit_latency_seconds_bucket{instance="h",le="+Inf"}
+        values: 0+1000x60
+      - series: walwitness_host_live_bytes{instance="h"}
+        values: 60x29 80x30
+      - series: walwitness_host_usable_bytes{instance="h"}
+        values: 100x60
+      - series: walwitness_host_failed_devices{instance="h"}
+        values: 0x29 1x30
+      - series: walwitness_journal_damaged_ranges_total{instance="h",directory="d"}
+        values: 0x29 1x30
+      - series: walwitness_journal_recovery_problems{instance="h",directory="d"}
+        values: 0x60
+      - series: walwitness_reconfigurations_total{cause="move",outcome="activated"}
+        values: 0+1x60
+      - series: walwitness_reconfigurations_total{cause="primary_failed",outcome="activated"}
+        values: 0x54 1x5
+      - series: walwitness_reconfigurations_total{cause="witness_failed",outcome="refused"}
+        values: 0x29 1+1x30
+      - series: walwitness_certificate_expiry_timestamp_seconds{instance="h"}
+        values: 2593800x60
+    promql_expr_test:
+      - expr: count(ALERTS)
+        eval_time: 29m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - {labels: '{alertname="WalwitnessTargetDown"}', value: 1}
+          - {labels: '{alertname="WalwitnessHostUnreachable"}', value: 1}
+          - {labels: '{alertname="WalwitnessStreamsNotServed"}', value: 1}
+          - {labels: '{alertname="WalwitnessStreamUnprotected"}', value: 1}
+          - {labels: '{alertname="WalwitnessStreamThrottled"}', value: 1}
+          - {labels: '{alertname="WalwitnessReplicaDisconnected"}', value: 1}
+          - {labels: '{alertname="WalwitnessReplicaNearCap"}', value: 1}
+          - {labels: '{alertname="WalwitnessReplicaNotActive"}', value: 1}
+          - {labels: '{alertname="WalwitnessCommitLatencyHigh"}', value: 1}
+          - {labels: '{alertname="WalwitnessHostNearlyFull"}', value: 1}
+          - {labels: '{alertname="WalwitnessDeviceFailed"}', value: 1}
+          - {labels: '{alertname="WalwitnessJournalDamaged"}', value: 1}
+          - {labels: '{alertname="WalwitnessFailover"}', value: 1}
+          - {labels: '{alertname="WalwitnessReconfigurationFailing"}', value: 1}
+          - {labels: '{alertname="WalwitnessCertificateExpiring"}', value: 1}
+    alert_rule_test:
+      - alertname: WalwitnessNoLeader
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No controller is the leader, so no failure is repaired

@@ -1,0 +1,117 @@
+"""The monitoring listener, the alert rules and the dashboard."""
+
+import json
+import re
+import subprocess
+
+import pytest
+from lab import (
+    CONTROLLERS,
+    EAST_NODE,
+    ETCD_MEMBERS,
+    HOME_NODE,
+    LOG_HOST,
+    REPOSITORY_DIRECTORY,
+    WEST_NODE,
+    CommandError,
+    run_program,
+    wait_until,
+)
+
+MONITORING_DIRECTORY = REPOSITORY_DIRECTORY / "packaging/monitoring"
+METRIC_PATTERN = re.compile(r"\bwalwitness_\w+")
+
+
+def run_promtool(*arguments, **options):
+    result = subprocess.run(["promtool", *arguments], capture_output=True, text=True, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_alerts_fire_only_after_failures():
+    run_promtool("test", "rules", MONITORING_DIRECTORY / "alerts_test.yml")
+    alerts = re.findall(r"alert: (\w+)", (MONITORING_DIRECTORY / "alerts.yml").read_text())
+    tests = (MONITORING_DIRECTORY / "alerts_test.yml").read_text()
+    assert [alert for alert in alerts if alert not in tests] == []
+
+
+def test_dashboard_queries_are_valid(tmp_path):
+    panels = json.loads((MONITORING_DIRECTORY / "dashboard.json").read_text())["panels"]
+    rules = [
+        {"record": f"panel_{panel['id']}", "expr": target["expr"].replace("$__rate_interval", "1m")}
+        for panel in panels
+        for target in panel["targets"]
+    ]
+    (tmp_path / "rules.yml").write_text(json.dumps({"groups": [{"name": "all", "rules": rules}]}))
+    run_promtool("check", "rules", "--lint=none", tmp_path / "rules.yml")
+
+
+def test_pages_are_valid_and_need_a_monitoring_identity(start_lab):
+    lab = start_lab("--tls")
+    lab.tls_files = lab.issue_certificate("monitor:prometheus")
+    names = set()
+    for node in (LOG_HOST, CONTROLLERS[0]):
+        run_promtool("check", "metrics", input=lab.fetch_page(node, "/metrics")[1])
+        names.update(series.partition("{")[0] for series in lab.read_metrics(node))
+    for file_name in ("alerts.yml", "dashboard.json"):
+        assert set(METRIC_PATTERN.findall((MONITORING_DIRECTORY / file_name).read_text())) <= names
+    manual = (REPOSITORY_DIRECTORY / "docs/monitoring.md").read_text()
+    families = {re.sub("^walwitness_|_(bucket|sum|count)$", "", name) for name in names}
+    assert {family for family in families if f"`{family}`" not in manual} == set()
+
+    lab.tls_files = lab.issue_certificate("database:other:node")
+    assert lab.fetch_page(LOG_HOST, "/metrics")[0] == 403
+    assert lab.fetch_page(LOG_HOST, "/readyz")[0] == 200
+    for lab.tls_files in ({"ca": lab.tls_files["ca"]}, {}):
+        with pytest.raises(OSError):
+            lab.fetch_page(LOG_HOST, "/healthz")
+
+
+def test_metrics_follow_commits_lag_and_failover(start_lab):
+    lab = start_lab("--stream-cap=8MiB")
+    east_labels = f'{{stream="stream-0",replica="{EAST_NODE}"}}'
+    lab.wait_for_replicas()
+    lab.kill_nodes(EAST_NODE, WEST_NODE)
+    before = lab.read_metrics(LOG_HOST)
+    client = lab.create_client(HOME_NODE)
+    for _ in range(100):
+        client.set("key", "x" * 10_000)
+    lsn = lab.get_info(HOME_NODE)["applied_lsn"]
+    lsn_series = 'walwitness_stream_commit_lsn{stream="stream-0"}'
+    wait_until(lambda: lab.read_metrics(LOG_HOST)[lsn_series] == lsn, "commit_lsn is reported")
+
+    metrics = lab.read_metrics(LOG_HOST)
+    count_series = "walwitness_commit_latency_seconds_count"
+    assert metrics[count_series] - before[count_series] == 100
+    lag_bytes = metrics["walwitness_replica_lag_bytes" + east_labels]
+    assert 1_000_000 < lag_bytes < 1_100_000
+    assert lag_bytes + metrics["walwitness_replica_headroom_bytes" + east_labels] == 8 << 20
+    assert metrics["walwitness_replica_connected" + east_labels] == 0
+    assert metrics['walwitness_stream_protected{stream="stream-0"}'] == 1
+
+    def sum_over_controllers(series):
+        return sum(lab.read_metrics(name)[series] for name in CONTROLLERS)
+
+    lab.start_nodes(EAST_NODE, WEST_NODE)
+    lab.kill_nodes(HOME_NODE)
+    series = 'walwitness_reconfigurations_total{cause="primary_failed",outcome="activated"}'
+    wait_until(lambda: sum_over_controllers(series) >= 1, "the failover is counted")
+    wait_until(lambda: sum_over_controllers("walwitness_controller_leader") == 1, "one leader")
+
+
+def test_servers_are_healthy_but_not_ready_without_the_registry(start_lab):
+    lab = start_lab()
+    lab.stop_nodes(LOG_HOST)
+    lab.kill_nodes(*ETCD_MEMBERS)
+    lab.start_nodes(LOG_HOST)
+    for node in (LOG_HOST, CONTROLLERS[0]):
+        assert lab.fetch_page(node, "/healthz")[0] == 200
+        assert lab.fetch_page(node, "/readyz")[0] == 503
+    lab.start_nodes(*ETCD_MEMBERS)
+    for node in (LOG_HOST, CONTROLLERS[0]):
+        wait_until(lambda: lab.fetch_page(node, "/readyz")[0] == 200, f"{node} is ready")
+
+
+def test_metrics_outside_loopback_require_tls():
+    flags = ("--etcd=http://127.0.0.1:1", "--metrics-listen=0.0.0.0:0")
+    with pytest.raises(CommandError, match="not a loopback"):
+        run_program("walwitness", "controller", *flags)
