@@ -11,7 +11,7 @@ namespace walwitness {
 inline constexpr Incarnation kConfigured{11};
 inline constexpr Incarnation kRestarted{12};
 
-MATCHER_P2(HasError, code, text, "") {
+MATCHER_P2(has_error, code, text, "") {
   if (arg.has_value()) return false;
   *result_listener << fmt::format("{}", arg.error());
   return arg.error().code == code && arg.error().message.find(text) != std::string::npos;

@@ -46,7 +46,7 @@ TEST_F(MemberChoiceTest, SkipsAReplicaThatIsUnusableOrOnAnAbandonedBranch) {
   get_database("west").unusable_reason = "resyncing";
   EXPECT_EQ(describe_choice(), "east host-east-0");
   get_database("east").commit_position.term = Term{1};
-  EXPECT_THAT(choose(), HasError(ErrorCode::kUnavailable, "not in the stream's history; west is"));
+  EXPECT_THAT(choose(), has_error(ErrorCode::kUnavailable, "not in the stream's history; west is"));
 }
 
 TEST_F(MemberChoiceTest, CountsOnlyTheLogBeforeAnUncommittedBranch) {
@@ -58,7 +58,7 @@ TEST_F(MemberChoiceTest, CountsOnlyTheLogBeforeAnUncommittedBranch) {
 TEST_F(MemberChoiceTest, RefusesAReplicaThatCannotGetTheLog) {
   release_log(850);
   request_ = {.assignments = {{"east"}}, .may_place = true};
-  EXPECT_THAT(choose(), HasError(ErrorCode::kLogNotRetained, "from lsn=800 to lsn=1000"));
+  EXPECT_THAT(choose(), has_error(ErrorCode::kLogNotRetained, "from lsn=800 to lsn=1000"));
   get_database("west").start_lsn = Lsn{700};
   EXPECT_EQ(describe_choice(), "east host-east-0");
 }
@@ -79,7 +79,7 @@ TEST_F(MemberChoiceTest, RestartedPrimaryStaysUnlessItsStateIsLost) {
   get_database("home") = make_database_status("home", 0, kRestarted);
   EXPECT_EQ(describe_choice(), "west host-west-0");
   request_ = *make_recovery_request({base_}, Cause::kPrimaryRestarted, false);
-  EXPECT_THAT(choose(), HasError(ErrorCode::kLogNotRetained, "home needs the log from lsn=0"));
+  EXPECT_THAT(choose(), has_error(ErrorCode::kLogNotRetained, "home needs the log from lsn=0"));
 }
 
 TEST_F(MemberChoiceTest, UnfinishedChangeFallsBackToTheActiveMembers) {

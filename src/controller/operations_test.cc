@@ -40,17 +40,17 @@ TEST_F(OperationsTest, RefusedCreationWritesNothing) {
     return create_stream(request);
   };
   using Request = CreateStreamRequest;
-  EXPECT_THAT(create_with(&Request::stream, "a/b"), HasError(ErrorCode::kInvalidArgument, "a/b"));
+  EXPECT_THAT(create_with(&Request::stream, "a/b"), has_error(ErrorCode::kInvalidArgument, "a/b"));
   EXPECT_THAT(create_with(&Request::primary, "absent"),
-              HasError(ErrorCode::kUnavailable, "absent has not registered"));
+              has_error(ErrorCode::kUnavailable, "absent has not registered"));
   EXPECT_THAT(create_with(&Request::primary, "other-home"),
-              HasError(ErrorCode::kInvalidArgument, "belongs to stream other"));
+              has_error(ErrorCode::kInvalidArgument, "belongs to stream other"));
   EXPECT_THAT(create_with(&Request::primary, "s0-east"),
-              HasError(ErrorCode::kInvalidArgument, "listed twice"));
+              has_error(ErrorCode::kInvalidArgument, "listed twice"));
   EXPECT_THAT(create_with(&Request::log_host, "s0-east"),
-              HasError(ErrorCode::kUnavailable, "not a registered log host"));
+              has_error(ErrorCode::kUnavailable, "not a registered log host"));
   get_node("home").crash();
-  EXPECT_THAT(create_stream(valid), HasError(ErrorCode::kUnavailable, "primary s0-home"));
+  EXPECT_THAT(create_stream(valid), has_error(ErrorCode::kUnavailable, "primary s0-home"));
   EXPECT_EQ(get_active().stream, "");
 }
 
@@ -58,7 +58,7 @@ TEST_F(OperationsTest, FailedCreationCanBeRepeated) {
   CreateStreamRequest request = start_databases("s0");
   request.log_host = "host-home-0";
   run_after_claim([&] { processes_["host-home-0"]->crash(); });
-  EXPECT_THAT(create_stream(request), HasError(ErrorCode::kUnavailable, "host-home-0"));
+  EXPECT_THAT(create_stream(request), has_error(ErrorCode::kUnavailable, "host-home-0"));
   EXPECT_TRUE(get_record().is_deleted);
   request.log_host = "";
   EXPECT_EQ(create_stream(request).value().witness.name, "host-home-1");
@@ -68,11 +68,11 @@ TEST_F(OperationsTest, FailedCreationCanBeRepeated) {
 TEST_F(OperationsTest, DeletedStreamStopsAndItsNameNeedsEmptyNodes) {
   create_streams();
   const CreateStreamRequest request{"s0", "s0-home", {"s0-east", "s0-west"}};
-  EXPECT_THAT(create_stream(request), HasError(ErrorCode::kAlreadyExists, "s0"));
+  EXPECT_THAT(create_stream(request), has_error(ErrorCode::kAlreadyExists, "s0"));
   ASSERT_TRUE(run_command<void>(&Operator::delete_stream, "s0"));
   expect_no_commits(2s);
-  EXPECT_THAT(promote({"s0"}), HasError(ErrorCode::kNotFound, "s0 does not exist"));
-  EXPECT_THAT(create_stream(request), HasError(ErrorCode::kInvalidArgument, "already holds log"));
+  EXPECT_THAT(promote({"s0"}), has_error(ErrorCode::kNotFound, "s0 does not exist"));
+  EXPECT_THAT(create_stream(request), has_error(ErrorCode::kInvalidArgument, "already holds log"));
   for (const char* name : {"s0-home", "s0-east", "s0-west"}) replace_disk(name);
   streams_.clear();
   EXPECT_EQ(create_stream(start_databases("s0")).value().term, Term{3});
@@ -148,10 +148,11 @@ TEST_F(OperationsTest, ImpossibleChangesFenceNothing) {
   create_streams();
   get_node("east").crash();
   processes_["host-home-1"]->pause();
-  EXPECT_THAT(promote({"s0", "s0-east"}), HasError(ErrorCode::kUnavailable, "s0-east is unreach"));
-  EXPECT_THAT(promote({"s0", "s9"}), HasError(ErrorCode::kNotFound, "s9 is not a replica"));
-  EXPECT_THAT(move_stream("host-home-1"), HasError(ErrorCode::kUnavailable, "host-home-1 is unus"));
-  EXPECT_THAT(move_stream("absent"), HasError(ErrorCode::kNotFound, "not a registered log host"));
+  EXPECT_THAT(promote({"s0", "s0-east"}), has_error(ErrorCode::kUnavailable, "s0-east is unreach"));
+  EXPECT_THAT(promote({"s0", "s9"}), has_error(ErrorCode::kNotFound, "s9 is not a replica"));
+  EXPECT_THAT(move_stream("host-home-1"),
+              has_error(ErrorCode::kUnavailable, "host-home-1 is unus"));
+  EXPECT_THAT(move_stream("absent"), has_error(ErrorCode::kNotFound, "not a registered log host"));
   EXPECT_EQ(get_record().claimed_term, Term{1});
   EXPECT_LT(get_longest_pause(), 20ms);
 }
@@ -160,7 +161,7 @@ TEST_F(OperationsTest, MoveThatFailsAfterItsClaimRestoresService) {
   create_streams();
   run_after_claim([&] { processes_["host-home-1"]->crash(); });
   EXPECT_THAT(move_stream("host-home-1"),
-              HasError(ErrorCode::kUnavailable, "the previous members serve in term 3"));
+              has_error(ErrorCode::kUnavailable, "the previous members serve in term 3"));
   expect_convergence();
   EXPECT_EQ(get_active().witness.name, "host-home-0");
 }
@@ -182,7 +183,7 @@ TEST_F(OperationsTest, RestartedWitnessAloneNeedsTrustDisk) {
   get_machine("s0-home").lose_power();
   get_machine("host-home-0").lose_power();
   start_host("host-home-0");
-  EXPECT_THAT(promote({"s0"}), HasError(ErrorCode::kUnavailable, "--trust-disk"));
+  EXPECT_THAT(promote({"s0"}), has_error(ErrorCode::kUnavailable, "--trust-disk"));
   EXPECT_EQ(get_record().claimed_term, Term{1});
   ASSERT_TRUE(promote({.stream = "s0", .trust_disk = true}));
   expect_convergence();
@@ -201,7 +202,7 @@ TEST_F(OperationsTest, OldDisksAreRefusedUnlessDataLossIsAllowed) {
   ASSERT_TRUE(get_node("home").start());
   ASSERT_TRUE(get_node("east").start());
   EXPECT_THAT(promote({.stream = "s0", .trust_disk = true}),
-              HasError(ErrorCode::kDataLoss, "s0-west has commit_lsn="));
+              has_error(ErrorCode::kDataLoss, "s0-west has commit_lsn="));
 
   // The only replica with the newest surviving log is down during the promotion, and must resync.
   get_node("west").crash();
@@ -218,7 +219,7 @@ TEST_F(OperationsTest, OldDisksAreRefusedUnlessDataLossIsAllowed) {
 TEST_F(OperationsTest, LostZoneNeedsAllowDataLoss) {
   create_streams();
   for (const char* name : {"s0-home", "host-home-0", "host-home-1"}) replace_disk(name);
-  EXPECT_THAT(promote({"s0"}), HasError(ErrorCode::kUnavailable, "--allow-data-loss"));
+  EXPECT_THAT(promote({"s0"}), has_error(ErrorCode::kUnavailable, "--allow-data-loss"));
   streams_["s0"].committed_records = get_node("west").records;
   ASSERT_TRUE(promote({.stream = "s0", .primary = "s0-east", .allow_data_loss = true}));
   expect_convergence();
@@ -233,7 +234,7 @@ TEST_F(OperationsTest, DrainEndsWhenTheHostMayBeDestroyed) {
     EXPECT_EQ(get_active(name).witness.name, "host-home-1");
     EXPECT_TRUE(get_active(name).previous_witnesses.empty());
   }
-  EXPECT_THAT(move_stream("host-home-0"), HasError(ErrorCode::kInvalidArgument, "is draining"));
+  EXPECT_THAT(move_stream("host-home-0"), has_error(ErrorCode::kInvalidArgument, "is draining"));
   replace_disk("host-home-0");
   ASSERT_TRUE(get_node("west").start());
   expect_convergence();
@@ -249,11 +250,11 @@ TEST_F(OperationsTest, ReplicasChangeUnderLoadButTheLastOneIsKept) {
   };
   ASSERT_TRUE(remove_replica("s0-west"));
   get_node("west").crash();
-  EXPECT_THAT(remove_replica("s0-west"), HasError(ErrorCode::kNotFound, "not a replica"));
-  EXPECT_THAT(remove_replica("s0-home"), HasError(ErrorCode::kInvalidArgument, "is the primary"));
-  EXPECT_THAT(remove_replica("s0-east"), HasError(ErrorCode::kInvalidArgument, "only replica"));
+  EXPECT_THAT(remove_replica("s0-west"), has_error(ErrorCode::kNotFound, "not a replica"));
+  EXPECT_THAT(remove_replica("s0-home"), has_error(ErrorCode::kInvalidArgument, "is the primary"));
+  EXPECT_THAT(remove_replica("s0-east"), has_error(ErrorCode::kInvalidArgument, "only replica"));
   EXPECT_THAT(run_command<void>(&Operator::resync_replica, ReplicaRequest{"s0", "s0-east"}),
-              HasError(ErrorCode::kUnavailable, "last usable replica"));
+              has_error(ErrorCode::kUnavailable, "last usable replica"));
   start_database("s0", "west-2");
   ASSERT_TRUE(
       run_command<Configuration>(&Operator::add_replica, ReplicaRequest{"s0", "s0-west-2"}));
@@ -273,7 +274,7 @@ TEST_F(OperationsTest, LastUsableReplicaIsKeptBesideAResyncingOne) {
   expect_convergence();
   EXPECT_THAT(
       run_command<Configuration>(&Operator::remove_replica, ReplicaRequest{"s0", "s0-east"}),
-      HasError(ErrorCode::kUnavailable, "last usable replica"));
+      has_error(ErrorCode::kUnavailable, "last usable replica"));
 }
 
 TEST_F(OperationsTest, OnlyReplicaIsKeptWhileItsSlotIsNotActive) {
@@ -284,7 +285,7 @@ TEST_F(OperationsTest, OnlyReplicaIsKeptWhileItsSlotIsNotActive) {
   ASSERT_TRUE(create_stream(request));
   EXPECT_THAT(
       run_command<Configuration>(&Operator::remove_replica, ReplicaRequest{"s0", "s0-east"}),
-      HasError(ErrorCode::kInvalidArgument, "s0-east is the only replica"));
+      has_error(ErrorCode::kInvalidArgument, "s0-east is the only replica"));
   EXPECT_EQ(get_active().replicas.size(), 1);
   ASSERT_TRUE(
       run_command<Configuration>(&Operator::remove_replica, ReplicaRequest{"s0", "s0-east", true}));

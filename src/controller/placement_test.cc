@@ -55,9 +55,9 @@ TEST_F(PlacementTest, LeavesTheZoneOnlyWithoutAlternative) {
   EXPECT_EQ(choose(), "host-east-0");
   cluster_.record_host_status("host-east-0", make_error(ErrorCode::kTimeout, "silent"));
   EXPECT_THAT(choose_host(cluster_, request_),
-              HasError(ErrorCode::kUnavailable,
-                       "host-east-0 is unusable: silent; host-home-0 is draining; host-home-1 is "
-                       "at max_stream_count=1"));
+              has_error(ErrorCode::kUnavailable,
+                        "host-east-0 is unusable: silent; host-home-0 is draining; host-home-1 is "
+                        "at max_stream_count=1"));
 }
 
 TEST_F(PlacementTest, LeavesTheZoneIfThePrimaryReachedNoHostThere) {
@@ -96,9 +96,9 @@ TEST(ClusterStateTest, RefusesARecordUnderAnotherKey) {
   ClusterState cluster;
   EXPECT_THAT(cluster.apply_entry(
                   {kStreamKeyPrefix + "other", encode_record(StreamRecord{make_base()}), 1}),
-              HasError(ErrorCode::kCorruption, "holds the record of"));
+              has_error(ErrorCode::kCorruption, "holds the record of"));
   EXPECT_THAT(cluster.apply_entry({kNodeKeyPrefix + "node", "{", 1}),
-              HasError(ErrorCode::kCorruption, "/walwitness/nodes/node"));
+              has_error(ErrorCode::kCorruption, "/walwitness/nodes/node"));
   EXPECT_TRUE(cluster.get_streams().empty());
 }
 

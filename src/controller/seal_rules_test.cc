@@ -41,7 +41,7 @@ TEST_F(SealRulesTest, RestartedPrimaryKeepsTheLongerLog) {
 TEST_F(SealRulesTest, RestartedMemberAloneNeedsTrustDisk) {
   for (const std::string name : {"home", "host-home-0"}) {
     responses_ = {{name, make_seal_response(500, kRestarted)}};
-    EXPECT_THAT(decide(), HasError(ErrorCode::kUnavailable, "--trust-disk"));
+    EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "--trust-disk"));
     const SealOutcome outcome = decide({.trust_disk = true}).value();
     EXPECT_EQ(outcome.end_lsn, Lsn{500});
     EXPECT_EQ(outcome.data_loss, "");
@@ -56,30 +56,31 @@ TEST_F(SealRulesTest, TwoRestartedMembersGiveTheLongerLog) {
 
 TEST_F(SealRulesTest, DamagedMemberDoesNotVouchEvenWithTrustDisk) {
   seal_witness({.incarnation = kConfigured, .is_log_intact = false, .flush_lsn = Lsn{500}});
-  EXPECT_THAT(decide({.trust_disk = true}), HasError(ErrorCode::kUnavailable, "--allow-data-loss"));
+  EXPECT_THAT(decide({.trust_disk = true}),
+              has_error(ErrorCode::kUnavailable, "--allow-data-loss"));
   seal_primary({.incarnation = kRestarted, .is_log_intact = false});
-  EXPECT_THAT(decide({.trust_disk = true}), HasError(ErrorCode::kDataLoss, "flush_lsn=500"));
+  EXPECT_THAT(decide({.trust_disk = true}), has_error(ErrorCode::kDataLoss, "flush_lsn=500"));
 }
 
 TEST_F(SealRulesTest, RefusesLogBelowTheStartOfTheTerm) {
   seal_primary(make_seal_response(40, kRestarted));
   seal_witness(make_seal_response(60, kRestarted));
-  EXPECT_THAT(decide(), HasError(ErrorCode::kDataLoss, "term 2 starts at lsn=100"));
+  EXPECT_THAT(decide(), has_error(ErrorCode::kDataLoss, "term 2 starts at lsn=100"));
 }
 
 TEST_F(SealRulesTest, RefusesLogBelowWhatAReplicaHasCommitted) {
   seal_witness(make_seal_response(500, kRestarted));
   survey_.databases.emplace("east", make_database_status("east", 700));
   EXPECT_THAT(decide({.trust_disk = true}),
-              HasError(ErrorCode::kUnavailable, "east has commit_lsn=700"));
+              has_error(ErrorCode::kUnavailable, "east has commit_lsn=700"));
   seal_primary(make_seal_response(400, kRestarted));
-  EXPECT_THAT(decide(), HasError(ErrorCode::kDataLoss, "restarted and has flush_lsn=500"));
+  EXPECT_THAT(decide(), has_error(ErrorCode::kDataLoss, "restarted and has flush_lsn=500"));
 }
 
 TEST_F(SealRulesTest, RefusesIntactLogThatTheDamagedMemberShowsToBeOld) {
   seal_primary(make_seal_response(200, kRestarted));
   seal_witness({kRestarted, false, Lsn{0}, Lsn{500}, Lsn{450}});
-  EXPECT_THAT(decide(), HasError(ErrorCode::kDataLoss, "host-home-0 has commit_lsn=450"));
+  EXPECT_THAT(decide(), has_error(ErrorCode::kDataLoss, "host-home-0 has commit_lsn=450"));
 }
 
 TEST_F(SealRulesTest, IgnoresReplicasOfAnotherBranchOrDatabase) {
@@ -94,7 +95,7 @@ TEST_F(SealRulesTest, IgnoresReplicasOfAnotherBranchOrDatabase) {
 
 TEST_F(SealRulesTest, DataLossSelectsTheLongestSurvivingLog) {
   responses_ = {{"east", make_seal_response(300)}, {"west", make_seal_response(400)}};
-  EXPECT_THAT(decide(), HasError(ErrorCode::kUnavailable, "--allow-data-loss"));
+  EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "--allow-data-loss"));
   const SealOutcome outcome = decide({.allow_data_loss = true}).value();
   EXPECT_EQ(outcome.end_lsn, Lsn{400});
   EXPECT_THAT(outcome.data_loss, HasSubstr("home did not answer"));
