@@ -10,6 +10,10 @@ namespace {
 
 using RecordVisitor = std::function<Status(uint64_t offset, std::string_view record)>;
 
+ManifestPosition get_position_after(const ManifestHeader& header, uint64_t offset) {
+  return {header.generation + header.checksum, header.sequence, offset + header.total_bytes};
+}
+
 /// Returns the header of the record that follows `position`, or nullopt if there is none.
 Result<std::optional<ManifestHeader>> parse_header(std::string_view block,
                                                    const ManifestPosition& position,
@@ -48,7 +52,7 @@ Result<ManifestPosition> scan_records(File& file, uint64_t file_bytes, const Rec
     const std::string_view record = content.substr(sizeof(ManifestHeader));
     if (compute_checksum(record) != header->record_checksum) break;
     RETURN_IF_ERROR(visit(position.end_offset, record));
-    position = {header->generation, header->sequence, position.end_offset + header->total_bytes};
+    position = get_position_after(*header, position.end_offset);
   }
   return position;
 }
@@ -159,7 +163,7 @@ Status Manifest::write_record(const ManifestRecord& record, uint64_t generation,
     if (const Status status = files_[index]->write(offset, blocks.view()); !status) {
       return make_error(ErrorCode::kIoError, "cannot write the manifest: {}", status.error());
     }
-    positions_[index] = {generation, header.sequence, offset + blocks.size()};
+    positions_[index] = get_position_after(header, offset);
     written_bytes_ += blocks.size();
   }
   return {};

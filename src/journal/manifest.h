@@ -15,7 +15,8 @@ struct ManifestHeader {
   uint32_t version = kFormatVersion;
   /// Covers the record and its padding.
   uint32_t record_checksum = 0;
-  /// Random for each snapshot, and shared by the records that follow it.
+  /// Random for a snapshot, and otherwise the sum of the previous record's generation and checksum.
+  /// A record that replaces a damaged one thus invalidates the records that followed it.
   uint64_t generation = 0;
   /// Rises by one with each record, across snapshots.
   uint64_t sequence = 0;
@@ -26,6 +27,7 @@ static_assert(sizeof(ManifestHeader) == 40);
 
 /// The end of the intact records of one copy.
 struct ManifestPosition {
+  /// The generation of the next record.
   uint64_t generation = 0;
   uint64_t sequence = 0;
   uint64_t end_offset = 0;
