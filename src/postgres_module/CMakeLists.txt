@@ -1,0 +1,22 @@
+# lib/walwitness.so, a preload module for the PostgreSQL server that WALWITNESS_PG_CONFIG describes.
+find_program(WALWITNESS_PG_CONFIG pg_config REQUIRED
+             DOC "pg_config of the PostgreSQL major version that loads walwitness.so")
+execute_process(COMMAND ${WALWITNESS_PG_CONFIG} --includedir-server --includedir
+                OUTPUT_VARIABLE include_directories OUTPUT_STRIP_TRAILING_WHITESPACE
+                COMMAND_ERROR_IS_FATAL ANY)
+string(REPLACE "\n" ";" include_directories "${include_directories}")
+# The headers of a server built against glibc before 2.26 include this file, which glibc removed.
+file(CONFIGURE OUTPUT include/xlocale.h CONTENT "#include <locale.h>\n")
+list(APPEND include_directories ${CMAKE_CURRENT_BINARY_DIR}/include)
+
+add_library(postgres_module MODULE confirmation.cc interrupts.cc module.cc settings.cc)
+# The server has neither a C++ runtime nor a sanitizer runtime.
+set_target_properties(postgres_module PROPERTIES
+  PREFIX "" OUTPUT_NAME walwitness LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib
+  LINKER_LANGUAGE C CXX_VISIBILITY_PRESET hidden)
+target_compile_options(postgres_module PRIVATE
+  -fno-sanitize=all -fno-exceptions -fno-rtti -fno-strict-aliasing -fwrapv)
+target_compile_definitions(postgres_module PRIVATE WALWITNESS_VERSION="${PROJECT_VERSION}")
+target_include_directories(postgres_module PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_include_directories(postgres_module SYSTEM PRIVATE ${include_directories})
+add_dependencies(programs postgres_module)

@@ -1,0 +1,176 @@
+#include "postgres_module/confirmation.h"
+
+#include "postgres_module/settings.h"
+
+namespace walwitness::postgres_module {
+namespace {
+
+constexpr char kWitnessNamePrefix[] = "walwitness_";
+constexpr long kPollIntervalMs = 2;
+
+/// Values of `unconfirmed_lsn` that are not log positions. After a start or a promotion, any commit
+/// in the log may be unconfirmed.
+constexpr uint64 kAllConfirmed = 0;
+constexpr uint64 kEndOfLog = PG_UINT64_MAX;
+
+/// In shared memory: the witness must reach this LSN before every visible commit is confirmed.
+pg_atomic_uint64* unconfirmed_lsn = nullptr;
+
+/// Allocates from the server's reserve, which unlike a request also works after startup.
+void attach_shared_memory() {
+  bool is_initialized = false;
+  LWLockAcquire(AddinShmemInitLock, LW_EXCLUSIVE);
+  unconfirmed_lsn = static_cast<pg_atomic_uint64*>(
+      ShmemInitStruct("walwitness unconfirmed_lsn v1", sizeof(pg_atomic_uint64), &is_initialized));
+  if (!is_initialized) pg_atomic_init_u64(unconfirmed_lsn, kEndOfLog);
+  LWLockRelease(AddinShmemInitLock);
+}
+
+bool is_witness_name(const char* name) {
+  constexpr size_t kPrefixLength = sizeof(kWitnessNamePrefix) - 1;
+  if (strncmp(name, kWitnessNamePrefix, kPrefixLength) != 0) return false;
+  const char* term = name + kPrefixLength;
+  return term[0] != '\0' && term[strspn(term, "0123456789")] == '\0';
+}
+
+bool is_witness_configured() {
+  return SyncRepConfig != nullptr && SyncRepConfig->nmembers == 1 &&
+         is_witness_name(SyncRepConfig->member_names);
+}
+
+/// Commits skip the server's wait until the checkpointer has reloaded and set this flag.
+bool is_server_wait_enabled() {
+  const volatile WalSndCtlData* control = WalSndCtl;
+  return (control->sync_standbys_status & SYNC_STANDBY_DEFINED) != 0;
+}
+
+/// Whether the server's wait for `lsn` is known to have been ended by the witness. A reload since
+/// `require_protection` may have let another standby advance the position.
+bool is_server_wait_confirmed(XLogRecPtr lsn) {
+  const volatile WalSndCtlData* control = WalSndCtl;
+  return control->lsn[SYNC_REP_WAIT_FLUSH] >= lsn && !ConfigReloadPending;
+}
+
+/// Reads the status array in place: the server's accessors allocate, which can raise an error.
+bool is_witness_process(pid_t pid) {
+#if PG_VERSION_NUM >= 170000
+  const volatile PgBackendStatus* entries = MyBEEntry - MyProcNumber;
+#else
+  const volatile PgBackendStatus* entries = MyBEEntry - (MyBackendId - 1);
+#endif
+  for (int index = 0; index < MaxBackends; ++index) {
+    // The server keeps `st_appname` terminated even during an update.
+    if (entries[index].st_procpid == pid) return is_witness_name(entries[index].st_appname);
+  }
+  return false;
+}
+
+/// Whether a connected witness that `synchronous_standby_names` lists has flushed through `lsn`.
+bool has_witness_flushed(XLogRecPtr lsn) {
+  for (int index = 0; index < max_wal_senders; ++index) {
+    WalSnd* sender = &WalSndCtl->walsnds[index];
+    SpinLockAcquire(&sender->mutex);
+    const pid_t pid = sender->pid;
+    const bool has_flushed = sender->sync_standby_priority > 0 && sender->flush >= lsn;
+    SpinLockRelease(&sender->mutex);
+    if (pid != 0 && has_flushed && is_witness_process(pid)) return true;
+  }
+  return false;
+}
+
+/// Returns a flushed LSN above every existing record. The witness confirms only record ends, which
+/// the server's flush and insert positions need not be, so this writes an empty record.
+XLogRecPtr write_marker_record() {
+  const XLogRecPtr transaction_end_lsn = XactLastRecEnd;
+  XLogBeginInsert();
+  const XLogRecPtr marker_lsn = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+  XLogFlush(marker_lsn);
+  XactLastRecEnd = transaction_end_lsn;
+  return marker_lsn;
+}
+
+void raise_unconfirmed_lsn(XLogRecPtr lsn) {
+  uint64 current_lsn = pg_atomic_read_u64(unconfirmed_lsn);
+  while (current_lsn < lsn && !pg_atomic_compare_exchange_u64(unconfirmed_lsn, &current_lsn, lsn)) {
+  }
+}
+
+/// Advances `unconfirmed_lsn` from `kEndOfLog` to an LSN, or from there to `kAllConfirmed`.
+void refresh_unconfirmed_lsn() {
+  uint64 current_lsn = pg_atomic_read_u64(unconfirmed_lsn);
+  if (current_lsn == kEndOfLog) {
+    pg_atomic_compare_exchange_u64(unconfirmed_lsn, &current_lsn, write_marker_record());
+  } else if (has_witness_flushed(current_lsn)) {
+    pg_atomic_compare_exchange_u64(unconfirmed_lsn, &current_lsn, kAllConfirmed);
+  }
+}
+
+/// Sleeps for one poll interval. Returns false if the timeout has expired or the postmaster died.
+bool wait_for_next_poll(TimestampTz start_time) {
+  const int events = WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_POSTMASTER_DEATH,
+                               kPollIntervalMs, PG_WAIT_EXTENSION);
+  ResetLatch(MyLatch);
+  return (events & WL_POSTMASTER_DEATH) == 0 &&
+         !TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(),
+                                     settings.confirmation_timeout_ms);
+}
+
+/// An error would claim that the transaction aborted, so the client gets a warning and then EOF.
+void end_session_without_reply(XLogRecPtr lsn) {
+  ereport(WARNING, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
+          errmsg("terminating connection because the witness has not confirmed LSN %X/%X",
+                 static_cast<uint32>(lsn >> 32), static_cast<uint32>(lsn)),
+          errdetail("The transaction has committed locally, but a failover can lose it."));
+  whereToSendOutput = DestNone;
+  ProcDiePending = true;
+  InterruptPending = true;
+}
+
+}  // namespace
+
+bool is_protected() {
+  return unconfirmed_lsn != nullptr && pg_atomic_read_u64(unconfirmed_lsn) == kAllConfirmed &&
+         is_server_wait_enabled() && is_witness_configured();
+}
+
+void require_protection() {
+  if (is_protected()) return;
+  if (!is_witness_configured()) {
+    ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+            errmsg("synchronous_standby_names is \"%s\", but walwitness.enforce requires the "
+                   "single name %s<term>",
+                   SyncRepStandbyNames, kWitnessNamePrefix),
+            errhint("Restore the setting, or set walwitness.enforce to off to detach the cluster "
+                    "from its witness."));
+  }
+  if (unconfirmed_lsn == nullptr) attach_shared_memory();
+  const TimestampTz start_time = GetCurrentTimestamp();
+  for (refresh_unconfirmed_lsn(); !is_protected(); refresh_unconfirmed_lsn()) {
+    CHECK_FOR_INTERRUPTS();
+    if (wait_for_next_poll(start_time)) continue;
+    ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+            errmsg("witness %s has not confirmed the visible commits within "
+                   "walwitness.confirmation_timeout (%d ms)",
+                   SyncRepConfig->member_names, settings.confirmation_timeout_ms),
+            errdetail("A failover could lose commits that this statement would see."),
+            errhint("Check the stream with \"walwitness status\"."));
+  }
+}
+
+void confirm_commit(XLogRecPtr lsn) {
+  if (is_server_wait_confirmed(lsn) || has_witness_flushed(lsn)) return;
+  raise_unconfirmed_lsn(lsn);
+  const TimestampTz start_time = GetCurrentTimestamp();
+  while (!has_witness_flushed(lsn)) {
+    if (ProcDiePending || !wait_for_next_poll(start_time)) return end_session_without_reply(lsn);
+  }
+  refresh_unconfirmed_lsn();
+}
+
+void confirm_prepare() {
+  // Only a reload or a shutdown can end the wait with the witness inside the record.
+  if (is_server_wait_confirmed(ProcLastRecPtr + 1) && !ProcDiePending) return;
+  confirm_commit(write_marker_record());
+}
+
+}  // namespace walwitness::postgres_module

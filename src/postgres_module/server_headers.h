@@ -1,0 +1,48 @@
+/// The PostgreSQL server's headers, with C linkage. Include this after any standard header, because
+/// it redefines names of the C library.
+///
+/// `ereport(ERROR)` is a `longjmp`, so no object in this module may have a destructor.
+#pragma once
+
+#pragma GCC visibility push(default)
+extern "C" {
+// clang-format off
+#include <postgres.h>
+// clang-format on
+#include <access/parallel.h>
+#include <access/transam.h>
+#include <access/xact.h>
+#include <access/xlog.h>
+#include <access/xloginsert.h>
+#include <catalog/pg_authid_d.h>
+#include <catalog/pg_control.h>
+#include <executor/executor.h>
+#include <fmgr.h>
+#include <miscadmin.h>
+#include <postmaster/interrupt.h>
+#include <replication/syncrep.h>
+#include <replication/walsender.h>
+#include <replication/walsender_private.h>
+#include <storage/ipc.h>
+#include <storage/latch.h>
+#include <storage/lwlock.h>
+#include <storage/proc.h>
+#include <storage/shmem.h>
+#include <tcop/tcopprot.h>
+#include <tcop/utility.h>
+#include <utils/acl.h>
+#include <utils/backend_status.h>
+#include <utils/guc.h>
+#include <utils/timestamp.h>
+#include <utils/wait_event.h>
+#if PG_VERSION_NUM >= 160000
+#include <utils/guc_hooks.h>
+#else
+void _PG_init();  // NOLINT(bugprone-reserved-identifier, readability-identifier-naming)
+#endif
+}
+#pragma GCC visibility pop
+
+#if PG_VERSION_NUM < 150000 || PG_VERSION_NUM >= 190000 || !defined(SYNC_STANDBY_DEFINED)
+#error "walwitness.so requires PostgreSQL 15.13, 16.9, 17.5, 18.0 or a later minor release"
+#endif

@@ -1,0 +1,33 @@
+#include "postgres_module/settings.h"
+
+#include <climits>
+
+#include "postgres_module/server_headers.h"
+
+namespace walwitness::postgres_module {
+
+constinit Settings settings;
+
+void define_settings() {
+  constexpr Settings kDefaults;
+  DefineCustomStringVariable("walwitness.version", "Shows the version of the walwitness module.",
+                             nullptr, &settings.version, WALWITNESS_VERSION, PGC_INTERNAL,
+                             GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("walwitness.enforce", "Requires the witness to confirm every commit.",
+                           "Turn this off to detach the cluster from its witness.",
+                           &settings.enforce, kDefaults.enforce, PGC_SIGHUP, 0, nullptr, nullptr,
+                           nullptr);
+  DefineCustomBoolVariable(
+      "walwitness.administrative", "Exempts this session from walwitness.enforce.",
+      "Its commits can be acknowledged with one durable copy.", &settings.administrative,
+      kDefaults.administrative, PGC_SUSET, GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "walwitness.confirmation_timeout",
+      "Sets the maximum time to wait for the witness to confirm commits that are already visible.",
+      "The ordinary wait for synchronous replication has no timeout.",
+      &settings.confirmation_timeout_ms, kDefaults.confirmation_timeout_ms, 1, INT_MAX, PGC_SUSET,
+      GUC_UNIT_MS, nullptr, nullptr, nullptr);
+  MarkGUCPrefixReserved("walwitness");
+}
+
+}  // namespace walwitness::postgres_module

@@ -1,0 +1,415 @@
+"""Tests walwitness.so on real servers. A test that branches on `has_module` also runs without the
+module, to show the behavior that the module prevents."""
+
+import os
+import re
+import signal
+import threading
+from concurrent import futures
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from lab import TIMEOUT_SECONDS, wait_until
+from standalone_postgres import StandalonePostgres, query_value
+
+WITNESS = "walwitness_1"
+NAMES = "synchronous_standby_names"
+INSERT = "INSERT INTO payment VALUES (1)"
+RETRY = f"{INSERT} ON CONFLICT DO NOTHING"
+COUNT = "SELECT count(*) FROM payment"
+CANCEL_WARNING = "canceling wait for synchronous replication due to user request"
+SCHEMA = """
+    SET LOCAL synchronous_commit = local;
+    CREATE ROLE application LOGIN;
+    CREATE TABLE payment (id int PRIMARY KEY);
+    ALTER TABLE payment OWNER TO application;
+    CREATE PROCEDURE insert_payments(row_count int) LANGUAGE plpgsql AS $$ BEGIN
+      FOR id IN 1..row_count LOOP INSERT INTO payment VALUES (id); COMMIT; END LOOP;
+    END $$"""
+PRELOAD_SETTINGS = ["session_preload_libraries", "shared_preload_libraries"]
+
+with_module = pytest.mark.parametrize("server", PRELOAD_SETTINGS, indirect=True)
+without_module = pytest.mark.parametrize("server", [None], indirect=True)
+
+
+class Server(StandalonePostgres):
+    has_module = False
+
+    def connect_client(self, options=""):
+        return self.connect("application", options=options)
+
+    def connect_with_short_timeout(self, user="application"):
+        self.admin.execute(f"ALTER ROLE {user} SET walwitness.confirmation_timeout = '200ms'")
+        return self.connect(user)
+
+    def start_server(self):
+        super().start_server()
+        self.admin.execute("SET synchronous_commit = local")
+
+    def wait_for_event(self, pid, event):
+        statement = "SELECT wait_event FROM pg_stat_activity WHERE pid = %s"
+        wait_until(lambda: query_value(self.admin, statement, pid) == event, f"{pid} is in {event}")
+
+    def start_waiting(self, connection, statement, event="SyncRep"):
+        """Returns the future of `statement`, once its backend reports the wait `event`."""
+        pid = connection.info.backend_pid
+        executor = futures.ThreadPoolExecutor(1)
+        future = executor.submit(connection.execute, statement)
+        executor.shutdown(wait=False)
+        self.wait_for_event(pid, event)
+        return future
+
+    def disconnect_witness(self):
+        self.kill_receivers()
+        statement = "SELECT count(*) = 0 FROM pg_stat_replication"
+        wait_until(lambda: query_value(self.admin, statement), "the WAL senders exit")
+
+    def complete_with_witness(self, *waiting_futures, name=WITNESS):
+        """Checks that the statements succeed after the witness connects, and not before."""
+        assert not futures.wait(waiting_futures, 0.5, futures.FIRST_COMPLETED).done
+        self.start_receiver(name)
+        return [future.result(TIMEOUT_SECONDS) for future in waiting_futures]
+
+    def count_visible_rows(self):
+        return query_value(self.admin, COUNT)
+
+
+@pytest.fixture(params=[None, *PRELOAD_SETTINGS])
+def server(request):
+    """A primary whose witness confirmed the whole log and then disconnected."""
+    server = Server()
+    settings = {NAMES: WITNESS, "max_prepared_transactions": 2, "fsync": "off"}
+    settings["walwitness.confirmation_timeout"] = f"{TIMEOUT_SECONDS}s"
+    if request.param:
+        settings[request.param] = server.module_path
+        server.has_module = True
+    try:
+        server.create_cluster(**settings)
+        server.start_server()
+        server.admin.execute(SCHEMA)
+        server.start_receiver(WITNESS)
+        server.connect_client().execute("TRUNCATE payment")
+        server.disconnect_witness()
+        yield server
+    finally:
+        log = server.destroy_cluster()
+        print(log)
+    assert not re.search(r"PANIC|terminated by signal", log)
+
+
+@pytest.mark.parametrize(
+    "preparation, statement",
+    [
+        ("SELECT", INSERT),
+        (f"BEGIN; {INSERT}", "COMMIT"),
+        (f"BEGIN; {INSERT}", "PREPARE TRANSACTION 'new'"),
+        ("SELECT", "COMMIT PREPARED 'old'"),
+        ("SELECT", "ROLLBACK PREPARED 'old'"),
+    ],
+    ids=["autocommit", "commit", "prepare", "commit_prepared", "rollback_prepared"],
+)
+def test_cancel_does_not_end_the_wait(server, preparation, statement):
+    server.admin.execute("SET ROLE application")
+    server.admin.execute("BEGIN; INSERT INTO payment VALUES (2); PREPARE TRANSACTION 'old'")
+    server.admin.execute("RESET ROLE")
+    client = server.connect_client()
+    client.execute(preparation)
+    commit = server.start_waiting(client, statement)
+
+    client.cancel()
+
+    if server.has_module:
+        assert server.count_visible_rows() == 0
+        server.complete_with_witness(commit)
+        assert client.notices == []
+    else:
+        commit.result(TIMEOUT_SECONDS)
+        assert client.notices == [CANCEL_WARNING]
+    # The cancel does not reach the next statement, and a later cancel works.
+    sleep = server.start_waiting(client, "SELECT pg_sleep(600)", "PgSleep")
+    client.cancel()
+    assert isinstance(sleep.exception(TIMEOUT_SECONDS), errors.QueryCanceled)
+
+
+def test_statement_timeout_does_not_end_the_wait_in_a_procedure(server):
+    client = server.connect_client("-c statement_timeout=3s")
+    if server.has_module:
+        call = server.start_waiting(client, "CALL insert_payments(1)")
+        server.admin.execute("SELECT pg_sleep(3)")
+        assert server.count_visible_rows() == 0
+        server.complete_with_witness(call)
+    else:
+        client.execute("CALL insert_payments(1)")
+        assert client.notices == [CANCEL_WARNING]
+
+
+@with_module
+def test_cancel_stops_a_procedure_after_the_commit_is_confirmed(server):
+    client = server.connect_client()
+    call = server.start_waiting(client, "CALL insert_payments(2)")
+    client.cancel()
+    with pytest.raises(errors.QueryCanceled):
+        server.complete_with_witness(call)
+    assert server.count_visible_rows() == 1
+
+
+def test_termination_does_not_make_the_commit_visible(server):
+    client = server.connect_client()
+    pid = client.info.backend_pid
+    commit = server.start_waiting(client, INSERT)
+
+    server.admin.execute("SELECT pg_terminate_backend(%s)", [pid])
+
+    if server.has_module:
+        retry = server.start_waiting(server.connect_client(), RETRY, "transactionid")
+        assert not futures.wait([commit], 0.5).done
+        assert query_value(server.connect_client(), COUNT) == 0
+        server.complete_with_witness(retry)
+    statement = "SELECT count(*) = 0 FROM pg_stat_activity WHERE pid = %s"
+    wait_until(lambda: query_value(server.admin, statement, pid), "the backend exits")
+    assert query_value(server.connect_client(), COUNT) == 1
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGQUIT], ids=["fast", "immediate"])
+def test_restart_does_not_expose_an_unconfirmed_commit(server, stop_signal):
+    commit = server.start_waiting(server.connect_client(), INSERT)
+    server.stop_server(stop_signal)
+    assert isinstance(commit.exception(TIMEOUT_SECONDS), psycopg.OperationalError)
+
+    server.start_server()
+
+    statements = [COUNT, RETRY, "DO $$ BEGIN END $$"]
+    if server.has_module:
+        held = [server.start_waiting(server.connect_client(), s, "Extension") for s in statements]
+        cursors = server.complete_with_witness(*held)
+    else:
+        cursors = [server.connect_client().execute(statement) for statement in statements]
+    assert cursors[0].fetchone() == (1,)
+    assert cursors[1].rowcount == 0
+
+
+@with_module
+def test_restarted_primary_admits_only_administration(server):
+    server.stop_server(signal.SIGINT)
+    server.start_server()
+    server.start_receiver("standby")
+
+    superuser = server.connect_with_short_timeout("postgres")
+    superuser.execute("SELECT pg_create_physical_replication_slot('witness', true)")
+    superuser.execute("SELECT * FROM pg_stat_replication")
+    superuser.execute("CHECKPOINT")
+    superuser.execute(f"ALTER SYSTEM SET {NAMES} = '{WITNESS}'")
+    for connection, statement in [
+        (superuser, COUNT),
+        (server.connect_with_short_timeout(), "SELECT pg_xact_status('3')"),
+    ]:
+        with pytest.raises(errors.CannotConnectNow, match=f"witness {WITNESS} has not confirmed"):
+            connection.execute(statement)
+    assert server.count_visible_rows() == 0
+
+
+@with_module
+def test_standby_serves_reads_and_is_held_after_promotion(server):
+    server.stop_server(signal.SIGINT)
+    (server.data_directory / "standby.signal").touch()
+    server.start_server()
+    client = server.connect_client()
+    assert query_value(client, COUNT) == 0
+
+    assert query_value(server.connect("postgres"), "SELECT pg_promote()")
+
+    server.complete_with_witness(server.start_waiting(client, COUNT, "Extension"))
+
+
+@pytest.mark.parametrize("level", ["local", "off"])
+def test_commit_waits_at_any_synchronous_commit_level(server, level):
+    client = server.connect_client()
+    client.execute(f"SET synchronous_commit = {level}")
+    if server.has_module:
+        commit = server.start_waiting(client, INSERT)
+        assert server.count_visible_rows() == 0
+        server.complete_with_witness(commit)
+    else:
+        client.execute(INSERT)
+    assert server.count_visible_rows() == 1
+    assert query_value(client, "SHOW synchronous_commit") == level
+
+
+@with_module
+def test_remote_apply_is_refused(server):
+    with pytest.raises(errors.FeatureNotSupported, match="remote_apply"):
+        server.connect_client("-c synchronous_commit=remote_apply").execute(INSERT)
+    assert server.count_visible_rows() == 0
+
+
+@pytest.mark.parametrize("names", ["", "standby", "*", f"standby, {WITNESS}"])
+def test_commit_fails_unless_only_the_witness_is_synchronous(server, names):
+    server.start_receiver("standby")
+    client = server.connect_client()
+    client.execute(f"BEGIN; {INSERT}")
+    server.alter_system(NAMES, names)
+    wait_until(lambda: query_value(client, f"SHOW {NAMES}") == names, "the client reloads")
+    if server.has_module:
+        with pytest.raises(errors.ObjectNotInPrerequisiteState, match=NAMES):
+            client.execute("COMMIT")
+        assert server.count_visible_rows() == 0
+    else:
+        client.execute("COMMIT")
+
+
+@pytest.mark.parametrize("names", ["", "standby"])
+@pytest.mark.parametrize(
+    "statement", [INSERT, f"BEGIN; {INSERT}; PREPARE TRANSACTION 'new'"], ids=["commit", "prepare"]
+)
+def test_changed_names_do_not_release_a_waiting_commit(server, names, statement):
+    server.start_receiver("standby")
+    client = server.connect_client()
+    pid = client.info.backend_pid
+    commit = server.start_waiting(client, statement)
+
+    server.alter_system(NAMES, names)
+
+    if server.has_module:
+        server.wait_for_event(pid, "Extension")
+        server.alter_system(NAMES, WITNESS)
+        read = server.start_waiting(server.connect_client(), COUNT, "Extension")
+        server.complete_with_witness(commit, read)
+    else:
+        commit.result(TIMEOUT_SECONDS)
+    assert client.notices == []
+
+
+def test_retry_that_waited_for_a_released_commit_is_not_acknowledged(server):
+    connect = server.connect_with_short_timeout if server.has_module else server.connect_client
+    client = connect()
+    commit = server.start_waiting(client, INSERT)
+    retry = server.start_waiting(connect(), RETRY, "transactionid")
+
+    server.alter_system(NAMES, "")
+
+    if server.has_module:
+        assert isinstance(commit.exception(TIMEOUT_SECONDS), psycopg.OperationalError)
+        assert "the witness has not confirmed LSN" in client.notices[0]
+        assert isinstance(retry.exception(TIMEOUT_SECONDS), errors.CannotConnectNow)
+    else:
+        assert retry.result(TIMEOUT_SECONDS).rowcount == 0
+
+
+def test_commit_waits_before_the_checkpointer_has_reloaded(server):
+    server.stop_server(signal.SIGINT)
+    (server.data_directory / "postgresql.auto.conf").write_text(f"{NAMES} = ''\n")
+    server.start_server()
+    server.admin.execute("CHECKPOINT")
+    statement = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+    checkpointer_pid = query_value(server.admin, statement)
+    server.wait_for_event(checkpointer_pid, "CheckpointerMain")
+    os.kill(checkpointer_pid, signal.SIGSTOP)
+    try:
+        server.alter_system(NAMES, WITNESS)
+        if not server.has_module:
+            server.connect_client().execute(INSERT)
+            return
+        server.start_receiver(WITNESS)
+        commit = server.start_waiting(server.connect_client(), INSERT, "Extension")
+        assert not futures.wait([commit], 0.5).done
+    finally:
+        os.kill(checkpointer_pid, signal.SIGCONT)
+    commit.result(TIMEOUT_SECONDS)
+
+
+@with_module
+def test_only_the_witness_of_the_new_term_releases_a_waiting_commit(server):
+    commit = server.start_waiting(server.connect_client(), INSERT)
+    server.alter_system(NAMES, "walwitness_2")
+    server.start_receiver(WITNESS)
+    assert query_value(server.connect_client(), COUNT) == 0
+    server.complete_with_witness(commit, name="walwitness_2")
+
+
+@with_module
+def test_acknowledged_commits_are_confirmed_under_cancels_and_term_changes(server):
+    clients = [server.connect_client("-c synchronous_commit=off") for _ in range(4)]
+    pids = [client.info.backend_pid for client in clients]
+    server.admin.execute("CREATE TABLE event (id serial); ALTER TABLE event OWNER TO application")
+    acknowledged_ids = []
+    is_stopping = threading.Event()
+
+    def insert_rows(client):
+        while not is_stopping.is_set():
+            try:
+                statement = "INSERT INTO event DEFAULT VALUES RETURNING id"
+                acknowledged_ids.append(query_value(client, statement))
+            except errors.QueryCanceled:
+                pass
+
+    def cancel_clients():
+        server.admin.execute("SELECT pg_cancel_backend(unnest(%s::int[]))", [pids])
+
+    executor = futures.ThreadPoolExecutor(len(clients))
+    writers = [executor.submit(insert_rows, client) for client in clients]
+    try:
+        for term in range(2, 6):
+            server.alter_system(NAMES, f"walwitness_{term}")
+            server.start_receiver(f"walwitness_{term}")
+            expected_count = len(acknowledged_ids) + 50
+            wait_until(
+                lambda: cancel_clients() or len(acknowledged_ids) >= expected_count, "rows commit"
+            )
+            server.disconnect_witness()
+            first_unconfirmable_id = query_value(server.admin, "SELECT nextval('event_id_seq')")
+            for _ in range(20):
+                cancel_clients()
+                server.admin.execute("SELECT pg_sleep(0.01)")
+            assert max(acknowledged_ids) < first_unconfirmable_id
+    finally:
+        is_stopping.set()
+    server.complete_with_witness(*writers, name=f"walwitness_{term}")
+    stored_ids = query_value(server.admin, "SELECT array_agg(id) FROM event")
+    assert set(acknowledged_ids) <= set(stored_ids)
+    assert [client.notices for client in clients] == [[]] * len(clients)
+
+
+@with_module
+def test_reads_and_unlogged_writes_need_no_witness(server):
+    server.admin.execute("CREATE UNLOGGED TABLE cache (id int); GRANT ALL ON cache TO application")
+    client = server.connect_client()
+    assert client.execute("INSERT INTO cache VALUES (1)").rowcount == 1
+    assert query_value(client, COUNT) == 0
+
+
+@with_module
+def test_ordinary_user_cannot_change_the_settings(server):
+    client = server.connect_client()
+    with pytest.raises(errors.InsufficientPrivilege):
+        client.execute("SET walwitness.administrative = on")
+    with pytest.raises(errors.CantChangeRuntimeParam):
+        client.execute("SET walwitness.enforce = off")
+    try:
+        client = server.connect_client("-c walwitness.administrative=on")
+    except psycopg.OperationalError as error:
+        assert "permission denied" in str(error)
+    else:
+        assert query_value(client, "SHOW walwitness.administrative") == "off"
+
+
+@without_module
+def test_attach_and_detach_need_no_restart(server):
+    statement = "SELECT max(setting) FROM pg_settings WHERE name = 'walwitness.version'"
+    old_client = server.connect_client()
+    server.start_receiver(WITNESS)
+
+    server.alter_system("session_preload_libraries", server.module_path)
+
+    client = server.connect_client()
+    assert re.fullmatch(r"\d+\.\d+\.\d+", query_value(client, statement))
+    assert query_value(old_client, statement) is None
+    client.execute(INSERT)
+    server.disconnect_witness()
+
+    server.admin = server.connect("postgres")
+    server.alter_system("walwitness.enforce", "off")
+    server.alter_system(NAMES, "")
+
+    assert server.connect_client().execute("DELETE FROM payment").rowcount == 1
