@@ -13,7 +13,7 @@ file(GLOB component_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLi
      examples/*/CMakeLists.txt)
 if(WALWITNESS_TESTS)
   enable_testing()
-  file(GLOB test_component_files CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+  file(GLOB test_component_files CONFIGURE_DEPENDS tests/*/CMakeLists.txt spec/CMakeLists.txt)
 endif()
 foreach(component_file IN LISTS component_files test_component_files)
   cmake_path(GET component_file PARENT_PATH component_directory)
