@@ -79,6 +79,11 @@ void add_journal_options(CLI::App& command, JournalOptions& journal) {
                   "Free segment space that is written in advance");
   add_size_option(command, "--scrub-rate", journal.scrub_bytes_per_second,
                   "Bytes per second that the background scrub reads; 0 disables it");
+  command
+      .add_option("--min-catch-up-ratio", journal.min_catch_up_ratio,
+                  "Multiple of its stream's write rate at which a lagging replica is served even "
+                  "if that slows commits; at 1 or less it may never catch up")
+      ->check(CLI::Range(0.0, kMaxCatchUpRatio));
   add_choice_option<FlushMode>(
       command, "--flush-mode", [&journal](FlushMode mode) { journal.flush_mode = mode; },
       {{"shared", FlushMode::kShared}, {"per-stream", FlushMode::kPerLog}},

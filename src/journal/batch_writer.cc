@@ -123,8 +123,10 @@ void BatchWriter::acknowledge(const Write& write) {
   uint32_t position = sizeof(BatchHeader);
   for (const auto& [entry, log, ticket, is_last_of_log] : write.batch->get_entries()) {
     const auto payload_offset = static_cast<uint32_t>(write.offset + position);
-    catalog.apply_entry(entry, segment.id, payload_offset,
-                        {write.batch->get_buffer().data() + position, entry.payload_bytes});
+    const std::string_view payload(write.batch->get_buffer().data() + position,
+                                   entry.payload_bytes);
+    catalog.apply_entry(entry, segment.id, payload_offset, payload);
+    context_.lagging_log_cache.apply_entry(entry, segment.id, payload);
     position += entry.payload_bytes;
     if (entry.has_log_bytes()) {
       segment.index->add_entry(entry, payload_offset);

@@ -7,8 +7,6 @@
 namespace walwitness::journal {
 namespace {
 
-/// Larger reads delay an append on a serial device by more than its own write takes.
-constexpr uint64_t kMaxReadBytes = 256 * kKiB;
 /// Reading across a smaller gap is cheaper than a second read.
 constexpr uint64_t kMaxGapBytes = 16 * kKiB;
 constexpr double kHighDensity = 0.3;
@@ -78,8 +76,9 @@ BlockCache::RangePointer BlockCache::load_range(const Request& request, uint64_t
                                                 std::span<const IndexEntry> entries) {
   const Segment& segment = context_.catalog.get_segment(request.segment_id);
   const bool is_dense = request.density >= kHighDensity;
-  uint64_t begin = is_dense ? offset / kMaxReadBytes * kMaxReadBytes : align_down(offset);
-  uint64_t limit = std::min<uint64_t>(begin + kMaxReadBytes, segment.data_bytes);
+  const uint64_t read_bytes = budget_.get_read_bytes();
+  uint64_t begin = is_dense ? offset / read_bytes * read_bytes : align_down(offset);
+  uint64_t limit = std::min<uint64_t>(begin + read_bytes, segment.data_bytes);
   if (!request.bypasses_cache) {
     const auto next = ranges_.upper_bound({segment.generation, offset});
     if (next != ranges_.end() && next->first.first == segment.generation) {

@@ -88,8 +88,8 @@ void Compactor::continue_job() {
   while (!context_.has_failed()) {
     if (job_->data.empty()) {
       skip_dead_sources();
-      if (!job_->sources.empty()) return read_source();
-      return batch_.entries.empty() ? finish_job() : write_batch();
+      if (job_->sources.empty()) return batch_.entries.empty() ? finish_job() : write_batch();
+      if (!take_cached_source()) return read_source();
     }
     if (get_entry_room() > 0) {
       add_entry();
@@ -112,6 +112,18 @@ void Compactor::skip_dead_sources() {
     source = source.clip(current->begin_lsn, current->get_end_lsn());
     if (source.size > 0) return;
   }
+}
+
+bool Compactor::take_cached_source() {
+  const auto& [log_id, source] = job_->sources.front();
+  // The bytes of a journal's only log are contiguous, and take few reads.
+  if (context_.catalog.get_logs().size() > 1) {
+    context_.lagging_log_cache.record_compaction(log_id, context_.loop.get_time());
+  }
+  budget_.record_activity({log_id, Consumer::kCompactionCursor});
+  job_->data = context_.lagging_log_cache.take_bytes(log_id, source);
+  job_->uncharged_bytes += job_->data.size();
+  return !job_->data.empty();
 }
 
 void Compactor::read_source() {
@@ -200,8 +212,8 @@ void Compactor::write_batch() {
     batch_ = {};
     continue_job();
   };
-  // The reads paid for these bytes.
-  budget_.submit({LogId{}, Consumer::kCompactionCursor}, blocks.size(), 0,
+  budget_.submit({LogId{}, Consumer::kCompactionCursor}, blocks.size(),
+                 std::exchange(job_->uncharged_bytes, 0),
                  [this, blocks, on_written, offset = output.data_bytes](Task on_finished) {
                    context_.write_segment(output_id_, offset, blocks, [=] {
                      on_finished();

@@ -30,6 +30,8 @@ class Compactor {
     /// Bytes that were read but are not yet in a batch, from the start of sources.front().
     Bytes data;
     std::vector<Relocation> relocations;
+    /// Bytes from the lagging log cache, which the next write pays for in the I/O budget.
+    uint64_t uncharged_bytes = 0;
     /// Outputs that this job filled.
     std::vector<SegmentId> filled_segment_ids;
     /// Continues with the next maintenance.
@@ -46,6 +48,8 @@ class Compactor {
   void continue_job();
   /// Removes the leading source bytes that are no longer in the victim.
   void skip_dead_sources();
+  /// Returns false if the next source bytes must be read from the victim.
+  bool take_cached_source();
   void read_source();
   void handle_read(const Result<RawRead>& read);
   /// Returns the payload bytes that the batch's next entry can have.

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "journal/catalog.h"
+#include "journal/lagging_log_cache.h"
 #include "journal/limits.h"
 #include "walwitness/lifetime.h"
 
@@ -28,6 +29,7 @@ class Context {
   const JournalOptions options;
   const Limits limits;
   Catalog catalog;
+  LaggingLogCache lagging_log_cache{limits.cache_bytes * 3 / 2};
   /// Starts whatever work is due.
   Task on_maintenance;
   std::function<void(const Error&)> on_failure;

@@ -88,6 +88,7 @@ class IoBudgetTest : public testing::Test {
   static constexpr uint64_t kBatchBytes = 10'000;
   static constexpr uint64_t kReadBytes = 64 * kKiB;
   static constexpr Duration kLatency = 200us;
+  static constexpr double kMinRatio = 1.25;
 
   void SetUp() override {
     for (int index = 0; index < 16; ++index) submit_read();
@@ -122,7 +123,7 @@ class IoBudgetTest : public testing::Test {
   }
 
   simulation::World world_;
-  IoBudget budget_{world_.add_machine("host").start_process().get_loop()};
+  IoBudget budget_{world_.add_machine("host").start_process().get_loop(), kMinRatio};
   int running_count_ = 0;
   uint64_t read_bytes_ = 0;
 };
@@ -132,10 +133,20 @@ TEST_F(IoBudgetTest, IsUnthrottledWithoutAppends) {
   EXPECT_GE(read_bytes_, 16 * 999 * kReadBytes);
 }
 
-TEST_F(IoBudgetTest, YieldsToAppendLatencyDownToTwiceTheIngestRate) {
+TEST_F(IoBudgetTest, YieldsToAppendLatencyDownToTheMinimumRatio) {
   const double ratio = run_appends(1ms);
-  EXPECT_GE(ratio, 2);
-  EXPECT_LE(ratio, 2.5);
+  EXPECT_GE(ratio, kMinRatio);
+  EXPECT_LE(ratio, kMinRatio + 0.3);
+}
+
+TEST_F(IoBudgetTest, KeepsTwiceTheIngestRateIfAppendsAreSlowedLittle) {
+  EXPECT_GE(run_appends(60us), 2);
+}
+
+TEST_F(IoBudgetTest, ShortensReadsWhileLogsAreAppended) {
+  EXPECT_EQ(budget_.get_read_bytes(), 256 * kKiB);
+  run_appends(1ms);
+  EXPECT_EQ(budget_.get_read_bytes(), 64 * kKiB);
 }
 
 TEST_F(IoBudgetTest, ExceedsTheFloorIfAppendsAreUndisturbed) {

@@ -1,6 +1,7 @@
 #include "journal/io_budget.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace walwitness::journal {
@@ -14,10 +15,19 @@ constexpr Duration kActivityTimeout = milliseconds(1000);
 constexpr double kMinBytesPerSecond = 8.0 * kMiB;
 constexpr double kInitialBytesPerSecond = 64.0 * kMiB;
 constexpr double kMaxBytesPerSecond = 16.0 * kGiB;
-constexpr double kMaxTokens = 4.0 * kMiB;
-constexpr double kCatchUpFactor = 2;
-/// The rate falls while the mean flush latency exceeds the undisturbed one by this factor.
-constexpr double kToleratedSlowdown = 1.1;
+/// On a serial device a batch waits for the read before it, so reads are as small as the rate
+/// allows.
+constexpr double kMinReadBytes = 64.0 * kKiB;
+constexpr double kMaxReadBytes = 256.0 * kKiB;
+/// The fixed cost of an operation, as the bytes that a device transfers in that time.
+constexpr double kOperationOverheadBytes = 48.0 * kKiB;
+/// The floor saves the tokens of this many batches while its consumers have nothing queued.
+constexpr double kFloorBurstBatchCount = 8;
+/// Compaction must outpace a lagging log whatever min_catch_up_ratio is.
+constexpr double kCompactionRatio = 2;
+/// Factors of the undisturbed flush latency from which the surplus and the floor fall.
+constexpr double kSurplusSlowdown = 1.1;
+constexpr double kFloorSlowdown = 1.35;
 
 double update_mean(double mean, double value) {
   return mean == 0 ? value : mean + (value - mean) / 32;
@@ -25,8 +35,9 @@ double update_mean(double mean, double value) {
 
 }  // namespace
 
-IoBudget::IoBudget(EventLoop& loop)
+IoBudget::IoBudget(EventLoop& loop, double min_catch_up_ratio)
     : loop_(loop),
+      min_catch_up_ratio_(min_catch_up_ratio),
       bytes_per_second_(kInitialBytesPerSecond),
       timer_(loop.create_timer([this] { start_operations(); })) {}
 
@@ -47,23 +58,33 @@ bool IoBudget::has_recent_batch(Duration duration) const {
 
 bool IoBudget::has_free_depth(bool is_idle) const {
   if (is_idle) return running_count_ < 16 && running_bytes_ < 4 * kMiB;
-  // A serial device alternates between the two queues, so the floor needs twice a batch's bytes.
-  return running_count_ < 8 && (running_count_ == 0 || static_cast<double>(running_bytes_) <
-                                                           kCatchUpFactor * mean_batch_bytes_);
+  // A serial device alternates between the two queues, so the floor needs a batch's tokens at once.
+  const double max_running_bytes = std::max(mean_batch_bytes_, 2 * mean_floor_tokens_);
+  return running_count_ < 8 &&
+         (running_count_ == 0 || static_cast<double>(running_bytes_) < max_running_bytes);
 }
 
-void IoBudget::add_tokens(double byte_count) {
-  tokens_ = std::min(tokens_ + byte_count, kMaxTokens);
+uint64_t IoBudget::get_read_bytes() const {
+  if (!has_recent_batch(kIdleDelay)) return static_cast<uint64_t>(kMaxReadBytes);
+  const double bytes_per_batch =
+      mean_floor_tokens_ + bytes_per_second_ * undisturbed_latency_ns_ / 1e9;
+  return std::bit_floor(
+      static_cast<uint64_t>(std::clamp(bytes_per_batch, kMinReadBytes, kMaxReadBytes)));
+}
+
+void IoBudget::refill_surplus() {
+  const TimePoint now = loop_.get_time();
+  const std::chrono::duration<double> elapsed = now - std::exchange(refill_time_, now);
+  const double max_tokens = bytes_per_second_ * std::max(1e-3, undisturbed_latency_ns_ / 1e9);
+  surplus_tokens_ = std::min(surplus_tokens_ + elapsed.count() * bytes_per_second_, max_tokens);
 }
 
 void IoBudget::start_operations() {
   if (queues_.empty()) return;
-  const TimePoint now = loop_.get_time();
-  const std::chrono::duration<double> elapsed = now - std::exchange(refill_time_, now);
-  add_tokens(elapsed.count() * bytes_per_second_);
+  refill_surplus();
   const bool is_idle = !has_recent_batch(kIdleDelay);
   while (!queues_.empty() && has_free_depth(is_idle)) {
-    if (!is_idle && tokens_ <= 0) {
+    if (!is_idle && floor_tokens_ <= 0 && surplus_tokens_ <= 0) {
       window_.was_throttled = true;
       if (!timer_->is_started()) timer_->start(milliseconds(1));
       return;
@@ -75,7 +96,11 @@ void IoBudget::start_operations() {
     queue->second.pop_front();
     if (queue->second.empty()) queues_.erase(queue);
 
-    if (!is_idle) tokens_ -= static_cast<double>(operation.cost_bytes);
+    if (!is_idle && floor_tokens_ > 0) {
+      floor_tokens_ -= static_cast<double>(operation.cost_bytes);
+    } else if (!is_idle) {
+      surplus_tokens_ -= static_cast<double>(operation.size) + kOperationOverheadBytes;
+    }
     queued_bytes_ -= operation.size;
     running_bytes_ += operation.size;
     ++running_count_;
@@ -96,7 +121,9 @@ uint64_t IoBudget::begin_batch() {
 void IoBudget::record_append(LogId log_id, uint64_t size) {
   for (auto activity = activity_times_.lower_bound({log_id, 0});
        activity != activity_times_.end() && activity->first.log_id == log_id; ++activity) {
-    add_tokens(kCatchUpFactor * static_cast<double>(size));
+    const bool is_compaction = activity->first.cursor == Consumer::kCompactionCursor;
+    new_floor_tokens_ +=
+        (is_compaction ? kCompactionRatio : catch_up_ratio_) * static_cast<double>(size);
   }
 }
 
@@ -105,6 +132,10 @@ void IoBudget::finish_batch(uint64_t marker, Duration latency, uint64_t size) {
   last_batch_time_ = loop_.get_time();
   const auto latency_ns = static_cast<double>(latency.count());
   mean_batch_bytes_ = update_mean(mean_batch_bytes_, static_cast<double>(size));
+  mean_floor_tokens_ = update_mean(mean_floor_tokens_, new_floor_tokens_);
+  // A large append keeps its tokens, although they exceed the usual burst.
+  floor_tokens_ = std::min(floor_tokens_, kFloorBurstBatchCount * mean_floor_tokens_) +
+                  std::exchange(new_floor_tokens_, 0);
   if (running_count_ == 0 && finished_count_ == marker) {
     undisturbed_latency_ns_ = update_mean(undisturbed_latency_ns_, latency_ns);
   } else {
@@ -118,7 +149,15 @@ void IoBudget::finish_batch(uint64_t marker, Duration latency, uint64_t size) {
 
 void IoBudget::adapt_rate(TimePoint now) {
   const double mean_latency_ns = window_.latency_sum_ns / static_cast<double>(window_.batch_count);
-  if (window_.was_disturbed && mean_latency_ns > undisturbed_latency_ns_ * kToleratedSlowdown) {
+  const auto exceeds_slowdown = [&](double factor) {
+    return window_.was_disturbed && mean_latency_ns > undisturbed_latency_ns_ * factor;
+  };
+  if (exceeds_slowdown(kFloorSlowdown) || activity_times_.empty()) {
+    catch_up_ratio_ = std::max(catch_up_ratio_ * 0.8, min_catch_up_ratio_);
+  } else if (window_.was_throttled) {
+    catch_up_ratio_ = std::min(catch_up_ratio_ + 0.03, kMaxCatchUpRatio);
+  }
+  if (exceeds_slowdown(kSurplusSlowdown)) {
     bytes_per_second_ = std::max(bytes_per_second_ * 0.7, kMinBytesPerSecond);
   } else if (window_.was_throttled) {
     bytes_per_second_ = std::min(bytes_per_second_ * 1.2, kMaxBytesPerSecond);

@@ -20,20 +20,27 @@ struct Consumer {
 
 /// Schedules reads and compaction around appends, round-robin among consumers.
 ///
-/// Without recent appends only the queue depth is limited. Otherwise operations spend tokens, which
-/// come from two sources: a rate that falls when background I/O raises the flush latency, and twice
-/// the appended bytes of each consumer's log, so that every consumer gains on its log.
+/// Without recent appends only the queue depth is limited. Otherwise an operation starts when
+/// either of two token buckets allows it. Both are small, so that operations spread over many
+/// batches.
+/// - The floor gets a multiple of the bytes appended to each consumer's log, and is charged what
+///   consumers need, so that each gains on its log. The multiple falls, as far as
+///   min_catch_up_ratio, while commits are slowed much.
+/// - The surplus gets a rate that falls while commits are slowed at all, and is charged what an
+///   operation costs the device.
 class IoBudget {
  public:
   /// Starts the I/O, and calls its argument when that has ended.
   using Operation = std::function<void(Task on_finished)>;
 
-  explicit IoBudget(EventLoop& loop);
+  IoBudget(EventLoop& loop, double min_catch_up_ratio);
 
   /// `cost_bytes` is the part of `size` that consumers need. May start the operation at once.
   void submit(Consumer consumer, uint64_t size, uint64_t cost_bytes, Operation operation);
   /// Gives `consumer` its share of the floor for a while.
   void record_activity(Consumer consumer);
+  /// Returns the size of the reads to submit, a power of two.
+  uint64_t get_read_bytes() const;
   uint64_t get_queued_bytes() const { return queued_bytes_; }
 
   /// Returns the value to pass to finish_batch.
@@ -52,7 +59,7 @@ class IoBudget {
 
   void start_operations();
   bool has_free_depth(bool is_idle) const;
-  void add_tokens(double byte_count);
+  void refill_surplus();
   void adapt_rate(TimePoint now);
 
   EventLoop& loop_;
@@ -64,7 +71,13 @@ class IoBudget {
   uint64_t running_bytes_ = 0;
   uint64_t finished_count_ = 0;
 
-  double tokens_ = 0;
+  const double min_catch_up_ratio_;
+  double catch_up_ratio_ = min_catch_up_ratio_;
+  double floor_tokens_ = 0;
+  /// What the floor got since the last batch, and on average for each batch.
+  double new_floor_tokens_ = 0;
+  double mean_floor_tokens_ = 0;
+  double surplus_tokens_ = 0;
   double bytes_per_second_;
   TimePoint refill_time_;
   uint64_t batches_in_flight_ = 0;

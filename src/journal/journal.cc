@@ -30,7 +30,7 @@ class SegmentJournal final : public Journal, private JournalPort {
         was_recovered_short_(recovered.is_short),
         logs_(*this, loop, context_.catalog, recovered.damaged_ranges),
         queue_(limits, options.flush_mode),
-        budget_(loop),
+        budget_(loop, options.min_catch_up_ratio),
         checkpointer_(context_, pool_, manifest),
         writer_(context_, queue_, pool_, budget_, std::move(watermark_file)),
         tick_timer_(loop.create_timer([this] { handle_tick(); })) {
@@ -123,6 +123,7 @@ class SegmentJournal final : public Journal, private JournalPort {
     const TimePoint expiry_time = context_.loop.get_time() - kCacheTimeout;
     index_cache_.expire(expiry_time);
     block_cache_.expire(expiry_time);
+    context_.lagging_log_cache.expire(expiry_time);
     reader_.age_demand();
     if (tick_count_ > 1) scrubber_.start_if_due();
     context_.run_maintenance();

@@ -20,6 +20,9 @@ struct Watermark {
   WALWITNESS_FIELDS(incarnation, batch_sequence)
 };
 
+/// The multiple of a log's append rate that its readers get while commits are slowed little.
+inline constexpr double kMaxCatchUpRatio = 2.25;
+
 enum class FlushMode : uint8_t {
   kShared,  ///< One write makes the bytes of all logs durable.
   kPerLog,  ///< One write per log. Only for comparison; see journal/group-commit.md.
@@ -51,6 +54,9 @@ struct JournalOptions {
   Duration scrub_interval = std::chrono::minutes(10);
   /// Age from which a mostly dead segment is compacted although the pool could still grow.
   Duration compaction_delay = std::chrono::seconds(5);
+  /// A reader of a log gets at least this multiple of the log's append rate, even if that slows
+  /// commits. At 1 or less it may never catch up. At most kMaxCatchUpRatio.
+  double min_catch_up_ratio = 1.25;
 };
 
 struct JournalSpace {

@@ -38,6 +38,10 @@ Status validate_options(const JournalOptions& options) {
                       "max_writes_in_flight={} must be between 1 and {}",
                       options.max_writes_in_flight, kMaxWritesInFlight);
   }
+  if (!(options.min_catch_up_ratio >= 0 && options.min_catch_up_ratio <= kMaxCatchUpRatio)) {
+    return make_error(ErrorCode::kInvalidArgument, "min_catch_up_ratio={} must be between 0 and {}",
+                      options.min_catch_up_ratio, kMaxCatchUpRatio);
+  }
   return {};
 }
 

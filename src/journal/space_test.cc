@@ -226,6 +226,20 @@ TEST_F(SpaceTest, CompactsOneLaggingLogInsteadOfGrowing) {
   EXPECT_TRUE(has_appended_bytes(0));
 }
 
+TEST_F(SpaceTest, CompactsALaggingLogFromMemoryAfterTheFirstSegments) {
+  use_large_journal();
+  options.scrub_bytes_per_second = 0;
+  start();
+  const auto get_lag_bytes = [](uint64_t id) { return id == 0 ? kGiB : 0; };
+  run_rounds(300, get_lag_bytes);
+  const JournalStatistics earlier = journal->get_statistics();
+  run_rounds(300, get_lag_bytes);
+  EXPECT_GT(journal->get_statistics().compacted_bytes, earlier.compacted_bytes);
+  EXPECT_EQ(journal->get_statistics().read_bytes, earlier.read_bytes);
+  restart();
+  EXPECT_TRUE(has_appended_bytes(0));
+}
+
 TEST_F(SpaceTest, LeavesMostlyLiveSegmentsAndReadsThemOnceForAllLogs) {
   use_large_journal();
   options.scrub_bytes_per_second = 0;

@@ -4,6 +4,12 @@
 #include "witness/stream_service.h"
 
 namespace walwitness {
+namespace {
+
+/// The shard's other streams wait while it verifies and sends the result of one read.
+constexpr uint64_t kMaxDiskReadBytes = 256 * kKiB;
+
+}  // namespace
 
 LogCursor::LogCursor(StreamService& service, StreamContext context, const ReaderRequest& request)
     : service_(&service),
@@ -42,8 +48,8 @@ size_t LogCursor::take_log(size_t max_bytes, std::vector<Bytes>& parts) {
 void LogCursor::start_read() {
   if (!replica_.empty() && context_.log.find_gap({next_lsn_, next_lsn_ + 1})) return;
   is_reading_ = true;
-  const uint64_t size =
-      std::min(context_.shard.options.read_bytes, service_->get_commit_lsn() - next_lsn_);
+  const uint64_t size = std::min({context_.shard.options.read_bytes, kMaxDiskReadBytes,
+                                  service_->get_commit_lsn() - next_lsn_});
   context_.log.read(next_lsn_, size, lifetime_.guard([this](Result<Bytes> data) {
     is_reading_ = false;
     if (data) {

@@ -16,8 +16,8 @@ constexpr uint64_t kRecordBytes = 1500;
 /// A current replica's distance: one round trip to another region.
 constexpr Duration kReplicaLag = 30ms;
 constexpr Duration kStep = 20us;
-/// The outage precedes the measurement by this much, so that compaction has started.
-constexpr Duration kWarmUp = 1s;
+/// The outage precedes the measurement by this much, so that compaction is in its steady state.
+constexpr Duration kWarmUp = 3s;
 /// Fitted to fio on the disk of docs/performance.md.
 constexpr simulation::SerialDevice kDevice{.read_overhead = 35us,
                                            .write_overhead = 80us,
@@ -36,7 +36,7 @@ struct Scenario {
   uint64_t preload_bytes = 0;
   uint64_t read_bytes = 256 * kKiB;
   bool has_separate_journal = false;
-  Duration phase_duration = 1s;
+  Duration phase_duration = 2s;
 };
 
 /// Offers open-loop load to 40 logs. The first lagging_count of them release only what was read.
@@ -178,6 +178,7 @@ void add_interference_command(CLI::App& program) {
       ->check(CLI::Range(uint64_t{0}, kLogCount));
   add_size_option(command, "--preload", scenario->preload_bytes, "Initial backlog of each");
   add_size_option(command, "--read-size", scenario->read_bytes, "Size of a reader's requests");
+  command.add_option("--min-catch-up-ratio", scenario->journal.min_catch_up_ratio, "As in `serve`");
   command.add_flag("--separate-journal", scenario->has_separate_journal,
                    "Write the lagging logs only to segments of their own, with their own flushes");
   add_duration_option(command, "--phase-duration", scenario->phase_duration,
