@@ -50,11 +50,14 @@ void Checkpointer::write_snapshot(const RecordPointer& snapshot, bool is_file_sy
   pool_.set_manifest_bytes(std::max(file_bytes, preferred_bytes));
   context_.run_blocking<void>(
       true,
-      [=, manifest = manifest_, generation = context_.loop.generate_random(),
+      [=, manifest = manifest_, directory = context_.options.directory,
+       generation = context_.loop.generate_random(),
        &file_system = context_.loop.get_file_system()]() -> Status {
         for (const std::string& path : evicted_paths) {
           RETURN_IF_ERROR(remove_segment_file(file_system, path));
         }
+        // A power loss must not bring the segments back beside the larger manifest.
+        if (!evicted_paths.empty()) RETURN_IF_ERROR(file_system.sync_directory(directory));
         return manifest->rewrite(*snapshot, generation, preferred_bytes);
       },
       [this, snapshot](const Status& status) {
