@@ -8,6 +8,7 @@
 #include "tools/bench/fault_report.h"
 #include "tools/bench/final_state.h"
 #include "tools/bench/stream_client.h"
+#include "tools/bench/term_monitor.h"
 #include "tools/bench/verification.h"
 #include "tools/checker/history_file.h"
 
@@ -93,6 +94,7 @@ class ClusterBenchmark {
       clients.post(index, [view](StreamClient& client) { client.apply_view(view); });
     });
     const Status status = observe_load(clients);
+    term_monitor_.stop();
     cluster_.topology.set_subscriber({});
     RETURN_IF_ERROR(status);
     clients.visit(&StreamClient::finish);
@@ -101,6 +103,8 @@ class ClusterBenchmark {
 
   Status observe_load(const LoopObjects<StreamClient>& clients) {
     FaultInjector injector(cluster_, *measurement_);
+    if (cluster_.lab == nullptr && !output_directory_.empty())
+      term_monitor_.start(cluster_.topology);
     std::map<pid_t, ProcessUsage> start_usages;
     const auto on_start = [&] {
       for (const LabNode& node : cluster_.lab_nodes) {
@@ -159,6 +163,7 @@ class ClusterBenchmark {
         inspector.read_final_states(recorder, cluster_.recovery_timeout, states)};
     checker::StreamHistory history = recorder.take_history();
     history.final_states = std::move(states);
+    term_monitor_.set_confirmation_times(history);
     for (const FaultRecord& record : faults_) {
       if (record.outages.contains(index)) history.outages.push_back(record.outages.at(index));
     }
@@ -200,6 +205,7 @@ class ClusterBenchmark {
   std::deque<HistoryRecorder> recorders_;
   std::optional<Measurement> measurement_;
   std::vector<FaultRecord> faults_;
+  TermMonitor term_monitor_;
   /// Guards the members below while streams are verified.
   std::mutex mutex_;
   RunFacts facts_;

@@ -2,17 +2,10 @@
 
 #include <algorithm>
 
+#include "tools/bench/fault_effect.h"
+
 namespace walwitness::bench {
 namespace {
-
-/// A fault's effects are attributed to it for this long after it was undone, or until the next one.
-constexpr Duration kRecoveryInterval = std::chrono::seconds(2);
-
-struct Interval {
-  TimePoint begin_time;
-  TimePoint end_time;
-  bool contains(TimePoint time) const { return time >= begin_time && time < end_time; }
-};
 
 Duration find_longest_gap(const StreamMeter& meter, const Interval& interval) {
   Duration longest{};
@@ -37,46 +30,30 @@ std::optional<Duration> find_claim_to_commit(const std::vector<Reconfiguration>&
   return std::nullopt;
 }
 
-Json convert_optional(const std::optional<Duration>& duration) {
-  return duration ? convert_to_microseconds(*duration) : Json();
-}
-
 Json describe_fault(const Cluster& cluster, const Measurement& measurement,
                     const FaultRecord& record, const Interval& interval) {
-  Json streams = Json::array();
-  std::optional<Duration> longest_gap;
-  std::optional<Duration> longest_claim_to_commit;
-  CommitStatistics unaffected;
+  FaultEffect effect;
   for (size_t index = 0; index < cluster.streams.size(); ++index) {
     const StreamMeter& meter = measurement.get_meter(index);
     if (!record.targets.affected_streams.contains(index)) {
       for (const CommitSample& sample : meter.get_samples()) {
-        if (interval.contains(sample.scheduled_time)) unaffected.record_latency(sample.latency);
+        if (interval.contains(sample.scheduled_time)) effect.add_unaffected_commit(sample.latency);
       }
       continue;
     }
-    const std::optional<Duration> gap = find_longest_gap(meter, interval);
-    const std::optional<Duration> claim_to_commit = find_claim_to_commit(
-        cluster.topology.get_reconfigurations(cluster.streams[index]), meter, interval);
-    longest_gap = std::max(longest_gap, gap);
-    longest_claim_to_commit = std::max(longest_claim_to_commit, claim_to_commit);
-    streams.push_back({{"name", cluster.streams[index]},
-                       {"longest_commit_gap_us", convert_optional(gap)},
-                       {"claim_to_commit_us", convert_optional(claim_to_commit)}});
+    effect.add_affected_stream(
+        cluster.streams[index], find_longest_gap(meter, interval),
+        find_claim_to_commit(cluster.topology.get_reconfigurations(cluster.streams[index]), meter,
+                             interval));
   }
-  const bool has_unaffected = unaffected.latencies_ns.get_count() + unaffected.failed_count > 0;
   const TimePoint measure_time = measurement.get_schedule().measure_time;
-  return {{"start_s", round_figure(convert_to_seconds(record.begin_time - measure_time))},
-          {"end_s", round_figure(convert_to_seconds(record.end_time - measure_time))},
-          {"action", get_name(kFaultActionNames, record.fault.action)},
-          {"role", get_name(kRoleNames, record.fault.role)},
-          {"targets", record.targets.names},
-          {"affected_streams", streams.size()},
-          {"longest_commit_gap_us", convert_optional(longest_gap)},
-          {"claim_to_commit_us", convert_optional(longest_claim_to_commit)},
-          {"unaffected_p99_us",
-           has_unaffected ? convert_to_microseconds(unaffected.get_latency(0.99)) : Json()},
-          {"streams", streams}};
+  Json row = {{"start_s", round_figure(convert_to_seconds(record.begin_time - measure_time))},
+              {"end_s", round_figure(convert_to_seconds(record.end_time - measure_time))},
+              {"action", get_name(kFaultActionNames, record.fault.action)},
+              {"role", get_name(kRoleNames, record.fault.role)},
+              {"targets", record.targets.names}};
+  effect.add_figures(row);
+  return row;
 }
 
 }  // namespace
@@ -85,12 +62,8 @@ Json build_fault_report(const Cluster& cluster, const Measurement& measurement,
                         const std::vector<FaultRecord>& records) {
   Json rows = Json::array();
   for (const FaultRecord& record : records) {
-    Interval interval{record.begin_time, record.end_time + kRecoveryInterval};
-    for (const FaultRecord& other : records) {
-      if (other.begin_time < record.end_time || &other == &record) continue;
-      interval.end_time = std::min(interval.end_time, other.begin_time);
-    }
-    rows.push_back(describe_fault(cluster, measurement, record, interval));
+    rows.push_back(
+        describe_fault(cluster, measurement, record, get_effect_interval(record, records)));
   }
   return rows;
 }

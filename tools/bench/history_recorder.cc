@@ -14,7 +14,9 @@ bool is_refusal(const KvReply& reply) {
 }  // namespace
 
 HistoryRecorder::HistoryRecorder(std::string stream, std::string key_prefix)
-    : key_space_(std::move(key_prefix)), history_{.stream = std::move(stream)} {}
+    : key_space_(std::move(key_prefix)),
+      history_{.stream = std::move(stream),
+               .unix_epoch = get_time() - std::chrono::system_clock::now().time_since_epoch()} {}
 
 uint16_t HistoryRecorder::get_node_index(const std::string& node_name) {
   std::vector<std::string>& names = history_.node_names;
@@ -66,9 +68,13 @@ void HistoryRecorder::record_read_reply(checker::ReadOperation read, TimePoint t
   reads_.push_back(read);
 }
 
-void HistoryRecorder::record_term(Term term, const std::string& primary, TimePoint time) {
-  if (!history_.promotions.empty() && history_.promotions.back().term >= term) return;
-  history_.promotions.push_back({term, get_node_index(primary), time});
+void HistoryRecorder::record_term(const StreamView& view, TimePoint time) {
+  if (!history_.promotions.empty() && history_.promotions.back().term >= view.term) return;
+  history_.promotions.push_back({.term = view.term,
+                                 .node_index = get_node_index(view.primary.name),
+                                 .completion_time = time,
+                                 .witness_index = get_node_index(view.witness),
+                                 .claim_time = view.claim_time});
 }
 
 checker::StreamHistory HistoryRecorder::take_history() {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "tools/bench/kv_reply.h"
+#include "tools/bench/topology.h"
 
 namespace walwitness::bench {
 
@@ -19,7 +20,7 @@ class HistoryRecorder {
                                            const Result<KvReply>& reply);
   /// `read` has its send_time, key, node and mode.
   void record_read_reply(checker::ReadOperation read, TimePoint time, const Result<KvReply>& reply);
-  void record_term(Term term, const std::string& primary, TimePoint time);
+  void record_term(const StreamView& view, TimePoint time);
 
   const std::deque<checker::WriteOperation>& get_writes() const { return writes_; }
   /// Returns the first reply that walkv must never send to this client.

@@ -49,7 +49,7 @@ StreamClient::Link& StreamClient::add_link(std::list<Link>& links, const Endpoin
 }
 
 void StreamClient::apply_view(const StreamView& view) {
-  context_.recorder.record_term(view.term, view.primary.name, loop_.get_time());
+  context_.recorder.record_term(view, loop_.get_time());
   if (primary_links_.empty() || primary_links_.front().endpoint != view.primary) {
     replace_primary(view.primary);
   }

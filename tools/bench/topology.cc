@@ -54,6 +54,8 @@ StreamView Topology::build_view(const std::string& stream) const {
                   .primary = get_endpoint(record.active.primary),
                   .witness = record.active.witness.name,
                   .is_reconfiguring = record.pending.has_value()};
+  const std::vector<Reconfiguration>& reconfigurations = streams_.at(stream).reconfigurations;
+  if (!reconfigurations.empty()) view.claim_time = reconfigurations.back().claim_time;
   for (const Member& replica : record.active.replicas)
     view.replicas.push_back(get_endpoint(replica));
   return view;

@@ -23,6 +23,8 @@ struct StreamView {
   std::vector<Endpoint> replicas;
   std::string witness;
   bool is_reconfiguring = false;
+  /// When this process saw the first claim of the reconfiguration that activated `term`.
+  TimePoint claim_time;
 };
 
 /// When this process saw a reconfiguration's first claim and its activation.

@@ -7,7 +7,7 @@ namespace walwitness::checker {
 namespace {
 
 constexpr std::string_view kMagic = "WWHISTRY";
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
 constexpr size_t kHeaderBytes = kMagic.size() + 2 * sizeof(uint32_t);
 
 static_assert(sizeof(WriteOperation) == 32 && sizeof(ReadOperation) == 48, "the file format");
@@ -24,7 +24,7 @@ bool visit_members(Archive& archive, T& value) {
   } else {
     return archive(value.stream) && archive(value.node_names) && archive(value.writes) &&
            archive(value.reads) && archive(value.promotions) && archive(value.outages) &&
-           archive(value.final_states);
+           archive(value.final_states) && archive(value.unix_epoch);
   }
 }
 

@@ -67,6 +67,12 @@ struct Promotion {
   Term term;
   uint64_t node_index = 0;
   TimePoint completion_time;
+  /// The checker ignores the members below, from which a fault log's outages are derived.
+  uint64_t witness_index = 0;
+  /// When the first claim of the reconfiguration was seen.
+  TimePoint claim_time;
+  /// The start of the last linearizable registry read that showed `term` as active, if any.
+  TimePoint confirmation_time;
 };
 
 /// Throughout this interval, the witness of the active configuration could not acknowledge.
@@ -102,6 +108,8 @@ struct StreamHistory {
   std::vector<WitnessOutage> outages;
   /// The first is the primary's, and defines the surviving history. The others may lag behind it.
   std::vector<FinalState> final_states;
+  /// The Unix epoch on the clock of this history.
+  TimePoint unix_epoch;
 };
 
 }  // namespace walwitness::checker
