@@ -63,9 +63,11 @@ class Registry {
 struct EtcdOptions {
   /// http:// or https:// URLs of the members, tried in order.
   std::vector<std::string> urls;
-  /// Client certificate and trusted CA for https:// URLs.
+  /// Client certificate and trusted CA for https:// URLs. They also identify the etcd user.
   std::optional<TlsFiles> tls;
   Duration request_timeout = std::chrono::seconds(2);
+  /// With `tls`, refuses http:// URLs and an etcd that does not check permissions.
+  bool require_authentication = true;
 };
 
 /// Fails only for invalid options; connections are made on demand.

@@ -12,6 +12,7 @@ void add_replica_commands(CLI::App& program);
 void add_status_command(CLI::App& program);
 void add_reconfiguration_commands(CLI::App& program);
 void add_certificate_command(CLI::App& program);
+void add_access_command(CLI::App& program);
 void add_journal_command(CLI::App& program);
 
 }  // namespace walwitness

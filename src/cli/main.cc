@@ -13,6 +13,7 @@ int main(int argument_count, char** arguments) {
                        add_status_command(program);
                        add_reconfiguration_commands(program);
                        add_certificate_command(program);
+                       add_access_command(program);
                        add_journal_command(program);
                      });
 }

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/units.h"
+#include "protocol/identity.h"
 
 namespace walwitness {
 namespace {
@@ -57,7 +58,9 @@ void WitnessSession::connect() {
 }
 
 void WitnessSession::receive_frame(const Frame& frame) {
-  const Status status = is_open_ ? handlers_.on_frame(frame) : handlers_.on_open_response(frame);
+  Status status = is_open_ ? handlers_.on_frame(frame)
+                           : authorize_server(channel_->get_connection().get_peer_name(), {});
+  if (status && !is_open_) status = handlers_.on_open_response(frame);
   if (!status) return close_connection(status.error());
   is_open_ = true;
   message_time_ = loop_.get_time();

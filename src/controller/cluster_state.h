@@ -10,9 +10,6 @@
 
 namespace walwitness {
 
-/// Every key of the schema starts with this.
-inline const std::string kRootKeyPrefix = "/walwitness/";
-
 struct StoredStream {
   StreamRecord record;
   /// Registry revision of the record. 0 means that the key does not exist.

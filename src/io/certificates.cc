@@ -17,10 +17,6 @@
 namespace walwitness {
 namespace {
 
-using Bio = OpenSslPointer<BIO, BIO_free>;
-using Certificate = OpenSslPointer<X509, X509_free>;
-using Key = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
-
 constexpr int kAuthorityValidityDays = 3650;
 /// Certificates start this long ago, for machines whose clocks are behind.
 constexpr std::chrono::seconds kMaxClockSkew = std::chrono::hours(1);
@@ -57,16 +53,6 @@ Result<std::string> format_alternative_names(std::vector<std::string> hosts) {
     names += fmt::format("{}{}:{}", names.empty() ? "" : ",", address ? "IP" : "DNS", host);
   }
   return names;
-}
-
-template <typename Pointer>
-Result<Pointer> read_pem_file(const std::string& path, auto read_object) {
-  ERR_clear_error();
-  const Bio file(BIO_new_file(path.c_str(), "r"));
-  const auto refuse_password = [](char*, int, int, void*) { return 0; };
-  Pointer object(file ? read_object(file.get(), nullptr, refuse_password, nullptr) : nullptr);
-  if (object) return object;
-  return make_error(ErrorCode::kInvalidArgument, "cannot read {}: {}", path, take_openssl_error());
 }
 
 Status write_pem_file(const std::string& path, mode_t mode, auto write_object) {

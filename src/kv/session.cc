@@ -10,6 +10,9 @@ constexpr size_t kMaxWaitingRequestCount = 4096;
 constexpr size_t kMaxWaitingRequestBytes = 4 * kMiB;
 constexpr size_t kMaxOutputBytes = 256 * kMiB;
 constexpr size_t kMaxPendingWriteCount = 65536;
+/// A silent client of another stream must not keep one of the limited connections. This is longer
+/// than the TLS handshake timeout, so the peer's name is known by then.
+constexpr Duration kAuthorizationTimeout = std::chrono::seconds(11);
 
 constexpr std::string_view kNotPrimaryError =
     "READONLY this node is not the primary; the command was not executed";
@@ -26,6 +29,10 @@ Session::Session(Server& server, uint64_t session_id, std::unique_ptr<Connection
        .on_sent = [this] { process_requests(); },
        .on_closed = [this](const Error&) { server_.sessions_.erase(uint64_t{session_id_}); }});
   schedule_processing();
+  authorization_timer_ = server.loop_.create_timer([this] {
+    if (!authorize_client()) server_.sessions_.erase(uint64_t{session_id_});
+  });
+  authorization_timer_->start(kAuthorizationTimeout);
 }
 
 void Session::schedule_processing() {

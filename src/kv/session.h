@@ -65,6 +65,7 @@ class Session {
   uint64_t session_id_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Timer> deadline_timer_;
+  std::unique_ptr<Timer> authorization_timer_;
   RequestParser parser_;
   Arguments arguments_;
 

@@ -25,9 +25,9 @@ struct ServerOptions : RuntimeOptions {
   std::string zone = "default";
 };
 
-/// Adds --etcd, --tls-* and --log-level.
+/// Adds --etcd, --tls-*, --insecure and --log-level.
 void add_runtime_options(CLI::App& command, RuntimeOptions& options);
-/// Also adds --config, --name, --zone, --insecure, --io-backend and --poll-duration.
+/// Also adds --config, --name, --zone, --io-backend and --poll-duration.
 void add_server_options(CLI::App& command, ServerOptions& options);
 
 /// Refuses to listen outside loopback without TLS, unless --insecure was given.

@@ -48,6 +48,9 @@ void add_runtime_options(CLI::App& command, RuntimeOptions& options) {
   command
       .add_option("--tls-key", options.tls.key_file, "PEM file of the certificate's private key")
       ->envname("WALWITNESS_TLS_KEY");
+  command.add_flag(
+      "--insecure", options.is_insecure,
+      "Allow listening outside loopback without TLS, and an etcd without access control");
   add_choice_option<LogLevel>(command, "--log-level", set_log_level,
                               {{"debug", LogLevel::kDebug},
                                {"info", LogLevel::kInfo},
@@ -65,8 +68,6 @@ void add_server_options(CLI::App& command, ServerOptions& options) {
       ->check(create_name_validator("zone"))
       ->capture_default_str();
   add_runtime_options(command, options);
-  command.add_flag("--insecure", options.is_insecure,
-                   "Allow listening outside loopback without TLS");
   add_choice_option<IoBackend>(
       command, "--io-backend", [&options](IoBackend backend) { options.io_backend = backend; },
       {{"epoll", IoBackend::kEpoll}, {"io_uring", IoBackend::kIoUring}}, "Kernel I/O interface");

@@ -63,6 +63,13 @@ Status authorize_read(const Identity& identity, std::string_view stream) {
   return require_permission(is_permitted, identity, fmt::format("reading stream {}", stream));
 }
 
+Status authorize_server(const std::optional<std::string>& common_name, std::string_view stream) {
+  ASSIGN_OR_RETURN(const Identity identity, parse_identity(common_name));
+  return require_permission(
+      authorize_read(identity, stream).has_value(), identity,
+      stream.empty() ? "acting as a log host" : fmt::format("serving stream {}", stream));
+}
+
 Status authorize_session(const Identity& identity, std::string_view stream, std::string_view node) {
   const bool is_same_node =
       identity.role == Role::kDatabase && identity.stream == stream && identity.name == node;

@@ -29,4 +29,8 @@ Status authorize_read(const Identity& identity, std::string_view stream);
 /// Opening a session as `node`: that database node of that stream, or an operator.
 Status authorize_session(const Identity& identity, std::string_view stream, std::string_view node);
 
+/// Checks the certificate of a server that answers about `stream`: another stream's database node
+/// must not stand in for a member. With an empty `stream`, no database node may answer.
+Status authorize_server(const std::optional<std::string>& common_name, std::string_view stream);
+
 }  // namespace walwitness

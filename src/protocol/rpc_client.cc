@@ -1,21 +1,18 @@
 #include "protocol/rpc_client.h"
 
 #include "base/units.h"
+#include "protocol/identity.h"
 
 namespace walwitness {
 
 RpcClient::RpcClient(EventLoop& loop, std::string address)
     : loop_(loop), address_(std::move(address)) {}
 
-uint32_t RpcClient::begin_call(Duration timeout, Callback<const Frame*> on_done) {
+uint32_t RpcClient::begin_call(Duration timeout, std::optional<std::string> stream,
+                               Callback<const Frame*> on_done) {
   if (!channel_) {
     channel_ = std::make_unique<Channel>(loop_, loop_.get_network().connect(address_));
-    channel_->set_handlers({.on_frame =
-                                [this](const Frame& frame) {
-                                  ++received_frame_count_;
-                                  auto call = calls_.extract(frame.request_id);
-                                  if (call) call.mapped().on_done(&frame);
-                                },
+    channel_->set_handlers({.on_frame = [this](const Frame& frame) { handle_response(frame); },
                             .on_closed = [this](Error error) { fail_all_calls(error); }});
   }
   if (++last_request_id_ == 0) ++last_request_id_;
@@ -23,8 +20,21 @@ uint32_t RpcClient::begin_call(Duration timeout, Callback<const Frame*> on_done)
   auto timer =
       loop_.create_timer([this, request_id, timeout] { handle_timeout(request_id, timeout); });
   timer->start(timeout);
-  calls_[request_id] = Call{std::move(on_done), std::move(timer), received_frame_count_};
+  calls_[request_id] =
+      Call{std::move(on_done), std::move(timer), received_frame_count_, std::move(stream)};
   return request_id;
+}
+
+void RpcClient::handle_response(const Frame& frame) {
+  ++received_frame_count_;
+  const auto entry = calls_.extract(frame.request_id);
+  if (!entry) return;
+  const Call& call = entry.mapped();
+  const Status status =
+      call.stream ? authorize_server(channel_->get_connection().get_peer_name(), *call.stream)
+                  : Status();
+  if (!status) return call.on_done(make_error(status.error()));
+  call.on_done(&frame);
 }
 
 void RpcClient::handle_timeout(uint32_t request_id, Duration timeout) {

@@ -17,8 +17,8 @@ class RpcClient {
   void call(const Request& request, Duration timeout,
             Callback<typename Request::Response> on_done) {
     using Response = typename Request::Response;
-    const uint32_t request_id =
-        begin_call(timeout, [on_done = std::move(on_done)](Result<const Frame*> frame) {
+    const uint32_t request_id = begin_call(
+        timeout, find_stream(request), [on_done = std::move(on_done)](Result<const Frame*> frame) {
           if (!frame) return on_done(make_error(frame.error()));
           on_done(decode_response<Response>(**frame));
         });
@@ -34,9 +34,26 @@ class RpcClient {
     std::unique_ptr<Timer> timer;
     /// Value of received_frame_count_ when the request was sent.
     uint64_t received_frame_count = 0;
+    /// The argument of authorize_server, or nullopt if the request continues an authorized one.
+    std::optional<std::string> stream;
   };
 
-  uint32_t begin_call(Duration timeout, Callback<const Frame*> on_done);
+  template <typename Request>
+  static std::optional<std::string> find_stream(const Request& request) {
+    if constexpr (Request::kType == MessageType::kGetHostStatus) {
+      return "";
+    } else if constexpr (requires { request.stream; }) {
+      return request.stream;
+    } else if constexpr (requires { request.base; }) {
+      return request.base.stream;
+    } else if constexpr (requires { request.configuration; }) {
+      return request.configuration.stream;
+    }
+    return std::nullopt;
+  }
+  uint32_t begin_call(Duration timeout, std::optional<std::string> stream,
+                      Callback<const Frame*> on_done);
+  void handle_response(const Frame& frame);
   void handle_timeout(uint32_t request_id, Duration timeout);
   void fail_all_calls(const Error& error);
 

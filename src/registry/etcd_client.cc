@@ -1,5 +1,7 @@
 #include "registry/etcd_client.h"
 
+#include "registry/etcd_credentials.h"
+
 namespace walwitness::etcd {
 namespace {
 
@@ -7,6 +9,8 @@ constexpr int64_t kPageKeyCount = 500;
 constexpr Duration kElectionPollInterval = std::chrono::milliseconds(100);
 /// A request waits in the queue for at most this multiple of request_timeout.
 constexpr int kQueueTimeoutFactor = 4;
+/// Each change of users or roles can invalidate a token that is in use.
+constexpr size_t kMaxRefusedTokenCount = 8;
 
 }  // namespace
 
@@ -20,6 +24,7 @@ Client::Client(EventLoop& loop, const EtcdOptions& options)
         }
       })) {
   for (std::string& url : options_.urls) url.erase(url.find_last_not_of('/') + 1);
+  if (!options_.tls || !are_all_https(options_.urls)) token_.emplace();
 }
 
 void Client::send_request(Request request, Callback<Response> on_done) {
@@ -55,6 +60,12 @@ void Client::start_queued_calls() {
 }
 
 void Client::start_attempt(const std::shared_ptr<Call>& call, size_t member_index) {
+  if (!token_ && !call->is_authentication) {
+    calls_awaiting_token_.push_back(call);
+    if (calls_awaiting_token_.size() == 1) loop_.defer(lifetime_.guard([this] { authenticate(); }));
+    return;
+  }
+  call->token = token_.value_or("");
   http_.start_request(make_http_request(member_index, call->request),
                       {.on_done = [this, call, member_index](const HttpResponse& response) {
                         finish_attempt(call, member_index, response);
@@ -64,6 +75,11 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, size_t member_inde
 void Client::finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
                             const HttpResponse& http_response) {
   Result<Response> response = decode_http_response(member_index, http_response);
+  if (!response && is_token_refused(response.error()) && options_.tls &&
+      are_all_https(options_.urls) && ++call->refused_token_count <= kMaxRefusedTokenCount) {
+    if (token_ == call->token) token_.reset();
+    return start_attempt(call, member_index);
+  }
   if (response || (response.error().code != ErrorCode::kUnavailable &&
                    response.error().code != ErrorCode::kTimeout)) {
     return call->on_done(std::move(response));
@@ -82,6 +98,34 @@ void Client::finish_attempt(const std::shared_ptr<Call>& call, size_t member_ind
     }
   }
   call->on_done(std::move(response));
+}
+
+void Client::authenticate() {
+  const Result<Credentials> credentials = load_credentials(*options_.tls);
+  if (!credentials) return finish_authentication(make_error(credentials.error()));
+  start_attempt(std::make_shared<Call>(
+                    Call{.request = encode_authentication(credentials->user, credentials->password),
+                         .on_done = std::bind_front(&Client::finish_authentication, this),
+                         .deadline = loop_.get_time() + options_.request_timeout,
+                         .is_authentication = true}),
+                member_index_);
+}
+
+void Client::finish_authentication(Result<Response> response) {
+  if (!response && is_authentication_disabled(response.error())) {
+    response = Response();
+    if (options_.require_authentication) {
+      response = make_error(ErrorCode::kPermissionDenied,
+                            "etcd has authentication disabled, so every certificate could change "
+                            "every stream; run 'walwitness access grant'");
+    }
+  }
+  if (response) token_ = response->token;
+  const std::weak_ptr<void> lifetime_token = lifetime_.get_token();
+  for (const auto& call : std::exchange(calls_awaiting_token_, {})) {
+    if (lifetime_token.expired()) return;
+    response ? start_attempt(call, member_index_) : call->on_done(response);
+  }
 }
 
 void Client::report_failure(size_t member_index) {
@@ -136,7 +180,8 @@ HttpRequest Client::make_http_request(size_t member_index, const Request& reques
           .body = request.body,
           .connect_timeout = options_.request_timeout / 2,
           .timeout = options_.request_timeout,
-          .is_idempotent = request.is_idempotent};
+          .is_idempotent = request.is_idempotent,
+          .token = token_.value_or("")};
 }
 
 Result<Response> Client::decode_http_response(size_t member_index,

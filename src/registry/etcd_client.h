@@ -7,8 +7,8 @@
 
 namespace walwitness::etcd {
 
-/// Sends requests to the member that answered last, and fails over to the others. A callback may
-/// destroy the client.
+/// Sends requests to the member that answered last, and fails over to the others. With TLS it
+/// authenticates first, and again whenever its token is refused. A callback may destroy the client.
 class Client {
  public:
   Client(EventLoop& loop, const EtcdOptions& options);
@@ -45,6 +45,10 @@ class Client {
     size_t attempt_count = 0;
     /// The leader may be elected soon, which makes another round of attempts worthwhile.
     bool has_found_election = false;
+    bool is_authentication = false;
+    /// The token of the current attempt.
+    std::string token;
+    size_t refused_token_count = 0;
   };
 
   HttpRequest make_http_request(size_t member_index, const Request& request) const;
@@ -52,6 +56,8 @@ class Client {
   void start_attempt(const std::shared_ptr<Call>& call, size_t member_index);
   void finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
                       const HttpResponse& http_response);
+  void authenticate();
+  void finish_authentication(Result<Response> response);
   void start_queued_calls();
   void list_next_page(RangeQuery query, std::shared_ptr<Response> listing,
                       Callback<Response> on_done);
@@ -64,6 +70,9 @@ class Client {
   size_t running_call_count_ = 0;
   std::vector<std::shared_ptr<Call>> calls_awaiting_leader_;
   std::unique_ptr<Timer> election_timer_;
+  /// nullopt until the next authentication. Empty if none is needed.
+  std::optional<std::string> token_;
+  std::vector<std::shared_ptr<Call>> calls_awaiting_token_;
   Lifetime lifetime_;
 };
 

@@ -60,6 +60,15 @@ Error decode_error(const Json& document) {
                             message.find("larger than max") != std::string::npos;
   if (is_too_large) return {ErrorCode::kLimitExceeded, message};
   if (message.find("space exceeded") != std::string::npos) return {ErrorCode::kNoSpace, message};
+  if (message.ends_with("name already exists")) return {ErrorCode::kAlreadyExists, message};
+  if (message.ends_with("name not found")) return {ErrorCode::kNotFound, message};
+  if (message.ends_with("invalid user ID or password")) {
+    return {ErrorCode::kPermissionDenied,
+            "this certificate and key have no access; run 'walwitness access grant'"};
+  }
+  if (is_authentication_disabled({.message = message}) || is_token_refused({.message = message})) {
+    return {ErrorCode::kPermissionDenied, message};
+  }
   // The numbers are gRPC status codes.
   if (code == 3) return {ErrorCode::kInvalidArgument, message};
   if (code == 4) return {ErrorCode::kTimeout, message};
@@ -75,7 +84,8 @@ Response decode_fields(const Json& object) {
                     .has_succeeded = object.value("succeeded", false),
                     .lease_id = get_integer(object, "ID"),
                     .lease_seconds = get_integer(object, "TTL"),
-                    .is_canceled = object.value("canceled", false)};
+                    .is_canceled = object.value("canceled", false),
+                    .token = object.value("token", "")};
   for (const Json& entry : object.value("kvs", Json::array())) {
     response.entries.push_back(decode_entry(entry));
   }
@@ -145,6 +155,46 @@ Request encode_lease_renewal(int64_t lease_id) {
   return {"/v3/lease/keepalive", Json{{"ID", std::to_string(lease_id)}}.dump()};
 }
 
+Request encode_authentication(const std::string& user, const std::string& password) {
+  const Json body = {{"name", user}, {"password", password}};
+  // The user is the common name of any certificate, which need not be UTF-8.
+  return {"/v3/auth/authenticate", body.dump(-1, ' ', false, Json::error_handler_t::replace)};
+}
+
+Request encode_authentication_start() {
+  return {"/v3/auth/enable", "{}"};
+}
+
+Request encode_user_creation(const std::string& user, const std::string& password) {
+  return {"/v3/auth/user/add", Json{{"name", user}, {"password", password}}.dump()};
+}
+
+Request encode_user_deletion(const std::string& user) {
+  return {"/v3/auth/user/delete", Json{{"name", user}}.dump()};
+}
+
+Request encode_password_change(const std::string& user, const std::string& password) {
+  return {"/v3/auth/user/changepw", Json{{"name", user}, {"password", password}}.dump()};
+}
+
+Request encode_role_creation(const std::string& role) {
+  return {"/v3/auth/role/add", Json{{"name", role}}.dump()};
+}
+
+Request encode_role_deletion(const std::string& role) {
+  return {"/v3/auth/role/delete", Json{{"role", role}}.dump()};
+}
+
+Request encode_role_assignment(const std::string& user, const std::string& role) {
+  return {"/v3/auth/user/grant", Json{{"user", user}, {"role", role}}.dump()};
+}
+
+Request encode_permission_grant(const std::string& role, const Permission& permission) {
+  Json body = {{"name", role}, {"perm", encode_key_range(permission.range)}};
+  body["perm"]["permType"] = permission.is_writable ? "READWRITE" : "READ";
+  return {"/v3/auth/role/grant", body.dump()};
+}
+
 Result<Response> decode_response(std::string_view body) {
   try {
     const Json document = Json::parse(body, [](int depth, Json::parse_event_t, const Json&) {
@@ -162,6 +212,16 @@ Result<Response> decode_response(std::string_view body) {
 
 bool is_leader_missing(const Error& error) {
   return error.message.ends_with("etcdserver: no leader");
+}
+
+bool is_token_refused(const Error& error) {
+  return error.message.ends_with("invalid auth token") ||
+         error.message.ends_with("user name is empty") ||
+         error.message.ends_with("revision of auth store is old");
+}
+
+bool is_authentication_disabled(const Error& error) {
+  return error.message.ends_with("authentication is not enabled");
 }
 
 }  // namespace walwitness::etcd

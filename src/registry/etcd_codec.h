@@ -33,6 +33,21 @@ Request encode_watch(const KeyRange& range, int64_t start_revision);
 Request encode_lease_grant(Duration time_to_live);
 Request encode_lease_renewal(int64_t lease_id);
 
+struct Permission {
+  KeyRange range;
+  bool is_writable = false;
+};
+
+Request encode_authentication(const std::string& user, const std::string& password);
+Request encode_authentication_start();
+Request encode_user_creation(const std::string& user, const std::string& password);
+Request encode_user_deletion(const std::string& user);
+Request encode_password_change(const std::string& user, const std::string& password);
+Request encode_role_creation(const std::string& role);
+Request encode_role_deletion(const std::string& role);
+Request encode_role_assignment(const std::string& user, const std::string& role);
+Request encode_permission_grant(const std::string& role, const Permission& permission);
+
 /// The fields of all responses. The gateway omits those that are zero or false.
 struct Response {
   int64_t revision = 0;
@@ -47,6 +62,7 @@ struct Response {
   int64_t lease_id = 0;
   int64_t lease_seconds = 0;
   bool is_canceled = false;
+  std::string token;
 };
 
 /// Decodes a response body, or one line of a watch. An error is kUnavailable or kTimeout if another
@@ -55,5 +71,8 @@ Result<Response> decode_response(std::string_view body);
 
 /// Returns true for the error with which a member refuses a request without executing it.
 bool is_leader_missing(const Error& error);
+/// Returns true if a request was not executed because it needs a new token.
+bool is_token_refused(const Error& error);
+bool is_authentication_disabled(const Error& error);
 
 }  // namespace walwitness::etcd

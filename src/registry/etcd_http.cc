@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <pthread.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace walwitness::etcd {
@@ -16,12 +18,23 @@ long count_milliseconds(Duration duration) {
   return std::chrono::ceil<std::chrono::milliseconds>(duration).count();
 }
 
+curl_slist* create_headers(const std::string& token) {
+  curl_slist* headers = nullptr;
+  // With hasleader, a member that has no leader refuses requests and ends watches.
+  for (const char* header :
+       {"Content-Type: application/json", "Expect:", "Grpc-Metadata-hasleader: true"}) {
+    headers = curl_slist_append(headers, header);
+  }
+  return token.empty() ? headers : curl_slist_append(headers, ("Authorization: " + token).c_str());
+}
+
 }  // namespace
 
 struct HttpClient::Transfer {
   ~Transfer() {
     curl_multi_remove_handle(client.multi_, handle);
     curl_easy_cleanup(handle);
+    curl_slist_free_all(headers);
   }
 
   static size_t handle_body(char* data, size_t, size_t size, void* argument) {
@@ -47,6 +60,7 @@ struct HttpClient::Transfer {
   HttpRequest request;
   bool is_streaming;
   CURL* handle = curl_easy_init();
+  curl_slist* headers = create_headers(request.token);
   HttpResponse response;
   char error_text[CURL_ERROR_SIZE] = "";
 };
@@ -57,11 +71,6 @@ HttpClient::HttpClient(EventLoop& loop, std::optional<TlsFiles> tls)
   multi_ = curl_multi_init();
   CHECK(multi_ != nullptr, "curl_multi_init failed");
   curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxIdleConnectionCount);
-  // With hasleader, a member that has no leader refuses requests and ends watches.
-  for (const char* header :
-       {"Content-Type: application/json", "Expect:", "Grpc-Metadata-hasleader: true"}) {
-    headers_ = curl_slist_append(headers_, header);
-  }
   thread_ = std::jthread([this](const std::stop_token& token) { run_transfers(token); });
 }
 
@@ -71,7 +80,6 @@ HttpClient::~HttpClient() {
   thread_.join();
   transfers_.clear();
   curl_multi_cleanup(multi_);
-  curl_slist_free_all(headers_);
   curl_global_cleanup();
 }
 
@@ -121,7 +129,7 @@ void HttpClient::add_transfer(RequestId request_id, HttpRequest request, bool is
   CHECK(handle != nullptr, "curl_easy_init failed");
   curl_easy_setopt(handle, CURLOPT_PRIVATE, transfer);
   curl_easy_setopt(handle, CURLOPT_URL, transfer->request.url.c_str());
-  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_);
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, transfer->headers);
   curl_easy_setopt(handle, CURLOPT_POSTFIELDS, transfer->request.body.c_str());
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, count_milliseconds(transfer->request.timeout));
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS,
@@ -214,6 +222,10 @@ Status validate_url(const std::string& url) {
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "etcd URL '{}' is not http://HOST:PORT or https://HOST:PORT", url);
+}
+
+bool are_all_https(const std::vector<std::string>& urls) {
+  return std::ranges::all_of(urls, [](const auto& url) { return url.starts_with("https://"); });
 }
 
 }  // namespace walwitness::etcd

@@ -19,6 +19,8 @@ struct HttpRequest {
   Duration timeout{};
   /// If false, the request is sent at most once.
   bool is_idempotent = true;
+  /// Value of the Authorization header, if not empty.
+  std::string token;
 };
 
 struct HttpResponse {
@@ -70,7 +72,6 @@ class HttpClient {
   std::vector<Task> commands_;
 
   CURLM* multi_ = nullptr;
-  curl_slist* headers_ = nullptr;
   std::map<RequestId, std::unique_ptr<Transfer>> transfers_;
   /// Connections from before a failure are not reused: they may be silently dead, or lead through a
   /// load balancer to the member that failed.
@@ -82,5 +83,6 @@ class HttpClient {
 
 /// Checks that `url` is http:// or https://, followed by a host and an optional port.
 Status validate_url(const std::string& url);
+bool are_all_https(const std::vector<std::string>& urls);
 
 }  // namespace walwitness::etcd

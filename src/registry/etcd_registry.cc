@@ -78,6 +78,9 @@ Result<std::unique_ptr<Registry>> create_etcd_registry(EventLoop& loop,
                                                        const EtcdOptions& options) {
   if (options.urls.empty()) return make_error(ErrorCode::kInvalidArgument, "no etcd URL was given");
   for (const std::string& url : options.urls) RETURN_IF_ERROR(etcd::validate_url(url));
+  if (options.tls && options.require_authentication && !etcd::are_all_https(options.urls)) {
+    return make_error(ErrorCode::kInvalidArgument, "with TLS, every etcd URL must be https://");
+  }
   if (options.request_timeout <= Duration::zero()) {
     return make_error(ErrorCode::kInvalidArgument, "request_timeout={}ns is not positive",
                       options.request_timeout.count());

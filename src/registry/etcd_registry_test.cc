@@ -19,7 +19,7 @@ class EtcdTest : public testing::Test {
                      std::optional<TlsFiles> client_files = std::nullopt) {
     cluster_.emplace(*loop_, member_count, member_files);
     for (const std::string& url : cluster_->get_urls()) {
-      registry_ = get_value(create_etcd_registry(*loop_, {{url}, client_files, 30s}));
+      registry_ = get_value(create_etcd_registry(*loop_, {{url}, client_files, 30s, false}));
       wait_until_readable(*registry_);
     }
   }

@@ -13,6 +13,8 @@ namespace walwitness {
 
 inline constexpr int kRegistryVersion = 1;
 
+/// Every key of the schema starts with this.
+inline const std::string kRootKeyPrefix = "/walwitness/";
 /// Followed by a stream name; the value is a StreamRecord. Written by controllers and operators.
 inline const std::string kStreamKeyPrefix = "/walwitness/streams/";
 /// Followed by a node name; the value is a NodeRecord. Written by that node.

@@ -26,7 +26,7 @@ from .model import (
 from .partitions import can_cut_direct_links
 from .ports import reserve_ports
 from .processes import Command, defer_interrupts, get_process_state, kill_nodes, spawn_process
-from .product import create_certificates
+from .product import create_certificates, grant_access
 from .tls import OPERATOR_IDENTITY, get_identity
 from .waiting import require_alive, wait_until_ready
 
@@ -128,6 +128,7 @@ def start_servers(lab: Lab) -> None:
     for member in members:
         wait_until_ready(lab, member, lambda: etcd.count_registered_nodes(lab, member))
     servers = [node for node in lab.nodes if node.kind != "etcd"]
+    grant_access(lab, servers)
     for node in servers:
         nodes.spawn_node(lab, node)
     for node in servers:
@@ -183,6 +184,7 @@ def add_replica(lab: Lab, stream: str, region: str) -> Node:
     lab.save_state()
     table.add_node(node)
     create_certificates(lab, [get_identity(node)])
+    grant_access(lab, [node])
     nodes.spawn_node(lab, node)
     nodes.wait_until_listening(lab, node)
     database = nodes.get_database(lab)

@@ -7,7 +7,13 @@ from typing import Any
 
 from .model import NODE_HOST, PROXY_HOST, Lab, LabError, Node
 from .processes import Command, get_process_state
-from .tls import create_operator_context, get_identity, get_tls_files
+from .tls import (
+    OPERATOR_IDENTITY,
+    create_operator_context,
+    derive_etcd_password,
+    get_identity,
+    get_tls_files,
+)
 from .waiting import wait_until_ready
 
 
@@ -15,9 +21,9 @@ def get_client_url(lab: Lab, member: Node) -> str:
     return f"{lab.url_scheme}://{member.client_address}"
 
 
-def get_peer_url(member: Node) -> str:
+def get_peer_url(lab: Lab, member: Node) -> str:
     """etcd bypasses the redirect library, so members advertise the proxy to each other."""
-    return f"http://{PROXY_HOST}:{member.peer_port}"
+    return f"{lab.url_scheme}://{PROXY_HOST}:{member.peer_port}"
 
 
 def get_client_urls(lab: Lab, region: str) -> str:
@@ -39,9 +45,9 @@ def build_etcd_command(lab: Lab, member: Node, is_joining: bool) -> Command:
         "data-dir": member.data_directory,
         "listen-client-urls": get_client_url(lab, member),
         "advertise-client-urls": get_client_url(lab, member),
-        "listen-peer-urls": f"http://{member.peer_address}",
-        "initial-advertise-peer-urls": get_peer_url(member),
-        "initial-cluster": ",".join(f"{peer.name}={get_peer_url(peer)}" for peer in members),
+        "listen-peer-urls": f"{lab.url_scheme}://{member.peer_address}",
+        "initial-advertise-peer-urls": get_peer_url(lab, member),
+        "initial-cluster": ",".join(f"{peer.name}={get_peer_url(lab, peer)}" for peer in members),
         "initial-cluster-token": lab.identifier,
         "initial-cluster-state": "existing" if is_joining else "new",
         "heartbeat-interval": heartbeat_ms,
@@ -51,14 +57,29 @@ def build_etcd_command(lab: Lab, member: Node, is_joining: bool) -> Command:
         "logger": "zap",
     }
     if files := get_tls_files(lab, get_identity(member)):
-        flags["trusted-ca-file"] = files["ca"]
-        flags["cert-file"] = files["certificate"]
-        flags["key-file"] = files["key"]
-        flags["client-cert-auth"] = "true"
+        for prefix in ("", "peer-"):
+            flags[f"{prefix}trusted-ca-file"] = files["ca"]
+            flags[f"{prefix}cert-file"] = files["certificate"]
+            flags[f"{prefix}key-file"] = files["key"]
+        flags["peer-client-cert-auth"] = "true"
+        flags["peer-cert-allowed-cn"] = get_identity(member)
+        flags["bcrypt-cost"] = 4
     return Command(["etcd", *(f"--{name}={value}" for name, value in flags.items())])
 
 
 def send_request(lab: Lab, member: Node, path: str, body: dict[str, Any]) -> Any:
+    """Sends a request as the operator."""
+    headers = {}
+    if lab.is_access_granted:
+        credentials = {"name": OPERATOR_IDENTITY, "password": derive_etcd_password(lab)}
+        response = post_json(lab, member, "auth/authenticate", credentials, {})
+        headers["Authorization"] = response["token"]
+    return post_json(lab, member, path, body, headers)
+
+
+def post_json(
+    lab: Lab, member: Node, path: str, body: dict[str, Any], headers: dict[str, str]
+) -> Any:
     connection = http.client.HTTPConnection(NODE_HOST, member.client_port, timeout=5)
     if lab.options.tls:
         context = create_operator_context(lab)
@@ -66,7 +87,7 @@ def send_request(lab: Lab, member: Node, path: str, body: dict[str, Any]) -> Any
             NODE_HOST, member.client_port, timeout=5, context=context
         )
     try:
-        connection.request("POST", f"/v3/{path}", json.dumps(body))
+        connection.request("POST", f"/v3/{path}", json.dumps(body), headers)
         response = connection.getresponse()
         text = response.read().decode()
     except http.client.HTTPException as error:
@@ -91,7 +112,7 @@ def replace_member(lab: Lab, member: Node) -> None:
     for peer in peers:
         if get_process_state(lab, peer.name) != "running":
             raise LabError(f"{member.name} has no data and can rejoin only while {peer.name} runs")
-    peer_urls = [get_peer_url(member)]
+    peer_urls = [get_peer_url(lab, member)]
 
     def update_membership() -> None:
         for entry in send_request(lab, peers[0], "cluster/member/list", {})["members"]:

@@ -80,6 +80,8 @@ class Lab:
     """Random. Names the directories that the lab creates outside `directory`."""
     options: Options
     gateway_port: int = 0
+    is_access_granted: bool = False
+    """True once etcd requires authentication."""
     free_ports: list[int] = field(default_factory=list)
     """Reserved for this lab, and not yet assigned to a node."""
     nodes: list[Node] = field(default_factory=list)

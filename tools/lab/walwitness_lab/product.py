@@ -57,6 +57,14 @@ def create_certificates(lab: Lab, identities: Sequence[str]) -> None:
         run_walwitness(["certificates", "create"], [*identities, *flags])
 
 
+def grant_access(lab: Lab, nodes: Sequence[Node]) -> None:
+    if lab.options.tls:
+        flags = [f"--directory={lab.certificate_directory}", *map(get_identity, nodes)]
+        run_operator_command(lab, "access", "grant", *flags)
+        lab.is_access_granted = True
+        lab.save_state()
+
+
 def run_operator_command(lab: Lab, *arguments: str) -> None:
     flags = [f"--tls-{name}={path}" for name, path in get_tls_files(lab).items()]
     run_walwitness(arguments, [f"--etcd={get_client_urls(lab, 'home')}", *flags])

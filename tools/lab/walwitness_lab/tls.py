@@ -1,6 +1,8 @@
 """Identities and certificate files of a lab that runs with --tls."""
 
+import hashlib
 import ssl
+import subprocess
 
 from .model import Lab, Node
 
@@ -8,6 +10,8 @@ OPERATOR_IDENTITY = "operator:lab"
 
 
 def get_identity(node: Node) -> str:
+    if node.kind == "etcd":
+        return "etcd:lab"  # etcd admits only one common name on its peer port.
     return f"database:{node.stream}:{node.name}" if node.stream else f"{node.kind}:{node.name}"
 
 
@@ -18,6 +22,13 @@ def get_tls_files(lab: Lab, identity: str = OPERATOR_IDENTITY) -> dict[str, str]
     stem = lab.certificate_directory / identity.replace(":", "+")
     authority = lab.certificate_directory / "ca.crt"
     return {"ca": str(authority), "certificate": f"{stem}.crt", "key": f"{stem}.key"}
+
+
+def derive_etcd_password(lab: Lab) -> str:
+    """Returns the operator's password, as docs/security.md defines it."""
+    command = ["openssl", "pkey", "-outform", "DER", "-in", get_tls_files(lab)["key"]]
+    key = subprocess.run(command, check=True, capture_output=True).stdout
+    return hashlib.sha256(key + b"walwitness etcd password, version 1").hexdigest()
 
 
 def create_operator_context(lab: Lab) -> ssl.SSLContext:
