@@ -23,6 +23,7 @@ CANCEL_WARNING = "canceling wait for synchronous replication due to user request
 SCHEMA = """
     SET LOCAL synchronous_commit = local;
     CREATE ROLE application LOGIN;
+    GRANT CREATE ON SCHEMA public TO application;
     CREATE TABLE payment (id int PRIMARY KEY);
     ALTER TABLE payment OWNER TO application;
     CREATE PROCEDURE insert_payments(row_count int) LANGUAGE plpgsql AS $$ BEGIN
@@ -238,6 +239,35 @@ def test_commit_waits_at_any_synchronous_commit_level(server, level):
 
 
 @with_module
+def test_failure_during_commit_restores_the_session(server):
+    server.start_receiver(WITNESS)
+    clients = [server.connect_client("-c synchronous_commit=off") for _ in range(2)]
+    for index, client in enumerate(clients):
+        client.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; {COUNT}")
+        client.execute("INSERT INTO payment VALUES (%s)", [index])
+    clients[0].execute("COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        clients[1].execute("COMMIT")
+
+    assert query_value(clients[1], "SHOW synchronous_commit") == "off"
+    sleep = server.start_waiting(clients[1], "SELECT pg_sleep(600)", "PgSleep")
+    clients[1].cancel()
+    assert isinstance(sleep.exception(TIMEOUT_SECONDS), errors.QueryCanceled)
+
+
+@with_module
+def test_parallel_query_and_maintenance_commands_work(server):
+    server.start_receiver(WITNESS)
+    client = server.connect_client("-c parallel_setup_cost=0 -c min_parallel_table_scan_size=0")
+    client.execute("INSERT INTO payment SELECT generate_series(1, 10000)")
+    client.execute("CREATE INDEX CONCURRENTLY ON payment (id)")
+    client.execute("VACUUM (FULL, ANALYZE) payment")
+    plan = client.execute(f"EXPLAIN ANALYZE {COUNT}").fetchall()
+    assert re.search(r"Workers Launched: [1-9]", str(plan))
+    assert query_value(client, COUNT) == 10000
+
+
+@with_module
 def test_remote_apply_is_refused(server):
     with pytest.raises(errors.FeatureNotSupported, match="remote_apply"):
         server.connect_client("-c synchronous_commit=remote_apply").execute(INSERT)
@@ -407,9 +437,11 @@ def test_attach_and_detach_need_no_restart(server):
     assert query_value(old_client, statement) is None
     client.execute(INSERT)
     server.disconnect_witness()
+    commit = server.start_waiting(server.connect_with_short_timeout(), "DELETE FROM payment")
 
     server.admin = server.connect("postgres")
-    server.alter_system("walwitness.enforce", "off")
+    server.admin.execute("ALTER SYSTEM SET walwitness.enforce = off")
     server.alter_system(NAMES, "")
 
-    assert server.connect_client().execute("DELETE FROM payment").rowcount == 1
+    assert isinstance(commit.exception(TIMEOUT_SECONDS), psycopg.OperationalError)
+    assert server.connect_client().execute(INSERT).rowcount == 1

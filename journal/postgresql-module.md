@@ -1,0 +1,77 @@
+# Keeping PostgreSQL from acknowledging a commit with one durable copy
+
+## Problem
+
+PostgreSQL commits locally, waits for the synchronous standby, and then makes the rows visible. The
+wait also ends on a cancel, on termination, and when `synchronous_standby_names` is cleared; a cancel
+and a cleared setting are reported as success. A restart forgets the wait altogether. The witness sees
+none of this, and drivers send a cancel on every query timeout, which is when the witness is slow or
+down. `tests/integration/test_postgres_module.py` reproduces each case on a server without the module.
+
+The server has a hook before the commit record (`XACT_EVENT_PRE_COMMIT`) and one after the rows are
+visible (`XACT_EVENT_COMMIT`), but none between the wait and visibility.
+
+## Options
+
+Only the chosen design was built. The others were rejected from the server's source and have no
+measurements.
+
+| Option | Verdict |
+|---|---|
+| `HOLD_CANCEL_INTERRUPTS` from the pre-commit hook | No effect: the wait reads `QueryCancelPending` itself, and already runs with interrupts held |
+| Block SIGINT and SIGTERM with `sigprocmask` | Two system calls per commit, and a blocked SIGTERM prevents fast shutdown |
+| Repeat the wait from `emit_log_hook` when the warning is logged | Precedes visibility, but depends on `log_min_messages`, and clearing the names logs nothing |
+| Only verify after the commit | Withholds the reply, but every cancel exposes the rows, so every reader would then have to wait |
+| Replace the check hook of `synchronous_standby_names` | The checkpointer releases the waiters, and it has the module only after a restart |
+| Refuse connections after a restart | Misses sessions that survive a promotion, and locks out monitoring |
+| Refuse `synchronous_commit = off` instead of raising it | Equally safe, but breaks applications that set it for speed |
+
+## Chosen design
+
+1. **Keep the server's wait intact.** The module wraps the two signal handlers once per process and
+   defers the signals with a flag. `si_pid` distinguishes the postmaster's SIGTERM, which passes. A
+   deferred cancel is delivered only to a later statement of the same client request: delivered at
+   once, it would report a committed transaction as canceled, and if it were always dropped, a
+   procedure that commits in a loop could hardly be stopped.
+2. **Verify after the wait.** The usual case is one read of `WalSndCtl->lsn`. Any synchronous standby
+   advances that position, so if a reload is pending, the module looks for a WAL sender with the
+   witness's name, a non-zero priority and a sufficient flush position. The priority excludes the
+   witness of an older term.
+3. **Hold statements while a visible commit is unconfirmed.** One shared LSN records such commits. It
+   starts as "the end of the log", so restart and promotion need no code of their own. The check runs
+   after the snapshot is taken, and again before a read-only commit, because `ON CONFLICT DO NOTHING`
+   acts on rows that are newer than its snapshot.
+
+Details that were not obvious:
+
+- The witness confirms only record ends, and an idle server's flush position can lie inside a record.
+  The module therefore writes an empty record and waits for its end.
+- A backend cannot safely reload its configuration inside a commit, so it cannot notice a detach. The
+  module's own waits have a timeout instead.
+- Shared memory cannot be requested after startup. The eight bytes come from the server's reserve,
+  which makes both preload settings use the same code.
+- `LSN_FORMAT_ARGS` does not compile as C++. The headers of conda-forge's 18.6 include `xlocale.h`,
+  which current glibc lacks; the build generates one.
+
+## Verification
+
+Thirteen mutations, each removing one safeguard, were run once on PostgreSQL 15, and each failed a
+test: no deferral, no SIGTERM handler, deferring shutdown too, keeping `synchronous_commit`, no
+verification of a commit or of a prepare, ignoring a pending reload, ignoring the sender's name, not
+raising the shared LSN, no hold at startup, ignoring the checkpointer's flag, no check before a
+read-only commit, and no handling of `COMMIT PREPARED`.
+
+## Cost
+
+The usual path adds no lock, allocation or system call. PostgreSQL 15 and `pg_receivewal --synchronous`
+ran on tmpfs, so that no disk hides the cost, on a 32-vCPU virtual machine with at most 0.1% steal
+time. Sessions with and without the module alternated on one server.
+
+| Workload | Module | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|---|
+| `pgbench -n -M prepared -T 3`, one client, one `INSERT`; commits/s | no | 2,207 | 2,429 | 2,653 | 2,389 |
+| | yes | 2,351 | 2,173 | 2,692 | 2,587 |
+| 200,000 times a one-row read and `COMMIT` in a `DO` block; µs each | no | 3.90 | 3.90 | 3.89 | 3.82 |
+| | yes | 4.91 | 3.55 | 2.66 | 3.96 |
+
+The difference is smaller than the variation between runs, so these runs do not resolve the cost.
