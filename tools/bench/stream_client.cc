@@ -52,6 +52,12 @@ void StreamClient::apply_view(const StreamView& view) {
   context_.recorder.record_term(view, loop_.get_time());
   if (primary_links_.empty() || primary_links_.front().endpoint != view.primary) {
     replace_primary(view.primary);
+  } else {
+    // The primary's machine may have restarted. Only a new segment makes it reset the connection.
+    for (Link& link : primary_links_) {
+      if (link.connection->get_pending_count() == 0) continue;
+      link.connection->send({{Command{"PING"}}}, [](const auto&) {});
+    }
   }
   std::erase_if(replica_links_, [&](const Link& link) {
     return std::ranges::count(view.replicas, link.endpoint) == 0;
