@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "postgres/wal_export.h"
 
 namespace walwitness {
 namespace {
@@ -47,6 +48,20 @@ Status write_log_file(FileSystem& file_system, const OfflineStream& stream, Lsn 
   return file->sync();
 }
 
+/// Returns the position of the first exported byte.
+Result<Lsn> write_log(FileSystem& file_system, const OfflineStream& stream, Lsn start_lsn,
+                      const std::string& directory) {
+  if (stream.get_metadata().configuration.database == DatabaseKind::kNative) {
+    RETURN_IF_ERROR(write_log_file(file_system, stream, start_lsn, directory));
+    return start_lsn;
+  }
+  ASSIGN_OR_RETURN(const postgres::ClusterMetadata metadata,
+                   postgres::decode_metadata(stream.get_metadata().adapter_metadata));
+  return postgres::write_wal_files(file_system, directory, metadata, start_lsn,
+                                   stream.get_end_lsn(),
+                                   std::bind_front(&OfflineStream::read, &stream));
+}
+
 Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn start_lsn,
                       const std::string& directory) {
   const Configuration& configuration = stream.get_metadata().configuration;
@@ -72,14 +87,14 @@ Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn 
 Status export_stream(FileSystem& file_system, OfflineJournal& journal,
                      const ExportRequest& request) {
   ASSIGN_OR_RETURN(const OfflineStream stream, find_stream(journal, request.stream));
-  const Lsn start_lsn = request.start_lsn.value_or(stream.get_start_lsn());
+  Lsn start_lsn = request.start_lsn.value_or(stream.get_start_lsn());
   if (start_lsn < stream.get_start_lsn() || start_lsn > stream.get_end_lsn()) {
     return make_error(ErrorCode::kLogNotRetained, "--start-lsn {} is outside the log [{}, {}]",
                       start_lsn, stream.get_start_lsn(), stream.get_end_lsn());
   }
   const std::string& directory = request.output_directory;
   RETURN_IF_ERROR(create_empty_directory(file_system, directory));
-  RETURN_IF_ERROR(write_log_file(file_system, stream, start_lsn, directory));
+  ASSIGN_OR_RETURN(start_lsn, write_log(file_system, stream, start_lsn, directory));
   RETURN_IF_ERROR(write_manifest(file_system, stream, start_lsn, directory));
   fmt::print("exported [{}, {}) of stream {}, {}, to {}\n", start_lsn, stream.get_end_lsn(),
              request.stream, format_size(stream.get_end_lsn() - start_lsn), directory);

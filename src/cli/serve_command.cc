@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "cli/commands.h"
 #include "cli/monitoring.h"
+#include "cli/serve_postgres.h"
 #include "metrics/sources.h"
 
 namespace walwitness {
@@ -16,6 +17,7 @@ namespace {
 struct ServeOptions {
   ServerOptions server;
   WitnessOptions witness{.runtime_directory = fmt::format("/dev/shm/walwitness-{}", getuid())};
+  postgres::AdapterOptions postgres;
   std::string metrics_address;
   size_t thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
 };
@@ -52,6 +54,8 @@ Status run_witness(ServeOptions options) {
   }
   RETURN_IF_ERROR(check_listen_address(options.server, options.witness.listen_address));
   ASSIGN_OR_RETURN(const std::unique_ptr<Runtime> runtime, Runtime::create(options.server));
+  ASSIGN_OR_RETURN(options.witness.adapters.emplace_back(),
+                   create_postgres_adapter(options.postgres, options.server, *runtime));
   ASSIGN_OR_RETURN(const WitnessLoops loops, add_loops(*runtime, options));
   ASSIGN_OR_RETURN(
       const std::unique_ptr<Witness> witness,
@@ -122,6 +126,7 @@ void add_serve_command(CLI::App& program) {
       ->check(CLI::Range(1, 1000000))
       ->capture_default_str();
   add_journal_options(command, witness.journal);
+  add_postgres_adapter_options(command, options->postgres);
   add_size_option(command, "--max-window", witness.stream.max_window_bytes,
                   "Log per stream that a primary may send ahead of the disk");
   add_size_option(command, "--window-budget", witness.stream.window_budget_bytes,

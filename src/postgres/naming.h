@@ -44,6 +44,8 @@ inline constexpr Setting kSslModeSetting{"sslmode", "prefer"};
 inline constexpr Setting kStandbyUserSetting{"standby_user", ""};
 /// The most WAL that kRetentionSlotName keeps on the primary.
 inline constexpr Setting kPrimaryRetentionSetting{"primary_retention", "8GiB"};
+/// Unless this is "off", a primary without the walwitness module is reported as unprotected.
+inline constexpr Setting kRequireModuleSetting{"require_module", "on"};
 
 std::string get_setting(const Configuration& configuration, const Setting& setting);
 std::string get_standby_user(const Configuration& configuration);

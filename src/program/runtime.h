@@ -30,6 +30,7 @@ void add_runtime_options(CLI::App& command, RuntimeOptions& options);
 /// Also adds --config, --name, --zone, --io-backend and --poll-duration.
 void add_server_options(CLI::App& command, ServerOptions& options);
 
+bool is_loopback_address(const std::string& address);
 /// Refuses to listen outside loopback without TLS, unless --insecure was given.
 Status check_listen_address(const RuntimeOptions& options, const std::string& address);
 

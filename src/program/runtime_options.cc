@@ -10,15 +10,6 @@
 namespace walwitness {
 namespace {
 
-bool is_loopback_address(const std::string& address) {
-  const std::string host = address.substr(0, address.rfind(':'));
-  in_addr parsed{};
-  if (inet_pton(AF_INET, host.c_str(), &parsed) == 1) {
-    return ntohl(parsed.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  }
-  return host == "localhost" || host == "[::1]";
-}
-
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
@@ -73,6 +64,15 @@ void add_server_options(CLI::App& command, ServerOptions& options) {
       {{"epoll", IoBackend::kEpoll}, {"io_uring", IoBackend::kIoUring}}, "Kernel I/O interface");
   add_duration_option(command, "--poll-duration", options.poll_duration,
                       "How long an event loop polls before it sleeps");
+}
+
+bool is_loopback_address(const std::string& address) {
+  const std::string host = address.substr(0, address.rfind(':'));
+  in_addr parsed{};
+  if (inet_pton(AF_INET, host.c_str(), &parsed) == 1) {
+    return ntohl(parsed.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  return host == "localhost" || host == "[::1]";
 }
 
 Status check_listen_address(const RuntimeOptions& options, const std::string& address) {

@@ -1,0 +1,138 @@
+#include "postgres/adapter.h"
+
+#include <list>
+
+#include "base/check.h"
+#include "postgres/node_source.h"
+#include "postgres/primary_link.h"
+#include "postgres/standby_session.h"
+
+namespace walwitness::postgres {
+namespace {
+
+class PostgresStreamAdapter final : public StreamAdapter {
+ public:
+  PostgresStreamAdapter(AdapterStream& stream, AdapterOptions options)
+      : stream_(stream), options_(std::move(options)), cluster_(stream) {}
+
+  /// The writer opens only after the primary's metadata is stored.
+  std::unique_ptr<RecordScanner> create_scanner(Lsn begin_lsn) override {
+    const Result<ClusterMetadata>& metadata = cluster_.get_metadata();
+    CHECK(metadata.has_value(), "scanner at begin_lsn={}: {}", begin_lsn, metadata.error());
+    return std::make_unique<WalScanner>(get_layout(*metadata), begin_lsn);
+  }
+
+  std::unique_ptr<LogSource> create_source(const Member& node,
+                                           const std::string& adapter_metadata) override {
+    return create_node_source(
+        stream_.get_loop(), node.name,
+        make_node_options(stream_.get_configuration(), node, options_.password_file,
+                          ConnectionPurpose::kReadLog),
+        adapter_metadata);
+  }
+
+  void accept_session(std::unique_ptr<IncomingSession> session) override {
+    sessions_.remove_if([](const StandbySession& entry) { return entry.is_closed(); });
+    if (sessions_.size() >= options_.max_stream_session_count) {
+      return session->send_refusal(
+          {ErrorCode::kLimitExceeded, fmt::format("stream {}: the limit is {} connections",
+                                                  cluster_.get_name(), sessions_.size())});
+    }
+    std::unique_ptr<Client> client(static_cast<Client*>(session.release()));
+    sessions_.emplace_back(cluster_, std::move(client)).handle_state_change();
+  }
+
+  void handle_state_change() override {
+    cluster_.reload_metadata();
+    const bool is_serving = stream_.get_role() == WitnessRole::kServing;
+    if (link_ && !(is_serving && link_->matches_configuration())) link_.reset();
+    if (is_serving && !link_)
+      link_ = std::make_unique<PrimaryLink>(cluster_, options_.password_file);
+    for (StandbySession& session : sessions_) session.handle_state_change();
+  }
+
+  void handle_tick(TimePoint now) override {
+    Feedback feedback = cluster_.collect_replica_feedback();
+    for (StandbySession& session : sessions_) {
+      session.handle_tick(now);
+      feedback = merge_feedback(feedback, session.get_feedback());
+    }
+    sessions_.remove_if([](const StandbySession& session) { return session.is_closed(); });
+    if (link_) link_->handle_tick(now, feedback);
+  }
+
+  Lsn get_retained_lsn(Lsn slot_lsn) const override { return cluster_.get_retained_lsn(slot_lsn); }
+  bool is_durable_log_committed() const override { return true; }
+
+  std::string get_unprotected_reason() const override {
+    if (options_.listen_address.empty()) return "standbys cannot connect: set --postgres-listen";
+    return link_ ? link_->get_unprotected_reason() : "the witness is sealed for a reconfiguration";
+  }
+
+ private:
+  AdapterStream& stream_;
+  const AdapterOptions options_;
+  ClusterView cluster_;
+  std::unique_ptr<PrimaryLink> link_;
+  std::list<StandbySession> sessions_;
+};
+
+class PostgresAdapter final : public Adapter {
+ public:
+  explicit PostgresAdapter(AdapterOptions options) : options_(std::move(options)) {}
+
+  DatabaseKind get_database_kind() const override { return DatabaseKind::kPostgres; }
+
+  Result<std::string> start_listening(AdapterHost& host) override {
+    if (options_.listen_address.empty()) return std::string();
+    EventLoop& loop = host.get_control_loop();
+    if (!options_.users_file.empty()) {
+      ASSIGN_OR_RETURN(users_, UserTable::load(loop, options_.users_file));
+    }
+    ASSIGN_OR_RETURN(listener_, loop.get_plain_network().listen(
+                                    options_.listen_address,
+                                    [this, &host](std::unique_ptr<Connection> connection) {
+                                      start_handshake(host, std::move(connection));
+                                    }));
+    return options_.advertise_address.empty() ? listener_->get_address()
+                                              : options_.advertise_address;
+  }
+
+  void stop_listening() override {
+    listener_.reset();
+    handshakes_.clear();
+    users_.reset();
+  }
+
+  std::unique_ptr<StreamAdapter> create_stream_adapter(AdapterStream& stream) const override {
+    return std::make_unique<PostgresStreamAdapter>(stream, options_);
+  }
+
+ private:
+  void start_handshake(AdapterHost& host, std::unique_ptr<Connection> connection) {
+    if (handshakes_.size() >= options_.max_handshake_count) handshakes_.pop_front();
+    const auto entry = handshakes_.emplace(handshakes_.end());
+    *entry = std::make_unique<ClientHandshake>(
+        host.get_control_loop(), std::move(connection),
+        AccessPolicy{users_.get(), options_.tls.get(), options_.require_tls},
+        [this, &host, entry](std::unique_ptr<Client> client) {
+          handshakes_.erase(entry);
+          if (!client) return;
+          const std::string stream = client->stream;
+          host.transfer_session(stream, DatabaseKind::kPostgres, std::move(client));
+        });
+  }
+
+  const AdapterOptions options_;
+  std::unique_ptr<UserTable> users_;
+  std::list<std::unique_ptr<ClientHandshake>> handshakes_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+std::shared_ptr<Adapter> create_adapter(AdapterOptions options) {
+  return std::make_shared<PostgresAdapter>(std::move(options));
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,75 @@
+#include "postgres/cluster_view.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "witness/slot_table.h"
+
+namespace walwitness::postgres {
+
+void ClusterView::reload_metadata() {
+  if (metadata_version_ > 0 && encoded_metadata_ == stream_.get_adapter_metadata()) return;
+  encoded_metadata_ = stream_.get_adapter_metadata();
+  ++metadata_version_;
+  if (encoded_metadata_.empty()) {
+    metadata_ = make_error(ErrorCode::kUnavailable,
+                           "stream {}: the witness has not reached the primary yet", get_name());
+  } else {
+    metadata_ = decode_metadata(encoded_metadata_);
+  }
+}
+
+TimelineId ClusterView::get_served_timeline() const {
+  return get_timeline_at(*metadata_, Lsn{stream_.get_commit_lsn() - Lsn{1}}).timeline;
+}
+
+Status ClusterView::check_serving() const {
+  const Configuration& configuration = stream_.get_configuration();
+  RETURN_IF_ERROR(
+      stream_.check_session(SessionKind::kReader, configuration.system_id, configuration.term));
+  RETURN_IF_ERROR(metadata_);
+  return {};
+}
+
+bool ClusterView::is_transient(const Error& error) const {
+  const WitnessRole role = stream_.get_role();
+  if (error.code == ErrorCode::kUnavailable) return true;
+  if (error.code == ErrorCode::kStaleTerm) return role != WitnessRole::kRetired;
+  return error.code == ErrorCode::kNotFound && role == WitnessRole::kSealed;
+}
+
+/// A standby always asks for a segment start. At a segment boundary, the previous segment is kept
+/// for the overlap check, unless that would need a backfill.
+Lsn ClusterView::get_retained_lsn(Lsn slot_lsn) const {
+  const History& history = stream_.get_configuration().history;
+  if (!metadata_ || history.empty()) return slot_lsn;
+  const uint64_t segment_bytes = metadata_->segment_bytes;
+  const Lsn overlap_lsn = get_segment_start(Lsn{slot_lsn - Lsn{1}}, segment_bytes);
+  return std::min(get_segment_start(slot_lsn, segment_bytes),
+                  std::max(overlap_lsn, history.back().start_lsn));
+}
+
+Lsn ClusterView::get_standby_floor_lsn() const {
+  Lsn floor_lsn = stream_.get_commit_lsn();
+  for (const Slot& slot : stream_.get_durable_slots()) {
+    if (slot.state != SlotState::kBroken) floor_lsn = std::min(floor_lsn, slot.flush_lsn);
+  }
+  return get_retained_lsn(floor_lsn);
+}
+
+void ClusterView::set_replica_feedback(const std::string& replica, Feedback feedback) {
+  replica_feedback_[replica] = feedback;
+}
+
+Feedback ClusterView::collect_replica_feedback() {
+  std::erase_if(replica_feedback_, [&](const auto& entry) {
+    const Slot* slot = find_slot(stream_.get_durable_slots(), entry.first);
+    return !slot || slot->state != SlotState::kActive;
+  });
+  Feedback merged;
+  for (const auto& [replica, feedback] : replica_feedback_)
+    merged = merge_feedback(merged, feedback);
+  return merged;
+}
+
+}  // namespace walwitness::postgres

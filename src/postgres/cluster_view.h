@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "postgres/cluster_metadata.h"
+#include "postgres/copy_messages.h"
+#include "witness/adapter.h"
+
+namespace walwitness::postgres {
+
+/// The state that a stream's connection to the primary and its standby sessions share.
+class ClusterView {
+ public:
+  explicit ClusterView(AdapterStream& stream) : stream_(stream) {}
+
+  AdapterStream& get_stream() const { return stream_; }
+  const std::string& get_name() const { return stream_.get_configuration().stream; }
+
+  /// Follows a change of the stream's adapter metadata.
+  void reload_metadata();
+  /// Holds an error until the stream has valid metadata.
+  const Result<ClusterMetadata>& get_metadata() const { return metadata_; }
+  /// Rises with each change of get_metadata.
+  uint64_t get_metadata_version() const { return metadata_version_; }
+
+  /// Returns the newest timeline that has a committed record. Standbys must not learn of a later
+  /// one: another node can still be promoted with the same ID, and a standby never fetches a
+  /// history file twice. Requires metadata.
+  TimelineId get_served_timeline() const;
+  /// Succeeds if standbys can be served now.
+  Status check_serving() const;
+  /// Returns true if `error`, from check_serving or open_reader, can end with a term change that
+  /// is in progress.
+  bool is_transient(const Error& error) const;
+
+  /// See StreamAdapter::get_retained_lsn.
+  Lsn get_retained_lsn(Lsn slot_lsn) const;
+  /// Returns the position from which the standbys that are not broken need log.
+  Lsn get_standby_floor_lsn() const;
+
+  /// A replica's feedback outlasts its sessions, as in a replication slot.
+  void set_replica_feedback(const std::string& replica, Feedback feedback);
+  /// Returns the merged feedback of the replicas whose slots are active, and forgets the others.
+  Feedback collect_replica_feedback();
+
+ private:
+  AdapterStream& stream_;
+  std::string encoded_metadata_;
+  Result<ClusterMetadata> metadata_ =
+      make_error(ErrorCode::kUnavailable, "the witness has not reached the primary yet");
+  uint64_t metadata_version_ = 0;
+  std::map<std::string, Feedback> replica_feedback_;
+};
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,155 @@
+#include "postgres/node_source.h"
+
+#include <deque>
+
+#include "base/check.h"
+#include "base/units.h"
+#include "postgres/node_identity.h"
+#include "postgres/wal_download.h"
+#include "replication/log_queue.h"
+
+namespace walwitness::postgres {
+namespace {
+
+constexpr Duration kProgressTimeout = std::chrono::seconds(5);
+
+class NodeSource final : public LogSource {
+ public:
+  NodeSource(EventLoop& loop, std::string name, PqOptions options, Result<ClusterMetadata> metadata)
+      : loop_(loop),
+        name_(std::move(name)),
+        options_(std::move(options)),
+        metadata_(std::move(metadata)),
+        start_timer_(loop.create_timer([this] { advance(); })),
+        progress_timer_(loop.create_timer([this] {
+          fail_reads({ErrorCode::kTimeout, fmt::format("the node sent no WAL for {}",
+                                                       format_duration(kProgressTimeout))});
+        })) {}
+
+  const std::string& get_name() const override { return name_; }
+
+  void read_log(const ReadLog& request, Callback<Bytes> on_done) override {
+    reads_.push_back({request.begin_lsn, request.end_lsn, std::move(on_done)});
+    if (!progress_timer_->is_started()) progress_timer_->start(kProgressTimeout);
+    start_timer_->start({});
+  }
+
+ private:
+  struct Read {
+    Lsn begin_lsn;
+    Lsn end_lsn;
+    Callback<Bytes> on_done;
+  };
+
+  void advance() {
+    const std::weak_ptr<void> token = lifetime_.get_token();
+    while (!reads_.empty()) {
+      const Result<bool> is_available = prepare_read(reads_.front());
+      if (!is_available) return fail_reads(is_available.error());
+      if (!*is_available) break;
+      const Read read = std::move(reads_.front());
+      reads_.pop_front();
+      read.on_done(take_received(read.end_lsn));
+      if (token.expired()) return;
+    }
+    if (reads_.empty()) progress_timer_->cancel();
+    if (download_) connection_->set_reading_paused(reads_.empty());
+  }
+
+  /// Takes the next step towards `read`. Returns true once its bytes have arrived.
+  Result<bool> prepare_read(const Read& read) {
+    if (!metadata_) {
+      return make_error(ErrorCode::kLogNotRetained, "the node's history cannot be verified: {}",
+                        metadata_.error().message);
+    }
+    if (download_ && received_.get_start_lsn() != read.begin_lsn) disconnect();
+    if (!connection_) connect();
+    if (!identity_) return false;
+    if (read.end_lsn > checked_lsn_) {
+      RETURN_IF_ERROR(check_node_log(*identity_, *metadata_, read.end_lsn));
+      checked_lsn_ = read.end_lsn;
+    }
+    if (!download_) start_download(read.begin_lsn);
+    return received_.get_end_lsn() >= read.end_lsn;
+  }
+
+  void connect() {
+    connection_ = std::make_unique<PqConnection>(loop_, options_);
+    query_node_identity(*connection_, metadata_->history_files, [this](Result<NodeIdentity> node) {
+      if (!node) return fail_reads(node.error());
+      identity_ = std::move(*node);
+      advance();
+    });
+  }
+
+  void start_download(Lsn begin_lsn) {
+    received_ = LogQueue(begin_lsn);
+    download_ = std::make_unique<WalDownload>(
+        *connection_, identity_->metadata, "", begin_lsn,
+        WalDownload::Handlers{.on_started = [] {},
+                              .on_wal = [this](WalData wal) { handle_wal(std::move(wal.data)); },
+                              .on_keepalive = [](const Keepalive&) {},
+                              .on_ended = [this](const Error& error) { fail_reads(error); }});
+  }
+
+  void handle_wal(Bytes data) {
+    // The status acknowledges nothing, but prevents wal_sender_timeout.
+    connection_->send_copy_data(encode_status({}));
+    received_.append(std::move(data));
+    progress_timer_->start(kProgressTimeout);
+    advance();
+  }
+
+  Bytes take_received(Lsn end_lsn) {
+    const Buffer buffer(end_lsn - received_.get_start_lsn());
+    for (size_t offset = 0; offset < buffer.size();) {
+      const Bytes slice = received_.get_slice(received_.get_start_lsn(), buffer.size() - offset);
+      offset += slice.view().copy(buffer.data() + offset, slice.size());
+      received_.release(received_.get_start_lsn() + slice.size());
+    }
+    return buffer.share(0, buffer.size());
+  }
+
+  void disconnect() {
+    download_.reset();
+    connection_.reset();
+    identity_.reset();
+    checked_lsn_ = {};
+    received_ = LogQueue();
+  }
+
+  void fail_reads(Error error) {
+    const std::weak_ptr<void> token = lifetime_.get_token();
+    disconnect();
+    progress_timer_->cancel();
+    for (const Read& read : std::exchange(reads_, {})) {
+      read.on_done(make_error(error));
+      if (token.expired()) return;
+    }
+  }
+
+  EventLoop& loop_;
+  const std::string name_;
+  const PqOptions options_;
+  const Result<ClusterMetadata> metadata_;
+  std::deque<Read> reads_;
+  std::unique_ptr<PqConnection> connection_;
+  std::optional<NodeIdentity> identity_;
+  /// The node's log is known to match up to here.
+  Lsn checked_lsn_;
+  std::unique_ptr<WalDownload> download_;
+  LogQueue received_;
+  std::unique_ptr<Timer> start_timer_;
+  std::unique_ptr<Timer> progress_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<LogSource> create_node_source(EventLoop& loop, std::string name, PqOptions options,
+                                              const std::string& adapter_metadata) {
+  return std::make_unique<NodeSource>(loop, std::move(name), std::move(options),
+                                      decode_metadata(adapter_metadata));
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,84 @@
+#include "postgres/primary_link.h"
+
+#include "base/logging.h"
+
+namespace walwitness::postgres {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// Just after an activation, the primary is still being promoted and its slot created.
+constexpr Duration kFastRetryPeriod = std::chrono::seconds(2);
+
+Duration get_retry_delay(const Error& error, Duration outage_duration) {
+  const bool is_temporary = error.code == ErrorCode::kUnavailable ||
+                            error.code == ErrorCode::kTimeout || error.code == ErrorCode::kNotFound;
+  if (!is_temporary) return milliseconds(1000);
+  return outage_duration < kFastRetryPeriod ? milliseconds(10) : milliseconds(200);
+}
+
+bool is_same_target(const PqOptions& left, const PqOptions& right) {
+  return left.address == right.address && left.parameters == right.parameters;
+}
+
+}  // namespace
+
+PrimaryLink::PrimaryLink(ClusterView& cluster, const std::string& password_file)
+    : cluster_(cluster),
+      password_file_(password_file),
+      receiver_options_(make_options(ConnectionPurpose::kAcknowledge)),
+      monitor_options_(make_options(ConnectionPurpose::kMonitor)),
+      retry_timer_(cluster.get_stream().get_loop().create_timer([this] { start_receiver(); })),
+      outage_time_(cluster.get_stream().get_loop().get_time()) {
+  start_receiver();
+}
+
+PqOptions PrimaryLink::make_options(ConnectionPurpose purpose) const {
+  const Configuration& configuration = cluster_.get_stream().get_configuration();
+  return make_node_options(configuration, configuration.primary, password_file_, purpose);
+}
+
+bool PrimaryLink::matches_configuration() const {
+  return is_same_target(receiver_options_, make_options(ConnectionPurpose::kAcknowledge)) &&
+         is_same_target(monitor_options_, make_options(ConnectionPurpose::kMonitor));
+}
+
+void PrimaryLink::start_receiver() {
+  receiver_ = std::make_unique<WalReceiver>(
+      cluster_, receiver_options_, [this](const Error& error) { handle_receiver_end(error); });
+}
+
+void PrimaryLink::handle_receiver_end(const Error& error) {
+  const TimePoint now = cluster_.get_stream().get_loop().get_time();
+  if (receiver_->is_acknowledging()) {
+    outage_time_ = now;
+    last_failure_.clear();
+  }
+  monitor_.reset();
+  receiver_.reset();
+  retry_timer_->start(get_retry_delay(error, now - outage_time_));
+  if (std::exchange(last_failure_, error.message) == error.message) return;
+  if (error.code == ErrorCode::kStaleTerm) return log_info("{}", error.message);
+  log_warning("stream {}: {}", cluster_.get_name(), get_unprotected_reason());
+}
+
+void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
+  if (receiver_) receiver_->handle_tick(feedback);
+  if (!receiver_ || !receiver_->is_acknowledging()) return;
+  if (!monitor_) {
+    monitor_ = std::make_unique<PrimaryMonitor>(cluster_, monitor_options_, [this] {
+      if (receiver_->is_throttled()) receiver_->record_liveness();
+    });
+  }
+  // A throttled receiver reads no keepalives, so the monitor's answers stand in for them.
+  monitor_->handle_tick(now, /*is_urgent=*/receiver_->is_throttled());
+}
+
+std::string PrimaryLink::get_unprotected_reason() const {
+  if (monitor_) return monitor_->get_problems();
+  if (receiver_ && receiver_->is_acknowledging()) return std::string(PrimaryMonitor::kNotChecked);
+  return fmt::format("the witness does not acknowledge primary {}: {}",
+                     cluster_.get_stream().get_configuration().primary.name, last_failure_);
+}
+
+}  // namespace walwitness::postgres

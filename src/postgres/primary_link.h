@@ -1,0 +1,37 @@
+#pragma once
+
+#include "postgres/primary_monitor.h"
+#include "postgres/wal_receiver.h"
+
+namespace walwitness::postgres {
+
+/// Keeps the witness connected to the primary of one term.
+class PrimaryLink {
+ public:
+  PrimaryLink(ClusterView& cluster, const std::string& password_file);
+
+  /// Returns true if the stream's configuration still leads to the same connections.
+  bool matches_configuration() const;
+  void handle_tick(TimePoint now, const Feedback& feedback);
+  /// See StreamAdapter::get_unprotected_reason.
+  std::string get_unprotected_reason() const;
+
+ private:
+  PqOptions make_options(ConnectionPurpose purpose) const;
+  void start_receiver();
+  void handle_receiver_end(const Error& error);
+
+  ClusterView& cluster_;
+  const std::string& password_file_;
+  const PqOptions receiver_options_;
+  const PqOptions monitor_options_;
+  std::unique_ptr<WalReceiver> receiver_;
+  /// Exists only while receiver_ acknowledges.
+  std::unique_ptr<PrimaryMonitor> monitor_;
+  std::unique_ptr<Timer> retry_timer_;
+  /// When the link was created, or last stopped acknowledging.
+  TimePoint outage_time_;
+  std::string last_failure_ = "connecting";
+};
+
+}  // namespace walwitness::postgres

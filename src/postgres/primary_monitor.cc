@@ -1,0 +1,94 @@
+#include "postgres/primary_monitor.h"
+
+#include <fmt/ranges.h>
+
+#include "base/logging.h"
+#include "base/units.h"
+#include "postgres/naming.h"
+#include "postgres/primary_settings.h"
+
+namespace walwitness::postgres {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::seconds(1);
+constexpr Duration kCheckTimeout = std::chrono::seconds(10);
+
+uint64_t get_retention_limit(const Configuration& configuration) {
+  return parse_size(get_setting(configuration, kPrimaryRetentionSetting))
+      .value_or(*parse_size(kPrimaryRetentionSetting.default_value));
+}
+
+}  // namespace
+
+PrimaryMonitor::PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_answered)
+    : cluster_(cluster), options_(std::move(options)), on_answered_(std::move(on_answered)) {
+  start_check();
+}
+
+void PrimaryMonitor::handle_tick(TimePoint now, bool is_urgent) {
+  if (!connection_ || connection_->is_idle()) {
+    if (now - check_time_ >= kCheckInterval || (is_urgent && connection_)) start_check();
+  } else if (now - check_time_ >= kCheckTimeout) {
+    finish_check(
+        make_error(ErrorCode::kTimeout, "no answer within {}", format_duration(kCheckTimeout)));
+  }
+}
+
+void PrimaryMonitor::start_check() {
+  AdapterStream& stream = cluster_.get_stream();
+  check_time_ = stream.get_loop().get_time();
+  if (!connection_) connection_ = std::make_unique<PqConnection>(stream.get_loop(), options_);
+  connection_->execute(build_retention_commands(), [this](const Result<PqResult>& result) {
+    retention_error_ = result ? std::nullopt : std::optional(result.error());
+  });
+  connection_->execute(get_settings_query(), {get_witness_name(stream.get_configuration().term)},
+                       [this](const Result<PqResult>& result) { finish_check(result); });
+}
+
+/// The slot is created only beside this term's acknowledging slot, so that a witness does not undo
+/// the cleanup of a node that was detached or demoted.
+std::string PrimaryMonitor::build_retention_commands() const {
+  const AdapterStream& stream = cluster_.get_stream();
+  const Lsn limit_lsn{stream.get_commit_lsn() -
+                      Lsn{get_retention_limit(stream.get_configuration())}};
+  return fmt::format(
+      R"(SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+           WHERE slot_name = '{0}' AND (restart_lsn IS NULL OR wal_status = 'lost');
+         SELECT pg_create_physical_replication_slot('{0}', true) FROM pg_replication_slots
+           WHERE slot_name = '{1}'
+             AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{0}');
+         SELECT pg_replication_slot_advance(slot_name, '{2}') FROM pg_replication_slots
+           WHERE slot_name = '{0}' AND restart_lsn < '{2}')",
+      kRetentionSlotName, get_witness_name(stream.get_configuration().term),
+      format_lsn(std::max(cluster_.get_standby_floor_lsn(), limit_lsn)));
+}
+
+void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
+  const Result<PrimarySettings> settings =
+      result ? parse_settings(*result) : make_error(result.error());
+  if (!settings) {
+    set_problems(fmt::format("cannot check the primary's settings: {}", settings.error().message));
+    return connection_.reset();
+  }
+  const Configuration& configuration = cluster_.get_stream().get_configuration();
+  std::vector<std::string> problems =
+      list_setting_problems(*settings, get_witness_name(configuration.term),
+                            get_setting(configuration, kRequireModuleSetting) != "off");
+  if (retention_error_) {
+    problems.push_back(fmt::format("slot {} does not keep WAL for the standbys: {}",
+                                   kRetentionSlotName, retention_error_->message));
+  }
+  set_problems(problems.empty() ? ""
+                                : fmt::format("on the primary, {}", fmt::join(problems, "; ")));
+  on_answered_();
+}
+
+void PrimaryMonitor::set_problems(std::string problems) {
+  if (problems == problems_) return;
+  problems_ = std::move(problems);
+  if (problems_.empty())
+    return log_info("stream {}: the primary's settings are valid", cluster_.get_name());
+  log_warning("stream {} is unprotected: {}", cluster_.get_name(), problems_);
+}
+
+}  // namespace walwitness::postgres

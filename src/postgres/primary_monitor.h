@@ -1,0 +1,40 @@
+#pragma once
+
+#include "postgres/cluster_view.h"
+#include "postgres/pq_connection.h"
+
+namespace walwitness::postgres {
+
+/// Periodically checks the primary's settings and advances its retention slot, over an SQL
+/// connection, because a replication connection runs no commands while it streams.
+///
+/// The acknowledging slot releases WAL as soon as the witness has it. The retention slot keeps what
+/// the standbys still lack, so that they survive the loss of the witness.
+class PrimaryMonitor {
+ public:
+  static constexpr std::string_view kNotChecked = "the primary's settings are not checked yet";
+
+  /// `on_answered` runs after each answer from the primary.
+  PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_answered);
+
+  /// If `is_urgent`, a check starts without waiting for the interval.
+  void handle_tick(TimePoint now, bool is_urgent);
+  /// Returns an empty string if the last check found no problem.
+  const std::string& get_problems() const { return problems_; }
+
+ private:
+  void start_check();
+  std::string build_retention_commands() const;
+  void finish_check(const Result<PqResult>& result);
+  void set_problems(std::string problems);
+
+  ClusterView& cluster_;
+  const PqOptions options_;
+  Task on_answered_;
+  std::unique_ptr<PqConnection> connection_;
+  TimePoint check_time_;
+  std::optional<Error> retention_error_;
+  std::string problems_{kNotChecked};
+};
+
+}  // namespace walwitness::postgres

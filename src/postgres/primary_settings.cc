@@ -1,0 +1,97 @@
+#include "postgres/primary_settings.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+#include "postgres/cluster_metadata.h"
+
+namespace walwitness::postgres {
+namespace {
+
+/// Earlier minor versions can skip the synchronous wait just after a server start.
+constexpr auto kMinVersionNumbers = std::to_array<uint64_t>({150013, 160009, 170005});
+constexpr uint64_t kMinorVersionRange = 10000;
+
+bool lists_only_witness(std::string names, const std::string& witness_name) {
+  std::erase_if(names, [](char character) { return character == ' ' || character == '"'; });
+  std::ranges::transform(names, names.begin(),
+                         [](unsigned char code) { return std::tolower(code); });
+  const std::string list = fmt::format("1({})", witness_name);
+  return names == witness_name || names == list || names == "first" + list || names == "any" + list;
+}
+
+}  // namespace
+
+std::string get_settings_query() {
+  return R"(
+    SELECT current_setting('server_version_num'), current_setting('synchronous_standby_names'),
+      current_setting('synchronous_commit'), current_setting('fsync'),
+      current_setting('full_page_writes'),
+      CASE WHEN current_setting('walwitness.version', true) <> ''
+        THEN current_setting('walwitness.enforce', true) END,
+      (SELECT count(*) FROM pg_stat_replication WHERE lower(application_name) = $1),
+      (SELECT count(*) FROM pg_db_role_setting, unnest(setconfig) AS entry
+        WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)'))";
+}
+
+Result<PrimarySettings> parse_settings(const PqResult& result) {
+  PrimarySettings settings{.synchronous_standby_names = result.get_text(0, 1),
+                           .synchronous_commit = result.get_text(0, 2),
+                           .fsync = result.get_text(0, 3),
+                           .full_page_writes = result.get_text(0, 4),
+                           .module_enforce = result.get_text(0, 5)};
+  ASSIGN_OR_RETURN(settings.server_version_number,
+                   parse_unsigned("server_version_num", result.get_text(0, 0)));
+  ASSIGN_OR_RETURN(settings.witness_connection_count,
+                   parse_unsigned("count", result.get_text(0, 6)));
+  ASSIGN_OR_RETURN(settings.commit_override_count, parse_unsigned("count", result.get_text(0, 7)));
+  return settings;
+}
+
+std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
+                                               const std::string& witness_name,
+                                               bool require_module) {
+  std::vector<std::string> problems;
+  if (!lists_only_witness(settings.synchronous_standby_names, witness_name)) {
+    problems.push_back(fmt::format("synchronous_standby_names is '{}'; set it to '{}'",
+                                   settings.synchronous_standby_names, witness_name));
+  }
+  if (settings.witness_connection_count > 1) {
+    problems.push_back(fmt::format(
+        "another replication client has application_name={} and can release commits; disconnect it",
+        witness_name));
+  }
+  if (settings.synchronous_commit != "on" && settings.synchronous_commit != "remote_write") {
+    problems.push_back(
+        fmt::format("synchronous_commit is '{}'; set it to 'on'", settings.synchronous_commit));
+  }
+  if (settings.commit_override_count > 0) {
+    problems.push_back(fmt::format(
+        "{} entries of pg_db_role_setting override synchronous_commit; reset them with ALTER ROLE "
+        "or ALTER DATABASE",
+        settings.commit_override_count));
+  }
+  if (settings.fsync != "on") problems.emplace_back("fsync is 'off'; set it to 'on'");
+  if (settings.full_page_writes != "on") {
+    problems.emplace_back("full_page_writes is 'off'; set it to 'on'");
+  }
+  for (const uint64_t min_number : kMinVersionNumbers) {
+    const uint64_t number = settings.server_version_number;
+    if (number / kMinorVersionRange == min_number / kMinorVersionRange && number < min_number) {
+      problems.push_back(
+          fmt::format("server_version_num={} can skip the synchronous wait after a start; update "
+                      "to {} or later",
+                      number, min_number));
+    }
+  }
+  if (require_module && settings.module_enforce != "on") {
+    problems.push_back(fmt::format("a canceled commit succeeds with one durable copy; {}",
+                                   settings.module_enforce.empty()
+                                       ? "add walwitness to shared_preload_libraries"
+                                       : "set walwitness.enforce to 'on'"));
+  }
+  return problems;
+}
+
+}  // namespace walwitness::postgres

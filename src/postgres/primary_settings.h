@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "postgres/pq_connection.h"
+
+namespace walwitness::postgres {
+
+/// The state of a primary on which the promises depend.
+struct PrimarySettings {
+  uint64_t server_version_number = 0;
+  std::string synchronous_standby_names;
+  std::string synchronous_commit;
+  std::string fsync;
+  std::string full_page_writes;
+  /// walwitness.enforce. Empty if the walwitness module is not loaded.
+  std::string module_enforce;
+  /// Replication connections whose application_name is the witness's.
+  uint64_t witness_connection_count = 0;
+  /// Roles and databases whose default for synchronous_commit does not wait for a flush.
+  uint64_t commit_override_count = 0;
+};
+
+/// Needs no privileges. Its parameter is the witness's application_name.
+std::string get_settings_query();
+Result<PrimarySettings> parse_settings(const PqResult& result);
+
+/// Returns each way in which `settings` void a promise, with its remedy.
+std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
+                                               const std::string& witness_name,
+                                               bool require_module);
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <set>
+
+#include "postgres/client_handshake.h"
+#include "postgres/replication_command.h"
+#include "postgres/wal_sender.h"
+
+namespace walwitness::postgres {
+
+/// Answers the replication commands of one standby or pg_receivewal, on its stream's shard.
+class StandbySession {
+ public:
+  /// A client that sends nothing for this long is disconnected.
+  static constexpr Duration kSilenceTimeout = std::chrono::seconds(30);
+
+  StandbySession(ClusterView& cluster, std::unique_ptr<Client> client);
+
+  /// Called when the session is new, and whenever the stream's role or configuration changes.
+  void handle_state_change();
+  void handle_tick(TimePoint now);
+
+  /// A closed session waits only for its destruction.
+  bool is_closed() const { return state_ == State::kClosed; }
+  /// Returns the feedback of a client that is not a configured replica.
+  Feedback get_feedback() const { return is_closed() ? Feedback() : feedback_; }
+
+ private:
+  enum class State : uint8_t {
+    kWaitingForStream,
+    kReady,
+    kStreaming,
+    /// CopyDone was sent, and the client's is outstanding.
+    kEndingTimeline,
+    kClosed,
+  };
+  using CommandResult = tl::expected<void, SqlError>;
+
+  void send_greeting();
+  void process_input();
+  Status handle_message(const ClientMessage& message);
+  Status handle_copy_data(std::string_view body);
+
+  void run_query(std::string_view text);
+  CommandResult run_command(const ReplicationCommand& command, const ClusterMetadata& metadata);
+  CommandResult show_setting(const std::string& name, const ClusterMetadata& metadata);
+  CommandResult send_history_file(TimelineId timeline, const ClusterMetadata& metadata);
+  CommandResult create_slot(const ReplicationCommand& command);
+  void read_slot(const std::string& name, const ClusterMetadata& metadata);
+  CommandResult drop_slot(const std::string& name);
+  CommandResult start_replication(const ReplicationCommand& command,
+                                  const ClusterMetadata& metadata);
+  const Member* find_replica(const std::string& slot_name) const;
+
+  void finish_replication(const std::optional<TimelineRange>& ended_timeline);
+  void fail_replication(const SqlError& error);
+  void send_result(std::string_view tag, const std::vector<Column>& columns);
+  void send_keepalive(bool is_reply_requested);
+  void send(std::string_view messages) { client_->connection->send_copy(messages); }
+  void close(const Error& error);
+
+  ClusterView& cluster_;
+  AdapterStream& stream_;
+  std::unique_ptr<Client> client_;
+  State state_ = State::kWaitingForStream;
+  bool is_reading_paused_ = false;
+  TimePoint receive_time_;
+  TimePoint keepalive_time_;
+  /// Temporary slots exist only as names, and retain no log.
+  std::set<std::string> temporary_slots_;
+  /// The replica that the last START_REPLICATION identified, if any.
+  std::string replica_;
+  std::unique_ptr<WalSender> sender_;
+  std::optional<TimelineRange> ended_timeline_;
+  Feedback feedback_;
+};
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,61 @@
+#include "postgres/wal_download.h"
+
+namespace walwitness::postgres {
+
+WalDownload::WalDownload(PqConnection& connection, ClusterMetadata metadata, std::string slot_name,
+                         Lsn begin_lsn, Handlers handlers)
+    : connection_(connection),
+      metadata_(std::move(metadata)),
+      slot_name_(std::move(slot_name)),
+      next_lsn_(begin_lsn),
+      handlers_(std::make_shared<Handlers>(std::move(handlers))) {
+  start_timeline();
+}
+
+/// A timeline's first segment file begins with a copy of its parent's WAL.
+TimelineId WalDownload::select_timeline() const {
+  return get_timeline_at(metadata_, Lsn{next_lsn_.value | (metadata_.segment_bytes - 1)}).timeline;
+}
+
+void WalDownload::start_timeline() {
+  timeline_ = select_timeline();
+  connection_.start_copy(
+      fmt::format("START_REPLICATION {}{} TIMELINE {}",
+                  slot_name_.empty() ? "" : fmt::format("SLOT {} ", slot_name_),
+                  format_lsn(next_lsn_), timeline_),
+      {.on_started = lifetime_.guard([handlers = handlers_] { handlers->on_started(); }),
+       .on_data = lifetime_.guard([this](const Bytes& body) { handle_message(body); }),
+       .on_done = lifetime_.guard(
+           [this](const Result<PqResult>& result) { handle_command_end(result); })});
+}
+
+void WalDownload::handle_message(const Bytes& body) {
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  Result<SenderMessage> message = parse_sender_message(body);
+  if (!message) return end_download(message.error());
+  auto* wal = std::get_if<WalData>(&*message);
+  if (!wal) return handlers->on_keepalive(std::get<Keepalive>(*message));
+  if (wal->begin_lsn != next_lsn_) {
+    return end_download(
+        {ErrorCode::kLogGap, fmt::format("the node sent WAL at {}; expected {}",
+                                         format_lsn(wal->begin_lsn), format_lsn(next_lsn_))});
+  }
+  next_lsn_ += wal->data.size();
+  handlers->on_wal(std::move(*wal));
+}
+
+void WalDownload::handle_command_end(const Result<PqResult>& result) {
+  if (!result) return end_download(result.error());
+  if (select_timeline() > timeline_) return start_timeline();
+  end_download(
+      {ErrorCode::kUnavailable, fmt::format("the node ended the stream of timeline {} at {}",
+                                            timeline_, format_lsn(next_lsn_))});
+}
+
+void WalDownload::end_download(Error error) {
+  lifetime_.reset();
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  handlers->on_ended(std::move(error));
+}
+
+}  // namespace walwitness::postgres

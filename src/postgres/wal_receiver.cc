@@ -1,0 +1,202 @@
+#include "postgres/wal_receiver.h"
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "base/units.h"
+#include "postgres/naming.h"
+
+namespace walwitness::postgres {
+namespace {
+
+/// A walsender releases commits only when a status arrives, and ignores one that arrives just
+/// before it has caught up. Some versions also miss a wakeup until their next event.
+constexpr Duration kRepeatDelay = std::chrono::milliseconds(3);
+constexpr uint64_t kMinMajorVersion = 15;
+constexpr uint64_t kMaxMajorVersion = 18;
+
+Status check_version(std::string_view version) {
+  const uint64_t major_version =
+      parse_unsigned("", version.substr(0, version.find_first_not_of("0123456789"))).value_or(0);
+  if (major_version >= kMinMajorVersion && major_version <= kMaxMajorVersion) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "the node has server_version={}; PostgreSQL {} to {} are supported", version,
+                    kMinMajorVersion, kMaxMajorVersion);
+}
+
+/// Files of timelines that no standby has seen can belong to a primary that was replaced since.
+std::map<TimelineId, std::string> get_served_files(const ClusterView& cluster) {
+  if (!cluster.get_metadata()) return {};
+  const auto& files = cluster.get_metadata()->history_files;
+  return {files.begin(), files.upper_bound(cluster.get_served_timeline())};
+}
+
+}  // namespace
+
+WalReceiver::WalReceiver(ClusterView& cluster, PqOptions options,
+                         std::function<void(Error)> on_ended)
+    : cluster_(cluster),
+      stream_(cluster.get_stream()),
+      on_ended_(std::move(on_ended)),
+      connection_(stream_.get_loop(), std::move(options)),
+      repeat_timer_(stream_.get_loop().create_timer([this] { repeat_status(); })) {
+  query_node_identity(connection_, get_served_files(cluster),
+                      [this](Result<NodeIdentity> node) { handle_identity(std::move(node)); });
+}
+
+Status WalReceiver::check_identity(const NodeIdentity& identity) const {
+  const Configuration& configuration = stream_.get_configuration();
+  if (identity.metadata.system_id != configuration.system_id) {
+    return make_error(ErrorCode::kWrongSystemId, "the node has system_id={}; expected {}",
+                      identity.metadata.system_id, configuration.system_id);
+  }
+  if (connection_.get_server_parameter("in_hot_standby") == "on") {
+    return make_error(ErrorCode::kUnavailable, "the node is in recovery");
+  }
+  RETURN_IF_ERROR(check_version(identity.metadata.server_version));
+  if (stream_.get_adapter_metadata().empty()) {
+    return check_node_log(identity, identity.metadata, stream_.get_flush_lsn());
+  }
+  RETURN_IF_ERROR(cluster_.get_metadata());
+  return check_node_log(identity, *cluster_.get_metadata(), stream_.get_flush_lsn());
+}
+
+void WalReceiver::handle_identity(Result<NodeIdentity> identity) {
+  if (!identity) return end_session(identity.error());
+  if (const Status status = check_identity(*identity); !status) return end_session(status.error());
+  metadata_ = std::move(identity->metadata);
+  silent_tick_count_ = 0;
+  overlap_ = std::make_unique<OverlapCheck>(stream_, metadata_.segment_bytes,
+                                            [this] { start_download(); });
+}
+
+void WalReceiver::start_download() {
+  silent_tick_count_ = 0;
+  download_ = std::make_unique<WalDownload>(
+      connection_, metadata_, get_witness_name(stream_.get_configuration().term),
+      overlap_->get_begin_lsn(),
+      WalDownload::Handlers{
+          .on_started = [this] { send_status(/*is_reply_requested=*/true); },
+          .on_wal = [this](WalData wal) { handle_wal(std::move(wal.data)); },
+          .on_keepalive =
+              [this](const Keepalive& keepalive) {
+                if (keepalive.is_reply_requested) send_status(false);
+                handle_wal({});
+              },
+          .on_ended = [this](const Error& error) { handle_download_end(error); }});
+}
+
+void WalReceiver::handle_download_end(const Error& error) {
+  const bool is_previous_segment_removed =
+      connection_.get_sqlstate() == "58P01" && !overlap_->is_complete() &&
+      overlap_->get_end_lsn().value % metadata_.segment_bytes == 0;
+  if (!is_previous_segment_removed) return end_session(error);
+  overlap_->skip_range();
+  start_download();
+}
+
+void WalReceiver::handle_wal(Bytes data) {
+  silent_tick_count_ = 0;
+  if (writer_) return append_wal(std::move(data));
+  if (const Status status = overlap_->consume_received(data); !status) {
+    return end_session(status.error());
+  }
+  if (overlap_->is_complete()) save_metadata(std::move(data));
+}
+
+void WalReceiver::save_metadata(Bytes first_data) {
+  // An equal value can still be on its way to the disk, so it is saved as well.
+  connection_.set_reading_paused(true);
+  stream_.put_adapter_metadata(encode_metadata(metadata_),
+                               lifetime_.guard([this, first_data](const Status& status) {
+                                 if (!status) return end_session(status.error());
+                                 open_writer(first_data);
+                               }));
+  cluster_.reload_metadata();
+}
+
+void WalReceiver::open_writer(Bytes first_data) {
+  Result<std::unique_ptr<StreamWriter>> writer = stream_.open_writer(
+      {.on_progress = [this](const WriterProgress& progress) { handle_progress(progress); },
+       .on_closed = [this](Error error) { end_session(std::move(error)); }});
+  if (!writer) return end_session(writer.error());
+  if ((*writer)->get_write_lsn() != overlap_->get_end_lsn()) {
+    writer->reset();
+    return end_session({ErrorCode::kUnavailable, "the stored log changed during the handshake"});
+  }
+  writer_ = std::move(*writer);
+  const Configuration& configuration = stream_.get_configuration();
+  log_info("stream {}: receiving from primary {} at {} on timeline {} with term={}",
+           configuration.stream, configuration.primary.name, format_lsn(writer_->get_write_lsn()),
+           metadata_.timeline, configuration.term);
+  connection_.set_reading_paused(false);
+  handle_progress(writer_->get_progress());
+  append_wal(std::move(first_data));
+}
+
+void WalReceiver::append_wal(Bytes data) {
+  if (Status status = writer_->append(writer_->get_write_lsn(), std::move(data)); !status) {
+    return end_session(std::move(status.error()));
+  }
+  update_throttle();
+}
+
+void WalReceiver::record_liveness() {
+  silent_tick_count_ = 0;
+  CHECK(writer_->append(writer_->get_write_lsn(), {}).has_value(), "an empty append failed");
+}
+
+void WalReceiver::handle_progress(const WriterProgress& progress) {
+  if (std::exchange(progress_, progress).flush_lsn != progress.flush_lsn) {
+    send_status(/*is_reply_requested=*/false);
+    has_recent_report_ = repeat_timer_->is_started();
+    if (!has_recent_report_) repeat_timer_->start(kRepeatDelay);
+  }
+  update_throttle();
+}
+
+void WalReceiver::update_throttle() {
+  is_throttled_ = writer_->get_write_lsn() >= progress_.limit_lsn;
+  connection_.set_reading_paused(is_throttled_);
+}
+
+/// remote_write waits for the write position, so that is never above the durable one. Nothing is
+/// ever applied. Before the writer opens, all positions are 0, which PostgreSQL ignores.
+void WalReceiver::send_status(bool is_reply_requested) {
+  connection_.send_copy_data(
+      encode_status({progress_.flush_lsn, progress_.flush_lsn, Lsn{}, is_reply_requested}));
+}
+
+void WalReceiver::repeat_status() {
+  if (std::exchange(has_recent_report_, false)) return repeat_timer_->start(kRepeatDelay);
+  send_status(/*is_reply_requested=*/false);
+}
+
+void WalReceiver::handle_tick(const Feedback& feedback) {
+  if (++silent_tick_count_ > kSessionTimeout / kKeepaliveInterval) {
+    return end_session({ErrorCode::kTimeout, fmt::format("the node was silent for {}",
+                                                         format_duration(kSessionTimeout))});
+  }
+  if (!writer_) return;
+  send_status(/*is_reply_requested=*/!is_throttled_);
+  if (relayed_feedback_ != feedback) relay_feedback(feedback);
+}
+
+/// The primary's slot ignores a lower transaction ID unless it was cleared first.
+void WalReceiver::relay_feedback(const Feedback& feedback) {
+  const auto is_lower = [](uint64_t next, uint64_t previous) {
+    return next != 0 && next < previous;
+  };
+  const Feedback previous = relayed_feedback_.value_or(Feedback{UINT64_MAX, UINT64_MAX});
+  if (is_lower(feedback.xmin, previous.xmin) ||
+      is_lower(feedback.catalog_xmin, previous.catalog_xmin)) {
+    connection_.send_copy_data(encode_feedback({}));
+  }
+  connection_.send_copy_data(encode_feedback(feedback));
+  relayed_feedback_ = feedback;
+}
+
+void WalReceiver::end_session(Error error) {
+  std::exchange(on_ended_, {})(std::move(error));
+}
+
+}  // namespace walwitness::postgres

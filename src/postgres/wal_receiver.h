@@ -1,0 +1,66 @@
+#pragma once
+
+#include "postgres/cluster_view.h"
+#include "postgres/node_identity.h"
+#include "postgres/overlap_check.h"
+#include "postgres/wal_download.h"
+
+namespace walwitness::postgres {
+
+/// One connection to the primary, as its synchronous standby. In order:
+///  1. The node is a primary of this cluster whose timeline history contains the stored log.
+///  2. Its WAL equals the end of the stored log.
+///  3. Its metadata is made durable.
+///  4. The writer opens. Only from here is any position reported, because PostgreSQL does not
+///     validate a reported position, and keeps the highest.
+class WalReceiver {
+ public:
+  /// `on_ended` must destroy the receiver.
+  WalReceiver(ClusterView& cluster, PqOptions options, std::function<void(Error)> on_ended);
+
+  bool is_acknowledging() const { return writer_ != nullptr; }
+  /// Returns true while flow control keeps the primary's messages unread.
+  bool is_throttled() const { return writer_ && is_throttled_; }
+  /// Shows the stream that the primary is alive. Requires is_acknowledging().
+  void record_liveness();
+  /// Can invoke on_ended.
+  void handle_tick(const Feedback& feedback);
+
+ private:
+  Status check_identity(const NodeIdentity& identity) const;
+  void handle_identity(Result<NodeIdentity> identity);
+  void start_download();
+  void handle_download_end(const Error& error);
+  /// `data` is empty for a keepalive.
+  void handle_wal(Bytes data);
+  void save_metadata(Bytes first_data);
+  void open_writer(Bytes first_data);
+  void append_wal(Bytes data);
+
+  void handle_progress(const WriterProgress& progress);
+  void update_throttle();
+  void send_status(bool is_reply_requested);
+  void repeat_status();
+  void relay_feedback(const Feedback& feedback);
+  void end_session(Error error);
+
+  ClusterView& cluster_;
+  AdapterStream& stream_;
+  std::function<void(Error)> on_ended_;
+  PqConnection connection_;
+  ClusterMetadata metadata_;
+  std::unique_ptr<OverlapCheck> overlap_;
+  std::unique_ptr<WalDownload> download_;
+  std::unique_ptr<StreamWriter> writer_;
+  WriterProgress progress_;
+  bool is_throttled_ = false;
+  /// Counts the ticks since the last message, which is cheaper than a clock read per message.
+  uint32_t silent_tick_count_ = 0;
+  std::unique_ptr<Timer> repeat_timer_;
+  /// A position was reported after repeat_timer_ was started.
+  bool has_recent_report_ = false;
+  std::optional<Feedback> relayed_feedback_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness::postgres

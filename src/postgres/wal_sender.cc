@@ -1,0 +1,177 @@
+#include "postgres/wal_sender.h"
+
+#include "base/check.h"
+#include "postgres/naming.h"
+
+namespace walwitness::postgres {
+namespace {
+
+constexpr uint64_t kMaxMessageBytes = 128 * kKiB;
+constexpr size_t kMaxRecordEndCount = 4096;
+
+}  // namespace
+
+WalSender::WalSender(ClusterView& cluster, Connection& connection, std::string replica,
+                     Lsn start_lsn, TimelineId timeline, Handlers handlers)
+    : cluster_(cluster),
+      stream_(cluster.get_stream()),
+      connection_(connection),
+      replica_(std::move(replica)),
+      handlers_(std::move(handlers)),
+      timeline_{.timeline = timeline, .end_lsn = kMaxLsn},
+      layout_(get_layout(*cluster.get_metadata())),
+      open_deadline_(stream_.get_loop().get_time() + kMaxWait),
+      unsent_(start_lsn),
+      record_end_lsn_(start_lsn) {
+  if (start_lsn.value % layout_.page_bytes == 0) scanner_.emplace(layout_, start_lsn);
+  open_reader();
+}
+
+void WalSender::open_reader() {
+  is_opening_ = true;
+  // A standby asks for the start of a segment, which says nothing about the end of its log.
+  stream_.open_reader({replica_, unsent_.get_end_lsn(), /*is_replica_position=*/false},
+                      lifetime_.guard([this](Result<std::unique_ptr<StreamReader>> reader) {
+                        handle_reader(std::move(reader));
+                      }));
+}
+
+void WalSender::handle_reader(Result<std::unique_ptr<StreamReader>> reader) {
+  is_opening_ = false;
+  if (!reader) return handle_reader_error(reader.error());
+  const Configuration& configuration = stream_.get_configuration();
+  if (configuration.system_id != layout_.system_id ||
+      (!history_.empty() &&
+       find_divergence(history_, configuration.history) < unsent_.get_end_lsn())) {
+    return fail(
+        {ErrorCode::kHistoryDiverged,
+         fmt::format("stream {}: term={} discarded log below {}, which was already sent",
+                     configuration.stream, configuration.term, format_lsn(unsent_.get_end_lsn()))});
+  }
+  history_ = configuration.history;
+  reader_ = std::move(*reader);
+  reader_->set_handlers({.on_readable = [this] { advance(); },
+                         .on_closed =
+                             [this](const Error& error) {
+                               reader_.reset();
+                               open_deadline_ = stream_.get_loop().get_time() + kMaxWait;
+                               if (error.code != ErrorCode::kStaleTerm) fail(error);
+                             }});
+  advance();
+}
+
+/// After a transient error, the next call of `advance` tries again.
+void WalSender::handle_reader_error(const Error& error) {
+  const bool is_transient = error.code == ErrorCode::kLogGap || cluster_.is_transient(error);
+  if (!is_transient || stream_.get_loop().get_time() >= open_deadline_) fail(error);
+}
+
+Status WalSender::check_history() {
+  if (metadata_version_ == cluster_.get_metadata_version()) return {};
+  metadata_version_ = cluster_.get_metadata_version();
+  RETURN_IF_ERROR(cluster_.get_metadata());
+  const auto timeline = find_timeline(*cluster_.get_metadata(), timeline_.timeline);
+  if (!timeline || timeline->end_lsn < unsent_.get_end_lsn()) {
+    return make_error(ErrorCode::kHistoryDiverged,
+                      "requested starting point {} on timeline {} is not in this server's history",
+                      format_lsn(unsent_.get_end_lsn()), timeline_.timeline);
+  }
+  timeline_ = *timeline;
+  return {};
+}
+
+void WalSender::advance() {
+  if (!reader_) {
+    if (!is_opening_) open_reader();
+    return;
+  }
+  if (const Status status = check_history(); !status) return fail(status.error());
+  while (connection_.get_queued_bytes() < stream_.get_options().read_bytes && send_next_message()) {
+  }
+  report_flush_lsn();
+  if (unsent_.get_start_lsn() == timeline_.end_lsn &&
+      stream_.get_commit_lsn() > timeline_.end_lsn) {
+    std::exchange(handlers_, {}).on_timeline_end(timeline_);
+  }
+}
+
+bool WalSender::send_next_message() {
+  const uint64_t max_bytes = std::min(kMaxMessageBytes, timeline_.end_lsn - unsent_.get_end_lsn());
+  if (reader_->take_log(max_bytes, parts_) == 0) return false;
+  const Lsn end_lsn = reader_->get_next_lsn();
+  if (const Lsn record_end_lsn = find_record_end(end_lsn); record_end_lsn > record_end_lsn_) {
+    if (record_end_lsns_.size() == kMaxRecordEndCount) record_end_lsns_.pop_back();
+    record_end_lsns_.push_back(record_end_lsn_ = record_end_lsn);
+  }
+  for (Bytes& part : parts_) unsent_.append(std::move(part));
+  parts_.clear();
+
+  const Lsn begin_lsn = unsent_.get_start_lsn();
+  const Lsn page_lsn{end_lsn.value - end_lsn.value % layout_.page_bytes};
+  const Lsn message_end_lsn = std::max(record_end_lsn_, page_lsn);
+  if (message_end_lsn <= begin_lsn) return true;
+  connection_.send_copy(encode_message('d', encode_wal_header(begin_lsn, stream_.get_commit_lsn()),
+                                       message_end_lsn - begin_lsn));
+  unsent_.collect_slices(begin_lsn, message_end_lsn, parts_);
+  for (Bytes& part : parts_) connection_.send(std::move(part));
+  parts_.clear();
+  unsent_.release(message_end_lsn);
+  return true;
+}
+
+/// A client that keeps up is always sent log up to commit_lsn, which needs no scan.
+Lsn WalSender::find_record_end(Lsn end_lsn) {
+  if (end_lsn == stream_.get_commit_lsn() || end_lsn == timeline_.end_lsn) {
+    scanner_.emplace(layout_, end_lsn);
+    return end_lsn;
+  }
+  Lsn record_end_lsn;
+  for (const Bytes& part : parts_) {
+    if (scanner_) record_end_lsn = scanner_->scan(part.view()).value_or(record_end_lsn);
+  }
+  return record_end_lsn;
+}
+
+Status WalSender::handle_status(const StandbyStatus& status) {
+  if (status.apply_lsn > timeline_.end_lsn && stream_.get_commit_lsn() > timeline_.end_lsn) {
+    return make_error(ErrorCode::kHistoryDiverged,
+                      "the standby replayed timeline {} up to {}, but it ended at {}; rewind or "
+                      "resync the standby",
+                      timeline_.timeline, format_lsn(status.apply_lsn),
+                      format_lsn(timeline_.end_lsn));
+  }
+  client_flush_lsn_ = status.flush_lsn;
+  report_flush_lsn();
+  return {};
+}
+
+void WalSender::report_flush_lsn() {
+  std::optional<Lsn> flush_lsn;
+  while (reader_ && !record_end_lsns_.empty() && record_end_lsns_.front() <= client_flush_lsn_) {
+    flush_lsn = record_end_lsns_.front();
+    record_end_lsns_.pop_front();
+  }
+  if (flush_lsn) reader_->report_flush_lsn(*flush_lsn);
+}
+
+void WalSender::fail(const Error& error) {
+  const Lsn lsn = unsent_.get_end_lsn();
+  SqlError sql_error = make_sql_error(error);
+  if (error.code == ErrorCode::kResyncRequired) {
+    sql_error = {sqlstate::kInvalidatedSlot,
+                 fmt::format("can no longer access replication slot \"{}\": {}",
+                             get_slot_name(replica_), error.message)};
+  } else if (error.code == ErrorCode::kLogNotRetained) {
+    sql_error = {
+        sqlstate::kUndefinedFile,
+        fmt::format("requested WAL segment {} has already been removed",
+                    get_segment_file_name(timeline_.timeline, lsn, layout_.segment_bytes))};
+  } else if (error.code == ErrorCode::kLogGap) {
+    sql_error.message = fmt::format(
+        "requested starting point {} is ahead of the WAL flush position of this server {}",
+        format_lsn(lsn), format_lsn(stream_.get_commit_lsn()));
+  }
+  std::exchange(handlers_, {}).on_failed(std::move(sql_error));
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "postgres/cluster_view.h"
+#include "postgres/wal_scanner.h"
+#include "postgres/wire.h"
+#include "replication/log_queue.h"
+#include "walwitness/lifetime.h"
+
+namespace walwitness::postgres {
+
+/// Sends one timeline's committed log to a client in COPY BOTH mode, across term changes.
+///
+/// Every message ends at a record end or a page boundary, because a standby can otherwise wait for
+/// further log before it replays a complete record. The slot moves only to record ends, so the
+/// segment in which the standby's partial record starts stays stored.
+class WalSender {
+ public:
+  /// How long a client waits for a term change, or for the witness to reach its start position.
+  static constexpr Duration kMaxWait = std::chrono::seconds(5);
+
+  /// Either handler may destroy the sender, and is invoked at most once.
+  struct Handlers {
+    /// All of `timeline` was sent, and a later timeline has committed log.
+    std::function<void(TimelineRange timeline)> on_timeline_end;
+    std::function<void(SqlError error)> on_failed;
+  };
+
+  /// `replica` is empty for a client without a slot. `timeline` is in the stream's history.
+  WalSender(ClusterView& cluster, Connection& connection, std::string replica, Lsn start_lsn,
+            TimelineId timeline, Handlers handlers);
+
+  /// Sends what is committed and fits the connection's queue. Can invoke a handler.
+  void advance();
+  /// Fails if the client has replayed log that is not in the stream's history.
+  Status handle_status(const StandbyStatus& status);
+
+ private:
+  void open_reader();
+  void handle_reader(Result<std::unique_ptr<StreamReader>> reader);
+  void handle_reader_error(const Error& error);
+  Status check_history();
+  /// Returns false if no log was available.
+  bool send_next_message();
+  Lsn find_record_end(Lsn end_lsn);
+  void report_flush_lsn();
+  void fail(const Error& error);
+
+  ClusterView& cluster_;
+  AdapterStream& stream_;
+  Connection& connection_;
+  const std::string replica_;
+  Handlers handlers_;
+  TimelineRange timeline_;
+  uint64_t metadata_version_ = 0;
+  WalLayout layout_;
+  /// The core history that the sent log follows. Empty until the first reader is open.
+  History history_;
+  std::unique_ptr<StreamReader> reader_;
+  bool is_opening_ = false;
+  TimePoint open_deadline_;
+  /// Read but not sent.
+  LogQueue unsent_;
+  /// At unsent_'s end. Absent until a record boundary is known.
+  std::optional<WalScanner> scanner_;
+  /// Ascending record ends that were sent, but that the client has not reported as durable.
+  std::deque<Lsn> record_end_lsns_;
+  Lsn record_end_lsn_;
+  Lsn client_flush_lsn_;
+  std::vector<Bytes> parts_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness::postgres
