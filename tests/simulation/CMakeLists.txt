@@ -3,8 +3,8 @@ add_component(simulation PROGRAM walwitness-simulator
                       walwitness_witness)
 target_link_libraries(walwitness-simulator PRIVATE walwitness_program)
 
-foreach(first_seed RANGE 1 1000 100)
-  math(EXPR last_seed "${first_seed} + 99")
+foreach(first_seed RANGE 1 1000 50)
+  math(EXPR last_seed "${first_seed} + 49")
   add_test(NAME Simulator.Seeds${first_seed}To${last_seed}
            COMMAND walwitness-simulator --seeds ${first_seed}..${last_seed} --jobs 1)
   # Sanitized builds run only the first batch.
