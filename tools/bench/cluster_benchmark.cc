@@ -191,7 +191,8 @@ class ClusterBenchmark {
     for (const LabNode& node : cluster_.lab_nodes) {
       if (!is_on_tmpfs(node.data_directory)) continue;
       if (node.kind == "witness") labels.insert("witness on tmpfs");
-      if (node.kind == "kv") labels.insert("primaries and replicas on tmpfs");
+      if (node.kind != "kv") continue;
+      labels.insert(node.region == "home" ? "primaries on tmpfs" : "replicas on tmpfs");
     }
     return {labels.begin(), labels.end()};
   }

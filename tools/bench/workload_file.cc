@@ -217,8 +217,8 @@ void read_cluster(TableReader& reader, std::vector<std::string>& arguments) {
       parse_size);
   read_arguments({"region_rtt", "zone_rtt", "region_jitter", "zone_jitter", "timeout"},
                  parse_duration);
-  read_arguments({"database_directory", "witness_directory", "witness_flags", "database_flags",
-                  "controller_flags"},
+  read_arguments({"database_directory", "replica_directory", "witness_directory", "witness_flags",
+                  "database_flags", "controller_flags"},
                  [](const std::string&) { return Status(); });
   bool has_tls = false;
   reader.read_flag("tls", has_tls);

@@ -57,7 +57,7 @@ def add_up_arguments(parser: ArgumentParser) -> None:
     )
     add("--no-auto-failover", action="store_true", help="leave failover to the operator")
     add("--tls", action="store_true", help="require mutual TLS on every client and node port")
-    for role in ("database", "witness"):
+    for role in ("database", "replica", "witness"):
         text = f"keep {role} data in a temporary subdirectory of DIR, such as /dev/shm"
         add(f"--{role}-directory", type=parse_directory, metavar="DIR", help=text)
     for role in ("database", "witness", "controller"):

@@ -201,7 +201,9 @@ def destroy_lab(lab: Lab) -> None:
     """Ends every process, and deletes the files outside the lab's directory."""
     kill_nodes(lab, list_process_names(lab))
     nodes.remove_directory(lab.runtime_directory.parent)
-    for parent in filter(None, (lab.options.database_directory, lab.options.witness_directory)):
+    options = lab.options
+    parents = (options.database_directory, options.replica_directory, options.witness_directory)
+    for parent in filter(None, parents):
         nodes.remove_directory(lab.get_external_directory(parent))
 
 

@@ -39,6 +39,7 @@ class Options:
     no_auto_failover: bool
     tls: bool
     database_directory: str | None
+    replica_directory: str | None
     witness_directory: str | None
     witness_flags: list[str]
     database_flags: list[str]

@@ -35,9 +35,10 @@ def define_node(lab: Lab, name: str, kind: str, region: str, stream: str | None 
     """Appends a node without ports to `lab`."""
     if len(lab.nodes) + 1 >= NODE_CAPACITY:
         raise LabError(f"a lab has at most {NODE_CAPACITY - 1} nodes")
+    replica_parent = lab.options.replica_directory if region != "home" else None
     parents = {
         "witness": lab.options.witness_directory,
-        lab.options.database: lab.options.database_directory,
+        lab.options.database: replica_parent or lab.options.database_directory,
     }
     parent = parents.get(kind)
     data_directory = (lab.get_external_directory(parent) if parent else lab.directory) / "data"
