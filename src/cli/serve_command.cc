@@ -53,6 +53,8 @@ Status run_witness(ServeOptions options) {
     ASSIGN_OR_RETURN(directory, resolve_directory(directory));
   }
   RETURN_IF_ERROR(check_listen_address(options.server, options.witness.listen_address));
+  RETURN_IF_ERROR(check_advertised_address(options.server, options.witness.listen_address,
+                                           options.witness.advertise_address));
   ASSIGN_OR_RETURN(const std::unique_ptr<Runtime> runtime, Runtime::create(options.server));
   ASSIGN_OR_RETURN(options.witness.adapters.emplace_back(),
                    create_postgres_adapter(options.postgres, options.server, *runtime));

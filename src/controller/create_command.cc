@@ -72,9 +72,13 @@ class CreateCommand final : public Command {
   void choose_origin() {
     if (was_written_) return write_record();
     if (!request_.log_host.empty()) {
-      const Status status = check_host(cluster_, request_.log_host, request_.stream);
+      Status status = check_host(cluster_, request_.log_host, request_.stream);
+      if (status) status = check_separate_machines(cluster_, request_.log_host, request_.primary);
       if (!status) return handle_error(status.error());
-    } else if (const auto host = choose_host(cluster_, {request_.stream}); !host) {
+    } else if (const auto host = choose_host(
+                   cluster_, {.stream = request_.stream,
+                              .excluded_hosts = list_colocated_hosts(cluster_, request_.primary)});
+               !host) {
       return handle_error(host.error());
     }
     auto on_origin = [this](const Result<StreamOrigin>& origin) {

@@ -125,7 +125,8 @@ class MemberChooser {
     Refusals refusals;
     for (const Assignment& assignment : request_.assignments) {
       if (assignment.primary != name || assignment.witness.empty()) continue;
-      const Status status = check_assigned_witness(assignment.witness);
+      Status status = check_assigned_witness(assignment.witness);
+      if (status) status = check_separate_machines(cluster_, assignment.witness, name);
       if (status) {
         return build_choice(*primary, assignment.witness, request_.is_foreign_zone_intended);
       }
@@ -136,6 +137,7 @@ class MemberChooser {
                                  request_.excluded_nodes, request_.avoided_nodes};
       placement.excluded_hosts.insert(request_.unreachable_nodes.begin(),
                                       request_.unreachable_nodes.end());
+      placement.excluded_hosts.merge(list_colocated_hosts(cluster_, name));
       const Result<std::string> host = choose_host(cluster_, placement);
       if (host) return build_choice(*primary, *host, false);
       refusals.add(host.error());

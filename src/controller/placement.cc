@@ -65,6 +65,12 @@ Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& req
                     refused_count, request.stream, obstacles);
 }
 
+/// Returns an empty string for a loopback address.
+std::string_view get_machine_name(std::string_view address) {
+  const std::string_view name = address.substr(0, address.rfind(':'));
+  return name.starts_with("127.") || name == "localhost" || name == "[::1]" ? "" : name;
+}
+
 /// Until the first claim, the record is still the one that created the stream.
 uint64_t get_creation_revision(const StoredStream& stream) {
   const bool is_unclaimed =
@@ -84,6 +90,26 @@ Status check_host(const ClusterState& cluster, const std::string& host, const st
                     host, obstacle);
 }
 
+std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node) {
+  const NodeRecord* record = cluster.find_node(node);
+  const std::string_view machine = record ? get_machine_name(record->address) : "";
+  std::set<std::string> names;
+  for (const auto& [name, host] : cluster.get_hosts()) {
+    if (!machine.empty() && host.node && get_machine_name(host.node->address) == machine)
+      names.insert(name);
+  }
+  return names;
+}
+
+Status check_separate_machines(const ClusterState& cluster, const std::string& host,
+                               const std::string& primary) {
+  if (!list_colocated_hosts(cluster, primary).contains(host)) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} is on the machine of {}, so one failure would destroy both copies of a commit", host,
+      primary);
+}
+
 Result<std::string> choose_host(const ClusterState& cluster, const PlacementRequest& request) {
   return choose_among(cluster.get_hosts(), request);
 }
@@ -99,7 +125,8 @@ Result<std::string> choose_first_host(const ClusterState& cluster, const std::st
     const Configuration& active = record->active;
     Result<std::string> host = record->pending ? record->pending->witness : active.witness.name;
     if (host->empty()) {
-      host = choose_among(hosts, {active.stream, cluster.get_zone(active.primary.name)});
+      host = choose_among(hosts, {active.stream, cluster.get_zone(active.primary.name), "",
+                                  list_colocated_hosts(cluster, active.primary.name)});
     }
     if (active.stream == stream) return host;
     if (host) hosts[*host].streams.insert(active.stream);

@@ -22,6 +22,13 @@ struct PlacementRequest {
 /// Succeeds if `host` is usable, is not draining and has room for `stream`.
 Status check_host(const ClusterState& cluster, const std::string& host, const std::string& stream);
 
+/// Returns the hosts that advertise the same host name or IP address as `node`. They must not be
+/// its witness, because one machine would then hold both copies. Loopback addresses never match.
+std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node);
+/// Fails if `host` is one of those.
+Status check_separate_machines(const ClusterState& cluster, const std::string& host,
+                               const std::string& primary);
+
 /// Returns the best host that passes check_host. It prefers, in this order: hosts that are not
 /// avoided, are in the zone, are stable, are the current one, are not nearly full, have the lowest
 /// share of their stream limit, and have the most free space.

@@ -27,6 +27,16 @@ TEST_F(PlacementTest, PrefersTheZoneThenTheLowerLoad) {
   EXPECT_EQ(choose(), "host-home-0");
 }
 
+TEST_F(PlacementTest, FindsHostsOnThePrimarysMachineExceptOnLoopback) {
+  for (const std::string machine : {"10.0.0.1", "127.0.0.1"}) {
+    cluster_.store_node({"near", NodeKind::kWitness, "home", machine + ":7400"});
+    cluster_.store_node({"primary", NodeKind::kDatabase, "home", machine + ":7380"});
+    EXPECT_EQ(check_separate_machines(cluster_, "near", "primary").has_value(),
+              machine == "127.0.0.1");
+    EXPECT_TRUE(check_separate_machines(cluster_, "host-home-0", "primary"));
+  }
+}
+
 TEST_F(PlacementTest, CountsAMovingStreamOnBothHosts) {
   StoredStream stream{{.active = make_base()}, 5};
   stream.record.pending = {"home", "host-home-1"};

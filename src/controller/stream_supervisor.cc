@@ -122,8 +122,9 @@ void StreamSupervisor::review_placement(const StoredStream& stream) {
   }
   const ClusterState& cluster = supervision_.cluster;
   const Configuration& active = stream.record.active;
-  const PlacementRequest request{active.stream, cluster.get_zone(active.primary.name), "",
-                                 list_avoided_nodes()};
+  PlacementRequest request{active.stream, cluster.get_zone(active.primary.name), "",
+                           list_avoided_nodes()};
+  request.excluded_hosts.merge(list_colocated_hosts(cluster, active.primary.name));
   const Result<std::string> host = choose_host(cluster, request);
   if (host && cluster.get_zone(*host) == request.zone &&
       !cluster.get_hosts().at(*host).is_unstable) {

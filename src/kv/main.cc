@@ -17,6 +17,8 @@ Status run_server(ProgramOptions options) {
   node.zone = options.process.zone;
   RETURN_IF_ERROR(check_listen_address(options.process, options.server.listen_address));
   RETURN_IF_ERROR(check_listen_address(options.process, node.listen_address));
+  RETURN_IF_ERROR(
+      check_advertised_address(options.process, node.listen_address, node.advertise_address));
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.process));
   ASSIGN_OR_RETURN(Registry * registry, runtime->get_registry());
   ASSIGN_OR_RETURN(const auto server,

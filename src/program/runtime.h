@@ -34,6 +34,10 @@ bool is_loopback_address(const std::string& address);
 /// Refuses to listen outside loopback without TLS, unless --insecure was given.
 Status check_listen_address(const RuntimeOptions& options, const std::string& address);
 
+/// Refuses to publish a wildcard address in the registry. `advertise_address` may be empty.
+Status check_advertised_address(const RuntimeOptions& options, const std::string& listen_address,
+                                const std::string& advertise_address);
+
 /// A process's event loops, TLS context and registry client. Objects that use them are destroyed
 /// after `run` has returned and before the runtime.
 class Runtime {

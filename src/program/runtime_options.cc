@@ -75,6 +75,15 @@ bool is_loopback_address(const std::string& address) {
   return host == "localhost" || host == "[::1]";
 }
 
+Status check_advertised_address(const RuntimeOptions& options, const std::string& listen_address,
+                                const std::string& advertise_address) {
+  const std::string& address = advertise_address.empty() ? listen_address : advertise_address;
+  const bool is_wildcard = address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
+  if (!is_wildcard || options.etcd_urls.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "other nodes cannot connect to '{}'; set --advertise HOST:PORT", address);
+}
+
 Status check_listen_address(const RuntimeOptions& options, const std::string& address) {
   if (options.is_insecure || !options.tls.ca_file.empty() || is_loopback_address(address))
     return {};
