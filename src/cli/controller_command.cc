@@ -29,9 +29,9 @@ Status run_controller(ControllerCommandOptions options) {
   }
   options.controller.name = options.server.name;
   options.controller.is_auto_failover_enabled = !options.is_auto_failover_disabled;
-  options.controller.reconfiguration.driver_factories = get_driver_factories();
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.server));
   ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
+  options.controller.reconfiguration.driver_factories = get_driver_factories(*registry);
   const auto controller = create_controller(runtime->get_loop(), *registry, options.controller);
   ASSIGN_OR_RETURN(const auto monitoring,
                    start_monitoring(*runtime, options.server, options.metrics_address,

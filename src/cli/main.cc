@@ -10,6 +10,7 @@ int main(int argument_count, char** arguments) {
                        add_controller_command(program);
                        add_stream_commands(program);
                        add_replica_commands(program);
+                       add_postgres_commands(program);
                        add_status_command(program);
                        add_reconfiguration_commands(program);
                        add_certificate_command(program);

@@ -4,32 +4,58 @@
 
 #include "base/check.h"
 #include "controller/status_format.h"
+#include "postgres_control/cluster_client.h"
+#include "postgres_control/postgres_driver.h"
 
 namespace walwitness {
+namespace {
 
-DriverFactories get_driver_factories() {
-  return {};
-}
+using RuntimeAction = std::function<Status(Runtime&, Registry&, const OperatorOptions&)>;
 
-void set_operator_action(CLI::App& command, OperatorAction action) {
+void set_runtime_action(CLI::App& command, RuntimeAction action) {
   auto runtime_options = std::make_shared<RuntimeOptions>();
   auto options = std::make_shared<OperatorOptions>();
   add_runtime_options(command, *runtime_options);
   add_duration_option(command, "--retry-timeout", options->retry_timeout,
                       "How long to retry after conflicts and unreachable nodes");
-  options->reconfiguration.driver_factories = get_driver_factories();
   options->on_progress = [](const std::string& message) {
     fmt::print(stderr, "{}\n", replace_control_characters(message));
   };
   set_action(command, [runtime_options, options, action = std::move(action)]() -> Status {
     ASSIGN_OR_RETURN(const auto runtime, Runtime::create(*runtime_options));
     ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
-    const auto commands = create_operator(runtime->get_loop(), *registry, *options);
-    action(*commands, [&](const Status& status) { runtime->stop(status); });
-    return runtime->run([&] {
-      runtime->stop(make_error(ErrorCode::kUnavailable,
-                               "interrupted; a controller finishes any term that was claimed"));
+    options->reconfiguration.driver_factories = get_driver_factories(*registry);
+    return action(*runtime, *registry, *options);
+  });
+}
+
+}  // namespace
+
+DriverFactories get_driver_factories(Registry& registry) {
+  return {{DatabaseKind::kPostgres, [&registry](EventLoop& loop) {
+             return postgres::create_postgres_driver(loop, registry);
+           }}};
+}
+
+void set_operator_action(CLI::App& command, OperatorAction action) {
+  set_runtime_action(command, [action = std::move(action)](Runtime& runtime, Registry& registry,
+                                                           const OperatorOptions& options) {
+    const auto commands = create_operator(runtime.get_loop(), registry, options);
+    action(*commands, [&](const Status& status) { runtime.stop(status); });
+    return runtime.run([&] {
+      runtime.stop(make_error(ErrorCode::kUnavailable,
+                              "interrupted; a controller finishes any term that was claimed"));
     });
+  });
+}
+
+void set_blocking_action(CLI::App& command,
+                         std::function<Status(postgres::ClusterClient&)> action) {
+  set_runtime_action(command, [action = std::move(action)](Runtime& runtime, Registry& registry,
+                                                           const OperatorOptions& options) {
+    postgres::ClusterClient client(dynamic_cast<SystemLoop&>(runtime.get_loop()), registry,
+                                   options);
+    return action(client);
   });
 }
 

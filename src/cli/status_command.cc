@@ -26,9 +26,10 @@ Status print_status(const ClusterStatus& status, const StatusOptions& options) {
   return make_error(ErrorCode::kIoError, "cannot write to standard output");
 }
 
-Status run_status(const StatusOptions& options) {
+Status run_status(StatusOptions options) {
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.runtime));
   ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
+  options.commands.reconfiguration.driver_factories = get_driver_factories(*registry);
   const auto commands = create_operator(runtime->get_loop(), *registry, options.commands);
   std::unique_ptr<Timer> timer;
   const auto on_status = [&](const Result<ClusterStatus>& status) {
@@ -56,7 +57,6 @@ void add_status_command(CLI::App& program) {
   add_duration_option(command, "--interval", options->interval, "Delay between repetitions");
   add_duration_option(command, "--timeout", options->commands.status_timeout,
                       "How long to wait for each node");
-  options->commands.reconfiguration.driver_factories = get_driver_factories();
   options->commands.on_progress = [](const std::string& message) {
     fmt::print(stderr, "{}\n", replace_control_characters(message));
   };

@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "cli/operator_runner.h"
+#include "postgres_control/commands.h"
 
 namespace walwitness {
 namespace {
@@ -20,10 +21,7 @@ void add_create_command(CLI::App& group) {
       ->required();
   command.add_option("--replica", request->replicas, "Registered database node; repeatable")
       ->allow_extra_args(false);
-  command.add_option("--log-host", request->log_host,
-                     "Default: the least loaded host in the primary's zone");
-  add_size_option(command, "--cap", request->retention_cap_bytes, kCapDescription);
-  command.add_flag(kRequireReplicaFlags, request->require_replica, kRequireReplicaDescription);
+  add_stream_options(command, *request);
   set_operator_action(command, [request](Operator& commands, Callback<void> on_done) {
     commands.create_stream(*request, print_configuration(std::move(on_done)));
   });
@@ -54,8 +52,10 @@ void add_delete_command(CLI::App& group) {
       "delete", "Stop a stream and discard its log on the log hosts; databases keep their data");
   auto stream = std::make_shared<std::string>();
   command.add_option("STREAM", *stream, "Name of the stream")->required();
-  set_operator_action(command, [stream](Operator& commands, Callback<void> on_done) {
-    commands.delete_stream(*stream, std::move(on_done));
+  auto force = std::make_shared<bool>();
+  command.add_flag("--force", *force, "Detach PostgreSQL even if its primary is unreachable");
+  set_blocking_action(command, [stream, force](postgres::ClusterClient& client) {
+    return postgres::delete_stream(client, *stream, *force);
   });
 }
 
@@ -70,6 +70,13 @@ std::shared_ptr<ReplicaRequest> add_replica_options(CLI::App& command, bool has_
 }
 
 }  // namespace
+
+void add_stream_options(CLI::App& command, CreateStreamRequest& request) {
+  command.add_option("--log-host", request.log_host,
+                     "Default: the least loaded host in the primary's zone");
+  add_size_option(command, "--cap", request.retention_cap_bytes, kCapDescription);
+  command.add_flag(kRequireReplicaFlags, request.require_replica, kRequireReplicaDescription);
+}
 
 void add_stream_commands(CLI::App& program) {
   CLI::App& group = *program.add_subcommand("stream", "Create, change and delete streams");

@@ -65,7 +65,7 @@ FailureDetector::PrimaryState FailureDetector::classify_primary(
 }
 
 bool FailureDetector::is_in_doubt(HostContact host) const {
-  return host.is_in_doubt ||
+  return host.is_in_doubt || (probe_ && probe_->state == PrimaryState::kRestarted) ||
          (report_ && (report_->state != WitnessState::kServing || !report_->is_primary_connected ||
                       report_->primary_silence >= times_.doubt_timeout));
 }
@@ -76,6 +76,10 @@ bool FailureDetector::is_probe_due(TimePoint now, HostContact host) const {
   const bool is_long_standing = now - probe_->state_time > 5 * times_.failure_timeout;
   return now - probe_->request_time >=
          (is_long_standing ? times_.failure_timeout : times_.tick_interval);
+}
+
+bool FailureDetector::is_routine_probe_due(TimePoint now) const {
+  return now - (probe_ ? probe_->request_time : start_time_) >= 2 * times_.failure_timeout;
 }
 
 bool FailureDetector::is_primary_unreachable() const {

@@ -58,6 +58,8 @@ class FailureDetector {
 
   bool is_in_doubt(HostContact host) const;
   bool is_probe_due(TimePoint now, HostContact host) const;
+  /// A witness that dials its primary reconnects after a restart, which only a probe then reveals.
+  bool is_routine_probe_due(TimePoint now) const;
   /// True if the last probe got no answer.
   bool is_primary_unreachable() const;
   /// True if the primary last answered that it has not applied the term.

@@ -81,6 +81,10 @@ bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact hos
     return true;
   }
   are_replicas_contacted_ = false;
+  if (stream.record.active.database != DatabaseKind::kNative && supervision_.may_act &&
+      detector_.is_routine_probe_due(get_time()) && !probe_permit_) {
+    probe_primary(stream.record.active);
+  }
   if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) link_failure_count_ = 0;
   if (stream.record.is_placement_temporary) review_placement(stream);
   return upkeep_.has_work();

@@ -1,5 +1,6 @@
 """The command line of walwitness-lab."""
 
+import os
 import shlex
 from argparse import ArgumentParser, ArgumentTypeError
 from pathlib import Path
@@ -38,6 +39,13 @@ def add_up_arguments(parser: ArgumentParser) -> None:
             help=f"{description} (default {default_count})",
         )
     add("--database", choices=DATABASES, default="kv", help="(default kv)")
+    for name, metavar, description in (
+        ("bin", "DIR", "directory of initdb and postgres (default: pg_config --bindir)"),
+        ("module", "FILE", "walwitness.so for that version (default: the one of this build)"),
+    ):
+        variable = f"WALWITNESS_POSTGRES_{name.upper()}"
+        text = f"{description}; also {variable}"
+        add(f"--postgres-{name}", default=os.environ.get(variable), metavar=metavar, help=text)
     for scope, links, default_rtt in (("region", "between", "30ms"), ("zone", "within", "0ms")):
         for flag, parse_value, default, metavar, description in (
             ("rtt", parse_link_delay, default_rtt, "DURATION", "round trip time"),
@@ -89,6 +97,7 @@ def build_parser() -> ArgumentParser:
     add_up_arguments(add_subcommand("up", "Start a lab and wait until every stream commits"))
     add_subcommand("status", "List the nodes").add_argument("--json", action="store_true")
     add_subcommand("start", "Restart dead nodes on whatever their directories hold", True)
+    add_subcommand("rejoin", "Restart PostgreSQL standbys from a new base backup", True)
     add_subcommand("stop", "Stop nodes cleanly with SIGTERM", True)
     kill = add_subcommand("kill", "End nodes with SIGKILL", True)
     kill.add_argument("--wipe", action="store_true", help="also delete their data and tmpfs state")

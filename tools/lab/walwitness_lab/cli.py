@@ -29,6 +29,8 @@ def change_nodes(lab: Lab, arguments: Namespace) -> None:
     match arguments.subcommand:
         case "start":
             nodes.restart_nodes(lab, selected_nodes)
+        case "rejoin":
+            nodes.rejoin_nodes(lab, selected_nodes)
         case "stop":
             nodes.stop_nodes(lab, selected_nodes)
         case "pause":

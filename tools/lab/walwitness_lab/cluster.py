@@ -51,11 +51,13 @@ def create_lab(directory: Path, options: Options) -> Lab:
         raise LabError("etcd is not on PATH; install the package etcd-server")
     options.proxy_all_links |= not can_cut_direct_links()
     lab = Lab(directory, secrets.token_hex(6), options)
+    nodes.get_database(lab).adjust_options()
     define_topology(lab)
     remove_previous_lab(directory)
     try:
         start_network(lab)
         create_certificates(lab, [OPERATOR_IDENTITY, *map(get_identity, lab.nodes)])
+        nodes.get_database(lab).prepare_lab()
         start_servers(lab)
         create_streams(lab)
     except BaseException:
@@ -200,6 +202,8 @@ def list_process_names(lab: Lab) -> list[str]:
 def destroy_lab(lab: Lab) -> None:
     """Ends every process, and deletes the files outside the lab's directory."""
     kill_nodes(lab, list_process_names(lab))
+    for node in lab.select_nodes(lab.options.database):
+        nodes.get_database(lab).release_node(node)
     nodes.remove_directory(lab.runtime_directory.parent)
     options = lab.options
     parents = (options.database_directory, options.replica_directory, options.witness_directory)

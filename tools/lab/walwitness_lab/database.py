@@ -1,5 +1,6 @@
 """The interface behind which a lab runs one kind of database."""
 
+import signal
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
@@ -14,9 +15,21 @@ class Database(ABC):
     """Whether other nodes connect to a different port than clients do."""
     registers_itself: bool
     """Whether a node writes its own record to the registry."""
+    needs_witness_port = False
+    """Whether replicas reach a log host at a port of their own protocol."""
+    stop_signal = signal.SIGTERM
 
     def __init__(self, lab: Lab) -> None:
         self.lab = lab
+
+    def adjust_options(self) -> None:
+        """Called before a new lab defines its nodes."""
+
+    def prepare_lab(self) -> None:
+        """Called before a new lab starts its first database node."""
+
+    def release_node(self, node: Node) -> None:
+        """Frees what the killed processes of `node` leave behind outside its data directory."""
 
     @abstractmethod
     def prepare_command(self, node: Node) -> Command:

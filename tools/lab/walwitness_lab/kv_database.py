@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from .database import Database
 from .model import NODE_HOST, PROGRAM_DIRECTORY, LabError, Node
 from .processes import Command
-from .product import MIB, build_server_flags, get_stream_flags, run_operator_command
+from .product import MIB, build_server_flags, get_placement_flags, run_operator_command
 from .tls import create_operator_context
 
 PROBE_KEY = "walwitness-lab:probe"
@@ -31,7 +31,8 @@ class KvDatabase(Database):
         return Command([str(PROGRAM_DIRECTORY / "walkv"), *flags])
 
     def create_stream(self, primary: Node, replicas: Sequence[Node], host: Node) -> None:
-        flags = get_stream_flags(self.lab, primary, replicas, host)
+        flags = [f"--primary={primary.name}", *(f"--replica={node.name}" for node in replicas)]
+        flags += get_placement_flags(self.lab, replicas, host)
         run_operator_command(self.lab, "stream", "create", str(primary.stream), *flags)
 
     def add_replica(self, node: Node) -> None:

@@ -45,6 +45,8 @@ class Options:
     database_flags: list[str]
     controller_flags: list[str]
     timeout: float
+    postgres_bin: str | None = None
+    postgres_module: str | None = None
 
 
 @dataclass
@@ -98,6 +100,10 @@ class Lab:
     @property
     def certificate_directory(self) -> Path:
         return self.directory / "certificates"
+
+    @property
+    def postgres_users_path(self) -> Path:
+        return self.certificate_directory / "postgres-users"
 
     @property
     def url_scheme(self) -> str:

@@ -12,7 +12,9 @@ from .kv_database import KvDatabase
 from .link_table import NODE_CAPACITY, LinkTable
 from .model import LIBRARY_DIRECTORY, Lab, LabError, Node
 from .ports import is_listening
+from .postgres_database import PostgresDatabase
 from .processes import (
+    REDIRECT_LIBRARY,
     Command,
     find_process,
     get_process_state,
@@ -22,8 +24,7 @@ from .processes import (
 )
 from .waiting import require_alive, wait_until_ready
 
-DATABASES: dict[str, Callable[[Lab], Database]] = {"kv": KvDatabase}
-REDIRECT_LIBRARY = "libwalwitness-redirect.so"
+DATABASES: dict[str, Callable[[Lab], Database]] = {"kv": KvDatabase, "postgres": PostgresDatabase}
 EXIT_GRACE_SECONDS = 5
 
 
@@ -57,7 +58,8 @@ def define_database_node(lab: Lab, stream: str, region: str) -> Node:
 def count_ports(lab: Lab, node: Node) -> int:
     if node.stream:
         return 2 if get_database(lab).has_peer_port else 1
-    return {"etcd": 2, "witness": 2, "controller": 1}[node.kind]
+    witness_port_count = 3 if get_database(lab).needs_witness_port else 2
+    return {"etcd": 2, "witness": witness_port_count, "controller": 1}[node.kind]
 
 
 def assign_ports(lab: Lab, node: Node) -> None:
@@ -129,12 +131,21 @@ def restart_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
         require_alive(lab, node.name)
 
 
+def rejoin_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
+    for node in nodes:
+        if node.kind != "postgres":
+            raise LabError(f"{node.name} is not a PostgreSQL node; use 'walwitness resync'")
+    for node in nodes:
+        PostgresDatabase(lab).rejoin_node(node, "--base-backup")
+    restart_nodes(lab, nodes)
+
+
 def stop_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
-    processes = [process for node in nodes if (process := find_process(lab, node.name))]
-    for process in processes:
-        process.send_signal(signal.SIGTERM)
+    processes = [(node, process) for node in nodes if (process := find_process(lab, node.name))]
+    for node, process in processes:
+        process.send_signal(get_database(lab).stop_signal if node.stream else signal.SIGTERM)
     signal_nodes(lab, [node.name for node in nodes], signal.SIGCONT)
-    wait_for_exits(lab, processes)
+    wait_for_exits(lab, [process for _, process in processes])
 
 
 def pause_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
@@ -149,6 +160,8 @@ def pause_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
 
 def wipe_node(lab: Lab, node: Node) -> None:
     """Deletes what the loss of the node's machine would."""
+    if node.stream:
+        get_database(lab).release_node(node)
     remove_directory(Path(node.data_directory))
     remove_directory(lab.runtime_directory / node.name)
 

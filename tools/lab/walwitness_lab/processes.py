@@ -2,15 +2,18 @@
 
 import contextlib
 import os
+import pwd
 import select
 import signal
 import subprocess
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from .model import Lab, LabError, write_atomically
 
+REDIRECT_LIBRARY = "libwalwitness-redirect.so"
 # Indexes into the fields of /proc/PID/stat that follow the command name.
 STATE_FIELD, PARENT_FIELD, START_TIME_FIELD = 0, 1, 19
 
@@ -20,6 +23,8 @@ class Command:
     arguments: list[str]
     environment: dict[str, str] = field(default_factory=dict)
     inherited_descriptors: Sequence[int] = ()
+    user: pwd.struct_passwd | None = None
+    """None runs the command as the lab's own user."""
 
 
 @dataclass(frozen=True)
@@ -118,6 +123,7 @@ def spawn_process(lab: Lab, name: str, command: Command) -> int:
             stderr=log_file,
             pass_fds=command.inherited_descriptors,
             start_new_session=True,
+            **get_user_arguments(command.user),
         ).pid
         process = identify_process(pid)
         assert process, f"pid={pid} is an unreaped child"
@@ -125,12 +131,18 @@ def spawn_process(lab: Lab, name: str, command: Command) -> int:
     return pid
 
 
+def get_user_arguments(user: pwd.struct_passwd | None) -> dict[str, Any]:
+    """Returns the arguments of subprocess.Popen that switch to `user`."""
+    return {"user": user.pw_uid, "group": user.pw_gid, "extra_groups": []} if user else {}
+
+
 def get_base_environment() -> dict[str, str]:
     """Returns the environment without the settings that point to another cluster."""
     return {
         name: value
         for name, value in os.environ.items()
-        if not name.startswith(("ETCD", "WALWITNESS_")) and not name.lower().endswith("_proxy")
+        if not name.startswith(("ETCD", "PG", "WALWITNESS_"))
+        and not name.lower().endswith("_proxy")
     }
 
 

@@ -38,6 +38,10 @@ def build_witness_command(lab: Lab, node: Node) -> Command:
         "spare-size": min(lab.options.capacity // 4, 32 * MIB),
         "max-streams": max(lab.options.streams, 40),
     }
+    if lab.options.database == "postgres":
+        defaults["postgres-listen"] = node.client_address
+        if lab.options.tls:
+            defaults["postgres-users"] = lab.postgres_users_path
     flags = build_server_flags(lab, node, defaults, lab.options.witness_flags)
     return Command([WALWITNESS, "serve", *flags])
 
@@ -65,12 +69,13 @@ def grant_access(lab: Lab, nodes: Sequence[Node]) -> None:
         lab.save_state()
 
 
-def run_operator_command(lab: Lab, *arguments: str) -> None:
+def run_operator_command(lab: Lab, *arguments: str) -> str:
     flags = [f"--tls-{name}={path}" for name, path in get_tls_files(lab).items()]
-    run_walwitness(arguments, [f"--etcd={get_client_urls(lab, 'home')}", *flags])
+    return run_walwitness(arguments, [f"--etcd={get_client_urls(lab, 'home')}", *flags])
 
 
-def run_walwitness(arguments: Sequence[str], unreported_arguments: Sequence[str]) -> None:
+def run_walwitness(arguments: Sequence[str], unreported_arguments: Sequence[str]) -> str:
+    """Returns the standard output."""
     result = subprocess.run(
         [WALWITNESS, *arguments, *unreported_arguments],
         env=get_base_environment(),
@@ -80,11 +85,11 @@ def run_walwitness(arguments: Sequence[str], unreported_arguments: Sequence[str]
     )
     if result.returncode != 0:
         raise LabError(f"'walwitness {' '.join(arguments)}' failed: {result.stderr.strip()}")
+    return result.stdout
 
 
-def get_stream_flags(lab: Lab, primary: Node, replicas: Sequence[Node], host: Node) -> list[str]:
-    flags = [f"--primary={primary.name}", f"--log-host={host.name}"]
-    flags += [f"--replica={replica.name}" for replica in replicas]
+def get_placement_flags(lab: Lab, replicas: Sequence[Node], host: Node) -> list[str]:
+    flags = [f"--log-host={host.name}"]
     if lab.options.stream_cap is not None:
         flags.append(f"--cap={lab.options.stream_cap}")
     if not replicas:

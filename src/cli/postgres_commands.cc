@@ -1,0 +1,142 @@
+#include "base/check.h"
+#include "cli/commands.h"
+#include "cli/operator_runner.h"
+#include "postgres/naming.h"
+#include "postgres_control/commands.h"
+
+namespace walwitness {
+namespace {
+
+using postgres::ClusterClient;
+
+constexpr const char* kNodeSyntax = "NAME=HOST:PORT[@ZONE]";
+
+void add_attach_options(CLI::App& command, postgres::AttachOptions& options) {
+  CLI::Option* module = command.add_option(
+      "--module", options.module, "Path of walwitness.so on the nodes (default: in pkglibdir)");
+  command
+      .add_flag_callback(
+          "--no-module", [&options] { options.module.clear(); },
+          "Accept that a commit which its client cancels succeeds with one durable copy")
+      ->excludes(module);
+  add_duration_option(command, "--timeout", options.timeout,
+                      "Limit of each wait for the witness or a standby to catch up");
+  command.add_flag("--check", options.is_dry_run, "Check the nodes and change nothing");
+}
+
+void add_setting_options(CLI::App& command, std::map<std::string, std::string>& settings) {
+  const std::tuple<const char*, postgres::Setting, const char*> options[] = {
+      {"--admin-user", postgres::kAdminUserSetting, "Superuser of controllers and commands"},
+      {"--replication-user", postgres::kReplicationUserSetting, "Role of the log hosts"},
+      {"--standby-user", postgres::kStandbyUserSetting,
+       "User with which standbys log in to the witness (default: STREAM)"},
+      {"--database", postgres::kDatabaseSetting, "Database of SQL connections"},
+      {"--sslmode", postgres::kSslModeSetting, "libpq's sslmode for every connection"},
+      {"--primary-retention", postgres::kPrimaryRetentionSetting,
+       "Most WAL that the primary keeps for lagging standbys"}};
+  for (const auto& [flag, setting, description] : options) {
+    command
+        .add_option_function<std::string>(
+            flag,
+            [&settings, key = std::string(setting.key)](const auto& text) { settings[key] = text; },
+            description)
+        ->default_str(std::string(setting.default_value));
+  }
+}
+
+Status print_protection(ClusterClient& client, const std::string& stream) {
+  ASSIGN_OR_RETURN(const StreamRecord record, client.read_stream(stream));
+  ASSIGN_OR_RETURN(const StreamStatus status, client.get_stream_status(record.active));
+  print_configuration([](const Status&) {})(record.active);
+  const std::string& reason = status.unprotected_reason;
+  fmt::print("stream {} is {}{}\n", stream, reason.empty() ? "protected" : "unprotected: ", reason);
+  return {};
+}
+
+void add_attach_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand(
+      "attach", "Make a running primary commit through a witness, and repoint its standbys");
+  struct Arguments {
+    postgres::AttachRequest request;
+    std::string primary;
+    std::vector<std::string> standbys;
+  };
+  auto arguments = std::make_shared<Arguments>();
+  CreateStreamRequest& stream = arguments->request.stream;
+  command.add_option("STREAM", stream.stream, "Name of the new stream")->required();
+  command.add_option("--primary", arguments->primary, kNodeSyntax)->required();
+  command.add_option("--standby", arguments->standbys, std::string(kNodeSyntax) + "; repeatable")
+      ->allow_extra_args(false);
+  add_stream_options(command, stream);
+  add_setting_options(command, stream.settings);
+  add_attach_options(command, arguments->request.options);
+  set_blocking_action(command, [arguments](ClusterClient& client) -> Status {
+    postgres::AttachRequest& request = arguments->request;
+    ASSIGN_OR_RETURN(request.primary, postgres::parse_node_specification(arguments->primary));
+    for (const std::string& text : arguments->standbys) {
+      ASSIGN_OR_RETURN(request.standbys.emplace_back(), postgres::parse_node_specification(text));
+    }
+    RETURN_IF_ERROR(postgres::attach_cluster(client, request));
+    if (!request.options.is_dry_run) return print_protection(client, request.stream.stream);
+    fmt::print("every check passed\n");
+    return {};
+  });
+}
+
+void add_standby_command(CLI::App& group) {
+  CLI::App& command =
+      *group.add_subcommand("add-standby", "Add a standby that streams from the stream's primary");
+  struct Arguments {
+    std::string stream;
+    std::string node;
+    postgres::AttachOptions options;
+  };
+  auto arguments = std::make_shared<Arguments>();
+  command.add_option("STREAM", arguments->stream, "Name of the stream")->required();
+  command.add_option("NODE", arguments->node, kNodeSyntax)->required();
+  add_attach_options(command, arguments->options);
+  set_blocking_action(command, [arguments](ClusterClient& client) -> Status {
+    ASSIGN_OR_RETURN(const auto standby, postgres::parse_node_specification(arguments->node));
+    RETURN_IF_ERROR(postgres::add_standby(client, arguments->stream, standby, arguments->options));
+    return print_protection(client, arguments->stream);
+  });
+}
+
+void add_rejoin_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand(
+      "rejoin", "Turn a former primary or a broken standby on this machine into a standby");
+  auto request = std::make_shared<postgres::RejoinRequest>();
+  command.add_option("STREAM", request->stream, "Name of the stream")->required();
+  command.add_option("NODE", request->node, "Name of the node")->required();
+  command.add_option("--data-directory", request->data_directory, "The node's data directory")
+      ->required()
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+  command.add_option("--bin-directory", request->bin_directory,
+                     "Directory of pg_ctl, pg_rewind and pg_basebackup (default: search PATH)");
+  command
+      .add_option("--config-file", request->config_file,
+                  "postgresql.conf, if it is outside the data directory")
+      ->check(CLI::ExistingFile);
+  command.add_flag("--base-backup", request->needs_base_backup,
+                   "Replace the data even if it could be reused");
+  command.add_flag("!--no-start", request->should_start, "Leave the start to a service manager");
+  add_duration_option(command, "--timeout", request->timeout, "Limit of each wait for the stream");
+  set_blocking_action(command, [request](ClusterClient& client) -> Status {
+    RETURN_IF_ERROR(postgres::rejoin_node(client, *request));
+    fmt::print("{} is a standby of stream {}{}\n", request->node, request->stream,
+               request->should_start ? "" : "; start its server");
+    return {};
+  });
+}
+
+}  // namespace
+
+void add_postgres_commands(CLI::App& program) {
+  CLI::App& group = *program.add_subcommand("postgres", "Attach and repair PostgreSQL nodes");
+  group.require_subcommand(1);
+  add_attach_command(group);
+  add_standby_command(group);
+  add_rejoin_command(group);
+}
+
+}  // namespace walwitness

@@ -1,0 +1,1 @@
+add_component(postgres_control DEPENDS walwitness_postgres walwitness_controller)

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "postgres_control/cluster_client.h"
+
+/// The operator's commands for PostgreSQL. Each can be interrupted and run again.
+namespace walwitness::postgres {
+
+struct NodeSpecification {
+  Member member;
+  std::string zone;
+};
+
+/// Parses NAME=HOST:PORT[@ZONE].
+Result<NodeSpecification> parse_node_specification(std::string_view text);
+
+/// How a node is made part of a stream.
+struct AttachOptions {
+  /// The argument of LOAD for the preload module. Empty attaches without the module.
+  std::string module = "walwitness";
+  /// Limit of each wait for the witness or a standby to catch up.
+  Duration timeout = std::chrono::minutes(1);
+  /// Checks the nodes and changes nothing.
+  bool is_dry_run = false;
+};
+
+struct AttachRequest {
+  /// Its primary, replicas and database are ignored.
+  CreateStreamRequest stream;
+  NodeSpecification primary;
+  std::vector<NodeSpecification> standbys;
+  AttachOptions options;
+};
+
+/// Makes a running cluster commit through a witness, without a restart. Undoes its changes if it
+/// fails before a probe commit has waited for the witness.
+Status attach_cluster(ClusterClient& client, const AttachRequest& request);
+
+/// Adds a running standby of the stream's primary.
+Status add_standby(ClusterClient& client, const std::string& stream,
+                   const NodeSpecification& standby, const AttachOptions& options);
+
+/// Deletes the stream. A PostgreSQL cluster then commits without a witness, with its standbys
+/// streaming from the primary. Unless `force` is set, its primary must be reachable.
+Status delete_stream(ClusterClient& client, const std::string& stream, bool force);
+
+struct RejoinRequest {
+  std::string stream;
+  std::string node;
+  std::string data_directory;
+  /// Holds pg_ctl, pg_rewind and the other programs of the node's version.
+  std::string bin_directory;
+  /// Set if postgresql.conf is outside the data directory.
+  std::string config_file;
+  bool needs_base_backup = false;
+  bool should_start = true;
+  Duration timeout = std::chrono::minutes(1);
+};
+
+/// Turns a former primary, a broken standby or an empty directory on this machine into a standby.
+Status rejoin_node(ClusterClient& client, const RejoinRequest& request);
+
+}  // namespace walwitness::postgres

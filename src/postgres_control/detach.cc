@@ -1,0 +1,135 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "postgres/naming.h"
+#include "postgres_control/commands.h"
+#include "postgres_control/statements.h"
+
+namespace walwitness::postgres {
+namespace {
+
+constexpr Duration kStreamingTimeout = std::chrono::seconds(10);
+
+/// Lets commits on `node` return without a witness. The module must stop enforcing first.
+Status release_commits(ClusterClient& client, const Configuration& configuration,
+                       const Member& node) {
+  ASSIGN_OR_RETURN(const PqResult module,
+                   client.run_query(configuration, node,
+                                    "SELECT FROM pg_settings WHERE name = 'walwitness.enforce'"));
+  return client.change_node(configuration, node, [&](const NodeState& state) -> Result<Statements> {
+    if (state.promised_term == Term{}) return Statements{};
+    // Clearing the setting would report the waiting commits of a deposed primary as successful.
+    if (node.name != configuration.primary.name && !state.is_in_recovery) {
+      return make_error(ErrorCode::kConflict, "it runs as a second primary; stop it");
+    }
+    Statements statements = {make_set_statement("synchronous_standby_names", ""),
+                             std::string(kReloadStatement)};
+    if (!module.rows.empty()) {
+      statements.insert(statements.begin(), {make_set_statement("walwitness.enforce", "off"),
+                                             std::string(kReloadStatement)});
+    }
+    return statements;
+  });
+}
+
+Status detach_standby(ClusterClient& client, const Configuration& configuration,
+                      const Member& standby) {
+  bool was_attached = false;
+  const WalSource source = make_database_source(configuration, configuration.primary);
+  RETURN_IF_ERROR(
+      client.change_node(configuration, standby, [&](const NodeState& state) -> Result<Statements> {
+        Statements statements = plan_slot_removal(state);
+        was_attached = state.is_in_recovery && state.promised_term != Term{};
+        if (!was_attached) return statements;
+        ASSIGN_OR_RETURN(const Statements repoint,
+                         plan_repoint(configuration, standby.name, source, state));
+        statements.insert(statements.end(), repoint.begin(), repoint.end());
+        return statements;
+      }));
+  RETURN_IF_ERROR(release_commits(client, configuration, standby));
+  if (!was_attached) return {};
+  return client.wait_until(kStreamingTimeout, [&]() -> Status {
+    ASSIGN_OR_RETURN(const PqResult result,
+                     client.run_query(configuration, configuration.primary,
+                                      "SELECT FROM pg_stat_replication WHERE application_name = " +
+                                          quote_literal(standby.name)));
+    if (!result.rows.empty()) return {};
+    return make_error(ErrorCode::kTimeout,
+                      "{} does not stream from {} as user {}; its server log has the cause",
+                      standby.name, source.address, source.user);
+  });
+}
+
+Status detach_nodes(ClusterClient& client, const Configuration& configuration) {
+  std::vector<std::string> failures;
+  const auto record_failure = [&](const Status& status) {
+    if (!status) failures.push_back(status.error().message);
+  };
+  const Status released = release_commits(client, configuration, configuration.primary);
+  record_failure(released);
+  for (const Member& standby : configuration.replicas) {
+    record_failure(detach_standby(client, configuration, standby));
+  }
+  // Last, because the slots keep the WAL that the standbys have not received.
+  if (released) {
+    record_failure(client.change_node(configuration, configuration.primary, plan_slot_removal));
+  }
+  if (failures.empty()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "stream {} is deleted, but not every node is detached; fix this and run the "
+                    "command again: {}",
+                    configuration.stream, fmt::join(failures, "; "));
+}
+
+/// The nodes of a deleted stream can belong to a newer one by now.
+bool has_successor(const ClusterState& cluster, const Configuration& deleted) {
+  return std::ranges::any_of(cluster.get_streams(), [&](const auto& entry) {
+    const StreamRecord& record = entry.second.record;
+    return !record.is_deleted && record.active.system_id == deleted.system_id;
+  });
+}
+
+/// The witness's log is about to be discarded, so the primary must hold all of it.
+Status check_primary(ClusterClient& client, const StreamRecord& record) {
+  const Configuration& active = record.active;
+  const Result<NodeState> state = client.read_state(active, active.primary);
+  std::string obstacle;
+  if (!state) {
+    obstacle = state.error().message;
+  } else if (record.pending || state->is_in_recovery ||
+             state->incarnation != active.primary.incarnation) {
+    obstacle = "the stream is being reconfigured, or its primary has just restarted";
+  } else {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the witness may hold the only copy of some commits ({}); wait for the "
+                    "failover, or pass --force",
+                    obstacle);
+}
+
+}  // namespace
+
+Status delete_stream(ClusterClient& client, const std::string& stream, bool force) {
+  ASSIGN_OR_RETURN(ClusterState cluster, client.read_cluster());
+  const auto entry = cluster.get_streams().find(stream);
+  const StreamRecord record =
+      entry == cluster.get_streams().end() ? StreamRecord{} : entry->second.record;
+  const bool is_postgres = record.active.database == DatabaseKind::kPostgres;
+  if (is_postgres && record.is_deleted && !has_successor(cluster, record.active)) {
+    return detach_nodes(client, record.active);
+  }
+  if (is_postgres && !record.is_deleted && !force) RETURN_IF_ERROR(check_primary(client, record));
+  RETURN_IF_ERROR(client.wait_for_result<void>(
+      [&](auto on_done) { client.get_operator().delete_stream(stream, std::move(on_done)); }));
+  if (!is_postgres) return {};
+  // A failover can have preceded the deletion.
+  ASSIGN_OR_RETURN(cluster, client.read_cluster());
+  const auto deleted = cluster.get_streams().find(stream);
+  if (deleted == cluster.get_streams().end() || !deleted->second.record.is_deleted) return {};
+  return detach_nodes(client, deleted->second.record.active);
+}
+
+}  // namespace walwitness::postgres

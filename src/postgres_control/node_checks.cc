@@ -1,0 +1,180 @@
+#include "postgres_control/node_checks.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/check.h"
+#include "postgres/naming.h"
+#include "postgres_control/setting_checks.h"
+#include "postgres_control/statements.h"
+
+namespace walwitness::postgres {
+namespace {
+
+/// The slots of the term, the handover and the retention.
+constexpr int kOwnSlotCount = 3;
+
+class NodeChecker {
+ public:
+  NodeChecker(ClusterClient& client, const Configuration& configuration,
+              const AttachOptions& options)
+      : client_(client), configuration_(configuration), options_(options) {}
+
+  /// Fails if the node cannot be checked.
+  Status check_node(const Member& node, const NodeState& primary) {
+    RETURN_IF_ERROR(check_privileges(node));
+    ASSIGN_OR_RETURN(const NodeState state, client_.read_state(configuration_, node));
+    check_role(node, state, primary);
+    ASSIGN_OR_RETURN(
+        const PqResult result,
+        client_.run_query(configuration_, node, std::string(get_node_settings_query())));
+    NodeSettings settings = parse_node_settings(result);
+    // Attaching sets this one.
+    settings.erase("walwitness.enforce");
+    const SettingFindings findings = check_settings(settings);
+    for (const std::string& problem : findings.problems) add_problem(node, problem);
+    for (const std::string& warning : findings.warnings) {
+      client_.report_progress(fmt::format("warning: {}: {}", node.name, warning));
+    }
+    if (!settings.contains("walwitness.version")) check_module(node);
+    return {};
+  }
+
+  void add_problem(const Member& node, std::string_view problem) {
+    problems_.push_back(fmt::format("{}: {}", node.name, problem));
+  }
+  std::vector<std::string>& get_problems() { return problems_; }
+
+ private:
+  Status check_privileges(const Member& node) {
+    const std::string user = get_setting(configuration_, kReplicationUserSetting);
+    const std::string query = fmt::format(
+        "SELECT (SELECT rolcanlogin AND (rolreplication OR rolsuper) FROM pg_roles WHERE rolname = "
+        "{0}), quote_ident({0}), current_setting('max_replication_slots')::int - count(*) >= {1} "
+        "FROM pg_replication_slots WHERE NOT starts_with(slot_name, {2})",
+        quote_literal(user), kOwnSlotCount, quote_literal(kNamePrefix));
+    ASSIGN_OR_RETURN(const PqResult result, client_.run_query(configuration_, node, query));
+    if (node.name == configuration_.primary.name && result.get_text(0, 0) != "t") {
+      add_problem(node, fmt::format("the witness cannot log in; run {} ROLE {} LOGIN REPLICATION",
+                                    result.get_text(0, 0).empty() ? "CREATE" : "ALTER",
+                                    result.get_text(0, 1)));
+    }
+    if (result.get_text(0, 2) != "t") {
+      add_problem(node, fmt::format("fewer than {} replication slots are free; drop unused slots, "
+                                    "or raise max_replication_slots and restart",
+                                    kOwnSlotCount));
+    }
+    return {};
+  }
+
+  void check_role(const Member& node, const NodeState& state, const NodeState& primary) {
+    if (node.name == configuration_.primary.name) {
+      if (state.is_in_recovery) add_problem(node, "it is a standby; pass the primary as --primary");
+    } else if (state.metadata.system_id != primary.metadata.system_id) {
+      add_problem(node, fmt::format("it has system_identifier={}, but the primary has {}; create "
+                                    "it with pg_basebackup",
+                                    state.metadata.system_id, primary.metadata.system_id));
+    } else if (!state.is_in_recovery) {
+      add_problem(node, "it is not a standby; create it with pg_basebackup --write-recovery-conf");
+    } else if (state.end_lsn > find_timeline_divergence(state.metadata, primary.metadata)) {
+      add_problem(node, "its history has left the primary's; run pg_rewind or pg_basebackup");
+    } else if (!incarnations_.insert(state.incarnation).second) {
+      add_problem(node, "its address leads to the same server as another standby's");
+    }
+    if (configuration_.term == Term{} && state.promised_term != Term{}) {
+      add_problem(node, fmt::format("synchronous_standby_names is {}, from another stream; run "
+                                    "'walwitness stream delete' for that stream",
+                                    get_witness_name(state.promised_term)));
+    }
+  }
+
+  void check_module(const Member& node) {
+    if (options_.module.empty()) return;
+    const Result<PqResult> result =
+        client_.run_query(configuration_, node, "LOAD " + quote_literal(options_.module));
+    if (result) return;
+    add_problem(node, fmt::format("without the module, a commit that its client cancels succeeds "
+                                  "with one durable copy; copy walwitness.so into the directory "
+                                  "that 'pg_config --pkglibdir' prints, or pass --module PATH ({})",
+                                  result.error().message));
+  }
+
+  ClusterClient& client_;
+  const Configuration& configuration_;
+  const AttachOptions& options_;
+  std::set<Incarnation> incarnations_;
+  std::vector<std::string> problems_;
+};
+
+/// A transaction waits only if it has a transaction ID and writes WAL.
+constexpr std::string_view kProbeStatement =
+    "SET synchronous_commit = on; SELECT pg_logical_emit_message(true, 'walwitness_probe', '')";
+
+std::string make_observer_statement(uint64_t process_id) {
+  return fmt::format(R"(DO $$ BEGIN
+      WHILE clock_timestamp() < now() + interval '2s' LOOP
+        IF EXISTS (SELECT FROM pg_stat_get_activity({}) WHERE wait_event = 'SyncRep') THEN
+          RETURN;
+        END IF;
+      END LOOP;
+      RAISE 'no probe commit waited for the witness';
+    END $$)",
+                     process_id);
+}
+
+}  // namespace
+
+Status check_nodes(ClusterClient& client, const Configuration& configuration,
+                   const std::vector<Member>& nodes, const AttachOptions& options) {
+  const Result<NodeState> primary = client.read_state(configuration, configuration.primary);
+  if (!primary) {
+    return make_error(primary.error().code,
+                      "{}; --admin-user must name a superuser that can log in",
+                      primary.error().message);
+  }
+  NodeChecker checker(client, configuration, options);
+  std::vector<std::string>& problems = checker.get_problems();
+  for (const Member& node : nodes) {
+    if (const Status status = checker.check_node(node, *primary); !status) {
+      problems.push_back(status.error().message);
+    }
+  }
+  if (problems.empty()) return {};
+  for (const std::string& problem : problems) client.report_progress("problem: " + problem);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "problem_count={}; nothing was changed, so fix them and run the command again",
+                    problems.size());
+}
+
+Status probe_commit(ClusterClient& client, const Configuration& configuration) {
+  const PqOptions options = make_admin_options(configuration, configuration.primary.address);
+  PqConnection prober(client.get_loop(), options);
+  PqConnection observer(client.get_loop(), options);
+  std::unique_ptr<Timer> timer;
+  std::function<void()> commit_probe;
+  bool has_waited = false;
+  return client.wait_for_result<void>([&](const Callback<void>& on_done) {
+    timer = client.get_loop().create_timer([on_done] {
+      on_done(make_error(ErrorCode::kTimeout, "the witness did not acknowledge a probe commit"));
+    });
+    timer->start(ClusterClient::kRequestTimeout);
+    commit_probe = [&, on_done] {
+      prober.execute(std::string(kProbeStatement), [&, on_done](const Result<PqResult>& result) {
+        if (!result) return on_done(make_error(result.error()));
+        has_waited ? on_done({}) : commit_probe();
+      });
+    };
+    prober.execute("SELECT pg_backend_pid()", [&, on_done](const Result<PqResult>& result) {
+      if (!result) return on_done(make_error(result.error()));
+      const uint64_t process_id = parse_unsigned("pid", result->get_text(0, 0)).value_or(0);
+      observer.execute(make_observer_statement(process_id), [&, on_done](const auto& observation) {
+        has_waited = observation.has_value();
+        if (!has_waited) on_done(make_error(observation.error()));
+      });
+      commit_probe();
+    });
+  });
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,327 @@
+#include "postgres_control/node_operations.h"
+
+#include "base/logging.h"
+#include "postgres/naming.h"
+#include "postgres_control/postgres_driver.h"
+#include "postgres_control/statements.h"
+#include "postgres_control/wal_sample.h"
+
+namespace walwitness::postgres {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(3);
+/// A standby whose replay does not advance for this long has replayed what it holds.
+constexpr Duration kReplaySettleInterval = std::chrono::milliseconds(50);
+
+/// The session's callbacks own the operation.
+template <typename Request, typename Response>
+class Operation : public std::enable_shared_from_this<Operation<Request, Response>> {
+ public:
+  Operation(OperationContext context, Request request, Callback<Response> on_done)
+      : context_(std::move(context)),
+        session_(context_.session),
+        request_(std::move(request)),
+        on_done_(std::move(on_done)) {}
+  virtual ~Operation() = default;
+
+  void start() {
+    session_.lock_and_read_state(keep_alive([this](const NodeState& state) {
+      state_ = state;
+      handle_state();
+    }));
+  }
+
+ protected:
+  virtual void handle_state() = 0;
+
+  template <typename Function>
+  auto keep_alive(Function function) {
+    return [self = this->shared_from_this(), function](const auto&... arguments) {
+      function(arguments...);
+    };
+  }
+  void run_statements(Statements statements, const Task& on_done) {
+    session_.run_statements(std::move(statements), keep_alive(on_done));
+  }
+  void run_query(std::string text, const std::function<void(const PqResult&)>& on_result) {
+    session_.run_query(std::move(text), keep_alive(on_result));
+  }
+  /// Updates state_ after `delay`.
+  void refresh_state(Duration delay, const Task& on_done) {
+    session_.run_after(delay, keep_alive([this, on_done] {
+                         session_.read_state(keep_alive([this, on_done](const NodeState& state) {
+                           state_ = state;
+                           on_done();
+                         }));
+                       }));
+  }
+  /// Only the attach command makes commits start to wait, once the witness has caught up.
+  void promise_term(const Task& on_done) {
+    if (state_.promised_term == Term{}) return on_done();
+    run_statements(plan_promise(request_.term, state_), on_done);
+  }
+  void read_metadata(const std::function<void(std::string)>& on_encoded) {
+    run_query(std::string(get_history_query()), [this, on_encoded](const PqResult& result) {
+      const Result<ClusterMetadata> metadata = add_history_files(state_.metadata, result);
+      metadata ? on_encoded(encode_metadata(*metadata)) : session_.fail(metadata.error());
+    });
+  }
+  void repoint(const Configuration& configuration, const WalSource& source, const Task& on_done) {
+    const Result<Statements> statements =
+        plan_repoint(configuration, context_.node.name, source, state_);
+    statements ? run_statements(*statements, on_done) : session_.fail(statements.error());
+  }
+  void repoint_to_witness(const Configuration& configuration, const Task& on_done) {
+    auto on_address = [=, this](const Result<std::string>& address) {
+      if (!address) return session_.fail(address.error());
+      repoint(configuration, make_witness_source(configuration, *address, context_.node.name),
+              on_done);
+    };
+    read_client_address(context_.registry, configuration.witness.name,
+                        session_.guard(keep_alive(on_address)));
+  }
+  void finish(Result<Response> result) { session_.finish(on_done_, std::move(result)); }
+
+  const OperationContext context_;
+  NodeSession& session_;
+  const Request request_;
+  NodeState state_;
+
+ private:
+  Callback<Response> on_done_;
+};
+
+class OriginChoice final : public Operation<Configuration, StreamOrigin> {
+  using Operation::Operation;
+
+  void handle_state() override {
+    if (request_.system_id != SystemId{}) {
+      const Status status = check_system_id(request_, state_);
+      if (!status) return session_.fail(status.error());
+    }
+    if (state_.is_in_recovery || state_.is_attached()) {
+      return finish(make_error(ErrorCode::kInvalidArgument, "the node {}",
+                               state_.is_in_recovery ? "is a standby" : "is already attached"));
+    }
+    run_statements(plan_handover(state_), [this] {
+      run_query(fmt::format("SELECT restart_lsn, least(pg_current_wal_flush_lsn(), (SELECT "
+                            "min(replay_lsn) FROM pg_stat_replication)) FROM pg_replication_slots "
+                            "WHERE slot_name = {}",
+                            quote_literal(kHandoverSlotName)),
+                [this](const PqResult& result) { handle_positions(result); });
+    });
+  }
+
+  /// Starts as late as the standbys allow, because the witness must catch up before it protects.
+  void handle_positions(const PqResult& result) {
+    const Result<Lsn> reserved_lsn = parse_lsn(result.get_text(0, 0));
+    const Result<Lsn> replay_lsn = parse_lsn(result.get_text(0, 1));
+    if (!reserved_lsn || !replay_lsn) {
+      return session_.fail((reserved_lsn ? replay_lsn : reserved_lsn).error());
+    }
+    const Lsn start_lsn =
+        get_segment_start(std::max(*reserved_lsn, *replay_lsn), state_.metadata.segment_bytes);
+    read_metadata([this, start_lsn](std::string metadata) {
+      finish(StreamOrigin{state_.metadata.system_id, start_lsn, std::move(metadata)});
+    });
+  }
+};
+
+class NodeSeal final : public Operation<Seal, SealResponse> {
+  using Operation::Operation;
+
+  void handle_state() override {
+    const Status status = check_claim(request_.base, request_.term, state_);
+    if (!status && status.error().code != ErrorCode::kWrongSystemId) {
+      return session_.fail(status.error());
+    }
+    const DatabaseStatus node = make_database_status(request_.base, context_.node.name, state_);
+    if (!status || !node.unusable_reason.empty()) {
+      return finish(SealResponse{.incarnation = state_.incarnation, .is_log_intact = false});
+    }
+    response_ = {.incarnation = state_.incarnation,
+                 .start_lsn = state_.start_lsn,
+                 .commit_lsn = node.commit_position.lsn};
+    promise_term([this] {
+      run_statements(plan_handover(state_),
+                     [this] { state_.is_in_recovery ? wait_for_replay() : write_end_record(); });
+    });
+  }
+
+  /// The flush position can lie inside a record. A restore point's end is a record boundary above
+  /// everything that was sent, and a local commit flushes it.
+  void write_end_record() {
+    run_query(fmt::format("SET LOCAL synchronous_commit = local; SELECT "
+                          "pg_create_restore_point({}), pg_current_xact_id()",
+                          quote_literal(get_witness_name(request_.term))),
+              [this](const PqResult& result) {
+                const Result<Lsn> end_lsn = parse_lsn(result.get_text(0, 0));
+                end_lsn ? respond(*end_lsn) : session_.fail(end_lsn.error());
+              });
+  }
+
+  void wait_for_replay() {
+    refresh_state(kReplaySettleInterval, [this, previous_lsn = state_.end_lsn] {
+      if (!state_.is_in_recovery) return write_end_record();
+      state_.end_lsn == previous_lsn ? respond(state_.end_lsn) : wait_for_replay();
+    });
+  }
+
+  void respond(Lsn end_lsn) {
+    response_.flush_lsn = end_lsn;
+    read_metadata([this](std::string metadata) {
+      response_.adapter_metadata = std::move(metadata);
+      finish(response_);
+    });
+  }
+
+  SealResponse response_;
+};
+
+class NodeSynchronization final : public Operation<Synchronize, SynchronizeResponse> {
+  using Operation::Operation;
+
+  void handle_state() override {
+    const Configuration& base = request_.base;
+    if (const Status status = check_claim(base, request_.term, state_); !status) {
+      return session_.fail(status.error());
+    }
+    const Result<bool> is_complete = has_complete_log(request_, state_);
+    if (!is_complete) return session_.fail(is_complete.error());
+    if (base.term == Term{} || request_.term == base.term) return respond(*is_complete);
+    const DatabaseStatus node = make_database_status(base, context_.node.name, state_);
+    if (!node.unusable_reason.empty()) {
+      return session_.fail({ErrorCode::kUnavailable, node.unusable_reason});
+    }
+    promise_term([this, is_complete = *is_complete] {
+      if (!is_complete) return choose_source();
+      const bool has_restarted = state_.incarnation != request_.base.primary.incarnation;
+      !state_.is_in_recovery&& has_restarted ? compare_with_witness() : respond(true);
+    });
+  }
+
+  /// Log that is not known to be committed ends where the old primary was sealed.
+  void choose_source() {
+    const Configuration& base = request_.base;
+    const Task on_repointed = [this] { respond(false); };
+    const bool has_witness = find_member(request_.witness_sources, base.witness.name) != nullptr;
+    const Member* primary = find_member(request_.database_sources, base.primary.name);
+    if (request_.database_sources.empty() ||
+        (has_witness && (!primary || request_.commit_lsn == request_.end_lsn))) {
+      return repoint_to_witness(base, on_repointed);
+    }
+    repoint(base,
+            make_database_source(base, primary ? *primary : request_.database_sources.front()),
+            on_repointed);
+  }
+
+  /// A primary that restarted from an old disk can have written past the end of the stream's log.
+  void compare_with_witness() {
+    const Member* witness = find_member(request_.witness_sources, request_.base.witness.name);
+    if (!witness || request_.commit_lsn <= state_.start_lsn) return respond(true);
+    const WalSample sample = locate_wal_sample(request_.base, state_.metadata, request_.commit_lsn);
+    auto on_log = [this, sample](const Result<ReadLogResponse>& log) {
+      if (!log) {
+        const bool has_no_sample = log.error().code == ErrorCode::kLogNotRetained;
+        return has_no_sample ? respond(true) : session_.fail(log.error());
+      }
+      run_query(make_comparison_query(sample, log->data), [this](const PqResult& result) {
+        if (result.get_text(0, 0) == "t") return respond(true);
+        session_.fail({ErrorCode::kHistoryDiverged,
+                       fmt::format("its log below {} differs from the witness's, so it has "
+                                   "restarted from an old disk",
+                                   format_lsn(request_.commit_lsn))});
+      });
+    };
+    context_.witnesses.call(*witness, sample.request, context_.timeout,
+                            session_.guard(keep_alive(on_log)));
+  }
+
+  void respond(bool is_complete) {
+    finish(SynchronizeResponse{state_.incarnation, is_complete, state_.end_lsn});
+  }
+};
+
+class ConfigurationChange final : public Operation<Configuration, void> {
+  using Operation::Operation;
+
+  void handle_state() override {
+    if (const Status status = check_claim(request_, request_.term, state_); !status) {
+      return finish(status.error().code == ErrorCode::kStaleTerm ? Status{} : status);
+    }
+    context_.node.name == request_.primary.name ? configure_primary() : configure_standby();
+  }
+
+  void configure_primary() {
+    if (state_.incarnation != request_.primary.incarnation) {
+      return finish(make_error(ErrorCode::kWrongIncarnation, "{} has restarted since term={} began",
+                               context_.node.name, request_.term));
+    }
+    if (state_.promised_term == Term{}) {
+      // The node is being attached, and has the handover slot, or it was detached.
+      if (state_.is_in_recovery || list_primary_slots(state_).empty()) return finish({});
+    } else if (state_.required_term != request_.term) {
+      return promise_term([this] { refresh_state(kPollInterval, [this] { handle_state(); }); });
+    }
+    if (state_.is_in_recovery && state_.end_lsn < request_.history.back().start_lsn) {
+      return refresh_state(kPollInterval, [this] { handle_state(); });
+    }
+    Statements statements = plan_primary_slots(request_.term, state_);
+    if (state_.is_in_recovery) {
+      statements.resize(1);
+      statements.front() += "; SELECT pg_promote(wait => false) WHERE pg_is_in_recovery()";
+    }
+    run_statements(statements, [this] { wait_for_promotion(); });
+  }
+
+  void wait_for_promotion() {
+    if (!state_.is_in_recovery) return finish({});
+    refresh_state(kPollInterval, [this] { wait_for_promotion(); });
+  }
+
+  void configure_standby() {
+    // The second test protects the real primary from an address that now leads to it.
+    if ((state_.promised_term == Term{} && list_primary_slots(state_).empty()) ||
+        state_.incarnation == request_.primary.incarnation ||
+        state_.slots.contains(get_witness_name(request_.term))) {
+      return finish({});
+    }
+    if (const std::string cause = describe_divergence(state_); !cause.empty()) {
+      return stop_server(cause);
+    }
+    repoint_to_witness(request_, [this] {
+      promise_term([this] { run_statements(plan_slot_removal(state_), [this] { finish({}); }); });
+    });
+  }
+
+  /// Its commits would wait forever, and its reads would show a history that the stream has left.
+  void stop_server(const std::string& cause) {
+    log_warning("stream {}: stopping {}: {}; run 'walwitness postgres rejoin' on its machine",
+                request_.stream, context_.node.name, cause);
+    run_statements(plan_shutdown(), [this] { finish({}); });
+  }
+};
+
+}  // namespace
+
+void run_choose_origin(const OperationContext& context, const Configuration& configuration,
+                       Callback<StreamOrigin> on_done) {
+  std::make_shared<OriginChoice>(context, configuration, std::move(on_done))->start();
+}
+
+void run_seal(const OperationContext& context, const Seal& request,
+              Callback<SealResponse> on_done) {
+  std::make_shared<NodeSeal>(context, request, std::move(on_done))->start();
+}
+
+void run_synchronize(const OperationContext& context, const Synchronize& request,
+                     Callback<SynchronizeResponse> on_done) {
+  std::make_shared<NodeSynchronization>(context, request, std::move(on_done))->start();
+}
+
+void run_apply_configuration(const OperationContext& context, const Configuration& configuration,
+                             Callback<void> on_done) {
+  std::make_shared<ConfigurationChange>(context, configuration, std::move(on_done))->start();
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,152 @@
+#include "postgres_control/node_plans.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "postgres/naming.h"
+#include "postgres_control/statements.h"
+
+namespace walwitness::postgres {
+namespace {
+
+/// These name files on the standby's machine, or hold the secret for one.
+constexpr std::string_view kLocalKeywords[] = {"passfile", "sslcert",     "sslcrl",     "sslcrldir",
+                                               "sslkey",   "sslpassword", "sslrootcert"};
+
+/// Joins statements into one query, to save round trips.
+Statements join_statements(const Statements& statements) {
+  if (statements.empty()) return {};
+  return {fmt::format("{}", fmt::join(statements, "; "))};
+}
+
+/// Leaves `slot` as the only one of the node's primary slots.
+Statements replace_primary_slots(const std::string& slot, const NodeState& state) {
+  Statements statements;
+  const auto existing = state.slots.find(slot);
+  if (existing == state.slots.end() || existing->second == Lsn{}) {
+    if (existing != state.slots.end()) statements.push_back(make_drop_slot_statement(slot));
+    statements.push_back(make_create_slot_statement(slot, find_newest_slot(state)));
+  }
+  for (const std::string& name : list_primary_slots(state)) {
+    if (name != slot) statements.push_back(make_drop_slot_statement(name));
+  }
+  return statements;
+}
+
+}  // namespace
+
+WalSource make_witness_source(const Configuration& configuration, const std::string& client_address,
+                              const std::string& replica) {
+  const bool has_slot = find_member(configuration.replicas, replica) != nullptr;
+  return {client_address, get_standby_user(configuration), has_slot ? get_slot_name(replica) : ""};
+}
+
+WalSource make_database_source(const Configuration& configuration, const Member& node) {
+  return {node.address, get_setting(configuration, kReplicationUserSetting), ""};
+}
+
+Status check_system_id(const Configuration& configuration, const NodeState& state) {
+  if (state.metadata.system_id == configuration.system_id) return {};
+  return make_error(ErrorCode::kWrongSystemId, "the node has system_identifier={}, expected {}",
+                    state.metadata.system_id, configuration.system_id);
+}
+
+Status check_claim(const Configuration& configuration, Term term, const NodeState& state) {
+  RETURN_IF_ERROR(check_system_id(configuration, state));
+  Term known_term = state.promised_term;
+  // A primary that is still being attached records its term only in its slot.
+  for (const auto& [name, lsn] : state.slots) {
+    known_term = std::max(known_term, parse_witness_name(name));
+  }
+  if (known_term <= term) return {};
+  return make_error(ErrorCode::kStaleTerm, "term={} is over: the node has promised term={}", term,
+                    known_term);
+}
+
+Statements plan_promise(Term term, const NodeState& state) {
+  if (state.required_term == term) return {};
+  return {make_set_statement("synchronous_standby_names", get_witness_name(term)),
+          std::string(kReloadStatement)};
+}
+
+Statements plan_handover(const NodeState& state) {
+  if (state.is_in_recovery && list_primary_slots(state).empty()) return {};
+  return join_statements(replace_primary_slots(std::string(kHandoverSlotName), state));
+}
+
+Statements plan_primary_slots(Term term, const NodeState& state) {
+  Statements statements = replace_primary_slots(get_witness_name(term), state);
+  // Once the term's slot exists, the witness may be creating the retention slot.
+  if (!state.slots.contains(get_witness_name(term)) &&
+      !state.slots.contains(std::string(kRetentionSlotName))) {
+    statements.insert(statements.begin(), make_create_slot_statement(kRetentionSlotName));
+  }
+  return join_statements(statements);
+}
+
+Statements plan_slot_removal(const NodeState& state) {
+  Statements statements;
+  for (const auto& [name, lsn] : state.slots) statements.push_back(make_drop_slot_statement(name));
+  return join_statements(statements);
+}
+
+Result<std::map<std::string, std::string>> make_standby_settings(
+    const Configuration& configuration, const std::string& name, const WalSource& source,
+    const std::string& current_conninfo) {
+  ASSIGN_OR_RETURN(ConnectionParameters parameters,
+                   make_login(configuration, source.address, source.user));
+  parameters["application_name"] = name;
+  for (const auto& [keyword, value] : parse_conninfo(current_conninfo)) {
+    if (std::ranges::count(kLocalKeywords, keyword) > 0) parameters[keyword] = value;
+  }
+  return std::map<std::string, std::string>{{"primary_conninfo", format_conninfo(parameters)},
+                                            {"primary_slot_name", source.slot_name}};
+}
+
+Result<Statements> plan_repoint(const Configuration& configuration, const std::string& name,
+                                const WalSource& source, const NodeState& state) {
+  ASSIGN_OR_RETURN(const auto settings,
+                   make_standby_settings(configuration, name, source, state.primary_conninfo));
+  Statements statements;
+  for (const auto& [setting, current_value] :
+       {std::pair{"primary_conninfo", state.primary_conninfo},
+        std::pair{"primary_slot_name", state.primary_slot_name}}) {
+    if (settings.at(setting) == current_value) continue;
+    statements.push_back(make_set_statement(setting, settings.at(setting)));
+  }
+  if (!statements.empty()) statements.emplace_back(kReloadStatement);
+  return statements;
+}
+
+// The setting makes clients that ask for target_session_attrs=read-write skip the node, in case
+// something restarts it. The program runs in the data directory.
+Statements plan_shutdown() {
+  return {make_set_statement("default_transaction_read_only", "on"),
+          "COPY (SELECT WHERE false) TO PROGRAM 'kill -QUIT \"$(head -n 1 postmaster.pid)\"'"};
+}
+
+Result<bool> has_complete_log(const Synchronize& request, const NodeState& state) {
+  bool has_timeline = true;
+  if (!request.adapter_metadata.empty()) {
+    ASSIGN_OR_RETURN(const ClusterMetadata stream, decode_metadata(request.adapter_metadata));
+    const Lsn divergence_lsn = find_timeline_divergence(state.metadata, stream);
+    // The node can be on a later timeline, if no witness has connected since its promotion.
+    const std::optional<TimelineRange> range = find_timeline(state.metadata, stream.timeline);
+    has_timeline = range && divergence_lsn >= std::max(range->end_lsn, request.end_lsn);
+    if (!has_timeline && (!state.is_in_recovery || state.end_lsn > divergence_lsn)) {
+      return make_error(ErrorCode::kHistoryDiverged,
+                        "its timeline {} leaves the history of the stream's timeline {} at {}",
+                        state.metadata.timeline, stream.timeline, format_lsn(divergence_lsn));
+    }
+  }
+  if (has_timeline && state.end_lsn >= request.end_lsn) return true;
+  if (state.is_in_recovery && !state.is_replay_delayed) return false;
+  return make_error(ErrorCode::kLogGap, "its log ends at {}, below {}, and {}",
+                    format_lsn(state.end_lsn), format_lsn(request.end_lsn),
+                    state.is_in_recovery ? "its replay is paused or has recovery_min_apply_delay"
+                                         : "it is not a standby");
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "postgres_control/node_state.h"
+
+/// Derives the statements that bring a node into the state that a request asks for. Performs no
+/// I/O. Every plan is safe to interrupt after any statement, and to derive again from the result.
+namespace walwitness::postgres {
+
+/// Each element is one query.
+using Statements = std::vector<std::string>;
+
+/// Where a standby streams from.
+struct WalSource {
+  std::string address;
+  std::string user;
+  /// Empty to stream without a slot.
+  std::string slot_name;
+};
+
+WalSource make_witness_source(const Configuration& configuration, const std::string& client_address,
+                              const std::string& replica);
+WalSource make_database_source(const Configuration& configuration, const Member& node);
+
+Status check_system_id(const Configuration& configuration, const NodeState& state);
+/// Fails with kWrongSystemId, or with kStaleTerm if the node has promised a term above `term`.
+Status check_claim(const Configuration& configuration, Term term, const NodeState& state);
+
+/// Makes commits wait for the witness of `term` only, which also records the term durably.
+Statements plan_promise(Term term, const NodeState& state);
+/// Removes the slots through which a witness can acknowledge, and keeps the WAL that they held.
+Statements plan_handover(const NodeState& state);
+/// Creates the slots of an active term's primary, and removes the others.
+Statements plan_primary_slots(Term term, const NodeState& state);
+/// Drops every slot that has kNamePrefix.
+Statements plan_slot_removal(const NodeState& state);
+
+/// Returns the standby's settings for `source`, with the file names in `current_conninfo` kept.
+Result<std::map<std::string, std::string>> make_standby_settings(
+    const Configuration& configuration, const std::string& name, const WalSource& source,
+    const std::string& current_conninfo);
+Result<Statements> plan_repoint(const Configuration& configuration, const std::string& name,
+                                const WalSource& source, const NodeState& state);
+
+/// Stops the server without a checkpoint, which could remove WAL that pg_rewind needs. The last
+/// statement loses its connection.
+Statements plan_shutdown();
+
+/// Returns true if the node holds the stream's log through request.end_lsn, and false if it can
+/// still replay that log. Fails if it never will.
+Result<bool> has_complete_log(const Synchronize& request, const NodeState& state);
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,123 @@
+#include "postgres_control/node_session.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace walwitness::postgres {
+namespace {
+
+constexpr Duration kIdleTimeout = std::chrono::seconds(20);
+
+// The key is "walwitns" in ASCII. The server ends the session of a holder that is paused or cut
+// off, so the lock is free again within a request's timeout.
+constexpr std::string_view kLockStatements =
+    "SET idle_session_timeout = '2s'; SELECT pg_advisory_lock(8602275989016047219); ";
+constexpr std::string_view kUnlockStatements =
+    "SELECT pg_advisory_unlock_all(); SET idle_session_timeout = 0";
+
+}  // namespace
+
+NodeSession::NodeSession(SessionPool& pool, PqOptions options, Duration timeout,
+                         FailureHandler on_failed)
+    : pool_(pool),
+      options_(std::move(options)),
+      on_failed_(std::move(on_failed)),
+      connection_(pool.take_connection(options_)),
+      may_reconnect_(connection_ != nullptr),
+      timeout_timer_(pool.loop_.create_timer([this, timeout] {
+        connection_.reset();
+        fail({ErrorCode::kTimeout, fmt::format("PostgreSQL at {} did not finish a request in {}",
+                                               options_.address, format_duration(timeout))});
+      })) {
+  if (!connection_) connection_ = std::make_unique<PqConnection>(pool.loop_, options_);
+  timeout_timer_->start(timeout);
+}
+
+void NodeSession::run_query(std::string text, std::function<void(const PqResult&)> on_result) {
+  auto on_done = [this, text, on_result = std::move(on_result)](const Result<PqResult>& result) {
+    if (std::exchange(may_reconnect_, false) && connection_->has_failed()) {
+      connection_ = std::make_unique<PqConnection>(pool_.loop_, options_);
+      return run_query(text, on_result);
+    }
+    result ? on_result(*result) : fail(result.error());
+  };
+  connection_->execute(std::move(text), guard(std::move(on_done)));
+}
+
+void NodeSession::run_statements(Statements statements, Task on_done) {
+  if (statements.empty()) return on_done();
+  std::string first = std::move(statements.front());
+  statements.erase(statements.begin());
+  run_query(std::move(first), [=, this](const PqResult&) { run_statements(statements, on_done); });
+}
+
+void NodeSession::read_state(std::function<void(const NodeState&)> on_state) {
+  query_state("", std::move(on_state));
+}
+
+void NodeSession::lock_and_read_state(std::function<void(const NodeState&)> on_state) {
+  holds_lock_ = true;
+  query_state(std::string(kLockStatements), std::move(on_state));
+}
+
+void NodeSession::query_state(const std::string& prefix,
+                              std::function<void(const NodeState&)> on_state) {
+  run_query(prefix + std::string(get_state_query()),
+            [this, on_state = std::move(on_state)](const PqResult& result) {
+              const Result<NodeState> state = parse_state(result);
+              state ? on_state(*state) : fail(state.error());
+            });
+}
+
+void NodeSession::run_after(Duration delay, Task task) {
+  delay_timer_ = pool_.loop_.create_timer(std::move(task));
+  delay_timer_->start(delay);
+}
+
+void NodeSession::fail(Error error) {
+  const FailureHandler on_failed = std::move(on_failed_);
+  release();
+  on_failed(std::move(error));
+}
+
+void NodeSession::release() {
+  if (connection_ && connection_->is_idle() && !connection_->has_failed()) {
+    if (holds_lock_) connection_->execute(std::string(kUnlockStatements), [](const auto&) {});
+    pool_.store_connection(options_, std::move(connection_));
+  }
+  std::list<NodeSession>& sessions = pool_.sessions_;
+  sessions.erase(std::ranges::find(sessions, this, [](NodeSession& session) { return &session; }));
+}
+
+SessionPool::SessionPool(EventLoop& loop)
+    : loop_(loop), idle_timer_(loop.create_timer([this] { close_idle_connections(); })) {}
+
+NodeSession& SessionPool::open_session(PqOptions options, Duration timeout,
+                                       NodeSession::FailureHandler on_failed) {
+  return sessions_.emplace_back(*this, std::move(options), timeout, std::move(on_failed));
+}
+
+std::unique_ptr<PqConnection> SessionPool::take_connection(const PqOptions& options) {
+  for (auto [entry, end] = idle_connections_.equal_range(options.address); entry != end; ++entry) {
+    if (entry->second.options.parameters != options.parameters) continue;
+    return std::move(idle_connections_.extract(entry).mapped().connection);
+  }
+  return nullptr;
+}
+
+void SessionPool::store_connection(const PqOptions& options,
+                                   std::unique_ptr<PqConnection> connection) {
+  idle_connections_.emplace(options.address,
+                            IdleConnection{options, std::move(connection), loop_.get_time()});
+  if (!idle_timer_->is_started()) idle_timer_->start(kIdleTimeout);
+}
+
+void SessionPool::close_idle_connections() {
+  std::erase_if(idle_connections_, [&](const auto& entry) {
+    return entry.second.release_time + kIdleTimeout <= loop_.get_time();
+  });
+  if (!idle_connections_.empty()) idle_timer_->start(kIdleTimeout);
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <list>
+
+#include "postgres_control/node_plans.h"
+
+namespace walwitness::postgres {
+
+class SessionPool;
+
+/// One operation's exclusive use of an SQL connection. The first error, or the timeout, ends the
+/// session and goes to its failure handler, so the other callbacks handle only success.
+class NodeSession {
+ public:
+  using FailureHandler = std::function<void(Error error)>;
+
+  NodeSession(SessionPool& pool, PqOptions options, Duration timeout, FailureHandler on_failed);
+
+  void run_query(std::string text, std::function<void(const PqResult&)> on_result);
+  void run_statements(Statements statements, Task on_done);
+  void read_state(std::function<void(const NodeState&)> on_state);
+  /// Like read_state, but first waits for the node's control lock, and holds it until the session
+  /// ends. No other controller or command can then change the node between a check and an action.
+  void lock_and_read_state(std::function<void(const NodeState&)> on_state);
+  void run_after(Duration delay, Task task);
+
+  /// Returns a callable that forwards to `function` while the session lasts.
+  template <typename Function>
+  auto guard(Function function) const {
+    return lifetime_.guard(std::move(function));
+  }
+
+  /// Both destroy the session.
+  void fail(Error error);
+  template <typename T>
+  void finish(Callback<T> on_done, std::type_identity_t<Result<T>> result) {
+    release();
+    on_done(std::move(result));
+  }
+
+ private:
+  void query_state(const std::string& prefix, std::function<void(const NodeState&)> on_state);
+  void release();
+
+  SessionPool& pool_;
+  const PqOptions options_;
+  FailureHandler on_failed_;
+  std::unique_ptr<PqConnection> connection_;
+  /// True until a pooled connection has answered. Its server may have restarted.
+  bool may_reconnect_ = false;
+  bool holds_lock_ = false;
+  std::unique_ptr<Timer> timeout_timer_;
+  std::unique_ptr<Timer> delay_timer_;
+  Lifetime lifetime_;
+};
+
+/// Owns the running sessions, and keeps their connections open for a while afterwards.
+class SessionPool {
+ public:
+  explicit SessionPool(EventLoop& loop);
+
+  NodeSession& open_session(PqOptions options, Duration timeout,
+                            NodeSession::FailureHandler on_failed);
+
+ private:
+  friend class NodeSession;
+  struct IdleConnection {
+    PqOptions options;
+    std::unique_ptr<PqConnection> connection;
+    TimePoint release_time;
+  };
+
+  /// Returns nullptr if there is no idle connection with these options.
+  std::unique_ptr<PqConnection> take_connection(const PqOptions& options);
+  void store_connection(const PqOptions& options, std::unique_ptr<PqConnection> connection);
+  void close_idle_connections();
+
+  EventLoop& loop_;
+  /// By address.
+  std::multimap<std::string, IdleConnection> idle_connections_;
+  std::unique_ptr<Timer> idle_timer_;
+  std::list<NodeSession> sessions_;
+};
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,212 @@
+#include "postgres_control/node_state.h"
+
+#include <algorithm>
+#include <charconv>
+#include <sstream>
+
+#include "base/check.h"
+#include "postgres/naming.h"
+#include "postgres_control/statements.h"
+
+namespace walwitness::postgres {
+namespace {
+
+// Columns are evaluated in order. The position precedes the listing of pg_wal, so that a standby
+// which is switching timelines never appears to have passed the end of the old one.
+constexpr std::string_view kStateQuery = R"(
+WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby),
+  files AS MATERIALIZED (SELECT name COLLATE "C" FROM pg_ls_dir('pg_wal') AS name),
+  segments AS (SELECT name FROM files WHERE name ~ '^[0-9A-F]{24}$'),
+  timeline AS MATERIALIZED (
+    SELECT CASE WHEN is_standby THEN greatest((SELECT max(left(name, 8)) FROM segments),
+        (SELECT lpad(upper(to_hex(received_tli)), 8, '0') FROM pg_stat_wal_receiver))
+      ELSE left(pg_walfile_name(pg_current_wal_flush_lsn()), 8) END AS own FROM node),
+  newest AS (SELECT max(name) AS name FROM files WHERE name ~ '^[0-9A-F]{8}[.]history$')
+SELECT is_standby,
+  CASE WHEN is_standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END,
+  (SELECT own FROM timeline),
+  (SELECT pg_read_file('pg_wal/' || own || '.history', 0, 1048576, true) FROM timeline),
+  (SELECT left(name, 8) FROM newest),
+  (SELECT pg_read_file('pg_wal/' || name) FROM newest),
+  (SELECT min(right(name, 16)) FROM segments),
+  (SELECT system_identifier::numeric + CASE WHEN system_identifier < 0
+     THEN 18446744073709551616 ELSE 0 END FROM pg_control_system()),
+  (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
+  current_setting('wal_segment_size'), current_setting('wal_block_size'),
+  current_setting('server_version'), current_setting('data_directory_mode'),
+  current_setting('synchronous_standby_names'),
+  (SELECT setting FROM pg_file_settings WHERE name = 'synchronous_standby_names'
+     ORDER BY seqno DESC LIMIT 1),
+  (SELECT string_agg(slot_name || ' ' || coalesce(restart_lsn, '0/0'), ' ')
+     FROM pg_replication_slots WHERE starts_with(slot_name, 'walwitness_')),
+  (SELECT max(coalesce(reply_time, backend_start)) FROM pg_stat_replication
+     WHERE application_name = current_setting('synchronous_standby_names')),
+  current_setting('primary_conninfo'), current_setting('primary_slot_name'),
+  is_standby AND (current_setting('recovery_min_apply_delay') <> '0' OR
+    EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryPause'))
+FROM node)";
+
+constexpr std::string_view kHistoryQuery = R"(
+SELECT left(name, 8), pg_read_file('pg_wal/' || name) FROM pg_ls_dir('pg_wal') AS name
+WHERE name ~ '^[0-9A-F]{8}[.]history$')";
+
+Result<uint32_t> parse_hexadecimal(std::string_view text) {
+  uint32_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, 16);
+  if (error == std::errc() && end == text.end()) return value;
+  return make_error(ErrorCode::kProtocolError, "'{}' is not part of a WAL file name", text);
+}
+
+/// `text` is the name of a WAL file without its timeline.
+Result<Lsn> parse_segment_start(const std::string& text, uint64_t segment_bytes) {
+  ASSIGN_OR_RETURN(const uint32_t high, parse_hexadecimal(text.substr(0, 8)));
+  ASSIGN_OR_RETURN(const uint32_t index, parse_hexadecimal(text.substr(8)));
+  return Lsn{uint64_t{high} << 32} + index * segment_bytes;
+}
+
+Result<ClusterMetadata> set_timeline(ClusterMetadata metadata, const std::string& timeline,
+                                     const std::string& history) {
+  ASSIGN_OR_RETURN(metadata.timeline, parse_hexadecimal(timeline));
+  if (!history.empty()) metadata.history_files[metadata.timeline] = history;
+  RETURN_IF_ERROR(validate_metadata(metadata));
+  return metadata;
+}
+
+Result<std::map<std::string, Lsn>> parse_slots(const std::string& text) {
+  std::map<std::string, Lsn> slots;
+  std::istringstream words(text);
+  for (std::string name, lsn; words >> name >> lsn;) {
+    ASSIGN_OR_RETURN(slots[name], parse_lsn(lsn));
+  }
+  return slots;
+}
+
+std::string describe_unusable_state(const Configuration& configuration, const std::string& name,
+                                    const NodeState& state) {
+  if (name == configuration.primary.name) return "";
+  if (const std::string cause = describe_divergence(state); !cause.empty()) {
+    return cause + "; run 'walwitness postgres rejoin' on its machine";
+  }
+  if (state.is_attached()) return "";
+  return "its synchronous_standby_names names no witness; run 'walwitness postgres attach' again";
+}
+
+}  // namespace
+
+std::string_view get_state_query() {
+  return kStateQuery;
+}
+
+Result<NodeState> parse_state(const PqResult& result) {
+  size_t column_index = 0;
+  const auto take_column = [&] { return result.get_text(0, column_index++); };
+  NodeState state{.is_in_recovery = take_column() == "t"};
+  ASSIGN_OR_RETURN(state.end_lsn, parse_lsn(take_column()));
+  const std::string timeline = take_column();
+  const std::string history = take_column();
+  const std::string newest_timeline = take_column();
+  const std::string newest_history = take_column();
+  const std::string oldest_segment = take_column();
+  ClusterMetadata common;
+  ASSIGN_OR_RETURN(common.system_id.value, parse_unsigned("system_identifier", take_column()));
+  ASSIGN_OR_RETURN(state.incarnation.value, parse_unsigned("start time", take_column()));
+  ASSIGN_OR_RETURN(common.segment_bytes, parse_size_setting("wal_segment_size", take_column()));
+  ASSIGN_OR_RETURN(common.page_bytes, parse_size_setting("wal_block_size", take_column()));
+  common.server_version = take_column();
+  common.data_directory_mode = take_column();
+  ASSIGN_OR_RETURN(state.metadata, set_timeline(common, timeline, history));
+  state.newest_metadata = state.metadata;
+  if (newest_timeline > timeline) {
+    ASSIGN_OR_RETURN(state.newest_metadata, set_timeline(common, newest_timeline, newest_history));
+  }
+  state.start_lsn = state.end_lsn;
+  if (oldest_segment.size() == 16) {
+    ASSIGN_OR_RETURN(const Lsn lsn, parse_segment_start(oldest_segment, common.segment_bytes));
+    state.start_lsn = std::min(lsn, state.end_lsn);
+  }
+  state.required_term = parse_witness_name(take_column());
+  state.promised_term = std::max(state.required_term, parse_witness_name(take_column()));
+  ASSIGN_OR_RETURN(state.slots, parse_slots(take_column()));
+  state.witness_reply_time = take_column();
+  state.primary_conninfo = take_column();
+  state.primary_slot_name = take_column();
+  state.is_replay_delayed = take_column() == "t";
+  return state;
+}
+
+std::string_view get_history_query() {
+  return kHistoryQuery;
+}
+
+Result<ClusterMetadata> add_history_files(ClusterMetadata metadata, const PqResult& result) {
+  for (size_t row_index = 0; row_index < result.rows.size(); ++row_index) {
+    ASSIGN_OR_RETURN(const TimelineId timeline, parse_hexadecimal(result.get_text(row_index, 0)));
+    if (timeline < metadata.timeline) {
+      metadata.history_files[timeline] = result.get_text(row_index, 1);
+    }
+  }
+  return metadata;
+}
+
+Term parse_witness_name(std::string_view name) {
+  if (!name.starts_with(kNamePrefix)) return {};
+  return Term{parse_unsigned("term", name.substr(kNamePrefix.size())).value_or(0)};
+}
+
+std::vector<std::string> list_primary_slots(const NodeState& state) {
+  std::vector<std::string> names;
+  for (const auto& [name, restart_lsn] : state.slots) {
+    if (name == kHandoverSlotName || parse_witness_name(name) != Term{}) names.push_back(name);
+  }
+  return names;
+}
+
+std::string find_newest_slot(const NodeState& state) {
+  std::string newest_name;
+  Lsn newest_lsn;
+  for (const std::string& name : list_primary_slots(state)) {
+    if (state.slots.at(name) <= newest_lsn) continue;
+    newest_name = name;
+    newest_lsn = state.slots.at(name);
+  }
+  return newest_name;
+}
+
+std::string describe_divergence(const NodeState& state) {
+  if (!state.is_in_recovery) return "it runs as a primary, but is not the stream's primary";
+  // pg_rewind and pg_basebackup copy no slots.
+  if (!list_primary_slots(state).empty()) return "it was a primary and has not been rewound";
+  const Lsn divergence_lsn = find_timeline_divergence(state.metadata, state.newest_metadata);
+  if (state.end_lsn <= divergence_lsn) return "";
+  return fmt::format("it has replayed timeline {} to {}, but timeline {} forked at {}",
+                     state.metadata.timeline, format_lsn(state.end_lsn),
+                     state.newest_metadata.timeline, format_lsn(divergence_lsn));
+}
+
+DatabaseStatus make_database_status(const Configuration& configuration, const std::string& name,
+                                    const NodeState& state) {
+  const History& history = configuration.history;
+  const auto slot = state.slots.find(get_witness_name(configuration.term));
+  const bool has_applied_term = !state.is_in_recovery && slot != state.slots.end();
+  // Only log that came from a witness is known to be committed.
+  Lsn commit_lsn = history.empty() ? Lsn{} : history.back().start_lsn;
+  if (has_applied_term) commit_lsn = std::max(commit_lsn, slot->second);
+  if (state.is_in_recovery && state.primary_slot_name == get_slot_name(name)) commit_lsn = kMaxLsn;
+  DatabaseStatus status{
+      .name = name,
+      .system_id = state.metadata.system_id,
+      .incarnation = state.incarnation,
+      .term = has_applied_term ? configuration.term : Term{},
+      .revision = configuration.revision,
+      .promised_term = state.promised_term,
+      .is_serving_primary = has_applied_term && state.promised_term <= configuration.term,
+      .unusable_reason = describe_unusable_state(configuration, name, state),
+      .start_lsn = state.start_lsn,
+      .flush_position = get_log_position(history, state.end_lsn)};
+  if (status.unusable_reason.empty()) {
+    status.commit_position = get_log_position(history, std::min(commit_lsn, state.end_lsn));
+  }
+  return status;
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "postgres/cluster_metadata.h"
+#include "postgres/pq_connection.h"
+#include "protocol/status_messages.h"
+
+namespace walwitness::postgres {
+
+/// What one query reports about a database node.
+struct NodeState {
+  /// Has only the history file of its own timeline, which a standby has reached in replay.
+  ClusterMetadata metadata;
+  /// A standby fetches a history file before it follows that timeline. Can equal `metadata`.
+  ClusterMetadata newest_metadata;
+  /// The postmaster's start time. A crash of a backend loses no flushed WAL, so it keeps this.
+  Incarnation incarnation;
+  bool is_in_recovery = false;
+  Lsn start_lsn;
+  /// A primary's flush position, which can lie inside a record, or a standby's replay position.
+  Lsn end_lsn;
+  /// The term in the effective synchronous_standby_names. 0 if that names no witness.
+  Term required_term;
+  /// The same, but it includes a value in the configuration files that is not loaded yet.
+  Term promised_term;
+  /// restart_lsn of each slot that has kNamePrefix. 0 for an invalidated slot.
+  std::map<std::string, Lsn> slots;
+  /// Changes with each status message from the witness of required_term. Empty without one.
+  std::string witness_reply_time;
+  /// Can contain a password.
+  std::string primary_conninfo;
+  std::string primary_slot_name;
+  /// True if replay is paused or recovery_min_apply_delay is set.
+  bool is_replay_delayed = false;
+
+  /// True if commits on this node wait for a witness, or would after a promotion.
+  bool is_attached() const { return required_term != Term{}; }
+};
+
+std::string_view get_state_query();
+Result<NodeState> parse_state(const PqResult& result);
+
+std::string_view get_history_query();
+/// Adds the files in the result of the history query that are not above metadata.timeline.
+Result<ClusterMetadata> add_history_files(ClusterMetadata metadata, const PqResult& result);
+
+/// Returns the term in a name from get_witness_name, or 0 for any other text.
+Term parse_witness_name(std::string_view name);
+
+/// Returns the slots of terms and the handover slot. Only a primary or a former primary has any.
+std::vector<std::string> list_primary_slots(const NodeState& state);
+/// Returns the one of those slots that has advanced furthest, or an empty string if none is valid.
+std::string find_newest_slot(const NodeState& state);
+
+/// Returns why a node that is not configuration.primary may hold log outside the stream's history,
+/// or an empty string.
+std::string describe_divergence(const NodeState& state);
+
+/// Sets every field but witness_silence.
+DatabaseStatus make_database_status(const Configuration& configuration, const std::string& name,
+                                    const NodeState& state);
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,121 @@
+#include "postgres_control/postgres_driver.h"
+
+#include "postgres_control/node_operations.h"
+#include "postgres_control/statements.h"
+#include "registry/schema.h"
+
+namespace walwitness::postgres {
+namespace {
+
+/// The witness_silence of a primary to which no witness is connected.
+constexpr Duration kUnboundedSilence = std::chrono::hours(24);
+
+class PostgresDriver final : public DatabaseDriver {
+ public:
+  PostgresDriver(EventLoop& loop, Registry& registry)
+      : loop_(loop), registry_(registry), witnesses_(loop, {}), sessions_(loop) {}
+
+  void choose_origin(const Configuration& configuration, Duration timeout,
+                     Callback<StreamOrigin> on_done) override {
+    run_choose_origin(open_session(configuration, configuration.primary, timeout, on_done),
+                      configuration, on_done);
+  }
+
+  void get_status(const Configuration& configuration, const Member& node, Duration timeout,
+                  Callback<DatabaseStatus> on_done) override {
+    NodeSession& session = open_session(configuration, node, timeout, on_done).session;
+    session.read_state([=, this, &session](const NodeState& state) {
+      DatabaseStatus status = make_database_status(configuration, node.name, state);
+      if (status.is_serving_primary) {
+        status.witness_silence = measure_silence(configuration.stream, state.witness_reply_time);
+      }
+      session.finish(on_done, std::move(status));
+    });
+  }
+
+  void seal(const Member& node, const Seal& request, Duration timeout,
+            Callback<SealResponse> on_done) override {
+    run_seal(open_session(request.base, node, timeout, on_done), request, on_done);
+  }
+
+  void synchronize(const Member& node, const Synchronize& request, Duration timeout,
+                   Callback<SynchronizeResponse> on_done) override {
+    run_synchronize(open_session(request.base, node, timeout, on_done), request, on_done);
+  }
+
+  void apply_configuration(const Member& node, const Configuration& configuration, Duration timeout,
+                           Callback<void> on_done) override {
+    run_apply_configuration(open_session(configuration, node, timeout, on_done), configuration,
+                            on_done);
+  }
+
+  void request_resync(const Member& node, const Configuration& configuration, Duration,
+                      Callback<void> on_done) override {
+    const Status refusal = make_error(
+        ErrorCode::kInvalidArgument,
+        "a PostgreSQL standby is resynced on its own machine: run 'walwitness postgres rejoin {} "
+        "{} --data-directory DIR --base-backup'",
+        configuration.stream, node.name);
+    loop_.defer(lifetime_.guard([refusal, on_done] { on_done(refusal); }));
+  }
+
+ private:
+  struct WitnessReply {
+    std::string reply_time;
+    TimePoint first_seen_time;
+  };
+
+  template <typename T>
+  OperationContext open_session(const Configuration& configuration, const Member& node,
+                                Duration timeout, const Callback<T>& on_done) {
+    NodeSession& session =
+        sessions_.open_session(make_admin_options(configuration, node.address), timeout,
+                               [on_done](Error error) { on_done(make_error(std::move(error))); });
+    return {session, registry_, witnesses_, node, timeout};
+  }
+
+  /// The reply time comes from the witness's clock, so only a change of it means anything.
+  Duration measure_silence(const std::string& stream, const std::string& reply_time) {
+    if (reply_time.empty()) return kUnboundedSilence;
+    WitnessReply& reply = witness_replies_[stream];
+    if (reply.reply_time != reply_time) reply = {reply_time, loop_.get_time()};
+    return loop_.get_time() - reply.first_seen_time;
+  }
+
+  EventLoop& loop_;
+  Registry& registry_;
+  NodeClient witnesses_;
+  SessionPool sessions_;
+  /// By stream.
+  std::map<std::string, WitnessReply> witness_replies_;
+  Lifetime lifetime_;
+};
+
+Result<std::string> find_client_address(const std::string& host,
+                                        const std::vector<RegistryEntry>& entries) {
+  if (entries.empty()) {
+    return make_error(ErrorCode::kNotFound, "log host {} is not registered", host);
+  }
+  const Result<NodeRecord> record = decode_record<NodeRecord>(entries.front().value);
+  if (!record) return make_error(record.error());
+  if (!record->client_address.empty()) return record->client_address;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "log host {} accepts no standbys; start it with --postgres-listen", host);
+}
+
+}  // namespace
+
+std::unique_ptr<DatabaseDriver> create_postgres_driver(EventLoop& loop, Registry& registry) {
+  return std::make_unique<PostgresDriver>(loop, registry);
+}
+
+void read_client_address(Registry& registry, const std::string& host,
+                         Callback<std::string> on_done) {
+  registry.read(kNodeKeyPrefix + host, Registry::Match::kKey,
+                [host, on_done = std::move(on_done)](const auto& entries) {
+                  if (!entries) return on_done(make_error(entries.error()));
+                  on_done(find_client_address(host, *entries));
+                });
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,310 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <sstream>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "io/file_descriptor.h"
+#include "postgres/naming.h"
+#include "postgres_control/commands.h"
+#include "postgres_control/data_directory.h"
+#include "postgres_control/statements.h"
+#include "postgres_control/wal_sample.h"
+
+namespace walwitness::postgres {
+namespace {
+
+namespace filesystem = std::filesystem;
+
+constexpr std::string_view kAutoConfigurationFile = "postgresql.auto.conf";
+/// In the work directory while the data directory is being changed.
+constexpr std::string_view kIncompleteMarker = "incomplete";
+constexpr Duration kBackfillTimeout = std::chrono::seconds(5);
+
+/// pg_rewind and pg_basebackup replace these with the primary's.
+bool is_local_file(const filesystem::path& name) {
+  const filesystem::path extension = name.extension();
+  return extension == ".conf" || extension == ".crt" || extension == ".key" || extension == ".crl";
+}
+
+/// The result has no symbolic link and no trailing slash.
+filesystem::path resolve_path(const filesystem::path& path) {
+  const filesystem::path resolved = filesystem::weakly_canonical(filesystem::absolute(path));
+  return resolved.has_filename() ? resolved : resolved.parent_path();
+}
+
+/// Reverses the quoting with which ALTER SYSTEM writes a value.
+std::string parse_setting_value(std::string_view line) {
+  std::string value;
+  for (size_t index = line.find('\'') + 1; index > 0 && index + 1 < line.size(); ++index) {
+    if (line[index] == '\'' || line[index] == '\\') ++index;
+    value += line[index];
+  }
+  return value;
+}
+
+/// Keeps the node's configuration files in a work directory beside the data directory until the
+/// node is a standby, so that an interrupted run loses nothing and the next one starts afresh.
+class Rejoin {
+ public:
+  Rejoin(ClusterClient& client, const RejoinRequest& request)
+      : client_(client),
+        request_(request),
+        directory_(resolve_path(request.data_directory), request.bin_directory,
+                   request.config_file),
+        work_directory_(directory_.get_sibling(".rejoin")) {}
+
+  Status run() {
+    RETURN_IF_ERROR(check_owner());
+    RETURN_IF_ERROR(wait_for_stream());
+    RETURN_IF_ERROR(check_directory());
+    filesystem::create_directories(work_directory_);
+    filesystem::permissions(work_directory_, filesystem::perms::owner_all);
+    const FileDescriptor lock(::open(work_directory_.c_str(), O_RDONLY | O_CLOEXEC));
+    if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+      return make_error(ErrorCode::kConflict, "another rejoin uses {}", work_directory_.string());
+    }
+    RETURN_IF_ERROR(directory_.stop_server());
+    // The node can have been chosen for a promotion before it stopped.
+    RETURN_IF_ERROR(wait_for_stream());
+    RETURN_IF_ERROR(restore_data());
+    RETURN_IF_ERROR(configure_standby());
+    filesystem::remove(work_directory_ / kIncompleteMarker);
+    filesystem::remove_all(work_directory_);
+    return request_.should_start ? start_standby() : Status{};
+  }
+
+ private:
+  bool is_incomplete() const { return filesystem::exists(work_directory_ / kIncompleteMarker); }
+
+  Status check_owner() const {
+    struct stat attributes{};
+    const bool has_owner = ::stat(directory_.get_path().c_str(), &attributes) == 0;
+    if (::geteuid() != 0 && (!has_owner || attributes.st_uid == ::geteuid())) return {};
+    return make_error(ErrorCode::kPermissionDenied,
+                      "run this command as the user that owns {}, which cannot be root",
+                      directory_.get_path().string());
+  }
+
+  /// The node's data can be replaced only while another node is a primary that the witness accepts.
+  Status wait_for_stream() {
+    ASSIGN_OR_RETURN(StreamRecord record, client_.read_stream(request_.stream));
+    const auto check_membership = [&]() -> Status {
+      active_ = record.active;
+      if (find_member(active_.replicas, request_.node)) return {};
+      return make_error(ErrorCode::kInvalidArgument, "{} is {} of stream {}", request_.node,
+                        request_.node == active_.primary.name ? "the primary" : "not a node",
+                        request_.stream);
+    };
+    RETURN_IF_ERROR(check_membership());
+    return client_.wait_until(request_.timeout, [&]() -> Status {
+      ASSIGN_OR_RETURN(record, client_.read_stream(request_.stream));
+      RETURN_IF_ERROR(check_membership());
+      ASSIGN_OR_RETURN(const StreamStatus witness, client_.get_stream_status(active_));
+      ASSIGN_OR_RETURN(primary_, client_.read_state(active_, active_.primary));
+      RETURN_IF_ERROR(check_claim(active_, active_.term, primary_));
+      if (!record.pending && witness.is_primary_connected && !primary_.is_in_recovery) return {};
+      return make_error(ErrorCode::kUnavailable, "stream {} has no primary that commits",
+                        request_.stream);
+    });
+  }
+
+  Status check_directory() const {
+    if (directory_.is_empty()) return {};
+    const std::string path = directory_.get_path();
+    if (std::ranges::count(directory_.list_slots(), get_witness_name(active_.term)) > 0) {
+      return make_error(ErrorCode::kInvalidArgument, "{} belongs to the primary, {}", path,
+                        active_.primary.name);
+    }
+    if (is_incomplete()) {
+      ASSIGN_OR_RETURN(const std::string owner, read_file(work_directory_ / kIncompleteMarker));
+      if (owner == std::to_string(active_.system_id.value)) return {};
+    } else {
+      ASSIGN_OR_RETURN(const ControlData data, directory_.read_control_data());
+      if (data.metadata.system_id == active_.system_id) return {};
+    }
+    return make_error(ErrorCode::kWrongSystemId,
+                      "{} holds another database than stream {}, and is left unchanged", path,
+                      request_.stream);
+  }
+
+  Status restore_data() {
+    ASSIGN_OR_RETURN(const SlotStatus slot, client_.get_slot_status(active_, request_.node));
+    const bool is_broken = slot.slot.state == SlotState::kBroken;
+    const bool was_incomplete = is_incomplete();
+    if (!was_incomplete) RETURN_IF_ERROR(save_local_files());
+    if (!request_.needs_base_backup && !is_broken && !was_incomplete && !directory_.is_empty()) {
+      const Status status = reuse_data();
+      if (status) return {};
+      client_.report_progress("the existing data cannot be reused: " + status.error().message);
+    }
+    if (is_broken) {
+      RETURN_IF_ERROR(client_.call_witness(
+          active_, BeginResync{active_.stream, active_.system_id, active_.term, request_.node}));
+    }
+    return copy_base_backup();
+  }
+
+  Status save_local_files() {
+    filesystem::remove_all(work_directory_ / "files");
+    filesystem::create_directory(work_directory_ / "files");
+    if (directory_.is_empty()) return {};
+    return copy_local_files(directory_.get_path(), work_directory_ / "files");
+  }
+
+  static Status copy_local_files(const filesystem::path& source, const filesystem::path& target) {
+    for (const auto& entry : filesystem::directory_iterator(source)) {
+      if (!entry.is_regular_file() || !is_local_file(entry.path().filename())) continue;
+      ASSIGN_OR_RETURN(const std::string content, read_file(entry));
+      RETURN_IF_ERROR(write_file(target / entry.path().filename(), content));
+    }
+    return {};
+  }
+
+  Status mark_incomplete() {
+    return write_file(work_directory_ / kIncompleteMarker, std::to_string(active_.system_id.value));
+  }
+
+  Status reuse_data() {
+    ASSIGN_OR_RETURN(ControlData data, directory_.read_control_data());
+    if (!data.was_standby && !data.is_shut_down) {
+      if (directory_.has_file("backup_label")) {
+        return make_error(ErrorCode::kCorruption, "it is a backup that has not been recovered");
+      }
+      filesystem::remove(directory_.get_path() / "standby.signal");
+      RETURN_IF_ERROR(directory_.run_crash_recovery());
+      ASSIGN_OR_RETURN(data, directory_.read_control_data());
+    }
+    const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
+    const bool was_primary =
+        !data.was_standby || std::ranges::any_of(directory_.list_slots(), [](const auto& name) {
+          return name.starts_with(kNamePrefix);
+        });
+    if (!was_primary && find_timeline(primary_.metadata, data.metadata.timeline) &&
+        data.min_recovery_lsn <= fork_lsn) {
+      client_.report_progress("the node is already a standby on the stream's history");
+      return {};
+    }
+    RETURN_IF_ERROR(check_common_log(data.metadata, fork_lsn));
+    client_.report_progress(fmt::format("rewinding to {} with pg_rewind", format_lsn(fork_lsn)));
+    // Before a checkpoint, pg_rewind 15 can read the primary's previous timeline.
+    RETURN_IF_ERROR(client_.run_query(active_, active_.primary, "CHECKPOINT", request_.timeout));
+    ASSIGN_OR_RETURN(
+        ConnectionParameters login,
+        make_login(active_, active_.primary.address, get_setting(active_, kAdminUserSetting)));
+    login["dbname"] = get_setting(active_, kDatabaseSetting);
+    login["options"] = "-c walwitness.administrative=on";
+    RETURN_IF_ERROR(mark_incomplete());
+    return directory_.run_rewind(format_conninfo(login));
+  }
+
+  /// pg_rewind trusts timeline IDs, and would corrupt a node whose log forked before `fork_lsn`.
+  Status check_common_log(const ClusterMetadata& metadata, Lsn fork_lsn) {
+    if (fork_lsn == kMaxLsn || fork_lsn == Lsn{}) {
+      return make_error(ErrorCode::kHistoryDiverged,
+                        "it wrote its own log under the primary's timeline ID");
+    }
+    const WalSample sample = locate_wal_sample(active_, metadata, fork_lsn);
+    ASSIGN_OR_RETURN(const std::string file, read_file(directory_.get_path() / sample.path));
+    const std::string own_bytes = file.substr(std::min(sample.offset, file.size()), sample.size);
+    const WalSample primary_sample = locate_wal_sample(active_, primary_.metadata, fork_lsn);
+    ASSIGN_OR_RETURN(const PqResult comparison,
+                     client_.run_query(active_, active_.primary,
+                                       make_comparison_query(primary_sample, own_bytes)));
+    bool is_equal = comparison.get_text(0, 0) == "t";
+    if (comparison.get_text(0, 0).empty()) {
+      RETURN_IF_ERROR(client_.wait_until(kBackfillTimeout, [&]() -> Status {
+        ASSIGN_OR_RETURN(const ReadLogResponse log, client_.call_witness(active_, sample.request));
+        is_equal = log.data == own_bytes;
+        return {};
+      }));
+    }
+    if (is_equal) return {};
+    return make_error(ErrorCode::kHistoryDiverged, "its log below {} differs from the stream's",
+                      format_lsn(fork_lsn));
+  }
+
+  /// The old data stays until the new copy is complete.
+  Status copy_base_backup() {
+    client_.report_progress("copying a base backup from " + active_.primary.name);
+    const filesystem::path copy = work_directory_ / "backup";
+    filesystem::remove_all(copy);
+    ASSIGN_OR_RETURN(const ConnectionParameters login,
+                     make_login(active_, active_.primary.address,
+                                get_setting(active_, kReplicationUserSetting)));
+    RETURN_IF_ERROR(directory_.run_base_backup(format_conninfo(login), copy));
+    RETURN_IF_ERROR(mark_incomplete());
+    filesystem::remove_all(work_directory_ / "replaced");
+    if (filesystem::exists(directory_.get_path())) {
+      filesystem::rename(directory_.get_path(), work_directory_ / "replaced");
+    }
+    filesystem::rename(copy, directory_.get_path());
+    return {};
+  }
+
+  Status configure_standby() {
+    RETURN_IF_ERROR(wait_for_stream());
+    RETURN_IF_ERROR(copy_local_files(work_directory_ / "files", directory_.get_path()));
+    const filesystem::path path = directory_.get_path() / kAutoConfigurationFile;
+    ASSIGN_OR_RETURN(const std::string old_content, read_file(path));
+    std::string content;
+    std::string conninfo;
+    std::istringstream lines(old_content);
+    for (std::string line; std::getline(lines, line);) {
+      const std::string name = line.substr(0, line.find_first_of(" ="));
+      if (name == "primary_conninfo") {
+        conninfo = parse_setting_value(line);
+      } else if (name != "primary_slot_name" && name != "synchronous_standby_names" &&
+                 name != "default_transaction_read_only") {
+        content += line + "\n";
+      }
+    }
+    ASSIGN_OR_RETURN(const std::string address, client_.read_witness_address(active_));
+    const WalSource source = make_witness_source(active_, address, request_.node);
+    ASSIGN_OR_RETURN(auto settings,
+                     make_standby_settings(active_, request_.node, source, conninfo));
+    settings["synchronous_standby_names"] = get_witness_name(active_.term);
+    for (const auto& [name, value] : settings) {
+      // A configuration file has the escapes of an E'' literal.
+      content += fmt::format("{} = {}\n", name, quote_literal(value).substr(1));
+    }
+    RETURN_IF_ERROR(write_file(path, content));
+    return write_file(directory_.get_path() / "standby.signal", "");
+  }
+
+  Status start_standby() {
+    RETURN_IF_ERROR(directory_.start_server());
+    return client_.wait_until(request_.timeout, [&]() -> Status {
+      ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream(request_.stream));
+      ASSIGN_OR_RETURN(const SlotStatus slot,
+                       client_.get_slot_status(record.active, request_.node));
+      if (slot.is_connected && slot.slot.state == SlotState::kActive) return {};
+      return make_error(ErrorCode::kTimeout,
+                        "{} runs, but does not stream from the witness; see its server log, and "
+                        "pass --base-backup if the WAL that it needs is gone",
+                        request_.node);
+    });
+  }
+
+  ClusterClient& client_;
+  const RejoinRequest& request_;
+  DataDirectory directory_;
+  filesystem::path work_directory_;
+  Configuration active_;
+  NodeState primary_;
+};
+
+}  // namespace
+
+Status rejoin_node(ClusterClient& client, const RejoinRequest& request) {
+  try {
+    return Rejoin(client, request).run();
+  } catch (const filesystem::filesystem_error& error) {
+    return make_error(ErrorCode::kIoError, "{}", error.what());
+  }
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,153 @@
+#include "postgres_control/setting_checks.h"
+
+#include <algorithm>
+
+#include "postgres/cluster_metadata.h"
+
+namespace walwitness::postgres {
+namespace {
+
+constexpr std::string_view kSettingsQuery = R"(
+SELECT name, coalesce(reset_val, setting) FROM pg_catalog.pg_settings
+UNION ALL SELECT 'commit_overrides', string_agg(concat_ws(' ',
+    'role ' || nullif(setrole, 0)::regrole,
+    (SELECT 'database ' || datname FROM pg_catalog.pg_database WHERE oid = setdatabase)), ', ')
+  FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
+  WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)'
+UNION ALL SELECT 'command_line_settings', string_agg(name, ', ') FROM pg_catalog.pg_settings
+  WHERE source = 'command line'
+    AND name IN ('synchronous_standby_names', 'primary_conninfo', 'primary_slot_name'))";
+
+struct RequiredValue {
+  std::string_view name;
+  std::string_view value;
+  std::string_view consequence;
+  bool needs_restart = false;
+};
+
+constexpr std::string_view kTargetConsequence = "a standby stops before the end of the log";
+constexpr RequiredValue kRequiredValues[] = {
+    {"fsync", "on", "the node's own copy of a commit is not durable"},
+    {"full_page_writes", "on", "a crash can corrupt pages"},
+    {"hot_standby", "on", "a standby cannot be probed or promoted", true},
+    {"allow_alter_system", "on", "the node cannot be fenced or repointed"},
+    {"recovery_target_timeline", "latest", "a standby does not follow a failover", true},
+    {"recovery_target", "", kTargetConsequence, true},
+    {"recovery_target_lsn", "", kTargetConsequence, true},
+    {"recovery_target_name", "", kTargetConsequence, true},
+    {"recovery_target_time", "", kTargetConsequence, true},
+    {"recovery_target_xid", "", kTargetConsequence, true},
+    {"recovery_min_apply_delay", "0", "a standby cannot be promoted in time"},
+    {"restore_command", "", "a standby can replay log that the witness never acknowledged"},
+    {"idle_replication_slot_timeout", "0", "the primary can drop the WAL that standbys need"},
+    {"walwitness.enforce", "on", "a cancelled commit succeeds with one durable copy"},
+};
+
+/// The witness's two connections, and a base backup's two.
+constexpr uint64_t kMinWalSenderCount = 4;
+/// The slots of the term, the handover, the retention and a base backup.
+constexpr uint64_t kMinSlotCount = 4;
+
+std::string get_value(const NodeSettings& settings, std::string_view name) {
+  const auto entry = settings.find(std::string(name));
+  return entry == settings.end() ? "" : entry->second;
+}
+
+uint64_t get_number(const NodeSettings& settings, std::string_view name) {
+  return parse_unsigned(name, get_value(settings, name)).value_or(0);
+}
+
+std::string describe_fix(std::string_view name, std::string_view value, bool needs_restart) {
+  return fmt::format("run ALTER SYSTEM SET {} = '{}' and {}", name, value,
+                     needs_restart ? "restart" : "SELECT pg_reload_conf()");
+}
+
+/// Earlier minor versions can skip the synchronous wait just after a start.
+void check_version(const NodeSettings& settings, SettingFindings& findings) {
+  const std::map<uint64_t, uint64_t> min_minor_versions = {{15, 13}, {16, 9}, {17, 5}, {18, 0}};
+  const uint64_t version = get_number(settings, "server_version_num");
+  const auto entry = min_minor_versions.find(version / 10000);
+  if (entry != min_minor_versions.end() && version % 10000 >= entry->second) return;
+  findings.problems.push_back(fmt::format(
+      "server_version_num={} is not supported; install 15.13, 16.9, 17.5, 18.0 or a later minor "
+      "version of one of them",
+      version));
+}
+
+void check_commit_mode(const NodeSettings& settings, SettingFindings& findings) {
+  const std::string mode = get_value(settings, "synchronous_commit");
+  if (mode != "on" && mode != "remote_write") {
+    findings.problems.push_back(
+        fmt::format("synchronous_commit={}: commits {}; {}", mode,
+                    mode == "remote_apply" ? "would wait forever" : "do not wait for the witness",
+                    describe_fix("synchronous_commit", "on", false)));
+  }
+  if (const std::string owners = get_value(settings, "commit_overrides"); !owners.empty()) {
+    findings.problems.push_back(
+        fmt::format("synchronous_commit is overridden for {}; run ALTER ROLE or ALTER DATABASE "
+                    "with RESET synchronous_commit",
+                    owners));
+  }
+}
+
+void add_warnings(const NodeSettings& settings, SettingFindings& findings) {
+  if (get_value(settings, "wal_log_hints") != "on" &&
+      get_value(settings, "data_checksums") != "on") {
+    findings.warnings.push_back(
+        "wal_log_hints=off without data checksums: a former primary needs a full base backup to "
+        "rejoin; " +
+        describe_fix("wal_log_hints", "on", true));
+  }
+  if (const std::string size = get_value(settings, "max_slot_wal_keep_size"); size != "-1") {
+    findings.warnings.push_back(
+        fmt::format("max_slot_wal_keep_size={}MB: lagging standbys can need a resync after the "
+                    "loss of the witness; {}",
+                    size, describe_fix("max_slot_wal_keep_size", "-1", false)));
+  }
+}
+
+}  // namespace
+
+std::string_view get_node_settings_query() {
+  return kSettingsQuery;
+}
+
+NodeSettings parse_node_settings(const PqResult& result) {
+  NodeSettings settings;
+  for (size_t row_index = 0; row_index < result.rows.size(); ++row_index) {
+    settings[result.get_text(row_index, 0)] = result.get_text(row_index, 1);
+  }
+  return settings;
+}
+
+SettingFindings check_settings(const NodeSettings& settings) {
+  SettingFindings findings;
+  check_version(settings, findings);
+  for (const RequiredValue& required : kRequiredValues) {
+    const auto entry = settings.find(std::string(required.name));
+    if (entry == settings.end() || entry->second == required.value) continue;
+    // A command can contain a secret.
+    const std::string state = required.value.empty() ? " is set" : "=" + entry->second;
+    findings.problems.push_back(
+        fmt::format("{}{}: {}; {}", required.name, state, required.consequence,
+                    describe_fix(required.name, required.value, required.needs_restart)));
+  }
+  check_commit_mode(settings, findings);
+  for (const auto& [name, minimum] : {std::pair{"max_wal_senders", kMinWalSenderCount},
+                                      std::pair{"max_replication_slots", kMinSlotCount}}) {
+    if (get_number(settings, name) >= minimum) continue;
+    findings.problems.push_back(fmt::format("{}={} is below {}; {}", name,
+                                            get_value(settings, name), minimum,
+                                            describe_fix(name, "10", true)));
+  }
+  if (const std::string names = get_value(settings, "command_line_settings"); !names.empty()) {
+    findings.problems.push_back(fmt::format(
+        "the server's command line sets {}, which ALTER SYSTEM cannot override; move that to "
+        "postgresql.conf and restart",
+        names));
+  }
+  add_warnings(settings, findings);
+  return findings;
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,101 @@
+#include "postgres_control/statements.h"
+
+#include <libpq-fe.h>
+
+#include "base/check.h"
+#include "io/socket_address.h"
+#include "postgres/naming.h"
+
+namespace walwitness::postgres {
+namespace {
+
+/// Overrides the defaults of the role and the database, on which the statements must not depend.
+constexpr std::string_view kSessionOptions =
+    "-c walwitness.administrative=on -c search_path=pg_catalog -c statement_timeout=60s "
+    "-c lock_timeout=0 -c default_transaction_read_only=off "
+    "-c default_transaction_isolation=read\\ committed -c jit=off";
+
+/// Puts `text` in single quotes, with `quote_escape` before a quote and each backslash doubled.
+std::string quote_text(std::string_view text, char quote_escape) {
+  std::string quoted = "'";
+  for (const char character : text) {
+    if (character == '\'') quoted += quote_escape;
+    if (character == '\\') quoted += '\\';
+    quoted += character;
+  }
+  return quoted + "'";
+}
+
+}  // namespace
+
+std::string quote_literal(std::string_view text) {
+  return "E" + quote_text(text, '\'');
+}
+
+std::string format_conninfo(const ConnectionParameters& parameters) {
+  std::string text;
+  for (const auto& [keyword, value] : parameters) {
+    const bool is_plain = !value.empty() && value.find_first_of(" \t\n\v\f\r'\\") == value.npos;
+    text += fmt::format("{}{}={}", text.empty() ? "" : " ", keyword,
+                        is_plain ? value : quote_text(value, '\\'));
+  }
+  return text;
+}
+
+ConnectionParameters parse_conninfo(const std::string& text) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
+      PQconninfoParse(text.c_str(), nullptr), PQconninfoFree);
+  ConnectionParameters parameters;
+  for (const PQconninfoOption* option = options.get(); option && option->keyword; ++option) {
+    if (option->val != nullptr) parameters[option->keyword] = option->val;
+  }
+  return parameters;
+}
+
+PqOptions make_admin_options(const Configuration& configuration, const std::string& address) {
+  return {address,
+          {{"user", get_setting(configuration, kAdminUserSetting)},
+           {"dbname", get_setting(configuration, kDatabaseSetting)},
+           {"sslmode", get_setting(configuration, kSslModeSetting)},
+           {"application_name", "walwitness_control"},
+           {"client_encoding", "SQL_ASCII"},
+           {"options", std::string(kSessionOptions)}}};
+}
+
+Result<ConnectionParameters> make_login(const Configuration& configuration,
+                                        const std::string& address, const std::string& user) {
+  ASSIGN_OR_RETURN(const HostAndPort endpoint, parse_address(address));
+  return ConnectionParameters{{"host", endpoint.host},
+                              {"port", std::to_string(endpoint.port)},
+                              {"user", user},
+                              {"sslmode", get_setting(configuration, kSslModeSetting)}};
+}
+
+std::string make_set_statement(std::string_view name, std::string_view value) {
+  return fmt::format("ALTER SYSTEM SET {} = {}", name, quote_literal(value));
+}
+
+std::string make_reset_statement(std::string_view name) {
+  return fmt::format("ALTER SYSTEM RESET {}", name);
+}
+
+std::string make_create_slot_statement(std::string_view slot, std::string_view source_slot) {
+  if (source_slot.empty()) {
+    return fmt::format("SELECT pg_create_physical_replication_slot({}, true)", quote_literal(slot));
+  }
+  return fmt::format("SELECT pg_copy_physical_replication_slot({}, {})", quote_literal(source_slot),
+                     quote_literal(slot));
+}
+
+// The witness can reconnect between the two calls, and a walsender that is blocked in a send needs
+// a second signal.
+std::string make_drop_slot_statement(std::string_view slot) {
+  return "DO " + quote_literal(fmt::format(R"(BEGIN LOOP BEGIN
+      PERFORM pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = {0};
+      PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = {0};
+      EXIT;
+    EXCEPTION WHEN object_in_use THEN PERFORM pg_sleep(0.001); END; END LOOP; END)",
+                                           quote_literal(slot)));
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "postgres/pq_connection.h"
+#include "walwitness/configuration.h"
+
+/// Builds the SQL and the connection strings with which database nodes are controlled.
+namespace walwitness::postgres {
+
+/// Keeps the primary's WAL from the end of one term's slot to the creation of the next one's.
+inline constexpr std::string_view kHandoverSlotName = "walwitness_handover";
+inline constexpr std::string_view kReloadStatement = "SELECT pg_reload_conf()";
+
+using ConnectionParameters = std::map<std::string, std::string>;
+
+std::string quote_literal(std::string_view text);
+std::string format_conninfo(const ConnectionParameters& parameters);
+/// Returns no parameters for text that libpq cannot parse. libpq's error could quote a password.
+ConnectionParameters parse_conninfo(const std::string& text);
+
+/// Returns the options of a superuser's SQL connection to the node at `address`.
+PqOptions make_admin_options(const Configuration& configuration, const std::string& address);
+/// Returns `host`, `port`, `user` and `sslmode`.
+Result<ConnectionParameters> make_login(const Configuration& configuration,
+                                        const std::string& address, const std::string& user);
+
+/// `name` must be a constant. ALTER SYSTEM cannot share a query with another statement.
+std::string make_set_statement(std::string_view name, std::string_view value);
+std::string make_reset_statement(std::string_view name);
+
+/// Reserves WAL from the position of `source_slot`, or from the last checkpoint if that is empty.
+std::string make_create_slot_statement(std::string_view slot, std::string_view source_slot = "");
+/// Ends the slot's walsender, if it has one. Does nothing if the slot does not exist.
+std::string make_drop_slot_statement(std::string_view slot);
+
+}  // namespace walwitness::postgres

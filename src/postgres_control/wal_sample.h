@@ -1,0 +1,27 @@
+#pragma once
+
+#include "postgres/cluster_metadata.h"
+#include "protocol/messages.h"
+
+namespace walwitness::postgres {
+
+/// The last bytes before a position. Each record's checksum covers the position of its predecessor
+/// and commit records carry a time, so two logs that agree there have not forked earlier. Timeline
+/// IDs cannot show that: a node that starts from an old disk writes other log under the same ID.
+struct WalSample {
+  /// Fetches the sample from a witness.
+  ReadLog request;
+  /// Where a database node stores it, relative to the data directory.
+  std::string path;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+/// `node` describes the database node whose file is compared. Requires end_lsn > 0.
+WalSample locate_wal_sample(const Configuration& configuration, const ClusterMetadata& node,
+                            Lsn end_lsn);
+
+/// Returns a query whose result is 't' if the node's file holds `expected_bytes`.
+std::string make_comparison_query(const WalSample& sample, std::string_view expected_bytes);
+
+}  // namespace walwitness::postgres
