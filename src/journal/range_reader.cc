@@ -5,6 +5,14 @@
 #include "journal/read_plan.h"
 
 namespace walwitness::journal {
+namespace {
+
+/// The part of a segment that one result comes from. The readers of a shared segment all complete
+/// with the same device read, so this bounds what the shards must verify and send at once.
+constexpr uint64_t kMaxSpanBytes = 2 * kMiB;
+constexpr uint64_t kReadAheadFactor = 4;
+
+}  // namespace
 
 void RangeReader::read_range(const ReadRequest& request, Callback<RawRead> on_done) {
   const LogRange& range = request.range;
@@ -23,8 +31,11 @@ void RangeReader::read_range(const ReadRequest& request, Callback<RawRead> on_do
 void RangeReader::read_extent(const ReadRequest& request, const Extent& extent,
                               Callback<RawRead> on_done) {
   const Segment& segment = context_.catalog.get_segment(extent.segment_id);
-  const auto read = std::make_shared<RawRead>(
-      plan_read(request.range, extent, segment.index.get(), context_.limits.cache_bytes / 8));
+  const uint64_t span_bytes =
+      std::min(kMaxSpanBytes * (request.is_read_ahead ? kReadAheadFactor : 1),
+               context_.limits.cache_bytes / 8);
+  const auto read =
+      std::make_shared<RawRead>(plan_read(request.range, extent, segment.index.get(), span_bytes));
   if (read->entries.empty()) return on_done(std::move(*read));
 
   const Consumer consumer{request.range.log_id, request.cursor};
@@ -43,9 +54,10 @@ void RangeReader::read_extent(const ReadRequest& request, const Extent& extent,
 void RangeReader::read_ahead(const ReadRequest& request, Lsn begin_lsn) {
   const uint64_t cache_bytes = context_.limits.cache_bytes;
   if (budget_.get_queued_bytes() > cache_bytes / 2) return;
-  const uint64_t size = std::min({4 * (request.range.end_lsn - request.range.begin_lsn), kMiB,
-                                  cache_bytes / 8, kMaxLsn - begin_lsn});
-  read_range({{request.range.log_id, begin_lsn, begin_lsn + size}, request.cursor},
+  const uint64_t size =
+      std::min({kReadAheadFactor * (request.range.end_lsn - request.range.begin_lsn), kMiB,
+                cache_bytes / 8, kMaxLsn - begin_lsn});
+  read_range({{request.range.log_id, begin_lsn, begin_lsn + size}, request.cursor, false, true},
              [](const Result<RawRead>&) {});
 }
 

@@ -11,6 +11,7 @@ struct ReadRequest {
   uint32_t cursor = 0;
   /// The cursor's last read ended here, so the following bytes are read ahead.
   bool is_sequential = false;
+  bool is_read_ahead = false;
 };
 
 /// Reads ranges of logs.

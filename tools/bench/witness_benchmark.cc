@@ -52,11 +52,9 @@ class WitnessBenchmark {
     }
     RETURN_IF_ERROR(host_.create_streams(configurations));
     const std::span<EventLoop* const> loops = harness_.worker_loops;
-    primaries_.emplace(loops.first(options_.primary_thread_count), streams_.size(),
-                       [&](EventLoop& loop, size_t index) {
-                         return std::make_unique<SyntheticPrimary>(loop, streams_[index],
-                                                                   options_.compression);
-                       });
+    primaries_.emplace(list_primary_loops(), streams_.size(), [&](EventLoop& loop, size_t index) {
+      return std::make_unique<SyntheticPrimary>(loop, streams_[index], options_.compression);
+    });
     replicas_.emplace(loops.subspan(options_.primary_thread_count), get_replica_count(),
                       [&](EventLoop& loop, size_t index) {
                         const SyntheticStream& stream = streams_[index / options_.replica_count];
@@ -65,6 +63,17 @@ class WitnessBenchmark {
                         return std::make_unique<SyntheticReplica>(loop, stream, replica.name);
                       });
     return host_.wait_for_sessions(configurations);
+  }
+
+  std::vector<EventLoop*> list_primary_loops() const {
+    const std::span<EventLoop* const> loops = harness_.worker_loops;
+    const size_t count =
+        options_.bulk_stream_count == 0 ? options_.primary_thread_count : streams_.size();
+    std::vector<EventLoop*> primary_loops(count, loops.back());
+    for (size_t index = 0; index < count - options_.bulk_stream_count; ++index) {
+      primary_loops[index] = loops[index % options_.primary_thread_count];
+    }
+    return primary_loops;
   }
 
   size_t get_replica_count() const { return streams_.size() * options_.replica_count; }

@@ -24,6 +24,9 @@ struct WitnessBenchmarkOptions {
   Duration catch_up_timeout = std::chrono::seconds(60);
   /// Of the harness's worker loops. The others run the replicas.
   size_t primary_thread_count = 0;
+  /// The last streams of the workload. Their primaries run with replicas on the last worker loop,
+  /// so that generating large records delays no other primary.
+  size_t bulk_stream_count = 0;
   std::vector<std::string> labels;
 };
 

@@ -114,6 +114,7 @@ Status run_witness(WitnessOptions& options) {
   WitnessBenchmarkOptions& benchmark = options.benchmark;
   benchmark.workload = options.workload;
   benchmark.workload.groups = list_groups(options, options.group.rate);
+  benchmark.bulk_stream_count = options.bulk_group.stream_count;
   RETURN_IF_ERROR(validate_options(options));
   std::unique_ptr<TemporaryDirectory> certificate_directory;
   if (options.uses_generated_tls) {
