@@ -136,7 +136,11 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
 SealOutcome limit_log_end(const Configuration& base, const SealResponses& responses,
                           const Survey& survey, SealPolicy policy, SealOutcome outcome,
                           const std::string& primary) {
-  if (primary != base.primary.name && can_vouch(base.witness, responses)) {
+  // PostgreSQL writes without a term, so only the witness's adapter can verify what follows its
+  // log.
+  const bool is_rest_excluded =
+      primary != base.primary.name || base.database == DatabaseKind::kPostgres;
+  if (is_rest_excluded && can_vouch(base.witness, responses)) {
     const Lsn witness_lsn = responses.at(base.witness.name).flush_lsn;
     if (witness_lsn >= outcome.commit_lsn && outcome.data_loss.empty())
       outcome.end_lsn = witness_lsn;

@@ -116,6 +116,8 @@ TEST_F(SealRulesTest, ReplacedPrimaryExtendsTheLogOnlyIfTheWitnessCannotVouch) {
   seal_witness(make_seal_response(500));
   EXPECT_EQ(get_end_lsn("home"), Lsn{600});
   EXPECT_EQ(get_end_lsn("east"), Lsn{500});
+  base_.database = DatabaseKind::kPostgres;
+  EXPECT_EQ(get_end_lsn("home"), Lsn{500});
   seal_witness(make_seal_response(500, kRestarted));
   EXPECT_EQ(get_end_lsn("east"), Lsn{600});
 }
