@@ -19,14 +19,27 @@ void ClusterView::reload_metadata() {
   }
 }
 
+Status ClusterView::check_session(SessionKind kind) const {
+  const Configuration& configuration = stream_.get_configuration();
+  return stream_.check_session(kind, configuration.system_id, configuration.term);
+}
+
+bool ClusterView::is_stale_and_sealed() const {
+  const auto fails_with = [this](SessionKind kind, ErrorCode code) {
+    const Status status = check_session(kind);
+    return !status && status.error().code == code;
+  };
+  return stream_.get_role() == WitnessRole::kStale &&
+         fails_with(SessionKind::kReader, ErrorCode::kWrongIncarnation) &&
+         fails_with(SessionKind::kWriter, ErrorCode::kStaleTerm);
+}
+
 TimelineId ClusterView::get_served_timeline() const {
-  return get_timeline_at(*metadata_, Lsn{stream_.get_commit_lsn() - Lsn{1}}).timeline;
+  return get_timeline_at(*metadata_, Lsn{get_end_lsn() - Lsn{1}}).timeline;
 }
 
 Status ClusterView::check_serving() const {
-  const Configuration& configuration = stream_.get_configuration();
-  RETURN_IF_ERROR(
-      stream_.check_session(SessionKind::kReader, configuration.system_id, configuration.term));
+  if (!is_stale_and_sealed()) RETURN_IF_ERROR(check_session(SessionKind::kReader));
   RETURN_IF_ERROR(metadata_);
   return {};
 }

@@ -24,6 +24,13 @@ class ClusterView {
   /// Rises with each change of get_metadata.
   uint64_t get_metadata_version() const { return metadata_version_; }
 
+  /// Returns true for a witness with a new incarnation that a controller has sealed. It has no
+  /// slots, but can hold the only copy of log that the next primary must stream.
+  bool is_stale_and_sealed() const;
+  /// Returns the end of the log that standbys may get, a record boundary.
+  Lsn get_end_lsn() const {
+    return is_stale_and_sealed() ? stream_.get_flush_lsn() : stream_.get_commit_lsn();
+  }
   /// Returns the newest timeline that has a committed record. Standbys must not learn of a later
   /// one: another node can still be promoted with the same ID, and a standby never fetches a
   /// history file twice. Requires metadata.
@@ -45,6 +52,8 @@ class ClusterView {
   Feedback collect_replica_feedback();
 
  private:
+  Status check_session(SessionKind kind) const;
+
   AdapterStream& stream_;
   std::string encoded_metadata_;
   Result<ClusterMetadata> metadata_ =

@@ -1,7 +1,7 @@
 #include "postgres/primary_settings.h"
 
-#include <algorithm>
 #include <array>
+#include <regex>
 
 #include "base/check.h"
 #include "postgres/cluster_metadata.h"
@@ -12,13 +12,16 @@ namespace {
 /// Earlier minor versions can skip the synchronous wait just after a server start.
 constexpr auto kMinVersionNumbers = std::to_array<uint64_t>({150013, 160009, 170005});
 constexpr uint64_t kMinorVersionRange = 10000;
+/// std::regex recurses once per character.
+constexpr size_t kMaxNamesBytes = 256;
 
-bool lists_only_witness(std::string names, const std::string& witness_name) {
-  std::erase_if(names, [](char character) { return character == ' ' || character == '"'; });
-  std::ranges::transform(names, names.begin(),
-                         [](unsigned char code) { return std::tolower(code); });
-  const std::string list = fmt::format("1({})", witness_name);
-  return names == witness_name || names == list || names == "first" + list || names == "any" + list;
+/// `witness_name` has no character that is special in a regular expression.
+bool lists_only_witness(const std::string& names, const std::string& witness_name) {
+  if (names == witness_name) return true;
+  const std::string name = fmt::format(R"(\s*({0}|"{0}")\s*)", witness_name);
+  const std::regex pattern(fmt::format(R"({0}|\s*(first|any)?\s*1\s*\({0}\)\s*)", name),
+                           std::regex::icase);
+  return names.size() <= kMaxNamesBytes && std::regex_match(names, pattern);
 }
 
 }  // namespace
@@ -88,7 +91,7 @@ std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
   if (require_module && settings.module_enforce != "on") {
     problems.push_back(fmt::format("a canceled commit succeeds with one durable copy; {}",
                                    settings.module_enforce.empty()
-                                       ? "add walwitness to shared_preload_libraries"
+                                       ? "load the walwitness module"
                                        : "set walwitness.enforce to 'on'"));
   }
   return problems;

@@ -150,7 +150,7 @@ void StandbySession::send_result(std::string_view tag, const std::vector<Column>
 /// Queued WAL shows just as well that the server is alive, and the client answers it.
 void StandbySession::send_keepalive(bool is_reply_requested) {
   if (state_ != State::kStreaming || client_->connection->get_queued_bytes() > 0) return;
-  send(encode_message('d', encode_keepalive({stream_.get_commit_lsn(), is_reply_requested})));
+  send(encode_message('d', encode_keepalive({cluster_.get_end_lsn(), is_reply_requested})));
 }
 
 void StandbySession::close(const Error& error) {

@@ -45,7 +45,7 @@ StandbySession::CommandResult StandbySession::run_command(const ReplicationComma
     case Kind::kIdentifySystem:
       send_result("IDENTIFY_SYSTEM", {{"systemid", std::to_string(metadata.system_id.value)},
                                       {"timeline", std::to_string(cluster_.get_served_timeline())},
-                                      {"xlogpos", format_lsn(stream_.get_commit_lsn())},
+                                      {"xlogpos", format_lsn(cluster_.get_end_lsn())},
                                       {"dbname", std::nullopt}});
       break;
     case Kind::kShow:

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "postgres/naming.h"
+#include "postgres/stored_log_reader.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -29,6 +30,11 @@ WalSender::WalSender(ClusterView& cluster, Connection& connection, std::string r
 
 void WalSender::open_reader() {
   is_opening_ = true;
+  is_reading_stale_log_ = cluster_.is_stale_and_sealed();
+  if (is_reading_stale_log_) {
+    return stream_.get_loop().defer(lifetime_.guard(
+        [this] { handle_reader(create_stored_log_reader(stream_, unsent_.get_end_lsn())); }));
+  }
   // A standby asks for the start of a segment, which says nothing about the end of its log.
   stream_.open_reader({replica_, unsent_.get_end_lsn(), /*is_replica_position=*/false},
                       lifetime_.guard([this](Result<std::unique_ptr<StreamReader>> reader) {
@@ -81,6 +87,7 @@ Status WalSender::check_history() {
 }
 
 void WalSender::advance() {
+  if (is_reading_stale_log_ && !cluster_.is_stale_and_sealed()) reader_.reset();
   if (!reader_) {
     if (!is_opening_) open_reader();
     return;
@@ -89,8 +96,7 @@ void WalSender::advance() {
   while (connection_.get_queued_bytes() < stream_.get_options().read_bytes && send_next_message()) {
   }
   report_flush_lsn();
-  if (unsent_.get_start_lsn() == timeline_.end_lsn &&
-      stream_.get_commit_lsn() > timeline_.end_lsn) {
+  if (unsent_.get_start_lsn() == timeline_.end_lsn && cluster_.get_end_lsn() > timeline_.end_lsn) {
     std::exchange(handlers_, {}).on_timeline_end(timeline_);
   }
 }
@@ -110,7 +116,7 @@ bool WalSender::send_next_message() {
   const Lsn page_lsn{end_lsn.value - end_lsn.value % layout_.page_bytes};
   const Lsn message_end_lsn = std::max(record_end_lsn_, page_lsn);
   if (message_end_lsn <= begin_lsn) return true;
-  connection_.send_copy(encode_message('d', encode_wal_header(begin_lsn, stream_.get_commit_lsn()),
+  connection_.send_copy(encode_message('d', encode_wal_header(begin_lsn, cluster_.get_end_lsn()),
                                        message_end_lsn - begin_lsn));
   unsent_.collect_slices(begin_lsn, message_end_lsn, parts_);
   for (Bytes& part : parts_) connection_.send(std::move(part));
@@ -121,7 +127,7 @@ bool WalSender::send_next_message() {
 
 /// A client that keeps up is always sent log up to commit_lsn, which needs no scan.
 Lsn WalSender::find_record_end(Lsn end_lsn) {
-  if (end_lsn == stream_.get_commit_lsn() || end_lsn == timeline_.end_lsn) {
+  if (end_lsn == cluster_.get_end_lsn() || end_lsn == timeline_.end_lsn) {
     scanner_.emplace(layout_, end_lsn);
     return end_lsn;
   }
@@ -133,7 +139,7 @@ Lsn WalSender::find_record_end(Lsn end_lsn) {
 }
 
 Status WalSender::handle_status(const StandbyStatus& status) {
-  if (status.apply_lsn > timeline_.end_lsn && stream_.get_commit_lsn() > timeline_.end_lsn) {
+  if (status.apply_lsn > timeline_.end_lsn && cluster_.get_end_lsn() > timeline_.end_lsn) {
     return make_error(ErrorCode::kHistoryDiverged,
                       "the standby replayed timeline {} up to {}, but it ended at {}; rewind or "
                       "resync the standby",
@@ -169,7 +175,7 @@ void WalSender::fail(const Error& error) {
   } else if (error.code == ErrorCode::kLogGap) {
     sql_error.message = fmt::format(
         "requested starting point {} is ahead of the WAL flush position of this server {}",
-        format_lsn(lsn), format_lsn(stream_.get_commit_lsn()));
+        format_lsn(lsn), format_lsn(cluster_.get_end_lsn()));
   }
   std::exchange(handlers_, {}).on_failed(std::move(sql_error));
 }

@@ -59,6 +59,8 @@ class WalSender {
   /// The core history that the sent log follows. Empty until the first reader is open.
   History history_;
   std::unique_ptr<StreamReader> reader_;
+  /// reader_ is from create_stored_log_reader.
+  bool is_reading_stale_log_ = false;
   bool is_opening_ = false;
   TimePoint open_deadline_;
   /// Read but not sent.

@@ -3,9 +3,10 @@ import re
 
 import pytest
 
-pytest.register_assert_rewrite("lab", "workload")
+pytest.register_assert_rewrite("lab", "postgres_stream", "workload")
 
 from lab import Lab  # noqa: E402
+from postgres_stream import PostgresStream  # noqa: E402
 from workload import Workload  # noqa: E402
 
 
@@ -51,3 +52,11 @@ def start_workload(start_lab):
     yield start
     for workload in workloads:
         workload.stop_threads()
+
+
+@pytest.fixture
+def postgres_stream(tmp_path):
+    """A PostgresStream without processes. A crashed witness fails the test. Logs are kept."""
+    stream = PostgresStream(tmp_path, "ledger")
+    yield stream
+    assert not stream.destroy()

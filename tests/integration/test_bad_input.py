@@ -3,7 +3,6 @@
 import contextlib
 import random
 import socket
-import struct
 import tempfile
 
 import pytest
@@ -16,26 +15,11 @@ from lab import (
     CommandError,
     run_program,
 )
+from native_protocol import encode_frame
 
 pytestmark = pytest.mark.xdist_group("bad_input")
 
-MAGIC, VERSION = 0x5757, 1
 APPEND, OPEN_WRITER, SEAL = 11, 10, 32
-
-
-def compute_crc32c(data):
-    checksum = 0xFFFFFFFF
-    for byte in data:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ (0x82F63B78 if checksum & 1 else 0)
-    return checksum ^ 0xFFFFFFFF
-
-
-def encode_frame(message_type, body=b"", version=VERSION, body_size=None, payload_size=0):
-    size = len(body) if body_size is None else body_size
-    header = struct.pack("<HBBIII", MAGIC, version, message_type, 1, size, payload_size)
-    return header + struct.pack("<I", compute_crc32c(header + body)) + body
 
 
 # Each value is the input, and a pattern of the error that it must get.

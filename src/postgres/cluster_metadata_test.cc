@@ -1,0 +1,105 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/result_testing.h"
+#include "postgres/naming.h"
+#include "postgres/node_identity.h"
+#include "witness/adapter.h"
+
+namespace walwitness::postgres {
+namespace {
+
+ClusterMetadata make_metadata() {
+  return {SystemId{77}, 16 * kMiB, 8192, "15.18", "0700", 1, {}};
+}
+
+/// Writes the history file as a promotion does.
+ClusterMetadata promote(ClusterMetadata metadata, TimelineId timeline, Lsn switch_lsn) {
+  const std::string parent =
+      metadata.timeline == 1 ? "" : metadata.history_files.at(metadata.timeline) + "\n";
+  metadata.history_files[timeline] = fmt::format("{}{}\t{}\tno recovery target specified\n", parent,
+                                                 metadata.timeline, format_lsn(switch_lsn));
+  metadata.timeline = timeline;
+  return metadata;
+}
+
+TEST(ClusterMetadataTest, ParsesAndFormatsPositionsAndNames) {
+  EXPECT_EQ(get_value(parse_lsn("1A/c04B78")), Lsn{0x1A00C04B78});
+  EXPECT_EQ(format_lsn(Lsn{0x1A00C04B78}), "1A/C04B78");
+  for (const char* text : {"", "1", "/1", "1/", "1/100000000", "-1/0", "1/2/3", "0x1/0"}) {
+    EXPECT_EQ(get_error_code(parse_lsn(text)), ErrorCode::kProtocolError) << text;
+  }
+  EXPECT_EQ(get_value(parse_size_setting("size", "1GB")), kGiB);
+  EXPECT_EQ(get_segment_file_name(10, Lsn{0x1A2FC04B78}, 16 * kMiB), "0000000A0000001A0000002F");
+}
+
+TEST(ClusterMetadataTest, HistoryIgnoresCommentsAndRequiresOrder) {
+  EXPECT_THAT(get_value(parse_timeline_history(5, "# note\n1\t0/10\tfirst\r\n\n  3 0/10")),
+              testing::ElementsAre(TimelineEnd{1, Lsn{16}}, TimelineEnd{3, Lsn{16}}));
+  for (const char* text : {"1\n", "2\t0/1\n1\t0/2", "1\t0/2\n2\t0/1", "5\t0/1", "x\t0/1"}) {
+    EXPECT_EQ(get_error_code(parse_timeline_history(5, text)), ErrorCode::kProtocolError) << text;
+  }
+}
+
+TEST(ClusterMetadataTest, SevenHundredPromotionsFitTheAdapterMetadata) {
+  ClusterMetadata metadata = make_metadata();
+  for (TimelineId timeline = 2; timeline <= 701; ++timeline) {
+    metadata = promote(std::move(metadata), timeline, Lsn{timeline * 1000 * kGiB + 0x1234568});
+  }
+  const std::string encoded = encode_metadata(metadata);
+  EXPECT_LE(encoded.size(), AdapterStream::kMaxAdapterMetadataBytes);
+  EXPECT_TRUE(get_value(decode_metadata(encoded)) == metadata);
+}
+
+TEST(ClusterMetadataTest, RejectsAnUnknownVersionAndInvalidValues) {
+  std::string encoded = encode_metadata(make_metadata());
+  ++encoded[sizeof(uint32_t)];
+  EXPECT_EQ(get_error_code(decode_metadata(encoded)), ErrorCode::kUnsupportedVersion);
+  ClusterMetadata metadata = make_metadata();
+  metadata.timeline = 2;
+  EXPECT_EQ(get_error_code(decode_metadata(encode_metadata(metadata))), ErrorCode::kProtocolError);
+  metadata = make_metadata();
+  metadata.segment_bytes = 3 * kMiB;
+  EXPECT_EQ(get_error_code(validate_metadata(metadata)), ErrorCode::kProtocolError);
+}
+
+TEST(ClusterMetadataTest, AssignsEachByteToOneTimeline) {
+  const ClusterMetadata metadata =
+      promote(promote(promote(make_metadata(), 2, Lsn{100}), 3, Lsn{100}), 5, Lsn{200});
+  EXPECT_EQ(get_timeline_at(metadata, Lsn{99}).timeline, 1U);
+  EXPECT_EQ(get_timeline_at(metadata, Lsn{100}).timeline, 3U);
+  EXPECT_EQ(get_timeline_at(metadata, kMaxLsn).timeline, 5U);
+  EXPECT_EQ(find_timeline(metadata, 3)->next_timeline, 5U);
+  EXPECT_FALSE(find_timeline(metadata, 4));
+}
+
+TEST(ClusterMetadataTest, AcceptsOnlyANodeThatHasTheStoredLog) {
+  const ClusterMetadata stored = promote(make_metadata(), 2, Lsn{100});
+  const auto check = [&](const ClusterMetadata& offered, uint64_t end, uint64_t flush = 1000) {
+    return get_error_code(check_node_log({offered, Lsn{flush}}, stored, Lsn{end}));
+  };
+  EXPECT_EQ(check(promote(stored, 3, Lsn{200}), 200), std::nullopt);
+  EXPECT_EQ(check(promote(stored, 3, Lsn{208}), 200), std::nullopt);
+  EXPECT_EQ(check(promote(stored, 3, Lsn{192}), 200), ErrorCode::kHistoryDiverged);
+  EXPECT_EQ(check(make_metadata(), 200), ErrorCode::kHistoryDiverged);
+  EXPECT_EQ(check(promote(make_metadata(), 2, Lsn{200}), 200), ErrorCode::kHistoryDiverged);
+  EXPECT_EQ(check(stored, 200, 192), ErrorCode::kLogNotRetained);
+  // A timeline without a stored record can be replaced.
+  EXPECT_EQ(check(promote(make_metadata(), 3, Lsn{100}), 100), std::nullopt);
+  ClusterMetadata other = stored;
+  other.system_id = SystemId{78};
+  EXPECT_EQ(check(other, 200), ErrorCode::kWrongSystemId);
+}
+
+TEST(NamingTest, AmbiguousSlotNameSelectsNoReplica) {
+  Configuration configuration{.primary = {"home"}, .replicas = {{"East-1.a"}}};
+  EXPECT_EQ(find_replica_by_slot_name(configuration, "east_1_a"), configuration.replicas.data());
+  EXPECT_EQ(get_error_code(validate_postgres_configuration(configuration)), std::nullopt);
+  configuration.replicas.push_back({"east-1-a"});
+  EXPECT_EQ(find_replica_by_slot_name(configuration, "east_1_a"), nullptr);
+  EXPECT_EQ(get_error_code(validate_postgres_configuration(configuration)),
+            ErrorCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace walwitness::postgres
