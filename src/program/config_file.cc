@@ -1,8 +1,8 @@
-#include <toml++/toml.h>
-
 #include <algorithm>
+#include <fstream>
 
 #include "program/command_line.h"
+#include "program/toml_document.h"
 
 namespace walwitness {
 namespace {
@@ -12,14 +12,18 @@ void add_value(CLI::Option& option, const toml::node& value) {
     option.add_result(text->get());
   } else if (const auto* integer = value.as_integer()) {
     option.add_result(std::to_string(integer->get()));
+  } else if (const auto* number = value.as_floating_point()) {
+    option.add_result(fmt::format("{}", number->get()));
   } else if (const auto* flag = value.as_boolean()) {
     option.add_result(flag->get() ? "true" : "false");
   } else {
-    throw CLI::ValidationError("expected a string, an integer, a boolean or an array of those");
+    throw CLI::ValidationError("expected a string, a number, a boolean or an array of those");
   }
 }
 
 void apply_entry(CLI::App& command, std::string key, const toml::node& value) {
+  // With two spellings, a file could set one option twice.
+  if (key.find('-') != std::string::npos) throw CLI::ValidationError("write '_' in place of '-'");
   std::ranges::replace(key, '_', '-');
   CLI::Option* option = command.get_option_no_throw("--" + key);
   if (option == nullptr || !option->get_configurable()) {
@@ -35,14 +39,13 @@ void apply_entry(CLI::App& command, std::string key, const toml::node& value) {
 }
 
 void apply_config_file(CLI::App& command, const std::string& path) {
-  toml::table table;
-  try {
-    table = toml::parse_file(path);
-  } catch (const toml::parse_error& error) {
-    throw CLI::ValidationError(
-        fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
-  }
-  for (const auto& [key, value] : table) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text(kMaxTomlBytes + 1, '\0');
+  text.resize(file.read(text.data(), std::ssize(text)).gcount());
+  if (!file.is_open() || file.bad()) throw CLI::ValidationError(path + ": cannot read the file");
+  const Result<toml::table> table = parse_toml(text);
+  if (!table) throw CLI::ValidationError(fmt::format("{}: {}", path, table.error().message));
+  for (const auto& [key, value] : *table) {
     try {
       apply_entry(command, std::string(key.str()), value);
     } catch (const CLI::Error& error) {

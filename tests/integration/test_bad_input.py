@@ -156,6 +156,11 @@ def test_invalid_server_flag(tmp_path, flag, message):
         (b"capacity = \n", "line 1|:1"),
         (b"capacty = '1GiB'\n", "capacty"),
         (b"\xef\xbb\xbf# comment\r\ncapacity = 'large'\r\n", "not a size"),
+        (b"max-streams = 5\nmax_streams = 6\n", "in place of"),
+        (b"min_catch_up_ratio = 1000.5\n", "1000.5 not in range"),
+        (b"advertise = '0.0.0.0:1'\netcd = 'http://127.0.0.1:1'\n", "set --advertise"),
+        pytest.param(b"a" + b".a" * 200_000 + b" = 1\n", "dots", id="deep_key"),
+        pytest.param(b"\n" * 2_000_000, "limit", id="oversized"),
     ],
 )
 def test_invalid_configuration_file(tmp_path, contents, message):

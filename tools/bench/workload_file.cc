@@ -1,18 +1,16 @@
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <ranges>
 
 #include "base/check.h"
 #include "base/units.h"
+#include "program/toml_document.h"
 #include "tools/bench/workload.h"
 
 namespace walwitness::bench {
 namespace {
 
-/// toml++ recurses once per part of a dotted key, without a limit.
-constexpr int64_t kMaxDotsPerLine = 256;
 constexpr uint64_t kFormatVersion = 1;
 
 /// Reads the keys of one table. The first error of any reader is kept in `status`.
@@ -260,19 +258,8 @@ Result<Workload> read_workload(const toml::table& table) {
 }
 
 Result<Workload> parse_text(std::string_view text) {
-  if (text.size() > kMaxWorkloadFileBytes) {
-    return make_error(ErrorCode::kLimitExceeded, "the limit is {} bytes", kMaxWorkloadFileBytes);
-  }
-  for (const auto line : std::views::split(text, '\n')) {
-    if (std::ranges::count(line, '.') <= kMaxDotsPerLine) continue;
-    return make_error(ErrorCode::kLimitExceeded, "a line has more than {} dots", kMaxDotsPerLine);
-  }
-  try {
-    return read_workload(toml::parse(text));
-  } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::kInvalidArgument, "line {}: {}", error.source().begin.line,
-                      error.description());
-  }
+  ASSIGN_OR_RETURN(const toml::table table, parse_toml(text));
+  return read_workload(table);
 }
 
 }  // namespace
