@@ -1,5 +1,7 @@
 #include "protocol/rpc_server.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/logging.h"
 
@@ -18,8 +20,12 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
   Peer& peer = peers_[peer_id];
   peer.channel = std::make_unique<Channel>(loop_, std::move(connection));
   if (peers_.size() > kMaxConnectionCount) {
-    return close_peer(peer_id, {ErrorCode::kLimitExceeded,
-                                fmt::format("the limit is {} connections", kMaxConnectionCount)});
+    const uint64_t closed_id = std::ranges::find_if(peers_, [](const auto& entry) {
+                                 return !entry.second.has_sent_request;
+                               })->first;
+    close_peer(closed_id, {ErrorCode::kLimitExceeded,
+                           fmt::format("the limit is {} connections", kMaxConnectionCount)});
+    if (closed_id == peer_id) return;
   }
   peer.idle_timer = loop_.create_timer([this, peer_id] {
     peers_.at(peer_id).channel->send_error({ErrorCode::kTimeout, "no complete request arrived"});
@@ -43,6 +49,19 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
            }});
 }
 
+Status RpcServer::admit_peer(Peer& peer, const Identity& identity) {
+  if (identity.role != Identity::Role::kDatabase) return {};
+  std::shared_ptr<void>& token = stream_tokens_[identity.stream];
+  if (!token) token = std::make_shared<char>();
+  if (static_cast<size_t>(token.use_count()) > kMaxStreamConnectionCount) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the limit is {} connections for the nodes of stream {}",
+                      kMaxStreamConnectionCount, identity.stream);
+  }
+  peer.stream_token = token;
+  return {};
+}
+
 Status RpcServer::dispatch_frame(uint64_t peer_id, const Frame& frame) {
   Peer& peer = peers_.at(peer_id);
   peer.idle_timer->start(kIdleTimeout);
@@ -55,6 +74,7 @@ Status RpcServer::dispatch_frame(uint64_t peer_id, const Frame& frame) {
   }
   ASSIGN_OR_RETURN(const Identity identity,
                    parse_identity(peer.channel->get_connection().get_peer_name()));
+  if (!std::exchange(peer.has_sent_request, true)) RETURN_IF_ERROR(admit_peer(peer, identity));
   return dispatcher->second(peer_id, identity, frame);
 }
 

@@ -10,7 +10,10 @@ namespace walwitness {
 /// Accepts connections and dispatches requests. Handlers authorize each request themselves.
 class RpcServer {
  public:
+  /// At the limit, a new connection replaces the oldest one that has sent no request.
   static constexpr size_t kMaxConnectionCount = 16384;
+  /// Of the database nodes of one stream, so that a tenant cannot use up the limit above.
+  static constexpr size_t kMaxStreamConnectionCount = 256;
   /// A connection is not read while it has this many unanswered requests or queued bytes.
   static constexpr size_t kMaxPendingRequestCount = 256;
   static constexpr size_t kMaxQueuedBytes = 16 * kMiB;
@@ -61,6 +64,9 @@ class RpcServer {
     std::unique_ptr<Channel> channel;
     std::unique_ptr<Timer> idle_timer;
     size_t pending_request_count = 0;
+    bool has_sent_request = false;
+    /// A copy of the entry in stream_tokens_.
+    std::shared_ptr<void> stream_token;
   };
   using Dispatcher = std::function<Status(uint64_t peer_id, const Identity&, const Frame&)>;
 
@@ -75,6 +81,7 @@ class RpcServer {
     };
   }
   void accept_connection(std::unique_ptr<Connection> connection);
+  Status admit_peer(Peer& peer, const Identity& identity);
   Status dispatch_frame(uint64_t peer_id, const Frame& frame);
   void change_pending_count(uint64_t peer_id, int change);
   void close_peer(uint64_t peer_id, const Error& error);
@@ -83,6 +90,8 @@ class RpcServer {
   std::unique_ptr<Listener> listener_;
   std::map<MessageType, Dispatcher> dispatchers_;
   std::map<uint64_t, Peer> peers_;
+  /// The use count of a token, less one, is the number of the stream's connections.
+  std::map<std::string, std::shared_ptr<void>> stream_tokens_;
   uint64_t last_peer_id_ = 0;
   Lifetime lifetime_;
 };

@@ -136,6 +136,15 @@ TEST_F(RpcTest, ServerClosesConnectionWithoutCompleteRequest) {
   EXPECT_EQ(code, ErrorCode::kTimeout);
 }
 
+TEST_F(RpcTest, SilentConnectionsDoNotLockOutARequest) {
+  std::vector<std::unique_ptr<Connection>> connections(RpcServer::kMaxConnectionCount);
+  for (auto& connection : connections) connection = client_loop_.get_network().connect("server:1");
+  world_.run_for(1s);
+  start_call();
+  world_.run_for(1s);
+  EXPECT_EQ(replies_.size(), 1);
+}
+
 TEST_F(RpcTest, SessionReceivesTheFramesThatFollowItsRequest) {
   std::unique_ptr<Channel> session;
   std::vector<MessageType> types;

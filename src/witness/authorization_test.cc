@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "io/connection_testing.h"
+#include "protocol/rpc_server.h"
 #include "witness/witness_testing.h"
 
 namespace walwitness {
@@ -92,6 +93,23 @@ TEST_F(AuthorizationTest, DatabaseNodeActsOnlyAsItselfInItsOwnStream) {
   EXPECT_TRUE(call("database:ledger:east", open_reader));
   EXPECT_TRUE(call("database:ledger:east", begin_resync));
   EXPECT_TRUE(call("witness:other", read_log));
+}
+
+TEST_F(AuthorizationTest, LimitsTheConnectionsOfOneStream) {
+  const std::unique_ptr<SystemLoop> loop = create_loop("database:other:node");
+  std::deque<RpcClient> clients;
+  const auto call_on_new_connection = [&] {
+    RpcClient& client = clients.emplace_back(*loop, witness_->get_address());
+    return get_error_code(wait_for_result<HostStatus>(*loop, [&](auto on_done) {
+      client.call(GetHostStatus{}, std::chrono::minutes(1), on_done);
+    }));
+  };
+  for (size_t count = 0; count < RpcServer::kMaxStreamConnectionCount; ++count) {
+    ASSERT_EQ(call_on_new_connection(), ErrorCode::kPermissionDenied);
+  }
+  EXPECT_EQ(call_on_new_connection(), ErrorCode::kLimitExceeded);
+  EXPECT_EQ(get_error_code(call("database:third:node", GetHostStatus{})),
+            ErrorCode::kPermissionDenied);
 }
 
 }  // namespace
