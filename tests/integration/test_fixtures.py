@@ -1,0 +1,52 @@
+"""This version continues from the journal, database files and registry of each release.
+
+A failure means that a format changed incompatibly. See fixture_archive.py.
+"""
+
+import json
+import shutil
+
+import pytest
+from fixture_archive import ALL_KEYS, FIXTURE_DIRECTORY, LAB_FLAGS, SAVED_NODES, call_etcd
+from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, WEST_NODE, run_program
+from workload import read_contents
+
+
+def restore_registry(lab, manifest):
+    call_etcd(lab, "kv/deleterange", ALL_KEYS)
+    new_addresses = {
+        json.dumps(address): json.dumps(lab.nodes[name]["peer_address"])
+        for name, address in manifest["addresses"].items()
+        if address
+    }
+    for key, value in manifest["registry"].items():
+        for old_address, new_address in new_addresses.items():
+            value = value.replace(old_address, new_address)
+        call_etcd(lab, "kv/put", {"key": key, "value": value})
+
+
+def test_this_version_has_a_fixture():
+    version = run_program("walwitness", "--version").split()[-1]
+    assert (FIXTURE_DIRECTORY / f"{version}.tar.xz").is_file()
+
+
+@pytest.mark.parametrize("name", sorted(path.name for path in FIXTURE_DIRECTORY.glob("*.tar.xz")))
+def test_replica_takes_over_from_saved_files(start_lab, tmp_path, name):
+    shutil.unpack_archive(FIXTURE_DIRECTORY / name, tmp_path)
+    manifest = json.loads((tmp_path / "manifest.json").read_text())
+    run_program("walwitness", "journal", "verify", tmp_path / SAVED_NODES[0])
+    lab = start_lab(*LAB_FLAGS)
+    servers = lab.nodes.keys() - ETCD_MEMBERS
+    lab.kill_nodes(*servers, wipe=True)
+    restore_registry(lab, manifest)
+    for node in SAVED_NODES:
+        shutil.move(tmp_path / node, lab.get_data_directory(node))
+
+    lab.start_nodes(*servers - {HOME_NODE, WEST_NODE})
+    lab.wait_for_stream("the replica is promoted", lambda entry: entry["primary"] == EAST_NODE)
+    lab.start_nodes(WEST_NODE)
+    lab.set_on_primary("new", "value")
+
+    contents = read_contents(lab.create_client(EAST_NODE))
+    expected = manifest["values"] | {"new": "value"}
+    assert {key.decode(): value.decode() for key, value in contents.items()} == expected
