@@ -53,6 +53,9 @@ std::optional<Slot> derive_slot(const SealedLog& log, const std::string& name) {
     if (!end_lsn) return std::nullopt;
     const Lsn probed_lsn = std::min(status->commit_position.lsn, *end_lsn);
     const Lsn slot_lsn = std::max(probed_lsn, slot ? slot->flush_lsn : Lsn{});
+    // No slot has pinned the log for the old primary, or for a replica that was not reported.
+    const bool was_pinned = slot && name != log.base.primary.name;
+    if (!was_pinned && !can_catch_up(log, *end_lsn)) return std::nullopt;
     const bool has_gap = *end_lsn < slot_lsn && !can_catch_up(log, *end_lsn);
     slot = Slot{name, has_gap ? SlotState::kResyncing : SlotState::kActive, slot_lsn};
   }

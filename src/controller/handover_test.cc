@@ -70,6 +70,19 @@ TEST_F(HandoverTest, ReplicaThatLostItsDiskIsNotActive) {
   EXPECT_EQ(request.start_lsn, Lsn{700});
 }
 
+TEST_F(HandoverTest, OldPrimaryWithAnOldDiskIsNotActive) {
+  StreamStatus witness = make_stream_status(1000);
+  witness.start_lsn = Lsn{700};
+  survey_.witnesses.emplace("host-home-0", witness);
+  survey_.databases.emplace("home", make_database_status("home", 200, kRestarted));
+  responses_["home"] = make_seal_response(200, kRestarted);
+  for (const bool is_log_intact : {false, true}) {
+    responses_["home"].is_log_intact = is_log_intact;
+    EXPECT_THAT(plan("east").slots,
+                ElementsAre(make_slot("west", 700), make_slot("home", 700, SlotState::kResyncing)));
+  }
+}
+
 TEST_F(HandoverTest, ReplicaThatAdvancedSinceTheSurveyStaysActive) {
   survey_.witnesses.emplace("host-home-0", make_stream_status(600));
   survey_.databases.emplace("east", make_database_status("east", 550));
