@@ -90,8 +90,9 @@ class DatabaseNode {
   /// kNotPrimary unless the role is kPrimary.
   virtual Result<Lsn> append(std::string_view payload) = 0;
   virtual bool is_full() const = 0;
-  /// Succeeds if this node was the primary at some time after the call, so that a read of the
-  /// applied state is linearizable. Fails with kNotPrimary once the role is not kPrimary.
+  /// Succeeds if this node was the primary at some time after the call, and has applied what was
+  /// committed then, so that a read of the applied state is linearizable. Fails with kNotPrimary
+  /// once the role is not kPrimary.
   virtual void confirm_term(Callback<void> on_done) = 0;
   virtual DatabaseNodeStatus get_status() const = 0;
 };

@@ -110,11 +110,20 @@ void Node::confirm_term(Callback<void> on_done) {
   confirmations_.push_back(std::move(on_done));
   // The writer confirms in order. If it fails, the role changes, which fails the callbacks.
   writer_->confirm_term([this](const Status& status) {
-    if (!status || confirmations_.empty()) return;
+    if (!status || confirmed_lsns_.size() == confirmations_.size()) return;
+    confirmed_lsns_.push_back(state_->get_applier().get_commit_lsn());
+    complete_confirmations();
+  });
+}
+
+/// A replica can already show committed log that this node has not applied yet.
+void Node::complete_confirmations() {
+  while (!confirmed_lsns_.empty() && confirmed_lsns_.front() <= state_->get_applied_lsn()) {
     const Callback<void> on_confirmed = std::move(confirmations_.front());
     confirmations_.pop_front();
+    confirmed_lsns_.pop_front();
     on_confirmed({});
-  });
+  }
 }
 
 DatabaseNodeStatus Node::get_status() const {
@@ -131,6 +140,7 @@ void Node::handle_flush() {
 void Node::handle_applied_records() {
   if (receiver_) receiver_->handle_progress();
   if (role_ != NodeRole::kPrimary) update_role();
+  complete_confirmations();
   report_available_space();
   schedule_maintenance();
 }

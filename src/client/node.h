@@ -29,6 +29,7 @@ class Node final : public DatabaseNode {
   // node.cc: start, log space and failure.
   void handle_flush();
   void handle_applied_records();
+  void complete_confirmations();
   void receive_slots(const std::vector<Slot>& slots);
   void schedule_maintenance() const;
   void maintain_log();
@@ -109,6 +110,8 @@ class Node final : public DatabaseNode {
   Lsn appended_lsn_;
   mutable bool is_space_awaited_ = false;
   std::deque<Callback<void>> confirmations_;
+  /// The commit_lsn at which the witness answered, for the first elements of confirmations_.
+  std::deque<Lsn> confirmed_lsns_;
   /// Requests that are answered once a new primary has applied its log.
   std::vector<Callback<EmptyResponse>> configuration_replies_;
 

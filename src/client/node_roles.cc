@@ -268,6 +268,7 @@ void Node::update_role() {
     // A primary has applied every commit of earlier terms, which is a read floor too.
     is_readable_ |= role == NodeRole::kPrimary;
     auto confirmations = std::exchange(confirmations_, {});
+    confirmed_lsns_.clear();
     state_machine_.handle_role_change(role);
     for (const auto& on_done : confirmations) {
       on_done(make_error(ErrorCode::kNotPrimary, "node {} is not the primary", options_.name));

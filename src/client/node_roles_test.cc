@@ -7,6 +7,25 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 using NodeRolesTest = NodeTest;
 
+TEST_F(NodeRolesTest, ConfirmationWaitsUntilEveryCommitIsApplied) {
+  fabric_.block(witness_, first_.machine);
+  for (int index = 0; index < 8; ++index) append_record(std::string(100'000, 'x'));
+  world_.run_for(50ms);
+  std::optional<size_t> visible_count;
+  first_.node->confirm_term([&](const Status& status) {
+    EXPECT_TRUE(status);
+    visible_count = first_.records.size();
+  });
+  world_.run_for(50ms);
+  // The acknowledgements and the confirmation arrive together.
+  first_.process->pause();
+  fabric_.heal_all();
+  world_.run_for(500ms);
+  first_.process->resume();
+  ASSERT_TRUE(world_.run_until([&] { return visible_count.has_value(); }));
+  EXPECT_EQ(*visible_count, expected_records_.size());
+}
+
 TEST_F(NodeRolesTest, AppliesNothingThatOnlyOneNodeStores) {
   commit_records(3);
   fabric_.partition(first_.machine, witness_);
