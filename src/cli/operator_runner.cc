@@ -43,8 +43,9 @@ void set_operator_action(CLI::App& command, OperatorAction action) {
     const auto commands = create_operator(runtime.get_loop(), registry, options);
     action(*commands, [&](const Status& status) { runtime.stop(status); });
     return runtime.run([&] {
-      runtime.stop(make_error(ErrorCode::kUnavailable,
-                              "interrupted; a controller finishes any term that was claimed"));
+      runtime.stop(make_error(
+          ErrorCode::kUnavailable,
+          "interrupted; a resync continues, and a controller finishes any term that was claimed"));
     });
   });
 }

@@ -69,6 +69,21 @@ std::shared_ptr<ReplicaRequest> add_replica_options(CLI::App& command, bool has_
   return request;
 }
 
+void add_resync_command(CLI::App& program) {
+  CLI::App& command = *program.add_subcommand(
+      "resync", "Replace a replica's state with a snapshot, and wait until it is current");
+  const auto request = add_replica_options(command, true);
+  const CLI::Option* no_wait =
+      command.add_flag("--no-wait")
+          ->description("Return once the replica has accepted the request");
+  set_operator_action(command, [request, no_wait](Operator& commands, Callback<void> on_done) {
+    commands.resync_replica(*request, [=, &commands](const Status& status) {
+      if (!status || no_wait->as<bool>()) return on_done(status);
+      commands.wait_for_replica(*request, on_done);
+    });
+  });
+}
+
 }  // namespace
 
 void add_stream_options(CLI::App& command, CreateStreamRequest& request) {
@@ -99,12 +114,12 @@ void add_replica_commands(CLI::App& program) {
                                   Operator& commands, Callback<void> on_done) {
     commands.remove_replica(*request, print_configuration(std::move(on_done)));
   });
-  CLI::App& resync =
-      *program.add_subcommand("resync", "Make a replica discard its state and copy a snapshot");
-  set_operator_action(resync, [request = add_replica_options(resync, true)](
-                                  Operator& commands, Callback<void> on_done) {
-    commands.resync_replica(*request, std::move(on_done));
+  CLI::App& wait = *group.add_subcommand("wait", "Show a replica's progress until it is current");
+  set_operator_action(wait, [request = add_replica_options(wait, false)](Operator& commands,
+                                                                         Callback<void> on_done) {
+    commands.wait_for_replica(*request, std::move(on_done));
   });
+  add_resync_command(program);
 }
 
 }  // namespace walwitness

@@ -84,19 +84,19 @@ Status Node::answer(const Identity& peer, GetDatabaseStatus request,
   RETURN_IF_ERROR(check_stream(request.stream));
   const NodeMetadata& metadata = log_->get_metadata();
   const LogPositions& positions = log_->get_positions();
-  reply(
-      DatabaseStatus{.name = options_.name,
-                     .system_id = metadata.system_id,
-                     .incarnation = incarnation_,
-                     .term = log_->get_active_term(),
-                     .revision = configuration_ ? configuration_->revision : 0,
-                     .promised_term = metadata.promised_term,
-                     .is_serving_primary = writer_ != nullptr,
-                     .witness_silence = writer_ ? writer_->get_witness_silence() : Duration{},
-                     .unusable_reason = get_unusable_reason(),
-                     .start_lsn = positions.start_lsn,
-                     .flush_position = get_log_position(metadata.history, positions.record_end_lsn),
-                     .commit_position = get_log_position(metadata.history, get_commit_lsn())});
+  reply(DatabaseStatus{
+      .name = options_.name,
+      .system_id = metadata.system_id,
+      .incarnation = incarnation_,
+      .term = log_->get_active_term(),
+      .revision = configuration_ ? configuration_->revision : 0,
+      .promised_term = metadata.promised_term,
+      .is_serving_primary = writer_ != nullptr,
+      .witness_silence = writer_ ? writer_->get_witness_silence() : Duration{},
+      .unusable_reason = get_unusable_reason() + (resync_ ? resync_->describe_progress() : ""),
+      .start_lsn = positions.start_lsn,
+      .flush_position = get_log_position(metadata.history, positions.record_end_lsn),
+      .commit_position = get_log_position(metadata.history, get_commit_lsn())});
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "base/units.h"
 
 namespace walwitness {
 namespace {
@@ -25,6 +26,12 @@ Resync::Resync(EventLoop& loop, CheckpointDirectory& directory, const Configurat
       on_downloaded_(std::move(on_downloaded)),
       retry_timer_(loop.create_timer([this] { pin_log(); })) {
   retry_timer_->start({});
+}
+
+std::string Resync::describe_progress() const {
+  const uint64_t received_bytes = download_ ? download_->get_received_bytes() : 0;
+  if (received_bytes == 0) return failure_messages_;
+  return fmt::format("; received {} of a snapshot", format_size(received_bytes));
 }
 
 void Resync::pin_log() {

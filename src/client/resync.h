@@ -14,6 +14,9 @@ class Resync {
          std::string replica_name, Lsn min_lsn,
          std::function<void(DownloadedSnapshot snapshot)> on_downloaded);
 
+  /// Returns the size of the download so far, or the last failures, as "; ...". Can be empty.
+  std::string describe_progress() const;
+
  private:
   void pin_log();
   void try_next_donor();

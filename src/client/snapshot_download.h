@@ -20,6 +20,8 @@ class SnapshotDownload {
   SnapshotDownload(EventLoop& loop, CheckpointDirectory& directory, const std::string& address,
                    OpenSnapshot request, History history, Callback<DownloadedSnapshot> on_done);
 
+  uint64_t get_received_bytes() const { return snapshot_.file ? snapshot_.file->get_size() : 0; }
+
  private:
   Status check_header(const CheckpointHeader& header);
   void receive_part(const Result<ReadSnapshotResponse>& response);

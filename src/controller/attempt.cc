@@ -240,14 +240,17 @@ void Attempt::activate_term() {
   end_step("synchronize");
   const Configuration next = build_next_configuration(base_, claim_->get_term(), choice_.primary,
                                                       choice_.witness, end_lsn_);
-  claim_->activate(next, choice_.is_placement_temporary, [this, next](const Status& status) {
-    if (!status) return finish(status);
-    end_step("activate");
-    notification_ = std::make_unique<Notification>(context_, next, [this] {
-      end_step("notify", notification_->get_serving_time());
-      finish({});
-    });
-  });
+  const std::string summary =
+      fmt::format("cause={} [{}]", get_cause_name(request_.cause), result_.step_durations);
+  claim_->activate(next, choice_.is_placement_temporary, summary,
+                   [this, next](const Status& status) {
+                     if (!status) return finish(status);
+                     end_step("activate");
+                     notification_ = std::make_unique<Notification>(context_, next, [this] {
+                       end_step("notify", notification_->get_serving_time());
+                       finish({});
+                     });
+                   });
 }
 
 void Attempt::start_copy(const Member& node, Synchronize request, Callback<Incarnation> on_done) {

@@ -20,6 +20,8 @@ CommandPointer start_remove_replica(const ControlContext& context, const Operato
                                     ReplicaRequest request, Callback<Configuration> on_done);
 CommandPointer start_resync_replica(const ControlContext& context, const OperatorOptions& options,
                                     ReplicaRequest request, Callback<Configuration> on_done);
+CommandPointer start_wait_for_replica(const ControlContext& context, const OperatorOptions& options,
+                                      ReplicaRequest request, Callback<void> on_done);
 
 CommandPointer start_promote(const ControlContext& context, const OperatorOptions& options,
                              PromoteRequest request, Callback<Configuration> on_done);

@@ -46,7 +46,11 @@ class DrainCommand final : public Command {
                              find_member(stream.record.active.previous_witnesses, host_);
       if (is_listed && !stream.record.is_deleted) queued_streams_.push_back(name);
     }
-    if (queued_streams_.empty()) return finish({});
+    if (queued_streams_.empty()) {
+      report_progress(host_ + " holds no stream, and may be stopped");
+      return finish({});
+    }
+    stream_count_ = moved_count_ + cluster_.get_host(host_).streams.size();
     start_streams();
   }
 
@@ -86,6 +90,8 @@ class DrainCommand final : public Command {
           if (!result.configuration)
             return end_stream(name, make_error(result.configuration.error()));
           report_progress(result.summary);
+          report_progress(
+              fmt::format("moved {} of {} streams off {}", ++moved_count_, stream_count_, host_));
           end_stream(name, {});
         }));
   }
@@ -155,6 +161,8 @@ class DrainCommand final : public Command {
   bool has_started_ = false;
   ClusterState cluster_;
   std::deque<std::string> queued_streams_;
+  size_t stream_count_ = 0;
+  size_t moved_count_ = 0;
   size_t running_count_ = 0;
   size_t backfilling_count_ = 0;
   std::optional<Error> first_error_;

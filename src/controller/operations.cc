@@ -31,6 +31,9 @@ class OperatorImpl final : public Operator {
     start_command(start_resync_replica, discard_value<Configuration>(std::move(on_done)),
                   std::move(request));
   }
+  void wait_for_replica(ReplicaRequest request, Callback<void> on_done) override {
+    start_command(start_wait_for_replica, std::move(on_done), std::move(request));
+  }
   void promote(PromoteRequest request, Callback<Configuration> on_done) override {
     start_command(start_promote, std::move(on_done), std::move(request));
   }

@@ -77,6 +77,8 @@ class Operator {
   virtual void remove_replica(ReplicaRequest request, Callback<Configuration> on_done) = 0;
   /// Completes once the replica has accepted the request.
   virtual void resync_replica(ReplicaRequest request, Callback<void> on_done) = 0;
+  /// Reports the progress of a resync or a catch-up, and completes once the replica is current.
+  virtual void wait_for_replica(ReplicaRequest request, Callback<void> on_done) = 0;
 
   virtual void promote(PromoteRequest request, Callback<Configuration> on_done) = 0;
   virtual void move_stream(std::string stream, std::string host,

@@ -234,6 +234,7 @@ TEST_F(OperationsTest, DrainEndsWhenTheHostMayBeDestroyed) {
     EXPECT_EQ(get_active(name).witness.name, "host-home-1");
     EXPECT_TRUE(get_active(name).previous_witnesses.empty());
   }
+  EXPECT_THAT(progress_, HasSubstr("moved 3 of 3 streams off host-home-0"));
   EXPECT_THAT(move_stream("host-home-0"), has_error(ErrorCode::kInvalidArgument, "is draining"));
   replace_disk("host-home-0");
   ASSERT_TRUE(get_node("west").start());
@@ -264,6 +265,27 @@ TEST_F(OperationsTest, ReplicasChangeUnderLoadButTheLastOneIsKept) {
   expect_convergence();
   EXPECT_EQ(get_active().term, Term{1});
   EXPECT_LT(get_longest_pause(), 50ms);
+}
+
+TEST_F(OperationsTest, WaitFollowsAResyncAcrossAMove) {
+  record_bytes_ = 16 * kKiB;
+  create_streams();
+  world_.run_for(2s);
+  world_.get_fabric().set_latency(get_machine("s0-east"), get_machine("s0-west"), {100ms, 100ms});
+  const ReplicaRequest request{"s0", "s0-east"};
+  record_bytes_ = 100;
+  ASSERT_TRUE(run_command<void>(&Operator::resync_replica, request));
+  const size_t record_count = streams_["s0"].committed_records.size();
+  operator_->move_stream("s0", "host-home-1", [](const auto& result) { EXPECT_TRUE(result); });
+  ASSERT_TRUE(run_command<void>(&Operator::wait_for_replica, request));
+  EXPECT_EQ(get_node("east").clear_count, 1);
+  EXPECT_GT(get_node("east").records.size(), record_count);
+  EXPECT_THAT(progress_, testing::ContainsRegex("s0-east is resyncing: .*; received .*MiB"));
+  EXPECT_THAT(get_record().activation_summary, testing::StartsWith("cause=move [probe="));
+
+  get_node("east").crash();
+  EXPECT_THAT(run_command<void>(&Operator::wait_for_replica, request),
+              has_error(ErrorCode::kUnavailable, "s0-east is unreachable"));
 }
 
 TEST_F(OperationsTest, LastUsableReplicaIsKeptBesideAResyncingOne) {

@@ -57,6 +57,12 @@ TEST(StatusFormatTest, UnreachableHostKeepsTheFieldsAndTheirTypes) {
   EXPECT_THAT(format_status_table(status), HasSubstr("host-home-0 is unreachable: silent"));
 }
 
+TEST(StatusFormatTest, TableMarksTheStreamAndShowsWhatEachReplicaHasLeft) {
+  const std::string table = format_status_table(summarize(make_host_status()));
+  EXPECT_THAT(table, HasSubstr("serving,throttled "));
+  EXPECT_THAT(table, testing::ContainsRegex("east +active +yes +480 +20 ?B +1000 ?B +2s\n"));
+}
+
 TEST(StatusFormatTest, TablePassesNoControlCharacters) {
   const std::string table = format_status_table(summarize(make_host_status()));
   EXPECT_THAT(table, HasSubstr("stream ledger is throttled: east lags"));

@@ -63,6 +63,7 @@ Json convert_stream(const StreamSummary& stream) {
           {"unprotected_reason", status.unprotected_reason},
           {"is_backfilling", status.is_backfilling},
           {"previous_log_hosts", previous_hosts},
+          {"activation_summary", stream.record.activation_summary},
           {"pending", convert_pending(stream.record)}};
 }
 

@@ -38,7 +38,8 @@ Row format_stream(const StreamSummary& stream) {
   const Configuration& active = stream.record.active;
   const StreamStatus& status = stream.status;
   return {active.stream,
-          stream.state,
+          stream.state + (status.throttle_reason.empty() ? "" : ",throttled") +
+              (status.unprotected_reason.empty() ? "" : ",unprotected"),
           std::to_string(active.term.value),
           active.primary.name,
           active.witness.name.empty() ? "-" : active.witness.name,
@@ -50,8 +51,7 @@ Row format_stream(const StreamSummary& stream) {
 
 Row format_replica(const StreamSummary& stream, const ReplicaSummary& replica) {
   const SlotStatus& status = replica.status;
-  std::string headroom = format_known_size(stream.is_known, status.headroom_bytes);
-  if (status.headroom_duration) headroom += " (" + format_duration(*status.headroom_duration) + ")";
+  const char* unbounded_time = stream.is_known ? "-" : "?";
   const char* connection = status.is_connected ? "yes" : "no";
   return {stream.record.active.stream,
           replica.name,
@@ -59,7 +59,8 @@ Row format_replica(const StreamSummary& stream, const ReplicaSummary& replica) {
           stream.is_known ? connection : "?",
           replica.is_known ? std::to_string(status.slot.flush_lsn.value) : "?",
           format_known_size(replica.is_known, replica.lag_bytes),
-          headroom};
+          format_known_size(stream.is_known, status.headroom_bytes),
+          status.headroom_duration ? format_duration(*status.headroom_duration) : unbounded_time};
 }
 
 Row format_host(const HostSummary& host) {
@@ -80,6 +81,11 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
       if (text.empty()) return;
       notes.push_back(fmt::format("stream {} {}: {}", stream.record.active.stream, label, text));
     };
+    if (stream.state == "no_primary") {
+      add_note("commits nothing",
+               fmt::format("primary {} has been silent for {}", stream.record.active.primary.name,
+                           format_duration(stream.status.primary_silence)));
+    }
     add_note("is throttled", stream.status.throttle_reason);
     add_note("is unprotected", stream.status.unprotected_reason);
     if (const auto& pending = stream.record.pending) {
@@ -110,7 +116,7 @@ std::string format_status_table(const ClusterStatus& status) {
   std::vector<Row> streams = {
       {"STREAM", "STATE", "TERM", "PRIMARY", "LOG HOST", "COMMIT LSN", "RATE", "RETAINED", "CAP"}};
   std::vector<Row> replicas = {
-      {"STREAM", "REPLICA", "STATE", "CONNECTED", "FLUSH LSN", "LAG", "HEADROOM"}};
+      {"STREAM", "REPLICA", "STATE", "CONNECTED", "FLUSH LSN", "LAG", "BYTES LEFT", "TIME LEFT"}};
   std::vector<Row> hosts = {
       {"LOG HOST", "STATE", "ZONE", "ADDRESS", "STREAMS", "USED", "CAPACITY"}};
   for (const StreamSummary& stream : status.streams) {

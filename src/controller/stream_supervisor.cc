@@ -31,6 +31,7 @@ StreamSupervisor::StreamSupervisor(Supervision& supervision, const StoredStream&
       request_review_(std::move(request_review)),
       detector_(supervision.times, stream.record.active, get_time()),
       upkeep_(supervision),
+      logged_term_(stream.record.active.term),
       flapping_backoff_(supervision.times.failure_timeout, 30 * supervision.times.failure_timeout,
                         5 * supervision.times.failure_timeout),
       retry_backoff_(supervision.times.tick_interval, 2 * supervision.times.failure_timeout,
@@ -71,6 +72,7 @@ void StreamSupervisor::record_report(const StoredStream& stream, TimePoint reque
 bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact host) {
   follow_record(stream);
   if (reconfiguration_) return false;
+  log_activation(stream.record);
   if (stream.record.pending || stream.record.active.term == Term{}) {
     review_pending(stream, host);
     return true;
@@ -88,6 +90,15 @@ bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact hos
   if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) link_failure_count_ = 0;
   if (stream.record.is_placement_temporary) review_placement(stream);
   return upkeep_.has_work();
+}
+
+void StreamSupervisor::log_activation(const StreamRecord& record) {
+  const Configuration& active = record.active;
+  if (active.term <= logged_term_) return;
+  logged_term_ = active.term;
+  log_info("stream {}: observed term={} primary={} log_host={} start_lsn={} {}", active.stream,
+           active.term, active.primary.name, active.witness.name, active.history.back().start_lsn,
+           record.activation_summary);
 }
 
 void StreamSupervisor::review_pending(const StoredStream& stream, HostContact host) {
@@ -184,7 +195,7 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
   }
   reconfiguration_ = std::make_unique<Reconfiguration>(
       supervision_.context, supervision_.cluster, stream, std::move(*request),
-      [name = active.stream](const std::string& line) { log_debug("stream {}: {}", name, line); },
+      [name = active.stream](const std::string& line) { log_info("stream {}: {}", name, line); },
       [this, diagnosis, active](ReconfigurationResult result) {
         handle_result(diagnosis, active, std::move(result));
       });
@@ -200,6 +211,7 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
   if (diagnosis.is_inferred && result.attempt_id != 0) flapping_backoff_.record_event(get_time());
   if (result.configuration) {
     log_info("{}", result.summary);
+    logged_term_ = result.configuration->term;
     const bool is_promotion = result.configuration->primary.name != base.primary.name;
     const bool is_link_failure = cause == Cause::kLinkFailed && !is_promotion;
     if (is_promotion) avoid_node(base.primary.name);

@@ -23,6 +23,8 @@ class StreamSupervisor {
 
  private:
   void follow_record(const StoredStream& stream);
+  /// Logs a term that a command or another controller has activated.
+  void log_activation(const StreamRecord& record);
   void review_pending(const StoredStream& stream, HostContact host);
   void review_health(const StoredStream& stream, HostContact host);
   void review_placement(const StoredStream& stream);
@@ -50,6 +52,7 @@ class StreamSupervisor {
   std::unique_ptr<Reconfiguration> reconfiguration_;
   std::vector<ConcurrencyLimit::Permit> reconfiguration_permits_;
   uint64_t own_attempt_id_ = 0;
+  Term logged_term_;
   /// Spaces reconfigurations that silence alone caused.
   Backoff flapping_backoff_;
   /// Spaces attempts after a failed one.

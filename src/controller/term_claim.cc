@@ -36,10 +36,11 @@ TermClaim::TermClaim(const ControlContext& context, StoredStream observed,
   });
 }
 
-void TermClaim::activate(Configuration next, bool is_placement_temporary, Callback<void> on_done) {
+void TermClaim::activate(Configuration next, bool is_placement_temporary, std::string summary,
+                         Callback<void> on_done) {
   // A heartbeat in flight can still land. That costs a conflict and a read, nothing more.
   heartbeat_timer_->cancel();
-  auto activate_term = [this, next = std::move(next),
+  auto activate_term = [this, next = std::move(next), summary = std::move(summary),
                         is_placement_temporary](StoredStream& stream) -> Result<bool> {
     StreamRecord& record = stream.record;
     // Only this attempt can activate term_, and a later configuration may already follow it.
@@ -49,6 +50,7 @@ void TermClaim::activate(Configuration next, bool is_placement_temporary, Callba
     record.active = next;
     record.pending.reset();
     record.is_placement_temporary = is_placement_temporary;
+    record.activation_summary = summary;
     return true;
   };
   start_update(std::move(activate_term), std::move(on_done));

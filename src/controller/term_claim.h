@@ -19,7 +19,8 @@ class TermClaim {
   const StoredStream& get_stream() const { return stream_; }
 
   /// Fails with kConflict if the claim was lost.
-  void activate(Configuration next, bool is_placement_temporary, Callback<void> on_done);
+  void activate(Configuration next, bool is_placement_temporary, std::string summary,
+                Callback<void> on_done);
 
  private:
   bool is_owned(const StreamRecord& record) const;

@@ -48,8 +48,10 @@ struct StreamRecord {
   uint64_t creation_revision = 0;
   /// The witness is outside the primary's zone only because no host there was usable.
   bool is_placement_temporary = false;
+  /// For people: the cause of the active term, and the duration of each step before its activation.
+  std::string activation_summary;
   WALWITNESS_FIELDS(active, claimed_term, pending, is_deleted, creation_revision,
-                    is_placement_temporary)
+                    is_placement_temporary, activation_summary)
 };
 
 enum class NodeKind : uint8_t { kWitness, kDatabase };
