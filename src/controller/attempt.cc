@@ -8,12 +8,6 @@ namespace {
 /// A copy that is slower than the stream's writes would never catch up.
 constexpr int kMaxPrecopyRoundCount = 8;
 
-/// A change that nothing forces, so that its length matters less than the pause in commits.
-bool is_planned(Cause cause) {
-  return cause == Cause::kPromote || cause == Cause::kMove || cause == Cause::kDrain ||
-         cause == Cause::kReturnToZone;
-}
-
 }  // namespace
 
 Attempt::Attempt(const ControlContext& context, ClusterState& cluster, StoredStream stream,
@@ -224,8 +218,9 @@ void Attempt::start_synchronization(const SealOutcome& outcome) {
 
 void Attempt::synchronize_witness(Synchronize request) {
   start_copy(choice_.witness, request, [=, this](const Result<Incarnation>& incarnation) mutable {
-    if (!incarnation && incarnation.error().code == ErrorCode::kLogNotRetained &&
-        request.start_lsn < request.commit_lsn) {
+    if (!incarnation && request.start_lsn < request.commit_lsn &&
+        (incarnation.error().code == ErrorCode::kLogNotRetained ||
+         (incarnation.error().code == ErrorCode::kNoSpace && request_.may_drop_backlog))) {
       on_progress_(incarnation.error().message);
       skip_missing_log(request, request.commit_lsn);
       return synchronize_witness(request);

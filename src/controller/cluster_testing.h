@@ -61,13 +61,14 @@ class ClusterTest : public testing::Test {
   void start_host(const std::string& name, int port = 1) {
     simulation::Process& process = start_process(name);
     EventLoop* loop = &process.get_loop();
-    const WitnessOptions options{.name = name,
-                                 .zone = get_zone(name),
-                                 .listen_address = fmt::format("{}:{}", name, port),
-                                 .data_directories = {"/data"},
-                                 .runtime_directory = "/run",
-                                 .journal = {.capacity_bytes = 256 * kMiB, .spare_bytes = kMiB},
-                                 .stream = {.slot_save_bytes = 16 * kKiB}};
+    const WitnessOptions options{
+        .name = name,
+        .zone = get_zone(name),
+        .listen_address = fmt::format("{}:{}", name, port),
+        .data_directories = {"/data"},
+        .runtime_directory = "/run",
+        .journal = {.capacity_bytes = host_capacity_bytes_, .spare_bytes = kMiB},
+        .stream = {.slot_save_bytes = 16 * kKiB}};
     process.own(create_witness({loop, {loop}, {loop}}, &process.get_registry(), options,
                                [](const Status& status) { EXPECT_TRUE(status); })
                     .value());
@@ -191,6 +192,7 @@ class ClusterTest : public testing::Test {
   }
 
   simulation::World world_;
+  uint64_t host_capacity_bytes_ = 256 * kMiB;
   std::vector<const simulation::Machine*> machines_;
   std::map<std::string, simulation::Process*> processes_;
   std::map<std::string, TestStream> streams_;

@@ -54,6 +54,27 @@ TEST_F(ControllerTest, SpreadsTheStreamsOfALostHost) {
   EXPECT_TRUE(wait_until([&] { return get_active().previous_witnesses.empty(); }));
 }
 
+TEST_F(ControllerTest, ResyncsTheReplicasIfNoHostHasSpaceForTheirBacklog) {
+  host_capacity_bytes_ = 4 * kMiB;
+  for (const char* name : {"host-home-1", "host-east-0", "host-west-0"}) {
+    replace_disk(name);
+    start_host(name);
+  }
+  create_streams();
+  start_leader();
+  for (const char* zone : {"east", "west"}) get_node(zone).process->pause();
+  record_bytes_ = 32 * kKiB;
+  world_.run_for(1s);
+  record_bytes_ = 100;
+  append_interval_ = 50ms;
+  replace_disk("host-home-0");
+  ASSERT_TRUE(wait_until([&] { return get_active().term > Term{1}; }));
+  EXPECT_EQ(get_active().witness.name, "host-home-1");
+  for (const char* zone : {"east", "west"}) get_node(zone).process->resume();
+  expect_convergence();
+  EXPECT_EQ(get_node("east").clear_count, 1);
+}
+
 TEST_F(ControllerTest, FrozenPrimaryRejoinsAsAReplica) {
   create_streams();
   start_leader();

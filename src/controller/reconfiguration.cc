@@ -70,6 +70,11 @@ void Reconfiguration::handle_attempt(AttemptResult attempt) {
       return start_attempt(attempt.stream, request_);
     }
   }
+  if (!full_hosts_.empty() && !request_.may_drop_backlog && !is_planned(request_.cause)) {
+    request_.may_drop_backlog = true;
+    for (const std::string& host : full_hosts_) readmit_node(host);
+    return start_attempt(attempt.stream, request_);
+  }
   if (result_.attempt_id == 0 || record.active.term == Term{}) return finish();
   is_restoring_ = true;
   ReconfigurationRequest restoration = make_in_place_request(record, request_.cause);
@@ -80,6 +85,10 @@ void Reconfiguration::handle_attempt(AttemptResult attempt) {
 void Reconfiguration::exclude_failed_node(const AttemptResult& attempt) {
   result_.failed_nodes.insert(attempt.failed_node);
   request_.excluded_nodes.insert(attempt.failed_node);
+  if (attempt.status.error().code == ErrorCode::kNoSpace) {
+    full_hosts_.insert(attempt.failed_node);
+    return;
+  }
   const StreamRecord& record = attempt.stream.record;
   const std::string& primary = record.active.primary.name;
   if (attempt.attempt_id == 0 || !request_.may_promote || record.active.term == Term{} ||
@@ -89,12 +98,15 @@ void Reconfiguration::exclude_failed_node(const AttemptResult& attempt) {
   // The primary alone has the end of the log. If two hosts cannot copy it, the primary is cut off.
   const std::string first_host = std::exchange(failed_host_, attempt.failed_node);
   if (first_host.empty()) return;
-  for (const std::string& host : {first_host, failed_host_}) {
-    result_.failed_nodes.erase(host);
-    request_.excluded_nodes.erase(host);
-  }
+  readmit_node(first_host);
+  readmit_node(failed_host_);
   result_.failed_nodes.insert(primary);
   request_.excluded_nodes.insert(primary);
+}
+
+void Reconfiguration::readmit_node(const std::string& name) {
+  result_.failed_nodes.erase(name);
+  request_.excluded_nodes.erase(name);
 }
 
 void Reconfiguration::finish() {

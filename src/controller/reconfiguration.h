@@ -31,6 +31,7 @@ class Reconfiguration {
   void start_attempt(StoredStream stream, ReconfigurationRequest request);
   void handle_attempt(AttemptResult attempt);
   void exclude_failed_node(const AttemptResult& attempt);
+  void readmit_node(const std::string& name);
   void finish();
 
   ControlContext context_;
@@ -44,6 +45,8 @@ class Reconfiguration {
   std::string step_durations_;
   /// The last host that failed as the witness of the active primary.
   std::string failed_host_;
+  /// Hosts that had no space for the log that the replicas need.
+  std::set<std::string> full_hosts_;
   bool is_restoring_ = false;
   std::unique_ptr<Attempt> attempt_;
 };

@@ -13,4 +13,9 @@ std::string_view get_cause_name(Cause cause) {
   return kNames.at(static_cast<size_t>(cause));
 }
 
+bool is_planned(Cause cause) {
+  return cause == Cause::kPromote || cause == Cause::kMove || cause == Cause::kDrain ||
+         cause == Cause::kReturnToZone;
+}
+
 }  // namespace walwitness

@@ -26,6 +26,8 @@ enum class Cause : uint8_t {
 inline constexpr size_t kCauseCount = static_cast<size_t>(Cause::kReturnToZone) + 1;
 
 std::string_view get_cause_name(Cause cause);
+/// A change that nothing forces, so that its length matters less than the pause in commits.
+bool is_planned(Cause cause);
 
 /// Settings of the procedure that controllers and operator commands share.
 struct ReconfigurationOptions {
