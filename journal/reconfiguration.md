@@ -1,0 +1,65 @@
+# One reconfiguration procedure
+
+## Problem
+
+A commit has two copies, and either can fail, restart on an old disk, or merely seem dead. Two nodes
+cannot form a majority, so something else must decide who continues, without sitting on the commit
+path. Timings are in [failover.md](failover.md); this file is about safety and progress.
+
+## Choice
+
+etcd decides, through claim, seal, synchronize and activate. Creation, failover, switchover, a restart
+and a move differ only in the members that they ask for. The alternatives were rejected by reasoning
+and not built: a third voting copy costs a disk and a flush per commit, and leases make safety depend
+on clocks. One procedure also means that every planned move exercises the failover code.
+
+## What each rule is for
+
+`spec/` removes 17 rules one at a time, and Spin finds a counterexample for each. The less obvious:
+
+- **A term per attempt.** Two attempts that share a term can seal different members and get different
+  ends. Resuming would save one registry write.
+- **Incarnations.** An old disk looks valid. Without the check, a restarted member seals alone with a
+  short log.
+- **The history in a read.** A source that has not learned of the last term can hold an abandoned
+  record at the position that a new member asks for.
+
+## The model's size
+
+The first version counted incarnations, gave the writer a separate append step, and chose the members
+at the claim. One record, two attempts and one fault took 19 million transitions, and two faults did
+not finish in 45 s. The second keeps one bit per member ("still has the configured incarnation"), which
+also allows any number of restarts. It defers the choice of members, and forgets the answers to an
+attempt that can no longer activate. Without faults, two records then take 366,648 states.
+
+| Search | States | Violations | In CI |
+|---|---|---|---|
+| 2 attempts, 1 record, any restarts | 1,459,670 | 0 | yes |
+| 3 attempts, 1 record | 1,925,269 | 0 | yes |
+| 1 attempt, 2 records, any restarts, an old disk | 1,489,172 | 0 | yes |
+| 2 attempts, 2 records, any restarts | 7,382,150 | 0 | no: 1.7 GB |
+| 2 attempts, 1 record, any restarts, an old disk | 30,599,497 | 0 | no: 5.2 GB |
+
+The model found no bug in the protocol. Every bug below is in something that it leaves out.
+
+## Wrong guesses
+
+**The longest sealed log is always the best end.** If only the controller reaches the old primary, its
+uncommitted tail sets an end that no other node can copy. A promotion now ends the log at the witness's
+`flush_lsn` if the witness can vouch, since every commit is below it. Likewise, a member with damage in
+its uncommitted tail reports only its committed log.
+
+**If a new witness cannot copy the log, the witness is at fault.** With a primary that reaches no host,
+every host was blamed in turn. After two hosts, the primary is now replaced instead.
+
+**Some host has room for the replicas' backlog.** In 3 of 2,000 simulator seeds none had, and the stream
+stayed fenced: one seed had claimed 709 terms when it ended. A forced reconfiguration now tries the
+other hosts first, and then lets the replicas resync. That leaves the stream without a usable replica
+for a while, but it had no witness at all before. A planned change still fails and restores the old
+members.
+
+**Confirming the term makes a read current.** The model applies a record as it commits, so it could not
+show this. The primary announces `commit_lsn` at once, but applies at most 256 KiB per loop iteration.
+After a failover at 60 MB/s, the clients' backlog kept it behind a replica that was 30 ms away, and
+`workloads/failover-peak.toml` recorded three reads on the primary that were 278 to 5,731 writes older
+than an earlier read on that replica. A confirmation now also waits for the applier.
