@@ -31,7 +31,8 @@ def test_alerts_fire_only_after_failures():
     run_promtool("test", "rules", MONITORING_DIRECTORY / "alerts_test.yml")
     alerts = re.findall(r"alert: (\w+)", (MONITORING_DIRECTORY / "alerts.yml").read_text())
     tests = (MONITORING_DIRECTORY / "alerts_test.yml").read_text()
-    assert [alert for alert in alerts if alert not in tests] == []
+    runbook = (REPOSITORY_DIRECTORY / "docs/runbook.md").read_text()
+    assert [alert for alert in alerts if alert not in tests or alert not in runbook] == []
 
 
 def test_dashboard_queries_are_valid(tmp_path):
