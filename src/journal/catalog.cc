@@ -204,10 +204,25 @@ void Catalog::remove_log(LogId log_id) {
 }
 
 std::vector<LogExtent> Catalog::list_extents(SegmentId segment_id) const {
+  if (const Segment& segment = segments_[segment_id]; segment.index) {
+    std::vector<LogExtent> found = find_extents(segment_id, segment.index->list_log_ranges());
+    if (found.size() == segment.extent_count) return found;
+  }
+  std::vector<LogRange> ranges;
+  ranges.reserve(logs_.size());
+  for (const auto& [log_id, log] : logs_) ranges.push_back({log_id, Lsn{}, kMaxLsn});
+  return find_extents(segment_id, ranges);
+}
+
+std::vector<LogExtent> Catalog::find_extents(SegmentId segment_id,
+                                             const std::vector<LogRange>& ranges) const {
   std::vector<LogExtent> found;
-  for (const auto& [log_id, log] : logs_) {
-    for (const Extent& extent : log.extents) {
-      if (extent.segment_id == segment_id) found.push_back({log_id, extent});
+  for (const auto& [log_id, begin_lsn, end_lsn] : ranges) {
+    const LogState* log = find_log(log_id);
+    if (log == nullptr) continue;
+    for (auto extent = log->find_extent(begin_lsn);
+         extent != log->extents.end() && extent->begin_lsn < end_lsn; ++extent) {
+      if (extent->segment_id == segment_id) found.push_back({log_id, *extent});
     }
   }
   return found;

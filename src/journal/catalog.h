@@ -70,7 +70,8 @@ class Catalog {
   /// the parts of `target` that were placed.
   std::vector<Extent> relocate_extent(LogId log_id, const Extent& source, const Extent& target);
 
-  /// Returns the extents in one segment. Takes time proportional to the number of all extents.
+  /// Returns the extents in one segment. Takes time proportional to the number of all extents,
+  /// unless the segment's index is loaded and covers them.
   std::vector<LogExtent> list_extents(SegmentId segment_id) const;
   std::vector<LogRange> list_holes(LogId log_id) const;
 
@@ -80,6 +81,8 @@ class Catalog {
   ManifestRecord create_snapshot() const;
 
  private:
+  std::vector<LogExtent> find_extents(SegmentId segment_id,
+                                      const std::vector<LogRange>& ranges) const;
   LogState& change_log(LogId log_id);
   void remove_log(LogId log_id);
   void append_extent(LogState& log, Extent extent);

@@ -33,6 +33,17 @@ uint64_t SegmentIndex::get_log_bytes(LogId log_id) const {
   return log == logs_.end() ? 0 : log->second.byte_count;
 }
 
+std::vector<LogRange> SegmentIndex::list_log_ranges() const {
+  std::vector<LogRange> ranges;
+  ranges.reserve(logs_.size());
+  for (const auto& [log_id, log] : logs_) {
+    ranges.push_back({log_id, entries_[log.positions.front()].lsn,
+                      entries_[log.positions.back()].get_end_lsn()});
+  }
+  std::ranges::sort(ranges);
+  return ranges;
+}
+
 std::span<const uint32_t> SegmentIndex::find_positions(LogId log_id, const Extent& extent) const {
   const auto log = logs_.find(log_id);
   if (log == logs_.end()) return {};

@@ -18,6 +18,8 @@ class SegmentIndex {
 
   std::span<const IndexEntry> get_entries() const { return entries_; }
   uint64_t get_log_bytes(LogId log_id) const;
+  /// Returns the range from each log's first payload to its last, in the order of the log ids.
+  std::vector<LogRange> list_log_ranges() const;
 
   /// Returns contiguous entries from the one that contains the start of `extent`, up to its end or
   /// `max_span_bytes` of the segment. The result is empty if that first entry is missing.
