@@ -158,3 +158,44 @@ def test_full_host_still_promotes_and_recovers(start_lab, start_workload):
     wait_until(lambda: lab.get_stream()["primary"] != HOME_NODE, "a replica is promoted")
     for workload in workloads:
         workload.verify_history(offline_nodes=[HOME_NODE])
+
+
+def test_deleting_a_stream_on_a_full_host_frees_its_space(start_lab, start_workload):
+    capacity_bytes = 64 * MIB
+    lab = start_lab(
+        "--streams=2", "--log-hosts=1", f"--capacity={capacity_bytes}", "--stream-cap=1GiB"
+    )
+    lab.kill_nodes(EAST_NODE, WEST_NODE, "stream-1-east", "stream-1-west")
+    start_workload(lab, **BULK_LOAD).wait_for_stall()
+    workload = start_workload(lab, "stream-1", **BULK_LOAD)
+    workload.wait_for_stall()
+    entry = lab.get_stream("stream-1")
+    assert entry["throttle_reason"]
+
+    lab.run_walwitness("stream", "delete", STREAM)
+
+    lab.wait_for_stream(
+        "commits use the freed space",
+        lambda current: current["commit_lsn"] > entry["commit_lsn"] + 8 * MIB,
+        "stream-1",
+    )
+    assert get_disk_bytes(lab.get_data_directory(LOG_HOST)) <= capacity_bytes
+    lab.start_nodes("stream-1-east", "stream-1-west")
+    workload.verify_history()
+
+
+def test_status_gives_the_headroom_of_a_lagging_replica(start_lab, start_workload):
+    cap_bytes = 512 * MIB
+    lab = start_lab(f"--stream-cap={cap_bytes}")
+    workload = start_workload(lab, **BULK_LOAD)
+    lab.kill_nodes(WEST_NODE)
+    workload.wait_for_bytes(4 * MIB)
+
+    def has_headroom(entry):
+        replica = next(replica for replica in entry["replicas"] if replica["name"] == WEST_NODE)
+        return (
+            0 < replica["headroom_bytes"] <= cap_bytes - 4 * MIB
+            and (replica["headroom_seconds"] or 0) > 0
+        )
+
+    lab.wait_for_stream("the headroom has fallen, and has a time estimate", has_headroom)
