@@ -1,0 +1,49 @@
+# Recovery
+
+## Problem
+
+A witness must restart within 1 s and 2 GiB with 430 GB or 17 TB retained. It must also tell a torn
+last write, which is harmless, from the loss of acknowledged data, which is not.
+
+## What a restart reads
+
+| Option | Cost at 17 TB | Source |
+|---|---|---|
+| Scan every segment | 17 TB of reads | Computed |
+| Read each closed segment's index | One read for each of 63,330 segments | Computed |
+| A manifest of extents, and a scan of the active segments | 406 MiB of reads | Measured |
+
+The manifest has 24 bytes for each log and segment. Indexes are loaded when a segment is read, into
+a bounded cache.
+
+`journal-benchmark restart --retained SIZE` measures the opening of the journal and its 40 logs, on
+the real disk. **The closed segments are empty files**, since a restart does not read them. The
+manifest is real and is the worst case: every log is in every segment, a tenth of the segments are
+in change records, and the head segment is 97% full.
+
+| Retained | Segments | Manifest copy | Read | Restart, three runs | Peak memory |
+|---|---|---|---|---|---|
+| 430 GB | 3,204 of 128 MiB | 4.1 MiB | 132 MiB | 166, 238, 144 ms | 29 MiB |
+| 17 TB | 63,330 of 256 MiB | 80.9 MiB | 406 MiB | 971, 933, 893 ms | 137 MiB |
+
+The target holds at 17 TB with little margin. Of the 406 MiB, 248 are the head segment (computed),
+and the rest is both manifest copies. Smaller segments would shorten the scan and lengthen the
+manifest. That trade-off was not measured.
+
+## Torn or corrupt
+
+A batch with a wrong checksum looks the same in both cases. It is corrupt if anything shows that it
+was once durable: the manifest, the watermark on tmpfs, or `durable_sequence` in a later batch.
+Otherwise it was never acknowledged, and is dropped. After a power loss the watermark is gone, so a
+damaged last batch passes for a torn one; the new incarnation then keeps this witness from sealing
+alone. The tests cut the last writes at every sector, and flip a bit in every byte of the last batch.
+
+## Failures that tests found
+
+- **Old manifest records came back.** The records after a snapshot shared its generation. When one
+  was damaged and then rewritten, the stale records behind it were valid again. The simulator found
+  this. Each record's generation now depends on its predecessor's checksum.
+- **The capacity was exceeded after a power loss.** A growing manifest takes the space of free
+  segments. Their removal was not synced, so a power loss restored them beside the larger manifest:
+  2,547,712 bytes in use for a capacity of 2,097,152. The test that crashes at each step had passed
+  until an unrelated change moved its random draws. The directory is now synced first.
