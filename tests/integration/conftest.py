@@ -3,9 +3,10 @@ import re
 
 import pytest
 
-pytest.register_assert_rewrite("lab", "postgres_stream", "workload")
+pytest.register_assert_rewrite("lab", "postgres_lab", "postgres_stream", "workload")
 
 from lab import Lab  # noqa: E402
+from postgres_lab import PostgresLab, PostgresWorkload  # noqa: E402
 from postgres_stream import PostgresStream  # noqa: E402
 from workload import Workload  # noqa: E402
 
@@ -18,8 +19,8 @@ def pytest_xdist_auto_num_workers():
 def manage_labs(tmp_path_factory, name):
     labs = []
 
-    def start_lab(*flags):
-        labs.append(Lab(tmp_path_factory.mktemp(re.sub(r"\W", "_", name)[:60])))
+    def start_lab(*flags, lab_type=Lab):
+        labs.append(lab_type(tmp_path_factory.mktemp(re.sub(r"\W", "_", name)[:60])))
         labs[-1].start_cluster(*flags)
         return labs[-1]
 
@@ -60,3 +61,20 @@ def postgres_stream(tmp_path):
     stream = PostgresStream(tmp_path, "ledger")
     yield stream
     assert not stream.destroy()
+
+
+@pytest.fixture
+def start_postgres(start_lab):
+    """Starts a PostgreSQL lab and a PostgresWorkload, and returns both once it commits."""
+    workloads = []
+
+    def start(*flags):
+        logging_flag = "--database-flags=--log_replication_commands=on"
+        lab = start_lab(logging_flag, *flags, lab_type=PostgresLab)
+        workloads.append(PostgresWorkload(lab))
+        workloads[-1].wait_for_commits()
+        return lab, workloads[-1]
+
+    yield start
+    for workload in workloads:
+        workload.stop_threads()
