@@ -55,6 +55,13 @@ class DatabaseDriver {
 
   virtual void request_resync(const Member& node, const Configuration& configuration,
                               Duration timeout, Callback<void> on_done) = 0;
+
+  /// Returns false, without a callback, if replicas of this kind have no settings to check.
+  /// Otherwise lists why the replica would not keep the promises after a promotion.
+  virtual bool check_replica(const Configuration&, const Member&, Duration /*timeout*/,
+                             const Callback<std::vector<std::string>>&) {
+    return false;
+  }
 };
 
 /// Drivers for database kinds other than kNative, whose driver is built in.

@@ -12,25 +12,39 @@ namespace {
 
 constexpr Duration kStreamingTimeout = std::chrono::seconds(10);
 
-/// Lets commits on `node` return without a witness. The module must stop enforcing first.
-Status release_commits(ClusterClient& client, const Configuration& configuration,
-                       const Member& node) {
+/// Releasing a deposed primary would report its waiting commits as successful.
+Status check_not_deposed(const Configuration& configuration, const Member& node,
+                         const NodeState& state) {
+  if (node.name == configuration.primary.name || state.is_in_recovery ||
+      state.promised_term == Term{}) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict, "it runs as a second primary; stop it");
+}
+
+Status disable_module(ClusterClient& client, const Configuration& configuration,
+                      const Member& node) {
   ASSIGN_OR_RETURN(const PqResult module,
                    client.run_query(configuration, node,
-                                    "SELECT FROM pg_settings WHERE name = 'walwitness.enforce'"));
+                                    "SELECT FROM pg_settings WHERE name = 'walwitness.enforce' AND "
+                                    "setting = 'on'"));
   return client.change_node(configuration, node, [&](const NodeState& state) -> Result<Statements> {
+    RETURN_IF_ERROR(check_not_deposed(configuration, node, state));
+    if (module.rows.empty()) return Statements{};
+    return Statements{make_set_statement("walwitness.enforce", "off"),
+                      std::string(kReloadStatement)};
+  });
+}
+
+/// Lets commits on `node` return without a witness.
+Status release_commits(ClusterClient& client, const Configuration& configuration,
+                       const Member& node) {
+  RETURN_IF_ERROR(disable_module(client, configuration, node));
+  return client.change_node(configuration, node, [&](const NodeState& state) -> Result<Statements> {
+    RETURN_IF_ERROR(check_not_deposed(configuration, node, state));
     if (state.promised_term == Term{}) return Statements{};
-    // Clearing the setting would report the waiting commits of a deposed primary as successful.
-    if (node.name != configuration.primary.name && !state.is_in_recovery) {
-      return make_error(ErrorCode::kConflict, "it runs as a second primary; stop it");
-    }
-    Statements statements = {make_set_statement("synchronous_standby_names", ""),
-                             std::string(kReloadStatement)};
-    if (!module.rows.empty()) {
-      statements.insert(statements.begin(), {make_set_statement("walwitness.enforce", "off"),
-                                             std::string(kReloadStatement)});
-    }
-    return statements;
+    return Statements{make_set_statement("synchronous_standby_names", ""),
+                      std::string(kReloadStatement)};
   });
 }
 
@@ -121,7 +135,11 @@ Status delete_stream(ClusterClient& client, const std::string& stream, bool forc
   if (is_postgres && record.is_deleted && !has_successor(cluster, record.active)) {
     return detach_nodes(client, record.active);
   }
-  if (is_postgres && !record.is_deleted && !force) RETURN_IF_ERROR(check_primary(client, record));
+  if (is_postgres && !record.is_deleted && !force) {
+    RETURN_IF_ERROR(check_primary(client, record));
+    // The module would close the connections of the commits that wait when the witness leaves.
+    RETURN_IF_ERROR(disable_module(client, record.active, record.active.primary));
+  }
   RETURN_IF_ERROR(client.wait_for_result<void>(
       [&](auto on_done) { client.get_operator().delete_stream(stream, std::move(on_done)); }));
   if (!is_postgres) return {};

@@ -1,6 +1,7 @@
 #include "postgres_control/postgres_driver.h"
 
 #include "postgres_control/node_operations.h"
+#include "postgres_control/setting_checks.h"
 #include "postgres_control/statements.h"
 #include "registry/schema.h"
 
@@ -57,6 +58,26 @@ class PostgresDriver final : public DatabaseDriver {
         "{} --data-directory DIR --base-backup'",
         configuration.stream, node.name);
     loop_.defer(lifetime_.guard([refusal, on_done] { on_done(refusal); }));
+  }
+
+  bool check_replica(const Configuration& configuration, const Member& node, Duration timeout,
+                     const Callback<std::vector<std::string>>& on_done) override {
+    NodeSession& session = open_session(configuration, node, timeout, on_done).session;
+    session.read_state([=, &session](const NodeState& state) {
+      const std::string reason =
+          make_database_status(configuration, node.name, state).unusable_reason;
+      if (!reason.empty()) return session.finish(on_done, std::vector{reason});
+      session.run_query(std::string(get_node_settings_query()),
+                        [=, &session](const PqResult& rows) {
+                          const NodeSettings settings = parse_node_settings(rows);
+                          std::vector<std::string> problems = check_settings(settings).problems;
+                          if (!settings.contains("walwitness.version")) {
+                            problems.emplace_back("it does not load the walwitness module");
+                          }
+                          session.finish(on_done, std::move(problems));
+                        });
+    });
+    return true;
   }
 
  private:

@@ -3,17 +3,20 @@
 #include <algorithm>
 
 #include "postgres/cluster_metadata.h"
+#include "postgres/primary_settings.h"
 
 namespace walwitness::postgres {
 namespace {
 
 constexpr std::string_view kSettingsQuery = R"(
 SELECT name, coalesce(reset_val, setting) FROM pg_catalog.pg_settings
-UNION ALL SELECT 'commit_overrides', string_agg(concat_ws(' ',
-    'role ' || nullif(setrole, 0)::regrole,
-    (SELECT 'database ' || datname FROM pg_catalog.pg_database WHERE oid = setdatabase)), ', ')
+UNION ALL SELECT 'commit_overrides', count(*)::text
   FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
   WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)'
+UNION ALL SELECT 'preload_overrides', count(*)::text
+  FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
+  WHERE entry ~* '^session_preload_libraries=(?!.*walwitness)'
+    AND current_setting('shared_preload_libraries') !~ 'walwitness'
 UNION ALL SELECT 'command_line_settings', string_agg(name, ', ') FROM pg_catalog.pg_settings
   WHERE source = 'command line'
     AND name IN ('synchronous_standby_names', 'primary_conninfo', 'primary_slot_name'))";
@@ -27,8 +30,6 @@ struct RequiredValue {
 
 constexpr std::string_view kTargetConsequence = "a standby stops before the end of the log";
 constexpr RequiredValue kRequiredValues[] = {
-    {"fsync", "on", "the node's own copy of a commit is not durable"},
-    {"full_page_writes", "on", "a crash can corrupt pages"},
     {"hot_standby", "on", "a standby cannot be probed or promoted", true},
     {"allow_alter_system", "on", "the node cannot be fenced or repointed"},
     {"recovery_target_timeline", "latest", "a standby does not follow a failover", true},
@@ -43,6 +44,8 @@ constexpr RequiredValue kRequiredValues[] = {
     {"walwitness.enforce", "on", "a cancelled commit succeeds with one durable copy"},
 };
 
+constexpr uint64_t kMinMajorVersion = 15;
+constexpr uint64_t kMaxMajorVersion = 18;
 /// The witness's two connections, and a base backup's two.
 constexpr uint64_t kMinWalSenderCount = 4;
 /// The slots of the term, the handover, the retention and a base backup.
@@ -62,32 +65,14 @@ std::string describe_fix(std::string_view name, std::string_view value, bool nee
                      needs_restart ? "restart" : "SELECT pg_reload_conf()");
 }
 
-/// Earlier minor versions can skip the synchronous wait just after a start.
-void check_version(const NodeSettings& settings, SettingFindings& findings) {
-  const std::map<uint64_t, uint64_t> min_minor_versions = {{15, 13}, {16, 9}, {17, 5}, {18, 0}};
-  const uint64_t version = get_number(settings, "server_version_num");
-  const auto entry = min_minor_versions.find(version / 10000);
-  if (entry != min_minor_versions.end() && version % 10000 >= entry->second) return;
-  findings.problems.push_back(fmt::format(
-      "server_version_num={} is not supported; install 15.13, 16.9, 17.5, 18.0 or a later minor "
-      "version of one of them",
-      version));
-}
-
-void check_commit_mode(const NodeSettings& settings, SettingFindings& findings) {
-  const std::string mode = get_value(settings, "synchronous_commit");
-  if (mode != "on" && mode != "remote_write") {
-    findings.problems.push_back(
-        fmt::format("synchronous_commit={}: commits {}; {}", mode,
-                    mode == "remote_apply" ? "would wait forever" : "do not wait for the witness",
-                    describe_fix("synchronous_commit", "on", false)));
-  }
-  if (const std::string owners = get_value(settings, "commit_overrides"); !owners.empty()) {
-    findings.problems.push_back(
-        fmt::format("synchronous_commit is overridden for {}; run ALTER ROLE or ALTER DATABASE "
-                    "with RESET synchronous_commit",
-                    owners));
-  }
+/// The checks that a witness repeats for its primary.
+std::vector<std::string> list_commit_problems(const NodeSettings& settings) {
+  const PrimarySettings primary{.server_version_number = get_number(settings, "server_version_num"),
+                                .synchronous_commit = get_value(settings, "synchronous_commit"),
+                                .fsync = get_value(settings, "fsync"),
+                                .full_page_writes = get_value(settings, "full_page_writes"),
+                                .commit_override_count = get_number(settings, "commit_overrides")};
+  return list_setting_problems(primary, /*witness_name=*/"", /*require_module=*/false);
 }
 
 void add_warnings(const NodeSettings& settings, SettingFindings& findings) {
@@ -121,8 +106,12 @@ NodeSettings parse_node_settings(const PqResult& result) {
 }
 
 SettingFindings check_settings(const NodeSettings& settings) {
-  SettingFindings findings;
-  check_version(settings, findings);
+  SettingFindings findings{.problems = list_commit_problems(settings)};
+  const uint64_t major_version = get_number(settings, "server_version_num") / 10000;
+  if (major_version < kMinMajorVersion || major_version > kMaxMajorVersion) {
+    findings.problems.push_back(fmt::format("PostgreSQL {} is not supported; use {} to {}",
+                                            major_version, kMinMajorVersion, kMaxMajorVersion));
+  }
   for (const RequiredValue& required : kRequiredValues) {
     const auto entry = settings.find(std::string(required.name));
     if (entry == settings.end() || entry->second == required.value) continue;
@@ -132,7 +121,11 @@ SettingFindings check_settings(const NodeSettings& settings) {
         fmt::format("{}{}: {}; {}", required.name, state, required.consequence,
                     describe_fix(required.name, required.value, required.needs_restart)));
   }
-  check_commit_mode(settings, findings);
+  if (get_number(settings, "preload_overrides") > 0) {
+    findings.problems.emplace_back(
+        "a role or a database overrides session_preload_libraries, so its sessions lack the "
+        "module; add walwitness to each such entry of pg_db_role_setting");
+  }
   for (const auto& [name, minimum] : {std::pair{"max_wal_senders", kMinWalSenderCount},
                                       std::pair{"max_replication_slots", kMinSlotCount}}) {
     if (get_number(settings, name) >= minimum) continue;

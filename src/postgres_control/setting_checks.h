@@ -19,7 +19,6 @@ struct SettingFindings {
   std::vector<std::string> warnings;
 };
 
-/// Needs no privilege, but leaves out the settings that the role may not read.
 std::string_view get_node_settings_query();
 NodeSettings parse_node_settings(const PqResult& result);
 

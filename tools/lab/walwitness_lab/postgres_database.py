@@ -56,7 +56,7 @@ class PostgresDatabase(Database):
             write_private_file(self.lab.postgres_users_path, "".join(lines))
         if not (nodes := self.lab.select_nodes("postgres")):
             return
-        support_directory = self._get_support_directory(nodes[0])
+        support_directory = self._get_support_directory()
         support_directory.mkdir(parents=True)
         shutil.copy(str(self.lab.options.postgres_module), support_directory / MODULE_NAME)
         shutil.copy(LIBRARY_DIRECTORY / REDIRECT_LIBRARY, support_directory)
@@ -79,13 +79,14 @@ class PostgresDatabase(Database):
     def prepare_command(self, node: Node) -> Command:
         directory = Path(node.data_directory)
         self.release_node(node)
+        programs.give_to_server_user(directory.parent, is_recursive=False)
         programs.give_to_server_user(directory, is_recursive=True)
         if self.lab.get_pid_path(node.name).exists():
             self._repair_node(node)
         elif not (directory / "PG_VERSION").exists():
             self._copy_primary(node)
         flags = [flag.replace("{node}", node.name) for flag in self.lab.options.database_flags]
-        support_directory = self._get_support_directory(node)
+        support_directory = self._get_support_directory()
         return Command(
             [self._get_program("postgres"), "-D", str(directory), f"--port={node.client_port}"]
             + [f"--cluster_name={node.name}", *flags],
@@ -120,7 +121,7 @@ class PostgresDatabase(Database):
         self._run_sql(node, "SELECT 1", ADMINISTRATIVE_OPTIONS)
 
     def rejoin_node(self, node: Node, *flags: str) -> None:
-        support_directory = self._get_support_directory(node)
+        support_directory = self._get_support_directory()
         arguments = ["postgres", "rejoin", str(node.stream), node.name, "--no-start", *flags]
         for name in get_tls_files(self.lab):
             arguments.append(f"--tls-{name}={support_directory / name}")
@@ -132,8 +133,8 @@ class PostgresDatabase(Database):
         # The server's user may be unable to reach the program by its absolute path.
         programs.run_as_server_user(self.lab, ["./walwitness", *arguments], PROGRAM_DIRECTORY)
 
-    def _get_support_directory(self, node: Node) -> Path:
-        return Path(node.data_directory).with_name("postgres-support")
+    def _get_support_directory(self) -> Path:
+        return Path(self.lab.select_nodes("postgres")[0].data_directory).with_name("postgres-support")
 
     def _get_program(self, name: str) -> str:
         return f"{self.lab.options.postgres_bin}/{name}"
@@ -147,7 +148,7 @@ class PostgresDatabase(Database):
 
     def _create_primary(self, node: Node) -> None:
         self._run_program("initdb", *INITDB_FLAGS, node.data_directory)
-        module_path = self._get_support_directory(node) / MODULE_NAME
+        module_path = self._get_support_directory() / MODULE_NAME
         settings = SETTINGS | {"shared_preload_libraries": f'"{module_path}"'}
         with Path(node.data_directory, "postgresql.conf").open("a") as file:
             for name, value in settings.items():

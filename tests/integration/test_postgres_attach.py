@@ -1,0 +1,271 @@
+"""Attaches and detaches a cluster that was set up by hand, as docs/postgresql.md describes."""
+
+import os
+import signal
+import socket
+import subprocess
+import threading
+
+import psycopg
+import pytest
+
+from lab import LOG_HOST, PROGRAM_DIRECTORY, CommandError, wait_until
+from postgres_lab import PostgresLab, retry_sql
+from standalone_postgres import ACCOUNT, POSTGRES_DIRECTORY, StandalonePostgres, query_value
+
+STREAM = "ledger"
+SLOT_QUERY = "SELECT array(SELECT slot_name::text FROM pg_replication_slots ORDER BY 1)"
+
+
+class Server(StandalonePostgres):
+    def __init__(self, name):
+        super().__init__()
+        self.name = name
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self.port = listener.getsockname()[1]
+        self.specification = f"{name}=127.0.0.1:{self.port}@home"
+
+    def listen_on_port(self):
+        with (self.data_directory / "postgresql.conf").open("a") as file:
+            file.write(f"listen_addresses = '127.0.0.1'\nport = {self.port}\n")
+            file.write("unix_socket_directories = ''\n")
+        self.start_server()
+
+    def connect(self, user, **options):
+        self.connections.append(
+            psycopg.connect(
+                host="127.0.0.1",
+                port=self.port,
+                dbname="postgres",
+                user=user,
+                autocommit=True,
+                **options,
+            )
+        )
+        return self.connections[-1]
+
+    def run_walwitness(self, *arguments):
+        """Runs the command as the server's account, and returns all of its output."""
+        account = {"user": ACCOUNT.pw_uid, "group": ACCOUNT.pw_gid} if os.geteuid() == 0 else {}
+        result = subprocess.run(
+            ["./walwitness", *arguments],
+            cwd=PROGRAM_DIRECTORY,
+            capture_output=True,
+            text=True,
+            **account,
+        )
+        assert result.returncode == 0, result.stderr
+        return result.stderr + result.stdout
+
+    def get_setting(self, name):
+        return query_value(self.admin, "SELECT current_setting(%s)", name)
+
+    def count_rows(self):
+        return query_value(self.admin, "SELECT count(*) FROM ledger")
+
+
+class Cluster:
+    """A primary with a standby that streams through a slot, beside a lab without streams."""
+
+    def __init__(self, lab):
+        self.lab = lab
+        self.primary, self.standby = Server("db-1"), Server("db-2")
+        self.primary.create_cluster(wal_log_hints="on")
+        self.primary.listen_on_port()
+        self.primary.admin.execute("CREATE ROLE walwitness LOGIN REPLICATION")
+        self.primary.admin.execute("CREATE TABLE ledger (id serial)")
+        flags = ("--write-recovery-conf", "--checkpoint=fast", "--create-slot", "--slot=standby")
+        source = f"--dbname=host=127.0.0.1 port={self.primary.port} application_name=old"
+        self.standby.run_program("pg_basebackup", *flags, source, "-D", self.standby.data_directory)
+        self.standby.listen_on_port()
+
+    def attach(self, *flags, stream=STREAM, module=None):
+        nodes = ("--primary", self.primary.specification, "--standby", self.standby.specification)
+        module_flag = f"--module={module or self.primary.module_path}"
+        return self.lab.run_walwitness("postgres", "attach", stream, *nodes, module_flag, *flags)
+
+    def read_settings(self):
+        names = ("synchronous_standby_names", "primary_conninfo", "primary_slot_name")
+        return [node.get_setting(name) for node in (self.primary, self.standby) for name in names]
+
+    def wait_for_standby(self):
+        self.primary.connect("postgres").execute("INSERT INTO ledger DEFAULT VALUES")
+        retry_sql(
+            lambda: self.standby.count_rows() == self.primary.count_rows(), "the standby is current"
+        )
+
+    def wait_for_reason(self, text):
+        self.lab.wait_for_stream(
+            f"status reports '{text}'", lambda entry: text in entry["unprotected_reason"], STREAM
+        )
+
+
+class Writer(threading.Thread):
+    """Commits on one connection, and fails the test with the first error."""
+
+    def __init__(self, server):
+        super().__init__()
+        self.connection = server.connect("postgres")
+        self.stop_event = threading.Event()
+        self.commit_count = 0
+
+    def run(self):
+        while not self.stop_event.wait(0.002):
+            self.connection.execute("INSERT INTO ledger DEFAULT VALUES")
+            self.commit_count += 1
+
+    def __enter__(self):
+        self.start()
+        return self
+
+    def __exit__(self, *_):
+        earlier_count = self.commit_count
+        try:
+            wait_until(lambda: self.commit_count > earlier_count, "the writer commits")
+        finally:
+            self.stop_event.set()
+        self.join()
+
+
+@pytest.fixture
+def cluster(start_lab):
+    cluster = Cluster(start_lab("--streams=0", lab_type=PostgresLab))
+    yield cluster
+    for server in (cluster.primary, cluster.standby):
+        print(server.name, server.destroy_cluster()[-3000:])
+
+
+@pytest.mark.parametrize("synchronous_names", ["", "old"])
+def test_attach_and_detach_fail_no_transaction(cluster, synchronous_names):
+    primary, standby = cluster.primary, cluster.standby
+    primary.alter_system("synchronous_standby_names", synchronous_names)
+    with Writer(primary):
+        assert f"stream {STREAM} is protected" in cluster.attach()
+    assert cluster.lab.get_stream(STREAM)["is_protected"]
+    assert query_value(primary.admin, SLOT_QUERY) == ["walwitness_1", "walwitness_retention"]
+    senders = primary.admin.execute("SELECT application_name, sync_state FROM pg_stat_replication")
+    assert senders.fetchall() == [("walwitness_1", "sync")]
+    cluster.wait_for_standby()
+    assert "is protected" in cluster.attach(), "a second run changes nothing"
+
+    with Writer(primary):
+        cluster.lab.run_walwitness("stream", "delete", STREAM)
+    cluster.wait_for_standby()
+    for server in (primary, standby):
+        assert query_value(server.admin, SLOT_QUERY) == []
+        assert server.get_setting("synchronous_standby_names") == ""
+    assert "is protected" in cluster.attach(stream="renamed")
+
+
+def test_failover_and_rejoin_of_an_attached_cluster(cluster):
+    primary, standby = cluster.primary, cluster.standby
+    primary.alter_system("work_mem", "7MB")
+    cluster.attach()
+    with Writer(primary) as writer:
+        pass
+    primary.stop_server(signal.SIGQUIT)
+    cluster.lab.wait_for_stream(
+        "the standby serves",
+        lambda entry: (entry["primary"], entry["state"]) == (standby.name, "serving"),
+        STREAM,
+    )
+    assert standby.count_rows() == writer.commit_count
+    flags = (f"--data-directory={primary.data_directory}/", f"--bin-directory={POSTGRES_DIRECTORY}")
+    output = primary.run_walwitness(
+        "postgres", "rejoin", STREAM, primary.name, f"--etcd={cluster.lab.etcd_url}", *flags
+    )
+    try:
+        assert "pg_rewind" in output and "base backup" not in output
+        primary.admin = primary.connect("postgres")
+        assert primary.get_setting("work_mem") == "7MB", "the node keeps its own settings"
+        cluster.primary, cluster.standby = standby, primary
+        cluster.wait_for_standby()
+        assert cluster.lab.get_stream(STREAM)["is_protected"]
+    finally:
+        primary.run_program("pg_ctl", "stop", "-m", "immediate", "-D", primary.data_directory)
+
+
+def test_attach_lists_every_problem_and_changes_nothing(cluster):
+    primary, standby = cluster.primary, cluster.standby
+    primary.alter_system("fsync", "off")
+    primary.admin.execute("ALTER ROLE walwitness NOREPLICATION")
+    primary.admin.execute("ALTER DATABASE template1 SET synchronous_commit = local")
+    primary.admin.execute("ALTER ROLE walwitness SET session_preload_libraries = auto_explain")
+    standby.alter_system("restore_command", "false secret")
+    standby.alter_system("recovery_min_apply_delay", "1ms")
+    settings = cluster.read_settings()
+    with pytest.raises(CommandError) as refusal:
+        cluster.attach(module="/nonexistent'); SELECT ('")
+    for expected_text in (
+        "db-1: fsync is 'off'",
+        "db-1: the witness cannot log in; run ALTER ROLE walwitness LOGIN REPLICATION",
+        "override synchronous_commit",
+        "overrides session_preload_libraries",
+        "db-2: restore_command is set",
+        "ALTER SYSTEM SET recovery_min_apply_delay = '0'",
+        "could not access file \"/nonexistent'); SELECT ('\"",
+    ):
+        assert expected_text in str(refusal.value)
+    assert "secret" not in str(refusal.value)
+    assert cluster.read_settings() == settings
+    assert query_value(primary.admin, SLOT_QUERY) == ["standby"]
+
+
+def test_attach_refuses_wrong_nodes(cluster):
+    primary, standby = cluster.primary.specification, cluster.standby.specification
+    alias = standby.replace("db-2", "db-3")
+    for flags, message in (
+        (("--primary", standby, "--standby", primary), "db-2: it is a standby"),
+        (("--primary", primary, "--standby", standby, "--standby", alias), "the same server"),
+        (("--primary", primary, "--standby", standby.replace("db-2", "DB.1")), "slot name"),
+        (("--primary", primary, "--standby", standby.replace("db-2", LOG_HOST)), "a log host"),
+        (("--primary", primary), "--no-require-replica"),
+        (("--primary", "db-1"), "NAME=HOST:PORT"),
+        (("--primary", primary, "--standby", standby, "--admin-user=walwitness"), "superuser"),
+    ):
+        with pytest.raises(CommandError, match=message):
+            cluster.lab.run_walwitness("postgres", "attach", STREAM, "--no-module", *flags)
+    assert "every check passed" in cluster.attach("--check")
+    assert query_value(cluster.primary.admin, SLOT_QUERY) == ["standby"]
+    cluster.attach()
+    with pytest.raises(CommandError, match="belongs to stream ledger"):
+        cluster.attach(stream="second")
+
+
+@pytest.mark.parametrize("refused_party", ["witness", "standby"])
+def test_failed_attach_is_undone_and_blocks_no_commit(cluster, refused_party):
+    primary = cluster.primary
+    if refused_party == "witness":
+        path = primary.data_directory / "pg_hba.conf"
+        path.write_text("host replication walwitness all reject\n" + path.read_text())
+        primary.admin.execute("SELECT pg_reload_conf()")
+        flags, message = ("--timeout=5s",), "pg_hba.conf"
+    else:
+        flags, message = ("--timeout=5s", "--standby-user=unknown"), "does not stream"
+    settings = cluster.read_settings()
+    with Writer(primary), pytest.raises(CommandError, match=message):
+        cluster.attach(*flags)
+    cluster.wait_for_standby()
+    assert cluster.read_settings() == settings
+    assert query_value(primary.admin, SLOT_QUERY) == ["standby"]
+
+
+def test_checks_keep_running_and_show_in_status(cluster):
+    cluster.attach()
+    for server, name, bad_value, good_value in (
+        (cluster.primary, "synchronous_commit", "local", "on"),
+        (cluster.standby, "restore_command", "false", ""),
+        (cluster.standby, "synchronous_standby_names", "", "walwitness_1"),
+    ):
+        server.alter_system(name, bad_value)
+        cluster.wait_for_reason(name)
+        server.alter_system(name, good_value)
+        cluster.lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"], STREAM)
+
+
+def test_standby_without_the_witness_name_is_not_promoted(cluster):
+    cluster.attach()
+    cluster.standby.alter_system("synchronous_standby_names", "")
+    with pytest.raises(CommandError, match="names no witness"):
+        cluster.lab.run_walwitness("promote", STREAM, "--retry-timeout=0")
+    cluster.wait_for_standby()
