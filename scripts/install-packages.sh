@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the missing Debian 12 packages of the given groups: build, test, lint.
+# Installs the missing Debian 12 packages of the given groups: build, test, postgres, lint.
 set -euo pipefail
 
 declare -A group_packages=(
@@ -9,6 +9,7 @@ declare -A group_packages=(
     libgmock-dev libjemalloc-dev postgresql-server-dev-15 etcd-server openssl dpkg-dev file"
   [test]="etcd-client postgresql-15 redis-tools python3-redis python3-pytest python3-pytest-xdist
     python3-pytest-timeout python3-psycopg spin prometheus git"
+  [postgres]="postgresql-15 python3-psycopg"
   [lint]="clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev flake8 mypy shellcheck"
 )
 

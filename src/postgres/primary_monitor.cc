@@ -80,6 +80,7 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   }
   set_problems(problems.empty() ? ""
                                 : fmt::format("on the primary, {}", fmt::join(problems, "; ")));
+  if (settings->is_session_outdated) connection_.reset();
   on_answered_();
 }
 

@@ -35,7 +35,8 @@ std::string get_settings_query() {
         THEN current_setting('walwitness.enforce', true) END,
       (SELECT count(*) FROM pg_stat_replication WHERE lower(application_name) = $1),
       (SELECT count(*) FROM pg_db_role_setting, unnest(setconfig) AS entry
-        WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)'))";
+        WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)'),
+      (SELECT backend_start < pg_conf_load_time() FROM pg_stat_get_activity(pg_backend_pid())))";
 }
 
 Result<PrimarySettings> parse_settings(const PqResult& result) {
@@ -43,7 +44,8 @@ Result<PrimarySettings> parse_settings(const PqResult& result) {
                            .synchronous_commit = result.get_text(0, 2),
                            .fsync = result.get_text(0, 3),
                            .full_page_writes = result.get_text(0, 4),
-                           .module_enforce = result.get_text(0, 5)};
+                           .module_enforce = result.get_text(0, 5),
+                           .is_session_outdated = result.get_text(0, 8) == "t"};
   ASSIGN_OR_RETURN(settings.server_version_number,
                    parse_unsigned("server_version_num", result.get_text(0, 0)));
   ASSIGN_OR_RETURN(settings.witness_connection_count,

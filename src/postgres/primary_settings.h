@@ -20,6 +20,8 @@ struct PrimarySettings {
   uint64_t witness_connection_count = 0;
   /// Roles and databases whose default for synchronous_commit does not wait for a flush.
   uint64_t commit_override_count = 0;
+  /// The server has reloaded since the session began, so a new session can load other modules.
+  bool is_session_outdated = false;
 };
 
 /// Needs no privileges. Its parameter is the witness's application_name.

@@ -148,7 +148,6 @@ class Attachment {
   }
 
   Status finish_node(const Member& node) {
-    // A module that was loaded only by LOAD has no effect on other sessions.
     ASSIGN_OR_RETURN(const PqResult libraries,
                      client_.run_query(active_, node,
                                        R"(SELECT btrim(entry[1], ' "') FROM regexp_matches(
@@ -158,11 +157,16 @@ class Attachment {
                                        R"(SELECT current_setting('shared_preload_libraries') ~
         '(^|[ ,"/])walwitness([.]so)?($|[ ,"])',
         EXISTS (SELECT FROM pg_file_settings WHERE name = 'walwitness.enforce'))"));
+    const bool is_preloaded = module.get_text(0, 0) == "t";
+    if (!is_preloaded && !options_.module.empty()) {
+      client_.report_progress(fmt::format(
+          "{} loads the module in new sessions; reconnect the clients that are connected now",
+          node.name));
+    }
     return client_.change_node(active_, node, [&](const NodeState& state) -> Result<Statements> {
       RETURN_IF_ERROR(check_claim(active_, active_.term, state));
       Statements statements = plan_promise(active_.term, state);
       statements.push_back(make_set_statement("wal_retrieve_retry_interval", kRetryInterval));
-      const bool is_preloaded = module.get_text(0, 0) == "t";
       if (!is_preloaded && !options_.module.empty()) {
         statements.push_back("LOAD " + quote_literal(options_.module));
         statements.push_back(make_preload_statement(libraries, options_.module));

@@ -132,7 +132,7 @@ def cluster(start_lab):
     cluster = Cluster(start_lab("--streams=0", lab_type=PostgresLab))
     yield cluster
     for server in (cluster.primary, cluster.standby):
-        print(server.name, server.destroy_cluster()[-3000:])
+        print(server.name, server.destroy_cluster()[-1500:])
 
 
 @pytest.mark.parametrize("synchronous_names", ["", "old"])

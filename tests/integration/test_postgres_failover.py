@@ -130,7 +130,7 @@ def test_primary_that_restarts_from_an_old_disk_is_replaced(start_postgres):
     lab.restore_data_directory(HOME_NODE)
     lab.start_nodes(HOME_NODE)
     # Its log now passes the witness's, with other bytes under the same timeline ID.
-    statement = "SET synchronous_commit = local; CREATE TABLE forked AS SELECT generate_series(1, 1e5)"
+    statement = "SET synchronous_commit = local; SELECT generate_series(1, 1e5) INTO forked"
     retry_sql(lambda: [lab.query(HOME_NODE, statement)], "the restored primary writes")
     lab.run_lab("resume", *CONTROLLERS)
     lab.wait_for_new_primary(HOME_NODE)

@@ -134,7 +134,8 @@ class PostgresDatabase(Database):
         programs.run_as_server_user(self.lab, ["./walwitness", *arguments], PROGRAM_DIRECTORY)
 
     def _get_support_directory(self) -> Path:
-        return Path(self.lab.select_nodes("postgres")[0].data_directory).with_name("postgres-support")
+        first_node = self.lab.select_nodes("postgres")[0]
+        return Path(first_node.data_directory).with_name("postgres-support")
 
     def _get_program(self, name: str) -> str:
         return f"{self.lab.options.postgres_bin}/{name}"
