@@ -51,11 +51,11 @@ Result<Lsn> write_wal_files(FileSystem& file_system, const std::string& director
     const Lsn data_end_lsn = std::min(lsn + segment_bytes, end_lsn);
     const std::string name =
         get_segment_file_name(get_timeline_before(data_end_lsn), lsn, segment_bytes);
-    RETURN_IF_ERROR(
-        write_named_file(file_system, directory + "/" + name, [&](File& file) -> Status {
-          RETURN_IF_ERROR(file.allocate(segment_bytes));
-          return copy_log(file, lsn, data_end_lsn, read_log);
-        }));
+    RETURN_IF_ERROR(write_named_file(file_system, fmt::format("{}/{}", directory, name),
+                                     [&](File& file) -> Status {
+                                       RETURN_IF_ERROR(file.allocate(segment_bytes));
+                                       return copy_log(file, lsn, data_end_lsn, read_log);
+                                     }));
   }
   RETURN_IF_ERROR(file_system.sync_directory(directory));
   return first_lsn;

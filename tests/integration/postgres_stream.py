@@ -110,6 +110,8 @@ class Node(StandalonePostgres):
 
 
 class Witness:
+    RESOURCE_FLAGS = "--threads 2 --log-level debug --capacity 256MiB --spare-size 4MiB".split()
+
     def __init__(self, directory, name, hosts, flags):
         self.name = name
         self.address, self.postgres_address = map(choose_address, hosts)
@@ -121,8 +123,7 @@ class Witness:
 
     def start_process(self):
         arguments = [
-            *("serve", "--name", self.name, "--threads", 2, "--log-level", "debug"),
-            *("--capacity", "256MiB", "--spare-size", "4MiB"),
+            *("serve", "--name", self.name, *self.RESOURCE_FLAGS),
             *("--listen", format_address(self.address)),
             *("--postgres-listen", format_address(self.postgres_address)),
             *("--data-directory", self.data_directory),
@@ -275,9 +276,9 @@ class PostgresStream:
         node.alter_system("synchronous_standby_names", name)
         node.query("SELECT pg_create_physical_replication_slot(%s, true)", name)
 
-    def attach(self, witness, replicas=("standby",)):
+    def attach(self, witness, replicas=("standby",), segment_bytes=SEGMENT_BYTES):
         """Starts term 1 at the start of the primary's current segment."""
-        self.origin_lsn = get_segment_start(self.primary.get_flush_lsn())
+        self.origin_lsn = self.primary.get_flush_lsn() // segment_bytes * segment_bytes
         self.configuration.replicas = [native.Member(name, "127.0.0.1:0", 0) for name in replicas]
         slots = [native.Slot(name, native.ACTIVE, self.origin_lsn) for name in replicas]
         self.prepare_primary(self.primary, 1)

@@ -59,8 +59,8 @@ class StandalonePostgres:
         status = self.start_program(program, *arguments).wait(TIMEOUT_SECONDS)
         assert status == 0, f"{program} exited with {status}: {self.log_path.read_text()[-2000:]}"
 
-    def create_cluster(self, **settings):
-        flags = ("--username=postgres", "--auth=trust", "--no-sync", "--wal-segsize=1")
+    def create_cluster(self, segment_mib=1, **settings):
+        flags = ("--username=postgres", "--auth=trust", "--no-sync", f"--wal-segsize={segment_mib}")
         self.run_program("initdb", "--encoding=UTF8", *flags, self.data_directory)
         settings |= {"listen_addresses": "", "unix_socket_directories": self.directory}
         with (self.data_directory / "postgresql.conf").open("a") as file:
