@@ -25,6 +25,7 @@ def parse_arguments():
     parser.add_argument("--seconds", type=int, default=3)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--modes", nargs="+", choices=MODES, default=MODES)
+    parser.add_argument("--witness-flags", default="--capacity 4GiB")
     parser.add_argument("rates", type=int, nargs="+", help="commits/s in all; 0 is closed-loop")
     return parser.parse_args()
 
@@ -78,7 +79,7 @@ def measure_latency(nodes, rate, arguments):
 
 
 def run_comparison(arguments, directory, cleanup):
-    Witness.RESOURCE_FLAGS = ["--capacity", "4GiB"]
+    Witness.RESOURCE_FLAGS = arguments.witness_flags.split()
     host = PostgresStream(directory, "host")
     cleanup.callback(host.destroy)
     witness = host.start_witness()
