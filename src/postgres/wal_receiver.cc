@@ -64,7 +64,6 @@ void WalReceiver::handle_identity(Result<NodeIdentity> identity) {
   if (!identity) return end_session(identity.error());
   if (const Status status = check_identity(*identity); !status) return end_session(status.error());
   metadata_ = std::move(identity->metadata);
-  silent_tick_count_ = 0;
   overlap_ = std::make_unique<OverlapCheck>(stream_, metadata_.segment_bytes,
                                             [this] { start_download(); });
 }
@@ -172,6 +171,8 @@ void WalReceiver::repeat_status() {
 }
 
 void WalReceiver::handle_tick(const Feedback& feedback) {
+  const bool is_reading_stored_log = overlap_ && !download_;
+  if (is_reading_stored_log) return;
   if (++silent_tick_count_ > kSessionTimeout / kKeepaliveInterval) {
     return end_session({ErrorCode::kTimeout, fmt::format("the node was silent for {}",
                                                          format_duration(kSessionTimeout))});

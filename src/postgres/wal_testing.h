@@ -55,9 +55,12 @@ class WalBuilder {
     encoder.write(uint32_t{info});
     encoder.write(compute_checksum(record, compute_checksum(body)));
     record += body;
-    for (size_t index = 0; index < record.size(); ++index) {
-      if (log_.size() % kTestLayout.page_bytes == 0) add_page_header(1, record.size() - index);
-      log_ += record[index];
+    for (std::string_view rest = record; !rest.empty();) {
+      if (log_.size() % kTestLayout.page_bytes == 0) add_page_header(1, rest.size());
+      const auto part =
+          rest.substr(0, kTestLayout.page_bytes - log_.size() % kTestLayout.page_bytes);
+      log_ += part;
+      rest.remove_prefix(part.size());
     }
     log_.resize((log_.size() + alignment - 1) / alignment * alignment);
     return record_ends_.emplace_back(get_end_lsn());
