@@ -1,0 +1,55 @@
+# How long a failover takes
+
+## Problem
+
+Commits must resume within 2.5 s of a failure and within 0.5 s of the decision, with 30 ms between
+regions. A shorter failure timeout is the cheap way to get there, and it turns every hiccup into a
+promotion across regions. The current figures are in [performance.md](../docs/performance.md#failover).
+
+## Where the time goes
+
+Detection takes 1 s of silence for a primary. A log host gets 1.25 s, so that a witness process can
+restart (0.43 s) and keep its streams. Polls every 200 ms add to both. A refused connection is not taken
+as proof of death, so a kill (1,228 to 1,367 ms) is hardly faster than a freeze (1,249 to 1,422 ms).
+
+The procedure itself is round trips. This is the slowest of 40 killed primaries in one run:
+
+| Step | Time | What it waits for |
+|---|---|---|
+| probe | 34 ms | The replicas' positions. Their connections were opened during the timeout |
+| claim | 41 ms | One etcd write |
+| seal | 35 ms | The old witness; 2 ms if the controller is in its region |
+| synchronize | 70 ms | The new members copy the end of the log from the old region |
+| activate | 35 ms | One etcd write |
+| notify | 7 ms | Often overtaken by the nodes' own watches |
+
+A registry write took 35 ms or 67 ms, depending on the run, which fits one or two round trips to etcd's
+leader. A move pauses commits only from the seal to the activation, 80 to 129 ms.
+
+## Experiments
+
+| Question | Result |
+|---|---|
+| Do 40 failovers at once cost more than one? | Little: 218 to 291 ms from the decision, against 197 to 256 ms |
+| Does a silent failure cost more than a kill? | For 40 primaries, yes: 345 to 380 ms, of which `synchronize` is 169 to 206 ms instead of 70 to 99 ms. The cause was not found. That workload has twice the streams, all on one host by then |
+| Does 60 MB/s cost more than 1.5 MB/s? | No: 194 to 256 ms. It exposed a stale read instead; see [reconfiguration.md](reconfiguration.md) |
+| Does a busy machine break the targets? | With a load average of 50 to 70 on 32 cores, single runs paused for at most 1,846 ms. A frozen host's slowest stream took 512 ms from the claim |
+| Does a flapping link cause a storm? | Eight outages aimed at each new primary gave five reconfigurations. In one run they came 3.4, 2.4, 4.3 and 8.3 s apart |
+
+## A wrong guess
+
+The first flapping workload cut the link for 600 ms, below the timeout, and still got a failover. The
+detector was right. Applying and healing a partition stretched each fault to about 1.1 s, the faults ran
+back to back, and the clients saw a pause of 1.9 s. With 200 ms in the file, the pause is 0.7 s and
+nothing is reconfigured.
+
+## Not built
+
+Every pause target was met at the first measurement, so the work went into the two bugs that the runs
+and the simulator found. These remain, unmeasured:
+
+- Sending the end of the log with the seal's response would save `synchronize` a connection and a round
+  trip to the old region, about 60 ms, and add a second way to copy log.
+- The other streams' p99 rose by 1.3x to 1.9x when their host took over 40 streams, when 40 primaries
+  failed, and during planned changes. On one machine, the runs cannot separate the product's share from
+  the shared disk and CPU.
