@@ -87,13 +87,16 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
 }
 
 /// Runs after the statement's snapshot is taken, so it covers every commit in that snapshot.
-/// Superusers and monitoring roles may always query system catalogs, views and functions.
+/// Superusers, monitoring roles and replication roles, such as the witness's, may always query
+/// system catalogs, views and functions.
 void admit_statement(bool accesses_user_data) {
   deliver_deferred_cancel();
   if (!is_enforced()) return;
   has_accessed_user_data |= accesses_user_data;
   if (is_protected()) return;
-  if (accesses_user_data || !has_privs_of_role(GetSessionUserId(), ROLE_PG_MONITOR)) {
+  const Oid role = GetSessionUserId();
+  if (accesses_user_data ||
+      !(has_privs_of_role(role, ROLE_PG_MONITOR) || has_rolreplication(role))) {
     require_protection();
   }
 }

@@ -176,6 +176,20 @@ def test_settings_that_void_a_promise_are_reported(postgres_stream):
     stream.wait_for_reason("a canceled commit succeeds")
 
 
+def test_module_does_not_hold_the_witnesss_checks(postgres_stream):
+    stream = postgres_stream.start_default()
+    primary = stream.primary
+    primary.alter_system("session_preload_libraries", primary.module_path)
+    del stream.configuration.settings["require_module"]
+    stream.apply_configuration()
+    primary.query(
+        "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'walwitness'"
+    )
+    stream.wait_until_protected()
+    primary.alter_system("synchronous_standby_names", "other")
+    stream.wait_for_reason("on the primary, synchronous_standby_names is 'other'")
+
+
 def test_retention_slot_follows_the_slowest_standby_within_its_limit(postgres_stream):
     stream = postgres_stream.start_default(wal_keep_size=0)
     primary, standby = stream.primary, stream.add_standby()
