@@ -1,7 +1,7 @@
 #include "client/snapshot_messages.h"
 #include "io/certificates.h"
 #include "io/loop_testing.h"
-#include "protocol/rpc_client.h"
+#include "protocol/channel.h"
 #include "protocol/status_messages.h"
 #include "registry/schema.h"
 #include "walwitness/database_node.h"
@@ -64,9 +64,17 @@ class NodeAuthorizationTest : public testing::Test {
     Identities permitted;
     for (const std::string& identity : identities_) {
       const auto client_loop = create_loop(identity);
-      RpcClient client(*client_loop, registry_.node_record.address);
+      // Unlike RpcClient, a channel passes on the node's answer whatever stream the request names.
+      Channel channel(*client_loop,
+                      client_loop->get_network().connect(registry_.node_record.address));
       std::optional<Result<typename Request::Response>> response;
-      client.call(request, std::chrono::seconds(60), [&](auto result) { response = result; });
+      channel.set_handlers(
+          {.on_frame =
+               [&](const Frame& frame) {
+                 response = decode_response<typename Request::Response>(frame);
+               },
+           .on_closed = [&](const Error& error) { response = make_error(error); }});
+      channel.send(request, 1);
       while (!response) {
         run_for(*client_loop, std::chrono::microseconds(1));
         run_for(*loop_, std::chrono::microseconds(1));
