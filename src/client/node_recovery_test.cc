@@ -87,15 +87,17 @@ TEST_F(NodeRecoveryTest, PrimaryOnAFullFileSystemHoldsWritesUntilSpaceReturns) {
 }
 
 TEST_F(NodeRecoveryTest, IdlePrimaryNoticesSpaceThatReturnedBeforeItWasAsked) {
-  simulation::Disk& disk = first_.machine.get_disk();
-  const uint64_t capacity_bytes = std::exchange(disk.options.capacity_bytes, disk.get_used_bytes());
   third_.crash();
   second_.crash();
-  while (disk.counters.no_space_count == 0) commit_records(1, 10000);
+  commit_records(30, 100000);
+  simulation::Disk& disk = first_.machine.get_disk();
+  const uint64_t capacity_bytes = std::exchange(disk.options.capacity_bytes, disk.get_used_bytes());
+  world_.run_for(15s);
+  // The maintenance after this commit lowers the log's limit below its size.
   commit_records(1);
-  world_.run_for(5s);
+  world_.run_for(15s);
   disk.options.capacity_bytes = capacity_bytes;
-  world_.run_for(5s);
+  world_.run_for(15s);
 
   EXPECT_TRUE(world_.run_until([&] { return !first_.node->is_full(); }));
 }
