@@ -119,6 +119,8 @@ void add_rejoin_command(CLI::App& group) {
       ->check(CLI::ExistingFile);
   command.add_flag("--base-backup", request->needs_base_backup,
                    "Replace the data even if it could be reused");
+  command.add_flag("--discard-lost-commits", request->may_discard_commits,
+                   "Proceed although the node may hold commits that --allow-data-loss dropped");
   command.add_flag("!--no-start", request->should_start, "Leave the start to a service manager");
   add_duration_option(command, "--timeout", request->timeout, "Limit of each wait for the stream");
   set_blocking_action(command, [request](ClusterClient& client) -> Status {

@@ -185,6 +185,7 @@ void Attempt::end_seal() {
     on_progress_(fmt::format("commits after lsn={} are lost: {}", outcome->end_lsn,
                              outcome->data_loss.substr(0, outcome->data_loss.rfind(';'))));
   }
+  is_data_lost_ = !outcome->data_loss.empty();
   start_synchronization(*outcome);
 }
 
@@ -233,8 +234,11 @@ void Attempt::synchronize_witness(Synchronize request) {
 
 void Attempt::activate_term() {
   end_step("synchronize");
-  const Configuration next = build_next_configuration(base_, claim_->get_term(), choice_.primary,
+  Configuration next = build_next_configuration(base_, claim_->get_term(), choice_.primary,
                                                       choice_.witness, end_lsn_);
+  if (is_data_lost_ && next.database != DatabaseKind::kNative) {
+    next.settings[kDataLossSetting] = std::to_string(end_lsn_.value);
+  }
   const std::string summary =
       fmt::format("cause={} [{}]", get_cause_name(request_.cause), result_.step_durations);
   claim_->activate(next, choice_.is_placement_temporary, summary,

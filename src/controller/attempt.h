@@ -74,6 +74,7 @@ class Attempt {
   std::set<std::string> unsealed_nodes_;
   SealResponses seal_responses_;
   Lsn end_lsn_;
+  bool is_data_lost_ = false;
   std::vector<std::unique_ptr<LogCopy>> copies_;
   size_t incomplete_copy_count_ = 0;
   std::unique_ptr<Notification> notification_;

@@ -9,6 +9,10 @@
 
 namespace walwitness {
 
+/// A key of Configuration::settings: the end of the log at the last promotion that may have lost
+/// commits. A node that was left behind can hold their only copy. Not set for kNative.
+inline const std::string kDataLossSetting = "data_loss_lsn";
+
 /// Where a new stream begins.
 struct StreamOrigin {
   SystemId system_id;

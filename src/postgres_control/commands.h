@@ -52,6 +52,7 @@ struct RejoinRequest {
   /// Set if postgresql.conf is outside the data directory.
   std::string config_file;
   bool needs_base_backup = false;
+  bool may_discard_commits = false;
   bool should_start = true;
   Duration timeout = std::chrono::minutes(1);
 };

@@ -59,6 +59,7 @@ class Rejoin {
 
   Status run() {
     RETURN_IF_ERROR(check_owner());
+    RETURN_IF_ERROR(read_membership());
     RETURN_IF_ERROR(wait_for_stream());
     RETURN_IF_ERROR(check_directory());
     filesystem::create_directories(work_directory_);
@@ -68,8 +69,9 @@ class Rejoin {
       return make_error(ErrorCode::kConflict, "another rejoin uses {}", work_directory_.string());
     }
     RETURN_IF_ERROR(directory_.stop_server());
-    // The node can have been chosen for a promotion before it stopped.
+    // The node can have been chosen for a promotion, or replayed more log, before it stopped.
     RETURN_IF_ERROR(wait_for_stream());
+    RETURN_IF_ERROR(check_directory());
     RETURN_IF_ERROR(restore_data());
     RETURN_IF_ERROR(configure_standby());
     filesystem::remove(work_directory_ / kIncompleteMarker);
@@ -89,20 +91,19 @@ class Rejoin {
                       directory_.get_path().string());
   }
 
+  Result<StreamRecord> read_membership() {
+    ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream(request_.stream));
+    active_ = record.active;
+    if (find_member(active_.replicas, request_.node)) return record;
+    return make_error(ErrorCode::kInvalidArgument, "{} is {} of stream {}", request_.node,
+                      request_.node == active_.primary.name ? "the primary" : "not a node",
+                      request_.stream);
+  }
+
   /// The node's data can be replaced only while another node is a primary that the witness accepts.
   Status wait_for_stream() {
-    ASSIGN_OR_RETURN(StreamRecord record, client_.read_stream(request_.stream));
-    const auto check_membership = [&]() -> Status {
-      active_ = record.active;
-      if (find_member(active_.replicas, request_.node)) return {};
-      return make_error(ErrorCode::kInvalidArgument, "{} is {} of stream {}", request_.node,
-                        request_.node == active_.primary.name ? "the primary" : "not a node",
-                        request_.stream);
-    };
-    RETURN_IF_ERROR(check_membership());
     return client_.wait_until(request_.timeout, [&]() -> Status {
-      ASSIGN_OR_RETURN(record, client_.read_stream(request_.stream));
-      RETURN_IF_ERROR(check_membership());
+      ASSIGN_OR_RETURN(const StreamRecord record, read_membership());
       ASSIGN_OR_RETURN(const StreamStatus witness, client_.get_stream_status(active_));
       ASSIGN_OR_RETURN(primary_, client_.read_state(active_, active_.primary));
       RETURN_IF_ERROR(check_claim(active_, active_.term, primary_));
@@ -124,11 +125,35 @@ class Rejoin {
       if (owner == std::to_string(active_.system_id.value)) return {};
     } else {
       ASSIGN_OR_RETURN(const ControlData data, directory_.read_control_data());
-      if (data.metadata.system_id == active_.system_id) return {};
+      if (data.metadata.system_id == active_.system_id) return check_lost_commits(data);
     }
     return make_error(ErrorCode::kWrongSystemId,
                       "{} holds another database than stream {}, and is left unchanged", path,
                       request_.stream);
+  }
+
+  /// Log beyond the fork is unacknowledged, unless a promotion was allowed to lose commits.
+  Status check_lost_commits(const ControlData& data) const {
+    const auto setting = active_.settings.find(kDataLossSetting);
+    if (setting == active_.settings.end() || request_.may_discard_commits) return {};
+    ASSIGN_OR_RETURN(const uint64_t loss_lsn, parse_unsigned(setting->first, setting->second));
+    const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
+    if (fork_lsn > get_timeline_at(primary_.metadata, Lsn{loss_lsn - 1}).end_lsn ||
+        is_standby_on_history(data)) {
+      return {};
+    }
+    return make_error(ErrorCode::kDataLoss,
+                      "{} may hold the only copy of commits after {}, which 'promote "
+                      "--allow-data-loss' dropped; save what you need, then pass "
+                      "--discard-lost-commits",
+                      directory_.get_path().string(), format_lsn(Lsn{loss_lsn}));
+  }
+
+  bool is_standby_on_history(const ControlData& data) const {
+    const auto is_own_slot = [](const std::string& name) { return name.starts_with(kNamePrefix); };
+    return data.was_standby && std::ranges::none_of(directory_.list_slots(), is_own_slot) &&
+           find_timeline(primary_.metadata, data.metadata.timeline) &&
+           data.min_recovery_lsn <= find_timeline_divergence(data.metadata, primary_.metadata);
   }
 
   Status restore_data() {
@@ -178,16 +203,11 @@ class Rejoin {
       RETURN_IF_ERROR(directory_.run_crash_recovery());
       ASSIGN_OR_RETURN(data, directory_.read_control_data());
     }
-    const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
-    const bool was_primary =
-        !data.was_standby || std::ranges::any_of(directory_.list_slots(), [](const auto& name) {
-          return name.starts_with(kNamePrefix);
-        });
-    if (!was_primary && find_timeline(primary_.metadata, data.metadata.timeline) &&
-        data.min_recovery_lsn <= fork_lsn) {
+    if (is_standby_on_history(data)) {
       client_.report_progress("the node is already a standby on the stream's history");
       return {};
     }
+    const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
     RETURN_IF_ERROR(check_common_log(data.metadata, fork_lsn));
     client_.report_progress(fmt::format("rewinding to {} with pg_rewind", format_lsn(fork_lsn)));
     // Before a checkpoint, pg_rewind 15 can read the primary's previous timeline.

@@ -63,15 +63,20 @@ def test_promotion_waits_for_log_that_only_the_witness_holds(start_postgres):
     assert lab.count_base_backups() == 1
 
 
-def test_workload_checker_detects_lost_transactions(start_postgres):
+def test_allowed_data_loss_is_detected_and_its_commits_are_not_discarded(start_postgres):
     lab, workload = start_postgres("--no-auto-failover")
     partition_standbys(lab, workload)
-    lab.kill_nodes(HOME_NODE, LOG_HOST, wipe=True)
+    lab.kill_nodes(HOME_NODE, LOG_HOST)
     with pytest.raises(CommandError, match="--allow-data-loss"):
         lab.run_walwitness("promote", STREAM, "--retry-timeout=0")
     lab.run_walwitness("promote", STREAM, "--allow-data-loss")
     with pytest.raises(AssertionError, match="acknowledged transactions are lost"):
         workload.verify_nodes()
+    with pytest.raises(CommandError, match="--discard-lost-commits"):
+        lab.run_lab("rejoin", HOME_NODE)
+    lab.start_nodes(HOME_NODE)
+    lab.commit_on_primary("CREATE TABLE rejoined AS SELECT 1")
+    retry_sql(lambda: lab.query(HOME_NODE, "TABLE rejoined"), "the old primary follows")
 
 
 @pytest.mark.parametrize("fault, repair", [("pause", "resume"), ("partition", "heal")])
@@ -290,6 +295,24 @@ def test_rejoin_refuses_to_replace_what_it_cannot_restore(start_postgres):
         shutil.rmtree(west_directory)
     lab.start_nodes(WEST_NODE)
     workload.verify_nodes()
+
+
+def test_interrupted_rejoin_restores_the_nodes_own_settings(start_postgres):
+    lab, workload = start_postgres()
+    lab.alter_system(HOME_NODE, "work_mem", "7MB")
+    lab.kill_nodes(HOME_NODE)
+    primary = lab.wait_for_new_primary(HOME_NODE)
+    # pg_rewind cannot replace this file, so it fails after it has changed others.
+    directory = lab.get_data_directory(HOME_NODE)
+    (directory / "pg_xact/0000").chmod(0o400)
+    lab.query(primary, "ALTER ROLE walwitness NOLOGIN")
+    with pytest.raises(CommandError, match="(?s)pg_rewind failed.*pg_basebackup failed"):
+        lab.start_nodes(HOME_NODE)
+    lab.query(primary, "ALTER ROLE walwitness LOGIN")
+    lab.start_nodes(HOME_NODE)
+    workload.verify_nodes()
+    assert lab.query(HOME_NODE, "SHOW work_mem") == ["7MB"]
+    assert not directory.with_name(f"{directory.name}.rejoin").exists()
 
 
 def test_deleted_stream_releases_no_commit_of_a_deposed_primary(start_postgres):

@@ -187,7 +187,7 @@ class PostgresDatabase(Database):
             if time.monotonic() > deadline:
                 raise LabError(f"{node.name} has lost its data and is still the primary")
             time.sleep(POLL_INTERVAL_SECONDS)
-        self.rejoin_node(node)
+        self.rejoin_node(node, "--discard-lost-commits")
 
 
 def write_private_file(path: Path, text: str) -> None:
