@@ -235,7 +235,7 @@ void Attempt::synchronize_witness(Synchronize request) {
 void Attempt::activate_term() {
   end_step("synchronize");
   Configuration next = build_next_configuration(base_, claim_->get_term(), choice_.primary,
-                                                      choice_.witness, end_lsn_);
+                                                choice_.witness, end_lsn_);
   if (is_data_lost_ && next.database != DatabaseKind::kNative) {
     next.settings[kDataLossSetting] = std::to_string(end_lsn_.value);
   }

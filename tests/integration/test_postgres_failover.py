@@ -302,12 +302,16 @@ def test_interrupted_rejoin_restores_the_nodes_own_settings(start_postgres):
     lab.alter_system(HOME_NODE, "work_mem", "7MB")
     lab.kill_nodes(HOME_NODE)
     primary = lab.wait_for_new_primary(HOME_NODE)
-    # pg_rewind cannot replace this file, so it fails after it has changed others.
+    # pg_rewind cannot remove this file, so it fails after it has replaced others.
     directory = lab.get_data_directory(HOME_NODE)
-    (directory / "pg_xact/0000").chmod(0o400)
+    (directory / "extra").mkdir()
+    (directory / "extra/file").touch()
+    (directory / "extra").chmod(0o500)
     lab.query(primary, "ALTER ROLE walwitness NOLOGIN")
     with pytest.raises(CommandError, match="(?s)pg_rewind failed.*pg_basebackup failed"):
         lab.start_nodes(HOME_NODE)
+    assert "7MB" not in (directory / "postgresql.auto.conf").read_text()
+    (directory / "extra").chmod(0o700)
     lab.query(primary, "ALTER ROLE walwitness LOGIN")
     lab.start_nodes(HOME_NODE)
     workload.verify_nodes()

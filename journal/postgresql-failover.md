@@ -1,0 +1,102 @@
+# Failing over unmodified PostgreSQL
+
+## Problem
+
+The reconfiguration procedure assumes a database node that stores a term, refuses older ones, knows
+whether it restarted, and copies log on request. PostgreSQL does none of that. It has timelines, but
+two promoted standbys choose the same ID, and a promotion cannot be undone. All control must go through
+SQL, from any number of controllers and commands that can stall at any statement.
+
+Options marked "not built" were rejected by reasoning, not by measurement.
+
+## When to promote
+
+| Option | Result |
+|---|---|
+| During Synchronize, as the usual manual procedure does | Not built. Each abandoned attempt leaves a promoted node with a new timeline, which costs a standby and makes the next promotion's ID collide |
+| After activation | Chosen. Synchronize only waits for replay. The witness's slot is also created then, so no witness can acknowledge for a term that is not active |
+
+The price is a state in which the configured primary is still in recovery. It reports that it has not
+applied the term, and the controller's existing resend finishes the promotion.
+
+## Where the term lives
+
+| Option | Result |
+|---|---|
+| A table | Not built. A standby cannot write it, and it would replicate |
+| A custom setting | Not built. `ALTER SYSTEM` refuses unknown names before version 17 |
+| `synchronous_standby_names = walwitness_<term>` | Chosen. It is durable and local, and it is the fence itself |
+
+`ALTER SYSTEM` has no compare-and-swap, so a stalled controller could lower the term. Each change
+therefore holds an advisory lock from reading the state to its last statement. Terminating holders of a
+lower term was the first design. It does nothing about a stalled holder of the same term, whereas
+`idle_session_timeout` handles both with one statement.
+
+## The end of the log
+
+A primary's flush position can lie inside a record, so its seal writes a restore point and reports the
+end of that. This is used only if the witness cannot vouch. Otherwise the log ends at the witness: a
+sealed witness has nothing beyond its own end to give to a standby, and nothing beyond it was
+acknowledged.
+
+A standby cannot be told to fetch a range, only where to stream from. Three cases followed:
+
+- Usually it already streams from the sealed witness.
+- With the witness dead, a switchover points it at the old primary for the last bytes.
+- With `--trust-disk`, the only source is a restarted witness, which refused all readers. The first run
+  of that test stalled 168 bytes short on both standbys. A stale witness now serves standbys once it is
+  sealed.
+
+## Incarnation
+
+The postmaster's start time. A crashed backend restarts the server without changing it, which is right:
+the kernel and the disk are the same, and WAL is flushed before it is sent.
+
+Unlike a native node, a restarted primary needs nobody's permission: the witness dials it again. The
+controller could miss the restart, and would later refuse to replace a dead witness because the primary
+"restarted". It now probes each PostgreSQL primary every two failure timeouts.
+
+A primary restored from an old disk keeps its timeline ID and soon passes the witness's position with
+other bytes. `pg_last_wal_replay_lsn()` gives the end of its crash recovery, but a healthy primary's
+witness passes that position too. The driver compares the last 8 KiB with the witness's instead.
+`rejoin` makes the same comparison, because `pg_rewind` trusts timeline IDs.
+
+## The deposed primary
+
+| Option | Result |
+|---|---|
+| Leave it running | Not built. Clients that look for a writable node find it and wait forever |
+| Read-only, with its sessions terminated | Not built. Ending a waiting commit makes its rows visible, so reads show the abandoned history |
+| Stop it with `COPY TO PROGRAM` and SIGQUIT | Chosen. A fast shutdown's checkpoint could remove WAL that `pg_rewind` needs |
+
+A switchover therefore needs a rejoin on the old primary's machine.
+
+## Attaching without downtime
+
+Commits must never wait for a witness that cannot acknowledge, and with `require_replica` it cannot
+until a standby streams from it. Hence the order: witness, standbys, the primary's setting, the probe,
+and last the standbys' setting, which makes them candidates.
+
+Two mistakes:
+
+- The first seal always set `synchronous_standby_names`. Reading the failure detector showed that a
+  witness which cannot log in counts as a failed link, whose repair seals the primary: a wrong
+  `pg_hba.conf` would have blocked every commit. A seal now leaves an unattached primary's setting alone.
+- The first attach to a running server never reported "protected". The witness checked for the module
+  on a session that was older than the reload. It now reconnects after each reload.
+
+The settings cannot show that commits wait, because the checkpointer loads them on its own schedule. The
+probe commits in a loop while a second session watches for the wait event `SyncRep`.
+
+## Duration
+
+One run each in the lab, PostgreSQL 15.20, idle, 30 ms between regions, on a machine shared with other
+jobs. These show where the time goes, and are not a benchmark. Detection comes before the first row.
+
+| Milliseconds | probe | claim | seal | synchronize | activate | notify | Total |
+|---|---|---|---|---|---|---|---|
+| Failover, controller in the new primary's region | 36 | 36 | 32 | 8 | 37 | 63 | 211 |
+| Switchover by a command, which has no delay to the nodes | 17 | 70 | 42 | 12 | 72 | 73 | 291 |
+
+The switchover also spent 5 ms on its pre-copy. `notify` includes the promotion. Each `ALTER SYSTEM`
+needs its own round trip, so a distant controller is slower; libpq's pipeline mode was not tried.
