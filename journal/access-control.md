@@ -12,7 +12,7 @@ accept any certificate of the CA.
 
 | Option | Outcome |
 |---|---|
-| Common name as the etcd user, through the JSON gateway | The gateway calls etcd with the server's own certificate, so etcd refuses such requests once authentication is on. Known from etcd's source, not tried |
+| Common name as the etcd user, through the JSON gateway | The gateway calls etcd with the server's own certificate, so etcd refuses such requests once authentication is on. Tried with etcd 3.4.23 |
 | Speak gRPC with libcurl, which makes the common name work | Tried with curl 7.88.1 against etcd 3.4.23: the first request over HTTP/2 without TLS succeeds, and the second one on the same connection gets no response. Clusters without TLS would need a connection per request, or a second codec |
 | The gRPC library | Not tried: it adds protobuf and vendored `.proto` files |
 | A password file per node | Not built: a second secret to distribute and to keep in step with the certificate |
