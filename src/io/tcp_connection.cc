@@ -9,8 +9,7 @@ namespace {
 
 /// Per loop iteration, which bounds how long a busy connection delays the others.
 constexpr size_t kMaxReceiveBytes = 256 * kKiB;
-/// The loop's other connections wait while the kernel copies this much.
-constexpr size_t kMaxSendBytes = 128 * kKiB;
+constexpr size_t kMaxSendBytes = 512 * kKiB;
 
 int take_socket_error(int socket) {
   int error_number = 0;
