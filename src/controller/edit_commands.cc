@@ -49,14 +49,19 @@ class EditCommand : public Command {
                                  active.witness.name,
                                  host ? "it lacks the stream" : host.error().message)});
       }
-      std::set<std::string> usable_replicas;
-      for (const SlotStatus& status : host->streams.front().slots) {
-        if (status.slot.state == SlotState::kActive &&
-            find_member(active.replicas, status.slot.replica)) {
-          usable_replicas.insert(status.slot.replica);
-        }
+      const StreamStatus& stream = host->streams.front();
+      bool is_active = false;
+      bool has_substitute = false;
+      for (const SlotStatus& status : stream.slots) {
+        const Slot& slot = status.slot;
+        if (slot.state != SlotState::kActive || !find_member(active.replicas, slot.replica))
+          continue;
+        is_active |= slot.replica == request.replica;
+        // The witness may break any other slot before it learns of this command.
+        has_substitute |= slot.replica != request.replica && status.is_connected &&
+                          status.headroom_bytes >= stream.effective_cap_bytes / 2;
       }
-      if (usable_replicas != std::set{request.replica}) return on_permitted();
+      if (!is_active || has_substitute) return on_permitted();
       fail({ErrorCode::kUnavailable,
             fmt::format("{} is the last usable replica of stream {}, so commits would wait and the "
                         "primary would hold the only copy of the database; --force accepts that",

@@ -84,7 +84,8 @@ Lsn choose_start_lsn(const SealedLog& log, const std::vector<Slot>& slots,
       find_reachable_end(*reachable_lsn, list_source_ranges(log)) >= end_lsn) {
     return *reachable_lsn;
   }
-  return advanced_lsn.value_or(end_lsn);
+  // Activation acknowledges the log above commit_lsn, so the witness must hold at least that.
+  return advanced_lsn.value_or(log.outcome.commit_lsn);
 }
 
 }  // namespace
@@ -110,8 +111,14 @@ Synchronize plan_synchronization(const SealedLog& log, const std::string& primar
     }
   }
   request.start_lsn = choose_start_lsn(log, request.slots, max_blocking_copy_bytes);
+  const auto witness = log.responses.find(log.base.witness.name);
   for (const std::string& replica : unknown_replicas) {
-    request.slots.push_back({replica, SlotState::kResyncing, request.start_lsn});
+    // A replica that did not answer may need all that the sealed witness retains.
+    const bool is_silent = !log.survey.find_database(replica) && witness != log.responses.end() &&
+                           witness->second.start_lsn < witness->second.flush_lsn;
+    const Lsn pinned_lsn = is_silent ? witness->second.start_lsn : kMaxLsn;
+    request.slots.push_back(
+        {replica, SlotState::kResyncing, std::min(pinned_lsn, request.start_lsn)});
   }
   if (const SealResponse* report = find_newest_report(log, &SealResponse::adapter_metadata)) {
     request.adapter_metadata = report->adapter_metadata;

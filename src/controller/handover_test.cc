@@ -51,10 +51,16 @@ TEST_F(HandoverTest, SlotsComeFromThePrimaryIfTheWitnessRestarted) {
   EXPECT_EQ(plan("home").slots, responses_["home"].slots);
 }
 
-TEST_F(HandoverTest, ReplicaWithoutAKnownPositionIsResyncing) {
+TEST_F(HandoverTest, WitnessHoldsWhatActivationCommitsEvenWithoutAnActiveSlot) {
+  for (Slot& slot : get_witness().slots) slot.state = SlotState::kBroken;
+  EXPECT_EQ(plan("home").start_lsn, Lsn{900});
+}
+
+TEST_F(HandoverTest, ReplicaWithoutAKnownPositionPinsTheRetainedLog) {
   get_witness().slots = {make_slot("east", 800)};
+  get_witness().start_lsn = Lsn{600};
   EXPECT_THAT(plan("home").slots,
-              ElementsAre(make_slot("east", 800), make_slot("west", 800, SlotState::kResyncing)));
+              ElementsAre(make_slot("east", 800), make_slot("west", 600, SlotState::kResyncing)));
   survey_.databases.emplace("west", make_database_status("west", 750));
   EXPECT_THAT(plan("home").slots, ElementsAre(make_slot("east", 800), make_slot("west", 750)));
 }

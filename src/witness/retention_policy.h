@@ -14,6 +14,7 @@ using SlotSet = std::bitset<kMaxReplicaCount>;
 
 struct RetentionPolicyInput {
   StreamLimits limits;
+  /// The active replicas that are connected, and whose remaining log is stored.
   SlotSet connected_slots;
   bool require_replica = true;
   bool is_sealed = false;

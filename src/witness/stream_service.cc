@@ -90,9 +90,15 @@ void StreamService::update() {
   if (!context_.store.is_saving() && has_slot_advanced(limits_.save_bytes)) context_.store.save();
 }
 
+bool StreamService::can_take_over(const Slot& slot) const {
+  return slot.state == SlotState::kActive &&
+         !context_.log.find_gap({slot.flush_lsn, context_.log.get_end_lsn()});
+}
+
 bool StreamService::may_acknowledge() const {
   return !context_.metadata.configuration.require_replica ||
-         (has_active_slot(slot_table_.slots) &&
+         (std::ranges::any_of(slot_table_.slots,
+                              [this](const Slot& slot) { return can_take_over(slot); }) &&
           has_active_slot(context_.store.get_durable_slots()));
 }
 
@@ -112,7 +118,8 @@ WriterProgress StreamService::apply_retention() {
       .now = context_.shard.loop.get_time()};
   std::vector<Slot>& slots = slot_table_.slots;
   for (size_t index = 0; index < slots.size(); ++index) {
-    input.connected_slots[index] = find_reader(slots[index].replica) != nullptr;
+    input.connected_slots[index] =
+        find_reader(slots[index].replica) != nullptr && can_take_over(slots[index]);
   }
   RetentionPolicy::clear_finished_resyncs(slot_table_, input);
   const RetentionDecision decision = policy_.evaluate(slot_table_, input);

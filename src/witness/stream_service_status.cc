@@ -31,7 +31,11 @@ void StreamService::sample_rates(TimePoint now) {
 }
 
 std::string StreamService::describe_throttle() const {
-  if (!may_acknowledge()) return "commits wait because no replica is active";
+  if (!may_acknowledge()) {
+    return has_active_slot(slot_table_.slots)
+               ? "commits wait until the log that an active replica needs is stored"
+               : "commits wait because no replica is active";
+  }
   if (!throttle_time_ || context_.shard.loop.get_time() - *throttle_time_ > kRateInterval)
     return {};
   const std::string_view cap_name = limits_.cap_bytes < limits_.host_cap_bytes ? "stream" : "host";
