@@ -147,6 +147,8 @@ void DamageInjector::poll_cluster() {
 
 bool DamageInjector::is_repaired() {
   if (!exposure_time_ || !damaged_node_->is_running()) return false;
+  // The checks still apply to a stream whose deletion is pending.
+  if (cluster_.list_live_streams().size() < cluster_.get_scenario().stream_count) return false;
   bool is_repaired = true;
   for (const Stream* stream : cluster_.list_live_streams()) {
     if (stream->last_commit_time <= exposure_time_) return false;

@@ -48,6 +48,8 @@ void FaultInjector::inject_periodically() {
 void FaultInjector::handle_step(Node& source, Node& target) {
   if (!is_active_ || !random_.draw_bool(cluster_.get_scenario().triggered_fault_probability))
     return;
+  // A command's messages are steps too, so triggered commands could multiply without end.
+  if (++triggered_fault_count_ > kMaxTriggeredFaultCount) return;
   Node& node = *random_.draw_element({&source, &target, &target, &draw_node()});
   const Duration max_delay = random_.draw_element<Duration>({100us, 3ms, 30ms});
   world_.schedule(random_.draw_duration({{}, max_delay}), [this, &node] {

@@ -19,6 +19,8 @@ class FaultInjector {
   void handle_step(Node& source, Node& target);
 
  private:
+  static constexpr size_t kMaxTriggeredFaultCount = 500;
+
   struct Fault {
     std::string name;
     /// Relative frequency among the enabled faults.
@@ -53,6 +55,7 @@ class FaultInjector {
   DamageInjector& damage_;
   std::vector<Fault> faults_;
   bool is_active_ = false;
+  size_t triggered_fault_count_ = 0;
   std::map<uint64_t, Task> undo_tasks_;
   uint64_t next_undo_id_ = 0;
 };

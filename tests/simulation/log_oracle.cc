@@ -28,9 +28,16 @@ void LogOracle::observe_registry_change(const RegistryEntry& entry) {
   const Result<StreamRecord> record = decode_record<StreamRecord>(entry.value);
   if (!record) return report_.add_violation("invalid_record", "{}", record.error());
   // A name's earlier streams have tombstones, and the next one is added after the tombstone.
-  Stream& stream = *std::ranges::find_if(cluster_.get_streams(), [&](const Stream& candidate) {
-    return kStreamKeyPrefix + candidate.name == entry.key && !candidate.record.is_deleted;
+  const auto found = std::ranges::find_if(cluster_.get_streams(), [&](const Stream& candidate) {
+    // A failed creation leaves a tombstone too, and is then repeated.
+    return kStreamKeyPrefix + candidate.name == entry.key &&
+           !(candidate.record.is_deleted && candidate.is_retired);
   });
+  if (found == cluster_.get_streams().end()) {
+    if (record->is_deleted) return;
+    return report_.add_violation("deleted_stream_revived", "{} = {}", entry.key, entry.value);
+  }
+  Stream& stream = *found;
   const StreamRecord& previous = stream.record;
   if (record->is_deleted) {
     stream.record.is_deleted = true;

@@ -57,6 +57,7 @@ void OperatorConsole::create_stream(const std::string& name) {
   repeat_command(
       [this, request] {
         Operator& commands = start_command();
+        creation_processes_[request.stream] = processes_.back();
         commands.create_stream(request, create_callback<Configuration>("create " + request.stream));
       },
       [&stream] { return stream.is_active() || stream.is_retired; }, [] {});
@@ -64,6 +65,8 @@ void OperatorConsole::create_stream(const std::string& name) {
 
 void OperatorConsole::recreate_stream(Stream& stream) {
   stream.is_retired = true;
+  // A creation that is still retrying would succeed again after the deletion.
+  if (Process* creation = creation_processes_[stream.name]) creation->crash();
   repeat_command(
       [this, &stream] {
         Operator& commands = start_command();

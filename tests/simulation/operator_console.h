@@ -43,6 +43,8 @@ class OperatorConsole {
   Random& random_;
   std::function<void(Stream&)> on_stream_added_;
   std::vector<Process*> processes_;
+  /// The latest `stream create` command, by stream name.
+  std::map<std::string, Process*> creation_processes_;
 };
 
 }  // namespace walwitness::simulation

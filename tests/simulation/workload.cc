@@ -14,6 +14,8 @@ constexpr double kClientTimeoutProbability = 0.01;
 /// Probability that the clients pause after a TIMEOUT. Otherwise a load above the simulated disk's
 /// capacity would time out every write.
 constexpr double kBackoffProbability = 0.003;
+/// The pause doubles until a write is acknowledged, so that the primary's backlog can drain.
+constexpr Duration kMaxBackoff = std::chrono::seconds(20);
 constexpr size_t kLargeValueBytes = 80 * kKiB;
 
 }  // namespace
@@ -95,10 +97,13 @@ void Workload::handle_write_reply(checker::WriteId write_id, const Result<bench:
     if (!reply->text->starts_with("TIMEOUT")) {
       write.outcome = checker::WriteOutcome::kRefused;
     } else if (timer_->is_started() && random_.draw_bool(kBackoffProbability)) {
-      timer_->start(cluster_.get_scenario().database.commit_timeout);
+      backoff_ =
+          std::clamp(2 * backoff_, cluster_.get_scenario().database.commit_timeout, kMaxBackoff);
+      timer_->start(backoff_);
     }
     return;
   }
+  backoff_ = {};
   write.outcome = checker::WriteOutcome::kAcknowledged;
   write.sequence = checker::parse_counter(reply->elements.at(0));
   stream_.last_commit_time =

@@ -38,6 +38,7 @@ class Workload {
   checker::KeySpace key_space_{""};
   std::map<std::pair<size_t, Purpose>, std::unique_ptr<bench::KvConnection>> connections_;
   std::unique_ptr<Timer> timer_;
+  Duration backoff_{};
 };
 
 }  // namespace walwitness::simulation
