@@ -15,6 +15,22 @@ enum class LogLevel : uint8_t { kDebug, kInfo, kWarning, kError, kOff };
 void set_log_level(LogLevel level);
 void set_log_sink(std::function<void(LogLevel, std::string_view message)> sink);
 
+/// While it exists, a thread of its own writes the log, so that a standard error that blocks cannot
+/// stall an event loop. Beyond kMaxQueuedCount messages, the oldest are dropped and counted. Create
+/// it before other threads start, and destroy it after they end.
+class BackgroundLogging {
+ public:
+  static constexpr size_t kMaxQueuedCount = 2048;
+
+  BackgroundLogging();
+  BackgroundLogging(const BackgroundLogging&) = delete;
+  /// Writes the queued messages, and restores the default sink.
+  ~BackgroundLogging();
+};
+
+/// A longer message is truncated.
+inline constexpr size_t kMaxLogMessageBytes = 8192;
+
 void write_log_message(LogLevel level, fmt::string_view format, fmt::format_args args);
 
 template <typename... Args>

@@ -21,6 +21,7 @@ struct ControllerCommandOptions {
 };
 
 Status run_controller(ControllerCommandOptions options) {
+  const BackgroundLogging logging;
   const Duration timeout = options.controller.failure_timeout;
   if (timeout < kMinFailureTimeout || timeout > kMaxFailureTimeout) {
     return make_error(ErrorCode::kInvalidArgument, "--failure-timeout {} is outside {} to {}",

@@ -47,6 +47,7 @@ Result<WitnessLoops> add_loops(Runtime& runtime, const ServeOptions& options) {
 }
 
 Status run_witness(ServeOptions options) {
+  const BackgroundLogging logging;
   options.witness.name = options.server.name;
   options.witness.zone = options.server.zone;
   for (std::string& directory : options.witness.data_directories) {

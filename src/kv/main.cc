@@ -12,6 +12,7 @@ struct ProgramOptions {
 };
 
 Status run_server(ProgramOptions options) {
+  const BackgroundLogging logging;
   DatabaseNodeOptions& node = options.server.node;
   node.name = options.process.name;
   node.zone = options.process.zone;
