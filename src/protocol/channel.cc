@@ -2,6 +2,11 @@
 
 namespace walwitness {
 
+Error make_body_size_error(std::string_view subject) {
+  return {ErrorCode::kLimitExceeded,
+          fmt::format("the {} exceeds the limit of {} bytes", subject, kMaxFrameBodyBytes)};
+}
+
 Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection)
     : loop_(&loop), connection_(std::move(connection)) {}
 
@@ -37,6 +42,7 @@ void Channel::move_to(EventLoop& target, Task on_moved) {
 
 void Channel::receive_data(Bytes data) {
   if (is_closed_) return;
+  if (handlers_->on_first_data) std::exchange(handlers_->on_first_data, {})();
   if (input_.empty()) {
     input_ = std::move(data);
   } else if (!input_.try_extend(data)) {

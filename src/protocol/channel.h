@@ -9,6 +9,12 @@
 
 namespace walwitness {
 
+/// A peer's error message is truncated to this size, since it is stored, logged and passed on.
+inline constexpr size_t kMaxPeerMessageBytes = 4 * kKiB;
+
+/// `subject` names a message that exceeds kMaxFrameBodyBytes.
+Error make_body_size_error(std::string_view subject);
+
 /// Sends and receives frames on a connection. A handler may destroy or move the channel, replace
 /// the handlers or pause reading. A malformed frame is answered with an Error and closes the
 /// channel.
@@ -20,16 +26,20 @@ class Channel {
     std::function<void()> on_sent;
     /// Invoked at most once. An Error frame without a request_id is reported here.
     std::function<void(Error error)> on_closed;
+    /// Optional. Precedes the first frame, once the peer's name is known. Must not destroy or move
+    /// the channel.
+    Task on_first_data;
   };
 
   Channel(EventLoop& loop, std::unique_ptr<Connection> connection);
 
   void set_handlers(Handlers handlers);
 
-  /// Sends a request, or with request_id 0 a session message.
+  /// Sends a request, or with request_id 0 a session message. Returns false, and sends nothing, if
+  /// its body exceeds kMaxFrameBodyBytes.
   template <typename Message>
-  void send(const Message& message, uint32_t request_id = 0) {
-    send_prefix(Message::kType, request_id, message, 0);
+  bool send(const Message& message, uint32_t request_id = 0) {
+    return send_prefix(Message::kType, request_id, message, 0);
   }
 
   /// Sends a message whose payload is the concatenation of `parts`, without copying them.
@@ -44,7 +54,8 @@ class Channel {
   template <typename Response>
   void send_response(uint32_t request_id, const Result<Response>& response) {
     if (!response) return send_error(response.error(), request_id);
-    send_prefix(MessageType::kResponse, request_id, *response, 0);
+    if (send_prefix(MessageType::kResponse, request_id, *response, 0)) return;
+    send_error(make_body_size_error("response"), request_id);
   }
 
   /// With request_id 0, tells the peer why the channel is about to be destroyed.
@@ -60,10 +71,12 @@ class Channel {
 
  private:
   template <typename Message>
-  void send_prefix(MessageType type, uint32_t request_id, const Message& message,
+  bool send_prefix(MessageType type, uint32_t request_id, const Message& message,
                    size_t payload_size) {
     encode_frame(send_buffer_, type, request_id, message, payload_size);
+    if (send_buffer_.size() > sizeof(FrameHeader) + kMaxFrameBodyBytes) return false;
     connection_->send_copy(send_buffer_);
+    return true;
   }
   void receive_data(Bytes data);
   void schedule_delivery();
@@ -93,7 +106,8 @@ Result<Response> decode_response(const Frame& frame) {
                       static_cast<int>(frame.type));
   }
   const Result<Error> error = decode_struct<Error>(frame.body);
-  return make_error(error ? *error : error.error());
+  if (!error) return make_error(error.error());
+  return make_error(Error{error->code, error->message.substr(0, kMaxPeerMessageBytes)});
 }
 
 }  // namespace walwitness

@@ -25,6 +25,12 @@ uint32_t RpcClient::begin_call(Duration timeout, std::optional<std::string> stre
   return request_id;
 }
 
+void RpcClient::refuse_oversized_call(uint32_t request_id) {
+  loop_.defer(lifetime_.guard([on_done = calls_.extract(request_id).mapped().on_done] {
+    on_done(make_error(make_body_size_error("request")));
+  }));
+}
+
 void RpcClient::handle_response(const Frame& frame) {
   ++received_frame_count_;
   const auto entry = calls_.extract(frame.request_id);

@@ -22,7 +22,7 @@ class RpcClient {
           if (!frame) return on_done(make_error(frame.error()));
           on_done(decode_response<Response>(**frame));
         });
-    channel_->send(request, request_id);
+    if (!channel_->send(request, request_id)) refuse_oversized_call(request_id);
   }
 
   const std::string& get_address() const { return address_; }
@@ -53,6 +53,8 @@ class RpcClient {
   }
   uint32_t begin_call(Duration timeout, std::optional<std::string> stream,
                       Callback<const Frame*> on_done);
+  /// Fails only this call. The server would close the connection, which other calls share.
+  void refuse_oversized_call(uint32_t request_id);
   void handle_response(const Frame& frame);
   void handle_timeout(uint32_t request_id, Duration timeout);
   void fail_all_calls(const Error& error);

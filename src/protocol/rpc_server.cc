@@ -19,12 +19,13 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
   const uint64_t peer_id = ++last_peer_id_;
   Peer& peer = peers_[peer_id];
   peer.channel = std::make_unique<Channel>(loop_, std::move(connection));
-  if (peers_.size() > kMaxConnectionCount) {
+  if (peers_.size() > max_connection_count_) {
+    // Connections that never authenticate must not lock out primaries and controllers.
     const uint64_t closed_id = std::ranges::find_if(peers_, [](const auto& entry) {
                                  return !entry.second.has_sent_request;
                                })->first;
     close_peer(closed_id, {ErrorCode::kLimitExceeded,
-                           fmt::format("the limit is {} connections", kMaxConnectionCount)});
+                           fmt::format("the limit is {} connections", max_connection_count_)});
     if (closed_id == peer_id) return;
   }
   peer.idle_timer = loop_.create_timer([this, peer_id] {
@@ -38,7 +39,7 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
              const Status status = dispatch_frame(peer_id, frame);
              if (!status) close_peer(peer_id, status.error());
            },
-       .on_sent = [this, peer_id] { change_pending_count(peer_id, 0); },
+       .on_sent = [this, peer_id] { update_flow_control(peers_.at(peer_id)); },
        .on_closed =
            [this, peer_id](const Error& error) {
              if (error.code != ErrorCode::kUnavailable) {
@@ -46,44 +47,52 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
                            peers_.at(peer_id).channel->get_connection().get_peer_address(), error);
              }
              peers_.erase(peer_id);
-           }});
+           },
+       .on_first_data = [this, peer_id] { limit_tenant_connections(peer_id); }});
 }
 
-Status RpcServer::admit_peer(Peer& peer, const Identity& identity) {
-  if (identity.role != Identity::Role::kDatabase) return {};
-  std::shared_ptr<void>& token = stream_tokens_[identity.stream];
-  if (!token) token = std::make_shared<char>();
-  if (static_cast<size_t>(token.use_count()) > kMaxStreamConnectionCount) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "the limit is {} connections for the nodes of stream {}",
-                      kMaxStreamConnectionCount, identity.stream);
+void RpcServer::limit_tenant_connections(uint64_t peer_id) {
+  Peer& peer = peers_.at(peer_id);
+  const std::optional<std::string> name = peer.channel->get_connection().get_peer_name();
+  if (authorize_server(name, {})) return;
+  std::vector<uint64_t> other_ids;
+  for (const auto& [other_id, other] : peers_) {
+    if (other.tenant_name == name) other_ids.push_back(other_id);
   }
-  peer.stream_token = token;
-  return {};
+  peer.tenant_name = name;
+  if (other_ids.size() < kMaxTenantConnectionCount) return;
+  close_peer(other_ids.front(),
+             {ErrorCode::kLimitExceeded, fmt::format("the limit is {} connections per certificate",
+                                                     kMaxTenantConnectionCount)});
 }
 
 Status RpcServer::dispatch_frame(uint64_t peer_id, const Frame& frame) {
   Peer& peer = peers_.at(peer_id);
   peer.idle_timer->start(kIdleTimeout);
-  const auto dispatcher = dispatchers_.find(frame.type);
-  if (dispatcher == dispatchers_.end() || frame.request_id == 0 || !frame.payload.empty()) {
+  peer.has_sent_request = true;
+  if (frame.request_id == 0 || !frame.payload.empty()) {
     return make_error(ErrorCode::kProtocolError,
-                      "message type={} with request_id={} and payload_size={} is not a request "
-                      "that this node answers",
+                      "message type={} with request_id={} and payload_size={} is not a request",
                       static_cast<int>(frame.type), frame.request_id, frame.payload.size());
   }
   ASSIGN_OR_RETURN(const Identity identity,
                    parse_identity(peer.channel->get_connection().get_peer_name()));
-  if (!std::exchange(peer.has_sent_request, true)) RETURN_IF_ERROR(admit_peer(peer, identity));
-  return dispatcher->second(peer_id, identity, frame);
+  if (const auto dispatcher = dispatchers_.find(frame.type); dispatcher != dispatchers_.end()) {
+    return dispatcher->second(peer_id, identity, frame);
+  }
+  // The connection stays open: a controller shares it among all streams that name this address.
+  peer.channel->send_error({ErrorCode::kProtocolError,
+                            fmt::format("message type={} is not a request that this node answers",
+                                        static_cast<int>(frame.type))},
+                           frame.request_id);
+  update_flow_control(peer);
+  return {};
 }
 
-void RpcServer::change_pending_count(uint64_t peer_id, int change) {
-  Peer& peer = peers_.at(peer_id);
-  peer.pending_request_count += change;
+void RpcServer::update_flow_control(Peer& peer) {
+  const size_t held_bytes = peer.reserved_bytes + peer.channel->get_connection().get_queued_bytes();
   peer.channel->set_reading_paused(peer.pending_request_count >= kMaxPendingRequestCount ||
-                                   peer.channel->get_connection().get_queued_bytes() >
-                                       kMaxQueuedBytes);
+                                   held_bytes > kMaxQueuedBytes);
 }
 
 void RpcServer::close_peer(uint64_t peer_id, const Error& error) {

@@ -10,18 +10,21 @@ namespace walwitness {
 /// Accepts connections and dispatches requests. Handlers authorize each request themselves.
 class RpcServer {
  public:
-  /// At the limit, a new connection replaces the oldest one that has sent no request.
+  /// Beyond it, the oldest connection that has sent no request is closed.
   static constexpr size_t kMaxConnectionCount = 16384;
-  /// Of the database nodes of one stream, so that a tenant cannot use up the limit above.
-  static constexpr size_t kMaxStreamConnectionCount = 256;
-  /// A connection is not read while it has this many unanswered requests or queued bytes.
+  /// Applies to each certificate of a database node or monitor. Beyond it, its oldest connection is
+  /// closed.
+  static constexpr size_t kMaxTenantConnectionCount = 16;
+  /// A connection is not read while it has this many unanswered requests, or this many bytes in
+  /// unanswered requests, their expected responses and its send queue.
   static constexpr size_t kMaxPendingRequestCount = 256;
   static constexpr size_t kMaxQueuedBytes = 16 * kMiB;
   /// A connection is closed if no complete request arrives for this long.
   static constexpr Duration kFirstRequestTimeout = std::chrono::seconds(10);
   static constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 
-  explicit RpcServer(EventLoop& loop) : loop_(loop) {}
+  explicit RpcServer(EventLoop& loop, size_t max_connection_count = kMaxConnectionCount)
+      : loop_(loop), max_connection_count_(max_connection_count) {}
 
   Status listen(const std::string& address);
   std::string get_address() const { return listener_->get_address(); }
@@ -38,14 +41,22 @@ class RpcServer {
   template <typename Request>
   void add_request_handler(RequestHandler<Request> handler) {
     add_dispatcher<Request>([this, handler](uint64_t peer_id, const Identity& identity,
-                                            uint32_t request_id, Request request) {
+                                            const Frame& frame, Request request) {
       using Response = typename Request::Response;
-      change_pending_count(peer_id, 1);
+      const size_t reserved_bytes = frame.body.size() + estimate_response_bytes(request);
+      Peer& peer = peers_.at(peer_id);
+      ++peer.pending_request_count;
+      peer.reserved_bytes += reserved_bytes;
+      update_flow_control(peer);
       handler(identity, std::move(request),
-              lifetime_.guard([this, peer_id, request_id](const Result<Response>& response) {
+              lifetime_.guard([this, peer_id, reserved_bytes,
+                               request_id = frame.request_id](const Result<Response>& response) {
                 if (!peers_.contains(peer_id)) return;
-                peers_.at(peer_id).channel->send_response(request_id, response);
-                change_pending_count(peer_id, -1);
+                Peer& caller = peers_.at(peer_id);
+                caller.channel->send_response(request_id, response);
+                --caller.pending_request_count;
+                caller.reserved_bytes -= reserved_bytes;
+                update_flow_control(caller);
               }));
     });
   }
@@ -53,9 +64,9 @@ class RpcServer {
   template <typename Request>
   void add_session_handler(SessionHandler<Request> handler) {
     add_dispatcher<Request>([this, handler](uint64_t peer_id, const Identity& identity,
-                                            uint32_t request_id, Request request) {
+                                            const Frame& frame, Request request) {
       auto channel = std::move(peers_.extract(peer_id).mapped().channel);
-      handler(identity, std::move(request), request_id, std::move(channel));
+      handler(identity, std::move(request), frame.request_id, std::move(channel));
     });
   }
 
@@ -64,9 +75,10 @@ class RpcServer {
     std::unique_ptr<Channel> channel;
     std::unique_ptr<Timer> idle_timer;
     size_t pending_request_count = 0;
+    size_t reserved_bytes = 0;
     bool has_sent_request = false;
-    /// A copy of the entry in stream_tokens_.
-    std::shared_ptr<void> stream_token;
+    /// The common name, if kMaxTenantConnectionCount applies to it.
+    std::optional<std::string> tenant_name;
   };
   using Dispatcher = std::function<Status(uint64_t peer_id, const Identity&, const Frame&)>;
 
@@ -76,22 +88,25 @@ class RpcServer {
                                              const Frame& frame) -> Status {
       Result<Request> request = decode_struct<Request>(frame.body);
       if (!request) return make_error(request.error());
-      handler(peer_id, identity, frame.request_id, std::move(*request));
+      handler(peer_id, identity, frame, std::move(*request));
       return {};
     };
   }
+  static size_t estimate_response_bytes(const auto&) { return 0; }
+  static size_t estimate_response_bytes(const ReadLog& request) {
+    return std::min(request.end_lsn - request.begin_lsn, ReadLog::kMaxBytes);
+  }
   void accept_connection(std::unique_ptr<Connection> connection);
-  Status admit_peer(Peer& peer, const Identity& identity);
+  void limit_tenant_connections(uint64_t peer_id);
   Status dispatch_frame(uint64_t peer_id, const Frame& frame);
-  void change_pending_count(uint64_t peer_id, int change);
+  static void update_flow_control(Peer& peer);
   void close_peer(uint64_t peer_id, const Error& error);
 
   EventLoop& loop_;
+  const size_t max_connection_count_;
   std::unique_ptr<Listener> listener_;
   std::map<MessageType, Dispatcher> dispatchers_;
   std::map<uint64_t, Peer> peers_;
-  /// The use count of a token, less one, is the number of the stream's connections.
-  std::map<std::string, std::shared_ptr<void>> stream_tokens_;
   uint64_t last_peer_id_ = 0;
   Lifetime lifetime_;
 };

@@ -114,14 +114,63 @@ TEST_F(RpcTest, ServerStopsReadingWhileResponsesAreQueued) {
   EXPECT_TRUE(wait_for_result(24));
 }
 
-TEST_F(RpcTest, UnknownRequestClosesOnlyItsConnection) {
+TEST_F(RpcTest, ServerStopsReadingWhileLargeReadsAreUnanswered) {
+  for (int count = 0; count < 100; ++count) {
+    client_->call(ReadLog{.end_lsn = Lsn{kMiB}}, 1h, [](const auto&) {});
+  }
+  world_.run_for(1s);
+  EXPECT_EQ(replies_.size(), RpcServer::kMaxQueuedBytes / kMiB);
+  replies_.at(0)(ReadLogResponse{});
+  world_.run_for(1s);
+  EXPECT_EQ(replies_.size(), RpcServer::kMaxQueuedBytes / kMiB + 1);
+}
+
+TEST_F(RpcTest, UnknownRequestFailsOnlyItsCall) {
   start_call();
-  RpcClient other_client(client_loop_, "server:1");
   std::optional<ErrorCode> code;
-  other_client.call(Seal{}, 1h, [&](const auto& result) { code = get_error_code(result); });
+  client_->call(Seal{}, 1h, [&](const auto& result) { code = get_error_code(result); });
   world_.run_for(1s);
   EXPECT_EQ(code, ErrorCode::kProtocolError);
   replies_.at(0)(ReadLogResponse{});
+  EXPECT_TRUE(wait_for_result(0));
+}
+
+TEST_F(RpcTest, OversizedRequestOrResponseFailsOnlyItsCall) {
+  const std::string oversized(kMaxFrameBodyBytes, 'x');
+  start_call();
+  start_call();
+  std::optional<ErrorCode> code;
+  client_->call(ReadLog{oversized}, 1h, [&](const auto& result) { code = get_error_code(result); });
+  world_.run_for(1s);
+  EXPECT_EQ(code, ErrorCode::kLimitExceeded);
+  replies_.at(0)(ReadLogResponse{oversized});
+  EXPECT_EQ(get_error_code(wait_for_result(0)), ErrorCode::kLimitExceeded);
+  replies_.at(1)(ReadLogResponse{});
+  EXPECT_TRUE(wait_for_result(1));
+}
+
+TEST_F(RpcTest, TruncatesErrorMessageOfPeer) {
+  start_call();
+  world_.run_for(1s);
+  replies_.at(0)(make_error(Error{ErrorCode::kIoError, std::string(kMiB, 'x')}));
+  EXPECT_EQ(wait_for_result(0).error().message.size(), kMaxPeerMessageBytes);
+}
+
+TEST_F(RpcTest, SilentConnectionsDoNotLockOutRequests) {
+  server_.reset();
+  server_ = std::make_unique<RpcServer>(server_loop_, 3);
+  SetUp();
+  std::vector<std::unique_ptr<Connection>> silent_connections(5);
+  for (auto& connection : silent_connections)
+    connection = client_loop_.get_network().connect("server:1");
+  world_.run_for(1s);
+  start_call();
+  world_.run_for(1s);
+  for (auto& connection : silent_connections)
+    connection = client_loop_.get_network().connect("server:1");
+  world_.run_for(1s);
+  ASSERT_EQ(replies_.size(), 1);
+  replies_[0](ReadLogResponse{});
   EXPECT_TRUE(wait_for_result(0));
 }
 

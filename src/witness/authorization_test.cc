@@ -1,7 +1,6 @@
 #include <thread>
 
 #include "io/connection_testing.h"
-#include "protocol/rpc_server.h"
 #include "witness/witness_testing.h"
 
 namespace walwitness {
@@ -95,21 +94,20 @@ TEST_F(AuthorizationTest, DatabaseNodeActsOnlyAsItselfInItsOwnStream) {
   EXPECT_TRUE(call("witness:other", read_log));
 }
 
-TEST_F(AuthorizationTest, LimitsTheConnectionsOfOneStream) {
-  const std::unique_ptr<SystemLoop> loop = create_loop("database:other:node");
-  std::deque<RpcClient> clients;
-  const auto call_on_new_connection = [&] {
-    RpcClient& client = clients.emplace_back(*loop, witness_->get_address());
-    return get_error_code(wait_for_result<HostStatus>(*loop, [&](auto on_done) {
-      client.call(GetHostStatus{}, std::chrono::minutes(1), on_done);
-    }));
-  };
-  for (size_t count = 0; count < RpcServer::kMaxStreamConnectionCount; ++count) {
-    ASSERT_EQ(call_on_new_connection(), ErrorCode::kPermissionDenied);
+TEST_F(AuthorizationTest, LimitsTheConnectionsOfOneDatabaseCertificate) {
+  const std::unique_ptr<SystemLoop> loop = create_loop("database:other:main");
+  std::deque<Channel> channels;
+  std::vector<ErrorCode> close_codes;
+  const auto on_closed = [&](const Error& error) { close_codes.push_back(error.code); };
+  while (channels.size() < RpcServer::kMaxTenantConnectionCount + 3) {
+    Channel& channel =
+        channels.emplace_back(*loop, loop->get_network().connect(witness_->get_address()));
+    channel.set_handlers({.on_closed = on_closed});
+    channel.get_connection().send_copy("WW");
   }
-  EXPECT_EQ(call_on_new_connection(), ErrorCode::kLimitExceeded);
-  EXPECT_EQ(get_error_code(call("database:third:node", GetHostStatus{})),
-            ErrorCode::kPermissionDenied);
+  ASSERT_TRUE(run_until(*loop, [&] { return close_codes.size() >= 3; }));
+  EXPECT_EQ(close_codes, std::vector(3, ErrorCode::kLimitExceeded));
+  EXPECT_TRUE(call("database:ledger:east", ReadLog{"ledger", {}, configuration_.history}));
 }
 
 }  // namespace
