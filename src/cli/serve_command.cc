@@ -84,6 +84,8 @@ void add_journal_options(CLI::App& command, JournalOptions& journal) {
                   "Size of a new journal's segments; 0 derives it from the capacity");
   add_size_option(command, "--spare-size", journal.spare_bytes,
                   "Free segment space that is written in advance");
+  add_duration_option(command, "--stall-timeout", journal.stall_timeout,
+                      "Time without a completed write after which a device's streams are moved");
   add_size_option(command, "--scrub-rate", journal.scrub_bytes_per_second,
                   "Bytes per second that the background scrub reads; 0 disables it");
   command

@@ -9,6 +9,8 @@ namespace walwitness {
 namespace {
 
 constexpr LogId kLogId{1};
+/// A node whose disk hangs stops after this long. Its keepalives would prevent a failover.
+constexpr Duration kStallTimeout = std::chrono::seconds(30);
 constexpr uint64_t kScrubBytesPerSecond = 256 * kKiB;
 /// The cache holds this much in addition to a primary's uncommitted log.
 constexpr uint64_t kCacheBytes = 32 * kMiB;
@@ -22,7 +24,9 @@ Result<std::unique_ptr<NodeLog>> NodeLog::open(EventLoop& loop, const DatabaseNo
   const JournalOptions journal_options{.directory = options.data_directory + "/log",
                                        .capacity_bytes = options.log_capacity_bytes,
                                        .spare_bytes = options.log_spare_bytes,
-                                       .scrub_bytes_per_second = kScrubBytesPerSecond};
+                                       .scrub_bytes_per_second = kScrubBytesPerSecond,
+                                       .stall_timeout = kStallTimeout,
+                                       .fails_on_stall = true};
   ASSIGN_OR_RETURN(log->journal_, open_journal(loop, journal_options));
   log->journal_log_ = log->journal_->open_log(loop, kLogId);
   log->store_.emplace(*log->journal_log_, kCacheBytes + options.writer.max_uncommitted_bytes,

@@ -322,5 +322,37 @@ TEST_F(ControllerTest, ResendsTheConfigurationToAReplicaWithoutTheRegistry) {
   expect_term(2);
 }
 
+TEST_F(ControllerTest, ReplacesWitnessWhoseDiskHangs) {
+  create_streams(3);
+  start_leader();
+  get_machine("host-home-0").get_disk().options.latency = {1h, 1h};
+  expect_convergence();
+  for (const auto& [name, stream] : streams_)
+    EXPECT_EQ(get_active(name).witness.name, "host-home-1");
+  EXPECT_LT(get_longest_pause(), JournalOptions().stall_timeout + 3s);
+}
+
+TEST_F(ControllerTest, TermContinuesIfStalledDiskRecoversBeforeItsReplacement) {
+  create_streams();
+  simulation::DiskOptions& disk = get_machine("host-home-0").get_disk().options;
+  disk.latency = {10s, 10s};
+  expect_no_commits(8s);
+  disk = {};
+  world_.run_for(4s);
+  start_leader();
+  world_.run_for(5s);
+  expect_term(1);
+}
+
+TEST_F(ControllerTest, PromotesReplicaIfDiskOfPrimaryHangs) {
+  create_streams();
+  start_leader();
+  get_machine("s0-home").get_disk().options.latency = {1h, 1h};
+  ASSERT_TRUE(wait_until([&] { return get_active().term == Term{2}; }));
+  EXPECT_NE(get_active().primary.name, "s0-home");
+  get_node("home").crash();
+  expect_convergence();
+}
+
 }  // namespace
 }  // namespace walwitness

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "base/units.h"
 
 namespace walwitness::journal {
 
@@ -34,6 +35,21 @@ void Context::fail(const Error& error) {
   on_failure(error);
 }
 
+void Context::detect_stall(Duration interval) {
+  if (running_write_count_ > 0) stall_duration_ += interval;
+  Status progress;
+  if (stall_duration_ > options.stall_timeout) {
+    progress =
+        make_error(ErrorCode::kUnavailable, "no write to {} has completed within stall_timeout={}",
+                   options.directory, format_duration(options.stall_timeout));
+    if (options.fails_on_stall) return fail({ErrorCode::kIoError, progress.error().message});
+  }
+  const Status previous = access_published(
+      [&](PublishedState& state) { return std::exchange(state.progress, progress); });
+  if (previous && !progress) log_error("journal: {}", progress.error().message);
+  if (!previous && progress) log_info("journal {}: writes complete again", options.directory);
+}
+
 void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written) {
   if (has_failed_) return;
   Segment& segment = catalog.get_segment(segment_id);
@@ -41,6 +57,7 @@ void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks,
   add_to_statistic(&JournalStatistics::written_bytes, blocks.size());
   auto on_done = [this, segment_id, offset, on_written = std::move(on_written),
                   lock = directory_lock_](const Status& status) {
+    record_write_completion();
     if (!status) {
       fail({ErrorCode::kIoError,
             fmt::format("cannot write {} at offset={}: {}",
@@ -48,6 +65,7 @@ void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks,
     }
     if (!has_failed_) on_written();
   };
+  ++running_write_count_;
   if (is_opening_) return on_done(segment.file->write(offset, blocks.view()));
   loop.write_file(segment.file, offset, {std::move(blocks)}, guard(std::move(on_done)));
 }

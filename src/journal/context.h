@@ -16,6 +16,7 @@ struct PublishedState {
   JournalSpace space;
   Watermark watermark;
   std::optional<Error> failure;
+  Status progress;
 };
 
 /// What the components on the journal's loop share. They are destroyed together, and never invoke a
@@ -44,6 +45,8 @@ class Context {
   /// Ends all writes and acknowledgements.
   void fail(const Error& error);
   bool has_failed() const { return has_failed_; }
+  /// Must be called every `interval`. Counting calls keeps a paused process from seeing a stall.
+  void detect_stall(Duration interval);
 
   /// Runs `work` on a worker thread. With `is_mutation`, the directory stays locked until it ends,
   /// even if the journal is destroyed.
@@ -51,10 +54,13 @@ class Context {
   void run_blocking(bool is_mutation, std::function<Result<T>()> work, Callback<T> on_done) {
     if (is_opening_) return on_done(work());
     auto result = std::make_shared<std::optional<Result<T>>>();
-    loop.run_blocking(
-        [result, work = std::move(work)] { *result = work(); },
-        guard([result, on_done = std::move(on_done),
-               lock = is_mutation ? directory_lock_ : nullptr] { on_done(std::move(**result)); }));
+    if (is_mutation) ++running_write_count_;
+    loop.run_blocking([result, work = std::move(work)] { *result = work(); },
+                      guard([this, is_mutation, result, on_done = std::move(on_done),
+                             lock = is_mutation ? directory_lock_ : nullptr] {
+                        if (is_mutation) record_write_completion();
+                        on_done(std::move(**result));
+                      }));
   }
   /// Writes to a segment. Runs `on_written` unless this or an earlier operation failed the journal.
   void write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written);
@@ -75,7 +81,14 @@ class Context {
   }
 
  private:
+  void record_write_completion() {
+    --running_write_count_;
+    stall_duration_ = {};
+  }
+
   std::shared_ptr<void> directory_lock_;
+  size_t running_write_count_ = 0;
+  Duration stall_duration_{};
   bool is_opening_ = true;
   bool is_maintenance_scheduled_ = false;
   bool has_failed_ = false;

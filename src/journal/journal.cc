@@ -74,6 +74,8 @@ class SegmentJournal final : public Journal, private JournalPort {
     return get_published(&PublishedState::failure);
   }
 
+  Status check_progress() const override { return get_published(&PublishedState::progress); }
+
  private:
   template <typename T>
   T get_published(T PublishedState::* field) const {
@@ -117,6 +119,7 @@ class SegmentJournal final : public Journal, private JournalPort {
   }
 
   void handle_tick() {
+    context_.detect_stall(kTickInterval);
     if (++tick_count_ % kTicksPerProbe == 0 || pool_.is_limited_by_file_system()) {
       pool_.request_probe();
     }

@@ -57,6 +57,10 @@ struct JournalOptions {
   /// A reader of a log gets at least this multiple of the log's append rate, even if that slows
   /// commits. At 1 or less it may never catch up. At most kMaxCatchUpRatio.
   double min_catch_up_ratio = 1.25;
+  /// The device is stalled while writes are in flight and none has completed for this long.
+  Duration stall_timeout = std::chrono::seconds(5);
+  /// Treats a stall as a failure of the device, which is final.
+  bool fails_on_stall = false;
 };
 
 struct JournalSpace {
@@ -110,10 +114,12 @@ class Journal {
   /// Deletes a log and its metadata, in order with its other mutations. Call it on the log's loop.
   virtual void remove_log(std::unique_ptr<LogStore> log) = 0;
 
-  /// These three are thread-safe, and get_space is cheap.
+  /// These four are thread-safe, and get_space is cheap.
   virtual JournalSpace get_space() const = 0;
   virtual JournalStatistics get_statistics() const = 0;
   virtual std::optional<Error> get_failure() const = 0;
+  /// Fails with kUnavailable while the device is stalled.
+  virtual Status check_progress() const = 0;
 };
 
 /// Recovers or creates the journal in options.directory, and locks it. Blocks. A damaged or missing

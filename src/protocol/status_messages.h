@@ -18,7 +18,7 @@ struct SlotStatus {
 enum class WitnessRole : uint8_t {
   kServing,  ///< Acknowledges the configuration's term.
   kSealed,   ///< Has promised a term that is not known to be active.
-  kStale,    ///< Is the configured witness, but has another incarnation or a failed device.
+  kStale,    ///< Is the configured witness, but has another incarnation or an unusable device.
   kRetired,  ///< Is not the configured witness, and only answers ReadLog.
 };
 
@@ -58,7 +58,7 @@ struct HostStatus {
   uint64_t usable_bytes = 0;
   uint64_t live_bytes = 0;
   uint64_t disk_bytes = 0;
-  /// Empty unless the host can accept no stream, because its devices failed.
+  /// Empty unless the host can accept no stream, because its devices failed or are stalled.
   std::string failure;
   std::vector<StreamStatus> streams;
   WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams)

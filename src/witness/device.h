@@ -18,6 +18,12 @@ struct Device {
     return {space.usable_bytes, space.live_bytes, retired_bytes, stream_count, host_stream_count};
   }
 
+  /// Fails if the device has failed or is stalled.
+  Status check_health() const {
+    if (const std::optional<Error> failure = journal->get_failure()) return make_error(*failure);
+    return journal->check_progress();
+  }
+
   std::unique_ptr<Journal> journal;
   std::atomic<uint64_t> retired_bytes = 0;
   std::atomic<size_t> stream_count = 0;

@@ -157,6 +157,9 @@ void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply) {
     return reply(make_error(ErrorCode::kWrongSystemId, "stream {} has system_id={}, not {}",
                             request.stream, configuration.system_id, request.system_id));
   }
+  if (const Status progress = device_.journal->check_progress(); !progress) {
+    return reply(make_error(progress.error()));
+  }
   last_use_time_ = shard_.loop.get_time();
   serve_read_log(
       std::move(request), [this]() -> const History& { return metadata_.configuration.history; },
@@ -234,6 +237,11 @@ std::optional<StreamStatus> Stream::get_status() const {
   if (role_ == WitnessRole::kStale) {
     const Status session = check_current_term(SessionKind::kReader);
     if (!session) status.unprotected_reason = device_failure_.value_or(session.error()).message;
+  } else if (const Status progress = device_.journal->check_progress();
+             !progress && role_ == WitnessRole::kServing) {
+    // Only the report changes, so the term continues if the device recovers before it is replaced.
+    status.role = WitnessRole::kStale;
+    status.unprotected_reason = progress.error().message;
   }
   return status;
 }

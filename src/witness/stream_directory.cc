@@ -154,13 +154,14 @@ const StreamDirectory::Location* StreamDirectory::find_location(const std::strin
 Result<const StreamDirectory::Location*> StreamDirectory::create_stream(const std::string& name) {
   std::optional<size_t> device_index;
   for (size_t index = 0; index < devices_.size(); ++index) {
-    if (!devices_[index].journal->get_failure() &&
+    if (devices_[index].check_health() &&
         (!device_index || device_stream_counts_[index] < device_stream_counts_[*device_index])) {
       device_index = index;
     }
   }
   if (!device_index) {
-    return make_error(ErrorCode::kIoError, "every device of witness {} has failed", options_.name);
+    return make_error(ErrorCode::kIoError, "every device of witness {} has failed or is stalled",
+                      options_.name);
   }
   Location location{.shard_index =
                         static_cast<size_t>(std::ranges::min_element(shard_stream_counts_) -
@@ -211,8 +212,8 @@ void StreamDirectory::collect_status(const std::string& stream,
         for (const Device& device : devices_) {
           const JournalSpace space = device.journal->get_space();
           host.disk_bytes += space.disk_bytes;
-          if (const std::optional<Error> failure = device.journal->get_failure()) {
-            host.failure = failure->message;
+          if (const Status health = device.check_health(); !health) {
+            host.failure = health.error().message;
             ++metrics.failed_device_count;
             continue;
           }

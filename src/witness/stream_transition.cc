@@ -111,6 +111,7 @@ void Stream::apply_record(std::shared_ptr<const StreamRecord> record) {
 
 Status Stream::accept_claim(const Configuration& base, Term term) {
   if (device_failure_) return make_error(*device_failure_);
+  RETURN_IF_ERROR(device_.journal->check_progress());
   RETURN_IF_ERROR(check_claim(metadata_, get_newest_configuration(), base, term));
   if (base.term == Term{} && term > metadata_.created_term) {
     metadata_.promised_term = metadata_.created_term = term;
