@@ -15,6 +15,8 @@ struct TlsOptions {
   /// Server: if false, a client may omit its certificate. One that it presents must be valid.
   bool require_client_certificate = true;
   Duration handshake_timeout = std::chrono::seconds(10);
+  /// AES-GCM is safe for 2^24.5 records per key (RFC 8446, 5.5), and OpenSSL updates no key itself.
+  uint64_t max_records_per_key = uint64_t{1} << 24;
 };
 
 /// Starts TLS 1.3 on `connection`, which belongs to `loop`, and takes over its handlers. Bytes

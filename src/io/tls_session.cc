@@ -20,7 +20,9 @@ bool set_expected_host(SSL* ssl, const std::string& host) {
 }  // namespace
 
 TlsSession::TlsSession(const TlsContext& context, const TlsOptions& options, Connection& transport)
-    : transport_(transport), ssl_(context.create_session()) {
+    : transport_(transport),
+      ssl_(context.create_session()),
+      max_records_per_key_(options.max_records_per_key) {
   // Never freed, because loop threads can outlive static destructors.
   static const BIO_METHOD* const kBioMethod = create_bio_method();
   BIO* bio = BIO_new(kBioMethod);
@@ -129,6 +131,10 @@ Status TlsSession::encrypt(ByteQueue& plaintext, size_t max_bytes) {
       break;
     }
     plaintext.remove_prefix(record_size);
+    if (++record_count_ >= max_records_per_key_ && SSL_is_init_finished(ssl_.get()) &&
+        SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+      record_count_ = 0;
+    }
     byte_count += record_size;
   }
   return error_ ? make_error(*error_) : Status();

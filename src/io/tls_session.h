@@ -40,6 +40,9 @@ class TlsSession {
 
   Connection& transport_;
   SslPointer ssl_;
+  const uint64_t max_records_per_key_;
+  /// Records that were sent under the current key.
+  uint64_t record_count_ = 0;
   ByteQueue ciphertext_;
   SlabAllocator input_slabs_;
   SlabAllocator output_slabs_;

@@ -4,6 +4,7 @@
 
 #include "io/connection_testing.h"
 #include "io/tls_context.h"
+#include "io/tls_session.h"
 
 namespace walwitness {
 namespace {
@@ -165,6 +166,37 @@ TEST_F(TlsTest, ReloadAffectsOnlyNewConnectionsAndKeepsCertificatesOnError) {
   EXPECT_EQ(client_.connection->get_peer_name(), "witness:server");
   ASSERT_TRUE(exchange_data(*client_context_));
   EXPECT_EQ(client_.connection->get_peer_name(), "witness:new");
+}
+
+TEST_F(TlsTest, UpdatesTheKeyAfterMaxRecordsPerKey) {
+  connect_plain();
+  TlsSession client(
+      *client_context_,
+      {.role = TlsOptions::Role::kClient, .server_host = "localhost", .max_records_per_key = 2},
+      *client_.connection);
+  TlsSession server(*server_context_, {}, *server_.connection);
+  client.set_loop(loop_.get());
+  server.set_loop(loop_.get());
+  std::string received;
+  const auto exchange_records = [&] {
+    client.add_ciphertext(Bytes(std::exchange(client_.received, {})));
+    server.add_ciphertext(Bytes(std::exchange(server_.received, {})));
+    get_value(client.decrypt());
+    received += get_value(server.decrypt()).view();
+    return server.is_established();
+  };
+  ASSERT_TRUE(run_until(*loop_, exchange_records));
+
+  std::vector<size_t> ciphertext_sizes;
+  for (const char* text : {"a", "b", "c", "d", "e"}) {
+    ByteQueue plaintext;
+    plaintext.append_copy(text);
+    get_value(client.encrypt(plaintext, kKiB));
+    ciphertext_sizes.push_back(client_.connection->get_queued_bytes());
+    ASSERT_TRUE(run_until(*loop_, [&] { return exchange_records() && received.ends_with(text); }));
+  }
+  // A record with one byte takes 23 bytes, and a KeyUpdate 27.
+  EXPECT_THAT(ciphertext_sizes, testing::ElementsAre(23, 23, 50, 23, 50));
 }
 
 }  // namespace
