@@ -15,6 +15,8 @@ tl::unexpected<Error> make_file_error(std::string_view operation, const std::str
   ErrorCode code = ErrorCode::kIoError;
   if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::kNoSpace;
   if (error_number == ENOENT) code = ErrorCode::kNotFound;
+  // A limit of the process says nothing about the device or the data.
+  if (error_number == EMFILE || error_number == ENFILE) code = ErrorCode::kUnavailable;
   return make_error(code, "cannot {} {}: {}", operation, path, describe_errno(error_number));
 }
 

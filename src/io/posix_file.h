@@ -10,7 +10,8 @@
 
 namespace walwitness {
 
-/// Returns the error for a failed `operation` on `path`, with the code that File documents.
+/// Returns the error for a failed `operation` on `path`, with the code that File documents, or
+/// kUnavailable if no descriptor is free.
 tl::unexpected<Error> make_file_error(std::string_view operation, const std::string& path,
                                       int error_number = errno);
 

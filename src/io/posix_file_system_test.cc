@@ -1,6 +1,7 @@
 #include "io/posix_file_system.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include "io/loop_testing.h"
 #include "io/posix_file.h"
@@ -39,6 +40,18 @@ TEST_F(PosixFileSystemTest, ReportsMissingPaths) {
                           get_error_code(file_system_.get_available_bytes(path))}) {
     EXPECT_EQ(code, ErrorCode::kNotFound);
   }
+}
+
+TEST_F(PosixFileSystemTest, DescriptorExhaustionIsNotAnIoError) {
+  rlimit original{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original), 0);
+  // The first call also lets UndefinedBehaviorSanitizer check the types, which needs a descriptor.
+  ASSERT_FALSE(file_system_.sync_directory(directory_.get_path("missing")));
+  const rlimit exhausted{0, original.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  const Status status = file_system_.sync_directory(directory_.get_path());
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &original), 0);
+  EXPECT_EQ(get_error_code(status), ErrorCode::kUnavailable);
 }
 
 TEST_F(PosixFileSystemTest, LockLastsUntilTheFileIsClosed) {

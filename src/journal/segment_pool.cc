@@ -137,6 +137,8 @@ void SegmentPool::finish_preparation(SegmentId segment_id, const Result<Prepared
     log_warning("journal {}: cannot prepare segment {}: {}", context_.options.directory, segment_id,
                 prepared.error());
     is_preparation_suspended_ = true;
+    // The next attempt makes the name and size durable again.
+    segment.written_bytes = 0;
   }
   if (segment.state == SegmentState::kAbsent) {
     context_.catalog.set_segment_state(segment_id, SegmentState::kFree);

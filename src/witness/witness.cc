@@ -113,7 +113,8 @@ Status LogHost::start(Callback<void> on_started) {
   if (!options_.runtime_directory.empty()) {
     RETURN_IF_ERROR(loop_.get_file_system().create_directories(options_.runtime_directory));
   }
-  server_ = std::make_unique<RpcServer>(loop_);
+  server_ = std::make_unique<RpcServer>(
+      loop_, std::min(options_.max_connection_count, RpcServer::kMaxConnectionCount));
   add_request_handlers();
   RETURN_IF_ERROR(server_->listen(options_.listen_address));
   address_ = server_->get_address();

@@ -2,7 +2,10 @@
 
 import contextlib
 import random
+import re
+import resource
 import socket
+import subprocess
 import tempfile
 
 import pytest
@@ -10,12 +13,13 @@ from lab import (
     EAST_NODE,
     HOME_NODE,
     LOG_HOST,
+    PROGRAM_DIRECTORY,
     STREAM,
     TIMEOUT_SECONDS,
     CommandError,
     run_program,
 )
-from native_protocol import encode_frame
+from native_protocol import GetHostStatus, encode_frame, send_request
 
 pytestmark = pytest.mark.xdist_group("bad_input")
 
@@ -168,3 +172,25 @@ def test_invalid_configuration_file(tmp_path, contents, message):
     path.write_bytes(contents)
     with pytest.raises(CommandError, match=message):
         run_witness(tmp_path / "data", "--listen=127.0.0.1:0", "--config", path)
+
+
+def test_connection_flood_with_few_descriptors_and_unread_log(tmp_path):
+    with contextlib.ExitStack() as resources:
+        runtime_directory = resources.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+        flags = ["--listen=127.0.0.1:0", "--capacity=16MiB", "--threads=1", "--name=flooded"]
+        flags += ["--data-directory", tmp_path, "--runtime-directory", runtime_directory]
+        witness = subprocess.Popen(
+            [PROGRAM_DIRECTORY / "walwitness", "serve", *flags],
+            stderr=subprocess.PIPE,
+            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)),
+        )
+        resources.enter_context(witness)
+        resources.callback(witness.kill)
+        matches = (re.search(rb"listening on \S+:(\d+)", line) for line in witness.stderr)
+        port = int(next(filter(None, matches))[1])
+        # Each refusal logs a line, and together they exceed the pipe's buffer.
+        for _ in range(1000):
+            assert b"magic" in exchange_bytes(port, NATIVE_INPUTS["http"][0])
+        connections = [resources.enter_context(connect_to_port(port)) for _ in range(200)]
+        assert b"the limit is 32 connections" in connections[0].recv(65536)
+        assert send_request(("127.0.0.1", port), GetHostStatus("")).name == "flooded"
