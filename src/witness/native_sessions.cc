@@ -107,7 +107,9 @@ Status NativeWriterSession::handle_frame(const Frame& frame) {
                       begin_lsn + frame.payload.size(), limit_lsn);
   }
   RETURN_IF_ERROR(writer_->advance_commit_lsn(append.commit_lsn));
-  RETURN_IF_ERROR(writer_->append(begin_lsn, frame.payload));
+  const size_t overhead_bytes =
+      frame.payload_offset == 0 ? sizeof(FrameHeader) + frame.body.size() : 0;
+  RETURN_IF_ERROR(writer_->append(begin_lsn, packer_.pack_payload(frame.payload, overhead_bytes)));
   // Fencing destroys the session, so the term is current for as long as frames arrive here.
   if (append.confirm_sequence > confirm_sequence_) {
     confirm_sequence_ = append.confirm_sequence;

@@ -5,6 +5,7 @@
 
 #include "protocol/channel.h"
 #include "witness/adapter.h"
+#include "witness/payload_packer.h"
 
 namespace walwitness {
 
@@ -65,6 +66,7 @@ class NativeWriterSession final : public NativeSession {
   Acknowledge make_acknowledge() const;
 
   std::unique_ptr<StreamWriter> writer_;
+  PayloadPacker packer_;
   Term term_;
   uint64_t confirm_sequence_ = 0;
   bool is_acknowledge_due_ = false;

@@ -1,3 +1,4 @@
+#include "witness/stream.h"
 #include "witness/witness_testing.h"
 
 namespace walwitness {
@@ -206,6 +207,21 @@ TEST_F(SessionTest, ReportsMetricsAndPrimarySilence) {
   world_.run_for(2s);
   EXPECT_FALSE(get_status(stream_, host_).is_primary_connected);
   EXPECT_GE(get_status(stream_, host_).primary_silence, 2s);
+}
+
+TEST_F(SessionTest, LimitsTheReadsThatClosedConnectionsLeaveBehind) {
+  const Lsn end_lsn = commit_records(stream_, *open_writer(stream_), 5000);
+  host_.machine.get_disk().options.latency = {2s, 2s};
+  const ReadLog request{"ledger", kSystemId, stream_.configuration.history, {}, end_lsn};
+  for (size_t read_count = 0; read_count < Stream::kMaxPendingReadCount;) {
+    RpcClient client(loop_, host_.options.listen_address);
+    for (int index = 0; index < 128; ++index, ++read_count)
+      client.call(request, 1h, [](const auto&) {});
+    world_.run_for(50ms);
+  }
+  EXPECT_EQ(get_error_code(call(host_, request)), ErrorCode::kUnavailable);
+  world_.run_for(10s);
+  EXPECT_TRUE(call(host_, request));
 }
 
 }  // namespace

@@ -160,10 +160,19 @@ void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply) {
   if (const Status progress = device_.journal->check_progress(); !progress) {
     return reply(make_error(progress.error()));
   }
+  if (pending_read_count_ >= kMaxPendingReadCount) {
+    return reply(make_error(ErrorCode::kUnavailable, "stream {}: the limit is {} concurrent reads",
+                            request.stream, kMaxPendingReadCount));
+  }
+  ++pending_read_count_;
   last_use_time_ = shard_.loop.get_time();
   serve_read_log(
       std::move(request), [this]() -> const History& { return metadata_.configuration.history; },
-      std::bind_front(&Stream::read_log, this), std::move(reply));
+      std::bind_front(&Stream::read_log, this),
+      [this, reply = std::move(reply)](Result<ReadLogResponse> response) {
+        --pending_read_count_;
+        reply(std::move(response));
+      });
 }
 
 void Stream::accept_session(DatabaseKind database, std::unique_ptr<IncomingSession> session) {

@@ -21,6 +21,9 @@ namespace walwitness {
 ///   3. Save the new configuration, whose history now describes every stored byte.
 class Stream final : public AdapterStream {
  public:
+  /// Bounds the memory of ReadLog requests, which continue after their connection has closed.
+  static constexpr size_t kMaxPendingReadCount = 512;
+
   /// `metadata` is recovered from `metadata_log`, or names a new stream. The shard must have an
   /// adapter for its database kind. The stream is inactive until `start`.
   Stream(ShardContext& shard, Device& device, StreamId stream_id,
@@ -113,6 +116,7 @@ class Stream final : public AdapterStream {
   std::shared_ptr<const StreamRecord> record_;
   TimePoint last_use_time_;
   uint64_t retired_bytes_ = 0;
+  size_t pending_read_count_ = 0;
   Lifetime lifetime_;
 };
 

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kRateInterval = std::chrono::seconds(1);
 /// Longer estimates would overflow Duration.
 constexpr double kMaxHeadroomSeconds = 1e9;
+/// The status of all streams must fit in one frame, whatever their nodes answer.
+constexpr size_t kMaxCauseBytes = kKiB;
 
 }  // namespace
 
@@ -62,7 +64,8 @@ std::string StreamService::describe_missing_protection() const {
   if (const auto gap = context_.log.find_gap({*best_lsn, context_.log.get_end_lsn()})) {
     const std::optional<Error>& error = backfill_.get_last_error();
     return fmt::format("the log in [{}, {}) is damaged or missing, and no replica has it{}",
-                       gap->begin_lsn, gap->end_lsn, error ? "; " + error->message : "");
+                       gap->begin_lsn, gap->end_lsn,
+                       error ? "; " + error->message.substr(0, kMaxCauseBytes) : "");
   }
   return context_.adapter.get_unprotected_reason();
 }
