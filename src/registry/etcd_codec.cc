@@ -1,16 +1,16 @@
 #include "registry/etcd_codec.h"
 
 #include <openssl/evp.h>
-#include <nlohmann/json.hpp>
 
 #include <charconv>
+
+#include "registry/json_parser.h"
 
 namespace walwitness::etcd {
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr int kMaxResponseDepth = 16;
 constexpr size_t kMaxQuotedBytes = 100;
 
 std::string encode_base64(std::string_view data) {
@@ -197,10 +197,7 @@ Request encode_permission_grant(const std::string& role, const Permission& permi
 
 Result<Response> decode_response(std::string_view body) {
   try {
-    const Json document = Json::parse(body, [](int depth, Json::parse_event_t, const Json&) {
-      if (depth > kMaxResponseDepth) throw std::invalid_argument("nesting is too deep");
-      return true;
-    });
+    const Json document = parse_json<Json>(body);
     if (document.contains("error")) return make_error(decode_error(document));
     return decode_fields(document.contains("result") ? document.at("result") : document);
   } catch (const std::exception&) {

@@ -1,19 +1,16 @@
 #include "registry/schema.h"
 
-#include <nlohmann/json.hpp>
-
 #include <array>
 
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/logging.h"
+#include "registry/json_parser.h"
 
 namespace walwitness {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-constexpr size_t kMaxRecordDepth = 16;
 
 constexpr auto get_enumerator_names(DatabaseKind) {
   return std::to_array<std::string_view>({"native", "postgres"});
@@ -103,13 +100,13 @@ std::string encode_record(const Record& record) {
 
 template <typename Record>
 Result<Record> decode_record(std::string_view value) {
+  if (std::is_same_v<Record, NodeRecord> && value.size() > kMaxNodeRecordBytes) {
+    return make_error(ErrorCode::kLimitExceeded, "node record has size={}; the limit is {} bytes",
+                      value.size(), kMaxNodeRecordBytes);
+  }
   Record record;
   try {
-    const Json json = Json::parse(value, [](int depth, Json::parse_event_t, const Json&) {
-      if (static_cast<size_t>(depth) > kMaxRecordDepth)
-        throw std::invalid_argument("nesting is too deep");
-      return true;
-    });
+    const Json json = parse_json<Json>(value);
     uint64_t version = 0;
     convert_from_json(json.at("version"), version);
     if (version != kRegistryVersion) {

@@ -56,6 +56,9 @@ struct StreamRecord {
 
 enum class NodeKind : uint8_t { kWitness, kDatabase };
 
+/// Every database node writes its own record, and every controller parses it.
+inline constexpr size_t kMaxNodeRecordBytes = 4 * kKiB;
+
 struct NodeRecord {
   std::string name;
   NodeKind kind = NodeKind::kWitness;

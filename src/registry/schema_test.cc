@@ -87,5 +87,13 @@ TEST(SchemaTest, RegistrationRetriesUntilTheRegistryIsAvailable) {
   EXPECT_TRUE(world.run_until([&] { return registration.is_registered(); }));
 }
 
+TEST(SchemaTest, RefusesOversizedNodeRecordBeforeParsingIt) {
+  std::string value = R"({"version":1,"unknown":[{})";
+  while (value.size() < kMiB) value += ",{}";
+  const Result<NodeRecord> record = decode_record<NodeRecord>(value + "]}");
+  ASSERT_FALSE(record);
+  EXPECT_EQ(record.error().code, ErrorCode::kLimitExceeded);
+}
+
 }  // namespace
 }  // namespace walwitness
