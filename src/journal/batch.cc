@@ -3,14 +3,11 @@
 #include <cstring>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/checksum.h"
 
 namespace walwitness::journal {
 namespace {
-
-uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
 
 void complete_mutation(SharedLog& log, const Mutation& mutation) {
   auto& staging = log.staging;

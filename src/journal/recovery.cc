@@ -21,7 +21,7 @@ class Recovery {
     RETURN_IF_ERROR(scan_active_segments(is_read_only));
     replay_batches();
     find_damaged_ranges();
-    judge_completeness();
+    evaluate_completeness();
     return std::move(result_);
   }
 
@@ -179,7 +179,7 @@ class Recovery {
     }
   }
 
-  void judge_completeness() {
+  void evaluate_completeness() {
     const JournalRecord& journal = catalog_.journal;
     const bool is_behind = watermark_ && watermark_->batch_sequence > journal.batch_sequence;
     const bool is_end_known = is_watermark_applicable() && !is_behind;

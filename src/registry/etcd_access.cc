@@ -84,13 +84,13 @@ void AccessControl::run_sequence(Sequence requests, Callback<void> on_done) {
 void AccessControl::run_sequences(std::vector<Sequence> sequences, Callback<void> on_done) {
   // etcd hashes passwords on its only apply thread, so a longer queue would delay lease renewals.
   constexpr size_t kMaxConcurrentCount = 16;
-  std::vector<Sequence> lanes(std::min(sequences.size(), kMaxConcurrentCount));
+  std::vector<Sequence> queues(std::min(sequences.size(), kMaxConcurrentCount));
   for (size_t index = 0; index < sequences.size(); ++index) {
-    std::ranges::move(sequences[index], std::back_inserter(lanes[index % lanes.size()]));
+    std::ranges::move(sequences[index], std::back_inserter(queues[index % queues.size()]));
   }
-  const auto progress = std::make_shared<std::pair<size_t, Status>>(lanes.size(), Status());
-  for (Sequence& lane : lanes) {
-    run_sequence(std::move(lane), [progress, on_done](const Status& status) {
+  const auto progress = std::make_shared<std::pair<size_t, Status>>(queues.size(), Status());
+  for (Sequence& queue : queues) {
+    run_sequence(std::move(queue), [progress, on_done](const Status& status) {
       auto& [running_count, first_status] = *progress;
       if (first_status) first_status = status;
       if (--running_count == 0) on_done(first_status);

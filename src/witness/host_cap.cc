@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
+
 namespace walwitness {
 namespace {
 
 constexpr uint64_t kMinCapBytes = kKiB;
-
-uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
 
 /// One sixteenth of a device is reserved for the guaranteed caps, and one for the credit windows.
 uint64_t get_shared_bytes(const DeviceUsage& device) {

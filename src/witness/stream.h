@@ -80,7 +80,7 @@ class Stream final : public AdapterStream {
   /// Forgets everything but the terms, for a deleted or recreated stream.
   void reset_stream(Configuration configuration);
   /// Completes once every promise and configuration accepted so far is durable and in effect.
-  void settle(Callback<void> on_done);
+  void wait_for_transition(Callback<void> on_done);
   void start_transition();
   void truncate_for_transition();
   void install_for_transition();

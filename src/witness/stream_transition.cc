@@ -21,7 +21,8 @@ void Stream::seal(Seal request, Callback<SealResponse> reply) {
   if (const Status status = accept_claim(request.base, request.term); !status) {
     return reply(make_error(status.error()));
   }
-  settle([this, request = std::move(request), reply = std::move(reply)](Status status) {
+  wait_for_transition([this, request = std::move(request),
+                       reply = std::move(reply)](Status status) {
     if (status)
       status = check_claim(metadata_, get_newest_configuration(), request.base, request.term);
     if (!status) return reply(make_error(status.error()));
@@ -43,12 +44,13 @@ void Stream::synchronize(Synchronize request, Callback<SynchronizeResponse> repl
     return reply(make_error(status.error()));
   }
   last_use_time_ = shard_.loop.get_time();
-  settle([this, request = std::move(request), reply = std::move(reply)](Status status) {
-    if (status)
-      status = check_claim(metadata_, get_newest_configuration(), request.base, request.term);
-    if (!status) return reply(make_error(status.error()));
-    start_synchronizer(request, reply);
-  });
+  wait_for_transition(
+      [this, request = std::move(request), reply = std::move(reply)](Status status) {
+        if (status)
+          status = check_claim(metadata_, get_newest_configuration(), request.base, request.term);
+        if (!status) return reply(make_error(status.error()));
+        start_synchronizer(request, reply);
+      });
 }
 
 void Stream::start_synchronizer(const Synchronize& request, Callback<SynchronizeResponse> reply) {
@@ -82,7 +84,7 @@ void Stream::apply_configuration(ApplyConfiguration request, Callback<EmptyRespo
   if (const Status status = announce_configuration(request.configuration); !status) {
     return reply(make_error(status.error()));
   }
-  settle([reply = std::move(reply)](const Status& status) {
+  wait_for_transition([reply = std::move(reply)](const Status& status) {
     if (!status) return reply(make_error(status.error()));
     reply(EmptyResponse{});
   });
@@ -97,7 +99,7 @@ void Stream::apply_record(std::shared_ptr<const StreamRecord> record) {
     log_info("stream {}: deleted with term={}", metadata_.configuration.stream, term);
     metadata_.promised_term = metadata_.deleted_term = term;
     reset_stream({.stream = metadata_.configuration.stream});
-    return settle([](const Status&) {});
+    return wait_for_transition([](const Status&) {});
   }
   const Configuration& active = record_->active;
   const bool is_involved =
@@ -106,7 +108,7 @@ void Stream::apply_record(std::shared_ptr<const StreamRecord> record) {
   if (const Status status = announce_configuration(active); !status) {
     return log_warning("ignoring the registry's configuration: {}", status.error());
   }
-  if (announced_) settle([](const Status&) {});
+  if (announced_) wait_for_transition([](const Status&) {});
 }
 
 Status Stream::accept_claim(const Configuration& base, Term term) {
@@ -153,7 +155,7 @@ void Stream::reset_stream(Configuration configuration) {
   update_role();
 }
 
-void Stream::settle(Callback<void> on_done) {
+void Stream::wait_for_transition(Callback<void> on_done) {
   next_waiters_.push_back(std::move(on_done));
   if (current_waiters_.empty()) start_transition();
 }

@@ -74,7 +74,6 @@ class alignas(64) StreamMeter {
 
   const Schedule& get_schedule() const { return schedule_; }
   uint64_t get_outstanding_count() const { return outstanding_count_; }
-  TimePoint get_last_commit_time() const { return last_commit_time_; }
   const CommitStatistics& get_statistics() const { return statistics_; }
   const Histogram& get_send_delays_ns() const { return send_delays_ns_; }
   Duration get_longest_gap() const { return longest_gap_; }
