@@ -1,0 +1,73 @@
+# Design review of the native system
+
+## Problem
+
+The simulator runs the protocol, but not the real loops, threads, TLS or the etcd client, and its
+peers follow the protocol. This review read that code and the limits around it, and asked of each
+part: can it lose a commit, stall or crash a log host, or let one stream harm another? It was done by
+a model that had written none of the code, and does not cover the PostgreSQL components. It read all
+of `src/{io,journal,protocol,replication,witness,client,registry,kv,program}`, most of
+`src/controller`, parts of `src/{base,cli}` and the history checker. The other tools were only
+searched for repeated and unused code.
+
+It found no way to lose an acknowledged commit or to read another stream. Every defect was a stall
+or an unbounded resource.
+
+## Defects and fixes
+
+| Defect | Fix | Test |
+|---|---|---|
+| A write that never completes stopped all streams of the device for good. The witness kept sending keepalives, so no controller acted | The journal reports a stall after 5 s. The host reports those streams as stale, and refuses claims and reads | `ReplacesWitnessWhoseDiskHangs`, `TermContinuesIfStalledDiskRecoversBeforeItsReplacement` |
+| The same on a primary's disk | The node stops after 30 s | `PromotesReplicaIfDiskOfPrimaryHangs` |
+| Loops wrote the log themselves, so a full pipe on standard error stopped them. Any client can cause log lines | Servers log through a bounded queue that drops and counts the oldest lines. A line has at most 8 KiB | `LoggingTest`, `test_connection_flood_with_few_descriptors_and_unread_log` |
+| `EMFILE` counted as an I/O error. It failed the journal while a segment was prepared, and marked intact log as damaged when an index was loaded | It is `kUnavailable`, which both paths retry. Request connections get at most a quarter of the descriptors | `DescriptorExhaustionIsNotAnIoError`, and the flood test |
+| One node record could stop every controller. With a callback, nlohmann's parser is quadratic in the objects of an array: 0.12 s for 32 KiB, 0.32 s for 64 KiB and 1.84 s for 128 KiB, and etcd accepts 1.5 MiB | A node record has at most 4 KiB | `RefusesOversizedNodeRecordBeforeParsingIt` |
+| Each connection could request 256 MiB of log before its send queue was checked, and closing it cancelled nothing | Unanswered reads count against the connection's 16 MiB. A database certificate has 16 connections, and a stream 512 reads | `ServerStopsReadingWhileLargeReadsAreUnanswered`, `LimitsTheConnectionsOfOneDatabaseCertificate`, `LimitsTheReadsThatClosedConnectionsLeaveBehind` |
+| The credit window counts payload, but a one-byte payload pins a receive buffer of up to 512 KiB | Payloads are copied while other bytes outweigh them | `PayloadPackerTest` |
+| A controller shares one connection per address. One unknown or oversized message closed it, and failed the reconfigurations of other streams | Such a message fails only its own call | `UnknownRequestFailsOnlyItsCall`, `OversizedRequestOrResponseFailsOnlyItsCall` |
+| A database node's error message, of up to 4 MiB, became part of its host's status. That status then exceeded a frame, and the whole host looked silent | A peer's message is cut to 4 KiB, and to 1 KiB in a status | `TruncatesErrorMessageOfPeer` |
+| TLS sessions never changed their key. RFC 8446 allows AES-GCM 2^24.5 records, under two hours at 60 MB/s | A key update after 2^24 records | `UpdatesTheKeyAfterMaxRecordsPerKey` |
+
+Options for the stalled device:
+
+| Option | Outcome |
+|---|---|
+| Fail the device, as after an I/O error | Final: without a spare host or a controller, a pause of 5 s would become an outage until a restart. Chosen only for database nodes, whose process is restarted |
+| Withhold keepalives | Controllers act on the host's report, which would still say `serving` |
+| Change only the report | Chosen. If the device recovers first, the term continues |
+
+The stall is measured in timer ticks, not elapsed time, so a paused process does not see one.
+
+## Data races
+
+`walwitness` and `walkv` were built with `-fsanitize=thread` and without jemalloc. They ran the TLS,
+rolling restart, planned change and monitoring tests (18), part of the retention and disk tests, and
+6 s of `walwitness-bench witness` on each I/O backend with three shards and two writes in flight.
+ThreadSanitizer reported nothing. That build preceded the fixes above, and CI does not repeat it.
+
+## Suspicions that were wrong
+
+- A database node can register itself as a log host, or with another node's address. But controllers
+  check the record's key, the name in each status and the role of the certificate.
+- Stream metadata cannot reach the `CHECK` on its size: the limits of its parts sum to less.
+- Short reads and writes, `EINTR`, and a cancelled or ended multishot poll are handled in both drivers.
+- A compacted, restored or silent etcd watch restarts from a listing.
+
+## Known and not fixed
+
+- Name resolution has four threads per loop, and abandoned lookups still run. A name server that does
+  not answer delays every new connection by name, and so a failover. Numeric addresses avoid that.
+- A host's status must fit in one frame of 4 MiB. Beyond that, polls fail with `limit_exceeded`.
+- A database node can fill etcd's quota by rewriting its own record. Commits continue, failover stops.
+- `EMFILE` still fails a journal in one rare step: evicting a segment for a larger manifest.
+- A failure to create a worker thread ends the process.
+- Each `Append` frame costs a queue entry until it is in a batch, so a window of one-byte frames
+  takes about 100 times its size while a device is stalled or full.
+- `walkv` buffers without a size limit the replies that wait behind an uncommitted write, for at most
+  `--commit-timeout`.
+
+## Structure
+
+A search for repeated runs of six lines found almost only declarations of similar shape. Two helpers
+existed twice and are now shared: saturating subtraction, and JSON parsing with a depth limit. No
+source file in scope exceeds 400 lines.
