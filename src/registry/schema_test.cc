@@ -51,10 +51,12 @@ TEST(SchemaTest, RejectsMalformedValues) {
   for (const std::string& value : std::vector<std::string>{
            "", "[]", "{}", R"({"version":true})", R"({"version":1.5})", R"({"version":1,"name":1})",
            R"({"version":1,"kind":"other"})", R"({"version":1,"max_stream_count":-1})",
-           R"({"version":1,"max_stream_count":1e30})", std::string(100'000, '[')}) {
+           R"({"version":1,"max_stream_count":1e30})", std::string(kMaxNodeRecordBytes, '[')}) {
     EXPECT_EQ(get_error_code(decode_record<NodeRecord>(value)), ErrorCode::kCorruption)
         << value.substr(0, 50);
   }
+  EXPECT_EQ(get_error_code(decode_record<StreamRecord>(std::string(100'000, '['))),
+            ErrorCode::kCorruption);
   for (const char* value : {R"({"version":2})", R"({"version":4294967297})"}) {
     EXPECT_EQ(get_error_code(decode_record<NodeRecord>(value)), ErrorCode::kUnsupportedVersion);
   }
