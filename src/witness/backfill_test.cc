@@ -65,6 +65,22 @@ TEST_F(BackfillTest, FallsBackToDatabaseNode) {
   expect_whole_log(stream_, *open_reader(stream_, "west"));
 }
 
+TEST_F(BackfillTest, WithholdsAcknowledgementsUntilTheLastReplicaIsCovered) {
+  stream_.start_lsn = stream_.get_end_lsn();
+  world_.get_fabric().partition(host_a_.machine, host_b_.machine);
+  move_stream(stream_, host_a_, host_b_);
+  get_value(begin_resync(stream_, host_b_, "east"));
+  const Lsn moved_lsn = stream_.get_end_lsn();
+  const auto writer = open_writer(stream_);
+  stream_.add_records(1000);
+  writer->send_log();
+  world_.run_for(1s);
+  EXPECT_EQ(get_west_state(host_b_), SlotState::kActive);
+  EXPECT_EQ(writer->progress.flush_lsn, moved_lsn);
+  world_.get_fabric().heal_all();
+  poll_until([&] { return writer->progress.flush_lsn == stream_.get_end_lsn(); });
+}
+
 TEST_F(BackfillTest, RetriesUnreachableSourceUntilTheTimeout) {
   stream_.start_lsn = stream_.get_end_lsn();
   world_.get_fabric().partition(host_a_.machine, host_b_.machine);

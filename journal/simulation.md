@@ -1,0 +1,44 @@
+# Simulation: what a million seeds found
+
+## Problem
+
+Real fault tests run a few hundred faults, one after another. The dangerous cases need several faults
+inside one reconfiguration. The simulator runs the production code with tiny segments and caps, at
+about 0.14 CPU seconds per seed; `docs/testing.md` describes it.
+
+## The first million
+
+Seeds 1 to 2,000 had passed, and we guessed that little was left. That was wrong. On d6aa7a8, 1,335 of
+the 925,000 seeds that finished failed:
+
+| Result | Seeds | Cause |
+|---|---|---|
+| `no_progress`, `no_failover` | 908 | The product bugs below, and overload by the simulated clients |
+| Crash | 311 | The simulator. In the seeds examined, its oracle did not expect a key to be written after its tombstone, which a repeated `stream create` does |
+| Hang | 81 | The simulator. In the seed examined, a command's messages triggered further commands, without bound |
+| `last_replica_broken` | 34 | The product |
+| `lost_commit` | 1 | The simulator rolled back the primary's and the witness's disks together, because it skipped a stream whose deletion was pending when it decided that the first damage was repaired |
+
+We read about 40 of the traces, so the causes are those of samples.
+
+### Product bugs
+
+All but the last have one root: a slot's state said that a replica could take over, while the log that
+it needed was not on the witness. The witness has no data pages, so that can make a stream
+unrecoverable after a single lost disk.
+
+| Schedule | Fix |
+|---|---|
+| An old primary returns with an empty disk and gets an active slot at LSN 0. With one replica, every new witness must start there, and none has the space | A node that no slot has pinned must be able to catch up, or it resyncs |
+| The only active slot is still being backfilled. Commits continue, and the primary, which is the backfill's source, is lost | Only a slot whose remaining log is stored permits acknowledgements, or lets another slot break |
+| No slot is active, so the new witness starts at the end of the log. Activation then acknowledges records that no witness ever held | It starts at `commit_lsn` at the latest |
+| A replica does not answer and no member knows its slot, so it is pinned at the end of the log, and the witness releases what it needs | It is pinned at the start of the sealed witness's log |
+| `replica remove` accepts a substitute that breaks milliseconds later | The substitute must be connected and within half the cap, as for the witness. A narrower race remains, because the check and the edit are on different nodes |
+| A new primary answers `Synchronize` and crashes before its "log is intact" mark is durable. If the witness is lost too, an empty stream needs `--allow-data-loss` | The mark is flushed before the answer |
+
+### Overload
+
+With a 1 KiB window and a slow disk, the simulated clients offered more than the stream could commit.
+The log advanced, but every write waited longer than the commit timeout, so no client saw a success.
+A fixed pause after a timeout was shorter than the backlog. The clients now double their pause until a
+write succeeds. `walkv` itself sheds no load, so real clients must back off too.
