@@ -92,7 +92,7 @@ class Rejoin {
   }
 
   Result<StreamRecord> read_membership() {
-    ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream(request_.stream));
+    ASSIGN_OR_RETURN(StreamRecord record, client_.read_stream(request_.stream));
     active_ = record.active;
     if (find_member(active_.replicas, request_.node)) return record;
     return make_error(ErrorCode::kInvalidArgument, "{} is {} of stream {}", request_.node,

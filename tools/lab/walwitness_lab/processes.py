@@ -114,7 +114,8 @@ def list_process_trees(lab: Lab, names: Iterable[str]) -> list[Process]:
 def spawn_process(lab: Lab, name: str, command: Command) -> int:
     """Starts `command` in its own session, with its output appended to the log of `name`."""
     with lab.get_log_path(name).open("ab") as log_file, defer_interrupts():
-        pid = subprocess.Popen(
+        # Dropping this object reaps a child that has already exited.
+        child = subprocess.Popen(
             command.arguments,
             env=get_base_environment() | command.environment,
             cwd=lab.directory,
@@ -124,7 +125,8 @@ def spawn_process(lab: Lab, name: str, command: Command) -> int:
             pass_fds=command.inherited_descriptors,
             start_new_session=True,
             **get_user_arguments(command.user),
-        ).pid
+        )
+        pid = child.pid
         process = identify_process(pid)
         assert process, f"pid={pid} is an unreaped child"
         write_atomically(lab.get_pid_path(name), f"{pid} {process.start_time} {process.boot_id}\n")
