@@ -254,9 +254,13 @@ void Attempt::activate_term() {
 
 void Attempt::start_copy(const Member& node, Synchronize request, Callback<Incarnation> on_done) {
   const bool is_witness = node.name == choice_.witness.name;
-  copies_.push_back(
-      std::make_unique<LogCopy>(context_, is_witness ? DatabaseKind::kNative : base_.database, node,
-                                std::move(request), on_progress_, std::move(on_done)));
+  const bool is_link_in_doubt = is_witness && request_.cause == Cause::kLinkFailed &&
+                                request_.may_promote && choice_.primary.name == base_.primary.name;
+  const Duration stall_timeout = is_link_in_doubt ? context_.options.link_copy_stall_timeout
+                                                  : context_.options.copy_stall_timeout;
+  copies_.push_back(std::make_unique<LogCopy>(
+      context_, is_witness ? DatabaseKind::kNative : base_.database, node, std::move(request),
+      stall_timeout, on_progress_, std::move(on_done)));
 }
 
 void Attempt::end_step(std::string_view name, TimePoint end_time) {

@@ -12,11 +12,12 @@ constexpr Duration kMinRequestInterval = std::chrono::milliseconds(10);
 }  // namespace
 
 LogCopy::LogCopy(const ControlContext& context, DatabaseKind kind, Member node, Synchronize request,
-                 ProgressHandler on_progress, Callback<Incarnation> on_done)
+                 Duration stall_timeout, ProgressHandler on_progress, Callback<Incarnation> on_done)
     : context_(context),
       kind_(kind),
       node_(std::move(node)),
       request_(std::move(request)),
+      stall_timeout_(stall_timeout),
       on_progress_(std::move(on_progress)),
       on_done_(std::move(on_done)),
       advance_time_(context.loop.get_time()),
@@ -44,7 +45,7 @@ void LogCopy::handle_response(const Result<SynchronizeResponse>& response) {
 
   const TimePoint now = context_.loop.get_time();
   if (std::exchange(flush_lsn_, response->flush_lsn) != response->flush_lsn) advance_time_ = now;
-  if (now - advance_time_ >= context_.options.copy_stall_timeout) {
+  if (now - advance_time_ >= stall_timeout_) {
     return finish(make_error(ErrorCode::kTimeout,
                              "{} made no progress for {}: flush_lsn={}, end_lsn={}", node_.name,
                              format_duration(now - advance_time_), flush_lsn_, request_.end_lsn));

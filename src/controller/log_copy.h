@@ -12,7 +12,7 @@ class LogCopy {
   /// `kind` is kNative for a witness. `on_done` receives the node's incarnation, and may destroy
   /// the copy.
   LogCopy(const ControlContext& context, DatabaseKind kind, Member node, Synchronize request,
-          ProgressHandler on_progress, Callback<Incarnation> on_done);
+          Duration stall_timeout, ProgressHandler on_progress, Callback<Incarnation> on_done);
 
  private:
   void send_request();
@@ -22,6 +22,7 @@ class LogCopy {
   DatabaseKind kind_;
   Member node_;
   Synchronize request_;
+  Duration stall_timeout_;
   ProgressHandler on_progress_;
   Callback<Incarnation> on_done_;
   Lsn flush_lsn_;

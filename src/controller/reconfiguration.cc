@@ -26,6 +26,7 @@ Reconfiguration::Reconfiguration(const ControlContext& context, ClusterState& cl
       on_done_(std::move(on_done)),
       stream_name_(stream.record.active.stream),
       start_time_(context.loop.get_time()) {
+  if (request_.cause == Cause::kLinkFailed) failed_host_ = stream.record.active.witness.name;
   start_attempt(std::move(stream), request_);
 }
 
@@ -95,7 +96,7 @@ void Reconfiguration::exclude_failed_node(const AttemptResult& attempt) {
       record.pending->primary != primary || record.pending->witness != attempt.failed_node) {
     return;
   }
-  // The primary alone has the end of the log. If two hosts cannot copy it, the primary is cut off.
+  // The primary alone has the end of the log. If two hosts cannot reach it, the primary is cut off.
   const std::string first_host = std::exchange(failed_host_, attempt.failed_node);
   if (first_host.empty()) return;
   readmit_node(first_host);
