@@ -74,3 +74,7 @@ limit the busiest stream of a skewed load. It was not tried.
 
 Three runs with a backlog of 40 GB were ended by the 215 s limit that we had set for a round, before
 they reported. So there are no figures for that size.
+
+One run with 10 GB, with the witness on tmpfs and other work on the machine, delivered every record.
+Its replica caught up at 298 MB/s after the load had ended, at which 40 GB takes 134 s (computed). A
+reader has one request of 256 KiB outstanding; whether that is the limit was not measured.
