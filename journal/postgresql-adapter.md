@@ -59,7 +59,7 @@ The module now exempts catalog queries of replication roles.
 
 ## Latency against pg_receivewal
 
-`tests/integration/compare_pg_receivewal.py`: PostgreSQL 15, primaries on tmpfs, 1,400-byte rows, no
+An earlier form of `tools/postgres_bench/compare.py`: PostgreSQL 15, primaries on tmpfs, 1,400-byte rows, no
 standbys, alternating runs of 1 to 2 s on a shared 32-vCPU machine.
 
 The gap to `pg_receivewal` followed
