@@ -72,7 +72,8 @@ void LogOracle::observe_activation(Stream& stream, const Configuration& configur
   }
   Node* primary = cluster_.find_node(configuration.primary.name);
   Node* witness = cluster_.find_node(configuration.witness.name);
-  state.terms[configuration.term] = {witness, state.claim_time, kMaxLsn, end_lsn};
+  state.terms[configuration.term] = {witness, state.claim_time, kMaxLsn, end_lsn,
+                                     configuration.witness.incarnation};
   state.commit_lsn = end_lsn;
   state.log.resize(end_lsn.value);
   state.is_byte_known.resize(end_lsn.value);
@@ -178,6 +179,20 @@ void LogOracle::observe_slots(Stream& stream, Term term, const std::vector<Slot>
       report_.add_violation("last_replica_broken", "the slot of {} was the last active one of {}",
                             slot.replica, stream.name);
     }
+  }
+}
+
+/// A witness with another incarnation may have forgotten a seal, so it must not serve.
+void LogOracle::observe_stream_status(const StreamStatus& status) {
+  for (const Stream* stream : cluster_.list_live_streams()) {
+    if (stream->name != status.stream || status.role != WitnessRole::kServing) continue;
+    const auto term = states_[stream].terms.find(status.term);
+    if (term == states_[stream].terms.end() || term->second.witness == nullptr ||
+        term->second.witness_incarnation == status.incarnation) {
+      continue;
+    }
+    report_.add_violation("stale_witness_serves", "term={} of {} is served by incarnation={}",
+                          status.term, status.stream, status.incarnation);
   }
 }
 

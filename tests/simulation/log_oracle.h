@@ -17,6 +17,7 @@ class LogOracle {
   void observe_commit(Stream& stream, Term term, Lsn commit_lsn);
   void observe_forwarding(Stream& stream, Lsn begin_lsn, std::string_view data);
   void observe_slots(Stream& stream, Term term, const std::vector<Slot>& slots);
+  void observe_stream_status(const StreamStatus& status);
   /// `node` is sending bytes to a Redis client.
   void observe_client_reply(Node& node);
 
@@ -33,6 +34,7 @@ class LogOracle {
     Lsn end_lsn = kMaxLsn;
     /// The witness's highest acknowledgement, or the term's start.
     Lsn acknowledged_lsn;
+    Incarnation witness_incarnation;
   };
 
   struct StreamState {

@@ -90,6 +90,10 @@ void WireMonitor::observe_response(Session& session, MessageType request_type, c
     oracle_.observe_acknowledgement(*session.stream, session.term,
                                     decode_body<OpenWriterResponse>(frame).progress.flush_lsn);
   }
+  if (frame.type == MessageType::kResponse && request_type == MessageType::kGetHostStatus) {
+    const auto host = decode_body<HostStatus>(frame);
+    for (const StreamStatus& status : host.streams) oracle_.observe_stream_status(status);
+  }
 }
 
 void WireMonitor::observe_notification(Session& session, const Frame& frame) {
