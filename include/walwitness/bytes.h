@@ -45,6 +45,9 @@ class Buffer {
 
   Buffer() = default;
   explicit Buffer(size_t size);
+  /// Returns a buffer in transparent huge pages, if the kernel provides them, so that a direct
+  /// transfer has few physical segments. It occupies a multiple of 2 MiB.
+  static Buffer allocate_huge_pages(size_t size);
 
   char* data() const { return data_.get(); }
   size_t size() const { return size_; }

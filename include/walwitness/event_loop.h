@@ -86,6 +86,9 @@ struct LoopOptions {
   IoBackend backend = IoBackend::kEpoll;
   /// How long the loop polls for further events before it sleeps.
   Duration poll_duration{};
+  /// After it found several sockets ready at once, the loop serves only tasks and timers for this
+  /// long, like interrupt coalescing. It then needs fewer wake-ups and system calls per message.
+  Duration receive_interval{};
   std::shared_ptr<TlsContext> tls;
 };
 

@@ -60,6 +60,16 @@ TEST(UnitsTest, ParsesUnitsAndRejectsOtherText) {
   }
 }
 
+TEST(BytesTest, HugePageBufferIsAlignedAndLivesAsLongAsItsSlices) {
+  constexpr size_t kHugePageBytes = size_t{2} << 20;
+  Buffer buffer = Buffer::allocate_huge_pages(kHugePageBytes + 1);
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(buffer.data()) % kHugePageBytes, 0);
+  std::fill_n(buffer.data(), buffer.size(), 'x');
+  const Bytes last_byte = buffer.share(kHugePageBytes, 1);
+  buffer = {};
+  EXPECT_EQ(last_byte.view(), "x");
+}
+
 TEST(BytesTest, ExtendsOnlyWithAdjacentRange) {
   const Bytes whole(std::string("abcdef"));
   Bytes prefix = whole.slice(0, 2);

@@ -1,5 +1,7 @@
 #include "walwitness/bytes.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <cstdlib>
 
@@ -30,6 +32,24 @@ Buffer::Buffer(size_t size) : size_(size) {
   const size_t alignment = size >= kAlignment ? kAlignment : alignof(std::max_align_t);
   CHECK(posix_memalign(&memory, alignment, size) == 0, "cannot allocate size={} bytes", size);
   data_.reset(static_cast<char*>(memory), std::free);
+}
+
+Buffer Buffer::allocate_huge_pages(size_t size) {
+  constexpr size_t kHugePageBytes = size_t{2} << 20;
+  // A new mapping, because malloc can return memory that already consists of small pages.
+  const size_t used_bytes = (size + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+  const size_t mapped_bytes = used_bytes + kHugePageBytes;
+  void* mapping =
+      mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  CHECK(mapping != MAP_FAILED, "cannot map size={} bytes", mapped_bytes);
+  void* memory = mapping;
+  size_t available_bytes = mapped_bytes;
+  std::align(kHugePageBytes, used_bytes, memory, available_bytes);
+  madvise(memory, used_bytes, MADV_HUGEPAGE);
+  Buffer buffer;
+  buffer.size_ = size;
+  buffer.data_.reset(static_cast<char*>(memory), [=](char*) { munmap(mapping, mapped_bytes); });
+  return buffer;
 }
 
 Bytes Buffer::share(size_t offset, size_t size) const {

@@ -99,6 +99,11 @@ void add_journal_options(CLI::App& command, JournalOptions& journal) {
       command, "--flush-mode", [&journal](FlushMode mode) { journal.flush_mode = mode; },
       {{"shared", FlushMode::kShared}, {"per-stream", FlushMode::kPerLog}},
       "One write for all streams (default), or one per stream for comparison");
+  journal.uses_huge_pages = journal.blocks_on_batch_write = true;
+  add_choice_option<bool>(
+      command, "--write-mode", [&journal](bool value) { journal.blocks_on_batch_write = value; },
+      {{"blocking", true}, {"asynchronous", false}},
+      "Write from the journal's thread (default with one write in flight), or by --io-backend");
   command
       .add_option("--writes-in-flight", journal.max_writes_in_flight,
                   "Concurrent writes per device")
@@ -138,6 +143,12 @@ void add_serve_command(CLI::App& program) {
                   "Log per stream that a primary may send ahead of the disk");
   add_size_option(command, "--window-budget", witness.stream.window_budget_bytes,
                   "Memory for the windows of all streams");
+  add_duration_option(command, "--forward-interval", witness.stream.forward_interval,
+                      "Longest time for which committed log is gathered for one send to a replica");
+  add_size_option(command, "--forward-size", witness.stream.forward_bytes,
+                  "Gathered log that is sent before --forward-interval ends");
+  add_duration_option(command, "--receive-interval", options->server.receive_interval,
+                      "Shortest time between two reads of a busy thread's sockets");
   add_duration_option(command, "--backfill-timeout", witness.stream.backfill_timeout,
                       "Time without backfill progress after which a slot breaks");
   add_duration_option(command, "--retired-grace-period", witness.stream.retired_grace_period,

@@ -76,6 +76,7 @@ class LinuxLoop final : public SystemLoop {
   LinuxLoop(std::unique_ptr<TaskInbox> inbox, std::unique_ptr<IoDriver> driver,
             const LoopOptions& options)
       : poll_duration_(options.poll_duration),
+        receive_interval_(options.receive_interval),
         inbox_(std::move(inbox)),
         driver_(std::move(driver)),
         sockets_(*driver_),
@@ -101,16 +102,16 @@ class LinuxLoop final : public SystemLoop {
     for (bool should_stop = false; !should_stop;) {
       wait_for_events();
       sockets_.dispatch_events(events_);
-      sockets_.run_scheduled_sockets(/*is_send=*/false);
       should_stop = inbox_->take_tasks(running_tasks_);
       has_had_activity_ = !events_.empty() || !running_tasks_.empty();
-      run_tasks();
-      timers_.run_expired_timers(get_time());
-      for (int depth = 0; depth < kMaxDeferralDepth && !deferred_tasks_.empty(); ++depth) {
-        running_tasks_.swap(deferred_tasks_);
+      if (!running_tasks_.empty()) {
+        // Posted tasks complete earlier requests, so their replies precede new input.
         run_tasks();
+        finish_output();
       }
-      sockets_.run_scheduled_sockets(/*is_send=*/true);
+      sockets_.run_scheduled_sockets(/*is_send=*/false);
+      timers_.run_expired_timers(get_time());
+      finish_output();
     }
     inbox_->clear_stop_request();
   }
@@ -180,11 +181,29 @@ class LinuxLoop final : public SystemLoop {
     const TimePoint now = get_time();
     if (has_had_activity_) poll_deadline_ = now + poll_duration_;
     const Duration timeout = std::min(timers_.get_wakeup_time() - now, kMaxSleepDuration);
-    const bool can_sleep = timeout > Duration::zero() && now >= poll_deadline_ &&
-                           deferred_tasks_.empty() && !sockets_.has_scheduled_sockets() &&
-                           inbox_->prepare_sleep();
+    const bool is_idle = timeout > Duration::zero() && now >= poll_deadline_ &&
+                         deferred_tasks_.empty() && !sockets_.has_scheduled_sockets();
+    const bool is_coalescing = is_idle && now < receive_time_;
+    if (is_coalescing) {
+      const TimePoint deadline = std::min(receive_time_, now + timeout);
+      inbox_->wait_for_tasks(deadline);
+      if (get_time() < deadline) return events_.clear();
+    }
+    const bool can_sleep = is_idle && !is_coalescing && inbox_->prepare_sleep();
     driver_->wait_for_events(can_sleep ? timeout : Duration::zero(), events_);
     if (can_sleep) inbox_->finish_sleep();
+    const auto is_socket = [](const auto& event) { return event.watch_id != kInboxWatchId; };
+    if (std::ranges::count_if(events_, is_socket) > 1) {
+      receive_time_ = get_time() + receive_interval_;
+    }
+  }
+
+  void finish_output() {
+    for (int depth = 0; depth < kMaxDeferralDepth && !deferred_tasks_.empty(); ++depth) {
+      running_tasks_.swap(deferred_tasks_);
+      run_tasks();
+    }
+    sockets_.run_scheduled_sockets(/*is_send=*/true);
   }
 
   void run_tasks() {
@@ -193,6 +212,7 @@ class LinuxLoop final : public SystemLoop {
   }
 
   const Duration poll_duration_;
+  const Duration receive_interval_;
   std::unique_ptr<TaskInbox> inbox_;
   std::unique_ptr<IoDriver> driver_;
   SocketScheduler sockets_;
@@ -206,6 +226,8 @@ class LinuxLoop final : public SystemLoop {
   std::vector<Task> deferred_tasks_;
   bool has_had_activity_ = false;
   TimePoint poll_deadline_;
+  /// Readiness is not polled before this time.
+  TimePoint receive_time_;
   /// 256 bytes, the limit of getentropy.
   std::array<uint64_t, 32> random_values_{};
   size_t random_count_ = 0;

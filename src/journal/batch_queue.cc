@@ -1,6 +1,7 @@
 #include "journal/batch_queue.h"
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 namespace walwitness::journal {
@@ -13,6 +14,19 @@ constexpr uint64_t kMinEarlyBytes = 8 * kKiB;
 constexpr Duration kActivityWindow = std::chrono::milliseconds(100);
 /// Smaller shares would consist mostly of entry overhead.
 constexpr uint64_t kMinGrantBytes = 2 * kKiB;
+
+/// These locks are held for less time than a sleeping thread needs to wake up.
+template <typename Mutex>
+std::unique_lock<Mutex> spin_and_lock(Mutex& mutex) {
+  constexpr int kMaxAttemptCount = 200;
+  std::unique_lock lock(mutex, std::defer_lock);
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    if (lock.try_lock()) return lock;
+    std::this_thread::yield();
+  }
+  lock.lock();
+  return lock;
+}
 
 /// Returns the queued bytes, or any value from `limit` if there are more.
 uint64_t count_queued_bytes(const SharedLog& log, uint64_t limit) {
@@ -28,7 +42,7 @@ uint64_t count_queued_bytes(const SharedLog& log, uint64_t limit) {
 
 BatchQueue::Wakeup BatchQueue::submit(const std::vector<SharedLogPointer>& logs) {
   std::vector<PayloadCopy> copies;
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = spin_and_lock(mutex_);
   bool is_urgent = admission_ != Admission::kAll;
   for (const SharedLogPointer& log : logs) {
     is_urgent |= take_outbox(*log);
@@ -65,17 +79,21 @@ bool BatchQueue::take_outbox(SharedLog& log) {
 }
 
 void BatchQueue::open_batch(Buffer buffer, uint64_t capacity_bytes, TimePoint now) {
-  std::vector<PayloadCopy> copies;
-  std::unique_lock lock(mutex_);
+  const std::unique_lock lock = spin_and_lock(mutex_);
   batch_ = std::make_unique<Batch>(++batch_count_, std::move(buffer), capacity_bytes);
   open_time_ = now;
+}
+
+void BatchQueue::stage_backlog() {
+  std::vector<PayloadCopy> copies;
+  std::unique_lock lock = spin_and_lock(mutex_);
   for (const SharedLogPointer& log : pending_logs_) stage_early(log, pending_logs_.size(), copies);
   copy_in_parallel(lock, copies);
 }
 
 std::unique_ptr<Batch> BatchQueue::seal_batch(TimePoint now) {
   std::vector<PayloadCopy> copies;
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = spin_and_lock(mutex_);
   if (is_write_requested_) {
     flush_mode_ == FlushMode::kShared ? stage_fair_shares(now, copies) : stage_one_log(copies);
   }
@@ -95,7 +113,7 @@ std::unique_ptr<Batch> BatchQueue::seal_batch(TimePoint now) {
   lock.unlock();
 
   copy_payloads(copies);
-  const std::lock_guard wait_for_copies(batch->copy_mutex);
+  const std::unique_lock wait_for_copies = spin_and_lock(batch->copy_mutex);
   return batch;
 }
 

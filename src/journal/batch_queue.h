@@ -29,8 +29,9 @@ class BatchQueue {
 
   // The remaining methods are for the batch writer.
 
-  /// Starts the next batch, and copies backlog into it.
   void open_batch(Buffer buffer, uint64_t capacity_bytes, TimePoint now);
+  /// Copies queued bytes into the open batch. Optional: submit and seal_batch do so too.
+  void stage_backlog();
   /// Returns the open batch with all payloads copied, or nullptr if there is nothing to write. In
   /// that case the next submit wakes the writer.
   std::unique_ptr<Batch> seal_batch(TimePoint now);

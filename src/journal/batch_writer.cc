@@ -43,6 +43,10 @@ bool BatchWriter::write_open_batch() {
   return true;
 }
 
+bool BatchWriter::is_blocking() const {
+  return context_.options.blocks_on_batch_write && context_.options.max_writes_in_flight == 1;
+}
+
 uint64_t BatchWriter::get_head_room() const {
   return compute_batch_room(context_.limits.segment_bytes, head_.offset, head_.index_entry_count);
 }
@@ -56,6 +60,8 @@ bool BatchWriter::open_batch() {
   }
   queue_.open_batch(take_buffer(), std::min(get_head_room(), context_.limits.max_batch_bytes),
                     context_.loop.get_time());
+  // The copy overlaps an asynchronous write, but would delay a blocking one.
+  if (!is_blocking()) queue_.stage_backlog();
   is_batch_open_ = true;
   return true;
 }
@@ -66,7 +72,8 @@ Buffer BatchWriter::take_buffer() {
     spare_buffers_.pop_back();
     if (buffer.is_unique()) return buffer;
   }
-  return Buffer(context_.limits.max_batch_bytes);
+  const uint64_t size = context_.limits.max_batch_bytes;
+  return context_.options.uses_huge_pages ? Buffer::allocate_huge_pages(size) : Buffer(size);
 }
 
 void BatchWriter::submit_write(std::unique_ptr<Batch> batch) {
@@ -88,8 +95,9 @@ void BatchWriter::submit_write(std::unique_ptr<Batch> batch) {
     write.is_last_of_segment = true;
     head_ = {};
   }
-  context_.write_segment(write.segment_id, write.offset, std::move(blocks),
-                         [this, sequence = header.sequence] { handle_completion(sequence); });
+  context_.write_segment(
+      write.segment_id, write.offset, std::move(blocks),
+      [this, sequence = header.sequence] { handle_completion(sequence); }, is_blocking());
 }
 
 void BatchWriter::handle_completion(uint64_t sequence) {
@@ -103,8 +111,8 @@ void BatchWriter::handle_completion(uint64_t sequence) {
   if (durable_writes.empty()) return;
   watermark_file_.advance(durable_sequence_);
 
-  // The device gets the next batch first. Filling the one after that can wait for the rest.
-  write_open_batch();
+  // The device gets the next batch first, unless the write starts only after this task.
+  if (!is_blocking()) write_open_batch();
   const size_t dead_count = context_.catalog.get_dead_segment_ids().size();
   for (const Write& write : durable_writes) acknowledge(write);
   if (context_.catalog.get_dead_segment_ids().size() != dead_count ||

@@ -45,6 +45,7 @@ class BatchWriter {
   bool open_batch();
   /// Returns false if no slot is free or there is nothing to write.
   bool write_open_batch();
+  bool is_blocking() const;
   uint64_t get_head_room() const;
   Buffer take_buffer();
   void submit_write(std::unique_ptr<Batch> batch);

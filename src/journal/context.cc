@@ -50,7 +50,8 @@ void Context::detect_stall(Duration interval) {
   if (!previous && progress) log_info("journal {}: writes complete again", options.directory);
 }
 
-void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written) {
+void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written,
+                            bool is_blocking) {
   if (has_failed_) return;
   Segment& segment = catalog.get_segment(segment_id);
   segment.written_bytes = std::max<uint32_t>(segment.written_bytes, offset + blocks.size());
@@ -67,7 +68,13 @@ void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks,
   };
   ++running_write_count_;
   if (is_opening_) return on_done(segment.file->write(offset, blocks.view()));
-  loop.write_file(segment.file, offset, {std::move(blocks)}, guard(std::move(on_done)));
+  if (!is_blocking) {
+    return loop.write_file(segment.file, offset, {std::move(blocks)}, guard(std::move(on_done)));
+  }
+  loop.defer(guard([this, file = segment.file, offset, blocks = std::move(blocks), on_done] {
+    // Posted, so that the loop serves its other events between two writes.
+    loop.post(guard([on_done, status = file->write(offset, blocks.view())] { on_done(status); }));
+  }));
 }
 
 void pin_segment(Context& context, SegmentId segment_id) {

@@ -63,7 +63,9 @@ class Context {
                       }));
   }
   /// Writes to a segment. Runs `on_written` unless this or an earlier operation failed the journal.
-  void write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written);
+  /// With `is_blocking`, the loop's own thread writes, at the end of the current iteration.
+  void write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written,
+                     bool is_blocking = false);
 
   /// Thread-safe.
   template <typename Function>

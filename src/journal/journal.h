@@ -42,6 +42,12 @@ struct JournalOptions {
   uint64_t max_batch_bytes = 2 * kMiB;
   size_t max_writes_in_flight = 1;
   FlushMode flush_mode = FlushMode::kShared;
+  /// Makes large batches faster, for about 6 MiB of resident memory. Off for a database node, whose
+  /// batches are small; see journal/batch-write-path.md.
+  bool uses_huge_pages = false;
+  /// With one write in flight, writes each batch from the journal's loop, which saves two thread
+  /// wake-ups per batch. Requires a loop that serves nothing else; see journal/batch-write-path.md.
+  bool blocks_on_batch_write = false;
   /// File on tmpfs that holds the watermark. If it is empty and trusted_watermark is unset, every
   /// open starts a new incarnation.
   std::string watermark_path;

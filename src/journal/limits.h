@@ -18,6 +18,8 @@ struct Limits {
   uint64_t max_batch_bytes = 0;
   /// Bytes that any log may put in a batch, however many other logs are active.
   uint64_t min_share_bytes = 0;
+  /// Size of the writes of a segment's index, which bounds how long one of them delays a batch.
+  uint64_t index_part_bytes = 0;
   /// The pool grows while fewer segments are available.
   uint64_t spare_segment_count = 0;
   /// Segments that the manifest names in advance, so that rotation does not wait for it.

@@ -291,7 +291,18 @@ void SegmentPool::close_segment(SegmentId segment_id) {
   ++closing_count_;
   pin_segment(context_, segment_id);
   if (!has_index) return finish();
-  context_.write_segment(segment_id, segment.data_bytes, copy_to_blocks(encoded), finish);
+  write_index(segment_id, segment.index, 0, finish);
+}
+
+void SegmentPool::write_index(SegmentId segment_id, std::shared_ptr<const SegmentIndex> index,
+                              uint64_t offset, Task on_written) {
+  const std::string_view encoded = view_array_as_bytes(index->get_entries());
+  if (offset >= encoded.size()) return on_written();
+  const std::string_view part = encoded.substr(offset, context_.limits.index_part_bytes);
+  context_.write_segment(segment_id, context_.catalog.get_segment(segment_id).data_bytes + offset,
+                         copy_to_blocks(part), [=, this] {
+                           write_index(segment_id, index, offset + part.size(), on_written);
+                         });
 }
 
 std::vector<SegmentId> SegmentPool::list_spare_segments() const {

@@ -83,6 +83,9 @@ class SegmentPool {
   void prepare_segment(SegmentId segment_id);
   void finish_preparation(SegmentId segment_id, const Result<PreparedFile>& prepared);
   void probe_file_system();
+  /// Writes `index` from its byte `offset`, one part at a time.
+  void write_index(SegmentId segment_id, std::shared_ptr<const SegmentIndex> index, uint64_t offset,
+                   Task on_written);
   std::string evict_segment(SegmentId segment_id);
   SegmentId find_idle_free_segment() const;
   void remove_surplus_segment();

@@ -54,8 +54,10 @@ class LogDriver {
   Lsn read_lsn_;
 };
 
-class ThreadingTest : public testing::TestWithParam<size_t> {};
-INSTANTIATE_TEST_SUITE_P(WritesInFlight, ThreadingTest, testing::Values(1, 3));
+/// Parameters: max_writes_in_flight and blocks_on_batch_write.
+class ThreadingTest : public testing::TestWithParam<std::tuple<size_t, bool>> {};
+INSTANTIATE_TEST_SUITE_P(WriteModes, ThreadingTest,
+                         testing::Combine(testing::Values(1, 3), testing::Bool()));
 
 TEST_P(ThreadingTest, ServesLogsOnSeveralThreadsAndRecoversThem) {
   constexpr int kShardCount = 3;
@@ -64,7 +66,9 @@ TEST_P(ThreadingTest, ServesLogsOnSeveralThreadsAndRecoversThem) {
   const JournalOptions options{.directory = directory.get_path("journal"),
                                .capacity_bytes = 64 * kMiB,
                                .spare_bytes = 4 * kMiB,
-                               .max_writes_in_flight = GetParam(),
+                               .max_writes_in_flight = std::get<size_t>(GetParam()),
+                               .uses_huge_pages = true,
+                               .blocks_on_batch_write = std::get<bool>(GetParam()),
                                .compaction_delay = {}};
   std::unique_ptr<SystemLoop> loop = get_value(create_system_loop());
   std::unique_ptr<Journal> journal = get_value(open_journal(*loop, options));

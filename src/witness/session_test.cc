@@ -39,6 +39,24 @@ TEST_F(SessionTest, ForwardsOnlyCommittedLog) {
   EXPECT_EQ(reader->get_end_lsn(), commit_lsn);
 }
 
+TEST_F(SessionTest, DelaysForwardingOnlyUntilIntervalOrSizeIsReached) {
+  host_.options.stream.forward_interval = 20s;
+  restart_host(host_);
+  const auto writer = open_writer(stream_);
+  const auto reader = open_reader(stream_, "east");
+  const auto commit_and_get_forwarded_lsn = [&](size_t byte_count) {
+    commit_records(stream_, *writer, byte_count);
+    world_.run_for(20ms);
+    return reader->get_end_lsn();
+  };
+  EXPECT_EQ(commit_and_get_forwarded_lsn(1000), Lsn{1000});
+  EXPECT_EQ(commit_and_get_forwarded_lsn(1000), Lsn{1000});
+  EXPECT_GE(commit_and_get_forwarded_lsn(200'000), Lsn{host_.options.stream.forward_bytes});
+  commit_records(stream_, *writer, 1000);
+  world_.run_for(21s);
+  EXPECT_EQ(reader->get_end_lsn(), stream_.get_end_lsn());
+}
+
 TEST_F(SessionTest, RefusesEachInvalidWriterWithItsOwnError) {
   move_stream(stream_, host_, host_);
   const auto open_with = [&](const std::function<void(OpenWriter&)>& change) {

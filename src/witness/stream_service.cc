@@ -21,7 +21,8 @@ StreamService::StreamService(StreamContext context)
       primary_message_time_(context.shard.loop.get_time()),
       save_time_(primary_message_time_),
       tick_time_(primary_message_time_),
-      rates_{.time = primary_message_time_, .commit_lsn = get_commit_lsn()} {
+      rates_{.time = primary_message_time_, .commit_lsn = get_commit_lsn()},
+      forward_timer_(context.shard.loop.create_timer([this] { update(); })) {
   ++context_.device.stream_count;
   ++context_.device.host_stream_count;
   update();
@@ -85,7 +86,7 @@ void StreamService::update() {
         std::max(context_.metadata.commit_lsn, context_.log.get_end_lsn());
   }
   update_writer();
-  for (auto reader = readers_.begin(); reader != readers_.end();) (*reader++)->notify_if_readable();
+  notify_readers();
   trim_tail();
   if (!context_.store.is_saving() && has_slot_advanced(limits_.save_bytes)) context_.store.save();
 }
@@ -151,6 +152,19 @@ void StreamService::update_writer() {
                      context_.get_name(), partial_bytes, writer_->get_record_end_lsn())});
   }
   if (writer_->raise_progress(progress)) writer_->notify_progress();
+}
+
+void StreamService::notify_readers() {
+  const StreamOptions& options = context_.shard.options;
+  const Lsn commit_lsn = get_commit_lsn();
+  // The tail must still hold the delayed bytes.
+  const uint64_t max_delayed_bytes = std::min(options.forward_bytes, limits_.window_bytes / 2);
+  if (forward_timer_->is_started() && commit_lsn < forwarded_lsn_ + max_delayed_bytes) return;
+  if (std::exchange(forwarded_lsn_, commit_lsn) != commit_lsn && !readers_.empty() &&
+      options.forward_interval > Duration::zero()) {
+    forward_timer_->start(options.forward_interval);
+  }
+  for (auto reader = readers_.begin(); reader != readers_.end();) (*reader++)->notify_if_readable();
 }
 
 void StreamService::trim_tail() {

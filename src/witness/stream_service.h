@@ -79,6 +79,7 @@ class StreamService {
   /// Applies the retention policy, and returns what the writer may be told.
   WriterProgress apply_retention();
   void update_writer();
+  void notify_readers();
   void trim_tail();
   bool has_slot_advanced(uint64_t min_bytes) const;
   void release_log();
@@ -104,6 +105,10 @@ class StreamService {
   std::optional<TimePoint> throttle_time_;
   std::string throttling_replica_;
   RateSample rates_;
+  /// commit_lsn when the readers were last notified.
+  Lsn forwarded_lsn_;
+  /// Runs for forward_interval after that.
+  std::unique_ptr<Timer> forward_timer_;
   Lifetime lifetime_;
 };
 

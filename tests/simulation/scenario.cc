@@ -28,6 +28,8 @@ WitnessOptions draw_witness_options(Random& random) {
   stream.slot_save_interval = random.draw_element({100ms, 500ms});
   stream.throttle_horizon = random.draw_element({200ms, 2000ms});
   stream.retired_grace_period = random.draw_element({2s, 30s});
+  stream.forward_interval = random.draw_element({0ms, 5ms, 50ms});
+  journal.blocks_on_batch_write = random.draw_bool(0.3);
   return options;
 }
 

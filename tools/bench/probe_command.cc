@@ -18,6 +18,7 @@ struct ProbeOptions : LoadOptions {
   std::string directory;
   uint64_t file_bytes = kGiB;
   size_t receiver_count = 4;
+  bool is_copying = false;
 };
 
 /// Sends bare payloads to a ProbeServer.
@@ -116,7 +117,7 @@ Status run_probe(ProbeOptions& options) {
     ASSIGN_OR_RETURN(const auto directory, TemporaryDirectory::create(options.directory));
     ASSIGN_OR_RETURN(const auto server,
                      start_probe_server(directory->get_path() + "/probe", options.file_bytes,
-                                        options.receiver_count));
+                                        options.receiver_count, options.is_copying));
     ASSIGN_OR_RETURN(const Json report,
                      search_rate(options.search, options.group.rate, [&](double rate) {
                        options.workload.groups.front().rate = rate;
@@ -138,6 +139,8 @@ void add_probe_command(CLI::App& program) {
   add_size_option(command, "--file-size", options->file_bytes, "Size of the overwritten file");
   command.add_option("--receivers", options->receiver_count, "Network threads of the server")
       ->check(CLI::Range(1, 64));
+  command.add_flag("--copy", options->is_copying,
+                   "Receive into a separate buffer and copy to the batch, as the witness does");
   set_action(command, [options] { return run_probe(*options); });
 }
 

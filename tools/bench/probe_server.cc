@@ -51,7 +51,8 @@ struct BatchPart {
 /// A thread that reads and acknowledges some of the connections.
 class Receiver {
  public:
-  explicit Receiver(std::atomic<uint32_t>& arrival_count) : arrival_count_(arrival_count) {
+  Receiver(std::atomic<uint32_t>& arrival_count, bool is_copying)
+      : arrival_count_(arrival_count), copy_buffer_(is_copying ? kBufferBytes : 0) {
     watch_descriptor(wakeup_.value);
     thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
   }
@@ -102,11 +103,14 @@ class Receiver {
     std::unique_lock lock(mutex_);
     BatchPart& part = open_part_;
     if (!space_available_.wait(lock, stop_token, [&] { return part.size < kBufferBytes; })) return;
-    const ssize_t size = recv(socket, part.data.get() + part.size, kBufferBytes - part.size, 0);
+    char* target = part.data.get() + part.size;
+    const ssize_t size = recv(socket, copy_buffer_.empty() ? target : copy_buffer_.data(),
+                              kBufferBytes - part.size, 0);
     if (size <= 0) {
       epoll_ctl(epoll_.value, EPOLL_CTL_DEL, socket, nullptr);
       return;
     }
+    if (!copy_buffer_.empty()) std::memcpy(target, copy_buffer_.data(), size);
     part.size += size;
     part.receipts.emplace_back(socket, received_totals_[socket] += size);
     lock.unlock();
@@ -124,6 +128,8 @@ class Receiver {
   }
 
   std::atomic<uint32_t>& arrival_count_;
+  /// Empty if bytes are received straight into the batch.
+  std::vector<char> copy_buffer_;
   Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   Descriptor wakeup_{eventfd(0, EFD_CLOEXEC)};
   std::deque<Descriptor> sockets_;
@@ -144,7 +150,7 @@ class ThreadedProbeServer final : public ProbeServer {
       : file_(open(file_path.c_str(), O_WRONLY | O_CREAT | O_DIRECT | O_DSYNC | O_CLOEXEC, 0600)),
         file_bytes_(file_bytes) {}
 
-  Status start(size_t receiver_count) {
+  Status start(size_t receiver_count, bool is_copying) {
     if (file_.value < 0) return make_system_error("create the probe's file with O_DIRECT");
     // Overwriting written blocks is faster than filling allocated ones.
     const BatchPart filler;
@@ -164,7 +170,7 @@ class ThreadedProbeServer final : public ProbeServer {
       return make_system_error("listen on 127.0.0.1");
     }
     port_ = ntohs(address.sin_port);
-    while (receivers_.size() < receiver_count) receivers_.emplace_back(arrival_count_);
+    while (receivers_.size() < receiver_count) receivers_.emplace_back(arrival_count_, is_copying);
     acceptor_ = std::jthread([this](const std::stop_token& token) { accept_connections(token); });
     writer_ = std::jthread([this](const std::stop_token& token) { write_batches(token); });
     return {};
@@ -230,10 +236,10 @@ class ThreadedProbeServer final : public ProbeServer {
 }  // namespace
 
 Result<std::unique_ptr<ProbeServer>> start_probe_server(const std::string& file_path,
-                                                        uint64_t file_bytes,
-                                                        size_t receiver_count) {
+                                                        uint64_t file_bytes, size_t receiver_count,
+                                                        bool is_copying) {
   auto server = std::make_unique<ThreadedProbeServer>(file_path, file_bytes);
-  RETURN_IF_ERROR(server->start(receiver_count));
+  RETURN_IF_ERROR(server->start(receiver_count, is_copying));
   return server;
 }
 

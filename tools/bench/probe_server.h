@@ -22,6 +22,7 @@ class ProbeServer {
 
 /// Creates and fills the file, then serves on threads of its own until it is destroyed.
 Result<std::unique_ptr<ProbeServer>> start_probe_server(const std::string& file_path,
-                                                        uint64_t file_bytes, size_t receiver_count);
+                                                        uint64_t file_bytes, size_t receiver_count,
+                                                        bool is_copying);
 
 }  // namespace walwitness::bench
