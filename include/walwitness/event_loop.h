@@ -84,11 +84,9 @@ enum class IoBackend : uint8_t { kEpoll, kIoUring };
 
 struct LoopOptions {
   IoBackend backend = IoBackend::kEpoll;
-  /// How long the loop polls for further events before it sleeps.
+  /// How long a busy loop polls for further events before it sleeps. It lowers the latency and
+  /// takes a whole core, so only a witness with spare cores sets it; see journal/thread-layout.md.
   Duration poll_duration{};
-  /// After it found several sockets ready at once, the loop serves only tasks and timers for this
-  /// long, like interrupt coalescing. It then needs fewer wake-ups and system calls per message.
-  Duration receive_interval{};
   std::shared_ptr<TlsContext> tls;
 };
 

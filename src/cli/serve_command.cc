@@ -14,6 +14,10 @@
 namespace walwitness {
 namespace {
 
+/// With fewer cores, polling would take them from other threads. See journal/thread-layout.md.
+constexpr unsigned kMinPollingCoreCount = 16;
+constexpr Duration kDefaultPollDuration = std::chrono::microseconds(200);
+
 struct ServeOptions {
   ServerOptions server;
   WitnessOptions witness{.runtime_directory = fmt::format("/dev/shm/walwitness-{}", getuid())};
@@ -117,6 +121,9 @@ void add_serve_command(CLI::App& program) {
   const auto options = std::make_shared<ServeOptions>();
   WitnessOptions& witness = options->witness;
   CLI::App& command = *program.add_subcommand("serve", "Run a log host");
+  if (std::thread::hardware_concurrency() >= kMinPollingCoreCount) {
+    options->server.poll_duration = kDefaultPollDuration;
+  }
   add_server_options(command, options->server);
   command.add_option("--listen", witness.listen_address, "HOST:PORT to listen on")->required();
   command.add_option("--advertise", witness.advertise_address,
@@ -147,8 +154,6 @@ void add_serve_command(CLI::App& program) {
                       "Longest time for which committed log is gathered for one send to a replica");
   add_size_option(command, "--forward-size", witness.stream.forward_bytes,
                   "Gathered log that is sent before --forward-interval ends");
-  add_duration_option(command, "--receive-interval", options->server.receive_interval,
-                      "Shortest time between two reads of a busy thread's sockets");
   add_duration_option(command, "--backfill-timeout", witness.stream.backfill_timeout,
                       "Time without backfill progress after which a slot breaks");
   add_duration_option(command, "--retired-grace-period", witness.stream.retired_grace_period,

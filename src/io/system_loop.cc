@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 #include "base/check.h"
 #include "io/posix_file_system.h"
@@ -23,6 +24,10 @@ constexpr int kMaxDeferralDepth = 16;
 constexpr Duration kMaxSleepDuration = std::chrono::hours(1);
 /// The default of 50 us would be a visible part of a commit's latency.
 constexpr unsigned long kTimerSlackNanoseconds = 1000;
+/// A loop polls after this many iterations with events, each within kBusyFactor poll durations of
+/// the previous one. Keepalives alone do not reach that.
+constexpr uint64_t kMinBusyIterationCount = 16;
+constexpr int kBusyFactor = 8;
 /// No socket has this WatchId.
 constexpr WatchId kInboxWatchId = 0;
 
@@ -76,7 +81,6 @@ class LinuxLoop final : public SystemLoop {
   LinuxLoop(std::unique_ptr<TaskInbox> inbox, std::unique_ptr<IoDriver> driver,
             const LoopOptions& options)
       : poll_duration_(options.poll_duration),
-        receive_interval_(options.receive_interval),
         inbox_(std::move(inbox)),
         driver_(std::move(driver)),
         sockets_(*driver_),
@@ -179,23 +183,19 @@ class LinuxLoop final : public SystemLoop {
  private:
   void wait_for_events() {
     const TimePoint now = get_time();
-    if (has_had_activity_) poll_deadline_ = now + poll_duration_;
-    const Duration timeout = std::min(timers_.get_wakeup_time() - now, kMaxSleepDuration);
-    const bool is_idle = timeout > Duration::zero() && now >= poll_deadline_ &&
-                         deferred_tasks_.empty() && !sockets_.has_scheduled_sockets();
-    const bool is_coalescing = is_idle && now < receive_time_;
-    if (is_coalescing) {
-      const TimePoint deadline = std::min(receive_time_, now + timeout);
-      inbox_->wait_for_tasks(deadline);
-      if (get_time() < deadline) return events_.clear();
+    if (has_had_activity_) {
+      const bool is_busy = now - std::exchange(activity_time_, now) < kBusyFactor * poll_duration_;
+      busy_iteration_count_ = is_busy ? busy_iteration_count_ + 1 : 0;
+      if (busy_iteration_count_ >= kMinBusyIterationCount) poll_deadline_ = now + poll_duration_;
+    } else if (now < poll_deadline_) {
+      std::this_thread::yield();
     }
-    const bool can_sleep = is_idle && !is_coalescing && inbox_->prepare_sleep();
+    const Duration timeout = std::min(timers_.get_wakeup_time() - now, kMaxSleepDuration);
+    const bool can_sleep = timeout > Duration::zero() && now >= poll_deadline_ &&
+                           deferred_tasks_.empty() && !sockets_.has_scheduled_sockets() &&
+                           inbox_->prepare_sleep();
     driver_->wait_for_events(can_sleep ? timeout : Duration::zero(), events_);
     if (can_sleep) inbox_->finish_sleep();
-    const auto is_socket = [](const auto& event) { return event.watch_id != kInboxWatchId; };
-    if (std::ranges::count_if(events_, is_socket) > 1) {
-      receive_time_ = get_time() + receive_interval_;
-    }
   }
 
   void finish_output() {
@@ -212,7 +212,6 @@ class LinuxLoop final : public SystemLoop {
   }
 
   const Duration poll_duration_;
-  const Duration receive_interval_;
   std::unique_ptr<TaskInbox> inbox_;
   std::unique_ptr<IoDriver> driver_;
   SocketScheduler sockets_;
@@ -226,8 +225,9 @@ class LinuxLoop final : public SystemLoop {
   std::vector<Task> deferred_tasks_;
   bool has_had_activity_ = false;
   TimePoint poll_deadline_;
-  /// Readiness is not polled before this time.
-  TimePoint receive_time_;
+  TimePoint activity_time_;
+  /// Consecutive iterations with events, each soon after the previous one.
+  uint64_t busy_iteration_count_ = 0;
   /// 256 bytes, the limit of getentropy.
   std::array<uint64_t, 32> random_values_{};
   size_t random_count_ = 0;

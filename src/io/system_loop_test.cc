@@ -3,7 +3,6 @@
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <future>
@@ -42,22 +41,17 @@ class SystemLoopTest : public testing::TestWithParam<IoBackend> {
   std::unique_ptr<SystemLoop> loop_;
 };
 
-TEST_P(SystemLoopTest, ReceiveIntervalDelaysNeitherPostedTasksNorTimers) {
-  loop_ = get_value(create_system_loop({.backend = GetParam(), .receive_interval = 1h}));
-  // Both sockets are writable, so the first poll reports two events and starts the interval.
-  std::array<int, 2> descriptors{};
-  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()), 0);
-  const FileDescriptor first(descriptors[0]);
-  const FileDescriptor second(descriptors[1]);
-  int event_count = 0;
-  const auto first_watch = get_value(loop_->watch_descriptor(first.get(), [&] { ++event_count; }));
-  const auto second_watch =
-      get_value(loop_->watch_descriptor(second.get(), [&] { ++event_count; }));
-  std::jthread poster;
-  const auto timer = loop_->create_timer([&] { poster = std::jthread([&] { loop_->stop(); }); });
-  timer->start(10ms);
+TEST_P(SystemLoopTest, PollingLoopRunsPostedTasksAndTimers) {
+  loop_ = get_value(create_system_loop({.backend = GetParam(), .poll_duration = 1h}));
+  constexpr int kTaskCount = 100;
+  int task_count = 0;
+  const auto timer = loop_->create_timer([&] { loop_->stop(); });
+  const Task count_task = [&] {
+    ++task_count < kTaskCount ? loop_->post(count_task) : timer->start(1ms);
+  };
+  loop_->post(count_task);
   loop_->run();
-  EXPECT_EQ(event_count, 2);
+  EXPECT_EQ(task_count, kTaskCount);
 }
 
 TEST_P(SystemLoopTest, TimersFireInOrderOfTheirLatestDeadlines) {

@@ -19,7 +19,6 @@ void TaskInbox::request_stop() {
 void TaskInbox::notify_loop(std::unique_lock<std::mutex> lock) {
   // Sequentially consistent with prepare_sleep: at least one side sees the other's store.
   has_work_ = true;
-  task_posted_.notify_one();
   if (!is_sleeping_ || !is_sleeping_.exchange(false)) return;
   const std::shared_ptr<FileDescriptor> wakeup = wakeup_;
   lock.unlock();
@@ -37,11 +36,6 @@ bool TaskInbox::take_tasks(std::vector<Task>& tasks) {
 void TaskInbox::clear_stop_request() {
   const std::lock_guard lock(mutex_);
   is_stop_requested_ = false;
-}
-
-void TaskInbox::wait_for_tasks(TimePoint deadline) {
-  std::unique_lock lock(mutex_);
-  task_posted_.wait_until(lock, deadline, [this] { return has_work_.load(); });
 }
 
 bool TaskInbox::prepare_sleep() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <mutex>
 #include <vector>
 
@@ -30,9 +29,6 @@ class TaskInbox {
   bool prepare_sleep();
   void finish_sleep() { is_sleeping_.store(false, std::memory_order_relaxed); }
 
-  /// Sleeps until a task is posted or `deadline` passes.
-  void wait_for_tasks(TimePoint deadline);
-
   int get_descriptor() const { return wakeup_->get(); }
 
  private:
@@ -40,7 +36,6 @@ class TaskInbox {
 
   const std::shared_ptr<FileDescriptor> wakeup_;
   std::mutex mutex_;
-  std::condition_variable task_posted_;
   std::vector<Task> tasks_;
   bool is_stop_requested_ = false;
   std::atomic<bool> has_work_ = false;

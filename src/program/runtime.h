@@ -17,7 +17,6 @@ struct RuntimeOptions {
   bool is_insecure = false;
   IoBackend io_backend = IoBackend::kEpoll;
   Duration poll_duration{};
-  Duration receive_interval{};
 };
 
 struct ServerOptions : RuntimeOptions {

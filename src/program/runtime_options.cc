@@ -63,7 +63,7 @@ void add_server_options(CLI::App& command, ServerOptions& options) {
       command, "--io-backend", [&options](IoBackend backend) { options.io_backend = backend; },
       {{"epoll", IoBackend::kEpoll}, {"io_uring", IoBackend::kIoUring}}, "Kernel I/O interface");
   add_duration_option(command, "--poll-duration", options.poll_duration,
-                      "How long an event loop polls before it sleeps");
+                      "How long a busy event loop polls before it sleeps");
 }
 
 bool is_loopback_address(const std::string& address) {
