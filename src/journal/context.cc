@@ -6,6 +6,14 @@
 #include "base/units.h"
 
 namespace walwitness::journal {
+namespace {
+
+Status make_stall_error(const JournalOptions& options) {
+  return make_error(ErrorCode::kUnavailable, "no write to {} has completed within stall_timeout={}",
+                    options.directory, format_duration(options.stall_timeout));
+}
+
+}  // namespace
 
 Context::Context(EventLoop& event_loop, JournalOptions journal_options,
                  const Limits& derived_limits, Catalog recovered_catalog,
@@ -39,15 +47,21 @@ void Context::detect_stall(Duration interval) {
   if (running_write_count_ > 0) stall_duration_ += interval;
   Status progress;
   if (stall_duration_ > options.stall_timeout) {
-    progress =
-        make_error(ErrorCode::kUnavailable, "no write to {} has completed within stall_timeout={}",
-                   options.directory, format_duration(options.stall_timeout));
+    progress = make_stall_error(options);
     if (options.fails_on_stall) return fail({ErrorCode::kIoError, progress.error().message});
   }
   const Status previous = access_published(
       [&](PublishedState& state) { return std::exchange(state.progress, progress); });
   if (previous && !progress) log_error("journal: {}", progress.error().message);
   if (!previous && progress) log_info("journal {}: writes complete again", options.directory);
+}
+
+Status Context::check_progress() const {
+  return access_published([&](const PublishedState& state) {
+    const bool is_blocked = state.blocking_write_time &&
+                            loop.get_time() - *state.blocking_write_time >= options.stall_timeout;
+    return is_blocked ? make_stall_error(options) : state.progress;
+  });
 }
 
 void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written,
@@ -72,8 +86,11 @@ void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks,
     return loop.write_file(segment.file, offset, {std::move(blocks)}, guard(std::move(on_done)));
   }
   loop.defer(guard([this, file = segment.file, offset, blocks = std::move(blocks), on_done] {
+    access_published([&](PublishedState& state) { state.blocking_write_time = loop.get_time(); });
+    const Status status = file->write(offset, blocks.view());
+    access_published([](PublishedState& state) { state.blocking_write_time.reset(); });
     // Posted, so that the loop serves its other events between two writes.
-    loop.post(guard([on_done, status = file->write(offset, blocks.view())] { on_done(status); }));
+    loop.post(guard([on_done, status] { on_done(status); }));
   }));
 }
 

@@ -17,6 +17,8 @@ struct PublishedState {
   Watermark watermark;
   std::optional<Error> failure;
   Status progress;
+  /// Set while the journal's loop is blocked in a write.
+  std::optional<TimePoint> blocking_write_time;
 };
 
 /// What the components on the journal's loop share. They are destroyed together, and never invoke a
@@ -47,6 +49,8 @@ class Context {
   bool has_failed() const { return has_failed_; }
   /// Must be called every `interval`. Counting calls keeps a paused process from seeing a stall.
   void detect_stall(Duration interval);
+  /// Also covers a blocking write, during which detect_stall cannot run. Thread-safe.
+  Status check_progress() const;
 
   /// Runs `work` on a worker thread. With `is_mutation`, the directory stays locked until it ends,
   /// even if the journal is destroyed.

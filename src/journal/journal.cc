@@ -74,7 +74,7 @@ class SegmentJournal final : public Journal, private JournalPort {
     return get_published(&PublishedState::failure);
   }
 
-  Status check_progress() const override { return get_published(&PublishedState::progress); }
+  Status check_progress() const override { return context_.check_progress(); }
 
  private:
   template <typename T>

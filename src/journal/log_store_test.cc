@@ -7,6 +7,19 @@ using namespace std::chrono_literals;
 using simulation::PowerLossMode;
 using LogStoreTest = JournalTest;
 
+TEST_F(LogStoreTest, ReportsStallDuringBlockingWrite) {
+  options.blocks_on_batch_write = true;
+  options.stall_timeout = {};
+  start();
+  append_durably(1, 1000);
+  Status progress_during_write;
+  get_disk().set_mutation_trigger(0, [&] { progress_during_write = journal->check_progress(); });
+  append_durably(1, 1000);
+  ASSERT_FALSE(progress_during_write);
+  EXPECT_EQ(progress_during_write.error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(journal->check_progress());
+}
+
 TEST_F(LogStoreTest, KeepsFlushedBytesMarksAndMetadataAcrossPowerLoss) {
   start();
   get_log(1).reset(Lsn{5000});
