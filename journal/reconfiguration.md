@@ -50,7 +50,8 @@ uncommitted tail sets an end that no other node can copy. A promotion now ends t
 its uncommitted tail reports only its committed log.
 
 **If a new witness cannot copy the log, the witness is at fault.** With a primary that reaches no host,
-every host was blamed in turn. After two hosts, the primary is now replaced instead.
+every host was blamed in turn. After two hosts, the primary is now replaced instead. A witness whose link
+has failed counts as the first ([separate-machines.md](separate-machines.md)).
 
 **Some host has room for the replicas' backlog.** In 3 of 2,000 simulator seeds none had, and the stream
 stayed fenced: one seed had claimed 709 terms when it ended. A forced reconfiguration now tries the

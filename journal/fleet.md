@@ -1,0 +1,105 @@
+# The fleet: 400 primaries, 800 replicas and 12 log hosts
+
+## Problem
+
+Nothing above 80 streams had run with real processes. Streams share only etcd and the controllers, so
+throughput should grow with the number of log hosts. The doubt was the control plane: 1,200 watches
+on etcd's JSON gateway, and 40 reconfigurations at once among 400 streams.
+
+## One machine
+
+`walwitness-bench run workloads/fleet.toml` on 32 vCPUs, databases on tmpfs, 20,000 commits/s.
+
+| Run | Machine | Start of the lab | Log host lost: pause, claim to commit | 40 primaries lost | Steal | Checker |
+|---|---|---|---|---|---|---|
+| 1, `bcde70d` | alone | 60 s | interrupted by a time limit; single reconfigurations took 0.9 to 1.4 s | 1.2 to 2.6 s each | not read | not reached |
+| 2, same build | shared with compilers, 1% idle | 39 s | 1,934 ms, 438 ms | 3,120 ms, 1,742 ms | 1.4% | clean |
+| 3, `2d9b1a3` | alone | 38 s | 1,977 ms, 423 ms | 1,944 ms, 420 ms | 3.8% | clean |
+
+Run 1 used 31 GB of memory, 25 GB of it tmpfs. Under the load of run 2, the 1,200 `walkv` processes
+took 10.4 cores, the witnesses 4.1, the delay proxy 1.2, the generator 1.0 and etcd 0.7.
+
+- Wrong guess: etcd logged thousands of slow reads in run 1, and each database node probes its watch
+  every 2 s, so those probes seemed to be the cause. In an idle fleet the three members together use
+  1.1 cores, and 0.2 to 0.3 cores each on separate machines. Most of the slow reads waited for Raft
+  agreement across regions. The probe interval was left alone. Why run 1 was slower than run 3 was not
+  established.
+- Creating 96 streams at a time instead of 32 started the lab in 38 s, against 34 and 39 s. Not kept.
+
+## Separate machines
+
+Commit `852dbc0`, no TLS. 91 virtual machines, 30 ms between three sites:
+
+| Machines | vCPUs each | Run |
+|---|---|---|
+| 12 in `home` | 8 | One log host each, with 33 or 34 streams |
+| 2 each in `east` and `west` | 4 | Log hosts for promoted replicas |
+| 20 per site | 4 | 20 `walkv` nodes each, on disk |
+| 1 per site | 4 | etcd and a controller |
+| 12 | 4 | One `walwitness-bench run --etcd` per log host |
+
+Traffic passes through tunnels that use the machines' own cores, with a round trip of at least 2 ms.
+Processors differ by up to 2x between machines. Creating the 400 streams, 16 at a time, took 23 s.
+
+### Scaling
+
+Closed loop, 128 outstanding commits of 1,500 B per stream, 5 s after a warm-up of 3 s.
+
+The first attempt, with 32 outstanding commits, gave 65,901 commits/s for one host and 875,046 for 12.
+That 1.11x of linear meant nothing: latency bounded the rate, and the hosts ranged from 41,395 to
+101,050. So the baseline became each of the 12 hosts alone, alternating with runs of all of them.
+
+| Log hosts | Commits/s | The same hosts, one at a time | Ratio | Highest steal on a client |
+|---|---|---|---|---|
+| 2 | 179,321 | 177,350 | 1.01 | 9% |
+| 4 | 345,559 | 351,206 | 0.98 | 8% |
+| 8 | 682,009 | 696,605 | 0.98 | 44% |
+| 12 | 1,189,091 | 1,103,789 | 1.08 | 11% |
+| 12 | 1,212,735 | | 1.10 | 8% |
+| 12 | 1,072,106 | | 0.97 | 8% |
+
+One host alone reached 80,671 to 125,582. Ratios above 1 are noise: single hosts varied by up to 2.3x
+between runs. No commit failed, and every history was clean.
+
+These rates are a peak, not a steady state. A host takes in 120 to 190 MB/s and must send twice as
+much. On nine of the 12 hosts the replicas fell behind, by 0.3 to 3.8 s at p99. That fits a limit
+in the log host's link, since the rate per host did not fall when the database machines carried 12 times
+the load. Link and disk were not measured apart.
+
+Open loop, Zipf 0.5 over streams, alternating:
+
+| Offered per host | Hosts | Commits/s | Worst p99 | Worst replica lag p99 |
+|---|---|---|---|---|
+| 15,000 | 12 | 179,999 | 50 ms | 49 ms |
+| 50,000 | 1 | 50,165 / 49,570 / 50,218 | 365 / 159 / 164 ms | 780 / 1,493 / 847 ms |
+| 50,000 | 12 | 583,149 / 591,455 / 589,796 | infinite | 499 / 415 / 1,208 ms |
+
+The last row is flawed. Two of the 12 clients started 5 s late, and one client machine had 39 to 50%
+steal time; 37,485, 8,323 and 12,724 commits failed. The p99 target of 2 ms cannot be tested on this
+network.
+
+### Failover
+
+One run of 88 s at 30,000 commits/s per host (360,000 in all), with six faults in turn. Lost log hosts
+did not return. 32,340,797 acknowledged writes, 562,292 reads and 1,200 final states: no violation.
+
+| Fault | Streams | Pause, median and longest (ms) | Claim to commit, longest (ms) | Other streams' p99 (ms) |
+|---|---|---|---|---|
+| Log host destroyed | 34 | 1,625, 2,124 | 784 | 48 |
+| 40 primaries cut off, later wiped | 40 | 1,418, 1,673 | 342 | 45 |
+| Log host destroyed | 33 | 1,633, 1,801 | 500 | 48 |
+| 40 primaries lose power, 20 and then 20 more 0.7 s later | 40 | 1,501 and 1,471, 1,617 | 376 | 55 and 49 |
+| Log host loses power | 33 | 1,644, 1,963 | 568 | 44 |
+| 40 primaries cut off | 40 | 1,421, 1,591 | 339 | 161 |
+
+The last column is the median over 11 clients, and was 44 ms before the first fault. The twelfth
+client had 44% steal time and could not send its load: 577,781 of its commits failed, and its p99 was
+5 s or more during every fault. Its streams are included in the other columns. The other clients lost
+12,250 to 15,104 commits each, about what is sent to the lost primaries before they are replaced.
+
+The 161 ms came when 80 promoted primaries already ran on the two small log hosts of `east`. All 120
+promotions chose that site, and `west` stayed idle. Promotion
+ranks replicas by their log, not by the load of their site's log hosts.
+
+No stream was reconfigured without a fault, in the saturated runs too, and no product change was
+needed for this size.

@@ -1,0 +1,95 @@
+# Faults on separate machines
+
+## Problem
+
+The lab kills processes, and the simulator models disks and networks. Neither loses a real page cache,
+or leaves a peer with a TCP connection to a machine that has rebooted.
+
+## Method
+
+19 virtual machines. Each of three sites, 30 ms apart, had one machine for etcd and a controller, two
+log hosts and three database machines, with 2 vCPUs each. 36 streams had a node in every site. A client
+machine ran `walwitness-bench run --etcd`: about 7,800 commits/s of 100 B to 200 kB, skewed, bursty and
+serial, and 30 reads/s on every node. It kept reaching cut-off primaries, and no fault stopped it.
+
+Faults were drawn at random, a few seconds apart, without waiting for recovery. Only the first nine
+of round 3 were scheduled. After each round, every stream had to commit and every replica to reach the
+primary's state, with no operator, and no server was to have exited by itself.
+
+`run --etcd` alone cannot check that nothing commits without the witness, because it does not know
+when the witness was down. Two ways to tell it:
+
+| Option | Result |
+|---|---|
+| The benchmark applies the faults through hooks | Ties it to one way of controlling machines. Not built |
+| A fault log, applied afterwards by `check --fault-log` | Chosen. The run records until when a linearizable read showed each term, since a watch may be late |
+
+## Rounds
+
+| Round | Commit | Faults | Acknowledged writes | Reads | Steal | Notes |
+|---|---|---|---|---|---|---|
+| 1 | `bcde70d`, with the benchmark of `c579d35` | 43 | 2,536,113 | 1,048,266 | 14.8% | |
+| 2 | the same | 48 | 2,671,267 | 1,076,240 | 10.8% | Whole sites and roles |
+| 3 | `d6aa7a8` | 20 | 3,473,307 | 1,245,456 | 7.0% | Up to five machines destroyed at once |
+| 4 | `c63ace9` | 48 | 2,644,632 | 1,051,841 | 4.0% | Mutual TLS, etcd authentication |
+| 5 | `154a347` | 50 | 2,799,974 | 1,131,787 | 4.2% | |
+| 6 | `e82993d` | 44 | 2,730,428 | 1,098,795 | 4.9% | |
+| All | | 253 | 16,855,721 | 6,652,385 | | 1,403 stream-seconds of proven outage |
+
+No write was lost, no read was wrong, no server crashed, and every round recovered. The one report of
+the checker is explained below.
+
+| Fault | Database machine | Log host | etcd and controller | Whole site |
+|---|---|---|---|---|
+| Power loss, tmpfs cleared | 22 | 24 | 4 | 17 |
+| Power loss, tmpfs kept | | 14 | | 3 |
+| Power loss of every machine of the role | 5 | 3 | 8 | |
+| Power loss, back with an empty disk | 16 | 10 | | |
+| Destroyed, and replaced by a new machine | 3 | 2 | 1 | |
+| Pause | 17 | 19 | 8 | |
+| Partition | 22 | 14 | 5 | 4 |
+| One-way partition | 16 | 4 | | 2 |
+| 30% packet loss | 4 | | | |
+| Disk limited to 20 operations/s | | 3 | | |
+| SIGTERM, then tmpfs cleared | | 3 | | |
+
+The loss of one database machine or log host typically paused its streams for 1.4 to 1.6 s. A log host
+that restarted at once with its tmpfs paused them for about 1 s, of which the restart took most.
+
+## Findings
+
+- **Most faults of round 1 hit nothing.** Only 8 of 43 reached a primary or a witness, because
+  failovers had collected those on a few machines. From round 2, two loops of random `promote` and
+  `move` commands spread them again. 3,064 of those succeeded, many of them during a fault.
+- **A primary that reaches the controllers but no log host** stalled a stream for all of a 10 s
+  partition. The controller kept the primary, whose log ends beyond the witness's, and each new host
+  spent 5.2 s failing to copy that end. Two hosts had to fail before a promotion. Now the witness whose
+  link failed counts as the first, and the copy may stall for 1 s (`e82993d`). In the simulated test,
+  8.2 s became less than 3.5 s. In round 6, 26 of 32 such pauses took 2.8 to 4.5 s, which still misses
+  the target. One took 0.6 s and one 6.5 s; neither was examined. The other four took 9 to 13 s:
+  an operator's `promote` or `move` that needed the cut-off node held the stream meanwhile. That remains.
+- **A site's power loss** pauses its streams until it returns, as designed. If it held the acting
+  controller, another took over only after about 5 s, although the lease lasts 2 s.
+- **Pauses of 15 to 17 s in round 2 were the client's.** Only serial streams had them. Their one request was
+  on a connection to a machine that had rebooted, and they sent nothing that could draw a reset. They
+  now send `PING` when the term changes, and no later site power loss paused a stream for over 5.3 s.
+- **73 `commit_without_witness` in round 2 were a clock error in the fault log.** All belong to one
+  stream and one pause of 1.3 s. The client saw the stall last 1.3 s with no acknowledgement inside it,
+  but begin before the pause was ordered, and end 0.1 s before the order to resume. The log had allowed
+  0.1 s for clock error. Later rounds allow 0.25 s at each end. Round 2 was not checked again.
+
+## Limits
+
+The power loss discards the page cache, but keeps `O_DIRECT` writes and tears no block. It tests
+checkpoints, other buffered files and etcd. It cannot show that the journal's direct writes
+need `O_DSYNC`; only the simulated disk does. PostgreSQL was not part of these rounds.
+
+## Simulator
+
+| Commit | Seeds | Failed | CPU time |
+|---|---|---|---|
+| `d6aa7a8` | 925,000 in the ranges that finished | 1,210, and 125 in 75,000 unfinished seeds | 29 h |
+| `e82993d` | 1,551,000 | 33: 31 `no_progress`, 1 `no_failover`, 1 `last_replica_broken` | 39 h |
+
+[simulation.md](simulation.md) has the causes. Equal seed ranges left three slow machines running after
+the other 37 had finished, so the second run gave every machine 385 s instead.
