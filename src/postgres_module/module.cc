@@ -3,6 +3,7 @@
 
 #include "postgres_module/confirmation.h"
 #include "postgres_module/interrupts.h"
+#include "postgres_module/replay.h"
 #include "postgres_module/server_headers.h"
 #include "postgres_module/settings.h"
 
@@ -20,10 +21,14 @@ int session_synchronous_commit = SYNCHRONOUS_COMMIT_ON;
 
 /// Autovacuum and the cleanup of temporary tables at exit acknowledge nothing to a client. A
 /// parallel worker is covered by its leader.
-bool is_enforced() {
+bool is_session_covered() {
   return settings.enforce && !settings.administrative &&
          (MyBackendType == B_BACKEND || MyBackendType == B_BG_WORKER) && !IsParallelWorker() &&
-         !proc_exit_inprogress && !RecoveryInProgress();
+         !proc_exit_inprogress;
+}
+
+bool is_enforced() {
+  return is_session_covered() && !RecoveryInProgress();
 }
 
 /// Bypasses the GUC machinery, which would allocate and add an entry to the transaction's stack.
@@ -84,21 +89,27 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   }
   end_protected_commit();
   has_accessed_user_data = false;
+  refresh_replay_state();
+}
+
+/// Superusers, monitoring roles and replication roles, such as the witness's, may always query
+/// system catalogs, views and functions.
+bool is_exempt_statement(bool accesses_user_data) {
+  const Oid role = GetSessionUserId();
+  return !accesses_user_data &&
+         (has_privs_of_role(role, ROLE_PG_MONITOR) || has_rolreplication(role));
 }
 
 /// Runs after the statement's snapshot is taken, so it covers every commit in that snapshot.
-/// Superusers, monitoring roles and replication roles, such as the witness's, may always query
-/// system catalogs, views and functions.
 void admit_statement(bool accesses_user_data) {
   deliver_deferred_cancel();
+  if (!has_replayed_local_log() && is_session_covered() &&
+      !is_exempt_statement(accesses_user_data)) {
+    refuse_during_replay();
+  }
   if (!is_enforced()) return;
   has_accessed_user_data |= accesses_user_data;
-  if (is_protected()) return;
-  const Oid role = GetSessionUserId();
-  if (accesses_user_data ||
-      !(has_privs_of_role(role, ROLE_PG_MONITOR) || has_rolreplication(role))) {
-    require_protection();
-  }
+  if (!is_protected() && !is_exempt_statement(accesses_user_data)) require_protection();
 }
 
 bool has_user_relation(const PlannedStmt* statement) {

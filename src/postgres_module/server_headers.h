@@ -14,6 +14,7 @@ extern "C" {
 #include <access/xact.h>
 #include <access/xlog.h>
 #include <access/xloginsert.h>
+#include <access/xlogrecovery.h>
 #include <catalog/pg_authid_d.h>
 #include <catalog/pg_control.h>
 #include <executor/executor.h>
@@ -21,6 +22,7 @@ extern "C" {
 #include <miscadmin.h>
 #include <postmaster/interrupt.h>
 #include <replication/syncrep.h>
+#include <replication/walreceiver.h>
 #include <replication/walsender.h>
 #include <replication/walsender_private.h>
 #include <storage/ipc.h>
