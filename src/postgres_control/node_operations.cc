@@ -148,12 +148,8 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
     });
   }
 
-  /// The flush position can lie inside a record. A restore point's end is a record boundary above
-  /// everything that was sent, and a local commit flushes it.
   void write_end_record() {
-    run_query(fmt::format("SET LOCAL synchronous_commit = local; SELECT "
-                          "pg_create_restore_point({}), pg_current_xact_id()",
-                          quote_literal(get_witness_name(request_.term))),
+    run_query(make_end_record_query(get_witness_name(request_.term)),
               [this](const PqResult& result) {
                 const Result<Lsn> end_lsn = parse_lsn(result.get_text(0, 0));
                 end_lsn ? respond(*end_lsn) : session_.fail(end_lsn.error());
@@ -195,8 +191,9 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
     }
     promise_term([this, is_complete = *is_complete] {
       if (!is_complete) return choose_source();
-      const bool has_restarted = state_.incarnation != request_.base.primary.incarnation;
-      !state_.is_in_recovery&& has_restarted ? compare_with_witness() : respond(true);
+      const bool is_restarted_primary =
+          !state_.is_in_recovery && state_.incarnation != request_.base.primary.incarnation;
+      is_restarted_primary ? compare_with_witness() : respond(true);
     });
   }
 

@@ -2,9 +2,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include <sstream>
-
 #include <algorithm>
+#include <sstream>
 
 #include "base/check.h"
 #include "io/file_descriptor.h"
@@ -163,14 +162,56 @@ class Rejoin {
     if (!was_incomplete) RETURN_IF_ERROR(save_local_files());
     if (!request_.needs_base_backup && !is_broken && !was_incomplete && !directory_.is_empty()) {
       const Status status = reuse_data();
-      if (status) return {};
+      if (status) return is_incomplete() ? confirm_copied_log() : Status{};
       client_.report_progress("the existing data cannot be reused: " + status.error().message);
     }
-    if (is_broken) {
-      RETURN_IF_ERROR(client_.call_witness(
-          active_, BeginResync{active_.stream, active_.system_id, active_.term, request_.node}));
-    }
+    if (is_broken) RETURN_IF_ERROR(begin_resync());
     return copy_base_backup();
+  }
+
+  Status begin_resync() {
+    RETURN_IF_ERROR(client_.call_witness(
+        active_, BeginResync{active_.stream, active_.system_id, active_.term, request_.node}));
+    return {};
+  }
+
+  /// A copy holds the primary's newest log. Until the witness has that too, a failover can drop
+  /// commits that the node would show.
+  Status confirm_copied_log() {
+    const Status status = wait_for_end_record();
+    if (status) return {};
+    return make_error(status.error().code,
+                      "the copy holds log that the witness has not confirmed, so run this command "
+                      "again: {}",
+                      status.error().message);
+  }
+
+  Status wait_for_end_record() {
+    const Member source = active_.primary;
+    ASSIGN_OR_RETURN(const PqResult result,
+                     client_.run_query(active_, source, make_end_record_query(request_.node)));
+    ASSIGN_OR_RETURN(const Lsn end_lsn, parse_lsn(result.get_text(0, 0)));
+    RETURN_IF_ERROR(client_.wait_until(request_.timeout, [&]() -> Status {
+      RETURN_IF_ERROR(read_membership());
+      return active_.primary.name == source.name ? check_witness_log(end_lsn) : Status{};
+    }));
+    ASSIGN_OR_RETURN(const NodeState state, client_.read_state(active_, active_.primary));
+    if (active_.primary.name == source.name && state.incarnation == primary_.incarnation) return {};
+    return make_error(ErrorCode::kConflict, "{} has restarted or is no longer the primary",
+                      source.name);
+  }
+
+  Status check_witness_log(Lsn end_lsn) {
+    ASSIGN_OR_RETURN(const StreamStatus witness, client_.get_stream_status(active_));
+    if (witness.commit_lsn >= end_lsn) return {};
+    // At its cap the witness takes no log, and the copy needs none of what this slot retains.
+    ASSIGN_OR_RETURN(const SlotStatus slot, client_.get_slot_status(active_, request_.node));
+    if (!witness.throttle_reason.empty() &&
+        slot.slot.flush_lsn + witness.effective_cap_bytes / 2 < witness.commit_lsn) {
+      RETURN_IF_ERROR(begin_resync());
+    }
+    return make_error(ErrorCode::kTimeout, "its log ends at {}, below {}. {}",
+                      format_lsn(witness.commit_lsn), format_lsn(end_lsn), witness.throttle_reason);
   }
 
   Status save_local_files() {
@@ -256,6 +297,7 @@ class Rejoin {
                      make_login(active_, active_.primary.address,
                                 get_setting(active_, kReplicationUserSetting)));
     RETURN_IF_ERROR(directory_.run_base_backup(format_conninfo(login), copy));
+    RETURN_IF_ERROR(confirm_copied_log());
     RETURN_IF_ERROR(mark_incomplete());
     filesystem::remove_all(work_directory_ / "replaced");
     if (filesystem::exists(directory_.get_path())) {

@@ -87,6 +87,14 @@ std::string make_create_slot_statement(std::string_view slot, std::string_view s
                      quote_literal(slot));
 }
 
+// The flush position can lie inside a record. The local commit flushes the restore point.
+std::string make_end_record_query(std::string_view name) {
+  return fmt::format(
+      "SET LOCAL synchronous_commit = local; SELECT pg_create_restore_point({}), "
+      "pg_current_xact_id()",
+      quote_literal(name));
+}
+
 // The witness can reconnect between the two calls, and a walsender that is blocked in a send needs
 // a second signal.
 std::string make_drop_slot_statement(std::string_view slot) {
