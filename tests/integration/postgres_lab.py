@@ -2,11 +2,15 @@
 
 import contextlib
 import itertools
+import re
+import subprocess
 import threading
 
 import psycopg
 
 from lab import STREAM, CommandError, Lab, get_replica_states, wait_until
+from postgres_stream import format_lsn, parse_lsn
+from standalone_postgres import POSTGRES_DIRECTORY
 
 ADMINISTRATIVE = "-c walwitness.administrative=on"
 
@@ -27,14 +31,14 @@ class PostgresLab(Lab):
     def start_cluster(self, *flags):
         super().start_cluster("--database=postgres", *flags)
 
+    def list_database_nodes(self):
+        return [name for name, node in self.nodes.items() if node["stream"] == STREAM]
+
+    def get_conninfo(self, name):
+        return f"host=127.0.0.1 port={self.get_port(name)} user=postgres dbname=postgres"
+
     def connect(self, name, options=""):
-        return psycopg.connect(
-            host="127.0.0.1",
-            port=self.get_port(name),
-            user="postgres",
-            autocommit=True,
-            options=options,
-        )
+        return psycopg.connect(self.get_conninfo(name), autocommit=True, options=options)
 
     def query(self, name, statement, options=ADMINISTRATIVE):
         """Returns the first column of each row."""
@@ -51,6 +55,21 @@ class PostgresLab(Lab):
             lambda: [self.query(self.get_stream()["primary"], statement, options="")],
             f"the primary commits: {statement}",
         )
+
+    def commit_marker(self, name):
+        """Returns the end LSN of a record that follows every earlier commit."""
+        statement = "SELECT pg_logical_emit_message(true, 'marker', '')"
+        return parse_lsn(self.query(name, statement, options="")[0])
+
+    def has_replayed(self, name, lsn):
+        return self.query(name, f"SELECT pg_last_wal_replay_lsn() >= '{format_lsn(lsn)}'")[0]
+
+    def dump_cluster(self, name):
+        """Omits unlogged rows, which no standby has, the dump's random key, and the positions of
+        sequences, which WAL records 32 values ahead."""
+        flags = ("--no-unlogged-table-data", f"--dbname={self.get_conninfo(name)}")
+        dump = subprocess.check_output([POSTGRES_DIRECTORY / "pg_dumpall", *flags])
+        return re.sub(rb"(?m)^(\\(un)?restrict |SELECT pg_catalog.setval\().*$", b"", dump)
 
     def write_log(self, mebibytes):
         message = "pg_logical_emit_message(true, 'test', repeat('x', 1048576))"
@@ -94,9 +113,8 @@ class PostgresWorkload:
         self._row_ids = itertools.count()
         self._stop_event = threading.Event()
         lab.commit_on_primary("CREATE TABLE IF NOT EXISTS ledger (id int PRIMARY KEY)")
-        for name, node in lab.nodes.items():
-            if node["stream"] == STREAM:
-                threading.Thread(target=self._write_rows, args=(name,), daemon=True).start()
+        for name in lab.list_database_nodes():
+            threading.Thread(target=self._write_rows, args=(name,), daemon=True).start()
 
     def _write_rows(self, name):
         while not self._stop_event.wait(0.05):

@@ -1,0 +1,149 @@
+"""pgbench, and writers and readers on every node that record a History."""
+
+import contextlib
+import itertools
+import random
+import re
+import select
+import subprocess
+import threading
+import time
+
+import psycopg
+from psycopg import pq
+
+from lab import wait_until
+from postgres_history import REGISTER_COUNT, History, Outcome, Read, Transaction
+from standalone_postgres import POSTGRES_DIRECTORY
+
+WRITERS_PER_NODE = 2
+CANCEL_DELAYS_SECONDS = (0.001, 0.05, 0.2, 0.2)
+REPLY_TIMEOUT_SECONDS = 0.7
+PGBENCH_FLAGS = ("--no-vacuum", "--client=3", "--rate=200", "--time=3")
+PGBENCH_TIMEOUT_SECONDS = 6
+
+SCHEMA = f"""
+    CREATE EXTENSION amcheck;
+    CREATE TABLE register (key int PRIMARY KEY, version int, writer_id bigint);
+    INSERT INTO register SELECT generate_series(0, {REGISTER_COUNT - 1}), 0, 0;
+    CREATE TABLE written (id bigint PRIMARY KEY, key int, version int, UNIQUE (key, version))"""
+WRITE_STATEMENT = """
+    WITH updated AS (
+        UPDATE register SET version = version + 1, writer_id = {id} WHERE key = {key} RETURNING *)
+    INSERT INTO written SELECT writer_id, key, version FROM updated
+    RETURNING left(pg_walfile_name(pg_current_wal_insert_lsn()), 8),
+        pg_logical_emit_message(true, 'padding', repeat('x', {padding_bytes}))"""
+READ_STATEMENT = """
+    SELECT array_agg(version ORDER BY key), array_agg(writer_id ORDER BY key),
+        (SELECT sum(tbalance) FROM pgbench_tellers) = (SELECT sum(bbalance) FROM pgbench_branches)
+    FROM register"""
+
+
+def wait_for_result(pgconn, timeout_seconds):
+    deadline = time.monotonic() + timeout_seconds
+    while pgconn.is_busy():
+        poller = select.poll()
+        poller.register(pgconn.socket, select.POLLIN)
+        if not poller.poll(max(deadline - time.monotonic(), 0) * 1000):
+            return False
+        pgconn.consume_input()
+    return True
+
+
+def run_transaction(connection, transaction, generator):
+    """Cancels a slow transaction as a driver's timeout would, and abandons it if that fails."""
+    pgconn = connection.pgconn
+    statement = WRITE_STATEMENT.format(
+        id=transaction.id,
+        key=generator.randrange(REGISTER_COUNT),
+        padding_bytes=generator.choices((10, 10_000, 300_000), (200, 10, 1))[0],
+    )
+    pgconn.send_query(statement.encode())
+    if not wait_for_result(pgconn, generator.choice(CANCEL_DELAYS_SECONDS)):
+        transaction.was_cancel_sent = True
+        connection.cancel()
+        if not wait_for_result(pgconn, REPLY_TIMEOUT_SECONDS):
+            raise psycopg.OperationalError("no reply")
+    result = pgconn.get_result()
+    transaction.end_time = time.monotonic()
+    if result.status == pq.ExecStatus.TUPLES_OK:
+        transaction.timeline = int(result.get_value(0, 0), 16)
+        transaction.outcome = Outcome.ACKNOWLEDGED
+    elif result.error_field(pq.DiagnosticField.SEVERITY_NONLOCALIZED) == b"ERROR":
+        transaction.outcome = Outcome.ABORTED
+    if not wait_for_result(pgconn, REPLY_TIMEOUT_SECONDS) or pgconn.get_result():
+        raise psycopg.OperationalError("the connection is not idle")
+
+
+class RecordingClients:
+    def __init__(self, lab, seed):
+        self.lab = lab
+        self.history = History()
+        self.pgbench_commit_count = 0
+        self.last_commit_start_time = 0
+        self._transaction_ids = itertools.count(1)
+        self._stop_event = threading.Event()
+        names = lab.list_database_nodes()
+        ports = ",".join(str(lab.get_port(name)) for name in names)
+        self._pgbench_command = [
+            POSTGRES_DIRECTORY / "pgbench",
+            f"host={','.join('127.0.0.1' for _ in names)} port={ports} user=postgres"
+            " dbname=postgres target_session_attrs=read-write connect_timeout=2",
+        ]
+        subprocess.run([*self._pgbench_command, "--initialize"], check=True, capture_output=True)
+        lab.commit_on_primary(SCHEMA)
+        tasks = [(self._run_pgbench,), *((self._read_registers, name) for name in names)]
+        for name, index in itertools.product(names, range(WRITERS_PER_NODE)):
+            tasks.append((self._write_registers, name, random.Random(f"{seed} {name} {index}")))
+        self._threads = [
+            threading.Thread(target=function, args=arguments, daemon=True)
+            for function, *arguments in tasks
+        ]
+        for thread in self._threads:
+            thread.start()
+
+    def _run_pgbench(self):
+        while not self._stop_event.wait(0.1):
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                output = subprocess.run(
+                    [*self._pgbench_command, *PGBENCH_FLAGS],
+                    capture_output=True,
+                    text=True,
+                    timeout=PGBENCH_TIMEOUT_SECONDS,
+                ).stdout
+                if match := re.search(r"actually processed: (\d+)", output):
+                    self.pgbench_commit_count += int(match[1])
+
+    def _write_registers(self, name, generator):
+        while not self._stop_event.wait(0.02):
+            options = f"-c synchronous_commit={generator.choice(('on', 'on', 'local', 'off'))}"
+            with contextlib.suppress(psycopg.Error):
+                with contextlib.closing(self.lab.connect(name, options)) as connection:
+                    while not self._stop_event.wait(0.015):
+                        transaction_id = next(self._transaction_ids)
+                        transaction = Transaction(transaction_id, name, time.monotonic())
+                        self.history.transactions.append(transaction)
+                        run_transaction(connection, transaction, generator)
+                        if transaction.outcome is Outcome.ACKNOWLEDGED:
+                            self.last_commit_start_time = transaction.start_time
+
+    def _read_registers(self, name):
+        while not self._stop_event.wait(0.01):
+            with contextlib.suppress(psycopg.Error), self.lab.connect(name) as connection:
+                while not self._stop_event.is_set():
+                    row = connection.execute(READ_STATEMENT).fetchone()
+                    self.history.reads.append(Read(name, time.monotonic(), *row))
+                    time.sleep(0.03)
+
+    def wait_for_commit(self):
+        start_time = time.monotonic()
+        wait_until(lambda: self.last_commit_start_time > start_time, "a new transaction commits")
+
+    def request_stop(self):
+        self._stop_event.set()
+
+    def stop_threads(self):
+        """Needs every node to be running or dead, and no commit to be waiting."""
+        self.request_stop()
+        for thread in self._threads:
+            thread.join()

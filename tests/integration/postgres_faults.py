@@ -1,0 +1,222 @@
+"""The faults of a PostgreSQL campaign. Each starts on a healthy stream, and leaves the repair to
+the campaign: it heals the network, resumes paused nodes and starts dead ones."""
+
+import contextlib
+import os
+import signal
+import time
+
+from lab import CONTROLLERS, STREAM, CommandError
+from postgres_lab import retry_sql
+
+CAP_MEBIBYTES = 96
+CUT_RECORD_BYTES = 24 << 20
+
+
+class Faults:
+    """The methods in FAILOVER_FAULTS replace the primary. Those in OTHER_FAULTS need not."""
+
+    def __init__(self, lab, clients, generator):
+        self.lab = lab
+        self.clients = clients
+        self.generator = generator
+        self.entry = lab.get_stream()
+        self.primary, self.log_host = self.entry["primary"], self.entry["log_host"]
+        self.standbys = sorted(replica["name"] for replica in self.entry["replicas"])
+        generator.shuffle(self.standbys)
+
+    def sleep_up_to(self, seconds):
+        time.sleep(self.generator.uniform(0, seconds))
+
+    def wait_for_failover(self):
+        self.lab.wait_for_new_primary(self.primary)
+        self.clients.wait_for_commit()
+
+    def wait_for_new_term(self):
+        self.lab.wait_for_term_above(self.entry["term"])
+        self.clients.wait_for_commit()
+
+    @contextlib.contextmanager
+    def pause_nodes(self, *names):
+        self.lab.run_lab("pause", *names)
+        yield
+        self.lab.run_lab("resume", *names)
+
+    def run_racing_command(self, *arguments):
+        """A controller's own reconfiguration can supersede the command."""
+        try:
+            self.lab.run_walwitness(*arguments)
+        except CommandError as error:
+            print(error)
+
+    def kill_primary(self):
+        self.lab.kill_nodes(self.primary)
+        self.wait_for_failover()
+
+    def destroy_primary(self):
+        self.lab.kill_nodes(self.primary, wipe=True)
+        self.wait_for_failover()
+
+    def shut_down_primary(self):
+        self.lab.stop_nodes(self.primary)
+        self.wait_for_failover()
+
+    def destroy_primary_while_standbys_lag(self):
+        for name in self.standbys:
+            self.lab.run_lab("partition", name, self.log_host)
+        self.clients.wait_for_commit()
+        self.lab.kill_nodes(self.primary, wipe=True)
+        self.sleep_up_to(3)
+        self.lab.run_lab("heal")
+        self.wait_for_failover()
+
+    def freeze_primary(self):
+        """The controllers cannot reach it after it wakes, so it keeps receiving transactions."""
+        with self.pause_nodes(self.primary):
+            self.wait_for_failover()
+            for name in CONTROLLERS:
+                self.lab.run_lab("partition", self.primary, name)
+        time.sleep(2)
+
+    def wake_primary_during_promotion(self):
+        with self.pause_nodes(self.primary):
+            self.lab.wait_for_stream(
+                "a term is claimed", lambda new: new["pending"] or new["term"] > self.entry["term"]
+            )
+
+    def isolate_primary(self):
+        self.lab.run_lab("partition", self.primary, *self.generator.choice(([], ["--one-way"])))
+        self.wait_for_failover()
+        time.sleep(2)
+
+    def cut_record(self):
+        """Kills the primary while socket buffers hold only the start of a large record."""
+        message = f"pg_logical_emit_message(true, 'cut', repeat('x', {CUT_RECORD_BYTES}))"
+        is_cut_statement = f"""
+            SELECT bool_or(sent_lsn - flush_lsn > 1e6 AND sent_lsn - flush_lsn < {CUT_RECORD_BYTES})
+                IS NOT FALSE AND pg_current_wal_flush_lsn() - '{{}}' > {CUT_RECORD_BYTES}
+            FROM pg_stat_replication WHERE starts_with(application_name, 'walwitness_')"""
+        with contextlib.closing(self.lab.connect(self.primary)) as connection:
+            with self.pause_nodes(*CONTROLLERS, self.log_host):
+                (lsn,) = self.lab.query(self.primary, "SELECT pg_current_wal_flush_lsn()")
+                connection.pgconn.send_query(f"SELECT {message}".encode())
+                retry_sql(
+                    lambda: self.lab.query(self.primary, is_cut_statement.format(lsn))[0],
+                    "the start of the record is sent",
+                )
+                self.lab.kill_nodes(self.primary, wipe=self.generator.random() < 0.5)
+        self.wait_for_failover()
+
+    def kill_primary_and_restart_log_host(self):
+        self.lab.kill_nodes(self.primary, self.log_host)
+        self.sleep_up_to(2)
+        self.lab.start_nodes(self.log_host)
+        self.wait_for_failover()
+
+    def kill_primary_and_controllers(self):
+        self.lab.kill_nodes(self.primary)
+        self.lab.wait_for_stream(
+            "a term is claimed", lambda new: new["pending"] or new["term"] > self.entry["term"]
+        )
+        self.lab.kill_nodes(*CONTROLLERS)
+        self.lab.start_nodes(*CONTROLLERS)
+        self.wait_for_failover()
+
+    def kill_primary_and_successor(self):
+        self.lab.kill_nodes(self.primary)
+        entry = self.lab.wait_for_stream(
+            "another node is the primary", lambda new: new["primary"] != self.primary
+        )
+        self.sleep_up_to(0.3)
+        self.lab.kill_nodes(entry["primary"])
+        self.sleep_up_to(4)
+
+    def kill_primary_after_move(self):
+        """The standby that is down needs log from before the move."""
+        self.lab.kill_nodes(self.standbys[0])
+        self.move_stream()
+        self.destroy_primary()
+
+    def switch_over(self):
+        self.run_racing_command("promote", STREAM, "--to", self.standbys[0])
+
+    def move_stream(self):
+        region = self.lab.nodes[self.primary]["region"]
+        hosts = {f"host-{region}-{index}" for index in range(2)} - {self.log_host}
+        self.run_racing_command("move", STREAM, "--to", min(hosts))
+
+    def restart_primary(self):
+        with self.pause_nodes(*CONTROLLERS):
+            self.lab.kill_nodes(self.primary)
+            self.lab.start_nodes(self.primary)
+            self.sleep_up_to(1)
+
+    def crash_backend(self):
+        with contextlib.closing(self.lab.connect(self.primary)) as connection:
+            os.kill(connection.info.backend_pid, signal.SIGKILL)
+
+    def destroy_log_host(self):
+        self.lab.run_lab("partition", self.standbys[0], self.log_host)
+        self.clients.wait_for_commit()
+        self.lab.kill_nodes(self.log_host, wipe=True)
+        self.wait_for_new_term()
+
+    def restart_log_host(self):
+        self.lab.kill_nodes(self.log_host)
+        if self.generator.random() < 0.5:
+            self.lab.clear_tmpfs_state(self.log_host)
+        self.sleep_up_to(1)
+
+    def cut_link_to_log_host(self):
+        self.lab.run_lab("partition", self.primary, self.log_host)
+        self.wait_for_new_term()
+
+    def freeze_log_host(self):
+        """Nothing replaces the witness, so every commit waits and its client cancels it."""
+        with self.pause_nodes(*CONTROLLERS):
+            with self.pause_nodes(self.lab.get_stream()["log_host"]):
+                begin_time = time.monotonic()
+                time.sleep(2)
+                self.clients.history.witness_outages.append((begin_time, time.monotonic()))
+
+    def kill_standby(self):
+        self.lab.kill_nodes(self.standbys[0])
+        self.sleep_up_to(1)
+
+    def destroy_standby(self):
+        self.lab.kill_nodes(self.standbys[0], wipe=True)
+
+    def exceed_cap(self):
+        self.lab.stop_nodes(self.standbys[0])
+        self.lab.write_log(CAP_MEBIBYTES + 16)
+        self.lab.wait_for_replica_state(self.standbys[0], "broken")
+        self.lab.run_lab("rejoin", self.standbys[0])
+
+
+FAILOVER_FAULTS = (
+    Faults.kill_primary,
+    Faults.destroy_primary,
+    Faults.shut_down_primary,
+    Faults.destroy_primary_while_standbys_lag,
+    Faults.freeze_primary,
+    Faults.wake_primary_during_promotion,
+    Faults.isolate_primary,
+    Faults.cut_record,
+    Faults.kill_primary_and_restart_log_host,
+    Faults.kill_primary_and_controllers,
+    Faults.kill_primary_and_successor,
+    Faults.kill_primary_after_move,
+    Faults.switch_over,
+)
+OTHER_FAULTS = (
+    Faults.move_stream,
+    Faults.restart_primary,
+    Faults.crash_backend,
+    Faults.destroy_log_host,
+    Faults.restart_log_host,
+    Faults.cut_link_to_log_host,
+    Faults.freeze_log_host,
+    Faults.kill_standby,
+    Faults.destroy_standby,
+    Faults.exceed_cap,
+)

@@ -1,0 +1,120 @@
+"""What the clients of a PostgreSQL stream sent and received, and the checks of that record.
+
+Each transaction increments the version of one register and stores its own ID there, and inserts
+(ID, register, version) into a table. The final table thus names the writer of every version.
+"""
+
+import bisect
+import enum
+import itertools
+from dataclasses import dataclass, field
+
+REGISTER_COUNT = 64
+
+
+class Outcome(enum.Enum):
+    ACKNOWLEDGED = enum.auto()
+    ABORTED = enum.auto()
+    UNKNOWN = enum.auto()
+
+
+@dataclass
+class Transaction:
+    id: int
+    node: str
+    start_time: float
+    end_time: float = float("inf")
+    outcome: Outcome = Outcome.UNKNOWN
+    timeline: int = 0
+    """Known only if acknowledged."""
+    was_cancel_sent: bool = False
+
+
+@dataclass
+class Read:
+    node: str
+    end_time: float
+    versions: list[int]
+    writer_ids: list[int]
+    """Both lists are indexed by register. Version 0 has the writer ID 0."""
+    is_balanced: bool = True
+
+
+@dataclass
+class History:
+    transactions: list[Transaction] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    """In order for each node, which has one reader."""
+    witness_outages: list[tuple[float, float]] = field(default_factory=list)
+    """Intervals in which the witness was paused and could not be replaced."""
+
+    def list_acknowledged(self):
+        acknowledged = (t for t in self.transactions.copy() if t.outcome is Outcome.ACKNOWLEDGED)
+        return sorted(acknowledged, key=lambda transaction: transaction.end_time)
+
+
+def check_outcomes(history, final_rows):
+    for transaction in history.transactions:
+        if transaction.outcome is Outcome.ACKNOWLEDGED and transaction.id not in final_rows:
+            yield "lost_transaction", transaction
+        if transaction.outcome is Outcome.ABORTED and transaction.id in final_rows:
+            yield "aborted_transaction_applied", transaction
+
+
+def check_fencing(history):
+    """Once a timeline has acknowledged, no earlier one may acknowledge a later transaction."""
+    acknowledged = history.list_acknowledged()
+    end_times = [transaction.end_time for transaction in acknowledged]
+    newest_timelines = [0, *itertools.accumulate((t.timeline for t in acknowledged), max)]
+    primaries = {}
+    for transaction in acknowledged:
+        newest_timeline = newest_timelines[bisect.bisect(end_times, transaction.start_time)]
+        primary = primaries.setdefault(transaction.timeline, transaction.node)
+        if transaction.timeline < newest_timeline or transaction.node != primary:
+            yield "fenced_acknowledgement", transaction
+
+
+def check_witness_outages(history):
+    for begin_time, end_time in history.witness_outages:
+        sent = {t.id: t for t in history.transactions if begin_time < t.start_time < end_time}
+        for transaction in sent.values():
+            if transaction.outcome is Outcome.ACKNOWLEDGED and transaction.end_time < end_time:
+                yield "commit_without_witness", transaction
+        for read in history.reads:
+            if begin_time < read.end_time < end_time and sent.keys() & read.writer_ids:
+                yield "unconfirmed_read", f"{read.node} showed {sent.keys() & read.writer_ids}"
+
+
+def check_reads(history, final_rows):
+    previous_reads = {}
+    for read in history.reads:
+        previous = previous_reads.get(read.node, read)
+        previous_reads[read.node] = read
+        location = f"{read.node} at time={read.end_time:.3f}"
+        if not read.is_balanced:
+            yield "non_atomic_read", location
+        if any(new < old for new, old in zip(read.versions, previous.versions)):
+            counts = f"{sum(previous.versions)} transactions, then {sum(read.versions)}"
+            yield "backward_read", f"{location} showed {counts}"
+        for register, (version, writer_id) in enumerate(zip(read.versions, read.writer_ids)):
+            if version and final_rows.get(writer_id) != (register, version):
+                yield "abandoned_read", f"{location} showed transaction {writer_id}"
+
+
+def check_history(history, final_rows):
+    """Yields (check name, details). `final_rows` maps a transaction ID to (register, version)."""
+    yield from check_outcomes(history, final_rows)
+    yield from check_fencing(history)
+    yield from check_witness_outages(history)
+    yield from check_reads(history, final_rows)
+
+
+def list_failover_gaps(history):
+    """Returns the times of each timeline's last acknowledgement and of its successor's first."""
+    first_times, last_times = {}, {}
+    for transaction in history.list_acknowledged():
+        first_times.setdefault(transaction.timeline, transaction.end_time)
+        if transaction.timeline == max(first_times):
+            last_times[transaction.timeline] = transaction.end_time
+    pairs = itertools.pairwise(sorted(last_times))
+    return [(last_times[old], first_times[new]) for old, new in pairs]

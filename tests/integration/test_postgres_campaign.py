@@ -1,0 +1,122 @@
+"""Runs a short campaign, and shows that each of its checks can fail."""
+
+import shutil
+import time
+
+import pytest
+
+from lab import HOME_NODE
+from postgres_campaign import LAB_FLAGS, Campaign
+from postgres_history import History, Outcome, Read, Transaction, check_history
+from postgres_lab import PostgresLab, retry_sql
+from postgres_node_checks import (
+    SEGMENT_BYTES,
+    WalComparison,
+    check_balances,
+    check_dumps,
+    check_pages,
+    get_segment_suffix,
+)
+
+
+@pytest.fixture
+def campaign(start_lab):
+    campaign = Campaign(start_lab(*LAB_FLAGS, lab_type=PostgresLab), seed=1)
+    yield campaign
+    campaign.clients.request_stop()
+
+
+def get_check_names(violations):
+    return {check_name for check_name, _ in violations}
+
+
+@pytest.mark.parametrize(
+    "fault_names",
+    [("cut_record", "freeze_log_host"), ("freeze_primary", "kill_standby", "restart_log_host")],
+    ids="-".join,
+)
+def test_campaign_finds_no_violation(campaign, fault_names):
+    for name in fault_names:
+        campaign.run_fault(name)
+    report = campaign.finish()
+    assert report.violations == []
+    for name in ("failovers", "reads", "transactions acknowledged", "WAL bytes compared"):
+        assert report.counts[name] > 0, name
+
+
+def test_campaign_fails_when_commits_do_not_wait(campaign):
+    lab, clients = campaign.lab, campaign.clients
+    lab.alter_system(HOME_NODE, "walwitness.enforce", "off")
+    campaign.run_fault("freeze_log_host")
+    old_primary = lab.get_stream()["primary"]
+    lab.alter_system(old_primary, "walwitness.enforce", "off")
+    lab.run_lab("partition", old_primary)
+    lab.wait_for_new_primary(old_primary)
+    lab.commit_on_primary("SELECT")
+    start_time = time.monotonic()
+    retry_sql(
+        lambda: "fenced_acknowledgement" in get_check_names(check_history(clients.history, {}))
+        and any(r.node == old_primary and r.end_time > start_time for r in clients.history.reads),
+        "both primaries acknowledge",
+    )
+    campaign.repair_lab()
+    assert get_check_names(campaign.finish().violations) >= {
+        "commit_without_witness",
+        "unconfirmed_read",
+        "lost_transaction",
+        "fenced_acknowledgement",
+        "abandoned_read",
+    }
+
+
+@pytest.mark.parametrize(
+    "history, check_name",
+    [
+        (History([Transaction(1, "a", 0, 1, Outcome.ABORTED)]), "aborted_transaction_applied"),
+        (History(reads=[Read("a", 0, [1], [1]), Read("a", 1, [0], [0])]), "backward_read"),
+        (History(reads=[Read("a", 0, [1], [1], is_balanced=False)]), "non_atomic_read"),
+    ],
+)
+def test_history_check_fails(history, check_name):
+    assert get_check_names(check_history(history, {1: (0, 1)})) == {check_name}
+
+
+def invert_byte(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        value = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([value ^ 0xFF]))
+
+
+def test_node_checks_fail_on_damage(campaign, tmp_path):
+    lab = campaign.lab
+    campaign.clients.stop_threads()
+    primary, (standby, _) = campaign.repair_lab()
+    old_dump = lab.dump_cluster(primary)
+    lab.commit_on_primary("SELECT pg_switch_wal()")
+    begin_lsn = lab.commit_marker(primary)
+    lab.commit_on_primary("UPDATE pgbench_branches SET bbalance = bbalance + 1")
+    end_lsn = lab.commit_marker(primary)
+    retry_sql(lambda: lab.has_replayed(standby, end_lsn), f"{standby} replays the update")
+
+    assert get_check_names(check_dumps(lab, old_dump, [standby])) == {"different_dump"}
+    assert get_check_names(check_balances(lab, standby, pgbench_commit_count=10**9)) == {
+        "unbalanced_accounts",
+        "lost_pgbench_transaction",
+    }
+
+    shutil.copytree(lab.get_data_directory(standby) / "pg_wal", tmp_path / "pg_wal")
+    arguments = (lab.get_data_directory(primary), tmp_path, begin_lsn, end_lsn)
+    assert get_check_names(WalComparison().check_range(*arguments)) == set()
+    segment_path = max(tmp_path.glob(f"pg_wal/*{get_segment_suffix(begin_lsn)}"))
+    invert_byte(segment_path, (end_lsn - 16) % SEGMENT_BYTES)
+    assert get_check_names(WalComparison().check_range(*arguments)) == {"different_wal", "waldump"}
+    shutil.rmtree(tmp_path / "pg_wal")
+
+    assert get_check_names(check_pages(lab, primary)) == set()
+    set_index_state = "UPDATE pg_index SET indisready = {} WHERE indrelid = 'register'::regclass"
+    lab.commit_on_primary(set_index_state.format("false"))
+    lab.commit_on_primary("INSERT INTO register VALUES (-1, 0, 0)")
+    lab.commit_on_primary(set_index_state.format("true"))
+    assert get_check_names(check_pages(lab, primary)) == {"amcheck"}
