@@ -100,7 +100,12 @@ class CreateCommand final : public Command {
         RETURN_IF_ERROR(check_ownership(stream));
         return false;
       }
+      if (was_written_ && stream.record.claimed_term > initial_claimed_term_) {
+        return make_error(ErrorCode::kNotFound, "stream {} was deleted during its creation",
+                          request_.stream);
+      }
       was_written_ = true;
+      initial_claimed_term_ = stream.record.claimed_term;
       stream.record = {.active = configuration_, .claimed_term = stream.record.claimed_term};
       stream.record.pending = {request_.primary, request_.log_host,
                                std::string(get_cause_name(Cause::kCreate)), creation_id_};
@@ -172,6 +177,8 @@ class CreateCommand final : public Command {
   uint64_t creation_id_ = context_.loop.generate_random() | 1;
   Configuration configuration_;
   bool was_written_ = false;
+  /// Of the record that this command wrote. A deletion raises it.
+  Term initial_claimed_term_;
   bool is_deadline_extended_ = false;
   ClusterState cluster_;
   std::unique_ptr<Surveyor> surveyor_;

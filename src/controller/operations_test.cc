@@ -54,6 +54,16 @@ TEST_F(OperationsTest, RefusedCreationWritesNothing) {
   EXPECT_EQ(get_active().stream, "");
 }
 
+TEST_F(OperationsTest, CreationDoesNotUndoAConcurrentDeletion) {
+  std::optional<Status> deletion;
+  run_after_claim(
+      [&] { operator_->delete_stream("s0", [&](Status status) { deletion = status; }); });
+  EXPECT_THAT(create_stream(start_databases("s0")), has_error(ErrorCode::kNotFound, "deleted"));
+  ASSERT_TRUE(wait_until([&] { return deletion.has_value(); }));
+  EXPECT_TRUE(*deletion);
+  EXPECT_TRUE(get_record().is_deleted);
+}
+
 TEST_F(OperationsTest, FailedCreationCanBeRepeated) {
   CreateStreamRequest request = start_databases("s0");
   request.log_host = "host-home-0";
