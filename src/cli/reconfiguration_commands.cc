@@ -47,12 +47,29 @@ void add_drain_command(CLI::App& program) {
   });
 }
 
+void add_registry_command(CLI::App& program) {
+  CLI::App& group = *program.add_subcommand("registry", "Repair the records in etcd");
+  group.require_subcommand(1);
+  CLI::App& command = *group.add_subcommand(
+      "recover", "Rebuild every stream's record from its nodes, after etcd has lost writes");
+  auto ignored_nodes = std::make_shared<std::set<std::string>>();
+  command
+      .add_option("--ignore", *ignored_nodes,
+                  "Stopped node whose answer is not needed; repeatable. A term that only ignored "
+                  "nodes know is lost")
+      ->type_name("NODE");
+  set_operator_action(command, [ignored_nodes](Operator& commands, Callback<void> on_done) {
+    commands.recover_registry(*ignored_nodes, std::move(on_done));
+  });
+}
+
 }  // namespace
 
 void add_reconfiguration_commands(CLI::App& program) {
   add_promote_command(program);
   add_move_command(program);
   add_drain_command(program);
+  add_registry_command(program);
 }
 
 }  // namespace walwitness

@@ -76,6 +76,8 @@ class Node final : public DatabaseNode {
   Status answer(const Identity& peer, Seal request, Callback<SealResponse> reply);
   Status answer(const Identity& peer, Synchronize request, Callback<SynchronizeResponse> reply);
   Status answer(const Identity& peer, ApplyConfiguration request, Callback<EmptyResponse> reply);
+  Status answer(const Identity& peer, GetConfiguration request,
+                Callback<GetConfigurationResponse> reply);
   Status answer(const Identity& peer, RequestResync request, Callback<EmptyResponse> reply);
   Status answer(const Identity& peer, ReadLog request, Callback<ReadLogResponse> reply);
   Status answer(const Identity& peer, OpenSnapshot request, Callback<OpenSnapshotResponse> reply);

@@ -99,6 +99,7 @@ TEST_F(NodeAuthorizationTest, PermitsControlRequestsOnlyToOperatorsAndController
   EXPECT_EQ(list_permitted_identities(Seal{base, Term{1}}), expected);
   EXPECT_EQ(list_permitted_identities(Synchronize{base, Term{1}}), expected);
   EXPECT_EQ(list_permitted_identities(ApplyConfiguration{base}), expected);
+  EXPECT_EQ(list_permitted_identities(GetConfiguration{"stream"}), expected);
   EXPECT_EQ(list_permitted_identities(RequestResync{"stream"}), expected);
 }
 

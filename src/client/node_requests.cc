@@ -17,6 +17,7 @@ void Node::add_request_handlers() {
   add_request_handler<Seal>();
   add_request_handler<Synchronize>();
   add_request_handler<ApplyConfiguration>();
+  add_request_handler<GetConfiguration>();
   add_request_handler<RequestResync>();
   add_request_handler<ReadLog>();
   add_request_handler<OpenSnapshot>();
@@ -206,6 +207,16 @@ Status Node::answer(const Identity& peer, ApplyConfiguration request,
   reconcile();
   configuration_replies_.push_back(std::move(reply));
   update_role();
+  return {};
+}
+
+Status Node::answer(const Identity& peer, GetConfiguration request,
+                    Callback<GetConfigurationResponse> reply) {
+  RETURN_IF_ERROR(authorize_control(peer));
+  RETURN_IF_ERROR(check_stream(request.stream));
+  const Term promised_term = log_->get_metadata().promised_term;
+  reply(GetConfigurationResponse{configuration_, promised_term,
+                                 is_deleted_ ? promised_term : Term{}});
   return {};
 }
 

@@ -53,6 +53,9 @@ void Attempt::review_survey() {
 void Attempt::end_survey() {
   survey_ = surveyor_->get_survey();
   end_step("probe");
+  if (const Status status = check_record_current(result_.stream.record, survey_); !status) {
+    return finish(status);
+  }
   const Result<MemberChoice> choice = choose_members(request_, base_, survey_, cluster_);
   if (!choice) return finish(make_error(choice.error()));
   choice_ = *choice;
@@ -149,6 +152,9 @@ void Attempt::send_seal(const Member& node, DatabaseKind kind) {
     unsealed_nodes_.erase(name);
     if (response) {
       seal_responses_[name] = *response;
+    } else if (response.error().code == ErrorCode::kStaleTerm) {
+      // A later term exists even if the registry has lost it, and the other member may not know.
+      return finish(make_error(response.error()));
     } else {
       on_progress_(fmt::format("cannot seal {}: {}", name, response.error().message));
     }

@@ -54,7 +54,11 @@ Status ClusterState::apply_entry(const RegistryEntry& entry) {
 void ClusterState::store_stream(StoredStream stream) {
   const std::string name = stream.record.active.stream;
   StoredStream& stored = streams_[name];
-  if (stream.revision <= stored.revision) return;
+  // Revisions start again from a lower value when the registry is restored from a snapshot.
+  if (stream.revision <= stored.revision &&
+      stream.record.claimed_term <= stored.record.claimed_term) {
+    return;
+  }
   index_stream(name, false);
   stored = std::move(stream);
   index_stream(name, true);

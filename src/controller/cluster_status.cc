@@ -50,6 +50,12 @@ StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStat
   if (report) {
     status = *report;
     status.slots.clear();
+    if (report->term > std::max(active.term, record.claimed_term)) {
+      status.unprotected_reason = fmt::format(
+          "log host {} has term={}, which the registry lacks; if etcd was restored from a "
+          "snapshot, run 'walwitness registry recover'",
+          active.witness.name, report->term);
+    }
   } else if (active.term == Term{}) {
     status.unprotected_reason = "the stream has no active configuration yet";
   } else {

@@ -33,6 +33,9 @@ CommandPointer start_drain(const ControlContext& context, const OperatorOptions&
 CommandPointer start_cancel_drain(const ControlContext& context, const OperatorOptions& options,
                                   std::string host, Callback<void> on_done);
 
+CommandPointer start_recover_registry(const ControlContext& context, const OperatorOptions& options,
+                                      std::set<std::string> ignored_nodes, Callback<void> on_done);
+
 CommandPointer start_status(const ControlContext& context, const OperatorOptions& options,
                             Callback<ClusterStatus> on_done);
 

@@ -46,6 +46,9 @@ class OperatorImpl final : public Operator {
   void cancel_drain(std::string host, Callback<void> on_done) override {
     start_command(start_cancel_drain, std::move(on_done), std::move(host));
   }
+  void recover_registry(std::set<std::string> ignored_nodes, Callback<void> on_done) override {
+    start_command(start_recover_registry, std::move(on_done), std::move(ignored_nodes));
+  }
   void get_status(Callback<ClusterStatus> on_done) override {
     start_command(start_status, std::move(on_done));
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -86,6 +87,10 @@ class Operator {
   /// Excludes `host` from placement, and completes once no configuration lists it.
   virtual void drain_host(std::string host, Callback<void> on_done) = 0;
   virtual void cancel_drain(std::string host, Callback<void> on_done) = 0;
+
+  /// Rebuilds the stream records from what the nodes know, after the registry has lost writes.
+  /// Leaves a record as it is, and fails, if a node other than `ignored_nodes` does not answer.
+  virtual void recover_registry(std::set<std::string> ignored_nodes, Callback<void> on_done) = 0;
 
   /// Fails only if the registry cannot be read.
   virtual void get_status(Callback<ClusterStatus> on_done) = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace walwitness {
 
 const DatabaseStatus* Survey::find_database(const std::string& name) const {
@@ -33,6 +35,30 @@ bool is_serving(const Configuration& configuration, const Survey& survey) {
          primary->incarnation == configuration.primary.incarnation && witness &&
          witness->role == WitnessRole::kServing && witness->term == configuration.term &&
          witness->incarnation == configuration.witness.incarnation;
+}
+
+Status check_record_current(const StreamRecord& record, const Survey& survey) {
+  const Configuration& active = record.active;
+  const auto check_node = [&](const std::string& name, const auto& node) -> Status {
+    // The nodes of a new stream can have the terms of a deleted one.
+    const bool has_newer_configuration =
+        active.term != Term{} &&
+        std::tie(node.term, node.revision) > std::tie(active.term, active.revision);
+    if (!has_newer_configuration && node.promised_term <= record.claimed_term) return {};
+    return make_error(ErrorCode::kConflict,
+                      "{} has term={} revision={} promised_term={}, but the registry has term={} "
+                      "revision={} claimed_term={}; if etcd was restored from a snapshot, run "
+                      "'walwitness registry recover'",
+                      name, node.term, node.revision, node.promised_term, active.term,
+                      active.revision, record.claimed_term);
+  };
+  for (const auto& [name, status] : survey.databases) {
+    if (status && status->system_id == active.system_id) RETURN_IF_ERROR(check_node(name, *status));
+  }
+  for (const auto& [name, status] : survey.witnesses) {
+    if (status && *status) RETURN_IF_ERROR(check_node(name, **status));
+  }
+  return {};
 }
 
 Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseStatus& node) {

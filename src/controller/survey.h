@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/status_messages.h"
+#include "registry/schema.h"
 
 namespace walwitness {
 
@@ -27,6 +28,10 @@ std::vector<Member> list_database_nodes(const Configuration& configuration);
 
 /// Returns true if both members answered, with their configured incarnations, that they serve.
 bool is_serving(const Configuration& configuration, const Survey& survey);
+
+/// Fails with kConflict if a node knows a term or a revision that `record` does not. Either another
+/// change has just replaced the record, or the registry was restored from an older snapshot.
+Status check_record_current(const StreamRecord& record, const Survey& survey);
 
 /// Returns the end of the node's log that agrees with the configuration, or why that log cannot
 /// be continued.

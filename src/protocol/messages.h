@@ -29,6 +29,7 @@ enum class MessageType : uint8_t {
   kSynchronize = 33,
   kApplyConfiguration = 34,
   kRequestResync = 35,
+  kGetConfiguration = 36,
   kOpenSnapshot = 40,
   kReadSnapshot = 41,
 };
@@ -243,6 +244,23 @@ struct ApplyConfiguration {
   using Response = EmptyResponse;
   Configuration configuration;
   WALWITNESS_FIELDS(configuration)
+};
+
+struct GetConfigurationResponse {
+  /// The newest one that the node has accepted. A database node forgets it when it restarts.
+  std::optional<Configuration> configuration;
+  Term promised_term;
+  /// Terms up to this one belong to a deleted stream of the same name.
+  Term deleted_term;
+  WALWITNESS_FIELDS(configuration, promised_term, deleted_term)
+};
+
+/// Asks what the node knows of the stream's registry record, so that a lost one can be rebuilt.
+struct GetConfiguration {
+  static constexpr MessageType kType = MessageType::kGetConfiguration;
+  using Response = GetConfigurationResponse;
+  std::string stream;
+  WALWITNESS_FIELDS(stream)
 };
 
 /// Makes a replica discard its state and resync from a snapshot.

@@ -69,6 +69,7 @@ class AuthorizationTest : public testing::Test {
 TEST_F(AuthorizationTest, OnlyOperatorsAndControllersControlStreams) {
   for (const std::string identity : {"database:ledger:main", "witness:other"}) {
     EXPECT_TRUE(is_denied(identity, Seal{configuration_, Term{2}}));
+    EXPECT_TRUE(is_denied(identity, GetConfiguration{configuration_.stream}));
     EXPECT_TRUE(is_denied(identity, Synchronize{configuration_, Term{2}}));
     EXPECT_TRUE(is_denied(identity, ApplyConfiguration{configuration_}));
     EXPECT_TRUE(is_denied(identity, GetHostStatus{}));

@@ -37,6 +37,7 @@ class Stream final : public AdapterStream {
   void seal(Seal request, Callback<SealResponse> reply);
   void synchronize(Synchronize request, Callback<SynchronizeResponse> reply);
   void apply_configuration(ApplyConfiguration request, Callback<EmptyResponse> reply);
+  void report_configuration(GetConfiguration request, Callback<GetConfigurationResponse> reply);
   void apply_record(std::shared_ptr<const StreamRecord> record);
   void serve_log(ReadLog request, Callback<ReadLogResponse> reply);
   void begin_resync(BeginResync request, Callback<BeginResyncResponse> reply);

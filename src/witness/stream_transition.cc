@@ -90,6 +90,14 @@ void Stream::apply_configuration(ApplyConfiguration request, Callback<EmptyRespo
   });
 }
 
+void Stream::report_configuration(GetConfiguration, Callback<GetConfigurationResponse> reply) {
+  GetConfigurationResponse response{.promised_term = metadata_.promised_term,
+                                    .deleted_term = metadata_.deleted_term};
+  const Configuration& newest = get_newest_configuration();
+  if (newest.term != Term{}) response.configuration = newest;
+  reply(std::move(response));
+}
+
 void Stream::apply_record(std::shared_ptr<const StreamRecord> record) {
   record_ = std::move(record);
   if (!record_ || device_failure_) return;

@@ -75,6 +75,7 @@ class LogHost final : public Witness, private AdapterHost {
   Result<const Location*> route_request(const Identity& identity, const Synchronize& request);
   Result<const Location*> route_request(const Identity& identity,
                                         const ApplyConfiguration& request);
+  Result<const Location*> route_request(const Identity& identity, const GetConfiguration& request);
   Result<const Location*> route_request(const Identity& identity, const ReadLog& request);
   Result<const Location*> route_request(const Identity& identity, const BeginResync& request);
   template <typename Request>
@@ -196,6 +197,7 @@ void LogHost::add_request_handlers() {
   add_stream_handler(&Stream::seal);
   add_stream_handler(&Stream::synchronize);
   add_stream_handler(&Stream::apply_configuration);
+  add_stream_handler(&Stream::report_configuration);
   add_stream_handler(&Stream::serve_log);
   add_stream_handler(&Stream::begin_resync);
   server_->add_request_handler<GetHostStatus>(
@@ -261,6 +263,13 @@ Result<const Location*> LogHost::route_request(const Identity& identity,
   RETURN_IF_ERROR(check_adapter(configuration));
   if (configuration.witness.name == options_.name) return locate_stream(configuration.stream);
   return directory_.find_location(configuration.stream);
+}
+
+Result<const Location*> LogHost::route_request(const Identity& identity,
+                                               const GetConfiguration& request) {
+  RETURN_IF_ERROR(authorize_control(identity));
+  RETURN_IF_ERROR(check_running());
+  return directory_.find_location(request.stream);
 }
 
 Result<const Location*> LogHost::route_request(const Identity& identity, const ReadLog& request) {

@@ -81,6 +81,7 @@ MessageFormat get_message_format(MessageType type) {
       {kSeal, {"Seal", describe_body<Seal>}},
       {kSynchronize, {"Synchronize", describe_body<Synchronize>}},
       {kApplyConfiguration, {"ApplyConfiguration", describe_body<ApplyConfiguration>}},
+      {kGetConfiguration, {"GetConfiguration", describe_body<GetConfiguration>}},
       {kRequestResync, {"RequestResync", describe_body<RequestResync>}},
       {kOpenSnapshot, {"OpenSnapshot", describe_size}},
       {kReadSnapshot, {"ReadSnapshot", describe_size}},

@@ -1,0 +1,136 @@
+#include <fmt/format.h>
+
+#include "controller/commands.h"
+#include "controller/record_recovery.h"
+#include "controller/survey.h"
+
+namespace walwitness {
+namespace {
+
+/// Each recovery sends one request to every log host, which accepts 256 per connection.
+constexpr size_t kMaxRunningRecoveryCount = 32;
+
+/// Deletes the shutdown records, lists the streams of the registry and of the log hosts, recovers
+/// each record, and checks that every member has registered.
+class RecoverCommand final : public Command {
+ public:
+  RecoverCommand(const ControlContext& context, const OperatorOptions& options,
+                 std::set<std::string> ignored_nodes, Callback<void> on_done)
+      : Command(context, options),
+        ignored_nodes_(std::move(ignored_nodes)),
+        on_done_(std::move(on_done)) {}
+
+  void run() override {
+    cluster_ = {};
+    auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
+      if (!entries) return retry_or_fail(entries.error(), on_done_);
+      if (entries->empty()) return read_registry([this] { poll_hosts(); });
+      // A restored watermark would vouch for a disk that lacks what the host acknowledged later.
+      context_.registry.write({.key = entries->front().key},
+                              lifetime_.guard([this](const Result<int64_t>& revision) {
+                                revision ? run() : retry_or_fail(revision.error(), on_done_);
+                              }));
+    };
+    context_.registry.read(kShutdownKeyPrefix, Registry::Match::kPrefix, lifetime_.guard(on_read));
+  }
+
+ private:
+  void read_registry(Task on_read) {
+    read_cluster(cluster_, {kRootKeyPrefix}, [this, on_read](const Status& status) {
+      status ? on_read() : retry_or_fail(status.error(), on_done_);
+    });
+  }
+
+  void poll_hosts() {
+    for (const auto& [name, stream] : cluster_.get_streams()) waiting_streams_.insert(name);
+    for (const auto& [name, host] : cluster_.get_hosts()) {
+      if (!host.node) continue;
+      ++outstanding_count_;
+      auto on_status = [this, name = name](const Result<HostStatus>& status) {
+        if (status) {
+          for (const StreamStatus& stream : status->streams) waiting_streams_.insert(stream.stream);
+        } else if (!ignored_nodes_.contains(name)) {
+          report_problem(
+              fmt::format("log host {} does not answer ({}); start it, or stop it and "
+                          "pass --ignore {}",
+                          name, status.error().message, name));
+        }
+        if (--outstanding_count_ > 0) return;
+        problem_count_ == 0 ? start_recoveries() : finish();
+      };
+      context_.nodes.get_host_status({name, host.node->address}, "",
+                                     context_.options.request_timeout, lifetime_.guard(on_status));
+    }
+    if (outstanding_count_ > 0) return;
+    report_problem("no log host has registered; restart the log hosts, one at a time");
+    finish();
+  }
+
+  void start_recoveries() {
+    while (!waiting_streams_.empty() && recoveries_.size() < kMaxRunningRecoveryCount) {
+      const std::string name = waiting_streams_.extract(waiting_streams_.begin()).value();
+      auto on_recovered = [this, name](const Result<std::string>& description) {
+        if (description) {
+          report_progress(fmt::format("stream {}: {}", name, *description));
+        } else {
+          report_problem(
+              fmt::format("stream {} is not recovered: {}", name, description.error().message));
+        }
+        recoveries_.erase(name);
+        start_recoveries();
+      };
+      recoveries_[name] =
+          std::make_unique<RecordRecovery>(context_, cluster_, name, ignored_nodes_, on_recovered);
+    }
+    if (recoveries_.empty()) read_registry([this] { check_registrations(); });
+  }
+
+  /// A controller takes a log host without a node record for silent, and needs each node's zone.
+  void check_registrations() {
+    std::set<std::string> names;
+    for (const auto& [name, stream] : cluster_.get_streams()) {
+      const Configuration& active = stream.record.active;
+      if (stream.record.is_deleted || active.term == Term{}) continue;
+      names.insert(active.witness.name);
+      for (const Member& node : list_database_nodes(active)) names.insert(node.name);
+    }
+    for (const std::string& name : names) {
+      if (cluster_.find_node(name) || ignored_nodes_.contains(name)) continue;
+      report_problem(fmt::format(
+          "{} has no node record; restart it, or repeat 'walwitness postgres add-standby' for it",
+          name));
+    }
+    finish();
+  }
+
+  void report_problem(const std::string& message) {
+    report_progress(message);
+    ++problem_count_;
+  }
+
+  void finish() {
+    if (problem_count_ == 0) return std::exchange(on_done_, {})({});
+    std::exchange(on_done_, {})(make_error(
+        ErrorCode::kUnavailable,
+        "the recovery is incomplete (problem_count={}); resolve the problems above and repeat it",
+        problem_count_));
+  }
+
+  std::set<std::string> ignored_nodes_;
+  Callback<void> on_done_;
+  ClusterState cluster_;
+  size_t outstanding_count_ = 0;
+  size_t problem_count_ = 0;
+  std::set<std::string> waiting_streams_;
+  std::map<std::string, std::unique_ptr<RecordRecovery>> recoveries_;
+};
+
+}  // namespace
+
+CommandPointer start_recover_registry(const ControlContext& context, const OperatorOptions& options,
+                                      std::set<std::string> ignored_nodes, Callback<void> on_done) {
+  return std::make_unique<RecoverCommand>(context, options, std::move(ignored_nodes),
+                                          std::move(on_done));
+}
+
+}  // namespace walwitness
