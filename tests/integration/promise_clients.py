@@ -1,0 +1,136 @@
+"""Clients that write to and read from every node of a stream, and fill a TimedHistory."""
+
+import base64
+import http.client
+import itertools
+import json
+import random
+import threading
+import time
+from urllib.parse import urlsplit
+
+import redis
+from lab import wait_until
+from promise_history import Observation, Outcome, Read, TimedHistory, Write
+from workload import read_contents
+
+CLIENT_TIMEOUT_SECONDS = 8
+WRITER_COUNT_PER_NODE = 3
+RETRY_SECONDS = 0.02
+FIXED_KEYS = {b"sequence": 0, **{b"payload:%d" % index: 0 for index in range(8)}}
+PAYLOAD_WEIGHTS = {100: 900, 1500: 90, 30_000: 9, 1_000_000: 0.2}
+
+
+class RecordingClients:
+    def __init__(self, lab, stream, seed):
+        self.lab = lab
+        self.stream = stream
+        self.history = TimedHistory()
+        self.commit_count = 0
+        self.nodes = [name for name, node in lab.nodes.items() if node["stream"] == stream]
+        self._seed = seed
+        self._stop_event = threading.Event()
+        lab.create_client(lab.get_stream(stream)["primary"]).mset(FIXED_KEYS)
+        lab.wait_for_replicas(stream)
+        tasks = [(self._observe_registry,)]
+        for node in self.nodes:
+            tasks += [(self._write_rows, node, index) for index in range(WRITER_COUNT_PER_NODE)]
+            tasks += [(self._read_positions, node, readonly) for readonly in (False, True)]
+        self._threads = [threading.Thread(target=task[0], args=task[1:]) for task in tasks]
+        for thread in self._threads:
+            thread.start()
+
+    def wait_for_commits(self, commit_count=200):
+        expected_count = self.commit_count + commit_count
+        wait_until(lambda: self.commit_count >= expected_count, f"{self.stream} commits")
+
+    def stop_threads(self):
+        self._stop_event.set()
+        for thread in self._threads:
+            thread.join()
+
+    def record_final_state(self):
+        """Requires stopped threads. Waits until every node has the primary's contents."""
+        self.lab.set_on_primary("payload:0", "after every unknown outcome", self.stream)
+
+        def read_primary():
+            primary = self.lab.get_stream(self.stream)["primary"]
+            return read_contents(self.lab.create_client(primary))
+
+        contents = wait_until(read_primary, "the primary is readable")
+        self.history.final_rows = {key for key in contents if key.startswith(b"row:")}
+        self.history.final_sequence = int(contents[b"sequence"])
+        for node in self.nodes:
+            client = self.lab.create_client(node, readonly=True)
+            wait_until(lambda: read_contents(client) == contents, f"{node} equals the primary")
+
+    def _write_rows(self, node, writer_index):
+        client = self.lab.create_client(node, timeout_seconds=CLIENT_TIMEOUT_SECONDS)
+        generator = random.Random(f"{self._seed} {node} {writer_index}")
+        for row_index in itertools.count():
+            size = generator.choices(list(PAYLOAD_WEIGHTS), PAYLOAD_WEIGHTS.values())[0]
+            row = f"row:{node}:{writer_index}:{row_index}".encode()
+            transaction = client.pipeline(transaction=True)
+            transaction.incrby("sequence", 1).get("last_row").mset({"last_row": row, row: 1})
+            transaction.set(f"payload:{generator.randrange(8)}", generator.randbytes(size))
+            write = Write(node, row, time.monotonic(), 0, Outcome.UNKNOWN)
+            try:
+                write.sequence, write.previous_row = transaction.execute()[:2]
+                write.outcome = Outcome.ACKNOWLEDGED
+                self.commit_count += 1
+            except (redis.ReadOnlyError, redis.BusyLoadingError):
+                write.outcome = Outcome.REFUSED
+            except redis.ResponseError as error:
+                assert str(error).startswith("TIMEOUT")
+            except (redis.ConnectionError, redis.TimeoutError):
+                pass
+            write.reply_time = time.monotonic()
+            self.history.writes.append(write)
+            if self._stop_event.wait(0 if write.outcome == Outcome.ACKNOWLEDGED else RETRY_SECONDS):
+                return
+
+    def _read_positions(self, node, readonly):
+        client = self.lab.create_client(node, readonly, CLIENT_TIMEOUT_SECONDS)
+        while not self._stop_event.wait(RETRY_SECONDS):
+            # INFO shares the connection, so it describes the process that answers the read.
+            pipeline = client.pipeline(transaction=False).info("replication")
+            for command in (["MULTI"], ["MGET", "sequence", "last_row"], ["DBSIZE"], ["EXEC"]):
+                pipeline.execute_command(*command)
+            send_time = time.monotonic()
+            try:
+                info, *_, ((sequence, last_row), key_count) = pipeline.execute()
+            except (redis.ReadOnlyError, redis.ConnectionError, redis.TimeoutError):
+                continue
+            except redis.ResponseError as error:
+                assert "TIMEOUT" in str(error)
+                continue
+            row_count = key_count - len(FIXED_KEYS) - (last_row is not None)
+            is_linearizable = info["role"] == "primary" and not readonly
+            position = (int(sequence), last_row, row_count)
+            self.history.reads.append(
+                Read(node, send_time, time.monotonic(), *position, is_linearizable)
+            )
+
+    def _observe_registry(self):
+        observations = self.history.observations
+        while not self._stop_event.wait(RETRY_SECONDS):
+            send_time = time.monotonic()
+            active = self._read_configuration()
+            # A restored etcd returns an older term until it is recovered.
+            if active and (not observations or active["term"] >= observations[-1].term):
+                members = (active["primary"]["name"], active["witness"]["name"])
+                observations.append(
+                    Observation(send_time, time.monotonic(), active["term"], *members)
+                )
+
+    def _read_configuration(self):
+        key = base64.b64encode(f"/walwitness/streams/{self.stream}".encode()).decode()
+        connection = http.client.HTTPConnection(urlsplit(self.lab.etcd_url).netloc, timeout=1)
+        try:
+            connection.request("POST", "/v3/kv/range", json.dumps({"key": key}))
+            entries = json.load(connection.getresponse()).get("kvs")
+        except (OSError, http.client.HTTPException, json.JSONDecodeError):
+            return None
+        finally:
+            connection.close()
+        return entries and json.loads(base64.b64decode(entries[0]["value"]))["active"]

@@ -1,0 +1,115 @@
+"""Checks what clients saw during random faults against every promise. See docs/testing.md."""
+
+import collections
+import itertools
+import os
+import random
+import subprocess
+from dataclasses import replace
+
+import pytest
+from promise_clients import RecordingClients
+from promise_faults import FAULTS, FaultInjector
+from promise_history import (
+    Observation,
+    Outage,
+    Outcome,
+    Read,
+    TimedHistory,
+    Write,
+    find_violations,
+)
+
+SEED = int(os.environ.get("WALWITNESS_SEED", 1))
+FAULT_COUNT = int(os.environ.get("WALWITNESS_FAULT_COUNT", 8))
+STREAMS = ("stream-0", "stream-1")
+CAPACITY_BYTES = 128 << 20
+
+
+def draw_faults(generator):
+    """Yields every fault once, in a random order, before it repeats one."""
+    while True:
+        yield from generator.sample(FAULTS, k=len(FAULTS))
+
+
+def wait_for_repair(lab, all_clients):
+    for clients in all_clients:
+        clients.wait_for_commits()
+        lab.wait_for_replicas(clients.stream)
+
+
+def check_disk_usage(lab):
+    for name, node in lab.nodes.items():
+        if node["kind"] == "witness":
+            command = ["du", "--summarize", "--block-size=1", lab.get_data_directory(name)]
+            # du reports a failure if a segment is renamed while it runs.
+            output = subprocess.run(command, capture_output=True, text=True).stdout
+            assert int(output.split()[0]) <= CAPACITY_BYTES
+
+
+def test_promises_hold_during_random_faults(start_lab):
+    lab = start_lab(
+        f"--streams={len(STREAMS)}",
+        f"--capacity={CAPACITY_BYTES}B",
+        "--stream-cap=4MiB",
+        "--database-flags=--checkpoint-interval=4MiB",
+    )
+    all_clients = [RecordingClients(lab, stream, SEED) for stream in STREAMS]
+    outages = []
+    try:
+        wait_for_repair(lab, all_clients)
+        faults = itertools.islice(draw_faults(random.Random(SEED)), FAULT_COUNT)
+        for index, fault in enumerate(faults):
+            generator = random.Random(f"{SEED} {index}")
+            clients = generator.choice(all_clients)
+            print(f"fault {index} of {clients.stream}:", *fault)
+            FaultInjector(lab, clients, outages, generator).inject_fault(*fault)
+            wait_for_repair(lab, all_clients)
+            check_disk_usage(lab)
+    finally:
+        for clients in all_clients:
+            clients.stop_threads()
+
+    for clients in all_clients:
+        clients.record_final_state()
+        history = replace(clients.history, outages=outages)
+        counts = collections.Counter(write.outcome.name for write in history.writes)
+        counts.update("LINEARIZABLE_READ" if r.is_linearizable else "READ" for r in history.reads)
+        counts["TERM"] = len({observation.term for observation in history.observations})
+        print(clients.stream, dict(counts))
+        assert not find_violations(history)
+        assert counts["LINEARIZABLE_READ"] and counts["READ"] and counts["TERM"]
+
+
+COMMITS = [
+    Write("a", b"x", 1, 2, Outcome.ACKNOWLEDGED, 1, None),
+    Write("a", b"y", 3, 4, Outcome.ACKNOWLEDGED, 2, b"x"),
+]
+OBSERVATIONS = [Observation(0, 0.5, 1, "a", "host"), Observation(9, 10, 1, "a", "host")]
+OLD_READ = Read("b", 7, 8, 1, b"x", 1, False)
+CORRECT_HISTORY = TimedHistory(COMMITS, [OLD_READ], OBSERVATIONS, [], {b"x", b"y"}, 2)
+
+
+def test_checker_accepts_a_correct_history():
+    assert not find_violations(CORRECT_HISTORY)
+
+
+@pytest.mark.parametrize(
+    "kind, changes",
+    [
+        ("lost_commit", {"final_rows": {b"x"}, "final_sequence": 1}),
+        ("refused_write_applied", {"writes": [replace(COMMITS[0], outcome=Outcome.REFUSED)]}),
+        ("unknown_row", {"writes": COMMITS[:1]}),
+        ("partial_transaction", {"final_sequence": 3}),
+        ("diverged_history", {"reads": [replace(OLD_READ, last_row=b"y")]}),
+        ("diverged_history", {"reads": [Read("b", 7, 8, 3, b"z", 3, False)]}),
+        ("gap", {"reads": [Read("b", 7, 8, 2, b"y", 1, False)]}),
+        ("reordered_commit", {"writes": [replace(COMMITS[0], send_time=5), COMMITS[1]]}),
+        ("backward_read", {"reads": [Read("b", 5, 6, 2, b"y", 2, False), OLD_READ]}),
+        ("stale_primary_read", {"reads": [replace(OLD_READ, is_linearizable=True)]}),
+        ("stale_term_commit", {"writes": [COMMITS[0], replace(COMMITS[1], node="b")]}),
+        ("commit_without_log_host", {"outages": [Outage("host", 2.5, 5)]}),
+    ],
+)
+def test_checker_reports_a_violation(kind, changes):
+    assert kind in find_violations(replace(CORRECT_HISTORY, **changes))
