@@ -55,8 +55,9 @@ has failed counts as the first ([separate-machines.md](separate-machines.md)).
 
 **Some host has room for the replicas' backlog.** In 3 of 2,000 simulator seeds none had, and the stream
 stayed fenced: one seed had claimed 709 terms when it ended. A forced reconfiguration now tries the
-other hosts first, and then lets the replicas resync. That leaves the stream without a usable replica
-for a while, but it had no witness at all before. A planned change still fails and restores the old
+other hosts first. Our first fallback let the replicas resync, and the simulator then lost a stream
+whose primary died before the resync. Now the slots stay, the witness backfills as the replicas advance,
+and commits wait until it holds all that one of them needs. A planned change still fails and restores the old
 members.
 
 **Confirming the term makes a read current.** The model applies a record as it commits, so it could not

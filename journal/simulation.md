@@ -42,3 +42,23 @@ With a 1 KiB window and a slow disk, the simulated clients offered more than the
 The log advanced, but every write waited longer than the commit timeout, so no client saw a success.
 A fixed pause after a timeout was shorter than the backlog. The clients now double their pause until a
 write succeeds. `walkv` itself sheds no load, so real clients must back off too.
+
+## The second million
+
+On e82993d, 33 of 1,551,000 seeds failed. None broke a check of the clients' history, but most left a
+stream that no node could take over.
+
+| Schedule | Fix |
+|---|---|
+| A process crashes between renaming its checkpoint and syncing the directory. The next one releases log on the strength of that checkpoint, and a power loss restores the old one | Recovery syncs the directory |
+| A write or a sync fails, and a later recovery reads the batch from the cache. Its own sync succeeds without writing, as Linux's does after a failed one | Recovery writes those batches again |
+| No host has space for a replica's backlog, so the replica was made to resync | Its slot stays; see [reconfiguration.md](reconfiguration.md) |
+| A silent replica's slot is unknown, and the sealed witness holds no log | It is pinned at the oldest log that the sealed members hold |
+| The first round's fix waited for damaged *uncommitted* log, which a backfill never repairs | Only committed log counts |
+
+## Mutations
+
+Two of the 20 mutations passed 6,000 seeds at first: the witness's incarnation check and the watermark.
+The primary refuses a witness whose log is shorter than its acknowledgements, so each needs a second
+fault to lose data. The checks `stale_witness_serves` and `forgotten_acknowledgement` now catch the
+witness itself.

@@ -47,7 +47,8 @@ Status CheckpointDirectory::remove_temporary_files() {
     const Status status = file_system.remove_file(fmt::format("{}/{}", path_, name));
     if (!status && status.error().code != ErrorCode::kNotFound) return status;
   }
-  return {};
+  // After a crash inside a commit, the checkpoint's new name is visible but not durable.
+  return file_system.sync_directory(path_);
 }
 
 Status CheckpointDirectory::load(CheckpointParser& parser) {

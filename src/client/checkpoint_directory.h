@@ -17,7 +17,7 @@ class CheckpointDirectory {
 
   std::string get_checkpoint_path() const { return path_ + "/checkpoint"; }
 
-  /// Removes the incomplete checkpoints of an earlier process. Blocks.
+  /// Removes the incomplete checkpoints of an earlier process, and syncs the directory. Blocks.
   Status remove_temporary_files();
   /// Passes the whole checkpoint to `parser`. Blocks. Fails with kNotFound if there is none, and
   /// with kCorruption if it is unreadable or incomplete.

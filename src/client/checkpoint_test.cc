@@ -163,6 +163,24 @@ TEST_F(CheckpointFileTest, ReplacesCheckpointAtomicallyAcrossPowerLoss) {
   }
 }
 
+TEST_F(CheckpointFileTest, CheckpointLoadedAfterACrashSurvivesPowerLoss) {
+  for (uint64_t mutation_count = 0; mutation_count < 12; ++mutation_count) {
+    ASSERT_TRUE(write_checkpoint(old_chunks_).value());
+    world_.run_for(10ms);
+    machine_.get_disk().set_mutation_trigger(mutation_count, [&] { process_->crash(); });
+    std::ignore = write_checkpoint(new_chunks_);
+    machine_.get_disk().set_mutation_trigger(0, {});
+    process_->crash();
+    start_process();
+    ASSERT_TRUE(directory_->remove_temporary_files());
+    const Chunks loaded_chunks = load_checkpoint();
+
+    machine_.lose_power(simulation::PowerLossMode::kDropAll);
+    start_process();
+    ASSERT_EQ(load_checkpoint(), loaded_chunks) << "mutation_count=" << mutation_count;
+  }
+}
+
 TEST_F(CheckpointFileTest, KeepsCheckpointAndFreesSpaceWhenDiskIsFull) {
   ASSERT_TRUE(write_checkpoint(old_chunks_).value());
   machine_.get_disk().options.capacity_bytes = 3 * 4096;

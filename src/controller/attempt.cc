@@ -227,9 +227,12 @@ void Attempt::synchronize_witness(Synchronize request) {
   start_copy(choice_.witness, request, [=, this](const Result<Incarnation>& incarnation) mutable {
     if (!incarnation && request.start_lsn < request.commit_lsn &&
         (incarnation.error().code == ErrorCode::kLogNotRetained ||
-         (incarnation.error().code == ErrorCode::kNoSpace && request_.may_drop_backlog))) {
+         (incarnation.error().code == ErrorCode::kNoSpace && request_.may_defer_backlog))) {
       on_progress_(incarnation.error().message);
-      skip_missing_log(request, request.commit_lsn);
+      if (incarnation.error().code == ErrorCode::kLogNotRetained) {
+        skip_missing_log(request, request.commit_lsn);
+      }
+      request.start_lsn = request.commit_lsn;
       return synchronize_witness(request);
     }
     if (!incarnation) return finish(make_error(incarnation.error()), choice_.witness.name);

@@ -54,7 +54,7 @@ TEST_F(ControllerTest, SpreadsTheStreamsOfALostHost) {
   EXPECT_TRUE(wait_until([&] { return get_active().previous_witnesses.empty(); }));
 }
 
-TEST_F(ControllerTest, ResyncsTheReplicasIfNoHostHasSpaceForTheirBacklog) {
+TEST_F(ControllerTest, KeepsTheReplicasIfNoHostHasSpaceForTheirBacklog) {
   host_capacity_bytes_ = 4 * kMiB;
   for (const char* name : {"host-home-1", "host-east-0", "host-west-0"}) {
     replace_disk(name);
@@ -72,7 +72,7 @@ TEST_F(ControllerTest, ResyncsTheReplicasIfNoHostHasSpaceForTheirBacklog) {
   EXPECT_EQ(get_active().witness.name, "host-home-1");
   for (const char* zone : {"east", "west"}) get_node(zone).process->resume();
   expect_convergence();
-  EXPECT_EQ(get_node("east").clear_count, 1);
+  EXPECT_EQ(std::min(get_node("east").clear_count, get_node("west").clear_count), 0);
 }
 
 TEST_F(ControllerTest, FrozenPrimaryRejoinsAsAReplica) {

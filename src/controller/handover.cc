@@ -66,6 +66,19 @@ std::optional<Slot> derive_slot(const SealedLog& log, const std::string& name) {
   return slot;
 }
 
+/// Returns the lowest position from which the sealed members hold the log without a gap.
+Lsn find_retained_lsn(const SealedLog& log) {
+  const Lsn end_lsn = log.outcome.end_lsn;
+  const auto ranges = list_sealed_ranges(log.base, log.responses, {}, end_lsn);
+  Lsn retained_lsn = end_lsn;
+  for (const auto& [name, range] : ranges) {
+    if (find_reachable_end(range.begin_lsn, ranges) >= end_lsn) {
+      retained_lsn = std::min(retained_lsn, range.begin_lsn);
+    }
+  }
+  return retained_lsn;
+}
+
 /// The most advanced active slot protects the stream. If its replica may be dead, a reachable one
 /// should be able to continue at once as well.
 Lsn choose_start_lsn(const SealedLog& log, const std::vector<Slot>& slots,
@@ -111,14 +124,12 @@ Synchronize plan_synchronization(const SealedLog& log, const std::string& primar
     }
   }
   request.start_lsn = choose_start_lsn(log, request.slots, max_blocking_copy_bytes);
-  const auto witness = log.responses.find(log.base.witness.name);
+  const Lsn retained_lsn = std::min(find_retained_lsn(log), request.start_lsn);
   for (const std::string& replica : unknown_replicas) {
-    // A replica that did not answer may need all that the sealed witness retains.
-    const bool is_silent = !log.survey.find_database(replica) && witness != log.responses.end() &&
-                           witness->second.start_lsn < witness->second.flush_lsn;
-    const Lsn pinned_lsn = is_silent ? witness->second.start_lsn : kMaxLsn;
+    // A replica that did not answer may need all that the sealed members retain.
+    const bool has_answered = log.survey.find_database(replica) != nullptr;
     request.slots.push_back(
-        {replica, SlotState::kResyncing, std::min(pinned_lsn, request.start_lsn)});
+        {replica, SlotState::kResyncing, has_answered ? request.start_lsn : retained_lsn});
   }
   if (const SealResponse* report = find_newest_report(log, &SealResponse::adapter_metadata)) {
     request.adapter_metadata = report->adapter_metadata;

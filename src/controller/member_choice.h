@@ -29,8 +29,8 @@ struct ReconfigurationRequest {
   /// An assigned witness outside the primary's zone is intended, and is not moved back.
   bool is_foreign_zone_intended = false;
   SealPolicy policy;
-  /// A witness without space for the log that the replicas need makes them resync instead.
-  bool may_drop_backlog = false;
+  /// A witness without space for the log that the replicas need backfills it as they advance.
+  bool may_defer_backlog = false;
   /// Nodes that are not contacted, so that nothing waits for their timeout.
   std::set<std::string> unreachable_nodes;
   /// Nodes that become neither the primary nor the witness.

@@ -71,8 +71,8 @@ void Reconfiguration::handle_attempt(AttemptResult attempt) {
       return start_attempt(attempt.stream, request_);
     }
   }
-  if (!full_hosts_.empty() && !request_.may_drop_backlog && !is_planned(request_.cause)) {
-    request_.may_drop_backlog = true;
+  if (!full_hosts_.empty() && !request_.may_defer_backlog && !is_planned(request_.cause)) {
+    request_.may_defer_backlog = true;
     for (const std::string& host : full_hosts_) readmit_node(host);
     return start_attempt(attempt.stream, request_);
   }

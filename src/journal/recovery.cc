@@ -19,6 +19,7 @@ class Recovery {
     RETURN_IF_ERROR(list_segment_files());
     check_manifest(manifest);
     RETURN_IF_ERROR(scan_active_segments(is_read_only));
+    if (!is_read_only) RETURN_IF_ERROR(rewrite_unconfirmed_batches());
     replay_batches();
     find_damaged_ranges();
     evaluate_completeness();
@@ -102,6 +103,21 @@ class Recovery {
       sequence = std::max(sequence, active.batch.header.durable_sequence);
     }
     return sequence;
+  }
+
+  /// After a failed write or sync, a batch can be readable although no later sync makes it durable.
+  /// The same bytes are written again, so a torn write changes nothing.
+  Status rewrite_unconfirmed_batches() {
+    const uint64_t durable_sequence = find_durable_sequence();
+    for (const auto& [segment_id, batch] : batches_) {
+      if (batch.header.sequence <= durable_sequence || !batch.is_intact()) continue;
+      File& file = *catalog_.get_segment(segment_id).file;
+      const Buffer buffer(batch.header.get_batch_bytes());
+      // Damage that appears only now is left to the next read.
+      if (file.read(batch.header.offset, {buffer.data(), buffer.size()}) != buffer.size()) continue;
+      RETURN_IF_ERROR(file.write(batch.header.offset, {buffer.data(), buffer.size()}));
+    }
+    return {};
   }
 
   void replay_batches() {

@@ -46,6 +46,27 @@ class RecoveryTest : public JournalTest {
   }
 };
 
+TEST_F(RecoveryTest, BatchRecoveredAfterFailedWritesSurvivesPowerLoss) {
+  start();
+  for (int round = 0; round < 300; ++round) {
+    release_all(1);
+    append_durably(1, 100);
+    get_disk().options.write_error_probability = 1;
+    append(1, 100);
+    ASSERT_FALSE(flush(1));
+    kill_process();
+    ASSERT_FALSE(try_start());
+    get_disk().options.write_error_probability = 0;
+    restart();
+    const Lsn flush_lsn = get_flush_lsn(1);
+    append_durably(1, 100);
+
+    lose_power(simulation::PowerLossMode::kDropAll);
+    start();
+    ASSERT_TRUE(read(1, Lsn{flush_lsn.value - 100}, flush_lsn + 100)) << "round=" << round;
+  }
+}
+
 class TornWriteTest : public RecoveryTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(FreshAndRecycled, TornWriteTest, testing::Bool());
 

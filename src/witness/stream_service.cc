@@ -93,7 +93,7 @@ void StreamService::update() {
 
 bool StreamService::can_take_over(const Slot& slot) const {
   return slot.state == SlotState::kActive &&
-         !context_.log.find_gap({slot.flush_lsn, context_.log.get_end_lsn()});
+         !context_.log.find_gap({slot.flush_lsn, get_commit_lsn()});
 }
 
 bool StreamService::may_acknowledge() const {

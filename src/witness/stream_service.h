@@ -61,7 +61,7 @@ class StreamService {
   bool is_sealed() const {
     return context_.metadata.promised_term > context_.metadata.configuration.term;
   }
-  /// Returns true if the slot is active and all log after it is stored here.
+  /// Returns true if the slot is active and all committed log after it is stored here.
   bool can_take_over(const Slot& slot) const;
   bool may_acknowledge() const;
   LogCursor* find_reader(const std::string& replica) const;

@@ -123,6 +123,14 @@ void LogOracle::observe_acknowledgement(Stream& stream, Term term, Lsn flush_lsn
   check_term_end(stream, term);
 }
 
+void LogOracle::observe_writer_start(const Stream& stream, Term term, Lsn write_lsn) {
+  const Lsn acknowledged_lsn = states_[&stream].terms[term].acknowledged_lsn;
+  if (write_lsn >= acknowledged_lsn) return;
+  report_.add_violation("forgotten_acknowledgement",
+                        "term={} of {} continues at lsn={}, below acknowledged_lsn={}", term,
+                        stream.name, write_lsn, acknowledged_lsn);
+}
+
 void LogOracle::observe_commit(Stream& stream, Term term, Lsn commit_lsn) {
   StreamState& state = states_[&stream];
   const TermState& term_state = state.terms[term];

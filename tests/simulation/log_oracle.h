@@ -14,6 +14,7 @@ class LogOracle {
 
   void observe_append(Stream& stream, Term term, Lsn begin_lsn, std::string_view data);
   void observe_acknowledgement(Stream& stream, Term term, Lsn flush_lsn);
+  void observe_writer_start(const Stream& stream, Term term, Lsn write_lsn);
   void observe_commit(Stream& stream, Term term, Lsn commit_lsn);
   void observe_forwarding(Stream& stream, Lsn begin_lsn, std::string_view data);
   void observe_slots(Stream& stream, Term term, const std::vector<Slot>& slots);

@@ -87,8 +87,9 @@ void WireMonitor::observe_response(Session& session, MessageType request_type, c
   cluster_.get_report().add_count(
       fmt::format("response: {} {}", get_message_name(request_type), outcome));
   if (frame.type == MessageType::kResponse && request_type == MessageType::kOpenWriter) {
-    oracle_.observe_acknowledgement(*session.stream, session.term,
-                                    decode_body<OpenWriterResponse>(frame).progress.flush_lsn);
+    const auto response = decode_body<OpenWriterResponse>(frame);
+    oracle_.observe_acknowledgement(*session.stream, session.term, response.progress.flush_lsn);
+    oracle_.observe_writer_start(*session.stream, session.term, response.write_lsn);
   }
   if (frame.type == MessageType::kResponse && request_type == MessageType::kGetHostStatus) {
     const auto host = decode_body<HostStatus>(frame);

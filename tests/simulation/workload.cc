@@ -96,7 +96,8 @@ void Workload::handle_write_reply(checker::WriteId write_id, const Result<bench:
     report_error(write.node_index, *reply->text);
     if (!reply->text->starts_with("TIMEOUT")) {
       write.outcome = checker::WriteOutcome::kRefused;
-    } else if (timer_->is_started() && random_.draw_bool(kBackoffProbability)) {
+    } else if (timer_->is_started() &&
+               random_.draw_bool(backoff_ > Duration{} ? 0.05 : kBackoffProbability)) {
       backoff_ =
           std::clamp(2 * backoff_, cluster_.get_scenario().database.commit_timeout, kMaxBackoff);
       timer_->start(backoff_);
