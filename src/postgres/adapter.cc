@@ -46,8 +46,9 @@ class PostgresStreamAdapter final : public StreamAdapter {
     cluster_.reload_metadata();
     const bool is_serving = stream_.get_role() == WitnessRole::kServing;
     if (link_ && !(is_serving && link_->matches_configuration())) link_.reset();
-    if (is_serving && !link_)
+    if (is_serving && !link_) {
       link_ = std::make_unique<PrimaryLink>(cluster_, options_.password_file);
+    }
     for (StandbySession& session : sessions_) session.handle_state_change();
   }
 

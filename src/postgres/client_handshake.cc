@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "base/units.h"
+#include "io/base64.h"
 #include "io/tls.h"
 
 namespace walwitness::postgres {

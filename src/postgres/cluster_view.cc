@@ -80,8 +80,9 @@ Feedback ClusterView::collect_replica_feedback() {
     return !slot || slot->state != SlotState::kActive;
   });
   Feedback merged;
-  for (const auto& [replica, feedback] : replica_feedback_)
+  for (const auto& [replica, feedback] : replica_feedback_) {
     merged = merge_feedback(merged, feedback);
+  }
   return merged;
 }
 

@@ -87,8 +87,9 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
 void PrimaryMonitor::set_problems(std::string problems) {
   if (problems == problems_) return;
   problems_ = std::move(problems);
-  if (problems_.empty())
+  if (problems_.empty()) {
     return log_info("stream {}: the primary's settings are valid", cluster_.get_name());
+  }
   log_warning("stream {} is unprotected: {}", cluster_.get_name(), problems_);
 }
 

@@ -9,6 +9,8 @@
 namespace walwitness::postgres {
 namespace {
 
+constexpr uint64_t kMinMajorVersion = 15;
+constexpr uint64_t kMaxMajorVersion = 18;
 /// Earlier minor versions can skip the synchronous wait just after a server start.
 constexpr auto kMinVersionNumbers = std::to_array<uint64_t>({150013, 160009, 170005});
 constexpr uint64_t kMinorVersionRange = 10000;
@@ -26,17 +28,26 @@ bool lists_only_witness(const std::string& names, const std::string& witness_nam
 
 }  // namespace
 
+Status check_major_version(std::string_view version) {
+  const uint64_t major_version =
+      parse_unsigned("", version.substr(0, version.find_first_not_of("0123456789"))).value_or(0);
+  if (major_version >= kMinMajorVersion && major_version <= kMaxMajorVersion) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "the node has server_version={}; PostgreSQL {} to {} are supported", version,
+                    kMinMajorVersion, kMaxMajorVersion);
+}
+
 std::string get_settings_query() {
-  return R"(
+  constexpr std::string_view kFormat = R"(
     SELECT current_setting('server_version_num'), current_setting('synchronous_standby_names'),
       current_setting('synchronous_commit'), current_setting('fsync'),
       current_setting('full_page_writes'),
       CASE WHEN current_setting('walwitness.version', true) <> ''
         THEN current_setting('walwitness.enforce', true) END,
       (SELECT count(*) FROM pg_stat_replication WHERE lower(application_name) = $1),
-      (SELECT count(*) FROM pg_db_role_setting, unnest(setconfig) AS entry
-        WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)'),
+      ({}),
       (SELECT backend_start < pg_conf_load_time() FROM pg_stat_get_activity(pg_backend_pid())))";
+  return fmt::format(kFormat, kCommitOverrideQuery);
 }
 
 Result<PrimarySettings> parse_settings(const PqResult& result) {

@@ -24,6 +24,14 @@ struct PrimarySettings {
   bool is_session_outdated = false;
 };
 
+/// Returns PrimarySettings::commit_override_count.
+inline constexpr std::string_view kCommitOverrideQuery = R"(
+    SELECT count(*) FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
+    WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)')";
+
+/// `version` is a value of server_version.
+Status check_major_version(std::string_view version);
+
 /// Needs no privileges. Its parameter is the witness's application_name.
 std::string get_settings_query();
 Result<PrimarySettings> parse_settings(const PqResult& result);

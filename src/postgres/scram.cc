@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "io/base64.h"
 #include "io/openssl.h"
 #include "postgres/cluster_metadata.h"
 
@@ -29,15 +30,6 @@ std::string compute_sha256(std::string_view bytes) {
   std::string digest(kKeyBytes, '\0');
   SHA256(view_input(bytes), bytes.size(), view_output(digest));
   return digest;
-}
-
-/// Returns an empty string unless `text` is canonical base64.
-std::string decode_base64(std::string_view text) {
-  if (text.empty() || text.size() % 4 != 0) return {};
-  std::string bytes(text.size() / 4 * 3, '\0');
-  if (EVP_DecodeBlock(view_output(bytes), view_input(text), text.size()) < 0) return {};
-  bytes.resize(bytes.size() - text.ends_with("=") - text.ends_with("=="));
-  return encode_base64(bytes) == text ? bytes : std::string();
 }
 
 /// Removes and returns the text before the next `separator`.
@@ -61,12 +53,6 @@ std::string compute_hmac(std::string_view key, std::string_view message) {
   return digest;
 }
 
-std::string encode_base64(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
-  text.resize(EVP_EncodeBlock(view_output(text), view_input(bytes), bytes.size()));
-  return text;
-}
-
 std::string generate_secret(size_t size) {
   std::string secret(size, '\0');
   CHECK(RAND_bytes(view_output(secret), size) == 1, "RAND_bytes failed: {}", take_openssl_error());
@@ -76,9 +62,9 @@ std::string generate_secret(size_t size) {
 Result<ScramVerifier> parse_scram_verifier(std::string_view text) {
   const bool is_scram = take_field(text, '$') == kScramMechanism;
   const uint64_t iteration_count = parse_unsigned("", take_field(text, ':')).value_or(0);
-  ScramVerifier verifier{static_cast<uint32_t>(iteration_count),
-                         decode_base64(take_field(text, '$')), decode_base64(take_field(text, ':')),
-                         decode_base64(text)};
+  ScramVerifier verifier{
+      static_cast<uint32_t>(iteration_count), decode_base64(take_field(text, '$')).value_or(""),
+      decode_base64(take_field(text, ':')).value_or(""), decode_base64(text).value_or("")};
   if (is_scram && iteration_count > 0 && iteration_count <= INT_MAX && !verifier.salt.empty() &&
       verifier.stored_key.size() == kKeyBytes && verifier.server_key.size() == kKeyBytes) {
     return verifier;
@@ -126,7 +112,7 @@ Result<std::string> ScramExchange::answer_final(std::string_view client_final) c
       proof_offset == std::string_view::npos) {
     return make_format_error("expected the channel binding, the nonce and a proof");
   }
-  std::string client_key = decode_base64(client_final.substr(proof_offset + 3));
+  std::string client_key = decode_base64(client_final.substr(proof_offset + 3)).value_or("");
   if (client_key.size() != kKeyBytes) return make_format_error("the proof is not a base64 key");
 
   const std::string transcript = transcript_ + std::string(client_final.substr(0, proof_offset));

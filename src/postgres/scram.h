@@ -26,7 +26,6 @@ Result<ScramVerifier> parse_scram_verifier(std::string_view text);
 ScramVerifier derive_scram_verifier(std::string_view password, std::string salt);
 
 std::string compute_hmac(std::string_view key, std::string_view message);
-std::string encode_base64(std::string_view bytes);
 /// Returns cryptographically random bytes.
 std::string generate_secret(size_t size);
 

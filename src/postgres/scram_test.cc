@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/result_testing.h"
+#include "io/base64.h"
 #include "postgres/user_table.h"
 
 namespace walwitness::postgres {

@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "base/units.h"
 #include "postgres/naming.h"
+#include "postgres/primary_settings.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -11,17 +12,6 @@ namespace {
 /// A walsender releases commits only when a status arrives, and ignores one that arrives just
 /// before it has caught up. Some versions also miss a wakeup until their next event.
 constexpr Duration kRepeatDelay = std::chrono::milliseconds(3);
-constexpr uint64_t kMinMajorVersion = 15;
-constexpr uint64_t kMaxMajorVersion = 18;
-
-Status check_version(std::string_view version) {
-  const uint64_t major_version =
-      parse_unsigned("", version.substr(0, version.find_first_not_of("0123456789"))).value_or(0);
-  if (major_version >= kMinMajorVersion && major_version <= kMaxMajorVersion) return {};
-  return make_error(ErrorCode::kUnsupportedVersion,
-                    "the node has server_version={}; PostgreSQL {} to {} are supported", version,
-                    kMinMajorVersion, kMaxMajorVersion);
-}
 
 /// Files of timelines that no standby has seen can belong to a primary that was replaced since.
 std::map<TimelineId, std::string> get_served_files(const ClusterView& cluster) {
@@ -52,7 +42,7 @@ Status WalReceiver::check_identity(const NodeIdentity& identity) const {
   if (connection_.get_server_parameter("in_hot_standby") == "on") {
     return make_error(ErrorCode::kUnavailable, "the node is in recovery");
   }
-  RETURN_IF_ERROR(check_version(identity.metadata.server_version));
+  RETURN_IF_ERROR(check_major_version(identity.metadata.server_version));
   if (stream_.get_adapter_metadata().empty()) {
     return check_node_log(identity, identity.metadata, stream_.get_flush_lsn());
   }

@@ -75,8 +75,9 @@ class Attachment {
 
   void remember_settings(const Member& node, const std::map<std::string, std::string>& settings) {
     Statements statements;
-    for (const auto& [name, value] : settings)
+    for (const auto& [name, value] : settings) {
       statements.push_back(make_set_statement(name, value));
+    }
     statements.emplace_back(kReloadStatement);
     restorations_.try_emplace(node.name, node, std::move(statements));
   }

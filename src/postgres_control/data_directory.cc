@@ -5,10 +5,9 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
-
-#include <algorithm>
 
 #include "base/check.h"
 #include "io/file_descriptor.h"

@@ -109,19 +109,19 @@ bool has_successor(const ClusterState& cluster, const Configuration& deleted) {
 Status check_primary(ClusterClient& client, const StreamRecord& record) {
   const Configuration& active = record.active;
   const Result<NodeState> state = client.read_state(active, active.primary);
-  std::string obstacle;
+  std::string cause;
   if (!state) {
-    obstacle = state.error().message;
+    cause = state.error().message;
   } else if (record.pending || state->is_in_recovery ||
              state->incarnation != active.primary.incarnation) {
-    obstacle = "the stream is being reconfigured, or its primary has just restarted";
+    cause = "the stream is being reconfigured, or its primary has just restarted";
   } else {
     return {};
   }
   return make_error(ErrorCode::kUnavailable,
                     "the witness may hold the only copy of some commits ({}); wait for the "
                     "failover, or pass --force",
-                    obstacle);
+                    cause);
 }
 
 }  // namespace

@@ -26,9 +26,8 @@ class NodeChecker {
     RETURN_IF_ERROR(check_privileges(node));
     ASSIGN_OR_RETURN(const NodeState state, client_.read_state(configuration_, node));
     check_role(node, state, primary);
-    ASSIGN_OR_RETURN(
-        const PqResult result,
-        client_.run_query(configuration_, node, std::string(get_node_settings_query())));
+    ASSIGN_OR_RETURN(const PqResult result,
+                     client_.run_query(configuration_, node, get_node_settings_query()));
     NodeSettings settings = parse_node_settings(result);
     // Attaching sets this one.
     settings.erase("walwitness.enforce");

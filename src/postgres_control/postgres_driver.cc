@@ -67,15 +67,14 @@ class PostgresDriver final : public DatabaseDriver {
       const std::string reason =
           make_database_status(configuration, node.name, state).unusable_reason;
       if (!reason.empty()) return session.finish(on_done, std::vector{reason});
-      session.run_query(std::string(get_node_settings_query()),
-                        [=, &session](const PqResult& rows) {
-                          const NodeSettings settings = parse_node_settings(rows);
-                          std::vector<std::string> problems = check_settings(settings).problems;
-                          if (!settings.contains("walwitness.version")) {
-                            problems.emplace_back("it does not load the walwitness module");
-                          }
-                          session.finish(on_done, std::move(problems));
-                        });
+      session.run_query(get_node_settings_query(), [=, &session](const PqResult& rows) {
+        const NodeSettings settings = parse_node_settings(rows);
+        std::vector<std::string> problems = check_settings(settings).problems;
+        if (!settings.contains("walwitness.version")) {
+          problems.emplace_back("it does not load the walwitness module");
+        }
+        session.finish(on_done, std::move(problems));
+      });
     });
     return true;
   }

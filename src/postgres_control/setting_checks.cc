@@ -8,11 +8,9 @@
 namespace walwitness::postgres {
 namespace {
 
-constexpr std::string_view kSettingsQuery = R"(
+constexpr std::string_view kSettingsQueryFormat = R"(
 SELECT name, coalesce(reset_val, setting) FROM pg_catalog.pg_settings
-UNION ALL SELECT 'commit_overrides', count(*)::text
-  FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
-  WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)'
+UNION ALL SELECT 'commit_overrides', ({})::text
 UNION ALL SELECT 'preload_overrides', count(*)::text
   FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
   WHERE entry ~* '^session_preload_libraries=(?!.*walwitness)'
@@ -44,8 +42,6 @@ constexpr RequiredValue kRequiredValues[] = {
     {"walwitness.enforce", "on", "a cancelled commit succeeds with one durable copy"},
 };
 
-constexpr uint64_t kMinMajorVersion = 15;
-constexpr uint64_t kMaxMajorVersion = 18;
 /// The witness's two connections, and a base backup's two.
 constexpr uint64_t kMinWalSenderCount = 4;
 /// The slots of the term, the handover, the retention and a base backup.
@@ -93,8 +89,8 @@ void add_warnings(const NodeSettings& settings, SettingFindings& findings) {
 
 }  // namespace
 
-std::string_view get_node_settings_query() {
-  return kSettingsQuery;
+std::string get_node_settings_query() {
+  return fmt::format(kSettingsQueryFormat, kCommitOverrideQuery);
 }
 
 NodeSettings parse_node_settings(const PqResult& result) {
@@ -107,10 +103,8 @@ NodeSettings parse_node_settings(const PqResult& result) {
 
 SettingFindings check_settings(const NodeSettings& settings) {
   SettingFindings findings{.problems = list_commit_problems(settings)};
-  const uint64_t major_version = get_number(settings, "server_version_num") / 10000;
-  if (major_version < kMinMajorVersion || major_version > kMaxMajorVersion) {
-    findings.problems.push_back(fmt::format("PostgreSQL {} is not supported; use {} to {}",
-                                            major_version, kMinMajorVersion, kMaxMajorVersion));
+  if (const Status status = check_major_version(get_value(settings, "server_version")); !status) {
+    findings.problems.push_back(status.error().message);
   }
   for (const RequiredValue& required : kRequiredValues) {
     const auto entry = settings.find(std::string(required.name));

@@ -19,7 +19,7 @@ struct SettingFindings {
   std::vector<std::string> warnings;
 };
 
-std::string_view get_node_settings_query();
+std::string get_node_settings_query();
 NodeSettings parse_node_settings(const PqResult& result);
 
 /// Checks neither synchronous_standby_names nor the presence of the module.

@@ -1,9 +1,8 @@
 #include "registry/etcd_codec.h"
 
-#include <openssl/evp.h>
-
 #include <charconv>
 
+#include "io/base64.h"
 #include "registry/json_parser.h"
 
 namespace walwitness::etcd {
@@ -13,24 +12,11 @@ using Json = nlohmann::json;
 
 constexpr size_t kMaxQuotedBytes = 100;
 
-std::string encode_base64(std::string_view data) {
-  std::string text((data.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  reinterpret_cast<const unsigned char*>(data.data()), data.size());
-  return text;
-}
-
 /// The get_ functions throw if the field is malformed.
 std::string get_bytes(const Json& object, const char* name) {
-  const std::string text = object.value(name, "");
-  std::string data(text.size(), '\0');
-  const int size =
-      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(data.data()),
-                      reinterpret_cast<const unsigned char*>(text.data()), text.size());
-  const int padding_size = text.ends_with("==") ? 2 : text.ends_with('=');
-  if (size < padding_size) throw std::invalid_argument(fmt::format("{} is not base64", name));
-  data.resize(size - padding_size);
-  return data;
+  std::optional<std::string> data = decode_base64(object.value(name, ""));
+  if (!data) throw std::invalid_argument(fmt::format("{} is not base64", name));
+  return std::move(*data);
 }
 
 /// The gateway encodes 64-bit integers as strings. The upper bound leaves room for `revision + 1`.

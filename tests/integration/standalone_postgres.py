@@ -1,7 +1,6 @@
 """One PostgreSQL server outside a lab, with pg_receivewal as its synchronous standby."""
 
 import os
-import pwd
 import shutil
 import signal
 import subprocess
@@ -11,16 +10,18 @@ from pathlib import Path
 import psycopg
 
 from lab import PROGRAM_DIRECTORY, TIMEOUT_SECONDS, wait_until
-
-POSTGRES_DIRECTORY = Path(
-    os.environ.get("WALWITNESS_POSTGRES_BIN")
-    or subprocess.check_output(["pg_config", "--bindir"], text=True).strip()
+from walwitness_lab.postgres_programs import (
+    find_bin_directory,
+    get_server_user,
+    give_to_server_user,
 )
+from walwitness_lab.processes import get_user_arguments
+
+POSTGRES_DIRECTORY = find_bin_directory(os.environ.get("WALWITNESS_POSTGRES_BIN"))
 MODULE_PATH = Path(
     os.environ.get("WALWITNESS_POSTGRES_MODULE", PROGRAM_DIRECTORY.parent / "lib/walwitness.so")
 )
-# PostgreSQL refuses to run as root.
-ACCOUNT = pwd.getpwnam("nobody") if os.geteuid() == 0 else pwd.getpwuid(os.geteuid())
+SERVER_USER_ARGUMENTS = get_user_arguments(get_server_user())
 
 
 def query_value(connection, statement, *parameters):
@@ -33,7 +34,7 @@ class StandalonePostgres:
     def __init__(self):
         # Not under pytest's directory, which another account cannot enter.
         self.directory = Path(tempfile.mkdtemp(prefix="walwitness-postgres-"))
-        os.chown(self.directory, ACCOUNT.pw_uid, -1)
+        give_to_server_user(self.directory, is_recursive=False)
         self.module_path = shutil.copy(MODULE_PATH, self.directory)
         self.data_directory = self.directory / "data"
         self.log_path = self.directory / "log"
@@ -43,7 +44,6 @@ class StandalonePostgres:
         self.admin = None
 
     def start_program(self, program, *arguments):
-        account = {"user": ACCOUNT.pw_uid, "group": ACCOUNT.pw_gid, "extra_groups": []}
         environment = {"PGHOST": self.directory, "PGUSER": "postgres", "PATH": os.environ["PATH"]}
         with self.log_path.open("a") as log:
             return subprocess.Popen(
@@ -52,7 +52,7 @@ class StandalonePostgres:
                 stderr=log,
                 cwd=self.directory,
                 env=environment,
-                **(account if os.geteuid() == 0 else {}),
+                **SERVER_USER_ARGUMENTS,
             )
 
     def run_program(self, program, *arguments):
@@ -105,7 +105,7 @@ class StandalonePostgres:
 
     def start_receiver(self, application_name):
         wal_directory = tempfile.mkdtemp(dir=self.directory)
-        os.chown(wal_directory, ACCOUNT.pw_uid, -1)
+        give_to_server_user(Path(wal_directory), is_recursive=False)
         flags = ("--synchronous", "--no-loop", "--status-interval=1")
         connection_string = f"--dbname=application_name={application_name}"
         self.receivers.append(

@@ -1,6 +1,5 @@
 """Attaches and detaches a cluster that was set up by hand, as docs/postgresql.md describes."""
 
-import os
 import signal
 import socket
 import subprocess
@@ -11,7 +10,12 @@ import pytest
 
 from lab import LOG_HOST, PROGRAM_DIRECTORY, CommandError, wait_until
 from postgres_lab import PostgresLab, retry_sql
-from standalone_postgres import ACCOUNT, POSTGRES_DIRECTORY, StandalonePostgres, query_value
+from standalone_postgres import (
+    POSTGRES_DIRECTORY,
+    SERVER_USER_ARGUMENTS,
+    StandalonePostgres,
+    query_value,
+)
 
 STREAM = "ledger"
 SLOT_QUERY = "SELECT array(SELECT slot_name::text FROM pg_replication_slots ORDER BY 1)"
@@ -46,13 +50,12 @@ class Server(StandalonePostgres):
 
     def run_walwitness(self, *arguments):
         """Runs the command as the server's account, and returns all of its output."""
-        account = {"user": ACCOUNT.pw_uid, "group": ACCOUNT.pw_gid} if os.geteuid() == 0 else {}
         result = subprocess.run(
             ["./walwitness", *arguments],
             cwd=PROGRAM_DIRECTORY,
             capture_output=True,
             text=True,
-            **account,
+            **SERVER_USER_ARGUMENTS,
         )
         assert result.returncode == 0, result.stderr
         return result.stderr + result.stdout
