@@ -3,10 +3,11 @@ the campaign: it heals the network, resumes paused nodes and starts dead ones.""
 
 import contextlib
 import os
+import shutil
 import signal
 import time
 
-from lab import CONTROLLERS, STREAM, CommandError
+from lab import CONTROLLERS, REGIONS, STREAM, CommandError
 from postgres_lab import retry_sql
 
 CAP_MEBIBYTES = 96
@@ -137,6 +138,22 @@ class Faults:
         self.move_stream()
         self.destroy_primary()
 
+    def restore_primary_from_old_disk(self):
+        with self.pause_nodes(*CONTROLLERS):
+            self.lab.copy_data_directory(self.primary)
+            self.clients.wait_for_commit()
+            self.lab.kill_nodes(self.primary, wipe=True)
+            self.lab.restore_data_directory(self.primary)
+            shutil.rmtree(self.lab.directory / "copies")
+            self.lab.start_nodes(self.primary)
+            self.sleep_up_to(2)
+        self.wait_for_failover()
+
+    def switch_over_without_log_host(self):
+        with self.pause_nodes(*CONTROLLERS):
+            self.lab.kill_nodes(self.log_host, wipe=True)
+            self.switch_over()
+
     def switch_over(self):
         self.run_racing_command("promote", STREAM, "--to", self.standbys[0])
 
@@ -179,6 +196,22 @@ class Faults:
                 time.sleep(2)
                 self.clients.history.witness_outages.append((begin_time, time.monotonic()))
 
+    def disrupt_network(self):
+        """Overlaps partitions and pauses, which start and interrupt reconfigurations."""
+        names = [*self.standbys, *[self.primary, self.log_host] * 2]
+        for _ in range(6):
+            name, region = self.generator.choice(names), self.generator.choice(REGIONS)
+            action = self.generator.choice(("isolate", "one_way", "region", "pause", "heal"))
+            if action == "pause":
+                with contextlib.suppress(CommandError), self.pause_nodes(name):
+                    self.sleep_up_to(2)
+            elif action == "heal":
+                self.lab.run_lab("heal")
+            else:
+                arguments = {"isolate": [name], "one_way": [name, "--one-way"], "region": [region]}
+                self.lab.run_lab("partition", *arguments[action])
+            self.sleep_up_to(1.6)
+
     def kill_standby(self):
         self.lab.kill_nodes(self.standbys[0])
         self.sleep_up_to(1)
@@ -206,7 +239,9 @@ FAILOVER_FAULTS = (
     Faults.kill_primary_and_controllers,
     Faults.kill_primary_and_successor,
     Faults.kill_primary_after_move,
+    Faults.restore_primary_from_old_disk,
     Faults.switch_over,
+    Faults.switch_over_without_log_host,
 )
 OTHER_FAULTS = (
     Faults.move_stream,
@@ -216,6 +251,7 @@ OTHER_FAULTS = (
     Faults.restart_log_host,
     Faults.cut_link_to_log_host,
     Faults.freeze_log_host,
+    Faults.disrupt_network,
     Faults.kill_standby,
     Faults.destroy_standby,
     Faults.exceed_cap,

@@ -30,6 +30,9 @@ def retry_sql(get_value, description):
 class PostgresLab(Lab):
     def start_cluster(self, *flags):
         super().start_cluster("--database=postgres", *flags)
+        banner = subprocess.check_output([POSTGRES_DIRECTORY / "postgres", "--version"], text=True)
+        for name in self.list_database_nodes():
+            assert f"(PostgreSQL) {self.query(name, 'SHOW server_version')[0]}" in banner
 
     def list_database_nodes(self):
         return [name for name, node in self.nodes.items() if node["stream"] == STREAM]
