@@ -55,6 +55,7 @@ class Campaign:
         self.report.counts[f"fault {name}"] += 1
         faults = Faults(self.lab, self.clients, self.generator)
         FAULTS[name](faults)
+        self.lab.run_lab("heal")
         self.compare_wal_of_old_primary(faults.primary)
         self.repair_lab()
 
@@ -107,7 +108,6 @@ class Campaign:
                     raise CommandError(f"{name} has not replayed lsn={lsn:X}; status: {entry}")
             return entry["primary"], list(states), lsn
 
-        self.lab.run_lab("heal")
         primary, standbys, lsn = retry_sql(get_replayed_commit, "every node has a new commit")
         for name in standbys:
             self.compare_wal(primary, name, lsn)

@@ -59,6 +59,7 @@ def test_campaign_fails_when_commits_do_not_wait(campaign):
         and any(r.node == old_primary and r.end_time > start_time for r in clients.history.reads),
         "both primaries acknowledge",
     )
+    lab.run_lab("heal")
     campaign.repair_lab()
     assert get_check_names(campaign.finish().violations) >= {
         "commit_without_witness",
