@@ -44,6 +44,11 @@ void Attempt::review_survey() {
     return straggler_timer_->cancel();
   }
   if (straggler_timer_->is_started()) return;
+  // These causes mean that the primary has just answered, so a slow answer must not depose it.
+  const bool is_primary_expected = request_.cause == Cause::kLinkFailed ||
+                                   request_.cause == Cause::kNotServing ||
+                                   request_.cause == Cause::kPrimaryRestarted;
+  if (is_primary_expected && !survey.databases.contains(base_.primary.name)) return;
   const Result<MemberChoice> choice = choose_members(request_, base_, survey, cluster_);
   if (choice && !choice->is_placement_temporary) {
     straggler_timer_->start(context_.options.straggler_timeout);

@@ -163,6 +163,16 @@ TEST_F(ControllerTest, ReplacesTheWitnessIfOnlyTheLinkFails) {
   EXPECT_EQ(count_activations(controller, Cause::kLinkFailed), 1);
 }
 
+TEST_F(ControllerTest, KeepsAPrimaryThatAnswersLaterThanItsReplicas) {
+  create_streams();
+  start_leader();
+  world_.get_fabric().set_latency(get_machine("s0-home"), get_machine("controller-west"),
+                                  {90ms, 90ms});
+  partition("s0-home", "host-home-0");
+  expect_term(2);
+  EXPECT_EQ(get_active().primary.name, "s0-home");
+}
+
 TEST_F(ControllerTest, ReplacesTheWitnessIfOnlyItsAcknowledgementsAreLost) {
   create_streams();
   start_leader();
