@@ -56,7 +56,9 @@ class Campaign:
         faults = Faults(self.lab, self.clients, self.generator)
         FAULTS[name](faults)
         self.lab.run_lab("heal")
-        self.compare_wal_of_old_primary(faults.primary)
+        # A restored disk no longer has the WAL that its node sent.
+        if FAULTS[name] is not Faults.restore_primary_from_old_disk:
+            self.compare_wal_of_old_primary(faults.primary)
         self.repair_lab()
 
     def run_failovers(self, failover_count, fault_names):
