@@ -53,6 +53,24 @@ Details that were not obvious:
 - `LSN_FORMAT_ARGS` does not compile as C++. The headers of conda-forge's 18.6 include `xlocale.h`,
   which current glibc lacks; the build generates one.
 
+## Reads across a standby's restart
+
+A standby admits queries at its minimum recovery point, which moves only when a data page is written.
+After a crash it showed 0 rows of a table in which it had shown 1.
+
+| Gate | Result |
+|---|---|
+| The end of the local WAL | The first version. It needs no witness, but a standby restored from an old copy of its disk showed 0 rows again, both while it streamed and while it could not connect |
+| The sender's latest end of log | Not built. Under load, replay may never reach it |
+| A file with the highest position shown | Not built. It is restored with the old disk, and costs a flush before reads |
+| The first end of log that is sampled after the start, in shared memory | Chosen. The witness puts its end into every message, also for an older timeline |
+
+The price is that a restarted standby answers nothing while the witness is unreachable, like `walkv`.
+
+The module refuses such a statement instead of holding it, because its snapshot precedes every hook.
+The sample is taken by the first session, when a loaded standby is always slightly behind, so sessions
+that start within a second of the sample wait for replay before their first statement.
+
 ## Verification
 
 Thirteen mutations, each removing one safeguard, were run once on PostgreSQL 15, and each failed a

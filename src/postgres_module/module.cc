@@ -64,6 +64,7 @@ bool has_written_log() {
 }
 
 void handle_pre_commit(bool is_prepare) {
+  wait_for_catch_up(/*may_wait=*/is_session_covered());
   if (!is_enforced()) return;
   if (is_prepare || has_written_log()) {
     begin_protected_commit();
@@ -103,8 +104,7 @@ bool is_exempt_statement(bool accesses_user_data) {
 /// Runs after the statement's snapshot is taken, so it covers every commit in that snapshot.
 void admit_statement(bool accesses_user_data) {
   deliver_deferred_cancel();
-  if (!has_replayed_local_log() && is_session_covered() &&
-      !is_exempt_statement(accesses_user_data)) {
+  if (!has_caught_up() && is_session_covered() && !is_exempt_statement(accesses_user_data)) {
     refuse_during_replay();
   }
   if (!is_enforced()) return;

@@ -1,17 +1,24 @@
 /// Keeps a standby's reads from going backward across its restart. The server admits queries at its
-/// minimum recovery point, which can lie far below what it had replayed and shown before.
+/// minimum recovery point, which can lie far below what it had shown before. Its local WAL is no
+/// bound either, because the disk can be an old copy. The end of the witness's log is one.
 #pragma once
 
 namespace walwitness::postgres_module {
+
+/// Call before each commit, the first of which ends a session's start. With `may_wait`, waits at
+/// most one second, so that a standby's ordinary lag does not fail the first sessions. Can raise an
+/// error.
+void wait_for_catch_up(bool may_wait);
 
 /// Call at the end of each transaction. The result applies only to later transactions, because a
 /// statement has its snapshot before any hook runs.
 void refresh_replay_state();
 
-/// Whether the server had replayed all of its local WAL before the current transaction began.
-bool has_replayed_local_log();
+/// Whether, before the current transaction began, the server had replayed up to an end of log that
+/// its WAL sender reported after the server's start.
+bool has_caught_up();
 
-/// Raises the error for a statement that cannot run until `has_replayed_local_log`.
+/// Raises the error for a statement that cannot run until `has_caught_up`.
 void refuse_during_replay();
 
 }  // namespace walwitness::postgres_module

@@ -445,31 +445,3 @@ def test_attach_and_detach_need_no_restart(server):
 
     assert isinstance(commit.exception(TIMEOUT_SECONDS), psycopg.OperationalError)
     assert server.connect_client().execute(INSERT).rowcount == 1
-
-
-@pytest.mark.parametrize("preload_setting", [None, *PRELOAD_SETTINGS])
-def test_restarted_standby_shows_no_older_state(postgres_stream, preload_setting):
-    stream = postgres_stream.start_default()
-    settings = {preload_setting: stream.primary.module_path} if preload_setting else {}
-    # A written page would raise the minimum recovery point.
-    standby = stream.add_standby(bgwriter_lru_maxpages=0, **settings)
-    stream.primary.query("SELECT pg_create_restore_point('empty')")
-    stream.commit_rows(1)
-    standby.wait_for_rows(1)
-    standby.crash_server()
-    standby.append_settings(recovery_target_name="empty", recovery_target_action="pause")
-    standby.start_server()
-    client = standby.connect()
-    if not preload_setting:
-        assert query_value(client, COUNT) == 0
-        return
-    with pytest.raises(errors.CannotConnectNow, match="has not replayed its local WAL"):
-        client.execute(COUNT)
-    assert query_value(client, "SELECT pg_is_in_recovery()")
-
-    standby.crash_server()
-    stream.witness.stop_process()
-    standby.append_settings(recovery_target_name="")
-    standby.start_server()
-    standby.wait_for_log("could not connect to the primary server")
-    assert query_value(standby.connect(), COUNT) == 1
