@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/exponential_delay.h"
 #include "base/histogram.h"
 #include "base/units.h"
 #include "walwitness/bytes.h"
@@ -58,6 +59,18 @@ TEST(UnitsTest, ParsesUnitsAndRejectsOtherText) {
   for (const char* text : {"", "-1s", "30", "nans", "infs", "1e3ms", "5 parsecs"}) {
     EXPECT_FALSE(parse_duration(text)) << text;
   }
+}
+
+TEST(ExponentialDelayTest, DoublesUpToTheMaximumAndRestartsAfterReset) {
+  ExponentialDelay delay(Duration(4), Duration(10));
+  EXPECT_FALSE(delay.has_failure());
+  EXPECT_EQ(delay.record_failure(), Duration(4));
+  EXPECT_EQ(delay.record_failure(), Duration(8));
+  EXPECT_FALSE(delay.is_at_maximum());
+  EXPECT_EQ(delay.record_failure(), Duration(10));
+  EXPECT_TRUE(delay.is_at_maximum());
+  delay.reset();
+  EXPECT_EQ(delay.record_failure(), Duration(4));
 }
 
 TEST(BytesTest, HugePageBufferIsAlignedAndLivesAsLongAsItsSlices) {

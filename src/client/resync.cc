@@ -9,8 +9,6 @@ namespace walwitness {
 namespace {
 
 constexpr Duration kPinTimeout = std::chrono::seconds(2);
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(50);
-constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 
 }  // namespace
@@ -80,8 +78,7 @@ void Resync::schedule_retry() {
     next_warning_time_ = loop_.get_time() + kWarningInterval;
     log_warning("node {}: retrying the resync{}", replica_name_, failure_messages_);
   }
-  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
-  retry_timer_->start(retry_delay_);
+  retry_timer_->start(retry_delay_.record_failure());
 }
 
 }  // namespace walwitness

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/exponential_delay.h"
 #include "client/snapshot_download.h"
 
 namespace walwitness {
@@ -32,7 +33,7 @@ class Resync {
   /// Donors that this attempt has not tried.
   std::deque<Member> donors_;
   std::string failure_messages_;
-  Duration retry_delay_{};
+  ExponentialDelay retry_delay_{std::chrono::milliseconds(50), std::chrono::seconds(1)};
   TimePoint next_warning_time_;
   std::unique_ptr<Timer> retry_timer_;
   std::optional<RpcClient> witness_client_;

@@ -9,8 +9,6 @@
 namespace walwitness {
 namespace {
 
-constexpr Duration kMinRetryDelay = std::chrono::milliseconds(4);
-constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 
 }  // namespace
@@ -85,14 +83,14 @@ void WitnessSession::close_connection(Error error) {
     return on_refused(error);
   }
   // A session that fails right after each open keeps its backoff.
-  if (was_open && now - connect_time_ > kMaxRetryDelay) retry_delay_ = {};
+  if (was_open && now - connect_time_ > kMaxRetryDelay) retry_delay_.reset();
   // A witness can learn of a new term after its client does, so the first refusals are expected.
-  if ((was_open || retry_delay_ == kMaxRetryDelay) && now >= next_warning_time_) {
+  if ((was_open || retry_delay_.is_at_maximum()) && now >= next_warning_time_) {
     next_warning_time_ = now + kWarningInterval;
     log_warning("{}: reconnecting to the witness at {}: {}", description_, address_, error);
   }
-  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
-  timer_->start(retry_delay_ - Duration(loop_.generate_random() % (retry_delay_.count() / 2)));
+  const Duration delay = retry_delay_.record_failure();
+  timer_->start(delay - Duration(loop_.generate_random() % (delay.count() / 2)));
 }
 
 Status refuse_frame(const Frame& frame) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/exponential_delay.h"
 #include "protocol/channel.h"
 
 namespace walwitness {
@@ -43,6 +44,9 @@ class WitnessSession {
   void stop();
 
  private:
+  static constexpr Duration kMinRetryDelay = std::chrono::milliseconds(4);
+  static constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(100);
+
   void connect();
   void receive_frame(const Frame& frame);
   void handle_tick();
@@ -60,7 +64,7 @@ class WitnessSession {
   TimePoint connect_time_;
   TimePoint deadline_;
   TimePoint next_warning_time_;
-  Duration retry_delay_{};
+  ExponentialDelay retry_delay_{kMinRetryDelay, kMaxRetryDelay};
   bool is_open_ = false;
   bool is_paused_ = false;
 };

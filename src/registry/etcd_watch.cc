@@ -8,7 +8,7 @@ namespace walwitness::etcd {
 namespace {
 
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(25);
-constexpr int kMaxRetryDoublingCount = 5;
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(800);
 
 }  // namespace
 
@@ -17,6 +17,7 @@ Watch::Watch(EventLoop& loop, Client& client, KeyRange range, Registry::WatchHan
       client_(client),
       range_(std::move(range)),
       on_change_(std::make_shared<Registry::WatchHandler>(std::move(on_change))),
+      retry_delay_(kMinRetryDelay, kMaxRetryDelay),
       step_timer_(loop.create_timer([this] { std::exchange(next_step_, nullptr)(); })) {
   list_keys();
 }
@@ -70,7 +71,7 @@ void Watch::apply_events(Response message) {
     if (entry.revision == 0) key_revisions_.erase(entry.key);
   }
   if (changes.empty()) return;
-  failure_count_ = 0;
+  retry_delay_.reset();
   schedule_probe();
   report_entries(changes);
 }
@@ -103,7 +104,7 @@ void Watch::check_probe(const Response& response, bool is_revision_probe) {
     }
   }
   revision_ = response.revision;
-  failure_count_ = 0;
+  retry_delay_.reset();
   schedule_probe();
 }
 
@@ -116,9 +117,8 @@ void Watch::restart_from_listing() {
 void Watch::handle_failure(const Error& error) {
   cancel_requests();
   if (revision_) client_.report_failure(member_index_);
-  if (failure_count_ == 0) log_warning("watch of {} is retrying: {}", range_.key, error);
-  const Duration delay = kMinRetryDelay * (1 << failure_count_);
-  failure_count_ = std::min(failure_count_ + 1, kMaxRetryDoublingCount);
+  if (!retry_delay_.has_failure()) log_warning("watch of {} is retrying: {}", range_.key, error);
+  const Duration delay = retry_delay_.record_failure();
   schedule_step(delay / 2 + Duration(loop_.generate_random() % delay.count()),
                 [this] { revision_ ? open_stream() : list_keys(); });
 }

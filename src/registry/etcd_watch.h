@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/exponential_delay.h"
 #include "registry/etcd_client.h"
 
 namespace walwitness::etcd {
@@ -42,7 +43,7 @@ class Watch {
   size_t member_index_ = 0;
   HttpClient::RequestId stream_id_ = 0;
   HttpClient::RequestId probe_id_ = 0;
-  int failure_count_ = 0;
+  ExponentialDelay retry_delay_;
   Task next_step_;
   std::unique_ptr<Timer> step_timer_;
   Lifetime lifetime_;
