@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/fill_buffer.h"
 
 namespace walwitness {
 namespace {
@@ -85,12 +86,9 @@ Status CheckpointParser::parse(std::string_view data) {
       RETURN_IF_ERROR(parsed_bytes_ == 0 ? parse_preamble() : parse_block());
       parsed_bytes_ += size;
       buffer_.clear();
-      continue;
+    } else if (!fill_buffer(buffer_, size, data)) {
+      break;
     }
-    if (data.empty()) break;
-    const std::string_view part = data.substr(0, size - buffer_.size());
-    buffer_ += part;
-    data.remove_prefix(part.size());
   }
   return {};
 }

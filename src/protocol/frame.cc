@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/fill_buffer.h"
 
 namespace walwitness {
 namespace {
@@ -45,12 +46,10 @@ void finish_frame(std::string& frame, MessageType type, uint32_t request_id, siz
 }
 
 bool FrameParser::fill_prefix(Bytes& input, size_t size) {
-  if (prefix_.size() < size) {
-    const std::string_view part = input.view().substr(0, size - prefix_.size());
-    prefix_ += part;
-    input.remove_prefix(part.size());
-  }
-  return prefix_.size() >= size;
+  std::string_view remainder = input.view();
+  const bool is_filled = fill_buffer(prefix_, size, remainder);
+  input.remove_prefix(input.size() - remainder.size());
+  return is_filled;
 }
 
 Result<std::optional<Frame>> FrameParser::parse_next(Bytes& input) {

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/fill_buffer.h"
 
 namespace walwitness {
 namespace {
@@ -37,14 +38,6 @@ Status verify_checksum(const RecordHeader& header, uint32_t checksum, Lsn begin_
   return make_error(ErrorCode::kCorruption,
                     "record at lsn={} has checksum={:#010x}, expected {:#010x}", begin_lsn,
                     header.checksum, mask_checksum(checksum, begin_lsn));
-}
-
-/// Moves bytes from `input` to `buffer` until it has `size` bytes. Returns true if it does.
-bool fill_buffer(std::string& buffer, size_t size, std::string_view& input) {
-  const std::string_view part = input.substr(0, size - std::min(size, buffer.size()));
-  buffer += part;
-  input.remove_prefix(part.size());
-  return buffer.size() >= size;
 }
 
 void clear_buffer(std::string& buffer) {
