@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/file_removal.h"
 
 namespace walwitness {
 namespace {
@@ -44,8 +45,7 @@ Status CheckpointDirectory::remove_temporary_files() {
   ASSIGN_OR_RETURN(const auto names, file_system.list_directory(path_));
   for (const std::string& name : names) {
     if (!name.starts_with(kTemporaryPrefix)) continue;
-    const Status status = file_system.remove_file(fmt::format("{}/{}", path_, name));
-    if (!status && status.error().code != ErrorCode::kNotFound) return status;
+    RETURN_IF_ERROR(remove_file_if_present(file_system, fmt::format("{}/{}", path_, name)));
   }
   // After a crash inside a commit, the checkpoint's new name is visible but not durable.
   return file_system.sync_directory(path_);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/file_removal.h"
 
 namespace walwitness::journal {
 
@@ -54,7 +55,7 @@ void Checkpointer::write_snapshot(const RecordPointer& snapshot, bool is_file_sy
        generation = context_.loop.generate_random(),
        &file_system = context_.loop.get_file_system()]() -> Status {
         for (const std::string& path : evicted_paths) {
-          RETURN_IF_ERROR(remove_segment_file(file_system, path));
+          RETURN_IF_ERROR(remove_file_if_present(file_system, path));
         }
         // A power loss must not bring the segments back beside the larger manifest.
         if (!evicted_paths.empty()) RETURN_IF_ERROR(file_system.sync_directory(directory));

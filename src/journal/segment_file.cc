@@ -1,6 +1,7 @@
 #include "journal/segment_file.h"
 
 #include "base/check.h"
+#include "base/file_removal.h"
 
 namespace walwitness::journal {
 namespace {
@@ -31,15 +32,9 @@ Result<PreparedFile> prepare_segment_file(FileSystem& file_system, const std::st
                                           const SegmentRecord& segment, uint64_t segment_bytes) {
   Result<PreparedFile> prepared = open_and_allocate(file_system, directory, segment, segment_bytes);
   if (!prepared && prepared.error().code == ErrorCode::kNoSpace) {
-    RETURN_IF_ERROR(remove_segment_file(file_system, get_segment_path(directory, segment.id)));
+    RETURN_IF_ERROR(remove_file_if_present(file_system, get_segment_path(directory, segment.id)));
   }
   return prepared;
-}
-
-Status remove_segment_file(FileSystem& file_system, const std::string& path) {
-  Status status = file_system.remove_file(path);
-  if (!status && status.error().code == ErrorCode::kNotFound) return {};
-  return status;
 }
 
 }  // namespace walwitness::journal

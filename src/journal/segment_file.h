@@ -16,7 +16,4 @@ struct PreparedFile {
 Result<PreparedFile> prepare_segment_file(FileSystem& file_system, const std::string& directory,
                                           const SegmentRecord& segment, uint64_t segment_bytes);
 
-/// Succeeds if the file is missing. Blocks.
-Status remove_segment_file(FileSystem& file_system, const std::string& path);
-
 }  // namespace walwitness::journal

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/file_removal.h"
 #include "base/logging.h"
 
 namespace walwitness::journal {
@@ -200,7 +201,7 @@ void SegmentPool::remove_surplus_segment() {
       true,
       [&file_system = context_.loop.get_file_system(),
        path = evict_segment(find_idle_free_segment())] {
-        return remove_segment_file(file_system, path);
+        return remove_file_if_present(file_system, path);
       },
       [this](const Status& status) {
         if (!status) return context_.fail(status.error());

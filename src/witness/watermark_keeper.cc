@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "base/check.h"
+#include "base/file_removal.h"
 #include "base/logging.h"
 #include "registry/schema.h"
 
@@ -39,8 +41,7 @@ bool WatermarkKeeper::has_all_files() const {
 Status WatermarkKeeper::remove_files() const {
   if (options_.runtime_directory.empty()) return {};
   for (size_t index = 0; index < options_.data_directories.size(); ++index) {
-    Status status = loop_.get_file_system().remove_file(get_watermark_path(index));
-    if (!status && status.error().code != ErrorCode::kNotFound) return status;
+    RETURN_IF_ERROR(remove_file_if_present(loop_.get_file_system(), get_watermark_path(index)));
   }
   return {};
 }
