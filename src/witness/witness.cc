@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "witness/native_adapter.h"
+#include "witness/registry_follower.h"
 #include "witness/stream_directory.h"
 #include "witness/watermark_keeper.h"
 
@@ -38,7 +39,8 @@ Status validate_options(const WitnessLoops& loops, const WitnessOptions& options
   return {};
 }
 
-/// The control loop's part of a witness: the listener, the registry and the routing of requests.
+/// The control loop's part of a witness: the listener, the registration and the routing of
+/// requests.
 class LogHost final : public Witness, private AdapterHost {
  public:
   LogHost(const WitnessLoops& loops, Registry* registry, WitnessOptions options)
@@ -46,7 +48,8 @@ class LogHost final : public Witness, private AdapterHost {
         registry_(registry),
         options_(std::move(options)),
         directory_(loops, options_, adapters_),
-        watermark_keeper_(loop_, registry, options_) {}
+        watermark_keeper_(loop_, registry, options_),
+        registry_follower_(options_.name, directory_) {}
 
   ~LogHost() override {
     stop_listening();
@@ -85,8 +88,6 @@ class LogHost final : public Witness, private AdapterHost {
   Result<const Location*> locate_stream(const std::string& name) const;
 
   void finish_start(const Status& status, const Callback<void>& on_started);
-  void apply_registry_entry(const RegistryEntry& entry);
-  void forward_record(const std::string& name);
   void collect_status(const std::string& stream, Callback<WitnessMetrics> on_done);
   void stop_listening();
 
@@ -101,10 +102,7 @@ class LogHost final : public Witness, private AdapterHost {
   std::string address_;
   std::string client_address_;
   std::unique_ptr<NodeRegistration> registration_;
-  std::unique_ptr<RegistryWatch> watch_;
-  std::map<std::string, std::shared_ptr<const StreamRecord>> records_;
-  /// Streams whose registry record names this witness, and which it does not have.
-  std::set<std::string> missing_streams_;
+  RegistryFollower registry_follower_;
   /// Sessions on their way to a shard. Tracked so that none outlives the witness.
   std::deque<std::weak_ptr<std::unique_ptr<IncomingSession>>> transfers_;
   Lifetime lifetime_;
@@ -155,42 +153,9 @@ void LogHost::finish_start(const Status& status, const Callback<void>& on_starte
             .address = options_.advertise_address.empty() ? address_ : options_.advertise_address,
             .client_address = client_address_,
             .max_stream_count = options_.max_stream_count});
-    watch_ = registry_->watch(kStreamKeyPrefix, Registry::Match::kPrefix,
-                              [this](const std::vector<RegistryEntry>& entries) {
-                                for (const RegistryEntry& entry : entries)
-                                  apply_registry_entry(entry);
-                              });
+    registry_follower_.start_watching(*registry_);
   }
   on_started({});
-}
-
-void LogHost::apply_registry_entry(const RegistryEntry& entry) {
-  const std::string name = entry.key.substr(kStreamKeyPrefix.size());
-  if (entry.revision == 0) {
-    records_.erase(name);
-    return forward_record(name);
-  }
-  Result<StreamRecord> record = decode_record<StreamRecord>(entry.value);
-  Status status = record ? validate_request(ApplyConfiguration{record->active})
-                         : Status(make_error(record.error()));
-  if (status && record->active.stream != name) {
-    status = make_error(ErrorCode::kCorruption, "the value names stream {}", record->active.stream);
-  }
-  if (!status) return log_warning("ignoring registry key {}: {}", entry.key, status.error());
-  records_[name] = std::make_shared<const StreamRecord>(std::move(*record));
-  forward_record(name);
-}
-
-void LogHost::forward_record(const std::string& name) {
-  const std::shared_ptr<const StreamRecord> record =
-      records_.contains(name) ? records_.at(name) : nullptr;
-  missing_streams_.erase(name);
-  if (const Location* location = directory_.find_location(name)) {
-    directory_.post_to_stream(*location, [record](Stream& stream) { stream.apply_record(record); });
-  } else if (record && !record->is_deleted && record->active.term != Term{} &&
-             record->active.witness.name == options_.name) {
-    missing_streams_.insert(name);
-  }
 }
 
 void LogHost::add_request_handlers() {
@@ -241,7 +206,7 @@ Result<const Location*> LogHost::route_claim(const Identity& identity, const Req
   const std::string& name = request.base.stream;
   if (const Location* location = directory_.find_location(name)) return location;
   ASSIGN_OR_RETURN(const Location* location, directory_.create_stream(name));
-  forward_record(name);
+  registry_follower_.forward_record(name);
   return location;
 }
 
@@ -324,16 +289,7 @@ void LogHost::transfer_session(const std::string& stream, DatabaseKind database,
 
 void LogHost::collect_status(const std::string& stream, Callback<WitnessMetrics> on_done) {
   if (const Status status = check_running(); !status) return on_done(make_error(status.error()));
-  std::vector<StreamStatus> missing;
-  for (const std::string& name : missing_streams_) {
-    if (!stream.empty() && name != stream) continue;
-    const Configuration& active = records_.at(name)->active;
-    missing.push_back({.stream = name,
-                       .role = WitnessRole::kStale,
-                       .term = active.term,
-                       .revision = active.revision,
-                       .unprotected_reason = "the witness has lost this stream's log"});
-  }
+  const std::vector<StreamStatus> missing = registry_follower_.list_missing_streams(stream);
   directory_.collect_status(stream, [missing, on_done](WitnessMetrics metrics) {
     std::vector<StreamStatus>& streams = metrics.status.streams;
     streams.insert(streams.end(), missing.begin(), missing.end());
@@ -354,7 +310,7 @@ void LogHost::collect_metrics(Callback<WitnessMetrics> on_done) {
 void LogHost::stop_listening() {
   for (const auto& [kind, adapter] : adapters_) adapter->stop_listening();
   server_.reset();
-  watch_.reset();
+  registry_follower_.stop_watching();
   registration_.reset();
 }
 

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "registry/schema.h"
+#include "witness/stream_directory.h"
+
+namespace walwitness {
+
+/// Watches the stream records in the registry, and passes each to its stream. Used only on the
+/// control loop.
+class RegistryFollower {
+ public:
+  RegistryFollower(std::string witness_name, StreamDirectory& directory)
+      : witness_name_(std::move(witness_name)), directory_(directory) {}
+
+  void start_watching(Registry& registry);
+  void stop_watching() { watch_.reset(); }
+
+  /// Passes the latest record of stream `name`, or its absence, to the stream.
+  void forward_record(const std::string& name);
+  /// Returns a stale status for each stream whose record names this witness, and which it does not
+  /// have. Reports only `stream` unless it is empty.
+  std::vector<StreamStatus> list_missing_streams(const std::string& stream) const;
+
+ private:
+  void apply_entry(const RegistryEntry& entry);
+
+  std::string witness_name_;
+  StreamDirectory& directory_;
+  std::map<std::string, std::shared_ptr<const StreamRecord>> records_;
+  std::set<std::string> missing_streams_;
+  std::unique_ptr<RegistryWatch> watch_;
+};
+
+}  // namespace walwitness
