@@ -78,7 +78,7 @@ groups:
         expr: walwitness_host_failed_devices > 0
         labels: {severity: critical}
         annotations:
-          summary: "A device of {{ $labels.instance }} had an I/O error"
+          summary: "A device of {{ $labels.instance }} had an I/O error, or its writes hang"
       - alert: WalwitnessJournalDamaged
         expr: walwitness_journal_damaged_ranges_total + walwitness_journal_recovery_problems > 0
         labels: {severity: warning}
