@@ -117,7 +117,10 @@ void TcpConnection::resolve_peer() {
   auto addresses = std::make_shared<Addresses>(resolve_address(peer_address_, false));
   if (*addresses) return connect_to_peer(std::move(*addresses));
   network_->get_resolvers().submit(
-      [addresses, address = peer_address_] { *addresses = resolve_address(address, true); },
+      [addresses, address = peer_address_, token = lifetime_.get_token()] {
+        // Lookups of destroyed connections would delay later ones, each by the resolver's timeout.
+        if (!token.expired()) *addresses = resolve_address(address, true);
+      },
       lifetime_.guard([this, addresses] { connect_to_peer(std::move(*addresses)); }));
 }
 
