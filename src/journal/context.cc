@@ -13,6 +13,11 @@ Status make_stall_error(const JournalOptions& options) {
                     options.directory, format_duration(options.stall_timeout));
 }
 
+void log_stall_change(const JournalOptions& options, const Status& progress) {
+  if (progress) return log_info("journal {}: writes complete again", options.directory);
+  log_error("journal: {}", progress.error().message);
+}
+
 }  // namespace
 
 Context::Context(EventLoop& event_loop, JournalOptions journal_options,
@@ -52,16 +57,19 @@ void Context::detect_stall(Duration interval) {
   }
   const Status previous = access_published(
       [&](PublishedState& state) { return std::exchange(state.progress, progress); });
-  if (previous && !progress) log_error("journal: {}", progress.error().message);
-  if (!previous && progress) log_info("journal {}: writes complete again", options.directory);
+  if (previous.has_value() != progress.has_value()) log_stall_change(options, progress);
 }
 
 Status Context::check_progress() const {
-  return access_published([&](const PublishedState& state) {
+  bool is_new_stall = false;
+  Status progress = access_published([&](PublishedState& state) {
     const bool is_blocked = state.blocking_write_time &&
                             loop.get_time() - *state.blocking_write_time >= options.stall_timeout;
+    is_new_stall = is_blocked && !std::exchange(state.is_blocking_write_logged, true);
     return is_blocked ? make_stall_error(options) : state.progress;
   });
+  if (is_new_stall) log_stall_change(options, progress);
+  return progress;
 }
 
 void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written,
@@ -88,7 +96,11 @@ void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks,
   loop.defer(guard([this, file = segment.file, offset, blocks = std::move(blocks), on_done] {
     access_published([&](PublishedState& state) { state.blocking_write_time = loop.get_time(); });
     const Status status = file->write(offset, blocks.view());
-    access_published([](PublishedState& state) { state.blocking_write_time.reset(); });
+    const bool was_logged = access_published([](PublishedState& state) {
+      state.blocking_write_time.reset();
+      return std::exchange(state.is_blocking_write_logged, false);
+    });
+    if (was_logged && status) log_stall_change(options, {});
     // Posted, so that the loop serves its other events between two writes.
     loop.post(guard([on_done, status] { on_done(status); }));
   }));

@@ -19,6 +19,7 @@ struct PublishedState {
   Status progress;
   /// Set while the journal's loop is blocked in a write.
   std::optional<TimePoint> blocking_write_time;
+  bool is_blocking_write_logged = false;
 };
 
 /// What the components on the journal's loop share. They are destroyed together, and never invoke a

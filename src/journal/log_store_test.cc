@@ -20,6 +20,27 @@ TEST_F(LogStoreTest, ReportsStallDuringBlockingWrite) {
   EXPECT_TRUE(journal->check_progress());
 }
 
+TEST_F(LogStoreTest, LogsStallOfBlockingWriteOnceAndThenItsEnd) {
+  options.blocks_on_batch_write = true;
+  options.stall_timeout = {};
+  start();
+  append_durably(1, 1000);
+  get_disk().set_mutation_trigger(0, [&] {
+    EXPECT_FALSE(journal->check_progress());
+    EXPECT_FALSE(journal->check_progress());
+  });
+  testing::internal::CaptureStderr();
+  set_log_level(LogLevel::kInfo);
+  append_durably(1, 1000);
+  set_log_level(LogLevel::kOff);
+  const std::string log = testing::internal::GetCapturedStderr();
+
+  const size_t stall_offset = log.find("no write to");
+  ASSERT_NE(stall_offset, std::string::npos) << log;
+  EXPECT_EQ(log.rfind("no write to"), stall_offset) << log;
+  EXPECT_NE(log.find("writes complete again", stall_offset), std::string::npos) << log;
+}
+
 TEST_F(LogStoreTest, KeepsFlushedBytesMarksAndMetadataAcrossPowerLoss) {
   start();
   get_log(1).reset(Lsn{5000});
