@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxWaitingRequestCount = 4096;
 constexpr size_t kMaxWaitingRequestBytes = 4 * kMiB;
 constexpr size_t kMaxOutputBytes = 256 * kMiB;
+constexpr size_t kMaxHeldOutputBytes = 4 * kMiB;
 constexpr size_t kMaxPendingWriteCount = 65536;
 /// A silent client of another stream must not keep one of the limited connections. This is longer
 /// than the TLS handshake timeout, so the peer's name is known by then.
@@ -47,7 +48,7 @@ void Session::schedule_processing() {
 /// May destroy the session.
 void Session::process_requests() {
   while (!requests_.empty() && connection_->get_queued_bytes() < kMaxOutputBytes &&
-         try_start_request(requests_.front())) {
+         held_output_bytes_ < kMaxHeldOutputBytes && try_start_request(requests_.front())) {
     request_bytes_ -= requests_.front().commands.size();
     requests_.pop_front();
     ++first_request_index_;
@@ -140,17 +141,21 @@ void Session::confirm_term() {
 void Session::send_reply(const Reply& reply) {
   if (pending_writes_.empty()) return connection_->send_copy(reply.get_text());
   pending_writes_.back().output += reply.get_text();
+  held_output_bytes_ += reply.get_text().size();
 }
 
 void Session::complete_write(uint64_t write_index, const Reply& reply, bool is_executed) {
   if (write_index < first_write_index_) return;
   PendingWrite& write = pending_writes_.at(write_index - first_write_index_);
   write.is_complete = true;
+  const size_t previous_size = write.output.size();
   write.output.insert(0, reply.get_text());
   if (is_executed && write.command_count) {
     write.output.insert(0, Reply().add_array(*write.command_count).get_text());
   }
+  held_output_bytes_ += write.output.size() - previous_size;
   for (; !pending_writes_.empty() && pending_writes_.front().is_complete; ++first_write_index_) {
+    held_output_bytes_ -= pending_writes_.front().output.size();
     connection_->send_copy(pending_writes_.front().output);
     pending_writes_.pop_front();
   }

@@ -85,6 +85,8 @@ class Session {
   uint64_t first_request_index_ = 0;
   uint64_t first_write_index_ = 0;
   std::deque<PendingWrite> pending_writes_;
+  /// Total size of the output in pending_writes_.
+  size_t held_output_bytes_ = 0;
   /// The term was confirmed after every request below this index had arrived.
   uint64_t confirmed_request_index_ = 0;
   bool is_confirming_ = false;

@@ -1,12 +1,13 @@
 """walkv's Redis commands, with redis-py, redis-cli and redis-benchmark."""
 
 import random
+import socket
 import subprocess
 import threading
 
 import pytest
 import redis
-from lab import EAST_NODE, HOME_NODE, wait_until
+from lab import EAST_NODE, HOME_NODE, LOG_HOST, TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.xdist_group("kv_commands")
 
@@ -86,6 +87,27 @@ def test_pipelined_replies_keep_their_order(primary):
     assert pipeline.execute() == [
         reply for count in range(1, 501) for reply in (count, b"%d" % count)
     ]
+
+
+def test_replies_behind_an_uncommitted_write_pause_the_connection(lab):
+    message = b"$1048576\r\n" + bytes(1048576) + b"\r\n"
+    echo_count = 100
+    unsent = memoryview(b"SET key 1\r\n" + (b"*2\r\n$4\r\nECHO\r\n" + message) * echo_count)
+    with socket.create_connection(("127.0.0.1", lab.get_port(HOME_NODE)), timeout=1) as connection:
+        lab.run_lab("pause", LOG_HOST)
+        try:
+            with pytest.raises(TimeoutError):
+                while unsent:
+                    byte_count = connection.send(unsent)
+                    unsent = unsent[byte_count:]
+        finally:
+            lab.run_lab("resume", LOG_HOST)
+
+        connection.settimeout(TIMEOUT_SECONDS)
+        connection.sendall(unsent)
+        with connection.makefile("rb") as replies:
+            assert replies.readline() == b"+OK\r\n"
+            assert all(replies.read(len(message)) == message for _ in range(echo_count))
 
 
 def test_transfers_are_atomic_on_primary_and_replica(lab, primary, replica):
