@@ -278,7 +278,8 @@ def test_added_standby_can_be_promoted(start_postgres):
 
 
 def test_rejoin_refuses_to_replace_what_it_cannot_restore(start_postgres):
-    lab, workload = start_postgres("--streams=2")
+    # The primary is paused while its directory is copied, and must keep its role.
+    lab, workload = start_postgres("--streams=2", "--no-auto-failover")
     with pytest.raises(CommandError, match="is the primary"):
         lab.run_lab("rejoin", HOME_NODE)
     west_directory = lab.get_data_directory(WEST_NODE)
