@@ -25,6 +25,8 @@ WALWITNESS = BUILD_DIRECTORY / "bin/walwitness"
 POSTGRES_DIRECTORY = Path(subprocess.check_output(["pg_config", "--bindir"], text=True).strip())
 # PostgreSQL refuses to run as root.
 ACCOUNT = pwd.getpwnam("postgres") if os.geteuid() == 0 else pwd.getpwuid(os.geteuid())
+# Below the ephemeral range, so that no outgoing connection takes one.
+UNUSED_PORTS = iter(range(5500, 10000))
 
 Item = TypeVar("Item")
 
@@ -43,9 +45,8 @@ def wait_until(condition: Callable[[], object], description: str) -> None:
 
 
 def choose_ports(port_count: int) -> list[int]:
-    """Returns free ports below the ephemeral range, which no outgoing connection takes."""
     ports: list[int] = []
-    for port in range(5500, 10000):
+    for port in UNUSED_PORTS:
         with socket.socket() as probe, contextlib.suppress(OSError):
             probe.bind((HOST, port))
             ports.append(port)
@@ -166,7 +167,6 @@ class Deployment:
         return result.stdout
 
     def start_log_host(self, name: str, parent_directory: Path, flags: list[str]) -> None:
-        self._run_command("status", check=False)  # Waits for etcd, so that its ports are taken.
         native_port, postgres_port = choose_ports(2)
         data_directory = self._cleanup.enter_context(create_directory(parent_directory))
         flags = flags + [f"--name={name}", self._etcd_flag, "--log-level=error"]
