@@ -3,6 +3,7 @@
 #include "cli/operator_runner.h"
 #include "postgres/naming.h"
 #include "postgres_control/commands.h"
+#include "postgres_control/patroni.h"
 
 namespace walwitness {
 namespace {
@@ -69,6 +70,14 @@ void add_attach_command(CLI::App& group) {
       ->allow_extra_args(false);
   add_stream_options(command, stream);
   add_setting_options(command, stream.settings);
+  command
+      .add_option_function<std::string>(
+          "--patroni",
+          [&stream](const std::string& path) {
+            stream.settings[kLeaderKeySetting] = postgres::make_leader_key(path);
+          },
+          "Path in etcd of the Patroni cluster that chooses the primary")
+      ->type_name("/NAMESPACE/SCOPE");
   add_attach_options(command, arguments->request.options);
   set_blocking_action(command, [arguments](ClusterClient& client) -> Status {
     postgres::AttachRequest& request = arguments->request;

@@ -65,6 +65,30 @@ void Attempt::end_survey() {
   if (!choice) return finish(make_error(choice.error()));
   choice_ = *choice;
   cluster_.reserve_host(base_.stream, choice_.witness.name);
+  const DatabaseStatus* primary = survey_.find_database(choice_.primary.name);
+  const bool is_primary_kept = choice_.primary.name == base_.primary.name &&
+                               primary->incarnation == base_.primary.incarnation;
+  has_external_leader(base_) && !is_primary_kept ? check_leader() : prepare_claim();
+}
+
+/// Fencing the cluster manager's leader would stop commits until it elects another one.
+void Attempt::check_leader() {
+  const std::string key = base_.settings.at(kLeaderKeySetting);
+  auto on_read = [this, key](const Result<std::vector<RegistryEntry>>& entries) {
+    if (!entries) return finish(make_error(entries.error()));
+    const std::string& primary = choice_.primary.name;
+    // No leader can keep its key while its promotion waits for the operator's decision.
+    const bool is_forced = request_.policy.trust_disk || request_.policy.allow_data_loss;
+    if (entries->empty() ? is_forced : entries->front().value == primary) return prepare_claim();
+    finish(make_error(ErrorCode::kInvalidArgument,
+                      "{} is not the cluster manager's leader: {} is {}; switch over there",
+                      primary, key, entries->empty() ? "not set" : entries->front().value),
+           primary);
+  };
+  context_.registry.read(key, Registry::Match::kKey, step_lifetime_.guard(on_read));
+}
+
+void Attempt::prepare_claim() {
   if (base_.term == Term{}) return choose_origin();
   if (is_planned(request_.cause) && is_serving(base_, survey_)) return start_precopy();
   claim_term();

@@ -37,6 +37,8 @@ class Attempt {
   void start_survey();
   void review_survey();
   void end_survey();
+  void check_leader();
+  void prepare_claim();
   void choose_origin();
   void start_precopy();
   void claim_term();

@@ -13,6 +13,14 @@ namespace walwitness {
 /// commits. A node that was left behind can hold their only copy. Not set for kNative.
 inline const std::string kDataLossSetting = "data_loss_lsn";
 
+/// A key of Configuration::settings: the registry key in which a cluster manager, such as Patroni,
+/// names its leader. No other node becomes the primary, and no controller starts a promotion.
+inline const std::string kLeaderKeySetting = "leader_key";
+
+inline bool has_external_leader(const Configuration& configuration) {
+  return configuration.settings.contains(kLeaderKeySetting);
+}
+
 /// Where a new stream begins.
 struct StreamOrigin {
   SystemId system_id;

@@ -1,5 +1,7 @@
 #include "controller/recovery_policy.h"
 
+#include "controller/database_driver.h"
+
 namespace walwitness {
 namespace {
 
@@ -27,9 +29,11 @@ ReconfigurationRequest make_in_place_request(const StreamRecord& record, Cause c
 std::optional<ReconfigurationRequest> make_recovery_request(const StreamRecord& record, Cause cause,
                                                             bool is_auto_failover_enabled) {
   const Configuration& active = record.active;
+  const bool may_promote = is_auto_failover_enabled && !has_external_leader(active);
   ReconfigurationRequest request{.cause = cause, .may_place = true};
   switch (cause) {
     case Cause::kPrimaryFailed:
+      if (!may_promote) return std::nullopt;
       request.may_promote = true;
       request.excluded_nodes = {active.primary.name};
       break;
@@ -38,12 +42,12 @@ std::optional<ReconfigurationRequest> make_recovery_request(const StreamRecord& 
     case Cause::kReturnToZone:
       request.assignments = {{active.primary.name, ""}};
       request.excluded_nodes = {active.witness.name};
-      request.may_promote = cause == Cause::kLinkFailed;
+      request.may_promote = may_promote && cause == Cause::kLinkFailed;
       break;
     default:
       request = cause == Cause::kUnfinished ? make_finishing_request(record)
                                             : make_in_place_request(record, cause);
-      request.may_promote = is_auto_failover_enabled;
+      request.may_promote = may_promote;
       request.may_place = is_auto_failover_enabled || active.term == Term{};
       return request;
   }

@@ -115,7 +115,8 @@ void StreamSupervisor::review_pending(const StoredStream& stream, HostContact ho
 void StreamSupervisor::review_health(const StoredStream& stream, HostContact host) {
   const Configuration& active = stream.record.active;
   Diagnosis diagnosis = detector_.diagnose(get_time(), host);
-  if (diagnosis.cause == Cause::kLinkFailed && link_failure_count_ == kMaxLinkFailureCount) {
+  if (diagnosis.cause == Cause::kLinkFailed && link_failure_count_ == kMaxLinkFailureCount &&
+      !has_external_leader(active)) {
     diagnosis.cause = Cause::kPrimaryFailed;
   }
   if (diagnosis.cause) {
@@ -178,8 +179,10 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
   std::optional<ReconfigurationRequest> request =
       make_recovery_request(stream.record, cause, supervision_.options.is_auto_failover_enabled);
   if (!request) {
-    return report_obstacle(active.stream,
-                           fmt::format("cause={} is left to the operator", get_cause_name(cause)));
+    return report_obstacle(
+        active.stream,
+        fmt::format("cause={} is left to the {}", get_cause_name(cause),
+                    has_external_leader(active) ? "cluster manager or the operator" : "operator"));
   }
   std::vector permits = {supervision_.reconfiguration_limit.try_acquire()};
   if (cause == Cause::kReturnToZone) permits.push_back(supervision_.move_limit.try_acquire());

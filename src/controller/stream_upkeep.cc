@@ -33,8 +33,10 @@ void StreamUpkeep::review_report(const StoredStream& stream, const StreamStatus*
   std::vector<Member> disconnected_nodes;
   if (!status->is_primary_connected) disconnected_nodes.push_back(active.primary);
   for (const SlotStatus& slot : status->slots) {
+    // A cluster manager connects a former primary that has not received the configuration.
+    const bool is_configured = slot.is_connected && !has_external_leader(active);
     const Member* replica =
-        slot.is_connected ? nullptr : find_member(active.replicas, slot.slot.replica);
+        is_configured ? nullptr : find_member(active.replicas, slot.slot.replica);
     if (replica) disconnected_nodes.push_back(*replica);
   }
   if (!disconnected_nodes.empty()) resend_configuration(active, disconnected_nodes);

@@ -4,6 +4,7 @@
 #include "io/socket_address.h"
 #include "postgres/naming.h"
 #include "postgres_control/node_checks.h"
+#include "postgres_control/patroni.h"
 #include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
@@ -112,8 +113,10 @@ class Attachment {
 
   Status repoint_standby(const Member& standby) {
     ASSIGN_OR_RETURN(const SlotStatus slot, client_.get_slot_status(active_, standby.name));
+    if (has_external_leader(active_)) former_slots_.insert(get_slot_name(standby.name));
     if (slot.is_connected && slot.slot.state == SlotState::kActive) return {};
     ASSIGN_OR_RETURN(const std::string address, client_.read_witness_address(active_));
+    if (has_external_leader(active_)) return publish_witness(standby, address, slot.slot.flush_lsn);
     const WalSource source = make_witness_source(active_, address, standby.name);
     auto plan_change = [&](const NodeState& state) -> Result<Statements> {
       const bool is_first_change = !restorations_.contains(standby.name);
@@ -136,6 +139,29 @@ class Attachment {
     return make_error(ErrorCode::kTimeout,
                       "{} does not stream from {} as user {}; its server log has the cause",
                       standby.name, address, source.user);
+  }
+
+  /// Patroni repoints all standbys at once, so each must have reached the witness's log.
+  Status publish_witness(const Member& standby, const std::string& address, Lsn start_lsn) {
+    const bool is_first_attachment = restorations_.contains(active_.primary.name);
+    if (is_first_attachment) {
+      for (const Member& node : active_.replicas) RETURN_IF_ERROR(check_replay(node, start_lsn));
+    }
+    RETURN_IF_ERROR(client_.wait_for_result<void>([&](auto on_done) {
+      publish_witness_member(client_.get_registry(), active_, address, std::move(on_done));
+    }));
+    return make_error(
+        ErrorCode::kTimeout,
+        "{} does not stream from {}; it needs the Patroni tag 'replicatefrom: {}', and "
+        "the log host must map Patroni's replication user to stream {}",
+        standby.name, address, kWitnessMemberName, stream_);
+  }
+
+  Status check_replay(const Member& standby, Lsn lsn) {
+    ASSIGN_OR_RETURN(const NodeState state, client_.read_state(active_, standby));
+    if (state.end_lsn >= lsn) return {};
+    return make_error(ErrorCode::kTimeout, "{} must stream from the primary until {}, and is at {}",
+                      standby.name, format_lsn(lsn), format_lsn(state.end_lsn));
   }
 
   Status require_witness() {

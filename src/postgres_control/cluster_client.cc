@@ -53,6 +53,11 @@ Result<StreamRecord> ClusterClient::read_stream(const std::string& stream) {
   return record;
 }
 
+Result<std::vector<RegistryEntry>> ClusterClient::read_registry(const std::string& prefix) {
+  return wait_for_result<std::vector<RegistryEntry>>(
+      [&](auto on_done) { registry_.read(prefix, Registry::Match::kPrefix, std::move(on_done)); });
+}
+
 Status ClusterClient::write_registry(const RegistryWrite& request) {
   return wait_for_result<void>(
       [&](auto on_done) { registry_.write(request, discard_value<int64_t>(std::move(on_done))); });

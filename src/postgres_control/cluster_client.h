@@ -30,6 +30,7 @@ class ClusterClient {
   Result<ClusterState> read_cluster();
   /// Returns the record of a PostgreSQL stream, with the addresses that its members registered.
   Result<StreamRecord> read_stream(const std::string& stream);
+  Result<std::vector<RegistryEntry>> read_registry(const std::string& prefix);
   Status write_registry(const RegistryWrite& request);
   Result<std::string> read_witness_address(const Configuration& configuration);
 
@@ -54,6 +55,7 @@ class ClusterClient {
                      const std::function<Result<Statements>(const NodeState&)>& plan);
 
   EventLoop& get_loop() { return loop_; }
+  Registry& get_registry() { return registry_; }
   Operator& get_operator() { return *operator_; }
   void report_progress(const std::string& message) const { options_.on_progress(message); }
 

@@ -5,12 +5,14 @@
 #include "base/check.h"
 #include "postgres/naming.h"
 #include "postgres_control/commands.h"
+#include "postgres_control/patroni.h"
 #include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
 namespace {
 
-constexpr Duration kStreamingTimeout = std::chrono::seconds(10);
+/// Patroni repoints a standby within its loop_wait, which is 10 s by default.
+constexpr Duration kStreamingTimeout = std::chrono::seconds(30);
 
 /// Releasing a deposed primary would report its waiting commits as successful.
 Status check_not_deposed(const Configuration& configuration, const Member& node,
@@ -56,7 +58,7 @@ Status detach_standby(ClusterClient& client, const Configuration& configuration,
       client.change_node(configuration, standby, [&](const NodeState& state) -> Result<Statements> {
         Statements statements = plan_slot_removal(state);
         was_attached = state.is_in_recovery && state.promised_term != Term{};
-        if (!was_attached) return statements;
+        if (!was_attached || has_external_leader(configuration)) return statements;
         ASSIGN_OR_RETURN(const Statements repoint,
                          plan_repoint(configuration, standby.name, source, state));
         statements.insert(statements.end(), repoint.begin(), repoint.end());
@@ -83,6 +85,9 @@ Status detach_nodes(ClusterClient& client, const Configuration& configuration) {
   };
   const Status released = release_commits(client, configuration, configuration.primary);
   record_failure(released);
+  if (has_external_leader(configuration)) {
+    record_failure(client.write_registry({get_witness_member_key(configuration), std::nullopt}));
+  }
   for (const Member& standby : configuration.replicas) {
     record_failure(detach_standby(client, configuration, standby));
   }

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "postgres/naming.h"
+#include "postgres_control/patroni.h"
 #include "postgres_control/setting_checks.h"
 #include "postgres_control/statements.h"
 
@@ -138,6 +139,11 @@ Status check_nodes(ClusterClient& client, const Configuration& configuration,
     if (const Status status = checker.check_node(node, *primary); !status) {
       problems.push_back(status.error().message);
     }
+  }
+  if (has_external_leader(configuration)) {
+    ASSIGN_OR_RETURN(const auto keys, client.read_registry(get_patroni_prefix(configuration)));
+    std::ranges::move(check_patroni_keys(configuration, primary->metadata.system_id, keys),
+                      std::back_inserter(problems));
   }
   if (problems.empty()) return {};
   for (const std::string& problem : problems) client.report_progress("problem: " + problem);

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "postgres/naming.h"
+#include "postgres_control/patroni.h"
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/wal_sample.h"
@@ -143,6 +144,8 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
                  .start_lsn = state_.start_lsn,
                  .commit_lsn = node.commit_position.lsn};
     promise_term([this] {
+      // The slot of its term shows describe_divergence whether the node needs a rewind.
+      if (state_.is_in_recovery && has_external_leader(request_.base)) return wait_for_replay();
       run_statements(plan_handover(state_),
                      [this] { state_.is_in_recovery ? wait_for_replay() : write_end_record(); });
     });
@@ -264,6 +267,8 @@ class ConfigurationChange final : public Operation<Configuration, void> {
       return refresh_state(kPollInterval, [this] { handle_state(); });
     }
     Statements statements = plan_primary_slots(request_.term, state_);
+    // Patroni promotes the node once its pre_promote hook has returned.
+    if (has_external_leader(request_)) return run_statements(statements, [this] { finish({}); });
     if (state_.is_in_recovery) {
       statements.resize(1);
       statements.front() += "; SELECT pg_promote(wait => false) WHERE pg_is_in_recovery()";
@@ -283,12 +288,31 @@ class ConfigurationChange final : public Operation<Configuration, void> {
         state_.slots.contains(get_witness_name(request_.term))) {
       return finish({});
     }
+    if (has_external_leader(request_)) return publish_witness();
     if (const std::string cause = describe_divergence(state_); !cause.empty()) {
       return stop_server(cause);
     }
     repoint_to_witness(request_, [this] {
       promise_term([this] { run_statements(plan_slot_removal(state_), [this] { finish({}); }); });
     });
+  }
+
+  void publish_witness() {
+    auto on_published = session_.guard(keep_alive([this](const Status& status) {
+      status ? configure_patroni_standby() : session_.fail(status.error());
+    }));
+    auto on_address = [this, on_published](const Result<std::string>& address) {
+      if (!address) return session_.fail(address.error());
+      publish_witness_member(context_.registry, request_, *address, on_published);
+    };
+    read_client_address(context_.registry, request_.witness.name,
+                        session_.guard(keep_alive(on_address)));
+  }
+
+  /// A node that may have diverged keeps the slots that show it, until Patroni rewinds it.
+  void configure_patroni_standby() {
+    if (!describe_divergence(request_, state_).empty()) return finish({});
+    promise_term([this] { run_statements(plan_slot_removal(state_), [this] { finish({}); }); });
   }
 
   /// Its commits would wait forever, and its reads would show a history that the stream has left.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "controller/database_driver.h"
 #include "postgres/naming.h"
 #include "postgres_control/statements.h"
 
@@ -19,6 +20,12 @@ constexpr std::string_view kLocalKeywords[] = {"passfile", "sslcert",     "sslcr
 Statements join_statements(const Statements& statements) {
   if (statements.empty()) return {};
   return {fmt::format("{}", fmt::join(statements, "; "))};
+}
+
+bool has_same_server(const std::string& left_conninfo, const std::string& right_conninfo) {
+  ConnectionParameters left = parse_conninfo(left_conninfo);
+  ConnectionParameters right = parse_conninfo(right_conninfo);
+  return left["host"] == right["host"] && left["port"] == right["port"];
 }
 
 /// Leaves `slot` as the only one of the node's primary slots.
@@ -101,6 +108,8 @@ Result<std::map<std::string, std::string>> make_standby_settings(
   for (const auto& [keyword, value] : parse_conninfo(current_conninfo)) {
     if (std::ranges::count(kLocalKeywords, keyword) > 0) parameters[keyword] = value;
   }
+  // Patroni's password file matches only the server that Patroni chose.
+  if (has_external_leader(configuration)) parameters.erase("passfile");
   return std::map<std::string, std::string>{{"primary_conninfo", format_conninfo(parameters)},
                                             {"primary_slot_name", source.slot_name}};
 }
@@ -110,6 +119,10 @@ Result<Statements> plan_repoint(const Configuration& configuration, const std::s
   ASSIGN_OR_RETURN(const auto settings,
                    make_standby_settings(configuration, name, source, state.primary_conninfo));
   Statements statements;
+  if (has_external_leader(configuration) &&
+      has_same_server(settings.at("primary_conninfo"), state.primary_conninfo)) {
+    return statements;
+  }
   for (const auto& [setting, current_value] :
        {std::pair{"primary_conninfo", state.primary_conninfo},
         std::pair{"primary_slot_name", state.primary_slot_name}}) {

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/check.h"
+#include "controller/database_driver.h"
 #include "postgres/naming.h"
 #include "postgres_control/statements.h"
 
@@ -81,11 +82,25 @@ Result<std::map<std::string, Lsn>> parse_slots(const std::string& text) {
   return slots;
 }
 
+/// Returns true for a former primary that replays a timeline which began after its last term, so
+/// that its own WAL is part of that timeline's history.
+bool has_followed_successor(const Configuration& configuration, const NodeState& state) {
+  const History& history = configuration.history;
+  const std::vector<std::string> slots = list_primary_slots(state);
+  if (!state.is_in_recovery || slots.size() != 1) return false;
+  // A term that stored no log is not listed, and its successor can have reused its timeline ID.
+  const auto entry = std::ranges::find(history, parse_witness_name(slots.front()), &Timeline::term);
+  if (entry == history.end() || std::next(entry) == history.end()) return false;
+  return get_timeline_at(state.metadata, state.end_lsn).begin_lsn >= std::next(entry)->start_lsn;
+}
+
 std::string describe_unusable_state(const Configuration& configuration, const std::string& name,
                                     const NodeState& state) {
   if (name == configuration.primary.name) return "";
-  if (const std::string cause = describe_divergence(state); !cause.empty()) {
-    return cause + "; run 'walwitness postgres rejoin' on its machine";
+  if (const std::string cause = describe_divergence(configuration, state); !cause.empty()) {
+    return cause + (has_external_leader(configuration)
+                        ? "; if Patroni does not rewind it, run 'patronictl reinit'"
+                        : "; run 'walwitness postgres rejoin' on its machine");
   }
   if (state.is_attached()) return "";
   return "its synchronous_standby_names names no witness; run 'walwitness postgres attach' again";
@@ -181,6 +196,13 @@ std::string describe_divergence(const NodeState& state) {
   return fmt::format("it has replayed timeline {} to {}, but timeline {} forked at {}",
                      state.metadata.timeline, format_lsn(state.end_lsn),
                      state.newest_metadata.timeline, format_lsn(divergence_lsn));
+}
+
+std::string describe_divergence(const Configuration& configuration, NodeState state) {
+  if (has_external_leader(configuration) && has_followed_successor(configuration, state)) {
+    state.slots.clear();
+  }
+  return describe_divergence(state);
 }
 
 DatabaseStatus make_database_status(const Configuration& configuration, const std::string& name,

@@ -54,6 +54,8 @@ std::string find_newest_slot(const NodeState& state);
 /// Returns why a node that is not configuration.primary may hold log outside the stream's history,
 /// or an empty string.
 std::string describe_divergence(const NodeState& state);
+/// The same, but it accepts a former primary that Patroni had no need to rewind.
+std::string describe_divergence(const Configuration& configuration, NodeState state);
 
 /// Sets every field but witness_silence.
 DatabaseStatus make_database_status(const Configuration& configuration, const std::string& name,

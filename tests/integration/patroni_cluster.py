@@ -1,0 +1,205 @@
+"""Three nodes under Patroni, configured as in docs/patroni.md, beside a lab without streams."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+from lab import (
+    CONTROLLERS,
+    PROGRAM_DIRECTORY,
+    STREAM,
+    TIMEOUT_SECONDS,
+    CommandError,
+    get_replica_states,
+    wait_until,
+)
+from postgres_lab import PostgresLab, retry_sql
+from postgres_stream import choose_address, choose_host, format_address
+from standalone_postgres import ACCOUNT, MODULE_PATH, POSTGRES_DIRECTORY
+
+CLUSTER_PATH = "/service/ledger"
+NODE_NAMES = ("db1", "db2", "db3")
+DYNAMIC_CONFIGURATION = {
+    "ttl": 20,
+    "loop_wait": 1,
+    "retry_timeout": 9,
+    "maximum_lag_on_failover": 1 << 40,
+    "ignore_slots": [{"type": "physical"}],
+    "postgresql": {"use_slots": False, "use_pg_rewind": True},
+}
+ACCOUNT_OPTIONS = {"user": ACCOUNT.pw_uid, "group": ACCOUNT.pw_gid} if os.geteuid() == 0 else {}
+
+
+class PatroniNode:
+    def __init__(self, cluster, name):
+        self.cluster = cluster
+        self.name = name
+        self.host = choose_host()
+        self.port = choose_address(self.host)[1]
+        self.api_address = format_address(choose_address(choose_host()))
+        self.data_directory = cluster.node_directory / name
+        self.configuration_path = cluster.node_directory / f"{name}.yml"
+        self.log_path = cluster.directory / "logs" / f"{name}.log"
+        self.process = None
+
+    def write_configuration(self, has_hook):
+        directory, etcd_url = self.cluster.node_directory, self.cluster.etcd_url
+        address = f"{self.host}:{self.port}"
+        hook = f"{directory}/walwitness promote {STREAM} --to {self.name} --retry-timeout 30s"
+        configuration = {
+            "scope": "ledger",
+            "name": self.name,
+            "restapi": {"listen": self.api_address, "connect_address": self.api_address},
+            "etcd3": {"hosts": etcd_url.replace("http://", "")},
+            "bootstrap": {"dcs": DYNAMIC_CONFIGURATION, "initdb": [{"wal-segsize": "1"}]},
+            "tags": {"replicatefrom": "walwitness"},
+            "watchdog": {"mode": "off"},
+            "postgresql": {
+                "listen": address,
+                "connect_address": address,
+                "data_dir": str(self.data_directory),
+                "bin_dir": str(POSTGRES_DIRECTORY),
+                "pgpass": f"{directory}/{self.name}.pgpass",
+                # A log host without a users file selects the stream by the user's name.
+                "authentication": {
+                    "superuser": {"username": "postgres"},
+                    "replication": {"username": STREAM},
+                },
+                "pg_hba": [f"host {kind} all 127.0.0.0/8 trust" for kind in ("all", "replication")],
+                "parameters": {
+                    "unix_socket_directories": "",
+                    "shared_buffers": "16MB",
+                    "dynamic_shared_memory_type": "mmap",
+                },
+                "basebackup": {"checkpoint": "fast"},
+                **({"pre_promote": f"{hook} --etcd {etcd_url}"} if has_hook else {}),
+            },
+        }
+        self.configuration_path.write_text(json.dumps(configuration))
+
+    def start_patroni(self):
+        with self.log_path.open("a") as log:
+            self.process = subprocess.Popen(
+                ["patroni", self.configuration_path],
+                stdout=log,
+                stderr=log,
+                cwd="/",
+                env={"PATH": os.environ["PATH"], "HOME": "/nonexistent"},
+                **ACCOUNT_OPTIONS,
+            )
+
+    def crash_postgres(self):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            lock_path = self.data_directory / "postmaster.pid"
+            os.kill(int(lock_path.read_text().split()[0]), signal.SIGQUIT)
+            return lock_path
+
+    def crash_machine(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait(TIMEOUT_SECONDS)
+        if lock_path := self.crash_postgres():
+            wait_until(lambda: not lock_path.exists(), f"{self.name} has exited")
+
+
+class PatroniCluster(PostgresLab):
+    """Queries and the workload go to the Patroni nodes in `members`."""
+
+    def start_cluster(self, *flags):
+        # Not under pytest's directory, which another account cannot enter.
+        self.node_directory = Path(tempfile.mkdtemp(prefix="walwitness-patroni-"))
+        os.chown(self.node_directory, ACCOUNT.pw_uid, -1)
+        self.members = {name: PatroniNode(self, name) for name in NODE_NAMES}
+        self.paused_pids = []
+        shutil.copy(PROGRAM_DIRECTORY / "walwitness", self.node_directory)
+        self.module_path = shutil.copy(MODULE_PATH, self.node_directory)
+        super().start_cluster("--streams=0", *flags)
+
+    def stop_cluster(self):
+        self.resume_receivers()
+        for member in self.members.values():
+            member.crash_machine()
+        shutil.rmtree(self.node_directory, ignore_errors=True)
+        return super().stop_cluster()
+
+    def list_database_nodes(self):
+        return NODE_NAMES
+
+    def get_conninfo(self, name):
+        member = self.members[name]
+        return f"host={member.host} port={member.port} user=postgres dbname=postgres"
+
+    def start_members(self, has_hook=True):
+        """The first node becomes the leader."""
+        for name, member in self.members.items():
+            member.write_configuration(has_hook)
+            member.start_patroni()
+            if name == NODE_NAMES[0]:
+                statement = f"SELECT 1 FROM pg_roles WHERE rolname = '{STREAM}'"
+                retry_sql(lambda: self.query(name, statement), f"{name} is initialized")
+                self.wait_for_leader(name)
+        statement = "SELECT 1 FROM pg_stat_replication WHERE application_name LIKE 'db_'"
+        retry_sql(lambda: len(self.query(NODE_NAMES[0], statement)) == 2, "both standbys stream")
+        self.query(NODE_NAMES[0], "CREATE ROLE walwitness LOGIN REPLICATION")
+
+    def attach_stream(self, *flags):
+        nodes = [f"{name}={node.host}:{node.port}@home" for name, node in self.members.items()]
+        flags += (f"--primary={nodes[0]}", *(f"--standby={node}" for node in nodes[1:]))
+        flags += (f"--patroni={CLUSTER_PATH}", f"--module={self.module_path}")
+        return self.run_walwitness("postgres", "attach", STREAM, *flags)
+
+    def run_patronictl(self, command, *arguments):
+        path = self.members[NODE_NAMES[0]].configuration_path
+        result = subprocess.run(
+            ["patronictl", "-c", path, command, "ledger", *arguments],
+            capture_output=True,
+            text=True,
+        )
+        if result.returncode != 0:
+            raise CommandError(result.stdout + result.stderr)
+        return result.stdout
+
+    def get_leader(self):
+        members = json.loads(self.run_patronictl("list", "--format=json"))
+        return next((entry["Member"] for entry in members if entry["Role"] == "Leader"), None)
+
+    def wait_for_leader(self, *names):
+        return wait_until(
+            lambda: (leader := self.get_leader()) in names and leader, f"one of {names} leads"
+        )
+
+    def wait_for_primary(self, name):
+        self.wait_for_stream(
+            f"{name} serves", lambda entry: (entry["primary"], entry["state"]) == (name, "serving")
+        )
+
+    def wait_for_standbys(self):
+        """Waits until both standbys stream from the witness, and either could be promoted."""
+        entry = self.wait_for_stream(
+            "the stream is protected by two connected standbys",
+            lambda entry: not entry["unprotected_reason"]
+            and [replica["is_connected"] for replica in entry["replicas"]] == [True, True]
+            and set(get_replica_states(entry).values()) == {"active"},
+        )
+        for name in get_replica_states(entry):
+            retry_sql(lambda: not self.list_slots(name), f"{name} has no slot")
+
+    def wait_for_controller_log(self, text):
+        wait_until(
+            lambda: any(text in self.read_log(name) for name in CONTROLLERS),
+            f"a controller logs '{text}'",
+        )
+
+    def pause_receivers(self, *names):
+        for name in names:
+            self.paused_pids += self.query(name, "SELECT pid FROM pg_stat_wal_receiver")
+            os.kill(self.paused_pids[-1], signal.SIGSTOP)
+
+    def resume_receivers(self):
+        while self.paused_pids:
+            os.kill(self.paused_pids.pop(), signal.SIGCONT)

@@ -1,0 +1,166 @@
+"""The recipe of docs/patroni.md, with the installed Patroni."""
+
+import psycopg
+import pytest
+
+from lab import LOG_HOST, SPARE_HOST, STREAM, CommandError, wait_until
+from patroni_cluster import PatroniCluster
+from postgres_lab import PostgresWorkload, retry_sql
+
+STANDBYS = ("db2", "db3")
+
+
+@pytest.fixture
+def start_patroni(start_lab):
+    """Starts and attaches a cluster, and returns it with a workload that commits."""
+    workloads = []
+
+    def start(has_hook=True):
+        cluster = start_lab(lab_type=PatroniCluster)
+        cluster.start_members(has_hook)
+        assert "is protected" in cluster.attach_stream(f"--log-host={LOG_HOST}")
+        workloads.append(PostgresWorkload(cluster))
+        workloads[-1].wait_for_commits()
+        return cluster, workloads[-1]
+
+    yield start
+    for workload in workloads:
+        workload.stop_threads()
+
+
+def is_standby(cluster, name):
+    return cluster.query(name, "SELECT pg_is_in_recovery()")[0]
+
+
+def crash_leader_ahead_of_standbys(cluster, workload):
+    """Leaves acknowledged rows on the witness alone. Returns them and Patroni's next leader."""
+    cluster.wait_for_standbys()
+    cluster.pause_receivers(*STANDBYS)
+    cluster.write_log(32)  # More than the sockets buffer.
+    workload.wait_for_commits()
+    cluster.members["db1"].crash_machine()
+    missing_rows = set(workload.acknowledged_rows.copy())
+    for name in STANDBYS:
+        missing_rows -= set(cluster.query(name, "SELECT id FROM ledger"))
+    assert missing_rows
+    return missing_rows, cluster.wait_for_leader(*STANDBYS)
+
+
+def test_failover_keeps_commits_that_only_the_witness_holds(start_patroni):
+    cluster, workload = start_patroni()
+    _, leader = crash_leader_ahead_of_standbys(cluster, workload)
+
+    wait_until(lambda: "sealed term 1" in cluster.read_log(leader), "the hook has sealed term 1")
+    assert is_standby(cluster, leader)
+    cluster.resume_receivers()
+    cluster.wait_for_primary(leader)
+    workload.wait_for_commits()
+    cluster.members["db1"].start_patroni()
+
+    cluster.wait_for_standbys()
+    workload.verify_nodes()
+    assert "pg_rewind exit code=0" in cluster.read_log("db1")
+    assert "server promoting" in cluster.read_log(leader), "Patroni did not promote the node"
+
+
+def test_promotion_without_the_hook_acknowledges_nothing(start_patroni):
+    cluster, workload = start_patroni(has_hook=False)
+    missing_rows, leader = crash_leader_ahead_of_standbys(cluster, workload)
+    wait_until(lambda: "received promote request" in cluster.read_log(leader), "Patroni promotes")
+    cluster.resume_receivers()
+    retry_sql(lambda: not is_standby(cluster, leader), f"{leader} is promoted")
+
+    assert missing_rows - set(cluster.query(leader, "SELECT id FROM ledger"))
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        options = "-c walwitness.confirmation_timeout=1s"
+        cluster.query(leader, "INSERT INTO ledger VALUES (-1)", options)
+    assert workload.count_rows(leader) == 0
+
+    [other] = set(STANDBYS) - {leader}
+    cluster.members[other].write_configuration(has_hook=True)
+    cluster.members[other].crash_machine()
+    cluster.members[other].start_patroni()
+    cluster.members[leader].crash_machine()
+    cluster.wait_for_primary(other)
+    workload.verify_nodes(absent_nodes={"db1", leader})
+
+
+def test_switchover_and_back(start_patroni):
+    cluster, workload = start_patroni()
+
+    for leader, candidate in [("db1", "db2"), ("db2", "db1")]:
+        cluster.wait_for_standbys()
+        flags = (f"--leader={leader}", f"--candidate={candidate}", "--force")
+        cluster.run_patronictl("switchover", *flags)
+        cluster.wait_for_primary(candidate)
+        workload.wait_for_commits()
+
+    cluster.wait_for_standbys()
+    workload.verify_nodes()
+    assert workload.count_rows("db2") > 0
+    assert "pg_rewind" not in cluster.read_log("db1")
+
+
+def test_leader_that_crashes_or_restarts_stays_the_primary(start_patroni):
+    cluster, workload = start_patroni()
+
+    cluster.members["db1"].crash_postgres()
+    term = cluster.wait_for_term_above(1)["term"]
+    workload.wait_for_commits()
+    cluster.run_patronictl("restart", "db1", "--force")
+    cluster.wait_for_term_above(term)
+
+    workload.verify_nodes()
+    assert set(workload.acknowledged_rows.values()) == {"db1"}
+
+
+def test_standbys_follow_a_replaced_witness_and_can_take_over(start_patroni):
+    cluster, workload = start_patroni()
+
+    cluster.kill_nodes(LOG_HOST, wipe=True)
+    assert cluster.wait_for_term_above(1)["log_host"] == SPARE_HOST
+    cluster.wait_for_standbys()
+    cluster.members["db1"].crash_machine()
+    cluster.wait_for_primary(cluster.wait_for_leader(*STANDBYS))
+
+    workload.verify_nodes(absent_nodes={"db1"})
+
+
+def test_only_patroni_chooses_the_primary(start_patroni):
+    cluster, workload = start_patroni()
+
+    for flags in ([], ["--to=db2"], ["--to=db2", "--allow-data-loss"]):
+        with pytest.raises(CommandError, match="is not the cluster manager's leader"):
+            cluster.run_walwitness("promote", STREAM, *flags)
+    cluster.run_patronictl("pause", "--wait")
+    cluster.members["db1"].crash_postgres()
+    cluster.wait_for_controller_log("cause=primary_failed is left to the cluster manager")
+    assert cluster.get_stream()["term"] == 1
+    assert all(is_standby(cluster, name) for name in STANDBYS)
+
+    cluster.run_patronictl("resume")
+    cluster.wait_for_term_above(1)
+    workload.verify_nodes()
+
+
+def test_attach_checks_patroni_and_detach_restores_it(start_lab):
+    cluster = start_lab(lab_type=PatroniCluster)
+    cluster.start_members()
+    settings = ("--set=postgresql.use_slots=true", "--set=ignore_slots=null")
+    cluster.run_patronictl("edit-config", *settings, "--force")
+    retry_sql(lambda: cluster.list_slots("db1") == list(STANDBYS), "Patroni creates its slots")
+
+    with pytest.raises(CommandError) as refusal:
+        cluster.attach_stream()
+    fixes = [line.split("'")[-2] for line in str(refusal.value).splitlines() if "--set" in line]
+    assert len(fixes) == 2
+    cluster.run_patronictl("edit-config", *(f"--set={fix}" for fix in fixes), "--force")
+    assert "is protected" in cluster.attach_stream()
+    assert cluster.list_slots("db1") == ["walwitness_1", "walwitness_retention"]
+
+    cluster.run_walwitness("stream", "delete", STREAM)
+    cluster.query("db1", "CREATE TABLE detached AS SELECT 1", options="")
+    for name in STANDBYS:
+        retry_sql(lambda: cluster.query(name, "TABLE detached"), f"{name} follows the leader")
+    assert "walwitness" not in cluster.run_patronictl("list")
+    assert not cluster.list_slots("db1")
