@@ -135,6 +135,24 @@ TEST(DatabaseStatusTest, DetectsAStandbyThatHasPassedTheFork) {
   EXPECT_EQ(status.commit_position.lsn, Lsn{});
 }
 
+TEST(DatabaseStatusTest, AcceptsAFormerPatroniLeaderOnlyOnItsSuccessorsTimeline) {
+  Configuration configuration = make_configuration();
+  configuration.history = {{Term{3}, Lsn{0x1000000}}, {Term{4}, kForkLsn}};
+  NodeState state = make_primary(kForkLsn + 8, make_second_timeline());
+  state.is_in_recovery = true;
+  EXPECT_THAT(describe_divergence(configuration, state), HasSubstr("not been rewound"));
+  configuration.settings[kLeaderKeySetting] = "/service/ledger/leader";
+  EXPECT_EQ(describe_divergence(configuration, state), "");
+
+  NodeState diverged = make_primary(kForkLsn + 8);
+  diverged.is_in_recovery = true;
+  EXPECT_THAT(describe_divergence(configuration, diverged), HasSubstr("not been rewound"));
+
+  // Term 3 stored no log, so the node and its successor can both have created timeline 2.
+  configuration.history.front().term = Term{2};
+  EXPECT_THAT(describe_divergence(configuration, state), HasSubstr("not been rewound"));
+}
+
 TEST(StatementsTest, KeepsTextLiteral) {
   EXPECT_EQ(quote_literal(R"(a'\b)"), R"(E'a''\\b')");
   const ConnectionParameters parameters = {

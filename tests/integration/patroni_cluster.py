@@ -45,9 +45,10 @@ class PatroniNode:
         self.data_directory = cluster.node_directory / name
         self.configuration_path = cluster.node_directory / f"{name}.yml"
         self.log_path = cluster.directory / "logs" / f"{name}.log"
+        self.specification = f"{name}={self.host}:{self.port}@home"
         self.process = None
 
-    def write_configuration(self, has_hook):
+    def write_configuration(self, has_hook=True, has_tag=True):
         directory, etcd_url = self.cluster.node_directory, self.cluster.etcd_url
         address = f"{self.host}:{self.port}"
         hook = f"{directory}/walwitness promote {STREAM} --to {self.name} --retry-timeout 30s"
@@ -57,7 +58,7 @@ class PatroniNode:
             "restapi": {"listen": self.api_address, "connect_address": self.api_address},
             "etcd3": {"hosts": etcd_url.replace("http://", "")},
             "bootstrap": {"dcs": DYNAMIC_CONFIGURATION, "initdb": [{"wal-segsize": "1"}]},
-            "tags": {"replicatefrom": "walwitness"},
+            "tags": {"replicatefrom": "walwitness"} if has_tag else {},
             "watchdog": {"mode": "off"},
             "postgresql": {
                 "listen": address,
@@ -148,7 +149,7 @@ class PatroniCluster(PostgresLab):
         self.query(NODE_NAMES[0], "CREATE ROLE walwitness LOGIN REPLICATION")
 
     def attach_stream(self, *flags):
-        nodes = [f"{name}={node.host}:{node.port}@home" for name, node in self.members.items()]
+        nodes = [member.specification for member in self.members.values()]
         flags += (f"--primary={nodes[0]}", *(f"--standby={node}" for node in nodes[1:]))
         flags += (f"--patroni={CLUSTER_PATH}", f"--module={self.module_path}")
         return self.run_walwitness("postgres", "attach", STREAM, *flags)
@@ -164,9 +165,18 @@ class PatroniCluster(PostgresLab):
             raise CommandError(result.stdout + result.stderr)
         return result.stdout
 
-    def get_leader(self):
+    def get_roles(self):
         members = json.loads(self.run_patronictl("list", "--format=json"))
-        return next((entry["Member"] for entry in members if entry["Role"] == "Leader"), None)
+        return {entry["Member"]: entry["Role"] for entry in members}
+
+    def get_leader(self):
+        return next((name for name, role in self.get_roles().items() if role == "Leader"), None)
+
+    def rejoin_member(self, name):
+        flags = [f"--data-directory={self.members[name].data_directory}", "--no-start"]
+        flags += [f"--bin-directory={POSTGRES_DIRECTORY}", f"--etcd={self.etcd_url}"]
+        command = [self.node_directory / "walwitness", "postgres", "rejoin", STREAM, name, *flags]
+        subprocess.run(command, check=True, cwd="/", **ACCOUNT_OPTIONS)
 
     def wait_for_leader(self, *names):
         return wait_until(

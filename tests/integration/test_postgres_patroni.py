@@ -1,9 +1,20 @@
 """The recipe of docs/patroni.md, with the installed Patroni."""
 
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
-from lab import LOG_HOST, SPARE_HOST, STREAM, CommandError, wait_until
+from lab import (
+    CONTROLLERS,
+    LOG_HOST,
+    SPARE_HOST,
+    STREAM,
+    CommandError,
+    get_replica_states,
+    wait_until,
+)
 from patroni_cluster import PatroniCluster
 from postgres_lab import PostgresWorkload, retry_sql
 
@@ -77,7 +88,7 @@ def test_promotion_without_the_hook_acknowledges_nothing(start_patroni):
     assert workload.count_rows(leader) == 0
 
     [other] = set(STANDBYS) - {leader}
-    cluster.members[other].write_configuration(has_hook=True)
+    cluster.members[other].write_configuration()
     cluster.members[other].crash_machine()
     cluster.members[other].start_patroni()
     cluster.members[leader].crash_machine()
@@ -143,6 +154,63 @@ def test_only_patroni_chooses_the_primary(start_patroni):
     workload.verify_nodes()
 
 
+def test_broken_standby_rejoins(start_patroni):
+    cluster, workload = start_patroni()
+    cluster.run_walwitness("stream", "set", STREAM, "--cap=64MiB")
+    cluster.members["db3"].crash_machine()
+    cluster.write_log(96)
+    cluster.wait_for_stream(
+        "db3 is broken", lambda entry: get_replica_states(entry)["db3"] == "broken"
+    )
+
+    cluster.rejoin_member("db3")
+    cluster.members["db3"].start_patroni()
+
+    cluster.wait_for_standbys()
+    workload.verify_nodes()
+
+
+def test_standby_is_added_before_it_gets_the_tag(start_patroni):
+    cluster, workload = start_patroni()
+    member = cluster.members["db3"]
+    member.crash_machine()
+    cluster.run_walwitness("replica", "remove", STREAM, "db3")
+    shutil.rmtree(member.data_directory)
+    member.write_configuration(has_tag=False)
+    member.start_patroni()
+    retry_sql(lambda: is_standby(cluster, "db3"), "db3 is a new copy")
+
+    with ThreadPoolExecutor() as executor:
+        arguments = (STREAM, member.specification, f"--module={cluster.module_path}")
+        addition = executor.submit(cluster.run_walwitness, "postgres", "add-standby", *arguments)
+        cluster.wait_for_stream("db3 is a replica", lambda entry: len(entry["replicas"]) == 2)
+        member.write_configuration()
+        cluster.run_patronictl("reload", "db3", "--force")
+        addition.result()
+
+    cluster.wait_for_standbys()
+    workload.verify_nodes()
+
+
+def test_restarted_witness_needs_the_operator(start_patroni):
+    cluster, workload = start_patroni()
+    cluster.kill_nodes(LOG_HOST, SPARE_HOST, *CONTROLLERS)
+    cluster.members["db1"].crash_machine()
+    cluster.clear_tmpfs_state(LOG_HOST)
+    cluster.start_nodes(LOG_HOST, SPARE_HOST, *CONTROLLERS)
+    wait_until(
+        lambda: any("--trust-disk" in cluster.read_log(name) for name in STANDBYS),
+        "a hook refuses the promotion",
+    )
+    assert all(is_standby(cluster, name) for name in STANDBYS)
+
+    leader = cluster.wait_for_leader(*STANDBYS)
+    cluster.retry_walwitness("promote", STREAM, f"--to={leader}", "--trust-disk")
+
+    cluster.wait_for_primary(leader)
+    workload.verify_nodes(absent_nodes={"db1"})
+
+
 def test_attach_checks_patroni_and_detach_restores_it(start_lab):
     cluster = start_lab(lab_type=PatroniCluster)
     cluster.start_members()
@@ -162,5 +230,5 @@ def test_attach_checks_patroni_and_detach_restores_it(start_lab):
     cluster.query("db1", "CREATE TABLE detached AS SELECT 1", options="")
     for name in STANDBYS:
         retry_sql(lambda: cluster.query(name, "TABLE detached"), f"{name} follows the leader")
-    assert "walwitness" not in cluster.run_patronictl("list")
+    assert "walwitness" not in cluster.get_roles()
     assert not cluster.list_slots("db1")
