@@ -59,6 +59,12 @@ class Rejoin {
   Status run() {
     RETURN_IF_ERROR(check_owner());
     RETURN_IF_ERROR(read_membership());
+    if (has_external_leader(active_) && !request_.should_start) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "Patroni would recover a stopped base backup as a primary; omit --no-start, "
+          "and start Patroni once the server runs");
+    }
     RETURN_IF_ERROR(wait_for_stream());
     RETURN_IF_ERROR(check_directory());
     filesystem::create_directories(work_directory_);

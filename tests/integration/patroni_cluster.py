@@ -172,11 +172,13 @@ class PatroniCluster(PostgresLab):
     def get_leader(self):
         return next((name for name, role in self.get_roles().items() if role == "Leader"), None)
 
-    def rejoin_member(self, name):
-        flags = [f"--data-directory={self.members[name].data_directory}", "--no-start"]
+    def rejoin_member(self, name, *extra_flags):
+        flags = [f"--data-directory={self.members[name].data_directory}", *extra_flags]
         flags += [f"--bin-directory={POSTGRES_DIRECTORY}", f"--etcd={self.etcd_url}"]
         command = [self.node_directory / "walwitness", "postgres", "rejoin", STREAM, name, *flags]
-        subprocess.run(command, check=True, cwd="/", **ACCOUNT_OPTIONS)
+        result = subprocess.run(command, capture_output=True, text=True, cwd="/", **ACCOUNT_OPTIONS)
+        if result.returncode != 0:
+            raise CommandError(result.stderr)
 
     def wait_for_leader(self, *names):
         return wait_until(

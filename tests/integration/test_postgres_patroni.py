@@ -163,8 +163,11 @@ def test_broken_standby_rejoins(start_patroni):
         "db3 is broken", lambda entry: get_replica_states(entry)["db3"] == "broken"
     )
 
+    with pytest.raises(CommandError, match="omit --no-start"):
+        cluster.rejoin_member("db3", "--no-start")
     cluster.rejoin_member("db3")
     cluster.members["db3"].start_patroni()
+    wait_until(lambda: "db3" in cluster.get_roles(), "Patroni adopts db3")
 
     cluster.wait_for_standbys()
     workload.verify_nodes()
