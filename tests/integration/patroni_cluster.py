@@ -20,7 +20,8 @@ from lab import (
 )
 from postgres_lab import PostgresLab, retry_sql
 from postgres_stream import choose_address, choose_host, format_address
-from standalone_postgres import ACCOUNT, MODULE_PATH, POSTGRES_DIRECTORY
+from standalone_postgres import MODULE_PATH, POSTGRES_DIRECTORY, SERVER_USER_ARGUMENTS
+from walwitness_lab.postgres_programs import give_to_server_user
 
 CLUSTER_PATH = "/service/ledger"
 NODE_NAMES = ("db1", "db2", "db3")
@@ -32,7 +33,6 @@ DYNAMIC_CONFIGURATION = {
     "ignore_slots": [{"type": "physical"}],
     "postgresql": {"use_slots": False, "use_pg_rewind": True},
 }
-ACCOUNT_OPTIONS = {"user": ACCOUNT.pw_uid, "group": ACCOUNT.pw_gid} if os.geteuid() == 0 else {}
 
 
 class PatroniNode:
@@ -91,7 +91,7 @@ class PatroniNode:
                 stderr=log,
                 cwd="/",
                 env={"PATH": os.environ["PATH"], "HOME": "/nonexistent"},
-                **ACCOUNT_OPTIONS,
+                **SERVER_USER_ARGUMENTS,
             )
 
     def crash_postgres(self):
@@ -114,7 +114,7 @@ class PatroniCluster(PostgresLab):
     def start_cluster(self, *flags):
         # Not under pytest's directory, which another account cannot enter.
         self.node_directory = Path(tempfile.mkdtemp(prefix="walwitness-patroni-"))
-        os.chown(self.node_directory, ACCOUNT.pw_uid, -1)
+        give_to_server_user(self.node_directory, is_recursive=False)
         self.members = {name: PatroniNode(self, name) for name in NODE_NAMES}
         self.paused_pids = []
         shutil.copy(PROGRAM_DIRECTORY / "walwitness", self.node_directory)
@@ -176,7 +176,9 @@ class PatroniCluster(PostgresLab):
         flags = [f"--data-directory={self.members[name].data_directory}", *extra_flags]
         flags += [f"--bin-directory={POSTGRES_DIRECTORY}", f"--etcd={self.etcd_url}"]
         command = [self.node_directory / "walwitness", "postgres", "rejoin", STREAM, name, *flags]
-        result = subprocess.run(command, capture_output=True, text=True, cwd="/", **ACCOUNT_OPTIONS)
+        result = subprocess.run(
+            command, capture_output=True, text=True, cwd="/", **SERVER_USER_ARGUMENTS
+        )
         if result.returncode != 0:
             raise CommandError(result.stderr)
 
