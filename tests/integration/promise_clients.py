@@ -91,7 +91,9 @@ class RecordingClients:
 
     def _read_positions(self, node, readonly):
         client = self.lab.create_client(node, readonly, CLIENT_TIMEOUT_SECONDS)
-        while not self._stop_event.wait(RETRY_SECONDS):
+        delay_seconds = 0
+        while not self._stop_event.wait(delay_seconds):
+            delay_seconds = RETRY_SECONDS
             # INFO shares the connection, so it describes the process that answers the read.
             pipeline = client.pipeline(transaction=False).info("replication")
             for command in (["MULTI"], ["MGET", "sequence", "last_row"], ["DBSIZE"], ["EXEC"]):
@@ -99,6 +101,10 @@ class RecordingClients:
             send_time = time.monotonic()
             try:
                 info, *_, ((sequence, last_row), key_count) = pipeline.execute()
+            except redis.BusyLoadingError:
+                # A node that serves too early is behind for only a few milliseconds.
+                delay_seconds = 0
+                continue
             except (redis.ReadOnlyError, redis.ConnectionError, redis.TimeoutError):
                 continue
             except redis.ResponseError as error:

@@ -77,7 +77,8 @@ def test_promises_hold_during_random_faults(start_lab):
         counts.update("LINEARIZABLE_READ" if r.is_linearizable else "READ" for r in history.reads)
         counts["TERM"] = len({observation.term for observation in history.observations})
         print(clients.stream, dict(counts))
-        assert not find_violations(history)
+        violations = find_violations(history)
+        assert not violations
         assert counts["LINEARIZABLE_READ"] and counts["READ"] and counts["TERM"]
 
 
