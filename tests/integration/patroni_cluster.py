@@ -115,11 +115,12 @@ class PatroniCluster(PostgresLab):
         # Not under pytest's directory, which another account cannot enter.
         self.node_directory = Path(tempfile.mkdtemp(prefix="walwitness-patroni-"))
         give_to_server_user(self.node_directory, is_recursive=False)
-        self.members = {name: PatroniNode(self, name) for name in NODE_NAMES}
+        self.members = {}
         self.paused_pids = []
         shutil.copy(PROGRAM_DIRECTORY / "walwitness", self.node_directory)
         self.module_path = shutil.copy(MODULE_PATH, self.node_directory)
         super().start_cluster("--streams=0", *flags)
+        self.members = {name: PatroniNode(self, name) for name in NODE_NAMES}
 
     def stop_cluster(self):
         self.resume_receivers()
@@ -129,7 +130,7 @@ class PatroniCluster(PostgresLab):
         return super().stop_cluster()
 
     def list_database_nodes(self):
-        return NODE_NAMES
+        return list(self.members)
 
     def get_conninfo(self, name):
         member = self.members[name]
