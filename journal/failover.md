@@ -53,3 +53,10 @@ and the simulator found. These remain, unmeasured:
 - The other streams' p99 rose by 1.3x to 1.9x when their host took over 40 streams, when 40 primaries
   failed, and during planned changes. On one machine, the runs cannot separate the product's share from
   the shared disk and CPU.
+
+## A primary that reaches no log host
+
+A stall timeout of 1 s for the copy cut this failover from over 10 s to 2.8 to 4.5 s. But on a loaded
+machine, repeated outages of 1.5 s then promoted a replica in another region, and the flapping-link
+test failed twice. The timeout is now 3 s: a rare failure takes 2 s longer, and a short outage keeps the
+primary. The new value has been timed only in simulation.

@@ -189,7 +189,7 @@ TEST_F(ControllerTest, PromotesIfThePrimaryReachesNoWitness) {
   world_.get_fabric().heal(get_machine("s0-home"), get_machine("controller-west"));
   const TimePoint failure_time = world_.get_time();
   EXPECT_TRUE(wait_until([&] { return get_active().primary.name != "s0-home"; }));
-  EXPECT_LT((world_.get_time() - failure_time) / 1ms, 3500);
+  EXPECT_LT((world_.get_time() - failure_time) / 1ms, 5500);
   world_.get_fabric().heal_all();
   expect_convergence();
 }

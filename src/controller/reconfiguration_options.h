@@ -39,7 +39,8 @@ struct ReconfigurationOptions {
   /// A copy fails if the node's flush_lsn does not advance for this long.
   Duration copy_stall_timeout = std::chrono::seconds(10);
   /// Replaces copy_stall_timeout for a host that copies from a primary whose link has failed.
-  Duration link_copy_stall_timeout = std::chrono::seconds(1);
+  /// It exceeds a short outage, which must not move the primary to another region.
+  Duration link_copy_stall_timeout = std::chrono::seconds(3);
   /// How long a registry update is repeated while its outcome is unknown.
   Duration registry_timeout = std::chrono::seconds(10);
   /// An attempt rewrites its pending configuration this often, to show that it is running.
