@@ -24,3 +24,25 @@ microseconds, as p50 / worst stream's p99, with the CPU steal time in parenthese
 We had expected a headline of at least 300,000 and missed it. The p99 lies close to 2 ms at every
 rate, so a little steal time moves the headline by a factor of eight. The witness takes five cores
 at 100,000 commits/s, and less when it is saturated: its cost is per message, not per byte.
+
+## The tuned version against it
+
+Commit bc92b4a and the tag, alternately, on one idle machine. Steal time was at most 0.2%, which is
+why the baseline does better here than above. [batch-write-path.md](batch-write-path.md),
+[thread-layout.md](thread-layout.md) and [forwarding.md](forwarding.md) give each change's share.
+
+| Figure | Baseline | Tuned |
+|---|---|---|
+| Headline, commits/s | 417,709, 135,425, 336,359 | 800,000, 644,196, 644,196 |
+| p50 at 100,000/s, µs | 1,008, 967, 918 | 496, 521, 517 |
+| Worst stream's p99 at 400,000/s, µs | 2,655, 2,425, 5,506 | 1,410, 1,819, 1,852 |
+| Worst stream's p99 at 600,000/s, µs | 2,917, 3,539, 19,399 | 1,819, 1,442, 2,130 |
+| The same without polling (steal time up to 1.8%) | | 1,819, 2,327, 3,736 |
+| Highest throughput, commits/s | 772,000, 766,000, 710,000 | At least 1,000,000 |
+| Witness cores at 100,000/s | 4.9-5.0 | 8.3-8.4 |
+
+The headline is 1.9 times the baseline's, and 68% of the probe's. The price is CPU at moderate load.
+
+Open leads: 1,000 idle streams raise the p99 from 1.8 to about 4 ms, and we suspect the tick, which
+visits all streams of a shard at once; on tmpfs, replicas that fall behind are served from the
+journal, which takes more CPU just when there is none.

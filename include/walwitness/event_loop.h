@@ -30,8 +30,8 @@ class DescriptorWatch {
 };
 
 /// One thread's access to time, randomness, the network and disks. Components use nothing else,
-/// so a seeded simulator can run them. Only `post` and `get_time` are thread-safe. Every object that
-/// uses a loop is destroyed before it.
+/// so a seeded simulator can run them. Only `post` and `get_time` are thread-safe. Every object
+/// that uses a loop is destroyed before it.
 class EventLoop {
  public:
   virtual ~EventLoop() = default;
