@@ -50,6 +50,16 @@ class Faults:
         except CommandError as error:
             print(error)
 
+    def restart_from_old_disk(self, name):
+        self.lab.copy_data_directory(name)
+        self.clients.wait_for_commit()
+        self.sleep_up_to(1)
+        self.lab.kill_nodes(name, wipe=True)
+        self.lab.restore_data_directory(name)
+        shutil.rmtree(self.lab.directory / "copies")
+        self.lab.start_nodes(name)
+        self.sleep_up_to(2)
+
     def kill_primary(self):
         self.lab.kill_nodes(self.primary)
         self.wait_for_failover()
@@ -140,13 +150,7 @@ class Faults:
 
     def restore_primary_from_old_disk(self):
         with self.pause_nodes(*CONTROLLERS):
-            self.lab.copy_data_directory(self.primary)
-            self.clients.wait_for_commit()
-            self.lab.kill_nodes(self.primary, wipe=True)
-            self.lab.restore_data_directory(self.primary)
-            shutil.rmtree(self.lab.directory / "copies")
-            self.lab.start_nodes(self.primary)
-            self.sleep_up_to(2)
+            self.restart_from_old_disk(self.primary)
         self.wait_for_failover()
 
     def switch_over_without_log_host(self):
@@ -219,6 +223,11 @@ class Faults:
     def destroy_standby(self):
         self.lab.kill_nodes(self.standbys[0], wipe=True)
 
+    def restore_standby_from_old_disk(self):
+        """The witness may have released the log that the old disk lacks."""
+        self.restart_from_old_disk(self.standbys[0])
+        self.lab.run_lab("rejoin", self.standbys[0])
+
     def exceed_cap(self):
         self.lab.stop_nodes(self.standbys[0])
         self.lab.write_log(CAP_MEBIBYTES + 16)
@@ -254,5 +263,6 @@ OTHER_FAULTS = (
     Faults.disrupt_network,
     Faults.kill_standby,
     Faults.destroy_standby,
+    Faults.restore_standby_from_old_disk,
     Faults.exceed_cap,
 )
