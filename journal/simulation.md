@@ -62,3 +62,10 @@ Two of the 20 mutations passed 6,000 seeds at first: the witness's incarnation c
 The primary refuses a witness whose log is shorter than its acknowledgements, so each needs a second
 fault to lose data. The checks `stale_witness_serves` and `forgotten_acknowledgement` now catch the
 witness itself.
+
+## The third run
+
+On 5a7b7d5, 3 of 609,000 seeds failed. One was the product: a replica finished its resync between its
+status reply and the seal of a planned move, and the new witness did not keep its log. The slot now
+keeps its sealed position. In another, the simulated operator drew the same wrong `promote` twelve
+times, and now alternates. In the third the overloaded clients never drew their backoff.

@@ -50,7 +50,10 @@ std::optional<Slot> derive_slot(const SealedLog& log, const std::string& name) {
   const DatabaseStatus* status = log.survey.find_database(name);
   if (status && (!slot || slot->state == SlotState::kActive)) {
     const Result<Lsn> end_lsn = get_usable_end(log.base, *status);
-    if (!end_lsn) return std::nullopt;
+    if (!end_lsn && !slot) return std::nullopt;
+    // Its resync can have finished since it answered, so the slot keeps its position.
+    if (!end_lsn)
+      return Slot{name, SlotState::kResyncing, std::min(slot->flush_lsn, log.outcome.end_lsn)};
     const Lsn probed_lsn = std::min(status->commit_position.lsn, *end_lsn);
     const Lsn slot_lsn = std::max(probed_lsn, slot ? slot->flush_lsn : Lsn{});
     // No slot has pinned the log for the old primary, or for a replica that was not reported.

@@ -89,6 +89,13 @@ TEST_F(HandoverTest, OldPrimaryWithAnOldDiskIsNotActive) {
   }
 }
 
+TEST_F(HandoverTest, ReplicaThatFinishedItsResyncAfterAnsweringKeepsItsPosition) {
+  DatabaseStatus status = make_database_status("west", 0);
+  status.unusable_reason = "resyncing";
+  survey_.databases.emplace("west", status);
+  EXPECT_EQ(plan("home").slots[1], make_slot("west", 700, SlotState::kResyncing));
+}
+
 TEST_F(HandoverTest, ReplicaThatAdvancedSinceTheSurveyStaysActive) {
   survey_.witnesses.emplace("host-home-0", make_stream_status(600));
   survey_.databases.emplace("east", make_database_status("east", 550));

@@ -152,7 +152,9 @@ class Simulation {
       console_.promote(
           {stream.name, lost_node == primary ? "" : primary->get_name(), /*trust_disk=*/true});
     } else if (!scenario_.controller.is_auto_failover_enabled) {
-      console_.promote({stream.name, random_.draw_bool() ? "" : primary->get_name()});
+      // Alternates, because either choice can be the only one that works.
+      const bool keeps_primary = ++promotion_counts_[stream.name] % 2 == 0;
+      console_.promote({stream.name, keeps_primary ? primary->get_name() : ""});
     }
   }
 
@@ -179,6 +181,7 @@ class Simulation {
   Cluster cluster_{world_, report_, scenario_};
   Process& client_process_ = cluster_.get_client_machine().start_process();
   std::vector<Workload*> workloads_;
+  std::map<std::string, size_t> promotion_counts_;
   OperatorConsole console_{cluster_, std::bind_front(&Simulation::add_workload, this)};
   DamageInjector damage_{cluster_, console_};
   FaultInjector faults_{cluster_, console_, damage_};

@@ -96,8 +96,12 @@ void Workload::handle_write_reply(checker::WriteId write_id, const Result<bench:
     report_error(write.node_index, *reply->text);
     if (!reply->text->starts_with("TIMEOUT")) {
       write.outcome = checker::WriteOutcome::kRefused;
-    } else if (timer_->is_started() &&
-               random_.draw_bool(backoff_ > Duration{} ? 0.05 : kBackoffProbability)) {
+      return;
+    }
+    const bool is_starved =
+        loop_.get_time() - stream_.last_commit_time.value_or(TimePoint{}) > kMaxBackoff;
+    if (timer_->is_started() &&
+        random_.draw_bool(backoff_ > Duration{} || is_starved ? 0.05 : kBackoffProbability)) {
       backoff_ =
           std::clamp(2 * backoff_, cluster_.get_scenario().database.commit_timeout, kMaxBackoff);
       timer_->start(backoff_);
