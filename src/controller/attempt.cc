@@ -44,6 +44,9 @@ void Attempt::review_survey() {
     return straggler_timer_->cancel();
   }
   if (straggler_timer_->is_started()) return;
+  // After both members have restarted, only a replica may be able to show that the record is old.
+  const SealResponses responses = predict_seal_responses(base_, survey);
+  if (!can_vouch(base_.primary, responses) && !can_vouch(base_.witness, responses)) return;
   // These causes mean that the primary has just answered, so a slow answer must not depose it.
   const bool is_primary_expected = request_.cause == Cause::kLinkFailed ||
                                    request_.cause == Cause::kNotServing ||

@@ -226,6 +226,30 @@ TEST_F(ControllerTest, UsesAnotherZoneUntilAHostReturns) {
   EXPECT_EQ(get_active().witness.name, "host-east-0");
 }
 
+TEST_F(ControllerTest, SlowReplicasShowThatTheRecordWasRestored) {
+  create_streams();
+  const StreamRecord old_record = get_record();
+  get_node("home").crash();
+  ASSERT_TRUE(promote({"s0", "s0-east"}));
+  ASSERT_TRUE(
+      world_.get_registry_server().write({kStreamKeyPrefix + "s0", encode_record(old_record)}));
+  replace_disk("host-home-0");
+  start_host("host-home-0");
+  start_database("s0", "home");
+  for (const char* name : {"s0-east", "s0-west"}) {
+    world_.get_fabric().set_latency(get_machine("controller-home"), get_machine(name),
+                                    {150ms, 150ms});
+  }
+
+  start_leader("controller-home");
+  world_.run_for(5s);
+  EXPECT_EQ(get_record().claimed_term, old_record.claimed_term);
+
+  ASSERT_TRUE(run_command<void>(&Operator::recover_registry, std::set<std::string>{}));
+  EXPECT_EQ(get_active().primary.name, "s0-east");
+  expect_convergence();
+}
+
 TEST_F(ControllerTest, OwnPausesAndPartitionsCauseNoReconfiguration) {
   append_interval_ = 50ms;
   create_streams();

@@ -22,6 +22,7 @@ class RecoverCommand final : public Command {
 
   void run() override {
     cluster_ = {};
+    outstanding_count_ = 0;
     auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
       if (!entries) return retry_or_fail(entries.error(), on_done_);
       if (entries->empty()) return read_registry([this] { poll_hosts(); });
@@ -50,13 +51,14 @@ class RecoverCommand final : public Command {
         if (status) {
           for (const StreamStatus& stream : status->streams) waiting_streams_.insert(stream.stream);
         } else if (!ignored_nodes_.contains(name)) {
-          report_problem(
-              fmt::format("log host {} does not answer ({}); start it, or stop it and "
-                          "pass --ignore {}",
-                          name, status.error().message, name));
+          return retry_or_fail(
+              {ErrorCode::kUnavailable,
+               fmt::format(
+                   "log host {0} does not answer ({1}); start it, or stop it and pass --ignore {0}",
+                   name, status.error().message)},
+              on_done_);
         }
-        if (--outstanding_count_ > 0) return;
-        problem_count_ == 0 ? start_recoveries() : finish();
+        if (--outstanding_count_ == 0) start_recoveries();
       };
       context_.nodes.get_host_status({name, host.node->address}, "",
                                      context_.options.request_timeout, lifetime_.guard(on_status));
