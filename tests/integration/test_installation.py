@@ -9,8 +9,6 @@ import subprocess
 import pytest
 from lab import PROGRAM_DIRECTORY, REPOSITORY_DIRECTORY, wait_until
 
-pytestmark = pytest.mark.release_only
-
 
 def run_command(*arguments, **options):
     result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True, **options)
