@@ -16,7 +16,7 @@ namespace {
 
 /// With fewer cores, polling would take them from other threads. See journal/thread-layout.md.
 constexpr unsigned kMinPollingCoreCount = 16;
-constexpr Duration kDefaultPollDuration = std::chrono::microseconds(200);
+constexpr Duration kDefaultPollDuration = std::chrono::microseconds(500);
 
 struct ServeOptions {
   ServerOptions server;

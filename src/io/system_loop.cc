@@ -27,7 +27,7 @@ constexpr unsigned long kTimerSlackNanoseconds = 1000;
 /// A loop polls after this many iterations with events, each within kBusyFactor poll durations of
 /// the previous one. Keepalives alone do not reach that.
 constexpr uint64_t kMinBusyIterationCount = 16;
-constexpr int kBusyFactor = 8;
+constexpr int kBusyFactor = 3;
 /// No socket has this WatchId.
 constexpr WatchId kInboxWatchId = 0;
 

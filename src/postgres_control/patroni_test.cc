@@ -17,6 +17,7 @@ std::vector<std::string> check_keys(std::map<std::string, std::string> changed_k
        {"members/db1", "{}"},
        {"members/db2", "{}"}});
   std::vector<RegistryEntry> entries;
+  entries.reserve(changed_keys.size());
   for (const auto& [name, value] : changed_keys) entries.push_back({"/service/a/" + name, value});
   const Configuration configuration{
       .primary = {"db1"},

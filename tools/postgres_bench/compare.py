@@ -11,7 +11,7 @@ from pathlib import Path
 
 import servers
 from load import Load, measure_load
-from servers import Deployment, Primary, run_in_parallel
+from servers import Deployment, Primary, StandbyResources, run_in_parallel
 
 MODES = ("none", "pg_receivewal", "witness")
 COLUMNS = "mode offered_per_s commits_per_s p50_us p99_us same_segment_p99_us busy_% steal_%"
@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--rounds", type=int, default=3)
     add_option("--mode", dest="modes", action="append", choices=MODES, help="default: all")
     add_option("--witness-flags", action="append", help="of `serve`; repeat to compare settings")
+    add_option("--standby-cores", type=int, default=0, help="reserved; 0 shares all cores")
     add_option("--no-recycling", action="store_true", help="primaries create each WAL segment")
     return parser.parse_args()
 
@@ -54,20 +55,19 @@ def start_primaries(
 def prepare_modes(
     arguments: argparse.Namespace,
     primaries: list[Primary],
-    directory: Path,
-    cleanup: contextlib.ExitStack,
+    resources: StandbyResources,
+    deployment: Deployment,
 ) -> dict[str, EnterMode]:
     modes: dict[str, EnterMode] = {}
     for mode in arguments.modes or MODES:
         if mode == "none":
             modes[mode] = contextlib.nullcontext
         elif mode == "pg_receivewal":
-            modes[mode] = partial(servers.use_pg_receivewal, primaries, arguments.directory)
+            modes[mode] = partial(servers.use_pg_receivewal, primaries, resources)
         else:
-            deployment = Deployment(directory, cleanup)
             for index, flags in enumerate(arguments.witness_flags or [""]):
                 name = f"witness-{index}"
-                deployment.start_log_host(name, arguments.directory, flags.split())
+                deployment.start_log_host(name, resources, flags.split())
                 modes[name] = partial(deployment.use_log_host, primaries, name)
     return modes
 
@@ -83,10 +83,13 @@ def measure_rates(arguments: argparse.Namespace, primaries: list[Primary], mode:
 
 def main() -> None:
     arguments = parse_arguments()
+    cpus = sorted(os.sched_getaffinity(0))
+    resources = StandbyResources(arguments.directory, cpus[: arguments.standby_cores] or cpus)
+    os.sched_setaffinity(0, cpus[arguments.standby_cores:])
     with contextlib.ExitStack() as cleanup:
         directory = cleanup.enter_context(servers.create_directory(arguments.primary_directory))
         primaries = start_primaries(arguments, directory, cleanup)
-        modes = prepare_modes(arguments, primaries, directory, cleanup)
+        modes = prepare_modes(arguments, primaries, resources, Deployment(directory, cleanup))
         print(COLUMNS)
         for _ in range(arguments.rounds):
             for mode, enter_mode in modes.items():

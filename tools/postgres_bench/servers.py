@@ -11,6 +11,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -131,14 +132,25 @@ class Primary:
         self.run_query("SELECT pg_reload_conf()")
 
 
+@dataclass
+class StandbyResources:
+    """What either kind of standby runs on."""
+
+    directory: Path
+    cpus: list[int]
+
+    def run_server(self, *arguments: object) -> contextlib.AbstractContextManager[None]:
+        return run_server("taskset", "--cpu-list", ",".join(map(str, self.cpus)), *arguments)
+
+
 @contextlib.contextmanager
-def use_pg_receivewal(primaries: list[Primary], parent_directory: Path) -> Iterator[None]:
+def use_pg_receivewal(primaries: list[Primary], resources: StandbyResources) -> Iterator[None]:
     with contextlib.ExitStack() as cleanup:
         for primary in primaries:
-            directory = cleanup.enter_context(create_directory(parent_directory))
+            directory = cleanup.enter_context(create_directory(resources.directory))
             flags = ("--synchronous", "--no-loop", "-d", primary.conninfo, "-D", directory)
             program = POSTGRES_DIRECTORY / "pg_receivewal"
-            cleanup.enter_context(run_server(program, *flags))
+            cleanup.enter_context(resources.run_server(program, *flags))
             cleanup.callback(primary.reset_settings)
             primary.run_query("ALTER SYSTEM SET synchronous_standby_names = pg_receivewal")
             primary.run_query("SELECT pg_reload_conf()")
@@ -166,13 +178,13 @@ class Deployment:
             raise RuntimeError(f"walwitness {' '.join(arguments)}: {result.stderr}")
         return result.stdout
 
-    def start_log_host(self, name: str, parent_directory: Path, flags: list[str]) -> None:
+    def start_log_host(self, name: str, resources: StandbyResources, flags: list[str]) -> None:
         native_port, postgres_port = choose_ports(2)
-        data_directory = self._cleanup.enter_context(create_directory(parent_directory))
+        data_directory = self._cleanup.enter_context(create_directory(resources.directory))
         flags = flags + [f"--name={name}", self._etcd_flag, "--log-level=error"]
         flags += [f"--listen={HOST}:{native_port}", f"--postgres-listen={HOST}:{postgres_port}"]
         flags += [f"--data-directory={data_directory}", f"--runtime-directory={self._directory}"]
-        self._cleanup.enter_context(run_server(WALWITNESS, "serve", *flags))
+        self._cleanup.enter_context(resources.run_server(WALWITNESS, "serve", *flags))
         wait_until(lambda: name in self._run_command("status", check=False), f"{name} registers")
 
     @contextlib.contextmanager
