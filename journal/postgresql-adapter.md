@@ -16,7 +16,7 @@ compare the primary with its own bytes and pass.
 |---|---|
 | Compare an overlap in the log source | Rejected. A part that straddles the old witness's end comes whole from the primary, so the overlap can lie before the fork |
 | Record in the metadata the last term that a witness confirmed, and trust only the primary beyond it | Rejected. It covers a new timeline but not equal timeline IDs, and the witness cannot serve those bytes until it has reached the primary |
-| End the term at the witness's log whenever the witness vouches | Chosen. Nothing above it was acknowledged, and the rest arrives through the checked path |
+| End the term at the witness's log whenever that log is current | Chosen. Nothing above it was acknowledged, and the rest arrives through the checked path |
 
 ## When standbys learn of a timeline
 

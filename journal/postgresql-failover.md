@@ -35,7 +35,7 @@ lower term was the first design. It does nothing about a stalled holder of the s
 ## The end of the log
 
 A primary's flush position can lie inside a record, so its seal writes a restore point and reports the
-end of that. This is used only if the witness cannot vouch. Otherwise the log ends at the witness: a
+end of that. This is used only if the witness's log is not current. Otherwise the log ends at the witness: a
 sealed witness has nothing beyond its own end to give to a standby, and nothing beyond it was
 acknowledged.
 

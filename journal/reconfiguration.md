@@ -46,7 +46,7 @@ The model found no bug in the protocol. Every bug below is in something that it 
 
 **The longest sealed log is always the best end.** If only the controller reaches the old primary, its
 uncommitted tail sets an end that no other node can copy. A promotion now ends the log at the witness's
-`flush_lsn` if the witness can vouch, since every commit is below it. Likewise, a member with damage in
+`flush_lsn` if the witness's log is current, since every commit is below it. Likewise, a member with damage in
 its uncommitted tail reports only its committed log.
 
 **If a new witness cannot copy the log, the witness is at fault.** With a primary that reaches no host,

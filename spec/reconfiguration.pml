@@ -26,10 +26,10 @@ inline accept_claim(node) {
   adopt_configuration(node, base_term)
 }
 
-inline seal_member(node, is_current, incarnation_check, is_sealed, can_vouch) {
+inline seal_member(node, is_current, incarnation_check, is_sealed, has_current_log) {
   accept_claim(node);
   is_sealed = true;
-  can_vouch = (!HAS(incarnation_check) || is_current) &&
+  has_current_log = (!HAS(incarnation_check) || is_current) &&
               (!HAS(INTACT_LOG) || !memories[node].is_damaged);
   sealed_lsn[!IS_DATABASE(node)] = (memories[node].is_damaged -> 0 : disks[node].flush_lsn)
 }
@@ -73,7 +73,7 @@ proctype run_attempt(byte index) {
   byte term, base_term, primary, witness, end_lsn;
   /* Of the base's primary and witness. */
   byte sealed_lsn[2];
-  bool is_primary_sealed, is_witness_sealed, can_primary_vouch, can_witness_vouch;
+  bool is_primary_sealed, is_witness_sealed, has_primary_log, has_witness_log;
 
   atomic {
     attempt_count == index;
@@ -96,26 +96,26 @@ proctype run_attempt(byte index) {
   :: d_step {
        !is_primary_sealed && ACCEPTS_CLAIM(BASE.primary) ->
        seal_member(BASE.primary, BASE.is_primary_current, PRIMARY_SEAL_INCARNATION,
-                   is_primary_sealed, can_primary_vouch)
+                   is_primary_sealed, has_primary_log)
      }
   :: d_step {
        !is_witness_sealed && ACCEPTS_CLAIM(BASE.witness) ->
        seal_member(BASE.witness, BASE.is_witness_current, WITNESS_SEAL_INCARNATION,
-                   is_witness_sealed, can_witness_vouch)
+                   is_witness_sealed, has_witness_log)
      }
   /* The choice of members is deferred to its first use, which saves states. */
   :: atomic {
-       can_primary_vouch || can_witness_vouch || (is_primary_sealed && is_witness_sealed) ->
+       has_primary_log || has_witness_log || (is_primary_sealed && is_witness_sealed) ->
        if
        :: primary = 1 - BASE.primary
        :: is_primary_sealed -> primary = BASE.primary
        fi;
        select (witness : 2 .. 3);
-       end_lsn = ((primary != BASE.primary && can_witness_vouch) || sealed_lsn[1] > sealed_lsn[0]
+       end_lsn = ((primary != BASE.primary && has_witness_log) || sealed_lsn[1] > sealed_lsn[0]
                   -> sealed_lsn[1] : sealed_lsn[0]);
        sealed_lsn[0] = 0; sealed_lsn[1] = 0;
        is_primary_sealed = false; is_witness_sealed = false;
-       can_primary_vouch = false; can_witness_vouch = false;
+       has_primary_log = false; has_witness_log = false;
        break
      }
   od;

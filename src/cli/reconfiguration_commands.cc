@@ -12,7 +12,7 @@ void add_promote_command(CLI::App& program) {
   command.add_option("--to", request->primary, "Default: the most advanced usable replica")
       ->type_name("NODE");
   command.add_flag("--trust-disk", request->trust_disk,
-                   "Vouch that the disk of a restarted primary or log host is current, while the "
+                   "Declare that the disk of a restarted primary or log host is current, while the "
                    "other of the two is unreachable");
   command.add_flag("--allow-data-loss", request->allow_data_loss,
                    "Continue from the longest surviving log, even if acknowledged commits are "

@@ -74,7 +74,7 @@ void Synchronization::send_replies(const Result<SynchronizeResponse>& response) 
 void Synchronization::finish(const Result<SynchronizeResponse>& response) {
   LogStore& log = log_;
   auto replies = std::exchange(replies_, {});
-  // The handler destroys this object, and may change metadata that the replies vouch for.
+  // The handler destroys this object, and may change metadata that the replies depend on.
   std::exchange(handlers_.on_done, {})(response && response->is_complete);
   log.flush([response, replies = std::move(replies)](const Status& status) {
     for (const auto& reply : replies) reply(status ? response : make_error(status.error()));

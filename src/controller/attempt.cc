@@ -21,54 +21,56 @@ Attempt::Attempt(const ControlContext& context, ClusterState& cluster, StoredStr
       result_{.stream = std::move(stream)},
       base_(result_.stream.record.active),
       step_start_time_(context.loop.get_time()),
-      straggler_timer_(context.loop.create_timer([this] { claim_ ? end_seal() : end_survey(); })) {
+      straggler_timer_(
+          context.loop.create_timer([this] { claim_ ? end_seal() : end_collection(); })) {
   cluster_.refresh_addresses(base_);
-  start_survey();
+  start_collection();
 }
 
 Attempt::~Attempt() {
   cluster_.reserve_host(base_.stream, "");
 }
 
-void Attempt::start_survey() {
-  surveyor_ = std::make_unique<Surveyor>(context_, cluster_, base_, request_.unreachable_nodes,
-                                         [this] { review_survey(); });
+void Attempt::start_collection() {
+  collector_ = std::make_unique<StatusCollector>(
+      context_, cluster_, base_, request_.unreachable_nodes, [this] { review_snapshot(); });
 }
 
-void Attempt::review_survey() {
-  if (surveyor_->is_complete()) return end_survey();
+void Attempt::review_snapshot() {
+  if (collector_->is_complete()) return end_collection();
   // While commits wait, a good choice is not delayed by nodes that may be dead.
-  const Survey& survey = surveyor_->get_survey();
+  const StatusSnapshot& snapshot = collector_->get_snapshot();
   if (base_.term == Term{} || request_.policy.allow_data_loss || request_.policy.trust_disk ||
-      (is_planned(request_.cause) && is_serving(base_, survey))) {
+      (is_planned(request_.cause) && is_serving(base_, snapshot))) {
     return straggler_timer_->cancel();
   }
   if (straggler_timer_->is_started()) return;
   // After both members have restarted, only a replica may be able to show that the record is old.
-  const SealResponses responses = predict_seal_responses(base_, survey);
-  if (!can_vouch(base_.primary, responses) && !can_vouch(base_.witness, responses)) return;
+  const SealResponses responses = predict_seal_responses(base_, snapshot);
+  if (!has_current_log(base_.primary, responses) && !has_current_log(base_.witness, responses))
+    return;
   // These causes mean that the primary has just answered, so a slow answer must not depose it.
   const bool is_primary_expected = request_.cause == Cause::kLinkFailed ||
                                    request_.cause == Cause::kNotServing ||
                                    request_.cause == Cause::kPrimaryRestarted;
-  if (is_primary_expected && !survey.databases.contains(base_.primary.name)) return;
-  const Result<MemberChoice> choice = choose_members(request_, base_, survey, cluster_);
+  if (is_primary_expected && !snapshot.databases.contains(base_.primary.name)) return;
+  const Result<MemberChoice> choice = choose_members(request_, base_, snapshot, cluster_);
   if (choice && !choice->is_placement_temporary) {
     straggler_timer_->start(context_.options.straggler_timeout);
   }
 }
 
-void Attempt::end_survey() {
-  survey_ = surveyor_->get_survey();
+void Attempt::end_collection() {
+  snapshot_ = collector_->get_snapshot();
   end_step("probe");
-  if (const Status status = check_record_current(result_.stream.record, survey_); !status) {
+  if (const Status status = check_record_current(result_.stream.record, snapshot_); !status) {
     return finish(status);
   }
-  const Result<MemberChoice> choice = choose_members(request_, base_, survey_, cluster_);
+  const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
   if (!choice) return finish(make_error(choice.error()));
   choice_ = *choice;
   cluster_.reserve_host(base_.stream, choice_.witness.name);
-  const DatabaseStatus* primary = survey_.find_database(choice_.primary.name);
+  const DatabaseStatus* primary = snapshot_.find_database(choice_.primary.name);
   const bool is_primary_kept = choice_.primary.name == base_.primary.name &&
                                primary->incarnation == base_.primary.incarnation;
   has_external_leader(base_) && !is_primary_kept ? check_leader() : prepare_claim();
@@ -93,7 +95,7 @@ void Attempt::check_leader() {
 
 void Attempt::prepare_claim() {
   if (base_.term == Term{}) return choose_origin();
-  if (is_planned(request_.cause) && is_serving(base_, survey_)) return start_precopy();
+  if (is_planned(request_.cause) && is_serving(base_, snapshot_)) return start_precopy();
   claim_term();
 }
 
@@ -108,9 +110,9 @@ void Attempt::choose_origin() {
 }
 
 void Attempt::start_precopy() {
-  const SealResponses responses = predict_seal_responses(base_, survey_);
-  const Lsn commit_lsn = predict_log_end(base_, survey_, {})->commit_lsn;
-  const SealedLog log{base_, survey_, responses, {commit_lsn, commit_lsn}};
+  const SealResponses responses = predict_seal_responses(base_, snapshot_);
+  const Lsn commit_lsn = predict_log_end(base_, snapshot_, {})->commit_lsn;
+  const SealedLog log{base_, snapshot_, responses, {commit_lsn, commit_lsn}};
   const uint64_t max_bytes = context_.options.max_blocking_copy_bytes;
   Synchronize request = plan_synchronization(log, choice_.primary.name, max_bytes);
   request.term = base_.term;
@@ -146,7 +148,7 @@ void Attempt::start_precopy() {
       request_.assignments.insert(request_.assignments.begin(),
                                   {choice_.primary.name, choice_.witness.name});
       request_.is_foreign_zone_intended = !choice_.is_placement_temporary;
-      start_survey();
+      start_collection();
     });
   }
 }
@@ -178,7 +180,7 @@ void Attempt::start_seal() {
 }
 
 void Attempt::send_seal(const Member& node, DatabaseKind kind) {
-  if (survey_.find_error(node.name)) return;
+  if (snapshot_.find_error(node.name)) return;
   unsealed_nodes_.insert(node.name);
   auto on_sealed = [this, name = node.name](const Result<SealResponse>& response) {
     unsealed_nodes_.erase(name);
@@ -200,12 +202,13 @@ void Attempt::send_seal(const Member& node, DatabaseKind kind) {
 void Attempt::review_seal() {
   if (unsealed_nodes_.empty()) return end_seal();
   if (request_.policy.allow_data_loss || unsealed_nodes_.contains(choice_.primary.name) ||
-      !decide_log_end(base_, seal_responses_, survey_, {})) {
+      !decide_log_end(base_, seal_responses_, snapshot_, {})) {
     return;
   }
-  // One member has vouched. The other is worth a short wait only if it has answered its probe.
+  // One member's log is current. The other gets a short wait only if it has answered its probe.
   const std::string& other = *unsealed_nodes_.begin();
-  if (!survey_.databases.contains(other) && !survey_.witnesses.contains(other)) return end_seal();
+  if (!snapshot_.databases.contains(other) && !snapshot_.witnesses.contains(other))
+    return end_seal();
   straggler_timer_->start(context_.options.straggler_timeout);
 }
 
@@ -215,9 +218,9 @@ void Attempt::end_seal() {
   if (primary == base_.primary.name && !seal_responses_.contains(primary)) {
     return finish(make_error(ErrorCode::kUnavailable, "cannot seal {}", primary), primary);
   }
-  Result<SealOutcome> outcome = decide_log_end(base_, seal_responses_, survey_, request_.policy);
+  Result<SealOutcome> outcome = decide_log_end(base_, seal_responses_, snapshot_, request_.policy);
   if (!outcome) return finish(make_error(outcome.error()));
-  *outcome = limit_log_end(base_, seal_responses_, survey_, request_.policy, *outcome, primary);
+  *outcome = limit_log_end(base_, seal_responses_, snapshot_, request_.policy, *outcome, primary);
   on_progress_(fmt::format("sealed term {} at lsn={}", base_.term, outcome->end_lsn));
   if (!outcome->data_loss.empty()) {
     on_progress_(fmt::format("commits after lsn={} are lost: {}", outcome->end_lsn,
@@ -228,7 +231,7 @@ void Attempt::end_seal() {
 }
 
 void Attempt::start_synchronization(const SealOutcome& outcome) {
-  const SealedLog log{base_, survey_, seal_responses_, outcome};
+  const SealedLog log{base_, snapshot_, seal_responses_, outcome};
   const std::string& primary = choice_.primary.name;
   const std::string& witness = choice_.witness.name;
   end_lsn_ = outcome.end_lsn;
@@ -295,10 +298,10 @@ void Attempt::activate_term() {
 
 void Attempt::start_copy(const Member& node, Synchronize request, Callback<Incarnation> on_done) {
   const bool is_witness = node.name == choice_.witness.name;
-  const bool is_link_in_doubt = is_witness && request_.cause == Cause::kLinkFailed &&
-                                request_.may_promote && choice_.primary.name == base_.primary.name;
-  const Duration stall_timeout = is_link_in_doubt ? context_.options.link_copy_stall_timeout
-                                                  : context_.options.copy_stall_timeout;
+  const bool is_link_suspected = is_witness && request_.cause == Cause::kLinkFailed &&
+                                 request_.may_promote && choice_.primary.name == base_.primary.name;
+  const Duration stall_timeout = is_link_suspected ? context_.options.link_copy_stall_timeout
+                                                   : context_.options.copy_stall_timeout;
   copies_.push_back(std::make_unique<LogCopy>(
       context_, is_witness ? DatabaseKind::kNative : base_.database, node, std::move(request),
       stall_timeout, on_progress_, std::move(on_done)));
@@ -307,7 +310,7 @@ void Attempt::start_copy(const Member& node, Synchronize request, Callback<Incar
 void Attempt::end_step(std::string_view name, TimePoint end_time) {
   step_lifetime_.reset();
   straggler_timer_->cancel();
-  surveyor_.reset();
+  collector_.reset();
   copies_.clear();
   result_.step_durations +=
       fmt::format("{}{}={}", result_.step_durations.empty() ? "" : " ", name,

@@ -4,7 +4,7 @@
 #include "controller/log_copy.h"
 #include "controller/member_choice.h"
 #include "controller/notification.h"
-#include "controller/surveyor.h"
+#include "controller/status_collector.h"
 #include "controller/term_claim.h"
 
 namespace walwitness {
@@ -34,9 +34,9 @@ class Attempt {
   ~Attempt();
 
  private:
-  void start_survey();
-  void review_survey();
-  void end_survey();
+  void start_collection();
+  void review_snapshot();
+  void end_collection();
   void check_leader();
   void prepare_claim();
   void choose_origin();
@@ -66,8 +66,8 @@ class Attempt {
   Configuration base_;
   TimePoint step_start_time_;
 
-  std::unique_ptr<Surveyor> surveyor_;
-  Survey survey_;
+  std::unique_ptr<StatusCollector> collector_;
+  StatusSnapshot snapshot_;
   MemberChoice choice_;
   StreamOrigin origin_;
   int precopy_round_count_ = 0;
@@ -80,7 +80,7 @@ class Attempt {
   std::vector<std::unique_ptr<LogCopy>> copies_;
   size_t incomplete_copy_count_ = 0;
   std::unique_ptr<Notification> notification_;
-  /// Ends the survey or the seal.
+  /// Ends the status collection or the seal.
   std::unique_ptr<Timer> straggler_timer_;
   Lifetime step_lifetime_;
 };

@@ -15,14 +15,14 @@ std::string get_stream_state(const StreamRecord& record, const StreamStatus* sta
 }
 
 ReplicaSummary summarize_replica(const Configuration& active, const std::string& name,
-                                 const StreamStatus* report, const Survey& survey) {
+                                 const StreamStatus* report, const StatusSnapshot& snapshot) {
   ReplicaSummary summary{.name = name, .status = {.slot = {name, SlotState::kResyncing}}};
   if (report) {
     const auto slot = std::ranges::find(report->slots, name,
                                         [](const SlotStatus& slot) { return slot.slot.replica; });
     if (slot != report->slots.end()) return {name, true, *slot};
   }
-  if (const DatabaseStatus* status = survey.find_database(name)) {
+  if (const DatabaseStatus* status = snapshot.find_database(name)) {
     summary.is_known = true;
     if (get_usable_end(active, *status)) {
       summary.status.slot = {name, SlotState::kActive, status->commit_position.lsn};
@@ -42,7 +42,7 @@ const StreamStatus* find_stream_report(const Configuration& active,
 }
 
 StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStatus>* host,
-                               const Survey& survey) {
+                               const StatusSnapshot& snapshot) {
   const Configuration& active = record.active;
   const StreamStatus* report = find_stream_report(active, host);
   StreamSummary summary{record, get_stream_state(record, report), report != nullptr};
@@ -67,14 +67,14 @@ StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStat
   if (!active.history.empty()) {
     status.commit_lsn = std::max(status.commit_lsn, active.history.back().start_lsn);
   }
-  for (const auto& [name, node] : survey.databases) {
+  for (const auto& [name, node] : snapshot.databases) {
     if (node && get_usable_end(active, *node)) {
       status.commit_lsn = std::max(status.commit_lsn, node->commit_position.lsn);
     }
   }
   for (const Member& replica : active.replicas) {
     ReplicaSummary& added =
-        summary.replicas.emplace_back(summarize_replica(active, replica.name, report, survey));
+        summary.replicas.emplace_back(summarize_replica(active, replica.name, report, snapshot));
     if (added.is_known) added.lag_bytes = status.commit_lsn - added.status.slot.flush_lsn;
   }
   return summary;

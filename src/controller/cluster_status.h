@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "controller/cluster_state.h"
-#include "controller/survey.h"
+#include "controller/status_snapshot.h"
 
 /// What the status command shows.
 namespace walwitness {
@@ -50,10 +50,10 @@ struct ClusterStatus {
   std::vector<HostSummary> hosts;
 };
 
-/// `host` is the answer of the stream's witness, or nullptr. `survey` holds the answers of the
+/// `host` is the answer of the stream's witness, or nullptr. `snapshot` holds the answers of the
 /// database nodes, which matter only if the witness does not report the stream.
 StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStatus>* host,
-                               const Survey& survey);
+                               const StatusSnapshot& snapshot);
 HostSummary summarize_host(const HostState& state, const Result<HostStatus>& status);
 
 /// Returns nullptr unless the host answered and lists the stream.

@@ -165,7 +165,7 @@ class ControllerImpl final : public Controller {
     update_leadership();
     for (const auto& [name, monitor] : monitors_) {
       monitor->handle_tick();
-      if (!monitor->get_contact().is_in_doubt) continue;
+      if (!monitor->get_contact().is_suspected) continue;
       const std::set<std::string>& streams = cluster_.get_hosts().at(name).streams;
       unsettled_streams_.insert(streams.begin(), streams.end());
     }

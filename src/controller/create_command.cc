@@ -14,7 +14,7 @@ class CreateCommand final : public Command {
       : Command(context, options), request_(std::move(request)), on_done_(std::move(on_done)) {}
 
   void run() override {
-    surveyor_.reset();
+    collector_.reset();
     update_.reset();
     reconfiguration_.reset();
     cluster_ = {};
@@ -26,10 +26,11 @@ class CreateCommand final : public Command {
     read_cluster(cluster_, prefixes, [this](const Status& status) {
       if (!status) return handle_error(status.error());
       if (const Status built = build_configuration(); !built) return handle_error(built.error());
-      surveyor_ = std::make_unique<Surveyor>(context_, cluster_, configuration_,
-                                             std::set<std::string>{}, [this] {
-                                               if (surveyor_->is_complete()) choose_origin();
-                                             });
+      collector_ = std::make_unique<StatusCollector>(context_, cluster_, configuration_,
+                                                     std::set<std::string>{}, [this] {
+                                                       if (collector_->is_complete())
+                                                         choose_origin();
+                                                     });
     });
   }
 
@@ -181,7 +182,7 @@ class CreateCommand final : public Command {
   Term initial_claimed_term_;
   bool is_deadline_extended_ = false;
   ClusterState cluster_;
-  std::unique_ptr<Surveyor> surveyor_;
+  std::unique_ptr<StatusCollector> collector_;
   std::unique_ptr<StreamUpdate> update_;
   std::unique_ptr<Reconfiguration> reconfiguration_;
 };

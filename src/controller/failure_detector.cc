@@ -28,13 +28,13 @@ void FailureDetector::record_report(TimePoint request_time, const StreamStatus* 
   if (report_ && report_->state == report.state) report.state_time = report_->state_time;
   report_ = report;
 
-  const bool is_link_in_doubt = report.state == WitnessState::kServing &&
-                                report.primary_silence >= times_.doubt_timeout && probe_ &&
-                                probe_->state == PrimaryState::kServing;
-  if (!is_link_in_doubt) {
-    link_doubt_time_.reset();
-  } else if (!link_doubt_time_ || !is_continuous) {
-    link_doubt_time_ = request_time;
+  const bool is_link_suspected = report.state == WitnessState::kServing &&
+                                 report.primary_silence >= times_.suspicion_timeout && probe_ &&
+                                 probe_->state == PrimaryState::kServing;
+  if (!is_link_suspected) {
+    link_suspicion_time_.reset();
+  } else if (!link_suspicion_time_ || !is_continuous) {
+    link_suspicion_time_ = request_time;
   }
 }
 
@@ -49,7 +49,7 @@ void FailureDetector::record_probe(TimePoint request_time, const Result<Database
     probe.state_time = probe_->state_time;
   }
   probe_ = probe;
-  if (probe.state != PrimaryState::kServing) link_doubt_time_.reset();
+  if (probe.state != PrimaryState::kServing) link_suspicion_time_.reset();
 }
 
 FailureDetector::PrimaryState FailureDetector::classify_primary(
@@ -64,14 +64,14 @@ FailureDetector::PrimaryState FailureDetector::classify_primary(
   return status->is_serving_primary ? PrimaryState::kServing : PrimaryState::kNotServing;
 }
 
-bool FailureDetector::is_in_doubt(HostContact host) const {
-  return host.is_in_doubt || (probe_ && probe_->state == PrimaryState::kRestarted) ||
+bool FailureDetector::is_suspected(HostContact host) const {
+  return host.is_suspected || (probe_ && probe_->state == PrimaryState::kRestarted) ||
          (report_ && (report_->state != WitnessState::kServing || !report_->is_primary_connected ||
-                      report_->primary_silence >= times_.doubt_timeout));
+                      report_->primary_silence >= times_.suspicion_timeout));
 }
 
 bool FailureDetector::is_probe_due(TimePoint now, HostContact host) const {
-  if (!is_in_doubt(host)) return false;
+  if (!is_suspected(host)) return false;
   if (!probe_) return true;
   const bool is_long_standing = now - probe_->state_time > 5 * times_.failure_timeout;
   return now - probe_->request_time >=
@@ -87,11 +87,11 @@ bool FailureDetector::is_primary_unreachable() const {
 }
 
 Diagnosis FailureDetector::diagnose(TimePoint now, HostContact host) const {
-  if (!is_in_doubt(host) || !probe_ || now - probe_->request_time > 2 * times_.failure_timeout) {
+  if (!is_suspected(host) || !probe_ || now - probe_->request_time > 2 * times_.failure_timeout) {
     return {};
   }
   if (host.silence >= times_.host_timeout) return diagnose_silent_host();
-  if (host.is_in_doubt || !report_ || now - report_->request_time > times_.failure_timeout)
+  if (host.is_suspected || !report_ || now - report_->request_time > times_.failure_timeout)
     return {};
 
   if (probe_->state == PrimaryState::kRestarted) return {Cause::kPrimaryRestarted};
@@ -100,7 +100,7 @@ Diagnosis FailureDetector::diagnose(TimePoint now, HostContact host) const {
   const bool is_primary_reachable = !is_primary_unreachable();
   if (report_->state == WitnessState::kStale) {
     if (is_primary_reachable) return {Cause::kWitnessStale};
-    return {.obstacle = "the witness is stale and the primary is unreachable"};
+    return {.blocking_reason = "the witness is stale and the primary is unreachable"};
   }
   if (report_->request_time - report_->state_time < times_.failure_timeout) return {};
   return {is_primary_reachable ? Cause::kNotServing : Cause::kPrimaryFailed, true};
@@ -118,9 +118,9 @@ Diagnosis FailureDetector::diagnose_silent_host() const {
     case PrimaryState::kBehind:
       return {};
     case PrimaryState::kRestarted:
-      return {.obstacle = "the primary restarted and the witness is unreachable"};
+      return {.blocking_reason = "the primary restarted and the witness is unreachable"};
     default:
-      return {.obstacle = "the primary and the witness are unreachable"};
+      return {.blocking_reason = "the primary and the witness are unreachable"};
   }
 }
 
@@ -136,8 +136,9 @@ Diagnosis FailureDetector::diagnose_serving_witness(TimePoint now) const {
       return {Cause::kNotServing, true};
     case PrimaryState::kServing:
       // A member that has just resumed needs a moment to be heard again.
-      if (!link_doubt_time_ || report_->request_time - *link_doubt_time_ < times_.probe_timeout ||
-          probe_->request_time < *link_doubt_time_) {
+      if (!link_suspicion_time_ ||
+          report_->request_time - *link_suspicion_time_ < times_.probe_timeout ||
+          probe_->request_time < *link_suspicion_time_) {
         return {};
       }
       return {Cause::kLinkFailed, true};

@@ -11,7 +11,7 @@ struct DetectionTimes {
   explicit DetectionTimes(Duration failure_timeout)
       : failure_timeout(failure_timeout),
         host_timeout(failure_timeout * 5 / 4),
-        doubt_timeout(failure_timeout * 3 / 10),
+        suspicion_timeout(failure_timeout * 3 / 10),
         probe_timeout(failure_timeout / 2),
         poll_interval(failure_timeout / 5),
         tick_interval(failure_timeout / 10) {}
@@ -20,7 +20,7 @@ struct DetectionTimes {
   /// Longer than failure_timeout, so that a witness process that restarts keeps its streams.
   Duration host_timeout;
   /// Silence after which the primary is probed.
-  Duration doubt_timeout;
+  Duration suspicion_timeout;
   Duration probe_timeout;
   Duration poll_interval;
   Duration tick_interval;
@@ -30,7 +30,7 @@ struct DetectionTimes {
 struct HostContact {
   Duration silence{};
   /// The last poll failed or is overdue.
-  bool is_in_doubt = false;
+  bool is_suspected = false;
 };
 
 struct Diagnosis {
@@ -39,7 +39,7 @@ struct Diagnosis {
   /// The cause rests on silence alone, which a flapping link produces too.
   bool is_inferred = false;
   /// Not empty if commits wait and no reconfiguration can help.
-  std::string_view obstacle;
+  std::string_view blocking_reason;
 };
 
 /// Judges one term of one stream from its witness's reports and from probes of its primary. Every
@@ -56,7 +56,7 @@ class FailureDetector {
   void record_report(TimePoint request_time, const StreamStatus* status);
   void record_probe(TimePoint request_time, const Result<DatabaseStatus>& status);
 
-  bool is_in_doubt(HostContact host) const;
+  bool is_suspected(HostContact host) const;
   bool is_probe_due(TimePoint now, HostContact host) const;
   /// A witness that dials its primary reconnects after a restart, which only a probe then reveals.
   bool is_routine_probe_due(TimePoint now) const;
@@ -104,7 +104,7 @@ class FailureDetector {
   std::optional<Report> report_;
   std::optional<Probe> probe_;
   /// Since when the witness has been missing a primary that serves and answers probes.
-  std::optional<TimePoint> link_doubt_time_;
+  std::optional<TimePoint> link_suspicion_time_;
 };
 
 }  // namespace walwitness

@@ -24,7 +24,7 @@ class FailureDetectorTest : public testing::Test {
         detector_.record_probe(now_, primary_);
       }
       const Diagnosis diagnosis = detector_.diagnose(now_, host_);
-      if (diagnosis.cause || !diagnosis.obstacle.empty()) return diagnosis;
+      if (diagnosis.cause || !diagnosis.blocking_reason.empty()) return diagnosis;
     }
     return {};
   }
@@ -96,20 +96,21 @@ TEST_F(FailureDetectorTest, ControllerThatReachesNeitherMemberConcludesNothing) 
   silence_primary();
   const Diagnosis diagnosis = observe_for(10s);
   EXPECT_EQ(diagnosis.cause, std::nullopt);
-  EXPECT_EQ(diagnosis.obstacle, "the primary and the witness are unreachable");
+  EXPECT_EQ(diagnosis.blocking_reason, "the primary and the witness are unreachable");
 }
 
 TEST_F(FailureDetectorTest, StaleWitnessNeedsThePrimary) {
   report_ = make_stream_status(500, kRestarted);
   EXPECT_EQ(observe_for(200ms).cause, Cause::kWitnessStale);
   silence_primary();
-  EXPECT_EQ(observe_for(200ms).obstacle, "the witness is stale and the primary is unreachable");
+  EXPECT_EQ(observe_for(200ms).blocking_reason,
+            "the witness is stale and the primary is unreachable");
 }
 
 TEST_F(FailureDetectorTest, IgnoresAnswersToRequestsOfAnEarlierTerm) {
   const StreamStatus stale = make_stream_status(500, kRestarted);
   detector_.record_report(now_ - 1ms, &stale);
-  EXPECT_FALSE(detector_.is_in_doubt({}));
+  EXPECT_FALSE(detector_.is_suspected({}));
   detector_.record_report(now_, &stale);
   detector_.record_probe(now_ - 1ms, make_database_status("home", 500, kRestarted));
   EXPECT_EQ(detector_.diagnose(now_, {}).cause, std::nullopt);

@@ -6,14 +6,14 @@ namespace walwitness {
 namespace {
 
 std::map<std::string, LogRange> list_source_ranges(const SealedLog& log) {
-  return list_sealed_ranges(log.base, log.responses, log.survey, log.outcome.end_lsn);
+  return list_sealed_ranges(log.base, log.responses, log.snapshot, log.outcome.end_lsn);
 }
 
 /// Returns the member whose slots and metadata are the newest, or nullptr if none has any.
 template <typename Field>
 const SealResponse* find_newest_report(const SealedLog& log, Field SealResponse::* field) {
   std::vector<std::string> names = {log.base.primary.name, log.base.witness.name};
-  if (can_vouch(log.base.witness, log.responses)) std::ranges::reverse(names);
+  if (has_current_log(log.base.witness, log.responses)) std::ranges::reverse(names);
   for (const std::string& name : names) {
     const auto entry = log.responses.find(name);
     if (entry != log.responses.end() && !(entry->second.*field).empty()) return &entry->second;
@@ -36,10 +36,10 @@ std::optional<Slot> find_reported_slot(const SealedLog& log, const std::string& 
 }
 
 /// A replica with an old or empty disk can be far below its slot. The sealed positions cannot show
-/// that, because every node has advanced and released log since the survey.
-bool can_catch_up(const SealedLog& log, Lsn surveyed_lsn) {
-  const std::map<std::string, LogRange> ranges = list_log_ranges(log.base, log.survey);
-  const Lsn reachable_lsn = find_reachable_end(surveyed_lsn, ranges);
+/// that, because every node has advanced and released log since the snapshot.
+bool can_catch_up(const SealedLog& log, Lsn probed_lsn) {
+  const std::map<std::string, LogRange> ranges = list_log_ranges(log.base, log.snapshot);
+  const Lsn reachable_lsn = find_reachable_end(probed_lsn, ranges);
   return std::ranges::all_of(
       ranges, [&](const auto& entry) { return entry.second.end_lsn <= reachable_lsn; });
 }
@@ -47,7 +47,7 @@ bool can_catch_up(const SealedLog& log, Lsn surveyed_lsn) {
 /// Returns nullopt if the replica has no known position from which it can continue.
 std::optional<Slot> derive_slot(const SealedLog& log, const std::string& name) {
   std::optional<Slot> slot = find_reported_slot(log, name);
-  const DatabaseStatus* status = log.survey.find_database(name);
+  const DatabaseStatus* status = log.snapshot.find_database(name);
   if (status && (!slot || slot->state == SlotState::kActive)) {
     const Result<Lsn> end_lsn = get_usable_end(log.base, *status);
     if (!end_lsn && !slot) return std::nullopt;
@@ -92,7 +92,7 @@ Lsn choose_start_lsn(const SealedLog& log, const std::vector<Slot>& slots,
   for (const Slot& slot : slots) {
     if (slot.state != SlotState::kActive) continue;
     advanced_lsn = std::max(advanced_lsn.value_or(Lsn{}), slot.flush_lsn);
-    if (log.survey.find_database(slot.replica)) {
+    if (log.snapshot.find_database(slot.replica)) {
       reachable_lsn = std::max(reachable_lsn.value_or(Lsn{}), slot.flush_lsn);
     }
   }
@@ -130,7 +130,7 @@ Synchronize plan_synchronization(const SealedLog& log, const std::string& primar
   const Lsn retained_lsn = std::min(find_retained_lsn(log), request.start_lsn);
   for (const std::string& replica : unknown_replicas) {
     // A replica that did not answer may need all that the sealed members retain.
-    const bool has_answered = log.survey.find_database(replica) != nullptr;
+    const bool has_answered = log.snapshot.find_database(replica) != nullptr;
     request.slots.push_back(
         {replica, SlotState::kResyncing, has_answered ? request.start_lsn : retained_lsn});
   }

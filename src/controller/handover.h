@@ -11,7 +11,7 @@ namespace walwitness {
 /// Everything that is known about a sealed configuration.
 struct SealedLog {
   const Configuration& base;
-  const Survey& survey;
+  const StatusSnapshot& snapshot;
   const SealResponses& responses;
   SealOutcome outcome;
 };

@@ -22,13 +22,13 @@ class HandoverTest : public testing::Test {
   HandoverTest() { get_witness().slots = {make_slot("east", 800), make_slot("west", 700)}; }
 
   SealResponse& get_witness() { return responses_.at("host-home-0"); }
-  SealedLog get_log() const { return {base_, survey_, responses_, {Lsn{1000}, Lsn{900}}}; }
+  SealedLog get_log() const { return {base_, snapshot_, responses_, {Lsn{1000}, Lsn{900}}}; }
   Synchronize plan(const std::string& primary, uint64_t max_blocking_copy_bytes = 500) const {
     return plan_synchronization(get_log(), primary, max_blocking_copy_bytes);
   }
 
   Configuration base_ = make_base();
-  Survey survey_;
+  StatusSnapshot snapshot_;
   SealResponses responses_ = {{"host-home-0", make_seal_response(1000)}};
 };
 
@@ -38,7 +38,7 @@ TEST_F(HandoverTest, OldPrimaryGetsAnActiveSlotAtTheCommitLsn) {
 
 TEST_F(HandoverTest, WitnessStartsAtAReachableReplicaOnlyIfThatIsCheap) {
   EXPECT_EQ(plan("east").start_lsn, Lsn{900});
-  survey_.databases.emplace("west", make_database_status("west", 690));
+  snapshot_.databases.emplace("west", make_database_status("west", 690));
   EXPECT_EQ(plan("east").start_lsn, Lsn{700});
   EXPECT_EQ(plan("east", 299).start_lsn, Lsn{900});
 }
@@ -61,15 +61,15 @@ TEST_F(HandoverTest, ReplicaWithoutAKnownPositionPinsTheRetainedLog) {
   get_witness().start_lsn = Lsn{600};
   EXPECT_THAT(plan("home").slots,
               ElementsAre(make_slot("east", 800), make_slot("west", 600, SlotState::kResyncing)));
-  survey_.databases.emplace("west", make_database_status("west", 750));
+  snapshot_.databases.emplace("west", make_database_status("west", 750));
   EXPECT_THAT(plan("home").slots, ElementsAre(make_slot("east", 800), make_slot("west", 750)));
 }
 
 TEST_F(HandoverTest, ReplicaThatLostItsDiskIsNotActive) {
   StreamStatus witness = make_stream_status(1000);
   witness.start_lsn = Lsn{700};
-  survey_.witnesses.emplace("host-home-0", witness);
-  survey_.databases.emplace("east", make_database_status("east", 0));
+  snapshot_.witnesses.emplace("host-home-0", witness);
+  snapshot_.databases.emplace("east", make_database_status("east", 0));
   const Synchronize request = plan("home");
   EXPECT_THAT(request.slots,
               ElementsAre(make_slot("east", 800, SlotState::kResyncing), make_slot("west", 700)));
@@ -79,8 +79,8 @@ TEST_F(HandoverTest, ReplicaThatLostItsDiskIsNotActive) {
 TEST_F(HandoverTest, OldPrimaryWithAnOldDiskIsNotActive) {
   StreamStatus witness = make_stream_status(1000);
   witness.start_lsn = Lsn{700};
-  survey_.witnesses.emplace("host-home-0", witness);
-  survey_.databases.emplace("home", make_database_status("home", 200, kRestarted));
+  snapshot_.witnesses.emplace("host-home-0", witness);
+  snapshot_.databases.emplace("home", make_database_status("home", 200, kRestarted));
   responses_["home"] = make_seal_response(200, kRestarted);
   for (const bool is_log_intact : {false, true}) {
     responses_["home"].is_log_intact = is_log_intact;
@@ -92,13 +92,13 @@ TEST_F(HandoverTest, OldPrimaryWithAnOldDiskIsNotActive) {
 TEST_F(HandoverTest, ReplicaThatFinishedItsResyncAfterAnsweringKeepsItsPosition) {
   DatabaseStatus status = make_database_status("west", 0);
   status.unusable_reason = "resyncing";
-  survey_.databases.emplace("west", status);
+  snapshot_.databases.emplace("west", status);
   EXPECT_EQ(plan("home").slots[1], make_slot("west", 700, SlotState::kResyncing));
 }
 
-TEST_F(HandoverTest, ReplicaThatAdvancedSinceTheSurveyStaysActive) {
-  survey_.witnesses.emplace("host-home-0", make_stream_status(600));
-  survey_.databases.emplace("east", make_database_status("east", 550));
+TEST_F(HandoverTest, ReplicaThatAdvancedSinceTheSnapshotStaysActive) {
+  snapshot_.witnesses.emplace("host-home-0", make_stream_status(600));
+  snapshot_.databases.emplace("east", make_database_status("east", 550));
   EXPECT_EQ(plan("home").slots[0], make_slot("east", 800));
 }
 
@@ -109,9 +109,9 @@ TEST_F(HandoverTest, ReplicaBeyondTheEndIsBroken) {
 
 TEST_F(HandoverTest, SourcesAreTheNodesThatAnsweredWithTheLongestLogFirst) {
   base_.previous_witnesses = {{"host-dead-0", "host-dead-0:1"}};
-  survey_.databases = {{"east", make_database_status("east", 800)},
-                       {"west", make_database_status("west", 850)},
-                       {"home", make_error(ErrorCode::kTimeout, "silent")}};
+  snapshot_.databases = {{"east", make_database_status("east", 800)},
+                         {"west", make_database_status("west", 850)},
+                         {"home", make_error(ErrorCode::kTimeout, "silent")}};
   Synchronize request;
   set_sources(request, get_log(), "host-east-0");
   EXPECT_THAT(request.witness_sources, ElementsAre(has_name("host-home-0")));

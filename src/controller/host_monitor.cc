@@ -20,7 +20,7 @@ void HostMonitor::handle_tick() {
   const TimePoint now = context_.loop.get_time();
   HostState& state = cluster_.get_host(host_);
   const HostContact contact = get_contact();
-  if (contact.is_in_doubt && !has_poll_failed_) {
+  if (contact.is_suspected && !has_poll_failed_) {
     cluster_.record_host_status(host_, make_error(ErrorCode::kTimeout, "a poll is overdue"));
   }
   if (!is_down_ && contact.silence >= times_.host_timeout) {

@@ -30,18 +30,19 @@ class Refusals {
 class MemberChooser {
  public:
   MemberChooser(const ReconfigurationRequest& request, const Configuration& base,
-                const Survey& survey, const ClusterState& cluster)
-      : request_(request), base_(base), survey_(survey), cluster_(cluster) {}
+                const StatusSnapshot& snapshot, const ClusterState& cluster)
+      : request_(request), base_(base), snapshot_(snapshot), cluster_(cluster) {}
 
   Result<MemberChoice> choose_members() {
     if (base_.term != Term{}) {
-      ASSIGN_OR_RETURN(const SealOutcome outcome, predict_log_end(base_, survey_, request_.policy));
+      ASSIGN_OR_RETURN(const SealOutcome outcome,
+                       predict_log_end(base_, snapshot_, request_.policy));
       end_lsn_ = outcome.end_lsn;
-      ranges_ = list_log_ranges(base_, survey_);
+      ranges_ = list_log_ranges(base_, snapshot_);
       // A member that keeps its incarnation will have the log up to any later end.
-      const SealResponses responses = predict_seal_responses(base_, survey_);
+      const SealResponses responses = predict_seal_responses(base_, snapshot_);
       for (const Member* member : {&base_.primary, &base_.witness}) {
-        if (can_vouch(*member, responses)) ranges_.at(member->name).end_lsn = end_lsn_;
+        if (has_current_log(*member, responses)) ranges_.at(member->name).end_lsn = end_lsn_;
       }
     }
     Refusals refusals;
@@ -69,7 +70,7 @@ class MemberChooser {
     std::vector<std::string> names;
     if (!request_.may_promote || base_.term == Term{}) return names;
     for (const Member& replica : base_.replicas) names.push_back(replica.name);
-    const DatabaseStatus* primary = survey_.find_database(base_.primary.name);
+    const DatabaseStatus* primary = snapshot_.find_database(base_.primary.name);
     if (primary && primary->incarnation != base_.primary.incarnation) {
       names.push_back(base_.primary.name);
     }
@@ -89,9 +90,9 @@ class MemberChooser {
     if (request_.excluded_nodes.contains(name)) {
       return make_error(ErrorCode::kUnavailable, "{} is excluded", name);
     }
-    const DatabaseStatus* status = survey_.find_database(name);
+    const DatabaseStatus* status = snapshot_.find_database(name);
     if (!status) {
-      const Error* error = survey_.find_error(name);
+      const Error* error = snapshot_.find_error(name);
       return make_error(ErrorCode::kUnavailable, "{} is unreachable: {}", name,
                         error ? error->message : "no answer yet");
     }
@@ -156,7 +157,7 @@ class MemberChooser {
 
   const ReconfigurationRequest& request_;
   const Configuration& base_;
-  const Survey& survey_;
+  const StatusSnapshot& snapshot_;
   const ClusterState& cluster_;
   Lsn end_lsn_;
   std::map<std::string, LogRange> ranges_;
@@ -165,9 +166,9 @@ class MemberChooser {
 }  // namespace
 
 Result<MemberChoice> choose_members(const ReconfigurationRequest& request,
-                                    const Configuration& base, const Survey& survey,
+                                    const Configuration& base, const StatusSnapshot& snapshot,
                                     const ClusterState& cluster) {
-  return MemberChooser(request, base, survey, cluster).choose_members();
+  return MemberChooser(request, base, snapshot, cluster).choose_members();
 }
 
 }  // namespace walwitness

@@ -45,9 +45,9 @@ struct MemberChoice {
   bool is_placement_temporary = false;
 };
 
-/// Returns members with which an attempt can succeed, given `survey`, or why there are none.
+/// Returns members with which an attempt can succeed, given `snapshot`, or why there are none.
 Result<MemberChoice> choose_members(const ReconfigurationRequest& request,
-                                    const Configuration& base, const Survey& survey,
+                                    const Configuration& base, const StatusSnapshot& snapshot,
                                     const ClusterState& cluster);
 
 }  // namespace walwitness

@@ -13,27 +13,29 @@ class MemberChoiceTest : public testing::Test {
       add_host(cluster_, "host-" + zone + "-0");
       add_database(cluster_, zone, zone);
     }
-    survey_.witnesses.emplace("host-home-0", make_stream_status(1000));
-    survey_.databases = {{"home", make_error(ErrorCode::kTimeout, "silent")},
-                         {"east", make_database_status("east", 800)},
-                         {"west", make_database_status("west", 900)}};
+    snapshot_.witnesses.emplace("host-home-0", make_stream_status(1000));
+    snapshot_.databases = {{"home", make_error(ErrorCode::kTimeout, "silent")},
+                           {"east", make_database_status("east", 800)},
+                           {"west", make_database_status("west", 900)}};
   }
-  Result<MemberChoice> choose() const { return choose_members(request_, base_, survey_, cluster_); }
+  Result<MemberChoice> choose() const {
+    return choose_members(request_, base_, snapshot_, cluster_);
+  }
   std::string describe_choice() const {
     const MemberChoice choice = choose().value();
     return choice.primary.name + " " + choice.witness.name;
   }
-  DatabaseStatus& get_database(const std::string& name) { return *survey_.databases.at(name); }
+  DatabaseStatus& get_database(const std::string& name) { return *snapshot_.databases.at(name); }
   /// No node has the log below `lsn` except as its own state.
   void release_log(uint64_t lsn) {
-    (*survey_.witnesses.at("host-home-0"))->start_lsn = Lsn{lsn};
-    for (auto& [name, status] : survey_.databases) {
+    (*snapshot_.witnesses.at("host-home-0"))->start_lsn = Lsn{lsn};
+    for (auto& [name, status] : snapshot_.databases) {
       if (status) status->start_lsn = std::min(Lsn{lsn}, status->flush_position.lsn);
     }
   }
 
   Configuration base_ = make_base();
-  Survey survey_;
+  StatusSnapshot snapshot_;
   ClusterState cluster_;
   ReconfigurationRequest request_{.may_promote = true, .may_place = true};
 };
@@ -72,7 +74,7 @@ TEST_F(MemberChoiceTest, PrefersAReplicaWhoseZoneHasAHost) {
 
 TEST_F(MemberChoiceTest, RestartedPrimaryStaysUnlessItsStateIsLost) {
   request_ = *make_recovery_request({base_}, Cause::kPrimaryRestarted, true);
-  survey_.databases.at("home") = make_database_status("home", 950, kRestarted);
+  snapshot_.databases.at("home") = make_database_status("home", 950, kRestarted);
   release_log(800);
   cluster_.set_draining("host-home-0", true);
   EXPECT_EQ(describe_choice(), "home host-home-0");
@@ -83,7 +85,7 @@ TEST_F(MemberChoiceTest, RestartedPrimaryStaysUnlessItsStateIsLost) {
 }
 
 TEST_F(MemberChoiceTest, UnfinishedChangeFallsBackToTheActiveMembers) {
-  survey_.databases.at("home") = make_database_status("home", 1000);
+  snapshot_.databases.at("home") = make_database_status("home", 1000);
   const StreamRecord record{base_, Term{3}, PendingConfiguration{"east", "host-east-0", "promote"}};
   request_ = *make_recovery_request(record, Cause::kUnfinished, false);
   EXPECT_EQ(describe_choice(), "east host-east-0");

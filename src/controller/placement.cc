@@ -20,7 +20,7 @@ size_t count_other_streams(const HostState& host, const std::string& stream) {
 }
 
 /// Returns an empty string if the host can take `stream`.
-std::string find_obstacle(const HostState& host, const std::string& stream) {
+std::string find_blocking_reason(const HostState& host, const std::string& stream) {
   if (!host.node) return "is not a registered log host";
   if (host.is_draining) return "is draining";
   if (host.health == HostState::Health::kUnknown) return "has not answered";
@@ -48,21 +48,22 @@ auto rank_host(const HostState& host, const PlacementRequest& request) {
 
 Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& request) {
   const HostState* best = nullptr;
-  std::string obstacles;
+  std::string blocking_reasons;
   size_t refused_count = 0;
   for (const auto& [name, host] : hosts) {
     if (!host.node) continue;
-    const std::string obstacle =
-        request.excluded_hosts.contains(name) ? "is excluded" : find_obstacle(host, request.stream);
-    if (obstacle.empty()) {
+    const std::string blocking_reason = request.excluded_hosts.contains(name)
+                                            ? "is excluded"
+                                            : find_blocking_reason(host, request.stream);
+    if (blocking_reason.empty()) {
       if (!best || rank_host(host, request) < rank_host(*best, request)) best = &host;
     } else if (++refused_count <= kMaxReportedHostCount) {
-      obstacles += fmt::format("; {} {}", name, obstacle);
+      blocking_reasons += fmt::format("; {} {}", name, blocking_reason);
     }
   }
   if (best) return best->node->name;
   return make_error(ErrorCode::kUnavailable, "none of {} registered log hosts can take stream {}{}",
-                    refused_count, request.stream, obstacles);
+                    refused_count, request.stream, blocking_reasons);
 }
 
 /// Returns an empty string for a loopback address.
@@ -83,11 +84,11 @@ uint64_t get_creation_revision(const StoredStream& stream) {
 Status check_host(const ClusterState& cluster, const std::string& host, const std::string& stream) {
   const auto entry = cluster.get_hosts().find(host);
   const HostState state = entry == cluster.get_hosts().end() ? HostState{} : entry->second;
-  const std::string obstacle = find_obstacle(state, stream);
-  if (obstacle.empty()) return {};
+  const std::string blocking_reason = find_blocking_reason(state, stream);
+  if (blocking_reason.empty()) return {};
   const bool is_transient = !state.node || state.health != HostState::Health::kUsable;
   return make_error(is_transient ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument, "{} {}",
-                    host, obstacle);
+                    host, blocking_reason);
 }
 
 std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node) {

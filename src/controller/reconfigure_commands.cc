@@ -12,7 +12,7 @@ class ReconfigureCommand : public Command {
       : Command(context, options), name_(std::move(stream)), on_done_(std::move(on_done)) {}
 
   void run() final {
-    surveyor_.reset();
+    collector_.reset();
     reconfiguration_.reset();
     cluster_ = {};
     read_cluster(cluster_, {kRootKeyPrefix}, [this](const Status& status) {
@@ -47,13 +47,13 @@ class ReconfigureCommand : public Command {
     Configuration active = record.active;
     cluster_.refresh_addresses(active);
     auto on_change = [this, stream] {
-      if (is_serving(stream.record.active, surveyor_->get_survey())) {
+      if (is_serving(stream.record.active, collector_->get_snapshot())) {
         return finish(stream.record.active);
       }
-      if (surveyor_->is_complete()) reconfigure(stream);
+      if (collector_->is_complete()) reconfigure(stream);
     };
-    surveyor_ =
-        std::make_unique<Surveyor>(context_, cluster_, active, std::set<std::string>{}, on_change);
+    collector_ = std::make_unique<StatusCollector>(context_, cluster_, active,
+                                                   std::set<std::string>{}, on_change);
   }
 
   bool is_competitor_running(const StoredStream& stream) {
@@ -92,7 +92,7 @@ class ReconfigureCommand : public Command {
   bool was_superseded_ = false;
   int64_t seen_revision_ = 0;
   TimePoint seen_time_;
-  std::unique_ptr<Surveyor> surveyor_;
+  std::unique_ptr<StatusCollector> collector_;
   std::unique_ptr<Reconfiguration> reconfiguration_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "controller/survey.h"
+#include "controller/status_snapshot.h"
 
 namespace walwitness {
 

@@ -2,7 +2,7 @@
 
 #include "controller/commands.h"
 #include "controller/record_recovery.h"
-#include "controller/survey.h"
+#include "controller/status_snapshot.h"
 
 namespace walwitness {
 namespace {
@@ -26,7 +26,7 @@ class RecoverCommand final : public Command {
     auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
       if (!entries) return retry_or_fail(entries.error(), on_done_);
       if (entries->empty()) return read_registry([this] { poll_hosts(); });
-      // A restored watermark would vouch for a disk that lacks what the host acknowledged later.
+      // A restored watermark would validate a disk that lacks what the host acknowledged later.
       context_.registry.write({.key = entries->front().key},
                               lifetime_.guard([this](const Result<int64_t>& revision) {
                                 revision ? run() : retry_or_fail(revision.error(), on_done_);

@@ -19,14 +19,14 @@ struct CommitEvidence {
 };
 
 CommitEvidence find_commit_evidence(const Configuration& base, const SealResponses& responses,
-                                    const Survey& survey) {
+                                    const StatusSnapshot& snapshot) {
   const Lsn start_lsn = base.history.back().start_lsn;
   CommitEvidence evidence{start_lsn, fmt::format("term {} starts at lsn={}", base.term, start_lsn)};
   const auto add_evidence = [&](const std::string& node, Lsn lsn) {
     if (lsn > evidence.lsn) evidence = {lsn, fmt::format("{} has commit_lsn={}", node, lsn)};
   };
   for (const auto& [name, response] : responses) add_evidence(name, response.commit_lsn);
-  for (const auto& [name, status] : survey.databases) {
+  for (const auto& [name, status] : snapshot.databases) {
     if (status && status->system_id == base.system_id &&
         contains_position(base.history, status->commit_position)) {
       add_evidence(name, status->commit_position.lsn);
@@ -36,10 +36,10 @@ CommitEvidence find_commit_evidence(const Configuration& base, const SealRespons
 }
 
 std::string describe_member(const Member& member, const SealResponses& responses,
-                            const Survey& survey) {
+                            const StatusSnapshot& snapshot) {
   const SealResponse* response = find_response(member, responses);
   if (!response) {
-    const Error* error = survey.find_error(member.name);
+    const Error* error = snapshot.find_error(member.name);
     return member.name + (error ? " is unreachable (" + error->message + ")" : " did not answer");
   }
   std::string_view state = response->incarnation == member.incarnation ? "" : " restarted and";
@@ -49,23 +49,24 @@ std::string describe_member(const Member& member, const SealResponses& responses
 
 /// Succeeds if no record can have been committed beyond the members' logs.
 Status check_completeness(const Configuration& base, const SealResponses& responses,
-                          const Survey& survey, const CommitEvidence& evidence, bool trust_disk) {
+                          const StatusSnapshot& snapshot, const CommitEvidence& evidence,
+                          bool trust_disk) {
   const bool have_both_answered =
       responses.contains(base.primary.name) && responses.contains(base.witness.name);
   bool has_complete_log = false;
   for (const Member* member : {&base.primary, &base.witness}) {
     const SealResponse* response = find_response(*member, responses);
     if (!response || !response->is_log_intact || response->flush_lsn < evidence.lsn) continue;
-    if (can_vouch(*member, responses) || have_both_answered || trust_disk) return {};
+    if (has_current_log(*member, responses) || have_both_answered || trust_disk) return {};
     has_complete_log = true;
   }
   const std::string members = fmt::format(
-      "primary {}, witness {}, and {}", describe_member(base.primary, responses, survey),
-      describe_member(base.witness, responses, survey), evidence.description);
+      "primary {}, witness {}, and {}", describe_member(base.primary, responses, snapshot),
+      describe_member(base.witness, responses, snapshot), evidence.description);
   if (has_complete_log) {
     return make_error(ErrorCode::kUnavailable,
                       "a restarted member cannot show that its disk is current: {}; wait for the "
-                      "other member, or vouch for the disk with promote --trust-disk",
+                      "other member, or declare the disk current with promote --trust-disk",
                       members);
   }
   if (!have_both_answered) {
@@ -111,16 +112,16 @@ SealResponse predict_witness_response(const Member& witness,
 
 }  // namespace
 
-bool can_vouch(const Member& member, const SealResponses& responses) {
+bool has_current_log(const Member& member, const SealResponses& responses) {
   const SealResponse* response = find_response(member, responses);
   return response && response->is_log_intact && response->incarnation == member.incarnation;
 }
 
 Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponses& responses,
-                                   const Survey& survey, SealPolicy policy) {
-  const CommitEvidence evidence = find_commit_evidence(base, responses, survey);
+                                   const StatusSnapshot& snapshot, SealPolicy policy) {
+  const CommitEvidence evidence = find_commit_evidence(base, responses, snapshot);
   const Status completeness =
-      check_completeness(base, responses, survey, evidence, policy.trust_disk);
+      check_completeness(base, responses, snapshot, evidence, policy.trust_disk);
   if (!policy.allow_data_loss) RETURN_IF_ERROR(completeness);
   SealOutcome outcome;
   if (!completeness) outcome.data_loss = completeness.error().message;
@@ -134,19 +135,19 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
 }
 
 SealOutcome limit_log_end(const Configuration& base, const SealResponses& responses,
-                          const Survey& survey, SealPolicy policy, SealOutcome outcome,
+                          const StatusSnapshot& snapshot, SealPolicy policy, SealOutcome outcome,
                           const std::string& primary) {
   // PostgreSQL writes without a term, so only the witness's adapter can verify what follows its
   // log.
   const bool is_rest_excluded =
       primary != base.primary.name || base.database == DatabaseKind::kPostgres;
-  if (is_rest_excluded && can_vouch(base.witness, responses)) {
+  if (is_rest_excluded && has_current_log(base.witness, responses)) {
     const Lsn witness_lsn = responses.at(base.witness.name).flush_lsn;
     if (witness_lsn >= outcome.commit_lsn && outcome.data_loss.empty())
       outcome.end_lsn = witness_lsn;
   }
   if (!policy.allow_data_loss) return outcome;
-  const auto ranges = list_sealed_ranges(base, responses, survey, outcome.end_lsn);
+  const auto ranges = list_sealed_ranges(base, responses, snapshot, outcome.end_lsn);
   const Lsn reachable_lsn = find_reachable_end(ranges.at(primary).end_lsn, ranges);
   if (reachable_lsn == outcome.end_lsn) return outcome;
   return {reachable_lsn, std::min(outcome.commit_lsn, reachable_lsn),
@@ -155,8 +156,8 @@ SealOutcome limit_log_end(const Configuration& base, const SealResponses& respon
 
 std::map<std::string, LogRange> list_sealed_ranges(const Configuration& base,
                                                    const SealResponses& responses,
-                                                   const Survey& survey, Lsn end_lsn) {
-  std::map<std::string, LogRange> ranges = list_log_ranges(base, survey);
+                                                   const StatusSnapshot& snapshot, Lsn end_lsn) {
+  std::map<std::string, LogRange> ranges = list_log_ranges(base, snapshot);
   for (const auto& [name, response] : responses) {
     ranges[name] = {response.start_lsn, response.flush_lsn};
   }
@@ -164,29 +165,29 @@ std::map<std::string, LogRange> list_sealed_ranges(const Configuration& base,
   return ranges;
 }
 
-SealResponses predict_seal_responses(const Configuration& base, const Survey& survey) {
+SealResponses predict_seal_responses(const Configuration& base, const StatusSnapshot& snapshot) {
   SealResponses responses;
-  for (const auto& [name, status] : survey.databases) {
+  for (const auto& [name, status] : snapshot.databases) {
     if (status) responses[name] = predict_database_response(base, *status);
   }
-  const auto witness = survey.witnesses.find(base.witness.name);
-  if (witness != survey.witnesses.end() && witness->second) {
+  const auto witness = snapshot.witnesses.find(base.witness.name);
+  if (witness != snapshot.witnesses.end() && witness->second) {
     responses[witness->first] = predict_witness_response(base.witness, *witness->second);
   }
   return responses;
 }
 
-Result<SealOutcome> predict_log_end(const Configuration& base, const Survey& survey,
+Result<SealOutcome> predict_log_end(const Configuration& base, const StatusSnapshot& snapshot,
                                     SealPolicy policy) {
-  SealResponses responses = predict_seal_responses(base, survey);
+  SealResponses responses = predict_seal_responses(base, snapshot);
   // While a member keeps its incarnation, commits can continue between the answers of two nodes.
-  const Lsn commit_lsn = find_commit_evidence(base, responses, survey).lsn;
+  const Lsn commit_lsn = find_commit_evidence(base, responses, snapshot).lsn;
   for (const Member* member : {&base.primary, &base.witness}) {
-    if (!can_vouch(*member, responses)) continue;
+    if (!has_current_log(*member, responses)) continue;
     Lsn& flush_lsn = responses.at(member->name).flush_lsn;
     flush_lsn = std::max(flush_lsn, commit_lsn);
   }
-  return decide_log_end(base, responses, survey, policy);
+  return decide_log_end(base, responses, snapshot, policy);
 }
 
 }  // namespace walwitness

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "controller/survey.h"
+#include "controller/status_snapshot.h"
 
 /// Decides where the log of a sealed configuration ends. Performs no I/O.
 namespace walwitness {
@@ -26,30 +26,31 @@ struct SealOutcome {
 };
 
 /// Returns true if the member's response alone fixes the end of the log.
-bool can_vouch(const Member& member, const SealResponses& responses);
+bool has_current_log(const Member& member, const SealResponses& responses);
 
 /// Fails with kUnavailable if a member that has not answered is needed, and with kDataLoss if the
-/// log is known to be short. `survey` must be older than `responses`.
+/// log is known to be short. `snapshot` must be older than `responses`.
 Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponses& responses,
-                                   const Survey& survey, SealPolicy policy);
+                                   const StatusSnapshot& snapshot, SealPolicy policy);
 
 /// Returns the outcome for a configuration in which `primary` is the primary. The end is lowered to
-/// the witness's if that vouches and the primary is replaced: the rest is uncommitted, and only a
-/// node that may be cut off has it. With allow_data_loss, it is lowered to what `primary` can get.
+/// the witness's if that is current and the primary is replaced: the rest is uncommitted, and only
+/// a node that may be cut off has it. With allow_data_loss, it is lowered to what `primary` can
+/// get.
 SealOutcome limit_log_end(const Configuration& base, const SealResponses& responses,
-                          const Survey& survey, SealPolicy policy, SealOutcome outcome,
+                          const StatusSnapshot& snapshot, SealPolicy policy, SealOutcome outcome,
                           const std::string& primary);
 
-/// Returns the log that each sealed or surveyed node holds below `end_lsn`.
+/// Returns the log that each sealed or probed node holds below `end_lsn`.
 std::map<std::string, LogRange> list_sealed_ranges(const Configuration& base,
                                                    const SealResponses& responses,
-                                                   const Survey& survey, Lsn end_lsn);
+                                                   const StatusSnapshot& snapshot, Lsn end_lsn);
 
-/// Returns what the nodes in `survey` would answer to a Seal.
-SealResponses predict_seal_responses(const Configuration& base, const Survey& survey);
+/// Returns what the nodes in `snapshot` would answer to a Seal.
+SealResponses predict_seal_responses(const Configuration& base, const StatusSnapshot& snapshot);
 
 /// Returns what decide_log_end would, without fencing anything.
-Result<SealOutcome> predict_log_end(const Configuration& base, const Survey& survey,
+Result<SealOutcome> predict_log_end(const Configuration& base, const StatusSnapshot& snapshot,
                                     SealPolicy policy);
 
 }  // namespace walwitness

@@ -10,14 +10,14 @@ using testing::HasSubstr;
 class SealRulesTest : public testing::Test {
  protected:
   Result<SealOutcome> decide(SealPolicy policy = {}) const {
-    return decide_log_end(base_, responses_, survey_, policy);
+    return decide_log_end(base_, responses_, snapshot_, policy);
   }
   void seal_primary(SealResponse response) { responses_["home"] = std::move(response); }
   void seal_witness(SealResponse response) { responses_["host-home-0"] = std::move(response); }
 
   Configuration base_ = make_base();
   SealResponses responses_;
-  Survey survey_;
+  StatusSnapshot snapshot_;
 };
 
 TEST_F(SealRulesTest, WitnessWithItsIncarnationSuffices) {
@@ -54,7 +54,7 @@ TEST_F(SealRulesTest, TwoRestartedMembersGiveTheLongerLog) {
   EXPECT_EQ(decide().value().end_lsn, Lsn{500});
 }
 
-TEST_F(SealRulesTest, DamagedMemberDoesNotVouchEvenWithTrustDisk) {
+TEST_F(SealRulesTest, DamagedMemberIsNotCurrentEvenWithTrustDisk) {
   seal_witness({.incarnation = kConfigured, .is_log_intact = false, .flush_lsn = Lsn{500}});
   EXPECT_THAT(decide({.trust_disk = true}),
               has_error(ErrorCode::kUnavailable, "--allow-data-loss"));
@@ -70,7 +70,7 @@ TEST_F(SealRulesTest, RefusesLogBelowTheStartOfTheTerm) {
 
 TEST_F(SealRulesTest, RefusesLogBelowWhatAReplicaHasCommitted) {
   seal_witness(make_seal_response(500, kRestarted));
-  survey_.databases.emplace("east", make_database_status("east", 700));
+  snapshot_.databases.emplace("east", make_database_status("east", 700));
   EXPECT_THAT(decide({.trust_disk = true}),
               has_error(ErrorCode::kUnavailable, "east has commit_lsn=700"));
   seal_primary(make_seal_response(400, kRestarted));
@@ -89,7 +89,7 @@ TEST_F(SealRulesTest, IgnoresReplicasOfAnotherBranchOrDatabase) {
   on_branch.commit_position.term = Term{1};
   DatabaseStatus foreign = make_database_status("west", 900);
   foreign.system_id = SystemId{8};
-  survey_.databases = {{"east", on_branch}, {"west", foreign}};
+  snapshot_.databases = {{"east", on_branch}, {"west", foreign}};
   EXPECT_EQ(decide().value().end_lsn, Lsn{500});
 }
 
@@ -101,16 +101,16 @@ TEST_F(SealRulesTest, DataLossSelectsTheLongestSurvivingLog) {
   EXPECT_THAT(outcome.data_loss, HasSubstr("home did not answer"));
 }
 
-TEST_F(SealRulesTest, AllowingDataLossLosesNothingIfAMemberVouches) {
+TEST_F(SealRulesTest, AllowingDataLossLosesNothingIfAMemberIsCurrent) {
   responses_ = {{"host-home-0", make_seal_response(500)}, {"east", make_seal_response(300)}};
   const SealOutcome outcome = decide({.allow_data_loss = true}).value();
   EXPECT_EQ(outcome.end_lsn, Lsn{500});
   EXPECT_EQ(outcome.data_loss, "");
 }
 
-TEST_F(SealRulesTest, ReplacedPrimaryExtendsTheLogOnlyIfTheWitnessCannotVouch) {
+TEST_F(SealRulesTest, ReplacedPrimaryExtendsTheLogOnlyIfTheWitnessIsNotCurrent) {
   const auto get_end_lsn = [&](const std::string& primary) {
-    return limit_log_end(base_, responses_, survey_, {}, decide().value(), primary).end_lsn;
+    return limit_log_end(base_, responses_, snapshot_, {}, decide().value(), primary).end_lsn;
   };
   seal_primary(make_seal_response(600));
   seal_witness(make_seal_response(500));
@@ -127,16 +127,16 @@ TEST_F(SealRulesTest, DataLossEndsTheLogBeforeAGap) {
   seal_witness({kConfigured, true, Lsn{450}, Lsn{500}, Lsn{500}});
   responses_["east"] = make_seal_response(300);
   const SealOutcome outcome =
-      limit_log_end(base_, responses_, survey_, policy, decide(policy).value(), "east");
+      limit_log_end(base_, responses_, snapshot_, policy, decide(policy).value(), "east");
   EXPECT_EQ(outcome.end_lsn, Lsn{300});
   EXPECT_EQ(outcome.commit_lsn, Lsn{300});
   EXPECT_THAT(outcome.data_loss, HasSubstr("east cannot get the log up to lsn=500"));
 }
 
 TEST_F(SealRulesTest, PredictionToleratesCommitsBetweenTwoAnswers) {
-  survey_.witnesses.emplace("host-home-0", make_stream_status(500));
-  survey_.databases.emplace("east", make_database_status("east", 520));
-  EXPECT_EQ(predict_log_end(base_, survey_, {}).value().end_lsn, Lsn{520});
+  snapshot_.witnesses.emplace("host-home-0", make_stream_status(500));
+  snapshot_.databases.emplace("east", make_database_status("east", 520));
+  EXPECT_EQ(predict_log_end(base_, snapshot_, {}).value().end_lsn, Lsn{520});
 }
 
 }  // namespace

@@ -61,7 +61,7 @@ class StatusCommand final : public Command {
         if (++probed_node_count_ > kMaxProbedNodeCount) return;
         ++outstanding_count_;
         auto on_status = [this, name, node](Result<DatabaseStatus> status) {
-          surveys_[name].databases.emplace(node.name, std::move(status));
+          snapshots_[name].databases.emplace(node.name, std::move(status));
           count_answer();
         };
         context_.nodes.get_database_status(active, node, options_.status_timeout,
@@ -94,7 +94,7 @@ class StatusCommand final : public Command {
       if (stream.record.is_deleted) continue;
       const auto host = hosts_.find(stream.record.active.witness.name);
       status.streams.push_back(summarize_stream(
-          stream.record, host == hosts_.end() ? nullptr : &host->second, surveys_[name]));
+          stream.record, host == hosts_.end() ? nullptr : &host->second, snapshots_[name]));
       std::string& reason = status.streams.back().status.unprotected_reason;
       for (const std::string& problem : replica_problems_[name]) {
         reason += (reason.empty() ? "" : "; ") + problem;
@@ -110,7 +110,7 @@ class StatusCommand final : public Command {
   ClusterState cluster_;
   std::string leader_;
   std::map<std::string, Result<HostStatus>> hosts_;
-  std::map<std::string, Survey> surveys_;
+  std::map<std::string, StatusSnapshot> snapshots_;
   /// By stream.
   std::map<std::string, std::set<std::string>> replica_problems_;
   size_t outstanding_count_ = 0;

@@ -11,8 +11,8 @@ using Json = nlohmann::json;
 using testing::HasSubstr;
 using testing::Not;
 
-ClusterStatus summarize(const Result<HostStatus>& host, const Survey& survey = {}) {
-  return {.streams = {summarize_stream({make_base()}, &host, survey)}};
+ClusterStatus summarize(const Result<HostStatus>& host, const StatusSnapshot& snapshot = {}) {
+  return {.streams = {summarize_stream({make_base()}, &host, snapshot)}};
 }
 
 Json get_stream_json(const ClusterStatus& status) {
@@ -40,9 +40,9 @@ TEST(StatusFormatTest, JsonHasTheDocumentedFields) {
 }
 
 TEST(StatusFormatTest, UnreachableHostKeepsTheFieldsAndTheirTypes) {
-  Survey survey;
-  survey.databases.emplace("east", make_database_status("east", 450));
-  const ClusterStatus status = summarize(make_error(ErrorCode::kTimeout, "silent"), survey);
+  StatusSnapshot snapshot;
+  snapshot.databases.emplace("east", make_database_status("east", 450));
+  const ClusterStatus status = summarize(make_error(ErrorCode::kTimeout, "silent"), snapshot);
   const Json stream = get_stream_json(status);
   const Json known_stream = get_stream_json(summarize(make_host_status()));
   for (const auto& field : known_stream.items()) {

@@ -30,7 +30,7 @@ StreamSupervisor::StreamSupervisor(Supervision& supervision, const StoredStream&
     : supervision_(supervision),
       request_review_(std::move(request_review)),
       detector_(supervision.times, stream.record.active, get_time()),
-      upkeep_(supervision),
+      maintenance_(supervision),
       logged_term_(stream.record.active.term),
       flapping_backoff_(supervision.times.failure_timeout, 30 * supervision.times.failure_timeout,
                         5 * supervision.times.failure_timeout),
@@ -47,12 +47,12 @@ void StreamSupervisor::follow_record(const StoredStream& stream) {
   record_time_ = get_time();
   const Configuration& active = stream.record.active;
   const auto previous = std::exchange(configuration_version_, {active.term, active.revision});
-  if (previous != configuration_version_) upkeep_.restart();
+  if (previous != configuration_version_) maintenance_.restart();
   if (previous.first == active.term) return;
   restart_observation(stream);
   retry_backoff_.reset();
   placement_backoff_.restart(get_time());
-  last_obstacle_.clear();
+  last_blocking_reason_.clear();
 }
 
 void StreamSupervisor::restart_observation(const StoredStream& stream) {
@@ -66,7 +66,7 @@ void StreamSupervisor::record_report(const StoredStream& stream, TimePoint reque
                                      const StreamStatus* status) {
   follow_record(stream);
   detector_.record_report(request_time, status);
-  if (!reconfiguration_ && request_time >= record_time_) upkeep_.review_report(stream, status);
+  if (!reconfiguration_ && request_time >= record_time_) maintenance_.review_report(stream, status);
 }
 
 bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact host) {
@@ -77,8 +77,8 @@ bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact hos
     review_pending(stream, host);
     return true;
   }
-  upkeep_.update_addresses(stream);
-  if (detector_.is_in_doubt(host)) {
+  maintenance_.update_addresses(stream);
+  if (detector_.is_suspected(host)) {
     review_health(stream, host);
     return true;
   }
@@ -89,7 +89,7 @@ bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact hos
   }
   if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) link_failure_count_ = 0;
   if (stream.record.is_placement_temporary) review_placement(stream);
-  return upkeep_.has_work();
+  return maintenance_.has_work();
 }
 
 void StreamSupervisor::log_activation(const StreamRecord& record) {
@@ -121,13 +121,14 @@ void StreamSupervisor::review_health(const StoredStream& stream, HostContact hos
   }
   if (diagnosis.cause) {
     start_reconfiguration(stream, diagnosis, host);
-  } else if (!diagnosis.obstacle.empty()) {
-    report_obstacle(active.stream, fmt::format("cannot be reconfigured: {}", diagnosis.obstacle));
+  } else if (!diagnosis.blocking_reason.empty()) {
+    report_blocking_reason(active.stream,
+                           fmt::format("cannot be reconfigured: {}", diagnosis.blocking_reason));
   }
   if (reconfiguration_) return;
   if (!probe_permit_ && detector_.is_probe_due(get_time(), host)) probe_primary(active);
-  if (host.is_in_doubt && detector_.is_primary_behind()) {
-    upkeep_.resend_configuration(active, {active.primary});
+  if (host.is_suspected && detector_.is_primary_behind()) {
+    maintenance_.resend_configuration(active, {active.primary});
   }
 }
 
@@ -179,7 +180,7 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
   std::optional<ReconfigurationRequest> request =
       make_recovery_request(stream.record, cause, supervision_.options.is_auto_failover_enabled);
   if (!request) {
-    return report_obstacle(
+    return report_blocking_reason(
         active.stream,
         fmt::format("cause={} is left to the {}", get_cause_name(cause),
                     has_external_leader(active) ? "cluster manager or the operator" : "operator"));
@@ -226,9 +227,9 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
     if (result.attempt_id != 0) {
       log_warning("{}", result.summary);
     } else {
-      report_obstacle(base.stream,
-                      fmt::format("cause={} cannot be repaired: {}", get_cause_name(cause),
-                                  result.configuration.error().message));
+      report_blocking_reason(base.stream,
+                             fmt::format("cause={} cannot be repaired: {}", get_cause_name(cause),
+                                         result.configuration.error().message));
     }
   }
   reconfiguration_.reset();
@@ -250,12 +251,14 @@ void StreamSupervisor::avoid_node(const std::string& name) {
       .first->second.record_event(get_time());
 }
 
-void StreamSupervisor::report_obstacle(const std::string& stream, const std::string& message) {
-  const bool is_recent = !last_obstacle_.empty() &&
-                         get_time() - last_obstacle_time_ < 10 * supervision_.times.failure_timeout;
-  if (!supervision_.may_act || message == last_obstacle_ || is_recent) return;
-  last_obstacle_ = message;
-  last_obstacle_time_ = get_time();
+void StreamSupervisor::report_blocking_reason(const std::string& stream,
+                                              const std::string& message) {
+  const bool is_recent =
+      !last_blocking_reason_.empty() &&
+      get_time() - last_blocking_reason_time_ < 10 * supervision_.times.failure_timeout;
+  if (!supervision_.may_act || message == last_blocking_reason_ || is_recent) return;
+  last_blocking_reason_ = message;
+  last_blocking_reason_time_ = get_time();
   log_warning("stream {}: {}", stream, message);
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "controller/reconfiguration.h"
-#include "controller/stream_upkeep.h"
+#include "controller/stream_maintenance.h"
 
 namespace walwitness {
 
-/// Keeps one stream in service: probes its primary when in doubt, and starts reconfigurations.
+/// Keeps one stream in service: probes a suspected primary, and starts reconfigurations.
 /// Each method takes the stream's current record.
 class StreamSupervisor {
  public:
@@ -14,7 +14,7 @@ class StreamSupervisor {
 
   void record_report(const StoredStream& stream, TimePoint request_time,
                      const StreamStatus* status);
-  void mark_addresses_changed() { upkeep_.mark_addresses_changed(); }
+  void mark_addresses_changed() { maintenance_.mark_addresses_changed(); }
   /// Forgets what was observed so far, because the controller itself was not running.
   void restart_observation(const StoredStream& stream);
 
@@ -34,7 +34,7 @@ class StreamSupervisor {
   std::set<std::string> list_avoided_nodes() const;
   void avoid_node(const std::string& name);
   /// Logs `message` unless it was the stream's last one, or one was logged a short while ago.
-  void report_obstacle(const std::string& stream, const std::string& message);
+  void report_blocking_reason(const std::string& stream, const std::string& message);
   TimePoint get_time() const { return supervision_.context.loop.get_time(); }
 
   Supervision& supervision_;
@@ -45,7 +45,7 @@ class StreamSupervisor {
   std::pair<Term, uint64_t> configuration_version_;
 
   FailureDetector detector_;
-  StreamUpkeep upkeep_;
+  StreamMaintenance maintenance_;
   ConcurrencyLimit::Permit probe_permit_;
   bool are_replicas_contacted_ = false;
 
@@ -61,8 +61,8 @@ class StreamSupervisor {
   std::map<std::string, Backoff> avoided_nodes_;
   /// Witnesses that were replaced in a row because the same primary could not reach them.
   int link_failure_count_ = 0;
-  std::string last_obstacle_;
-  TimePoint last_obstacle_time_;
+  std::string last_blocking_reason_;
+  TimePoint last_blocking_reason_time_;
   Lifetime probe_lifetime_;
 };
 

@@ -29,7 +29,7 @@ std::optional<Watermark> WatermarkFile::load() const {
 }
 
 void WatermarkFile::store(const Watermark& watermark) {
-  // The sequence only rises, so the old incarnation with the new sequence vouches for nothing.
+  // The sequence only rises, so the old incarnation with the new sequence validates no disk.
   store_word(kBatchSequence, watermark.batch_sequence);
   store_word(kIncarnation, watermark.incarnation.value);
   store_word(kVersion, kFormatVersion);

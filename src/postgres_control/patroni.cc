@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/node_client.h"
-#include "controller/survey.h"
+#include "controller/status_snapshot.h"
 
 namespace walwitness::postgres {
 namespace {

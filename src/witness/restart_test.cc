@@ -88,7 +88,7 @@ TEST_F(RestartTest, ResumesAfterCleanShutdownAndReboot) {
   expect_serving();
 }
 
-TEST_F(RestartTest, ShutdownRecordNeverVouchesForOlderDisk) {
+TEST_F(RestartTest, ShutdownRecordNeverValidatesOlderDisk) {
   EXPECT_TRUE(shut_down_host());
   const simulation::DiskImage image = host_.machine.get_disk().copy_image();
   registry_.set_available(false);

@@ -10,9 +10,9 @@ namespace walwitness {
 
 /// Carries the journals' watermarks across a reboot, through the registry.
 ///
-/// A ShutdownRecord must not outlive the first acknowledgement of the next start, or it could vouch
-/// for an older copy of the disk. So the watermark files are deleted before the record is written:
-/// a start that finds its files knows that there is no record, and needs no registry.
+/// A ShutdownRecord must not outlive the first acknowledgement of the next start, or it could
+/// validate an older copy of the disk. So the watermark files are deleted before the record is
+/// written: a start that finds its files knows that there is no record, and needs no registry.
 class WatermarkKeeper {
  public:
   /// `registry` may be null.

@@ -1,24 +1,24 @@
-#include "controller/stream_upkeep.h"
+#include "controller/stream_maintenance.h"
 
 #include "base/logging.h"
 
 namespace walwitness {
 
-StreamUpkeep::StreamUpkeep(Supervision& supervision)
+StreamMaintenance::StreamMaintenance(Supervision& supervision)
     : supervision_(supervision),
       edit_backoff_(supervision.times.poll_interval, 5 * supervision.times.failure_timeout,
                     supervision.times.failure_timeout),
       resend_backoff_(supervision.times.poll_interval, 30 * supervision.times.failure_timeout,
                       supervision.times.failure_timeout) {}
 
-void StreamUpkeep::restart() {
+void StreamMaintenance::restart() {
   may_addresses_differ_ = true;
   // Whoever changed the configuration is sending it right now.
   resend_backoff_.reset();
   resend_backoff_.record_event(supervision_.context.loop.get_time());
 }
 
-void StreamUpkeep::review_report(const StoredStream& stream, const StreamStatus* status) {
+void StreamMaintenance::review_report(const StoredStream& stream, const StreamStatus* status) {
   const Configuration& active = stream.record.active;
   if (!supervision_.may_act || stream.record.pending) return;
   if (!status ||
@@ -42,7 +42,7 @@ void StreamUpkeep::review_report(const StoredStream& stream, const StreamStatus*
   if (!disconnected_nodes.empty()) resend_configuration(active, disconnected_nodes);
 }
 
-void StreamUpkeep::update_addresses(const StoredStream& stream) {
+void StreamMaintenance::update_addresses(const StoredStream& stream) {
   if (!may_addresses_differ_) return;
   Configuration edited = stream.record.active;
   // An activation stores the registered addresses too.
@@ -50,8 +50,8 @@ void StreamUpkeep::update_addresses(const StoredStream& stream) {
   if (may_addresses_differ_) start_edit(stream, std::move(edited), "updated addresses");
 }
 
-void StreamUpkeep::resend_configuration(const Configuration& configuration,
-                                        const std::vector<Member>& nodes) {
+void StreamMaintenance::resend_configuration(const Configuration& configuration,
+                                             const std::vector<Member>& nodes) {
   const ControlContext& context = supervision_.context;
   if (!supervision_.may_act || !resend_backoff_.is_ready(context.loop.get_time())) return;
   const ConcurrencyLimit::Permit permit = supervision_.notification_limit.try_acquire();
@@ -67,8 +67,8 @@ void StreamUpkeep::resend_configuration(const Configuration& configuration,
   }
 }
 
-void StreamUpkeep::start_edit(const StoredStream& stream, Configuration edited,
-                              std::string description) {
+void StreamMaintenance::start_edit(const StoredStream& stream, Configuration edited,
+                                   std::string description) {
   const ControlContext& context = supervision_.context;
   if (!supervision_.may_act || edit_permit_ || !edit_backoff_.is_ready(context.loop.get_time())) {
     return;

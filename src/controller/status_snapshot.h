@@ -11,7 +11,7 @@
 namespace walwitness {
 
 /// What the nodes of one stream answered before a claim. A node that has not answered is absent.
-struct Survey {
+struct StatusSnapshot {
   std::map<std::string, Result<DatabaseStatus>> databases;
   /// The active and the previous witnesses. nullopt if the host does not hold the stream.
   std::map<std::string, Result<std::optional<StreamStatus>>> witnesses;
@@ -27,11 +27,11 @@ struct Survey {
 std::vector<Member> list_database_nodes(const Configuration& configuration);
 
 /// Returns true if both members answered, with their configured incarnations, that they serve.
-bool is_serving(const Configuration& configuration, const Survey& survey);
+bool is_serving(const Configuration& configuration, const StatusSnapshot& snapshot);
 
 /// Fails with kConflict if a node knows a term or a revision that `record` does not. Either another
 /// change has just replaced the record, or the registry was restored from an older snapshot.
-Status check_record_current(const StreamRecord& record, const Survey& survey);
+Status check_record_current(const StreamRecord& record, const StatusSnapshot& snapshot);
 
 /// Returns the end of the node's log that agrees with the configuration, or why that log cannot
 /// be continued.
@@ -45,7 +45,7 @@ struct LogRange {
 
 /// Returns the log of every node that answered, by node name.
 std::map<std::string, LogRange> list_log_ranges(const Configuration& configuration,
-                                                const Survey& survey);
+                                                const StatusSnapshot& snapshot);
 
 /// Returns how far a log that ends at `end_lsn` can be extended from `ranges` without a gap.
 Lsn find_reachable_end(Lsn end_lsn, const std::map<std::string, LogRange>& ranges);

@@ -9,9 +9,9 @@ namespace walwitness {
 
 /// The work on one stream that needs no new term: it updates addresses, prunes previous witnesses,
 /// and sends the configuration again to members that seem to lack it.
-class StreamUpkeep {
+class StreamMaintenance {
  public:
-  explicit StreamUpkeep(Supervision& supervision);
+  explicit StreamMaintenance(Supervision& supervision);
 
   /// Call it when the active configuration has changed.
   void restart();

@@ -1,4 +1,4 @@
-#include "controller/survey.h"
+#include "controller/status_snapshot.h"
 
 #include <algorithm>
 
@@ -6,17 +6,17 @@
 
 namespace walwitness {
 
-const DatabaseStatus* Survey::find_database(const std::string& name) const {
+const DatabaseStatus* StatusSnapshot::find_database(const std::string& name) const {
   const auto entry = databases.find(name);
   return entry != databases.end() && entry->second ? &*entry->second : nullptr;
 }
 
-const StreamStatus* Survey::find_witness(const std::string& name) const {
+const StreamStatus* StatusSnapshot::find_witness(const std::string& name) const {
   const auto entry = witnesses.find(name);
   return entry != witnesses.end() && entry->second && *entry->second ? &**entry->second : nullptr;
 }
 
-const Error* Survey::find_error(const std::string& name) const {
+const Error* StatusSnapshot::find_error(const std::string& name) const {
   if (databases.contains(name) && !databases.at(name)) return &databases.at(name).error();
   if (witnesses.contains(name) && !witnesses.at(name)) return &witnesses.at(name).error();
   return nullptr;
@@ -28,16 +28,16 @@ std::vector<Member> list_database_nodes(const Configuration& configuration) {
   return nodes;
 }
 
-bool is_serving(const Configuration& configuration, const Survey& survey) {
-  const DatabaseStatus* primary = survey.find_database(configuration.primary.name);
-  const StreamStatus* witness = survey.find_witness(configuration.witness.name);
+bool is_serving(const Configuration& configuration, const StatusSnapshot& snapshot) {
+  const DatabaseStatus* primary = snapshot.find_database(configuration.primary.name);
+  const StreamStatus* witness = snapshot.find_witness(configuration.witness.name);
   return primary && primary->is_serving_primary && primary->term == configuration.term &&
          primary->incarnation == configuration.primary.incarnation && witness &&
          witness->role == WitnessRole::kServing && witness->term == configuration.term &&
          witness->incarnation == configuration.witness.incarnation;
 }
 
-Status check_record_current(const StreamRecord& record, const Survey& survey) {
+Status check_record_current(const StreamRecord& record, const StatusSnapshot& snapshot) {
   const Configuration& active = record.active;
   const auto check_node = [&](const std::string& name, const auto& node) -> Status {
     // The nodes of a new stream can have the terms of a deleted one.
@@ -52,10 +52,10 @@ Status check_record_current(const StreamRecord& record, const Survey& survey) {
                       name, node.term, node.revision, node.promised_term, active.term,
                       active.revision, record.claimed_term);
   };
-  for (const auto& [name, status] : survey.databases) {
+  for (const auto& [name, status] : snapshot.databases) {
     if (status && status->system_id == active.system_id) RETURN_IF_ERROR(check_node(name, *status));
   }
-  for (const auto& [name, status] : survey.witnesses) {
+  for (const auto& [name, status] : snapshot.witnesses) {
     if (status && *status) RETURN_IF_ERROR(check_node(name, **status));
   }
   return {};
@@ -80,15 +80,15 @@ Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseSta
 }
 
 std::map<std::string, LogRange> list_log_ranges(const Configuration& configuration,
-                                                const Survey& survey) {
+                                                const StatusSnapshot& snapshot) {
   std::map<std::string, LogRange> ranges;
-  for (const auto& [name, status] : survey.databases) {
+  for (const auto& [name, status] : snapshot.databases) {
     if (!status) continue;
     if (const Result<Lsn> end_lsn = get_usable_end(configuration, *status)) {
       ranges[name] = {status->start_lsn, *end_lsn};
     }
   }
-  for (const auto& [name, status] : survey.witnesses) {
+  for (const auto& [name, status] : snapshot.witnesses) {
     if (!status || !*status) continue;
     const StreamStatus& witness = **status;
     // The uncommitted log of a previous witness can lie on an abandoned branch.

@@ -1,20 +1,21 @@
-#include "controller/surveyor.h"
+#include "controller/status_collector.h"
 
 namespace walwitness {
 
-Surveyor::Surveyor(const ControlContext& context, ClusterState& cluster, const Configuration& base,
-                   const std::set<std::string>& unreachable_nodes, Task on_change)
+StatusCollector::StatusCollector(const ControlContext& context, ClusterState& cluster,
+                                 const Configuration& base,
+                                 const std::set<std::string>& unreachable_nodes, Task on_change)
     : context_(context), cluster_(cluster), on_change_(std::move(on_change)) {
   const auto known_failure = make_error(ErrorCode::kUnavailable, "its failure was detected");
   const bool is_new_stream = base.term == Term{};
   for (const Member& node : is_new_stream ? std::vector{base.primary} : list_database_nodes(base)) {
     if (unreachable_nodes.contains(node.name)) {
-      survey_.databases.emplace(node.name, known_failure);
+      snapshot_.databases.emplace(node.name, known_failure);
       continue;
     }
     ++outstanding_count_;
     auto on_status = [this, name = node.name](Result<DatabaseStatus> status) {
-      survey_.databases.emplace(name, std::move(status));
+      snapshot_.databases.emplace(name, std::move(status));
       count_answer();
     };
     context_.nodes.get_database_status(base, node, context_.options.probe_timeout,
@@ -28,7 +29,7 @@ Surveyor::Surveyor(const ControlContext& context, ClusterState& cluster, const C
   if (!is_new_stream) witnesses.push_back(base.witness);
   for (const Member& witness : witnesses) {
     if (unreachable_nodes.contains(witness.name)) {
-      survey_.witnesses.emplace(witness.name, known_failure);
+      snapshot_.witnesses.emplace(witness.name, known_failure);
     } else {
       probe_host(witness, base.stream, true);
     }
@@ -38,21 +39,21 @@ Surveyor::Surveyor(const ControlContext& context, ClusterState& cluster, const C
       probe_host({name, host.node->address}, base.stream, false);
     }
   }
-  // Completes the survey even if there was nothing to probe.
+  // Completes the snapshot even if there was nothing to probe.
   ++outstanding_count_;
   context_.loop.defer(lifetime_.guard([this] { count_answer(); }));
 }
 
-void Surveyor::probe_host(const Member& host, const std::string& stream, bool is_witness) {
+void StatusCollector::probe_host(const Member& host, const std::string& stream, bool is_witness) {
   ++outstanding_count_;
   auto on_status = [this, name = host.name, is_witness](const Result<HostStatus>& status) {
     cluster_.record_host_status(name, status);
     if (is_witness && !status) {
-      survey_.witnesses.emplace(name, make_error(status.error()));
+      snapshot_.witnesses.emplace(name, make_error(status.error()));
     } else if (is_witness) {
       const bool is_missing = status->streams.empty();
-      survey_.witnesses.emplace(name,
-                                is_missing ? std::nullopt : std::optional(status->streams.front()));
+      snapshot_.witnesses.emplace(
+          name, is_missing ? std::nullopt : std::optional(status->streams.front()));
     }
     count_answer();
   };
@@ -60,7 +61,7 @@ void Surveyor::probe_host(const Member& host, const std::string& stream, bool is
                                  lifetime_.guard(on_status));
 }
 
-void Surveyor::count_answer() {
+void StatusCollector::count_answer() {
   --outstanding_count_;
   const Task on_change = on_change_;
   on_change();

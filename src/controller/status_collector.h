@@ -4,20 +4,20 @@
 
 #include "controller/cluster_state.h"
 #include "controller/control_context.h"
-#include "controller/survey.h"
+#include "controller/status_snapshot.h"
 
 namespace walwitness {
 
 /// Probes a stream's nodes, and the log hosts of unknown health, all at once. This also opens the
 /// connections that the later steps use.
-class Surveyor {
+class StatusCollector {
  public:
-  /// `on_change` runs after each answer, and may destroy the surveyor. The health of each probed
+  /// `on_change` runs after each answer, and may destroy the collector. The health of each probed
   /// host is recorded in `cluster`.
-  Surveyor(const ControlContext& context, ClusterState& cluster, const Configuration& base,
-           const std::set<std::string>& unreachable_nodes, Task on_change);
+  StatusCollector(const ControlContext& context, ClusterState& cluster, const Configuration& base,
+                  const std::set<std::string>& unreachable_nodes, Task on_change);
 
-  const Survey& get_survey() const { return survey_; }
+  const StatusSnapshot& get_snapshot() const { return snapshot_; }
   bool is_complete() const { return outstanding_count_ == 0; }
 
  private:
@@ -27,7 +27,7 @@ class Surveyor {
   ControlContext context_;
   ClusterState& cluster_;
   Task on_change_;
-  Survey survey_;
+  StatusSnapshot snapshot_;
   size_t outstanding_count_ = 0;
   Lifetime lifetime_;
 };
