@@ -12,13 +12,12 @@ import pytest
 from psycopg import errors
 
 from lab import TIMEOUT_SECONDS, wait_until
-from standalone_postgres import StandalonePostgres, query_value
+from module_server import COUNT, WITNESS, ModuleServer
+from standalone_postgres import query_value
 
-WITNESS = "walwitness_1"
 NAMES = "synchronous_standby_names"
 INSERT = "INSERT INTO payment VALUES (1)"
 RETRY = f"{INSERT} ON CONFLICT DO NOTHING"
-COUNT = "SELECT count(*) FROM payment"
 CANCEL_WARNING = "canceling wait for synchronous replication due to user request"
 SCHEMA = """
     SET LOCAL synchronous_commit = local;
@@ -35,52 +34,10 @@ with_module = pytest.mark.parametrize("server", PRELOAD_SETTINGS, indirect=True)
 without_module = pytest.mark.parametrize("server", [None], indirect=True)
 
 
-class Server(StandalonePostgres):
-    has_module = False
-
-    def connect_client(self, options=""):
-        return self.connect("application", options=options)
-
-    def connect_with_short_timeout(self, user="application"):
-        self.admin.execute(f"ALTER ROLE {user} SET walwitness.confirmation_timeout = '200ms'")
-        return self.connect(user)
-
-    def start_server(self):
-        super().start_server()
-        self.admin.execute("SET synchronous_commit = local")
-
-    def wait_for_event(self, pid, event):
-        statement = "SELECT wait_event FROM pg_stat_activity WHERE pid = %s"
-        wait_until(lambda: query_value(self.admin, statement, pid) == event, f"{pid} is in {event}")
-
-    def start_waiting(self, connection, statement, event="SyncRep"):
-        """Returns the future of `statement`, once its backend reports the wait `event`."""
-        pid = connection.info.backend_pid
-        executor = futures.ThreadPoolExecutor(1)
-        future = executor.submit(connection.execute, statement)
-        executor.shutdown(wait=False)
-        self.wait_for_event(pid, event)
-        return future
-
-    def disconnect_witness(self):
-        self.kill_receivers()
-        statement = "SELECT count(*) = 0 FROM pg_stat_replication"
-        wait_until(lambda: query_value(self.admin, statement), "the WAL senders exit")
-
-    def complete_with_witness(self, *waiting_futures, name=WITNESS):
-        """Checks that the statements succeed after the witness connects, and not before."""
-        assert not futures.wait(waiting_futures, 0.5, futures.FIRST_COMPLETED).done
-        self.start_receiver(name)
-        return [future.result(TIMEOUT_SECONDS) for future in waiting_futures]
-
-    def count_visible_rows(self):
-        return query_value(self.admin, COUNT)
-
-
 @pytest.fixture(params=[None, *PRELOAD_SETTINGS])
 def server(request):
     """A primary whose witness confirmed the whole log and then disconnected."""
-    server = Server()
+    server = ModuleServer()
     settings = {NAMES: WITNESS, "max_prepared_transactions": 2, "fsync": "off"}
     settings["walwitness.confirmation_timeout"] = f"{TIMEOUT_SECONDS}s"
     if request.param:
