@@ -8,10 +8,11 @@ part: can it lose a commit, stall or crash a log host, or let one stream harm an
 a model that had written none of the code, and does not cover the PostgreSQL components. It read all
 of `src/{io,journal,protocol,replication,witness,client,registry,kv,program}`, most of
 `src/controller`, parts of `src/{base,cli}` and the history checker. The other tools were only
-searched for repeated and unused code.
+searched for repeated and unused code. A second pass, by another such model, read the later changes
+to the commit path, journal recovery, handover and registry recovery, and the manual.
 
-It found no way to lose an acknowledged commit or to read another stream. Every defect was a stall
-or an unbounded resource.
+Neither pass found a way to lose an acknowledged commit or to read another stream. Nearly every defect
+was a stall or an unbounded resource.
 
 ## Defects and fixes
 
@@ -27,6 +28,10 @@ or an unbounded resource.
 | A controller shares one connection per address. One unknown or oversized message closed it, and failed the reconfigurations of other streams | Such a message fails only its own call | `UnknownRequestFailsOnlyItsCall`, `OversizedRequestOrResponseFailsOnlyItsCall` |
 | A database node's error message, of up to 4 MiB, became part of its host's status. That status then exceeded a frame, and the whole host looked silent | A peer's message is cut to 4 KiB, and to 1 KiB in a status | `TruncatesErrorMessageOfPeer` |
 | TLS sessions never changed their key. RFC 8446 allows AES-GCM 2^24.5 records, under two hours at 60 MB/s | A key update after 2^24 records | `UpdatesTheKeyAfterMaxRecordsPerKey` |
+| Since batches are written on the journal's thread, a hung device was reported but never logged: the timer that logs cannot run | The thread that first observes the stall logs it | `LogsStallOfBlockingWriteOnceAndThenItsEnd` |
+| While a name server was silent, each reconnection queued a lookup, and all of them ran before the one that was still needed | A queued lookup is skipped once its connection is destroyed | `SkipsQueuedLookupsOfDestroyedConnections` |
+| `walkv` buffered without a limit the replies that wait behind an uncommitted write | At 4 MiB the connection's requests wait | `test_replies_behind_an_uncommitted_write_pause_the_connection` |
+| The writer reused a buffer after a relaxed load of its reference count. On ARM, that can overtake the reads of a `LogStore` on another thread | An acquire fence | None: x86 cannot show it |
 
 Options for the stalled device:
 
@@ -36,14 +41,16 @@ Options for the stalled device:
 | Withhold keepalives | Controllers act on the host's report, which would still say `serving` |
 | Change only the report | Chosen. If the device recovers first, the term continues |
 
-The stall is measured in timer ticks, not elapsed time, so a paused process does not see one.
+For asynchronous writes the stall is measured in timer ticks, so a paused process does not see one.
+A blocking write stops the timer, so its stall is measured in elapsed time.
 
 ## Data races
 
 `walwitness` and `walkv` were built with `-fsanitize=thread` and without jemalloc. They ran the TLS,
 rolling restart, planned change and monitoring tests (18), part of the retention and disk tests, and
 6 s of `walwitness-bench witness` on each I/O backend with three shards and two writes in flight.
-ThreadSanitizer reported nothing. That build preceded the fixes above, and CI does not repeat it.
+ThreadSanitizer reported nothing. That build preceded the fixes above and the blocking writes, and CI
+does not repeat it.
 
 ## Suspicions that were wrong
 
@@ -52,22 +59,37 @@ ThreadSanitizer reported nothing. That build preceded the fixes above, and CI do
 - Stream metadata cannot reach the `CHECK` on its size: the limits of its parts sum to less.
 - Short reads and writes, `EINTR`, and a cancelled or ended multishot poll are handled in both drivers.
 - A compacted, restored or silent etcd watch restarts from a listing.
+- A blocking write holds no lock that a shard or the control loop takes, and its completion takes the
+  same path as an asynchronous one, with the watermark before the acknowledgements.
+- Delayed forwarding cannot strand committed log: its timer runs the same update as a commit.
+- A segment whose index is written in parts stays pinned, and is recorded as closed after the last.
 
 ## Known and not fixed
 
-- Name resolution has four threads per loop, and abandoned lookups still run. A name server that does
-  not answer delays every new connection by name, and so a failover. Numeric addresses avoid that.
+- Name resolution has four threads per loop, and a lookup that has started cannot be cancelled. A name
+  server that does not answer delays every new connection by name, and so a failover. Numeric
+  addresses avoid that.
+- A log host that is frozen for `--stall-timeout` during a blocking write can report a stall just
+  after it wakes. That can cost a needless move of its streams.
 - A host's status must fit in one frame of 4 MiB. Beyond that, polls fail with `limit_exceeded`.
 - A database node can fill etcd's quota by rewriting its own record. Commits continue, failover stops.
 - `EMFILE` still fails a journal in one rare step: evicting a segment for a larger manifest.
 - A failure to create a worker thread ends the process.
 - Each `Append` frame costs a queue entry until it is in a batch, so a window of one-byte frames
   takes about 100 times its size while a device is stalled or full.
-- `walkv` buffers without a size limit the replies that wait behind an uncommitted write, for at most
-  `--commit-timeout`.
+- The simulator injects no hanging disk; only the controller's tests do.
 
 ## Structure
 
-A search for repeated runs of six lines found almost only declarations of similar shape. Two helpers
-existed twice and are now shared: saturating subtraction, and JSON parsing with a depth limit. No
-source file in scope exceeds 400 lines.
+A search for repeated runs of six lines found almost only imports and declarations of similar shape.
+Reading found shorter repetitions. These are now shared: saturating subtraction, JSON parsing with a
+depth limit, the exponential retry delay, buffering of partial input, and removal of a file that may
+be missing. `RegistryFollower` was split from the witness's request routing.
+
+| Left as it is | Why |
+|---|---|
+| `SegmentPool` both prepares files and accounts for segments | Both change the same counts and lists, on which space after a crash depends |
+| `Stream`, `StreamService`, `Node` and `kv::Session` each span two or three files | Separate classes would move fencing state between owners |
+| The controller's `Backoff` | It also decays with time, and gives no delay for a timer |
+| `is_loopback_address` splits `HOST:PORT` itself | With `parse_address`, a missing port would be reported as missing TLS |
+| Two `read_file` and `write_file` pairs, two calls of `RAND_bytes`, two `get_local_address` | They differ in limits, durability or result type |
