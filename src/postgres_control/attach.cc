@@ -288,7 +288,8 @@ Result<Configuration> build_configuration(const ClusterState& cluster,
                     active.primary.name);
 }
 
-Status create_stream(ClusterClient& client, const AttachRequest& request) {
+Status create_stream(ClusterClient& client, const ClusterState& cluster,
+                     const AttachRequest& request) {
   CreateStreamRequest creation = request.stream;
   creation.database = DatabaseKind::kPostgres;
   creation.primary = request.primary.member.name;
@@ -297,8 +298,17 @@ Status create_stream(ClusterClient& client, const AttachRequest& request) {
     RETURN_IF_ERROR(register_node(client, creation.stream, standby));
     creation.replicas.push_back(standby.member.name);
   }
-  RETURN_IF_ERROR(client.wait_for_result<Configuration>(
-      [&](auto on_done) { client.get_operator().create_stream(creation, std::move(on_done)); }));
+  ASSIGN_OR_RETURN(const Configuration active,
+                   client.wait_for_result<Configuration>([&](auto on_done) {
+                     client.get_operator().create_stream(creation, std::move(on_done));
+                   }));
+  const std::string zone = cluster.get_zone(active.witness.name);
+  if (zone != request.primary.zone) {
+    client.report_progress(
+        fmt::format("warning: {} is in zone {}, but its log host {} is in zone {}; every commit "
+                    "waits for that round trip",
+                    creation.primary, request.primary.zone, active.witness.name, zone));
+  }
   return {};
 }
 
@@ -359,7 +369,7 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
 
   Attachment attachment(client, configuration.stream, request.options);
   const bool is_new = !cluster.find_stream(configuration.stream);
-  Status status = is_new ? create_stream(client, request) : Status{};
+  Status status = is_new ? create_stream(client, cluster, request) : Status{};
   if (!status && status.error().code == ErrorCode::kAlreadyExists) return status;
   if (status) status = attachment.protect_commits(configuration.replicas);
   if (!status && is_new) undo_attachment(client, configuration, attachment);

@@ -18,6 +18,8 @@ namespace {
 namespace filesystem = std::filesystem;
 
 constexpr size_t kMaxReportedOutputBytes = 2000;
+/// The exit status of `env` if it does not find the program.
+constexpr int kNotFoundExitStatus = 127;
 
 /// Returns the value in a "label: value" line of pg_controldata's output.
 std::string find_field(const std::string& output, std::string_view label) {
@@ -172,6 +174,9 @@ Result<std::string> DataDirectory::run_program(const std::string& name,
   ASSIGN_OR_RETURN(std::string output,
                    read_file(fmt::format("/proc/self/fd/{}", output_file.get())));
   if (has_succeeded) return output;
+  if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == kNotFoundExitStatus) {
+    output += "Pass --bin-directory, which on Debian is /usr/lib/postgresql/VERSION/bin";
+  }
   output.erase(0, output.size() - std::min(output.size(), kMaxReportedOutputBytes));
   std::ranges::replace(output, '\n', ' ');
   return make_error(ErrorCode::kIoError, "{} failed: {}", name, output);

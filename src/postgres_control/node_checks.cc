@@ -27,6 +27,7 @@ class NodeChecker {
     RETURN_IF_ERROR(check_privileges(node));
     ASSIGN_OR_RETURN(const NodeState state, client_.read_state(configuration_, node));
     check_role(node, state, primary);
+    check_ssl_mode(node, state);
     ASSIGN_OR_RETURN(const PqResult result,
                      client_.run_query(configuration_, node, get_node_settings_query()));
     NodeSettings settings = parse_node_settings(result);
@@ -87,6 +88,18 @@ class NodeChecker {
                                     "'walwitness stream delete' for that stream",
                                     get_witness_name(state.promised_term)));
     }
+  }
+
+  /// The stream's sslmode replaces the standby's, so its default must not weaken that silently.
+  void check_ssl_mode(const Member& node, const NodeState& state) {
+    const bool is_chosen = configuration_.settings.contains(std::string(kSslModeSetting.key));
+    if (configuration_.term != Term{} || is_chosen || !state.is_in_recovery) return;
+    const std::string mode = parse_conninfo(state.primary_conninfo)["sslmode"];
+    if (mode != "require" && !mode.starts_with("verify-")) return;
+    add_problem(node,
+                fmt::format("its primary_conninfo has sslmode={0}, which the default {1} "
+                            "would replace; pass --sslmode {0}, or --sslmode {1} to accept it",
+                            mode, kSslModeSetting.default_value));
   }
 
   void check_module(const Member& node) {

@@ -67,6 +67,7 @@ class Rejoin {
     }
     RETURN_IF_ERROR(wait_for_stream());
     RETURN_IF_ERROR(check_directory());
+    RETURN_IF_ERROR(check_config_file());
     filesystem::create_directories(work_directory_);
     filesystem::permissions(work_directory_, filesystem::perms::owner_all);
     const FileDescriptor lock(::open(work_directory_.c_str(), O_RDONLY | O_CLOEXEC));
@@ -93,6 +94,18 @@ class Rejoin {
     if (::geteuid() != 0 && (!has_owner || attributes.st_uid == ::geteuid())) return {};
     return make_error(ErrorCode::kPermissionDenied,
                       "run this command as the user that owns {}, which cannot be root",
+                      directory_.get_path().string());
+  }
+
+  /// Without the file crash recovery fails, and a base backup would replace data that is reusable.
+  Status check_config_file() const {
+    if (!request_.config_file.empty() || directory_.is_empty() || is_incomplete() ||
+        directory_.has_file("postgresql.conf")) {
+      return {};
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has no postgresql.conf; pass --config-file, which on Debian is "
+                      "/etc/postgresql/VERSION/CLUSTER/postgresql.conf",
                       directory_.get_path().string());
   }
 

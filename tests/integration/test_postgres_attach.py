@@ -188,6 +188,49 @@ def test_failover_and_rejoin_of_an_attached_cluster(cluster):
         primary.run_program("pg_ctl", "stop", "-m", "immediate", "-D", primary.data_directory)
 
 
+def test_rejoin_with_configuration_outside_the_data_directory(cluster):
+    primary = cluster.primary
+    cluster.attach()
+    cluster.wait_for_standby()
+    primary.stop_server(signal.SIGQUIT)
+    cluster.lab.wait_for_stream(
+        "the standby is promoted", lambda entry: entry["primary"] != primary.name, STREAM
+    )
+    config_file = primary.directory / "postgresql.conf"
+    (primary.data_directory / "postgresql.conf").rename(config_file)
+    for name in ("pg_hba.conf", "pg_ident.conf"):
+        (primary.data_directory / name).rename(primary.directory / name)
+    with config_file.open("a") as file:
+        file.write(f"data_directory = '{primary.data_directory}'\n")
+    command = ["postgres", "rejoin", STREAM, primary.name, f"--etcd={cluster.lab.etcd_url}"]
+    command += [f"--data-directory={primary.data_directory}", "--no-start"]
+    with pytest.raises(AssertionError, match="Pass --bin-directory"):
+        primary.run_walwitness(*command, f"--bin-directory={primary.directory}")
+    command.append(f"--bin-directory={POSTGRES_DIRECTORY}")
+    with pytest.raises(AssertionError, match="has no postgresql.conf; pass --config-file"):
+        primary.run_walwitness(*command)
+    output = primary.run_walwitness(*command, f"--config-file={config_file}")
+    assert "pg_rewind" in output and "base backup" not in output
+
+
+def test_attach_does_not_weaken_the_sslmode_of_a_standby_by_default(cluster):
+    conninfo = f"host=127.0.0.1 port={cluster.primary.port} sslmode=verify-full"
+    cluster.standby.alter_system("primary_conninfo", conninfo)
+    with pytest.raises(CommandError, match="db-2: its primary_conninfo has sslmode=verify-full"):
+        cluster.attach()
+    assert "every check passed" in cluster.attach("--check", "--sslmode=prefer")
+
+
+def test_attach_warns_of_a_log_host_in_another_zone(cluster):
+    primary = cluster.primary
+    output = primary.run_walwitness(
+        *("postgres", "attach", STREAM, f"--etcd={cluster.lab.etcd_url}", "--no-module"),
+        f"--primary={primary.specification.replace('@home', '@unknown')}",
+        f"--standby={cluster.standby.specification}",
+    )
+    assert "warning: db-1 is in zone unknown, but its log host" in output
+
+
 def test_attach_lists_every_problem_and_changes_nothing(cluster):
     primary, standby = cluster.primary, cluster.standby
     primary.alter_system("fsync", "off")
