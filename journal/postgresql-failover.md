@@ -88,6 +88,26 @@ Two mistakes:
 The settings cannot show that commits wait, because the checkpointer loads them on its own schedule. The
 probe commits in a loop while a second session watches for the wait event `SyncRep`.
 
+## Following the guide on Debian
+
+The lab uses `trust` logins and keeps `postgresql.conf` in the data directory, so it could not show what
+an operator meets. The guide was therefore followed on five hosts, each a set of Linux namespaces with
+its own `/etc`, `/usr` and `/var`: the package, `pg_createcluster`, SCRAM, TLS, and PostgreSQL 15.20. A
+script started the units' commands with their user and environment; no systemd was booted.
+
+| Finding | Change |
+|---|---|
+| `rejoin` without `--config-file` took the failed crash recovery for damage, replaced reusable data with a base backup, and then could not start it | It refuses a directory without `postgresql.conf` before it changes anything |
+| Without `--bin-directory`, the error named only the missing program | It names the flag |
+| `attach` replaced a standby's `sslmode=verify-full` with the default, `prefer` | That is a problem unless `--sslmode` is given |
+| A standby with a `root.crt` for the nodes' authority could not stream, even with `prefer` | The guide installs one file with both authorities, and uses `verify-full` |
+| The guide's zones matched no log host, and a host of another zone was chosen silently | `attach` warns, and the guide uses the deployment's zones |
+| The guide did not install the command on the nodes, give `postgres` a readable operator key, or set Debian's superuser a password | It does |
+
+A second run took its commands from the corrected guide. pgbench committed 1,460 transactions across
+the attach, with none failed, and 296 more until the primary was stopped. After the failover, the
+rejoin, the switchback and the second rejoin, both nodes had 1,756 history rows and matching balances.
+
 ## Duration
 
 One run each in the lab, PostgreSQL 15.20, idle, 30 ms between regions, on a machine shared with other
