@@ -7,8 +7,19 @@ import json
 import shutil
 
 import pytest
-from fixture_archive import ALL_KEYS, FIXTURE_DIRECTORY, LAB_FLAGS, SAVED_NODES, call_etcd
+from fixture_archive import (
+    ALL_KEYS,
+    FIXTURE_DIRECTORY,
+    LAB_FLAGS,
+    POSTGRES_FIXTURE_DIRECTORY,
+    POSTGRES_LAB_FLAGS,
+    POSTGRES_LOG_HOST,
+    SAVED_NODES,
+    call_etcd,
+    read_served_log,
+)
 from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, WEST_NODE, run_program
+from postgres_lab import PostgresLab, retry_sql
 from workload import read_contents
 
 
@@ -28,6 +39,7 @@ def restore_registry(lab, manifest):
 def test_this_version_has_a_fixture():
     version = run_program("walwitness", "--version").split()[-1]
     assert (FIXTURE_DIRECTORY / f"{version}.tar.xz").is_file()
+    assert (POSTGRES_FIXTURE_DIRECTORY / f"{version}.tar.xz").is_file()
 
 
 @pytest.mark.parametrize("name", sorted(path.name for path in FIXTURE_DIRECTORY.glob("*.tar.xz")))
@@ -50,3 +62,27 @@ def test_replica_takes_over_from_saved_files(start_lab, tmp_path, name):
     contents = read_contents(lab.create_client(EAST_NODE))
     expected = manifest["values"] | {"new": "value"}
     assert {key.decode(): value.decode() for key, value in contents.items()} == expected
+
+
+@pytest.mark.parametrize(
+    "name", sorted(path.name for path in POSTGRES_FIXTURE_DIRECTORY.glob("*.tar.xz"))
+)
+def test_log_host_serves_saved_postgres_log(start_lab, tmp_path, name):
+    """The fixture has no database node, so the WAL and the metadata come from the journal."""
+    shutil.unpack_archive(POSTGRES_FIXTURE_DIRECTORY / name, tmp_path)
+    manifest = json.loads((tmp_path / "manifest.json").read_text())
+    run_program("walwitness", "journal", "verify", tmp_path / POSTGRES_LOG_HOST)
+    lab = start_lab(*POSTGRES_LAB_FLAGS, lab_type=PostgresLab)
+    lab.kill_nodes(*lab.nodes.keys() - ETCD_MEMBERS, wipe=True)
+    restore_registry(lab, manifest)
+    shutil.move(tmp_path / POSTGRES_LOG_HOST, lab.get_data_directory(POSTGRES_LOG_HOST))
+    lab.start_nodes(POSTGRES_LOG_HOST)
+
+    expected_log = manifest["values"]
+    served_log = retry_sql(
+        lambda: read_served_log(lab, expected_log["start_lsn"]), "the log host serves the stream"
+    )
+    assert served_log == expected_log
+    entry = lab.get_stream()
+    assert (entry["term"], entry["primary"]) == (2, EAST_NODE)
+    assert {replica["name"] for replica in entry["replicas"]} == {HOME_NODE, WEST_NODE}
