@@ -22,6 +22,7 @@ CLUSTER_FAULTS = (
     "reboot_both_members",
     "lose_primary_ahead_of_replicas",
     "interrupt_promotion",
+    "overlap_outages",
     "lose_etcd_quorum",
     "replace_etcd_member",
     "restore_etcd",
@@ -30,6 +31,7 @@ FAULTS = [(name, role) for name in NODE_FAULTS for role in ROLES]
 FAULTS += [(name,) for name in CLUSTER_FAULTS]
 # Shorter than, close to and longer than the controllers' failure timeout.
 OUTAGE_SECONDS = (0.2, 0.9, 1.3, 3)
+OVERLAPPING_STEP_COUNT = 30
 
 
 class FaultInjector:
@@ -135,18 +137,49 @@ class FaultInjector:
         self.lab.run_lab("resume", *self.replicas)
         self.lab.start_nodes(self.primary)
 
-    def interrupt_promotion(self):
+    def start_promotion(self, node):
         def promote():
             with contextlib.suppress(CommandError):
-                self.lab.run_walwitness("promote", self.stream, "--to", self.replica)
+                self.lab.run_walwitness("promote", self.stream, "--to", node)
 
-        node = self.generator.choice([self.primary, self.log_host, self.replica])
-        inject_fault = self.generator.choice([self.reboot, self.pause, self.isolate])
         thread = threading.Thread(target=promote)
         thread.start()
+        return thread
+
+    def interrupt_promotion(self):
+        node = self.generator.choice([self.primary, self.log_host, self.replica])
+        inject_fault = self.generator.choice([self.reboot, self.pause, self.isolate])
+        thread = self.start_promotion(self.replica)
         time.sleep(self.generator.uniform(0, 0.2))
         inject_fault(node)
         thread.join()
+
+    def overlap_outages(self):
+        """Loses no disk, so any number of nodes may fail together."""
+        candidates = [*self.lab.nodes, *self.clients.nodes * 2, self.log_host]
+        undo_subcommands, threads = {}, []
+        for _ in range(OVERLAPPING_STEP_COUNT):
+            node = self.generator.choice(candidates)
+            action = self.generator.choice(["kill", "pause", "partition", "promote", "repair"])
+            if action == "repair" or len(undo_subcommands) > 3:
+                self.lab.run_lab("heal")
+                for name in list(undo_subcommands)[:2]:
+                    self.lab.run_lab(undo_subcommands.pop(name), name)
+            elif action == "promote":
+                threads.append(self.start_promotion(self.generator.choice(self.clients.nodes)))
+            elif action == "partition":
+                self.lab.run_lab("partition", node)
+            elif node not in undo_subcommands:
+                self.lab.run_lab(action, node)
+                undo_subcommands[node] = {"kill": "start", "pause": "resume"}[action]
+                if action == "kill" and self.lab.nodes[node]["kind"] == "witness":
+                    self.lab.clear_tmpfs_state(node)
+            time.sleep(self.generator.uniform(0, 0.5))
+        self.lab.run_lab("heal")
+        for name, subcommand in undo_subcommands.items():
+            self.lab.run_lab(subcommand, name)
+        for thread in threads:
+            thread.join()
 
     def lose_etcd_quorum(self):
         members = self.generator.sample(ETCD_MEMBERS, k=2)

@@ -21,7 +21,7 @@ from promise_history import (
 )
 
 SEED = int(os.environ.get("WALWITNESS_SEED", 1))
-FAULT_COUNT = int(os.environ.get("WALWITNESS_FAULT_COUNT", 8))
+FAULT_COUNT = int(os.environ.get("WALWITNESS_FAULT_COUNT", 6))
 STREAMS = ("stream-0", "stream-1")
 CAPACITY_BYTES = 128 << 20
 
