@@ -1,0 +1,72 @@
+# Verifying the PostgreSQL promises
+
+## Problem
+
+Each PostgreSQL test injected one fault into a new cluster and looked only for lost rows. None read a
+standby during a fault, compared WAL across failovers, or let one fault meet what an earlier one left.
+This check was written from the promises alone, without reusing those tests' workload or checker.
+
+## Promises and their checks
+
+| Promise | Source | Evidence |
+|---|---|---|
+| No acknowledged commit is lost after the failure of one machine | guarantees.md | Every recorded transaction against the final table; pgbench's count against its history table |
+| Promotion takes all of the witness's log, and older terms are refused | guarantees.md | No timeline acknowledges a transaction that was sent after a later timeline acknowledged one |
+| Without the witness, commits wait, also if cancelled or with a lower `synchronous_commit` | postgresql-module.md | Nothing sent to a primary whose witness is paused is acknowledged or read before it resumes |
+| A standby shows no abandoned history and never goes backward | guarantees.md | Every version that any node showed names the same writer in the final table, and none decreases |
+| A deposed primary's reads are at most stale | postgresql.md | The same check, on its reads |
+| No gap; the witness serves the primary's bytes | postgresql-protocol.md | After each fault, `pg_wal` of the writer against each standby's, and `pg_waldump` |
+| A standby past its cap is `broken`; one command rejoins it, or an old primary | postgresql.md | After each fault, all nodes must be `active` and replay a new commit |
+| A link failure replaces the witness | architecture.md | Failovers per kind of fault, in the report |
+
+Attach, detach, authentication and the protocol's limits were left to their existing tests.
+
+## Method
+
+A transaction increments one of 64 registers and inserts its ID with the new version. A single counter
+was the first design, and was not built: one waiting commit would hold its lock, so no later
+transaction would reach its commit on a deposed primary.
+
+`wal_keep_size` stays 0, since a larger value would hide a fault of the retention slots. The WAL
+comparison therefore skips segments that a node has recycled, and a primary whose disk was destroyed.
+
+To cut a record, the campaign pauses the witness, lets the primary write 24 MiB in one record, and kills
+it while the socket buffers hold the start.
+
+Each check was made to fail. With `walwitness.enforce = off`, a real lab yields a lost transaction, a
+fenced acknowledgement, a commit without the witness, and unconfirmed and abandoned reads. An inverted
+byte, an index without one row and a changed balance trip the node checks. Three synthetic histories
+cover the rest. `no_progress` fired in the runs below; `crash` has never fired.
+
+## Findings
+
+| Defect | Found by | Fix |
+|---|---|---|
+| A restarted standby went backward, from 2,631 transactions to 1,645. PostgreSQL opens at its minimum recovery point. The manual listed this as a limit, but it breaks a promise | First campaign, 2 of 4 seeds | `6cf265e`: the module refuses reads until the local WAL is replayed. That missed an old disk; `4d39507` waits for the witness's end of log |
+| `rejoin` finished a copy that held commits which no witness had. After a failover, the standby would show them | Review; reproduced by a test | `e118435`: it waits until the witness has a record written after the copy |
+| The only standby could not rejoin a stream that waited at its cap, so commits never resumed. Its copy was ahead of the throttled witness | Review; reproduced by a test, for a rewind and a base backup | `e118435`: the rejoin gives up the old slot position |
+| A failed link to the witness deposed and stopped the healthy primary in 4 of 8 cases. A replica answered the controller first, and the primary missed the 100 ms for stragglers | The table of failover times; no check failed | `0384727`: wait for a primary that has just answered. Then 0 of 12 |
+| A test paused the primary to copy it, and a slow copy caused a failover | Runs on 17 and 18 | That test turns automatic failover off |
+
+Two violations were the campaign's own mistakes. It read the registry while its partitions left etcd
+without a quorum, and it compared the WAL of a primary whose disk it had restored, which differs by
+design.
+
+The review removed second copies of base64, the supported version range, the query for overridden
+`synchronous_commit` and the tests' choice of the server's user. It found one recommendation of the
+protocol research that is not built: a port per cluster. The user name alone selects the stream.
+
+## Runs
+
+PostgreSQL 15.20, 30 ms between regions, on a 32-core machine with a load average of 30 to 135 from
+other jobs. Transactions are the acknowledged ones, of the recording clients and of pgbench.
+
+| Commit | Seeds and options | Faults | Failovers | Transactions | Reads | WAL compared | Violations |
+|---|---|---|---|---|---|---|---|
+| `487db03` | 1 to 4 | 45 | 32 | 76,253 | 26,731 | 1.5 GB | 2 backward reads |
+| `6cf265e` | 11 to 15 | 195 | 125 | 459,719 | 160,560 | 6.6 GB | 0 |
+| `f1d7c41` | 21 to 23, four kinds | 19 | 20 | 65,780 | 25,622 | 0.9 GB | 5, the campaign's two mistakes |
+| `ec1a2ef` | 31 to 33, five kinds | 76 | 42 | 188,416 | 96,424 | 2.2 GB | 0 |
+| `2ca2086` | 41 and 42, `--tls` | 38 | 25 | 106,469 | 40,062 | 1.5 GB | 0 |
+| `2ca2086` | 51 and 52, `--replicas=1` | 32 | 20 | 70,449 | 16,277 | 0.5 GB | 0 |
+| `2ca2086` | 61 | 29 | | | | | No result: its processes were suspended for 110 s from outside, which exceeded the timeout |
