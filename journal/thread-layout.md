@@ -32,7 +32,8 @@ alternating runs of 2 s. Steal time was at most 0.3%. Latencies are in µs.
 - **Polling** is the only change that clearly lowers the p99, for 1.2 more cores. It is the default
   of `serve` on 16 or more cores. A loop polls only after 16 events in close succession, so
   keepalives do not start it, and it yields between polls, in case it shares a core. Those two
-  rules were added after this table; the current figures include them.
+  rules were added after this table; the current figures include them. It later rose to 500 µs for
+  serial clients (`postgresql-speed.md`), after those figures were measured.
 - **epoll** stays the default. io_uring is no faster here, because the time is spent in TCP and not
   in entering the kernel, and containers often deny it.
 - **8 shards** stay the default. A shard is busy for most of the time at any high rate, because

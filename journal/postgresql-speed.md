@@ -1,0 +1,96 @@
+# PostgreSQL against pg_receivewal
+
+The goals against 40 `pg_receivewal --synchronous` on one disk: three times the commits/s at a median
+of 2 ms, half the added latency at 40,000 commits/s, and no slower for one serial client. The first
+comparison (`postgresql-adapter.md`) reached a median of 2 ms in no run, the witness was slower for one
+client, and the p99 varied widely even with no standby.
+
+All runs use `tools/postgres_bench/compare.py` on 32 vCPUs: PostgreSQL 15, primaries on tmpfs, 1,400 B
+rows, and 2 s after 1 s of warm-up. Latencies are in µs. The final series is in `docs/performance.md`.
+
+## The benchmark
+
+- The same primaries serve every mode, through `postgres attach` and `stream delete`. The witness's
+  figures now include the preload module.
+- The primaries start at evenly spread offsets in their WAL segments. Identical ones would all create a
+  segment at the same moment, or none within a short run.
+- Each has 16 clients instead of 8. The earlier limit of 66,000 to 73,000 commits/s for both standbys
+  equals 320 clients at 4.4 to 4.8 ms each. With 640, the witness completed 107,000.
+
+## Why the p99 is noisy with no standby
+
+40,000 commits/s. The third column leaves out every primary that entered a new WAL segment.
+
+| Variant | p99 | Within one segment | CPU busy | Steal |
+|---|---|---|---|---|
+| Recycled segments, 640 backends | 711, 679 | 702, 667 | 23% | 0.0% |
+| New segments and untouched memory | 726, 699 | 705, 688 | 22-23% | 0.0% |
+| 160 backends | 611, 604 | 602, 604 | 20-21% | 0.0% |
+| A `SCHED_IDLE` loop on each vCPU | 1,672, 1,490 | 1,612, 1,479 | 99% | 0.7-1.0% |
+| Recycled segments, on a busy host | 8,045, 9,300, 9,784 | 7,934, 9,122, 10,143 | 23-25% | 36-39% |
+| New segments, on that host | 20,101, 35,465, 15,934 | 19,276, 34,188, 15,473 | 20-22% | 42-45% |
+| Recycled segments, on a third host | 86,000, 21,528, 779 | 71,529, 21,189, 782 | 23-27% | 6.7, 4.5, 0.0% |
+
+**The cause is CPU steal time.** In the last row, one command on one machine went from 86 ms to 0.8 ms
+when the hypervisor stopped withholding vCPUs. With no steal time the p99 is 0.7 ms, and our suspects
+were wrong guesses: segment creation and first-touch page faults together add about 20 µs, and four
+times the backends 90 µs. pgbench's scheduling is part of that 0.7 ms. Steal time does not predict the
+size of the tail: 5% on one host was worse than 38% on another. On the busy host, new segments came with
+twice the p99, but also with more steal time, so first-touch faults may cost more there.
+
+We also guessed that waking a halted vCPU causes the tail. Keeping every vCPU busy doubled the p99, but
+that run was on a quiet host, so it does not settle the question.
+
+## One serial client
+
+p50 in three alternating runs of 1 s, with no steal time. With no standby it was 150, 159 and 153.
+
+| Standby | p50 | p99 |
+|---|---|---|
+| `pg_receivewal` | 432, 446, 508 | 676, 639, 823 |
+| Witness, no polling | 556, 552, 564 | 888, 966, 864 |
+| Polling for 200 µs, the former default | 490, 583, 518 | 801, 1,055, 829 |
+| **Polling for 500 µs** | 377, 423, 410 | 581, 758, 666 |
+| Polling for 1 ms | 464, 445, 398 | 750, 726, 677 |
+
+A commit passes from the shard to the journal's thread and back, and `pg_receivewal` has one thread.
+Each loop waits about 200 µs or more for its next event, so 200 µs of polling ended just before it. The
+default is now 500 µs. The gap between events that counts as busy went from 1.6 to 1.5 ms, so keepalives
+still start no polling. One serial client costs the witness about 1.5 more cores than with no polling.
+Serving streams on the journal's thread would need no polling, but a write blocks that thread.
+
+## 40 primaries
+
+p50 / p99 of single runs with at most 0.6% steal time, except as marked.
+
+| Standby | 20,000 | 40,000 | 60,000 | 80,000 |
+|---|---|---|---|---|
+| `pg_receivewal` | 2,030 / 5,895 | 4,056 / 11,984 (5.5%) | 4,519 / 20,010 (3.0%) | |
+| The same, repeated | 1,939 / 5,702 | 3,410 / 11,428 (1.2%) | | 4,686 / 32,333 (1.0%) |
+| Witness, 8 shards, polling for 200 µs | 1,415 / 2,344 | 1,657 / 3,510 | 2,067 / 6,128 | 4,570 / 14,959 |
+| The same, repeated | 1,113 / 2,069 | 1,654 / 3,478 | | 3,685 / 12,098 |
+| No polling | | 1,764 / 3,785 | | 3,779 / 11,050 |
+| Polling for 1 ms | | 1,272 / 3,279 | | 3,335 / 19,096 |
+| 2 shards | | 1,841 / 5,040 | | 8,302 / 27,121 |
+| 2 shards, polling for 1 ms | | 1,700 / 5,165 | | 6,632 / 22,427 |
+
+Fewer shards, to leave cores to the primaries, made it worse. At 80,000 the machine is 76% busy. On the
+host with 34 to 41% steal time, `pg_receivewal` had a median of 8 ms at 10,000 and 43 ms at 40,000; a port
+collision in the benchmark lost the witness's runs there.
+
+## Separate cores
+
+We expected 6 reserved cores (`--standby-cores 6`) to help the witness, as a log host of its own would.
+They helped `pg_receivewal` more. p50 in three runs; the witness has 4 shards.
+
+| Commits/s | `pg_receivewal` | Witness |
+|---|---|---|
+| 20,000 | 2,034, 1,578, 1,330 | 1,278, 1,161, 1,017 |
+| 40,000 | 3,464, 2,905, 2,119 | 1,973, 1,563, 1,437 |
+| 60,000 | 8,791, 4,413, 2,637 | 2,862, 2,340, 1,462 |
+| 80,000 | 39,648, 7,619, 3,509 | 11,148, 4,933, 2,410 |
+| Steal time | 10-14%, 2-6%, 0.0-0.4% | 6-9%, 4-5%, 0.0-0.1% |
+
+So a part of `pg_receivewal`'s latency on shared cores is not the disk's. Its throughput does not
+collapse either, because each flush covers the WAL that arrived during the previous one. Separate
+machines would decide the comparison, and were not measured.
