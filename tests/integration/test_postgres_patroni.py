@@ -109,7 +109,9 @@ def test_switchover_and_back(start_patroni):
     cluster.wait_for_standbys()
     workload.verify_nodes()
     assert workload.count_rows("db2") > 0
-    assert "pg_rewind" not in cluster.read_log("db1")
+    # Patroni 3.0.2 also rewinds a clean node if it cannot parse pg_waldump, as with PostgreSQL 16.
+    log = cluster.read_log("db1")
+    assert "pg_rewind" not in log or "Failed to parse pg_waldump output" in log
 
 
 def test_leader_that_crashes_or_restarts_stays_the_primary(start_patroni):
