@@ -8,6 +8,7 @@ install(FILES LICENSE DESTINATION share/doc/walwitness RENAME copyright)
 install(DIRECTORY examples workloads packaging/config packaging/monitoring
         DESTINATION share/walwitness PATTERN "*_test.yml" EXCLUDE)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY packaging/sysctl/ DESTINATION lib/sysctl.d)
 
 # PostgreSQL loads modules from a directory of its own, outside the prefix. So only the Debian
 # package and `cmake --install --component postgres_module` write there.

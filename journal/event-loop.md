@@ -38,6 +38,7 @@ load, and one thread also makes the system calls, so a host needs several loops 
 Socket buffers are left to the kernel's autotuning, whose default ceiling for sending is 4 MiB. By
 arithmetic that limits one connection to about 140 MB/s at a round trip of 30 ms, and to 42 MB/s at
 100 ms. Such links need a higher maximum in `net.ipv4.tcp_wmem`.
+[separate-machines.md](separate-machines.md#catch-up-over-one-connection) has the measurements.
 
 ## Buffer allocation
 

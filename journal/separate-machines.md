@@ -78,6 +78,39 @@ that restarted at once with its tmpfs paused them for about 1 s, of which the re
   but begin before the pause was ordered, and end 0.1 s before the order to resume. The log had allowed
   0.1 s for clock error. Later rounds allow 0.25 s at each end. Round 2 was not checked again.
 
+## The deployment guide on three machines
+
+The guide's command blocks were taken from the installed package (`5a7b7d5` and the changes below) and
+run unchanged on three virtual machines, one of them 30 ms away. Those machines do not boot systemd, so
+each ran a minimal Debian 12 from `debootstrap` under `systemd-nspawn --boot`, on the machine's network.
+The units have therefore run under systemd 252 as PID 1 of a container, but not of a machine.
+
+Every command worked at the first attempt. So did: killing the primary's container and booting it again;
+the guide's `systemctl stop` variant; `reload`; `SIGKILL` and the automatic restart; a shutdown and boot of all three;
+`drain`; reinstalling (no restart); a bad configuration (no restart loop); and `purge` (stops the units,
+keeps the data). The balance was right after each failover and restart.
+
+One stumble: the guide said to wait until a replica is `active`, but `status` also shows that for a
+machine that is powered off. In a rolling restart that would take down the next node too early. The guide
+now asks for `active` and connected, or `replica wait`.
+
+## Catch-up over one connection
+
+At `74c51bb`, a replica caught up at 69 to 85 MB/s over 30 ms and at 27 MB/s over 100 ms. One `iperf3`
+connection did little better (107 to 109, and 31 to 32), and eight carried 3 to 8 times as much, so
+the limit was the kernel's 4 MiB send buffer.
+
+| Option | Result |
+|---|---|
+| `SO_SNDBUF` | Not tried: it turns autotuning off, and `net.core.wmem_max` caps it, so it needs a sysctl too |
+| Several connections per replica | Not built. It would also help against packet loss, but needs reordering in the reader |
+| 64 MiB maxima for `tcp_wmem` and `tcp_rmem`, in the package | Chosen: 135 to 171 and 113 to 129 MB/s |
+
+The test kernel's `tcp_rmem` maximum was already 32 MiB, so the gain is probably that of `tcp_wmem` alone.
+The runs were not alternated: all runs with the kernel's limits came first. Afterwards `ss` showed 7 to
+15 MB unsent in the witness's socket and 79 MB retransmitted of 926 MB, so the link limits the rate, not the
+witness or the replica. The cost is kernel memory: that socket held up to 24 MB during the catch-up.
+
 ## Limits
 
 The power loss discards the page cache, but keeps `O_DIRECT` writes and tears no block. It tests

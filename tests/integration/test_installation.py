@@ -44,6 +44,13 @@ def test_package_runs_the_main_job(package_root):
 
 
 @pytest.mark.xdist_group("package")
+def test_package_raises_the_tcp_buffer_limits(package_root):
+    lines = (package_root / "usr/lib/sysctl.d/30-walwitness.conf").read_text().splitlines()
+    max_bytes = {line.split()[0]: int(line.split()[-1]) for line in lines if line[0] != "#"}
+    assert max_bytes == {"net.ipv4.tcp_wmem": 64 << 20, "net.ipv4.tcp_rmem": 64 << 20}
+
+
+@pytest.mark.xdist_group("package")
 @pytest.mark.parametrize(
     "unit, config_name",
     [("walwitness", "serve"), ("walwitness-controller", "controller"), ("walkv@", "walkv-ledger")],
