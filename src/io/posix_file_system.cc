@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <thread>
 
 #include "base/check.h"
 #include "io/posix_file.h"
@@ -23,8 +24,14 @@ Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
 }
 
 Status lock_descriptor(const FileDescriptor& descriptor, const std::string& path) {
-  if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return {};
-  if (errno != EWOULDBLOCK) return make_file_error("lock", path);
+  // A killed process can hold its lock briefly after it was reaped, until its memory is unmapped.
+  constexpr int kAttemptCount = 100;
+  constexpr std::chrono::milliseconds kRetryDelay(10);
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return {};
+    if (errno != EWOULDBLOCK) return make_file_error("lock", path);
+    std::this_thread::sleep_for(kRetryDelay);
+  }
   return make_error(ErrorCode::kAlreadyExists, "{} is locked by another process", path);
 }
 
