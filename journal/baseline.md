@@ -46,3 +46,12 @@ The headline is 1.9 times the baseline's, and 68% of the probe's. The price is C
 Open leads: 1,000 idle streams raise the p99 from 1.8 to about 4 ms, and we suspect the tick, which
 visits all streams of a shard at once; on tmpfs, replicas that fall behind are served from the
 journal, which takes more CPU just when there is none.
+
+## `walkv` at the baseline
+
+One primary at 40,000 commits/s had a p50 of 1.3, 1.2 and 1.2 ms and a p99 of 2.7, 2.4 and 2.4 ms. The two
+replicas then shared the primary's and the witness's disk, and the warm-up was 2 s. The workload now keeps
+them on tmpfs and warms up for 8 s, so later figures are not a like-for-like gain.
+
+With `--poll-duration 500us` on the databases, the later p99 was 1,442, 1,377 and 1,770 µs against 1,704,
+1,524 and 1,868, in alternating runs. It stays off in `walkv`, because a lab runs up to 1,200 of them.
