@@ -38,12 +38,6 @@ std::string quote_for_shell(std::string_view text) {
   return quoted + "'";
 }
 
-Status sync_path(const filesystem::path& path) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.is_open() && ::fsync(file.get()) == 0) return {};
-  return make_error(ErrorCode::kIoError, "cannot sync {}: {}", path.string(), describe_errno());
-}
-
 }  // namespace
 
 DataDirectory::DataDirectory(filesystem::path path, filesystem::path bin_directory,
@@ -190,6 +184,12 @@ Result<std::string> read_file(const filesystem::path& path) {
   std::ostringstream content;
   content << file.rdbuf();
   return std::move(content).str();
+}
+
+Status sync_path(const filesystem::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.is_open() && ::fsync(file.get()) == 0) return {};
+  return make_error(ErrorCode::kIoError, "cannot sync {}: {}", path.string(), describe_errno());
 }
 
 Status write_file(const filesystem::path& path, std::string_view content) {

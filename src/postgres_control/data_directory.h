@@ -51,6 +51,7 @@ class DataDirectory {
 };
 
 Result<std::string> read_file(const std::filesystem::path& path);
+Status sync_path(const std::filesystem::path& path);
 /// Replaces the file atomically and durably. Only its owner can read it.
 Status write_file(const std::filesystem::path& path, std::string_view content);
 

@@ -35,6 +35,13 @@ filesystem::path resolve_path(const filesystem::path& path) {
   return resolved.has_filename() ? resolved : resolved.parent_path();
 }
 
+/// pg_wal can be on another file system.
+void link_or_copy_file(const filesystem::path& source, const filesystem::path& target) {
+  std::error_code error;
+  filesystem::create_hard_link(source, target, error);
+  if (error) filesystem::copy_file(source, target);
+}
+
 /// Reverses the quoting with which ALTER SYSTEM writes a value.
 std::string parse_setting_value(std::string_view line) {
   std::string value;
@@ -278,7 +285,35 @@ class Rejoin {
     login["dbname"] = get_setting(active_, kDatabaseSetting);
     login["options"] = "-c walwitness.administrative=on";
     RETURN_IF_ERROR(mark_incomplete());
-    return directory_.run_rewind(format_conninfo(login));
+    return rewind_and_keep_log(format_conninfo(login), data.metadata, fork_lsn);
+  }
+
+  /// pg_rewind deletes the segments that the primary has recycled, even those after the redo
+  /// position of the last common checkpoint, where the node's replay starts.
+  Status rewind_and_keep_log(const std::string& conninfo, const ClusterMetadata& metadata,
+                             Lsn fork_lsn) {
+    const filesystem::path wal_directory = directory_.get_path() / "pg_wal";
+    const filesystem::path kept_directory = work_directory_ / "wal";
+    filesystem::remove_all(kept_directory);
+    filesystem::create_directory(kept_directory);
+    const uint64_t segment_bytes = metadata.segment_bytes;
+    std::vector<std::string> names;
+    for (Lsn end_lsn = get_segment_start(fork_lsn, segment_bytes); end_lsn != Lsn{};
+         end_lsn.value -= segment_bytes) {
+      const Lsn lsn{end_lsn.value - 1};
+      const std::string name =
+          get_segment_file_name(get_timeline_at(metadata, lsn).timeline, lsn, segment_bytes);
+      if (!filesystem::exists(wal_directory / name)) break;
+      link_or_copy_file(wal_directory / name, kept_directory / name);
+      names.push_back(name);
+    }
+    RETURN_IF_ERROR(directory_.run_rewind(conninfo));
+    for (const std::string& name : names) {
+      if (filesystem::exists(wal_directory / name)) continue;
+      link_or_copy_file(kept_directory / name, wal_directory / name);
+      RETURN_IF_ERROR(sync_path(wal_directory / name));
+    }
+    return sync_path(wal_directory);
   }
 
   /// pg_rewind trusts timeline IDs, and would corrupt a node whose log forked before `fork_lsn`.

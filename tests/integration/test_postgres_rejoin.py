@@ -1,5 +1,6 @@
-"""Rejoins a node whose copy of the primary holds WAL that the witness lacks."""
+"""Rejoins nodes that have, or need, WAL that the witness lacks."""
 
+import contextlib
 import os
 import signal
 from concurrent import futures
@@ -8,6 +9,7 @@ import psycopg
 import pytest
 
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, WEST_NODE, CommandError, wait_until
+from postgres_lab import retry_sql
 
 LOCAL_COMMIT = "SET synchronous_commit = local; "
 
@@ -57,3 +59,29 @@ def test_last_standby_rejoins_a_stream_that_waits_at_its_cap(start_postgres, is_
     lab.start_nodes(HOME_NODE)
     workload.verify_nodes()
     assert lab.count_base_backups() == int(is_wiped)
+
+
+def test_rewind_keeps_the_wal_of_a_checkpoint_that_spans_segments(start_postgres):
+    lab, workload = start_postgres()
+    lab.commit_on_primary("CREATE TABLE dirty AS SELECT generate_series(1, 100000)")
+    with contextlib.closing(lab.connect(HOME_NODE)) as connection:
+        connection.pgconn.send_query(b"SELECT pg_backup_start('spread', fast => false)")
+        wait_until(lambda: "starting: force wait" in lab.read_log(HOME_NODE), "a checkpoint starts")
+        # The start of a checkpoint is logged after its redo position is chosen.
+        lab.commit_on_primary("SELECT pg_switch_wal()")
+        lab.alter_system(HOME_NODE, "checkpoint_completion_target", "0")
+        assert connection.pgconn.get_result().ntuples == 1
+    (redo_file,) = lab.query(HOME_NODE, "SELECT redo_wal_file FROM pg_control_checkpoint()")
+    workload.wait_for_commits()
+    lab.kill_nodes(HOME_NODE)
+    primary = lab.wait_for_new_primary(HOME_NODE)
+
+    def is_redo_file_removed():
+        lab.query(primary, "CHECKPOINT")
+        return not (lab.get_data_directory(primary) / "pg_wal" / redo_file).exists()
+
+    retry_sql(is_redo_file_removed, f"{primary} removes {redo_file}")
+    lab.start_nodes(HOME_NODE)
+    assert (lab.get_data_directory(HOME_NODE) / "pg_wal" / redo_file).exists()
+    workload.verify_nodes()
+    assert lab.count_base_backups() == 0
