@@ -102,7 +102,11 @@ def test_switchover_and_back(start_patroni):
     for leader, candidate in [("db1", "db2"), ("db2", "db1")]:
         cluster.wait_for_standbys()
         flags = (f"--leader={leader}", f"--candidate={candidate}", "--force")
-        cluster.run_patronictl("switchover", *flags)
+        wait_until(
+            lambda: cluster.get_leader() == candidate
+            or "Successfully" in cluster.run_patronictl("switchover", *flags),
+            f"Patroni switches over to {candidate}",
+        )
         cluster.wait_for_primary(candidate)
         workload.wait_for_commits()
 
@@ -120,7 +124,10 @@ def test_leader_that_crashes_or_restarts_stays_the_primary(start_patroni):
     cluster.members["db1"].crash_postgres()
     term = cluster.wait_for_term_above(1)["term"]
     workload.wait_for_commits()
-    cluster.run_patronictl("restart", "db1", "--force")
+    # While its promotion is in progress, Patroni refuses a restart with exit status 0.
+    wait_until(
+        lambda: "Success" in cluster.run_patronictl("restart", "db1", "--force"), "db1 restarts"
+    )
     cluster.wait_for_term_above(term)
 
     workload.verify_nodes()
