@@ -58,7 +58,7 @@ stream that no node could take over.
 
 ## Mutations
 
-Two of the 20 mutations passed 6,000 seeds at first: the witness's incarnation check and the watermark.
+Two of the 19 mutations passed 6,000 seeds at first: the witness's incarnation check and the watermark.
 The primary refuses a witness whose log is shorter than its acknowledgements, so each needs a second
 fault to lose data. The checks `stale_witness_serves` and `forgotten_acknowledgement` now catch the
 witness itself.
@@ -69,3 +69,27 @@ On 5a7b7d5, 3 of 609,000 seeds failed. One was the product: a replica finished i
 status reply and the seal of a planned move, and the new witness did not keep its log. The slot now
 keeps its sealed position. In another, the simulated operator drew the same wrong `promote` twelve
 times, and now alternates. In the third the overloaded clients never drew their backoff.
+
+All 19 are detected. The seeds change with the code, and these come from three commits:
+
+| Mutation | Seed | Check |
+|---|---|---|
+| `witness_fsync` | 1 | `commit_not_durable` |
+| `primary_fsync` | 1 | `commit_not_durable` |
+| `directory_fsync` | 1 | `commit_not_durable` |
+| `commit_waits_for_primary` | 31 | `commit_not_durable` |
+| `commit_waits_for_witness` | 1 | `commit_without_witness` |
+| `witness_fence` | 78 | `lost_commit` |
+| `fence_at_reconnect` | 2826 | `lost_commit` |
+| `seal_incarnation_check` | 1125 | `unfenced_acknowledgement` |
+| `committed_only_forwarding` | 1 | `forwarded_uncommitted` |
+| `database_history_truncation` | 1 | `no_catch_up` |
+| `witness_history_truncation` | 3001 | `no_catch_up` |
+| `activation_compare_and_swap` | 1234 | `no_convergence` |
+| `read_floor` | 20 | `backward_read` |
+| `term_confirmation` | 19 | `stale_read` |
+| `last_replica_retention` | 3 | `last_replica_broken` |
+| `read_checksum` | 137 | `diverged_log` |
+| `recovery_checksum` | 782 | `last_replica_broken` |
+| `witness_incarnation_check` | 1 | `stale_witness_serves` |
+| `watermark` | 95 | `forgotten_acknowledgement` |
