@@ -46,6 +46,7 @@ cover the rest. `no_progress` fired in the runs below; `crash` has never fired.
 | `rejoin` finished a copy that held commits which no witness had. After a failover, the standby would show them | Review; reproduced by a test | `e118435`: it waits until the witness has a record written after the copy |
 | The only standby could not rejoin a stream that waited at its cap, so commits never resumed. Its copy was ahead of the throttled witness | Review; reproduced by a test, for a rewind and a base backup | `e118435`: the rejoin gives up the old slot position |
 | A failed link to the witness deposed and stopped the healthy primary in 4 of 8 cases. A replica answered the controller first, and the primary missed the 100 ms for stragglers | The table of failover times; no check failed | `0384727`: wait for a primary that has just answered. Then 0 of 12 |
+| A rewound primary waited forever for a segment. Its last common checkpoint had its redo position one segment before its record, the new primary had recycled that segment, and `pg_rewind` deleted the node's copy | Seed 72, once in all runs | `1764d93`: the rejoin links the segments below the fork aside, and restores the missing ones |
 | A test paused the primary to copy it, and a slow copy caused a failover | Runs on 17 and 18 | That test turns automatic failover off |
 
 Two violations were the campaign's own mistakes. It read the registry while its partitions left etcd
@@ -70,3 +71,49 @@ other jobs. Transactions are the acknowledged ones, of the recording clients and
 | `2ca2086` | 41 and 42, `--tls` | 38 | 25 | 106,469 | 40,062 | 1.5 GB | 0 |
 | `2ca2086` | 51 and 52, `--replicas=1` | 32 | 20 | 70,449 | 16,277 | 0.5 GB | 0 |
 | `2ca2086` | 61 | 29 | | | | | No result: its processes were suspended for 110 s from outside, which exceeded the timeout |
+| `c5b4981` | 61 | 77 | 50 | 176,952 | 63,370 | 2.6 GB | 0 |
+| `684c379` | 71 to 75 | 100 | 60 | 283,149 | 100,011 | 3.7 GB | 1: seed 72 stalled, and counts only with its faults |
+RUN10
+
+## Failover times
+
+Seed 61 on `c5b4981`: seconds from the old primary's last acknowledgement to the new one's first, with
+the default failure timeout of 1 s. The machine was overloaded, so this is no benchmark.
+
+| Fault | Count | Minimum | Median | Maximum |
+|---|---|---|---|---|
+| Primary killed | 3 | 1.47 | 1.53 | 1.62 |
+| Primary killed, disk destroyed | 3 | 1.48 | 1.52 | 1.59 |
+| Primary frozen | 3 | 1.44 | 1.51 | 1.67 |
+| Primary cut off | 3 | 1.48 | 1.66 | 1.74 |
+| Primary and all controllers killed | 3 | 1.70 | 1.71 | 1.75 |
+| Primary killed, then its successor | 4 | 1.38 | 1.49 | 2.78 |
+| Switchover | 2 | 0.28 | 0.40 | 0.51 |
+| Switchover with the log host destroyed | 3 | 1.37 | 1.44 | 2.42 |
+
+Faults that themselves delay the failover, by a pause or a partition, took up to 6.50 s in that run and
+13.34 s in any. On `6cf265e`, 8 switchovers took 0.32 to 0.59 s, so some miss the target of 0.5 s.
+
+## Regression suite
+
+On `c5b4981`, all 221 tests of PostgreSQL 15.20 passed with the module loaded. Both standbys had the
+primary's 277 MB of WAL and its 12.8 MB dump. So had the node that was promoted after the primary's disk
+was destroyed, and `pg_amcheck` was clean there. The dumps omit unlogged rows and sequence positions,
+which differ on any standby.
+
+## Other versions
+
+Every lab test now asserts that its nodes report the version of the selected `postgres` program.
+
+| Commit | 16.14 | 17.10 | 18.6 |
+|---|---|---|---|
+| `f1d7c41` | 193 of 193 | 192 of 193 | 192 of 193 |
+| `c5b4981` | 212 of 212 | 209 of 212 | 211 of 212 |
+VERSIONS3
+
+The failures on `f1d7c41` were the paused primary above. Two on `c5b4981` were a test that did not allow
+for Patroni's own rewind, corrected by `abbf828`. Two on 17 each occurred once and are **not explained**:
+
+- A witness that was started right after its killed predecessor had been reaped found the watermark file
+  still locked, and exited.
+- After `patronictl restart`, the stream kept serving but did not reach a higher term.
