@@ -73,7 +73,7 @@ other jobs. Transactions are the acknowledged ones, of the recording clients and
 | `2ca2086` | 61 | 29 | | | | | No result: its processes were suspended for 110 s from outside, which exceeded the timeout |
 | `c5b4981` | 61 | 77 | 50 | 176,952 | 63,370 | 2.6 GB | 0 |
 | `684c379` | 71 to 75 | 100 | 60 | 283,149 | 100,011 | 3.7 GB | 1: seed 72 stalled, and counts only with its faults |
-RUN10
+| `1764d93` | 72, and 81 to 85 | 91 | 54 | 194,600 | 61,242 | 3.2 GB | 0 |
 
 ## Failover times
 
@@ -109,11 +109,14 @@ Every lab test now asserts that its nodes report the version of the selected `po
 |---|---|---|---|
 | `f1d7c41` | 193 of 193 | 192 of 193 | 192 of 193 |
 | `c5b4981` | 212 of 212 | 209 of 212 | 211 of 212 |
-VERSIONS3
 
-The failures on `f1d7c41` were the paused primary above. Two on `c5b4981` were a test that did not allow
-for Patroni's own rewind, corrected by `abbf828`. Two on 17 each occurred once and are **not explained**:
+The failures on `f1d7c41` were the paused primary above. Those on `c5b4981`:
 
-- A witness that was started right after its killed predecessor had been reaped found the watermark file
-  still locked, and exited.
-- After `patronictl restart`, the stream kept serving but did not reach a higher term.
+- On 17 and 18, a test did not allow for Patroni's own rewind. `abbf828` corrected it.
+- On 17, the stream did not reach a higher term after `patronictl restart`. That recurred on 17 and 18 in
+  a run of five selected tests on `1764d93`, where the other four passed. Since `83006be` the test repeats
+  a command that Patroni refuses, and it then passed once on each.
+- On 17, once, a witness that was started right after its killed predecessor had been reaped found the
+  watermark file still locked, and exited. This is **neither explained nor fixed**.
+
+The full set was not repeated after `c5b4981`.
