@@ -56,6 +56,18 @@ the checker is explained below.
 The loss of one database machine or log host typically paused its streams for 1.4 to 1.6 s. A log host
 that restarted at once with its tmpfs paused them for about 1 s, of which the restart took most.
 
+### Final rounds
+
+The same machines and workload, without TLS and without destroyed machines.
+
+| Round | Commit | Faults | Power losses among them | Acknowledged writes | Reads | Steal | Violations |
+|---|---|---|---|---|---|---|---|
+| 7 | `853c8e0` | 45 | 25 | 2,689,981 | 1,073,702 | 2.4% | 0 |
+
+In round 7, no server crashed, and every stream and replica recovered. The loss of one machine paused its streams for
+at most 1.8 s. **All three partitions of a database machine from every log host missed the target of 2.5 s:**
+the longest pauses were 6.8, 6.8 and 11.3 s.
+
 ## Findings
 
 - **Most faults of round 1 hit nothing.** Only 8 of 43 reached a primary or a witness, because
@@ -76,7 +88,25 @@ that restarted at once with its tmpfs paused them for about 1 s, of which the re
 - **73 `commit_without_witness` in round 2 were a clock error in the fault log.** All belong to one
   stream and one pause of 1.3 s. The client saw the stall last 1.3 s with no acknowledgement inside it,
   but begin before the pause was ordered, and end 0.1 s before the order to resume. The log had allowed
-  0.1 s for clock error. Later rounds allow 0.25 s at each end. Round 2 was not checked again.
+  0.1 s for clock error. Rounds 3 to 6 allow 0.25 s at each end. See the next section.
+
+## Independent check of the wider margin
+
+**The test was wrong, but the wider margin is less strict.** Round 2's histories no longer exist, so
+it could not be checked again. Its server logs do, and they show:
+
+- The paused machine held the stream's primary, not its witness. A frozen process acknowledges nothing,
+  whatever its code, so the logged interval cannot have been right.
+- That machine's processes logged again at 57.089 s, and the witness sealed the term at 57.125 s. So the primary had
+  36 ms to commit its backlog legitimately. The log ended the outage at 57.0 s, so the client's times
+  were at least 0.09 s behind the servers'. The cause of that offset is not known.
+- The witness sealed the term at the primary's `applied_lsn`, 76969831, and no acknowledged write was missing.
+
+In round 7, a margin of 0.25 s checks 192 stream-seconds of outage, 0.1 s checks 224 and none checks 245.
+The wider margin thus hides 14% of what was checked before, including the first 0.25 s of every outage.
+Rounds 3 to 6 keep that gap. The final rounds were checked with the original margin and with none,
+and found nothing. In round 7, a process on each machine also timed the 11 pauses by the machine's own clock: each
+began and ended within 0.11 s of the fault log. Use 0.1 s, and explain any report from the servers' logs.
 
 ## The deployment guide on three machines
 
@@ -123,6 +153,8 @@ need `O_DSYNC`; only the simulated disk does. PostgreSQL was not part of these r
 |---|---|---|---|
 | `d6aa7a8` | 925,000 in the ranges that finished | 1,210, and 125 in 75,000 unfinished seeds | 29 h |
 | `e82993d` | 1,551,000 | 33: 31 `no_progress`, 1 `no_failover`, 1 `last_replica_broken` | 39 h |
+| `5a7b7d5` | 609,000 | 3 `no_progress`: 1202523, 1602113, 1716356 | 16 h |
+| `853c8e0` | 1,227,000 | 3 `no_progress`: 1027836, 1602113, 2926688 | 31 h |
 
 [simulation.md](simulation.md) has the causes. Equal seed ranges left three slow machines running after
 the other 37 had finished, so the second run gave every machine 385 s instead.
