@@ -113,9 +113,9 @@ Every lab test now asserts that its nodes report the version of the selected `po
 The failures on `f1d7c41` were the paused primary above. Those on `c5b4981`:
 
 - On 17 and 18, a test did not allow for Patroni's own rewind. `abbf828` corrected it.
-- On 17, the stream did not reach a higher term after `patronictl restart`. That recurred on 17 and 18 in
+- On 17, the stream did not reach a higher term after `patronictl restart`. That recurred on all three in
   a run of five selected tests on `1764d93`, where the other four passed. Since `83006be` the test repeats
-  a command that Patroni refuses, and it then passed once on each.
+  a command that Patroni refuses, and it then passed once each on 17 and 18; 16 was not repeated.
 - On 17, once, a witness that was started right after its killed predecessor had been reaped found the
   watermark file still locked, and exited. This is **neither explained nor fixed**.
 
