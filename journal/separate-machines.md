@@ -62,11 +62,14 @@ The same machines and workload, without TLS and without destroyed machines.
 
 | Round | Commit | Faults | Power losses among them | Acknowledged writes | Reads | Steal | Violations |
 |---|---|---|---|---|---|---|---|
-| 7 | `853c8e0` | 45 | 25 | 2,689,981 | 1,073,702 | 2.4% | 0 |
+| 7 | `853c8e0` | 45 | 24 | 2,689,981 | 1,073,702 | 2.4% | 0 |
+| 8 | `48dd823` | 46 | 29 | 2,651,364 | 1,068,055 | 15.0% | 0 |
 
-In round 7, no server crashed, and every stream and replica recovered. The loss of one machine paused its streams for
-at most 1.8 s. **All three partitions of a database machine from every log host missed the target of 2.5 s:**
-the longest pauses were 6.8, 6.8 and 11.3 s.
+No server crashed, every stream and replica recovered, and 425 stream-seconds of outage were checked.
+The loss of one machine paused its streams for at most 1.8 s, and a site's power loss for at most 5.6 s.
+**All six partitions of a database machine from every log host missed the target of 2.5 s:** the longest pause
+was 6.7 to 6.8 s in four of them, and 9.5 and 11.3 s in the others. In the one examined, two of three streams
+failed over 3.7 s after the decision, and the third's new host waited 5 s for the cut-off primary.
 
 ## Findings
 
