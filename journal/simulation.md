@@ -56,6 +56,14 @@ stream that no node could take over.
 | A silent replica's slot is unknown, and the sealed witness holds no log | It is pinned at the oldest log that the sealed members hold |
 | The first round's fix waited for damaged *uncommitted* log, which a backfill never repairs | Only committed log counts |
 
+## The fourth run
+
+On 853c8e0, 3 of 1,227,000 seeds failed, all with `no_progress`. In two, the log advanced under overload
+and no client saw a success; they remain. In 1027836 a promoted node released its log before the first
+slot report of its term, the witness failed, and the old primary had to resync. The new primary's disk
+was rolled back before that finished. A promoted node now keeps its log until that report. No million
+was run after this fix.
+
 ## Mutations
 
 Two of the 19 mutations passed 6,000 seeds at first: the witness's incarnation check and the watermark.

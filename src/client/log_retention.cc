@@ -12,6 +12,8 @@ Lsn get_retention_lsn(const RetentionInput& input) {
   std::optional<Lsn> protected_lsn;
   if (!input.slots) protected_lsn = Lsn{};
   for (const Slot& slot : input.slots.value_or(std::vector<Slot>())) {
+    // A report that lists the primary dates from before its promotion, and lacks the old primary.
+    if (slot.replica == input.node_name && input.is_primary) return Lsn{};
     if (slot.replica == input.node_name || slot.state == SlotState::kBroken) continue;
     lowest_lsn = std::min(lowest_lsn, slot.flush_lsn);
     if (slot.state == SlotState::kActive) {

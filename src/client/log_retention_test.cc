@@ -25,6 +25,11 @@ TEST(LogRetentionTest, KeepsLogWhileSlotsAreUnknown) {
   EXPECT_EQ(get_start(false, std::nullopt), 2500);
 }
 
+TEST(LogRetentionTest, PromotedNodeKeepsLogUntilTheFirstReportOfItsTerm) {
+  EXPECT_EQ(get_start(true, {{create_slot("self", 8000)}}), 0);
+  EXPECT_EQ(get_start(true, {{create_slot("a", 9900), create_slot("self", 8000)}}), 0);
+}
+
 TEST(LogRetentionTest, KeepsLogForLowestSlotUpToCap) {
   EXPECT_EQ(get_start(true, {{create_slot("a", 9900), create_slot("b", 6000)}}), 6000);
   EXPECT_EQ(get_start(true, {{create_slot("a", 9900), create_slot("b", 100)}}), 5000);
