@@ -60,3 +60,21 @@ A stall timeout of 1 s for the copy cut this failover from over 10 s to 2.8 to 4
 machine, repeated outages of 1.5 s then promoted a replica in another region, and the flapping-link
 test failed twice. The timeout is now 3 s: a rare failure takes 2 s longer, and a short outage keeps the
 primary. The new value has been timed only in simulation.
+
+## Pauses before the blocking write path
+
+The rows that `docs/performance.md` now gives for 24df8d6 were, in ms:
+
+| Event | Runs 1, 2, 3 |
+|---|---|
+| Primary killed | 1,254 / 1,367 / 1,228 |
+| Primary frozen | 1,249 / 1,422 / 1,266 |
+| Primary cut off | 1,387 / 1,397 / 1,438 |
+| 40 primaries killed | 1,513 / 1,419 / 1,398 |
+| Log host with 40 streams destroyed | 1,396 / 1,442 / 1,463 |
+| Witness process killed and started, 40 streams | 427 / 421 / 426 |
+| Move | 83 / 80 / 90 |
+| Switchover | 142 / 147 / 145 |
+| Drain of 2 streams | 91 / 91 / 94 |
+
+The later runs shared the machine with two idle labs.
