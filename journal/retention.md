@@ -73,8 +73,32 @@ limit the busiest stream of a skewed load. It was not tried.
 ## The 40 GB case
 
 Three runs with a backlog of 40 GB were ended by the 215 s limit that we had set for a round, before
-they reported. So there are no figures for that size.
+they reported. So they gave no figures for that size.
 
 One run with 10 GB, with the witness on tmpfs and other work on the machine, delivered every record.
 Its replica caught up at 298 MB/s after the load had ended, at which 40 GB takes 134 s (computed). A
 reader has one request of 256 KiB outstanding; whether that is the limit was not measured.
+
+Three more runs, on 48dd823 with `--capacity=76GiB`, gave no valid figure either. The first reached the
+round's 450 s timeout in this scenario; the other two rounds took 169 s each. Free disk space then
+fell from 80 to 38 GiB, probably because the terminated run left its journal behind. In runs 2 and 3
+the slot broke at a cap of 22.7 GiB, and the benchmark reported the run as invalid. The next attempt
+needs a longer timeout and an empty directory for each run.
+
+## Superseded figures
+
+The bulk load is from 9010852 and the other rows from 6cf5481, with steal time of at most 1.4% and an
+undisturbed p99 of 1.8 to 3.0 ms. The witness's peak memory was 740 MB.
+
+| Figure | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| p99 ratio beside a bulk load of 300 MB/s | 1.04 | 1.58 | 1.37 | 1.25: missed |
+| Region outage: catch-up as a multiple of the ingest | 1.27 | 1.26 | 1.27 | 2, or the disk's limit |
+| Region outage: p99 ratio during the catch-up | 1.93 | 4.94 | 2.83 | 1.5: missed |
+| Region outage: bytes read per byte of catch-up | 1.01 | 1.01 | 1.01 | Read once: met |
+| Bytes written per byte of log, current replicas | 1.020 | 1.024 | 1.026 | 1.1: met |
+
+The runs on 48dd823 that [replace them](../docs/performance.md#retention) had up to 11.4% steal time,
+so the differences do not show a change in the code. Their p99 was 3.74, 5.57 and 4.00 ms beside the
+bulk load, and 10.2, 8.1 and 12.5 ms during the catch-up, at 705, 713 and 684 MB/s. The bulk ratio of
+0.63 in run 1 divides by the undisturbed run that had 11.4% steal time.
