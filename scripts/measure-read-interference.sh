@@ -1,13 +1,16 @@
 #!/usr/bin/env bash
-# Usage: scripts/measure-read-interference.sh DIRECTORY COMMITS_PER_SECOND READ_SIZE:MB_PER_SECOND...
+# Usage: scripts/measure-read-interference.sh DIRECTORY FILE_GB COMMIT_RATE READ_SIZE:MB_PER_S...
 # Runs the probe beside sequential direct reads by fio. That bounds what any log host can read from
-# this device beside its commits. A read rate of 0 is unlimited.
+# this device beside its commits. A read rate of 0 is unlimited. Each case starts in another part of
+# the file's older half, so a file that exceeds the device's cache is read cold.
 set -euo pipefail
 PATH=$(dirname "$0")/../build/release/bin:$PATH
 directory=$(mktemp -d -p "$1")
 trap 'rm -r "$directory"' EXIT
-commit_rate=$2
-fio_flags=(--name=log --filename="$directory/log" --size=4g --direct=1 --ioengine=libaio --thread)
+file_mb=$(($2 * 1000))
+commit_rate=$3
+shift 3
+fio_flags=(--name=log --filename="$directory/log" --direct=1 --ioengine=libaio --thread)
 
 run_probe() {
   walwitness-bench probe --directory "$directory" --file-size 512MiB --rate "$commit_rate" \
@@ -18,12 +21,14 @@ get_read_bytes() {
   sed -n 's/^read_bytes: //p' "/proc/$1/io"
 }
 
-fio "${fio_flags[@]}" --rw=write --bs=1m --refill_buffers --end_fsync=1 >/dev/null
+fio "${fio_flags[@]}" --rw=write --size=${file_mb}m --bs=1m --refill_buffers --end_fsync=1 >/dev/null
 echo "no reads:$(run_probe)"
-for reads in "${@:3}"; do
+offset_mb=0
+for reads in "$@"; do
   fio "${fio_flags[@]}" --rw=read --bs="${reads%:*}" --rate="${reads#*:}000000" --iodepth=2 \
-    --time_based --runtime=1m &>/dev/null &
+    --offset=${offset_mb}m --time_based --runtime=1m &>/dev/null &
   fio_pid=$!
+  offset_mb=$((offset_mb + file_mb / 2 / $#))
   run_probe >"$directory/figures" &
   probe_pid=$!
   sleep 4
