@@ -160,7 +160,21 @@ class RemoveReplicaCommand final : public RequestCommand<ReplicaRequest> {
       std::erase_if(active.replicas, [&](const Member& member) { return member.name == replica; });
       return true;
     };
-    check_other_replica(checked, request_, [=, this] { start_edit(stream, remove_replica); });
+    if (request_.force || !checked.require_replica) return start_edit(stream, remove_replica);
+    prepare_removal(checked, [=, this] { start_edit(stream, remove_replica); });
+  }
+
+  /// The witness decides, and keeps its decision valid for as long as the edit can succeed.
+  void prepare_removal(Configuration active, Task on_prepared) {
+    cluster_.refresh_addresses(active);
+    auto on_answer = [=, this](const Result<EmptyResponse>& answer) {
+      if (answer) return on_prepared();
+      fail({ErrorCode::kUnavailable,
+            fmt::format("log host {} does not permit the removal: {}; --force skips this check",
+                        active.witness.name, answer.error().message)});
+    };
+    context_.nodes.call(active.witness, PrepareRemoval{active, request_.replica},
+                        context_.options.request_timeout, lifetime_.guard(on_answer));
   }
 
   bool was_replica_ = false;

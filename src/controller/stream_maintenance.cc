@@ -13,6 +13,7 @@ StreamMaintenance::StreamMaintenance(Supervision& supervision)
 
 void StreamMaintenance::restart() {
   may_addresses_differ_ = true;
+  removal_time_.reset();
   // Whoever changed the configuration is sending it right now.
   resend_backoff_.reset();
   resend_backoff_.record_event(supervision_.context.loop.get_time());
@@ -30,6 +31,7 @@ void StreamMaintenance::review_report(const StoredStream& stream, const StreamSt
     edited.previous_witnesses.clear();
     start_edit(stream, std::move(edited), "released the previous witnesses");
   }
+  if (status->has_prepared_removal) cancel_abandoned_removal(stream);
   std::vector<Member> disconnected_nodes;
   if (!status->is_primary_connected) disconnected_nodes.push_back(active.primary);
   for (const SlotStatus& slot : status->slots) {
@@ -40,6 +42,14 @@ void StreamMaintenance::review_report(const StoredStream& stream, const StreamSt
     if (replica) disconnected_nodes.push_back(*replica);
   }
   if (!disconnected_nodes.empty()) resend_configuration(active, disconnected_nodes);
+}
+
+/// Any new revision ends the preparation, and makes a delayed edit of the command fail.
+void StreamMaintenance::cancel_abandoned_removal(const StoredStream& stream) {
+  const TimePoint now = supervision_.context.loop.get_time();
+  if (!removal_time_) removal_time_ = now;
+  if (now - *removal_time_ < 5 * supervision_.times.failure_timeout) return;
+  start_edit(stream, stream.record.active, "canceled an unfinished replica removal");
 }
 
 void StreamMaintenance::update_addresses(const StoredStream& stream) {

@@ -8,7 +8,8 @@
 namespace walwitness {
 
 /// The work on one stream that needs no new term: it updates addresses, prunes previous witnesses,
-/// and sends the configuration again to members that seem to lack it.
+/// cancels abandoned replica removals, and sends the configuration again to members that seem to
+/// lack it.
 class StreamMaintenance {
  public:
   explicit StreamMaintenance(Supervision& supervision);
@@ -25,10 +26,13 @@ class StreamMaintenance {
   void resend_configuration(const Configuration& configuration, const std::vector<Member>& nodes);
 
  private:
+  void cancel_abandoned_removal(const StoredStream& stream);
   void start_edit(const StoredStream& stream, Configuration edited, std::string description);
 
   Supervision& supervision_;
   bool may_addresses_differ_ = true;
+  /// When the witness first reported a prepared removal for the active configuration.
+  std::optional<TimePoint> removal_time_;
   Backoff edit_backoff_;
   Backoff resend_backoff_;
   ConcurrencyLimit::Permit edit_permit_;

@@ -30,6 +30,7 @@ enum class MessageType : uint8_t {
   kApplyConfiguration = 34,
   kRequestResync = 35,
   kGetConfiguration = 36,
+  kPrepareRemoval = 37,
   kOpenSnapshot = 40,
   kReadSnapshot = 41,
 };
@@ -261,6 +262,18 @@ struct GetConfiguration {
   using Response = GetConfigurationResponse;
   std::string stream;
   WALWITNESS_FIELDS(stream)
+};
+
+/// The first phase of removing a replica. Fails with kUnavailable if it is the last usable one.
+/// Otherwise the witness durably stops relying on the replica until it applies a configuration that
+/// is newer than `base`. The caller may then remove the replica by a compare-and-swap on `base`.
+/// Fails with kConflict if the witness has a newer configuration.
+struct PrepareRemoval {
+  static constexpr MessageType kType = MessageType::kPrepareRemoval;
+  using Response = EmptyResponse;
+  Configuration base;
+  std::string replica;
+  WALWITNESS_FIELDS(base, replica)
 };
 
 /// Makes a replica discard its state and resync from a snapshot.

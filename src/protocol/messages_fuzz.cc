@@ -31,7 +31,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace walwitness;
   const std::string input(reinterpret_cast<const char*>(data), size);
   check_messages<Error, OpenWriter, OpenWriterResponse, Append, SlotReport, OpenReader, ReadLog,
-                 Seal, SealResponse, Synchronize, HostStatus, DatabaseStatus,
+                 Seal, SealResponse, Synchronize, HostStatus, DatabaseStatus, PrepareRemoval,
                  GetConfigurationResponse>(input);
   if (const Result<Identity> identity = parse_identity(input)) {
     CHECK(input.find('/') == std::string::npos, "identity '{}' contains a slash", input);

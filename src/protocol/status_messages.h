@@ -47,10 +47,12 @@ struct StreamStatus {
   std::string unprotected_reason;
   /// effective_cap_bytes is the lower of this and the stream cap.
   uint64_t host_cap_bytes = 0;
+  /// True from a PrepareRemoval until the next configuration.
+  bool has_prepared_removal = false;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
-                    unprotected_reason, host_cap_bytes)
+                    unprotected_reason, host_cap_bytes, has_prepared_removal)
 };
 
 struct HostStatus {

@@ -72,6 +72,7 @@ TEST_F(AuthorizationTest, OnlyOperatorsAndControllersControlStreams) {
     EXPECT_TRUE(is_denied(identity, GetConfiguration{configuration_.stream}));
     EXPECT_TRUE(is_denied(identity, Synchronize{configuration_, Term{2}}));
     EXPECT_TRUE(is_denied(identity, ApplyConfiguration{configuration_}));
+    EXPECT_TRUE(is_denied(identity, PrepareRemoval{configuration_, "east"}));
     EXPECT_TRUE(is_denied(identity, GetHostStatus{}));
   }
   EXPECT_EQ(get_value(call("controller:c", GetHostStatus{})).streams.at(0).role,

@@ -78,6 +78,11 @@ Status validate_request(const ApplyConfiguration& request) {
   return validate_stored_configuration(request.configuration);
 }
 
+Status validate_request(const PrepareRemoval& request) {
+  RETURN_IF_ERROR(validate_name("replica", request.replica));
+  return validate_stored_configuration(request.base);
+}
+
 bool is_configured_witness(const StreamMetadata& metadata, std::string_view witness_name) {
   return metadata.configuration.term != Term{} &&
          metadata.configuration.witness.name == witness_name;
@@ -198,6 +203,7 @@ void install_configuration(StreamMetadata& metadata, Configuration next,
   }
   if (metadata.is_synchronized)
     metadata.slot_table.match_replicas(next.replicas, metadata.commit_lsn);
+  metadata.prepared_removals.clear();
   metadata.configuration = std::move(next);
 }
 

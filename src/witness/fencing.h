@@ -24,6 +24,7 @@ struct WitnessIdentity {
 Status validate_request(const Seal& request);
 Status validate_request(const Synchronize& request);
 Status validate_request(const ApplyConfiguration& request);
+Status validate_request(const PrepareRemoval& request);
 
 bool is_configured_witness(const StreamMetadata& metadata, std::string_view witness_name);
 WitnessRole compute_role(const StreamMetadata& metadata, const WitnessIdentity& witness);

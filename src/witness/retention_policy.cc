@@ -7,9 +7,10 @@ namespace {
 
 constexpr uint32_t kMaxResyncThrottleDoublings = 12;
 
-/// Returns the replicas that could replace any other one: active, connected and well within the
-/// cap.
-SlotSet find_usable_slots(const SlotTable& table, const RetentionPolicyInput& input) {
+}  // namespace
+
+SlotSet RetentionPolicy::find_usable_slots(const SlotTable& table,
+                                           const RetentionPolicyInput& input) {
   SlotSet usable;
   for (size_t index = 0; index < table.slots.size(); ++index) {
     const Slot& slot = table.slots[index];
@@ -18,8 +19,6 @@ SlotSet find_usable_slots(const SlotTable& table, const RetentionPolicyInput& in
   }
   return usable;
 }
-
-}  // namespace
 
 RetentionDecision RetentionPolicy::evaluate(const SlotTable& table,
                                             const RetentionPolicyInput& input) {

@@ -14,7 +14,8 @@ using SlotSet = std::bitset<kMaxReplicaCount>;
 
 struct RetentionPolicyInput {
   StreamLimits limits;
-  /// The active replicas that are connected, and whose remaining log is stored.
+  /// The active replicas that are connected, are not being removed, and whose remaining log is
+  /// stored.
   SlotSet connected_slots;
   bool require_replica = true;
   bool is_sealed = false;
@@ -51,6 +52,9 @@ class RetentionPolicy {
   /// not break merely because one large record committed.
   void record_boundary_step(Lsn previous_lsn, Lsn record_end_lsn);
 
+  /// Returns the replicas that could replace any other one: active, connected and well within the
+  /// cap.
+  static SlotSet find_usable_slots(const SlotTable& table, const RetentionPolicyInput& input);
   /// Forgets the resync attempts of replicas that have caught up.
   static void clear_finished_resyncs(SlotTable& table, const RetentionPolicyInput& input);
   static uint64_t get_slot_cap(const SlotTable& table, const Slot& slot,

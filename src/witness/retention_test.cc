@@ -67,6 +67,27 @@ TEST_F(RetentionTest, ThrottlesGraduallyForTheLastReplicaAndNoOtherStream) {
   poll_until([&] { return get_status(stream_, host_).throttle_reason.empty(); });
 }
 
+TEST_F(RetentionTest, PreparedRemovalLastsUntilTheNextConfiguration) {
+  const Configuration outdated = stream_.configuration;
+  const auto prepare_removal = [&](const std::string& replica) {
+    return get_error_code(call(host_, PrepareRemoval{stream_.configuration, replica}));
+  };
+  EXPECT_EQ(prepare_removal("north"), ErrorCode::kNotFound);
+  EXPECT_EQ(prepare_removal("east"), ErrorCode::kUnavailable);
+  get_value(begin_resync(stream_, host_, "east"));
+  // The witness learns of this revision from the request.
+  ++stream_.configuration.revision;
+  EXPECT_EQ(prepare_removal("east"), std::nullopt);
+  EXPECT_EQ(get_error_code(call(host_, PrepareRemoval{outdated, "east"})), ErrorCode::kConflict);
+  restart_host(host_);
+  EXPECT_TRUE(get_status(stream_, host_).has_prepared_removal);
+  EXPECT_EQ(get_error_code(*open_reader(stream_, "east")), ErrorCode::kUnavailable);
+
+  revise_stream(stream_, host_);
+  EXPECT_FALSE(get_status(stream_, host_).has_prepared_removal);
+  EXPECT_TRUE(open_reader(stream_, "east")->is_open);
+}
+
 TEST_F(RetentionTest, AppliesNewCapAndOptOutWhileRunning) {
   stream_.add_records(2 * kCapBytes);
   world_.run_for(20s);

@@ -65,9 +65,11 @@ struct StreamMetadata {
   SlotTable slot_table;
   std::string adapter_metadata;
   RunList runs;
+  /// The replicas that the next configuration may omit. Their slots protect nothing.
+  std::vector<std::string> prepared_removals;
   WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
                     is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
-                    adapter_metadata, runs)
+                    adapter_metadata, runs, prepared_removals)
 };
 
 /// Fails with kUnsupportedVersion or kCorruption.

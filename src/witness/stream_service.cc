@@ -91,8 +91,12 @@ void StreamService::update() {
   if (!context_.store.is_saving() && has_slot_advanced(limits_.save_bytes)) context_.store.save();
 }
 
+bool StreamService::is_removal_prepared(const Slot& slot) const {
+  return std::ranges::count(context_.metadata.prepared_removals, slot.replica) > 0;
+}
+
 bool StreamService::can_take_over(const Slot& slot) const {
-  return slot.state == SlotState::kActive &&
+  return slot.state == SlotState::kActive && !is_removal_prepared(slot) &&
          !context_.log.find_gap({slot.flush_lsn, get_commit_lsn()});
 }
 
@@ -103,25 +107,32 @@ bool StreamService::may_acknowledge() const {
           has_active_slot(context_.store.get_durable_slots()));
 }
 
+RetentionPolicyInput StreamService::make_policy_input() const {
+  const LogPositions& head = context_.log.find_head()->get_positions();
+  RetentionPolicyInput input{
+      .limits = limits_,
+      .require_replica = context_.metadata.configuration.require_replica,
+      .is_sealed = is_sealed(),
+      .commit_lsn = get_commit_lsn(),
+      .record_end_lsn = writer_ ? writer_->get_record_end_lsn() : head.write_lsn,
+      .write_lsn = head.write_lsn,
+      .now = context_.shard.loop.get_time()};
+  const std::vector<Slot>& slots = slot_table_.slots;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    input.connected_slots[index] =
+        find_reader(slots[index].replica) != nullptr && can_take_over(slots[index]);
+  }
+  return input;
+}
+
 WriterProgress StreamService::apply_retention() {
   const Configuration& configuration = context_.metadata.configuration;
   const LogPositions& head = context_.log.find_head()->get_positions();
   limits_ =
       compute_stream_limits(context_.shard.options, context_.device.get_usage(),
                             context_.log.get_stored_bytes(), configuration.retention_cap_bytes);
-  RetentionPolicyInput input{
-      .limits = limits_,
-      .require_replica = configuration.require_replica,
-      .is_sealed = is_sealed(),
-      .commit_lsn = get_commit_lsn(),
-      .record_end_lsn = writer_ ? writer_->get_record_end_lsn() : head.write_lsn,
-      .write_lsn = head.write_lsn,
-      .now = context_.shard.loop.get_time()};
+  const RetentionPolicyInput input = make_policy_input();
   std::vector<Slot>& slots = slot_table_.slots;
-  for (size_t index = 0; index < slots.size(); ++index) {
-    input.connected_slots[index] =
-        find_reader(slots[index].replica) != nullptr && can_take_over(slots[index]);
-  }
   RetentionPolicy::clear_finished_resyncs(slot_table_, input);
   const RetentionDecision decision = policy_.evaluate(slot_table_, input);
   for (size_t index = 0; index < slots.size(); ++index) {

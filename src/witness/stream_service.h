@@ -26,9 +26,10 @@ class StreamService {
 
   /// Requires that the stream is not sealed.
   std::unique_ptr<StreamWriter> open_writer(StreamWriter::Handlers handlers);
-  /// These two may complete from inside the call.
+  /// These three may complete from inside the call.
   void open_reader(const ReaderRequest& request, Callback<std::unique_ptr<StreamReader>> on_done);
   void begin_resync(const std::string& replica, Callback<BeginResyncResponse> on_done);
+  void prepare_removal(const std::string& replica, Callback<EmptyResponse> on_done);
 
   /// Acts on new positions: breaks slots, and notifies the writer and the readers.
   void update();
@@ -61,7 +62,9 @@ class StreamService {
   bool is_sealed() const {
     return context_.metadata.promised_term > context_.metadata.configuration.term;
   }
-  /// Returns true if the slot is active and all committed log after it is stored here.
+  bool is_removal_prepared(const Slot& slot) const;
+  /// Returns true if the slot is active, its removal is not prepared, and all committed log after
+  /// it is stored here.
   bool can_take_over(const Slot& slot) const;
   bool may_acknowledge() const;
   LogCursor* find_reader(const std::string& replica) const;
@@ -71,11 +74,14 @@ class StreamService {
   Lsn get_floor_lsn() const;
   std::vector<Lsn> list_needed_lsns() const;
 
+  /// Fails if `slot` is active and no other replica could replace it.
+  Status check_dispensable(const Slot& slot) const;
   Status move_slot_to_reader(const ReaderRequest& request);
   Status check_reader_range(const ReaderRequest& request) const;
   void break_slot(Slot& slot, std::string_view cause);
   void break_slots_below(Lsn lsn, const Error& error);
 
+  RetentionPolicyInput make_policy_input() const;
   /// Applies the retention policy, and returns what the writer may be told.
   WriterProgress apply_retention();
   void update_writer();

@@ -88,6 +88,11 @@ Status StreamService::move_slot_to_reader(const ReaderRequest& request) {
   Slot* slot = slot_table_.find_slot(request.replica);
   if (!slot) return make_missing_slot_error(context_.metadata.configuration, request.replica);
   if (slot->state == SlotState::kBroken) return {};
+  // Its removal was permitted without a substitute, so it must not become the last usable replica.
+  if (slot->state != SlotState::kActive && is_removal_prepared(*slot)) {
+    return make_error(ErrorCode::kUnavailable, "stream {}: replica {} is being removed",
+                      context_.get_name(), slot->replica);
+  }
   LogCursor* earlier_reader = find_reader(request.replica);
   if (Status range = check_reader_range(request); !range) {
     if (!request.is_replica_position || range.error().code != ErrorCode::kLogNotRetained)
@@ -140,6 +145,30 @@ void StreamService::open_reader(const ReaderRequest& request,
   readers_.push_back(reader.get());
   schedule_update();
   on_done(std::unique_ptr<StreamReader>(std::move(reader)));
+}
+
+Status StreamService::check_dispensable(const Slot& slot) const {
+  const RetentionPolicyInput input = make_policy_input();
+  SlotSet substitutes = RetentionPolicy::find_usable_slots(slot_table_, input);
+  substitutes.reset(&slot - slot_table_.slots.data());
+  if (slot.state != SlotState::kActive || !input.require_replica || substitutes.any()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "{} is the last usable replica of stream {}, so commits would wait and the "
+                    "primary would hold the only copy of the database",
+                    slot.replica, context_.get_name());
+}
+
+void StreamService::prepare_removal(const std::string& replica, Callback<EmptyResponse> on_done) {
+  const Slot* slot = slot_table_.find_slot(replica);
+  if (!slot) return on_done(make_missing_slot_error(context_.metadata.configuration, replica));
+  if (const Status status = check_dispensable(*slot); !status) {
+    return on_done(make_error(status.error()));
+  }
+  if (!is_removal_prepared(*slot)) context_.metadata.prepared_removals.push_back(replica);
+  log_info("stream {}: the removal of slot {} is prepared", context_.get_name(), replica);
+  context_.store.save([on_done](const Status& saved) {
+    saved ? on_done(EmptyResponse{}) : on_done(make_error(saved.error()));
+  });
 }
 
 void StreamService::begin_resync(const std::string& replica,

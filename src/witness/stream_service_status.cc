@@ -1,5 +1,7 @@
 // The parts of StreamService that report its state.
 
+#include <fmt/ranges.h>
+
 #include "base/units.h"
 #include "witness/stream_service.h"
 
@@ -34,6 +36,8 @@ void StreamService::sample_rates(TimePoint now) {
 
 std::string StreamService::describe_throttle() const {
   if (!may_acknowledge()) {
+    if (!context_.metadata.prepared_removals.empty())
+      return "commits wait because no replica is usable";
     return has_active_slot(slot_table_.slots)
                ? "commits wait until the log that an active replica needs is stored"
                : "commits wait because no replica is active";
@@ -78,6 +82,12 @@ void StreamService::fill_status(StreamStatus& status) const {
   status.host_cap_bytes = limits_.host_cap_bytes;
   status.ingest_bytes_per_second = rates_.ingest_bytes_per_second;
   status.throttle_reason = describe_throttle();
+  const std::vector<std::string>& removals = context_.metadata.prepared_removals;
+  status.has_prepared_removal = !removals.empty();
+  if (status.has_prepared_removal && !status.throttle_reason.empty()) {
+    status.throttle_reason +=
+        fmt::format("; the removal of {} is unfinished", fmt::join(removals, ", "));
+  }
   status.unprotected_reason = describe_missing_protection();
   for (SlotStatus& entry : status.slots) {
     const Slot& slot = entry.slot;

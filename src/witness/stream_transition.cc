@@ -90,6 +90,23 @@ void Stream::apply_configuration(ApplyConfiguration request, Callback<EmptyRespo
   });
 }
 
+void Stream::prepare_removal(PrepareRemoval request, Callback<EmptyResponse> reply) {
+  if (const Status status = announce_configuration(request.base); !status) {
+    return reply(make_error(status.error()));
+  }
+  wait_for_transition([this, request = std::move(request),
+                       reply = std::move(reply)](Status status) {
+    const Configuration& base = request.base;
+    if (is_newer(get_newest_configuration(), base)) {
+      return reply(make_error(ErrorCode::kConflict, "stream {}: revision={} of term={} is outdated",
+                              base.stream, base.revision, base.term));
+    }
+    if (status) status = check_session(SessionKind::kReader, base.system_id, base.term);
+    if (!status) return reply(make_error(status.error()));
+    service_->prepare_removal(request.replica, reply);
+  });
+}
+
 void Stream::report_configuration(GetConfiguration, Callback<GetConfigurationResponse> reply) {
   GetConfigurationResponse response{.promised_term = metadata_.promised_term,
                                     .deleted_term = metadata_.deleted_term};

@@ -81,6 +81,7 @@ class LogHost final : public Witness, private AdapterHost {
   Result<const Location*> route_request(const Identity& identity, const GetConfiguration& request);
   Result<const Location*> route_request(const Identity& identity, const ReadLog& request);
   Result<const Location*> route_request(const Identity& identity, const BeginResync& request);
+  Result<const Location*> route_request(const Identity& identity, const PrepareRemoval& request);
   template <typename Request>
   Result<const Location*> route_claim(const Identity& identity, const Request& request);
   Status check_running() const;
@@ -165,6 +166,7 @@ void LogHost::add_request_handlers() {
   add_stream_handler(&Stream::report_configuration);
   add_stream_handler(&Stream::serve_log);
   add_stream_handler(&Stream::begin_resync);
+  add_stream_handler(&Stream::prepare_removal);
   server_->add_request_handler<GetHostStatus>(
       [this](const Identity& identity, const GetHostStatus& request, Callback<HostStatus> reply) {
         if (const Status status = authorize_control(identity); !status) {
@@ -249,6 +251,14 @@ Result<const Location*> LogHost::route_request(const Identity& identity,
   RETURN_IF_ERROR(validate_name("replica", request.replica));
   RETURN_IF_ERROR(authorize_session(identity, request.stream, request.replica));
   return locate_stream(request.stream);
+}
+
+Result<const Location*> LogHost::route_request(const Identity& identity,
+                                               const PrepareRemoval& request) {
+  RETURN_IF_ERROR(authorize_control(identity));
+  RETURN_IF_ERROR(validate_request(request));
+  RETURN_IF_ERROR(check_adapter(request.base));
+  return locate_stream(request.base.stream);
 }
 
 Status LogHost::check_running() const {

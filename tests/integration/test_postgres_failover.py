@@ -267,6 +267,23 @@ def test_standby_past_the_cap_is_broken_until_it_rejoins(start_postgres):
     workload.verify_nodes()
 
 
+def test_standby_is_removed_only_while_another_is_usable(start_postgres):
+    lab, workload = start_postgres()
+    lab.stop_nodes(WEST_NODE)
+    lab.wait_for_stream(
+        "the standby is disconnected",
+        lambda entry: not all(replica["is_connected"] for replica in entry["replicas"]),
+    )
+    with pytest.raises(CommandError, match="last usable replica"):
+        lab.run_walwitness("replica", "remove", STREAM, EAST_NODE, "--retry-timeout=1s")
+    lab.start_nodes(WEST_NODE)
+    lab.retry_walwitness("replica", "remove", STREAM, EAST_NODE)
+    workload.wait_for_commits()
+    lab.kill_nodes(HOME_NODE, wipe=True)
+    assert lab.wait_for_new_primary(HOME_NODE) == WEST_NODE
+    workload.verify_nodes(absent_nodes={HOME_NODE, EAST_NODE})
+
+
 def test_added_standby_can_be_promoted(start_postgres):
     lab, workload = start_postgres("--replicas=1")
     name = lab.run_lab("add-replica", STREAM, "--region=west").strip()

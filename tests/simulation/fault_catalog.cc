@@ -147,6 +147,21 @@ std::vector<FaultInjector::Fault> FaultInjector::list_damage_faults() {
   };
 }
 
+/// Stalls the command at a random step, while another replica stops following the log.
+void FaultInjector::remove_replica_slowly(const Stream& stream, Duration duration) {
+  const std::vector<Member>& replicas = stream.record.active.replicas;
+  if (replicas.size() < 2) return;
+  const size_t index = random_.draw_below(replicas.size());
+  console_.toggle_replica(*cluster_.find_node(replicas[index].name));
+  Node* other = cluster_.find_node(replicas[(index + 1) % replicas.size()].name);
+  const Duration max_delay = random_.draw_element<Duration>({10ms, 50ms});
+  world_.schedule(random_.draw_duration({{}, max_delay}), [=, this] {
+    if (!is_active_ || other == damage_.get_lost_node()) return;
+    console_.pause_commands(duration);
+    kill_node(*other, duration, false);
+  });
+}
+
 std::vector<FaultInjector::Fault> FaultInjector::list_operator_commands() {
   const auto for_stream = [this](std::function<void(Stream&)> run_command) {
     return [this, run_command = std::move(run_command)](Node& node, Duration) {
@@ -172,6 +187,10 @@ std::vector<FaultInjector::Fault> FaultInjector::list_operator_commands() {
       {"replica change", 2, for_stream([this](const Stream& stream) {
          console_.toggle_replica(*random_.draw_element(stream.nodes));
        })},
+      {"slow replica removal", 2,
+       [this](Node& node, Duration duration) {
+         if (const Stream* stream = draw_stream(node)) remove_replica_slowly(*stream, duration);
+       }},
       {"cap change", 1, for_stream([this](const Stream& stream) {
          console_.set_retention_cap(stream, draw_retention_cap(random_));
        })},

@@ -43,6 +43,7 @@ class FaultInjector {
   /// Returns an active stream that uses `node` if there is one, another one, or nullptr.
   Stream* draw_stream(const Node& node);
   void kill_node(Node& node, Duration downtime, bool is_power_lost);
+  void remove_replica_slowly(const Stream& stream, Duration duration);
   void delay_restart(Node& node, Duration downtime);
   void block_link(const Node& source, const Node& target, Duration duration);
   /// Runs `undo` after `duration`, or in `heal` if that is earlier.

@@ -53,7 +53,6 @@ void LogOracle::observe_registry_change(const RegistryEntry& entry) {
     report_.add_count("claim: " + record->pending->cause);
     report_.add_count("claim: supersedes a pending claim", previous.pending.has_value());
   }
-  if (is_newer(record->active, previous.active)) states_[&stream].slots.clear();
   if (record->active.term > previous.active.term) observe_activation(stream, record->active);
   stream.record = *record;
 }
@@ -75,6 +74,7 @@ void LogOracle::observe_activation(Stream& stream, const Configuration& configur
   state.terms[configuration.term] = {witness, state.claim_time, kMaxLsn, end_lsn,
                                      configuration.witness.incarnation};
   state.commit_lsn = end_lsn;
+  state.slots.clear();
   state.log.resize(end_lsn.value);
   state.is_byte_known.resize(end_lsn.value);
   check_durability(stream, *primary, end_lsn);
@@ -177,15 +177,18 @@ void LogOracle::observe_slots(Stream& stream, Term term, const std::vector<Slot>
   const std::vector<Slot> previous_slots = std::exchange(state.slots, slots);
   const bool has_damage = std::ranges::any_of(
       cluster_.get_nodes(), [](const Node& node) { return node.damage_time == TimePoint::max(); });
-  for (const Slot& slot : slots) {
-    const auto previous = std::ranges::find(previous_slots, slot.replica, &Slot::replica);
-    if (previous == previous_slots.end() || previous->state == slot.state) continue;
-    report_.add_count(fmt::format("slot: {} to {}", get_slot_state_name(previous->state),
-                                  get_slot_state_name(slot.state)));
-    if (previous->state == SlotState::kActive && slot.state == SlotState::kBroken &&
-        stream.require_replica && !has_active_slot(slots) && !has_damage) {
-      report_.add_violation("last_replica_broken", "the slot of {} was the last active one of {}",
-                            slot.replica, stream.name);
+  const bool is_unprotected = stream.require_replica && !has_active_slot(slots) && !has_damage;
+  for (const Slot& previous : previous_slots) {
+    const auto slot = std::ranges::find(slots, previous.replica, &Slot::replica);
+    const bool is_removed = slot == slots.end();
+    if (!is_removed && slot->state == previous.state) continue;
+    report_.add_count(fmt::format("slot: {} to {}", get_slot_state_name(previous.state),
+                                  is_removed ? "removed" : get_slot_state_name(slot->state)));
+    if (is_unprotected && previous.state == SlotState::kActive &&
+        (is_removed || slot->state == SlotState::kBroken)) {
+      report_.add_violation(is_removed ? "last_replica_removed" : "last_replica_broken",
+                            "the slot of {} was the last active one of {}", previous.replica,
+                            stream.name);
     }
   }
 }

@@ -48,7 +48,7 @@ class LogOracle {
     /// The surviving log. A byte that never crossed the network in a session is not known.
     std::string log;
     std::vector<bool> is_byte_known;
-    /// The last slot report of the active configuration.
+    /// The last slot report of the active term.
     std::vector<Slot> slots;
   };
 

@@ -82,6 +82,7 @@ MessageFormat get_message_format(MessageType type) {
       {kSynchronize, {"Synchronize", describe_body<Synchronize>}},
       {kApplyConfiguration, {"ApplyConfiguration", describe_body<ApplyConfiguration>}},
       {kGetConfiguration, {"GetConfiguration", describe_body<GetConfiguration>}},
+      {kPrepareRemoval, {"PrepareRemoval", describe_body<PrepareRemoval>}},
       {kRequestResync, {"RequestResync", describe_body<RequestResync>}},
       {kOpenSnapshot, {"OpenSnapshot", describe_size}},
       {kReadSnapshot, {"ReadSnapshot", describe_size}},

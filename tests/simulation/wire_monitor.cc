@@ -16,7 +16,8 @@ Message decode_body(const Frame& frame) {
 bool is_procedure_step(MessageType type) {
   using enum MessageType;
   return type == kSeal || type == kSynchronize || type == kApplyConfiguration ||
-         type == kBeginResync || type == kOpenSnapshot || type == kReadSnapshot || type == kReadLog;
+         type == kPrepareRemoval || type == kBeginResync || type == kOpenSnapshot ||
+         type == kReadSnapshot || type == kReadLog;
 }
 
 }  // namespace

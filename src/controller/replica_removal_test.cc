@@ -1,0 +1,127 @@
+#include "controller/cluster_testing.h"
+
+namespace walwitness {
+namespace {
+
+using testing::HasSubstr;
+
+class ReplicaRemovalTest : public ClusterTest {
+ protected:
+  ReplicaRemovalTest() {
+    operator_options_.reconfiguration.registry_timeout = 60s;
+    operator_options_.retry_timeout = 30s;
+    start_operator();
+    record_bytes_ = 4 * kKiB;
+    create_streams();
+    EXPECT_TRUE(run_command<Configuration>(&Operator::set_stream, SetStreamRequest{"s0", kMiB}));
+  }
+
+  /// Starts to remove s0-east, and disconnects the command from the registry when the witness
+  /// answers it. So its edit is delayed until finish_removal.
+  void start_removal() {
+    bool is_answered = false;
+    world_.get_fabric().on_send = [&](const simulation::Socket& source,
+                                      const simulation::Socket& target, const Bytes&) {
+      is_answered |= source.machine == &get_machine("host-home-0") &&
+                     target.machine == &get_machine("operator-home");
+    };
+    operator_->remove_replica({"s0", "s0-east"}, [this](auto result) { result_ = result; });
+    ASSERT_TRUE(world_.run_until([&] { return is_answered; }));
+    world_.get_fabric().on_send = {};
+    world_.get_registry_server().set_partitioned(get_machine("operator-home"), true);
+  }
+  Result<Configuration> finish_removal() {
+    world_.get_registry_server().set_partitioned(get_machine("operator-home"), false);
+    CHECK(wait_until([&] { return result_.has_value(); }, 120s), "the command did not end");
+    return *result_;
+  }
+  /// Starts another command process. The first one continues.
+  void start_second_operator() {
+    simulation::Process& process = start_process("operator-home-2");
+    operator_ = &process.own(
+        create_operator(process.get_loop(), process.get_registry(), operator_options_));
+  }
+  StreamSummary get_summary() {
+    return run_command<ClusterStatus>(&Operator::get_status)->streams.at(0);
+  }
+  /// The primary's disk is lost, and s0-west must have every commit after its promotion.
+  void expect_failover_to_west() {
+    replace_disk("s0-home");
+    ASSERT_TRUE(get_node("west").start());
+    ASSERT_TRUE(promote({"s0", "s0-west"}));
+    EXPECT_TRUE(wait_until([&] {
+      return get_node("west").records.size() >= streams_["s0"].committed_records.size();
+    }));
+  }
+
+  std::optional<Result<Configuration>> result_;
+};
+
+TEST_F(ReplicaRemovalTest, RemainingReplicaDoesNotBreakBeforeTheEdit) {
+  start_removal();
+  get_node("west").crash();
+  world_.run_for(10s);
+  ASSERT_TRUE(finish_removal());
+  EXPECT_EQ(get_summary().replicas.at(0).status.slot.state, SlotState::kActive);
+  expect_failover_to_west();
+}
+
+TEST_F(ReplicaRemovalTest, RemainingReplicaDoesNotBreakAfterAWitnessRestart) {
+  start_removal();
+  get_node("west").crash();
+  start_host("host-home-0");
+  world_.run_for(10s);
+  ASSERT_TRUE(finish_removal());
+  expect_failover_to_west();
+}
+
+TEST_F(ReplicaRemovalTest, RemovedReplicaPermitsNoAcknowledgement) {
+  start_removal();
+  replace_disk("s0-west");
+  partition("s0-west", "s0-home");
+  partition("s0-west", "s0-east");
+  ASSERT_TRUE(get_node("west").start());
+  record_bytes_ = 100;
+  world_.run_for(2s);
+  expect_no_commits(1s);
+}
+
+TEST_F(ReplicaRemovalTest, ConcurrentRemovalOfTheOtherReplicaIsRefused) {
+  start_removal();
+  start_second_operator();
+  record_bytes_ = 100;
+  EXPECT_THAT(
+      run_command<Configuration>(&Operator::remove_replica, ReplicaRequest{"s0", "s0-west"}),
+      has_error(ErrorCode::kUnavailable, "last usable replica"));
+  EXPECT_EQ(finish_removal().value().replicas.at(0).name, "s0-west");
+}
+
+TEST_F(ReplicaRemovalTest, ReconfigurationCancelsTheDecision) {
+  start_removal();
+  start_second_operator();
+  ASSERT_TRUE(move_stream("host-home-1"));
+  get_node("west").crash();
+  world_.run_for(10s);
+  EXPECT_EQ(get_summary().replicas.at(1).status.slot.state, SlotState::kBroken);
+  EXPECT_THAT(finish_removal(), has_error(ErrorCode::kUnavailable, "last usable replica"));
+  EXPECT_EQ(get_active().replicas.size(), 2);
+  expect_convergence();
+}
+
+TEST_F(ReplicaRemovalTest, ControllerCancelsTheRemovalOfACrashedCommand) {
+  start_removal();
+  start_operator();
+  world_.get_registry_server().set_partitioned(get_machine("operator-home"), false);
+  get_node("west").crash();
+  world_.run_for(10s);
+  EXPECT_THAT(get_summary().status.throttle_reason, HasSubstr("removal of s0-east"));
+  const size_t record_count = streams_["s0"].committed_records.size();
+  start_leader();
+  EXPECT_TRUE(
+      wait_until([&] { return streams_["s0"].committed_records.size() > record_count + 1000; }));
+  EXPECT_EQ(get_active().replicas.size(), 2);
+  EXPECT_EQ(get_active().term, Term{1});
+}
+
+}  // namespace
+}  // namespace walwitness
