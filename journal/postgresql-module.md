@@ -67,7 +67,28 @@ After a crash it showed 0 rows of a table in which it had shown 1.
 
 The price is that a restarted standby answers nothing while the witness is unreachable, like `walkv`.
 
-The module refuses such a statement instead of holding it, because its snapshot precedes every hook.
+The first version of that gate trusted any sender, and exempted a standby with `restore_command`, with
+`recovery_min_apply_delay` or without `primary_conninfo` as "no node of a stream". An old disk can have
+any of these, or lead to a replaced witness or a deposed primary. Tests showed 0 rows after 1 with the
+delay, without `primary_conninfo` and from both kinds of replaced server. Now the gate applies to every
+server in recovery, and takes only an end that a witness has marked as confirmed.
+
+| How the witness knows that it is current | Verdict |
+|---|---|
+| A read of the registry | Not built. It works while the primary is down, but not without etcd, and a standalone witness has no registry |
+| A query on the primary, sent after the standby connected | Chosen. A later term needs a seal of the witness or of the primary, so if neither is sealed there is none. It is two more columns in the monitor's query |
+
+| How the standby learns it | Verdict |
+|---|---|
+| The witness refuses the connection until then | Not built. A sealed witness must stream to a restarted candidate, and a deposed primary refuses nothing |
+| The end of log is 0 until then | Not built. A deposed primary's end would still count |
+| A pattern in the message's timestamp | Not built. Another sender could match it by chance |
+| The lowest bit of the end of log | Chosen. Log positions are multiples of 8. It shows as one byte of lag in `latest_end_lsn` |
+
+With `restore_command` there is no floor: the primary archives segments that the witness may never
+confirm, so the standby can have shown more than the witness's end. The module refuses its reads.
+
+The module refuses a statement below the floor instead of holding it, because its snapshot precedes every hook.
 The sample is taken by the first session, when a loaded standby is always slightly behind, so sessions
 that start within a second of the sample wait for replay before their first statement.
 

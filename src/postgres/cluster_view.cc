@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "postgres/module_protocol.h"
 #include "witness/slot_table.h"
 
 namespace walwitness::postgres {
@@ -36,6 +37,10 @@ bool ClusterView::is_stale_and_sealed() const {
 
 TimelineId ClusterView::get_served_timeline() const {
   return get_timeline_at(*metadata_, Lsn{get_end_lsn() - Lsn{1}}).timeline;
+}
+
+Lsn ClusterView::get_reported_end_lsn(uint64_t request_index) const {
+  return Lsn{get_end_lsn().value | (is_term_confirmed(request_index) ? kConfirmedEndFlag : 0)};
 }
 
 Status ClusterView::check_serving() const {

@@ -41,6 +41,20 @@ class ClusterView {
   /// is in progress.
   bool is_transient(const Error& error) const;
 
+  /// A replaced witness that no controller reaches still serves its old log. A term check tells the
+  /// two apart: it asks the primary whether it is sealed. Returns the index of a new request.
+  uint64_t request_term_check() { return ++term_request_count_; }
+  /// Returns the index of the last request, which a check that starts now covers.
+  uint64_t get_term_request_count() const { return term_request_count_; }
+  void confirm_term(uint64_t request_index) { confirmed_request_index_ = request_index; }
+  /// Returns true if no later term was active when the request was made.
+  bool is_term_confirmed(uint64_t request_index) const {
+    return confirmed_request_index_ >= request_index;
+  }
+  /// Returns the end of log for a message to a standby: get_end_lsn(), with kConfirmedEndFlag once
+  /// the term is confirmed for that request.
+  Lsn get_reported_end_lsn(uint64_t request_index) const;
+
   /// See StreamAdapter::get_retained_lsn.
   Lsn get_retained_lsn(Lsn slot_lsn) const;
   /// Returns the position from which the standbys that are not broken need log.
@@ -59,6 +73,8 @@ class ClusterView {
   Result<ClusterMetadata> metadata_ =
       make_error(ErrorCode::kUnavailable, "the witness has not reached the primary yet");
   uint64_t metadata_version_ = 0;
+  uint64_t term_request_count_ = 0;
+  uint64_t confirmed_request_index_ = 0;
   std::map<std::string, Feedback> replica_feedback_;
 };
 

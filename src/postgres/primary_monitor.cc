@@ -26,6 +26,7 @@ PrimaryMonitor::PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_
 }
 
 void PrimaryMonitor::handle_tick(TimePoint now, bool is_urgent) {
+  is_urgent |= term_request_index_ != cluster_.get_term_request_count();
   if (!connection_ || connection_->is_idle()) {
     if (now - check_time_ >= kCheckInterval || (is_urgent && connection_)) start_check();
   } else if (now - check_time_ >= kCheckTimeout) {
@@ -37,6 +38,7 @@ void PrimaryMonitor::handle_tick(TimePoint now, bool is_urgent) {
 void PrimaryMonitor::start_check() {
   AdapterStream& stream = cluster_.get_stream();
   check_time_ = stream.get_loop().get_time();
+  term_request_index_ = cluster_.get_term_request_count();
   if (!connection_) connection_ = std::make_unique<PqConnection>(stream.get_loop(), options_);
   connection_->execute(build_retention_commands(), [this](const Result<PqResult>& result) {
     retention_error_ = result ? std::nullopt : std::optional(result.error());
@@ -71,6 +73,8 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
     return connection_.reset();
   }
   const Configuration& configuration = cluster_.get_stream().get_configuration();
+  // The witness is still unsealed too, since a seal destroys the monitor.
+  if (is_term_current(*settings, configuration)) cluster_.confirm_term(term_request_index_);
   std::vector<std::string> problems =
       list_setting_problems(*settings, get_witness_name(configuration.term),
                             get_setting(configuration, kRequireModuleSetting) != "off");

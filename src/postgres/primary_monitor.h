@@ -5,7 +5,7 @@
 
 namespace walwitness::postgres {
 
-/// Periodically checks the primary's settings and advances its retention slot, over an SQL
+/// Periodically checks the primary's settings and term and advances its retention slot, over an SQL
 /// connection, because a replication connection runs no commands while it streams.
 ///
 /// The acknowledging slot releases WAL as soon as the witness has it. The retention slot keeps what
@@ -33,6 +33,8 @@ class PrimaryMonitor {
   Task on_answered_;
   std::unique_ptr<PqConnection> connection_;
   TimePoint check_time_;
+  /// The last request for a term check that preceded the start of the latest check.
+  uint64_t term_request_index_ = 0;
   std::optional<Error> retention_error_;
   std::string problems_{kNotChecked};
 };

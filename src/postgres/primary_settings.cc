@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "postgres/cluster_metadata.h"
+#include "postgres/naming.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -46,8 +47,10 @@ std::string get_settings_query() {
         THEN current_setting('walwitness.enforce', true) END,
       (SELECT count(*) FROM pg_stat_replication WHERE lower(application_name) = $1),
       ({}),
-      (SELECT backend_start < pg_conf_load_time() FROM pg_stat_get_activity(pg_backend_pid())))";
-  return fmt::format(kFormat, kCommitOverrideQuery);
+      (SELECT backend_start < pg_conf_load_time() FROM pg_stat_get_activity(pg_backend_pid())),
+      EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1) AND NOT pg_is_in_recovery(),
+      {})";
+  return fmt::format(kFormat, kCommitOverrideQuery, kIncarnationExpression);
 }
 
 Result<PrimarySettings> parse_settings(const PqResult& result) {
@@ -56,13 +59,23 @@ Result<PrimarySettings> parse_settings(const PqResult& result) {
                            .fsync = result.get_text(0, 3),
                            .full_page_writes = result.get_text(0, 4),
                            .module_enforce = result.get_text(0, 5),
-                           .is_session_outdated = result.get_text(0, 8) == "t"};
+                           .is_session_outdated = result.get_text(0, 8) == "t",
+                           .has_term_slot = result.get_text(0, 9) == "t"};
+  ASSIGN_OR_RETURN(settings.incarnation.value,
+                   parse_unsigned("incarnation", result.get_text(0, 10)));
   ASSIGN_OR_RETURN(settings.server_version_number,
                    parse_unsigned("server_version_num", result.get_text(0, 0)));
   ASSIGN_OR_RETURN(settings.witness_connection_count,
                    parse_unsigned("count", result.get_text(0, 6)));
   ASSIGN_OR_RETURN(settings.commit_override_count, parse_unsigned("count", result.get_text(0, 7)));
   return settings;
+}
+
+bool is_term_current(const PrimarySettings& settings, const Configuration& configuration) {
+  // A restarted primary can have a disk from before its seal.
+  return settings.incarnation == configuration.primary.incarnation && settings.has_term_slot &&
+         lists_only_witness(settings.synchronous_standby_names,
+                            get_witness_name(configuration.term));
 }
 
 std::vector<std::string> list_setting_problems(const PrimarySettings& settings,

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "postgres/pq_connection.h"
+#include "walwitness/configuration.h"
 
 namespace walwitness::postgres {
 
@@ -22,6 +23,10 @@ struct PrimarySettings {
   uint64_t commit_override_count = 0;
   /// The server has reloaded since the session began, so a new session can load other modules.
   bool is_session_outdated = false;
+  /// The node is not in recovery, and has the slot of the witness's term, which a seal drops.
+  bool has_term_slot = false;
+  /// The postmaster's start time.
+  Incarnation incarnation;
 };
 
 /// Returns PrimarySettings::commit_override_count.
@@ -29,12 +34,19 @@ inline constexpr std::string_view kCommitOverrideQuery = R"(
     SELECT count(*) FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
     WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)')";
 
+/// Returns a node's incarnation.
+inline constexpr std::string_view kIncarnationExpression =
+    "(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint";
+
 /// `version` is a value of server_version.
 Status check_major_version(std::string_view version);
 
 /// Needs no privileges. Its parameter is the witness's application_name.
 std::string get_settings_query();
 Result<PrimarySettings> parse_settings(const PqResult& result);
+
+/// Returns true if `settings` are those of the primary of `configuration`, and it is not sealed.
+bool is_term_current(const PrimarySettings& settings, const Configuration& configuration);
 
 /// Returns each way in which `settings` void a promise, with its remedy.
 std::vector<std::string> list_setting_problems(const PrimarySettings& settings,

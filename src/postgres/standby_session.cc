@@ -10,7 +10,8 @@ StandbySession::StandbySession(ClusterView& cluster, std::unique_ptr<Client> cli
     : cluster_(cluster),
       stream_(cluster.get_stream()),
       client_(std::move(client)),
-      receive_time_(stream_.get_loop().get_time()) {}
+      receive_time_(stream_.get_loop().get_time()),
+      term_request_index_(cluster.request_term_check()) {}
 
 void StandbySession::handle_state_change() {
   if (is_closed()) return;
@@ -35,6 +36,8 @@ void StandbySession::handle_tick(TimePoint now) {
   if (now - std::max(receive_time_, keepalive_time_) >= kReaderKeepaliveInterval) {
     keepalive_time_ = now;
     send_keepalive(/*is_reply_requested=*/true);
+  } else if (!has_sent_confirmed_end_ && cluster_.is_term_confirmed(term_request_index_)) {
+    send_keepalive(/*is_reply_requested=*/false);
   }
 }
 
@@ -150,7 +153,9 @@ void StandbySession::send_result(std::string_view tag, const std::vector<Column>
 /// Queued WAL shows just as well that the server is alive, and the client answers it.
 void StandbySession::send_keepalive(bool is_reply_requested) {
   if (state_ != State::kStreaming || client_->connection->get_queued_bytes() > 0) return;
-  send(encode_message('d', encode_keepalive({cluster_.get_end_lsn(), is_reply_requested})));
+  has_sent_confirmed_end_ = cluster_.is_term_confirmed(term_request_index_);
+  const Lsn end_lsn = cluster_.get_reported_end_lsn(term_request_index_);
+  send(encode_message('d', encode_keepalive({end_lsn, is_reply_requested})));
 }
 
 void StandbySession::close(const Error& error) {

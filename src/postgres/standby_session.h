@@ -66,6 +66,10 @@ class StandbySession {
   bool is_reading_paused_ = false;
   TimePoint receive_time_;
   TimePoint keepalive_time_;
+  /// See ClusterView::request_term_check.
+  const uint64_t term_request_index_;
+  /// A keepalive has carried kConfirmedEndFlag.
+  bool has_sent_confirmed_end_ = false;
   /// Temporary slots exist only as names, and retain no log.
   std::set<std::string> temporary_slots_;
   /// The replica that the last START_REPLICATION identified, if any.

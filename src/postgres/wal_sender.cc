@@ -13,11 +13,13 @@ constexpr size_t kMaxRecordEndCount = 4096;
 }  // namespace
 
 WalSender::WalSender(ClusterView& cluster, Connection& connection, std::string replica,
-                     Lsn start_lsn, TimelineId timeline, Handlers handlers)
+                     Lsn start_lsn, TimelineId timeline, uint64_t term_request_index,
+                     Handlers handlers)
     : cluster_(cluster),
       stream_(cluster.get_stream()),
       connection_(connection),
       replica_(std::move(replica)),
+      term_request_index_(term_request_index),
       handlers_(std::move(handlers)),
       timeline_{.timeline = timeline, .end_lsn = kMaxLsn},
       layout_(get_layout(*cluster.get_metadata())),
@@ -116,7 +118,8 @@ bool WalSender::send_next_message() {
   const Lsn page_lsn{end_lsn.value - end_lsn.value % layout_.page_bytes};
   const Lsn message_end_lsn = std::max(record_end_lsn_, page_lsn);
   if (message_end_lsn <= begin_lsn) return true;
-  connection_.send_copy(encode_message('d', encode_wal_header(begin_lsn, cluster_.get_end_lsn()),
+  const Lsn reported_end_lsn = cluster_.get_reported_end_lsn(term_request_index_);
+  connection_.send_copy(encode_message('d', encode_wal_header(begin_lsn, reported_end_lsn),
                                        message_end_lsn - begin_lsn));
   unsent_.collect_slices(begin_lsn, message_end_lsn, parts_);
   for (Bytes& part : parts_) connection_.send(std::move(part));

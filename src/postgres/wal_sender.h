@@ -29,8 +29,9 @@ class WalSender {
   };
 
   /// `replica` is empty for a client without a slot. `timeline` is in the stream's history.
+  /// `term_request_index` is the session's result of ClusterView::request_term_check.
   WalSender(ClusterView& cluster, Connection& connection, std::string replica, Lsn start_lsn,
-            TimelineId timeline, Handlers handlers);
+            TimelineId timeline, uint64_t term_request_index, Handlers handlers);
 
   /// Sends what is committed and fits the connection's queue. Can invoke a handler.
   void advance();
@@ -52,6 +53,7 @@ class WalSender {
   AdapterStream& stream_;
   Connection& connection_;
   const std::string replica_;
+  const uint64_t term_request_index_;
   Handlers handlers_;
   TimelineRange timeline_;
   uint64_t metadata_version_ = 0;

@@ -1,5 +1,6 @@
 #include "postgres_module/replay.h"
 
+#include "postgres/module_protocol.h"
 #include "postgres_module/server_headers.h"
 
 namespace walwitness::postgres_module {
@@ -8,7 +9,7 @@ namespace {
 constexpr int kMaxWaitMs = 1000;
 constexpr long kPollIntervalUs = 2000;
 
-/// The first sample of the WAL sender's end of log. Under load, replay never reaches the latest.
+/// The first sample of the witness's end of log. Under load, replay never reaches the latest.
 struct ReplayTarget {
   XLogRecPtr lsn;
   TimestampTz sample_time;
@@ -27,21 +28,22 @@ void attach_shared_memory() {
   LWLockRelease(AddinShmemInitLock);
 }
 
-/// Any other server in recovery is no node of a stream, and may never reach the end of its WAL.
-bool is_streaming_standby() {
-  return RecoveryInProgress() && PrimaryConnInfo[0] != '\0' && recoveryRestoreCommand[0] == '\0' &&
-         recovery_min_apply_delay == 0;
+/// An archive holds log that the witness has not confirmed, so the witness's end is no bound.
+bool has_restore_command() {
+  return recoveryRestoreCommand[0] != '\0';
 }
 
 /// The LSN is invalid until the WAL receiver, which starts after the local WAL is replayed, has
-/// received a message.
+/// received a confirmed end. Any other end can be that of a replaced witness or a deposed primary.
 ReplayTarget sample_target() {
   if (shared_target == nullptr) return {};
   const TimestampTz now = GetCurrentTimestamp();
   SpinLockAcquire(&WalRcv->mutex);
+  const XLogRecPtr end_lsn = WalRcv->latestWalEnd & ~postgres::kConfirmedEndFlag;
+  const bool is_confirmed = end_lsn != WalRcv->latestWalEnd;
   // A lower end replaces the sample, because a promotion has dropped the log above it.
-  if (shared_target->lsn == InvalidXLogRecPtr || WalRcv->latestWalEnd < shared_target->lsn) {
-    *shared_target = {WalRcv->latestWalEnd, now};
+  if (is_confirmed && (shared_target->lsn == InvalidXLogRecPtr || end_lsn < shared_target->lsn)) {
+    *shared_target = {end_lsn, now};
   }
   const ReplayTarget target = *shared_target;
   SpinLockRelease(&WalRcv->mutex);
@@ -55,7 +57,7 @@ bool has_replayed(const ReplayTarget& target) {
 }  // namespace
 
 void wait_for_catch_up(bool may_wait) {
-  if (is_caught_up || !is_streaming_standby()) return;
+  if (is_caught_up || !RecoveryInProgress()) return;
   if (shared_target == nullptr) attach_shared_memory();
   const ReplayTarget target = sample_target();
   while (may_wait && target.lsn != InvalidXLogRecPtr && !has_replayed(target) &&
@@ -66,18 +68,28 @@ void wait_for_catch_up(bool may_wait) {
 }
 
 void refresh_replay_state() {
-  is_caught_up = is_caught_up || !is_streaming_standby() || has_replayed(sample_target());
+  is_caught_up = is_caught_up || !RecoveryInProgress() || has_replayed(sample_target());
 }
 
 bool has_caught_up() {
-  return is_caught_up;
+  return is_caught_up && !(has_restore_command() && RecoveryInProgress());
 }
 
 void refuse_during_replay() {
+  if (has_restore_command() && RecoveryInProgress()) {
+    ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+            errmsg("restore_command is set, but walwitness.enforce requires a standby to take its "
+                   "WAL from the witness"),
+            errdetail("An archive can hold commits that a failover loses."),
+            errhint("Reset restore_command, or set walwitness.enforce to off on a server that is "
+                    "not a node of a stream."));
+  }
   ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
           errmsg("the standby has not caught up with its witness since it started"),
           errdetail("This statement could see an older state than the standby has shown before."),
-          errhint("Retry the transaction, or check the stream with \"walwitness status\"."));
+          errhint("Retry the transaction. primary_conninfo must lead to the current witness, and "
+                  "that must reach the primary; check the stream with \"walwitness status\". On a "
+                  "server that is not a node of a stream, set walwitness.enforce to off."));
 }
 
 }  // namespace walwitness::postgres_module

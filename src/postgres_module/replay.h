@@ -1,6 +1,7 @@
 /// Keeps a standby's reads from going backward across its restart. The server admits queries at its
 /// minimum recovery point, which can lie far below what it had shown before. Its local WAL is no
-/// bound either, because the disk can be an old copy. The end of the witness's log is one.
+/// bound either, because the disk can be an old copy. The end of the witness's log is one,
+/// if the witness has confirmed that it was not replaced.
 #pragma once
 
 namespace walwitness::postgres_module {
@@ -15,7 +16,7 @@ void wait_for_catch_up(bool may_wait);
 void refresh_replay_state();
 
 /// Whether, before the current transaction began, the server had replayed up to an end of log that
-/// its WAL sender reported after the server's start.
+/// the current witness reported after the server's start. False with a `restore_command`.
 bool has_caught_up();
 
 /// Raises the error for a statement that cannot run until `has_caught_up`.

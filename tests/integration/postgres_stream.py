@@ -1,6 +1,7 @@
 """One PostgreSQL stream without a registry. The test acts as the controller, so it can also do
 what a controller never would, such as promoting a standby too early."""
 
+import contextlib
 import random
 import shutil
 import signal
@@ -82,8 +83,23 @@ class Node(StandalonePostgres):
         self.postmaster.send_signal(signal.SIGQUIT)
         self.postmaster.wait(TIMEOUT_SECONDS)
 
+    def restart_and_copy_disk(self):
+        self.crash_server()
+        subprocess.run(["cp", "-a", self.data_directory, self.directory / "copy"], check=True)
+        self.start_server()
+
+    def restart_from_copy(self, **settings):
+        self.crash_server()
+        shutil.rmtree(self.data_directory)
+        (self.directory / "copy").rename(self.data_directory)
+        self.append_settings(**settings)
+        self.start_server()
+
     def query(self, statement, *parameters):
         return query_value(self.admin, statement, *parameters)
+
+    def get_incarnation(self):
+        return self.query("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint")
 
     def get_flush_lsn(self):
         return parse_lsn(self.query("SELECT pg_current_wal_flush_lsn()"))
@@ -220,7 +236,7 @@ class PostgresStream:
         )
         system_id = self.primary.query("SELECT system_identifier FROM pg_control_system()")
         self.configuration.system_id = system_id % 2**64
-        self.configuration.primary = self.get_member(self.primary)
+        self.configuration.primary = self.get_member(self.primary, self.primary.get_incarnation())
 
     def start_default(self, replicas=("standby",), **settings):
         self.create_primary(**settings)
@@ -308,7 +324,7 @@ class PostgresStream:
         configuration.term += 1
         history = [entry for entry in configuration.history if entry.start_lsn < end_lsn]
         configuration.history = [*history, native.Timeline(configuration.term, end_lsn)]
-        configuration.primary = self.get_member(primary)
+        configuration.primary = self.get_member(primary, primary.get_incarnation())
         configuration.witness = self.get_member(witness, response.incarnation)
         configuration.previous_witnesses = [self.get_member(source) for source in witness_sources]
         replicas = configuration.replicas
@@ -328,6 +344,29 @@ class PostgresStream:
         self.start_term(candidate, self.witness, sealed)
         candidate.promote()
         return sealed.flush_lsn
+
+    def replace_unreachable_witness(self):
+        """Seals only the primary. The old witness keeps serving its term."""
+        # Only a seal returns the adapter's metadata, so the old witness first gets another term.
+        sealed = self.seal()
+        primary, term = self.primary, self.configuration.term + 1
+        self.prepare_primary(primary, term)
+        self.start_term(primary, self.witness, sealed)
+        self.wait_until_protected()
+        self.prepare_primary(primary, term + 1)
+        terminate_sender = """SELECT count(pg_terminate_backend(active_pid))
+            FROM pg_replication_slots WHERE slot_name = %s"""
+
+        def has_dropped_slot():
+            with contextlib.suppress(psycopg.errors.ObjectInUse):
+                primary.query(terminate_sender, f"walwitness_{term}")
+                primary.query("SELECT pg_drop_replication_slot(%s)", f"walwitness_{term}")
+                return True
+
+        wait_until(has_dropped_slot, f"the slot of term={term} is dropped")
+        sealed.flush_lsn = parse_lsn(primary.query("SELECT pg_create_restore_point('seal')"))
+        primary.query("SELECT pg_logical_emit_message(true, 'flush', '')")
+        self.start_term(primary, self.start_witness(), sealed, database_sources=[primary])
 
     def copy_primary(self, name):
         node = self.add_node(name)

@@ -169,14 +169,16 @@ def test_restarted_primary_admits_only_administration(server):
 
 
 @with_module
-def test_standby_serves_reads_and_is_held_after_promotion(server):
+def test_standby_without_a_witness_is_refused_and_is_held_after_promotion(server):
     server.stop_server(signal.SIGINT)
     (server.data_directory / "standby.signal").touch()
     server.start_server()
     client = server.connect_client()
-    assert query_value(client, COUNT) == 0
+    with pytest.raises(errors.CannotConnectNow, match="has not caught up"):
+        client.execute(COUNT)
 
     assert query_value(server.connect("postgres"), "SELECT pg_promote()")
+    client.execute("BEGIN; COMMIT")
 
     server.complete_with_witness(server.start_waiting(client, COUNT, "Extension"))
 

@@ -110,7 +110,12 @@ class TestIdleStream:
     def test_idle_client_is_asked_for_a_reply(self, idle_stream):
         client = idle_stream.connect_replication()
         client.execute(f"START_REPLICATION {format_lsn(idle_stream.wait_until_current())}")
-        keepalive = next(body for body in iter(client.receive_message, None) if body[:1] == b"k")
+        keepalives = (body for body in iter(client.receive_message, None) if body[:1] == b"k")
+        keepalive = next(keepalives)
+        # One keepalive can report only that the term is confirmed.
+        if keepalive[-1] == 0:
+            assert int.from_bytes(keepalive[1:9], "big") % 8 == 1
+            keepalive = next(keepalives)
         assert (len(keepalive), keepalive[-1]) == (18, 1)
 
     def test_only_a_newer_minor_version_or_option_is_negotiated(self, idle_stream):

@@ -1,8 +1,9 @@
 """A standby's reads never go backward across its restart. A test that branches on `preload_setting`
 also runs without the module, to show the behavior that the module prevents."""
 
-import shutil
-import subprocess
+import os
+import signal
+import time
 
 import pytest
 from psycopg import errors
@@ -50,16 +51,16 @@ def commit_after_restore_point(stream, standby):
 
 def restart_with_old_disk(stream, standby, **settings):
     """The standby shows one row, and restarts from a copy that lacks the row and its WAL."""
-    old_directory = standby.directory / "old"
-    standby.crash_server()
-    subprocess.run(["cp", "-a", standby.data_directory, old_directory], check=True)
-    standby.start_server()
+    standby.restart_and_copy_disk()
     commit_after_restore_point(stream, standby)
-    standby.crash_server()
-    shutil.rmtree(standby.data_directory)
-    old_directory.rename(standby.data_directory)
-    standby.append_settings(**settings)
-    standby.start_server()
+    standby.restart_from_copy(**settings)
+
+
+def wait_for_sender(standby, port):
+    """Returns once the server at `port` has reported its end of log and replay has reached it."""
+    statement = """SELECT count(*) FROM pg_stat_wal_receiver
+        WHERE sender_port = %s AND latest_end_lsn - pg_last_wal_replay_lsn() <= 1"""
+    wait_until(lambda: standby.query(statement, port), f"the standby follows port={port}")
 
 
 @with_and_without_module
@@ -111,7 +112,7 @@ def test_standby_that_has_caught_up_answers_while_it_lags(postgres_stream, prelo
     stream.primary.query("SELECT pg_create_restore_point('pause')")
     wait_until(lambda: standby.query(state) == "paused", "replay pauses")
     stream.commit_rows(1)
-    lag = "SELECT latest_end_lsn > pg_last_wal_replay_lsn() FROM pg_stat_wal_receiver"
+    lag = "SELECT latest_end_lsn - pg_last_wal_replay_lsn() > 1 FROM pg_stat_wal_receiver"
     wait_until(lambda: standby.query(lag), "the standby knows that it lags")
     assert count_rows(standby.connect()) == 0
     stream.witness.stop_process()
@@ -125,7 +126,98 @@ def test_idle_standby_at_a_segment_boundary_answers(postgres_stream):
     stream.primary.query("SELECT pg_switch_wal()")
     end_lsn = stream.wait_until_current()
     wait_until(lambda: standby.get_replay_lsn() >= end_lsn, "the standby replays the switch")
-    stream.primary.crash_server()
     standby.crash_server()
     standby.start_server()
     assert wait_for_first_count(standby.connect()) == 1
+
+
+@with_and_without_module
+def test_old_disk_without_primary_conninfo(postgres_stream, preload_setting):
+    stream = postgres_stream.start_default()
+    standby = add_standby(stream, preload_setting)
+    restart_with_old_disk(stream, standby, primary_conninfo="")
+    client = standby.connect()
+    assert count_rows(client) == (None if preload_setting else 0)
+
+    standby.alter_system("primary_conninfo", stream.get_standby_conninfo())
+    if preload_setting:
+        assert wait_for_first_count(client) == 1
+
+
+@with_and_without_module
+def test_old_disk_with_an_apply_delay(postgres_stream, preload_setting):
+    stream = postgres_stream.start_default()
+    standby = add_standby(stream, preload_setting)
+    restart_with_old_disk(stream, standby, recovery_min_apply_delay="1h")
+    is_delayed = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'RecoveryApplyDelay'"
+    wait_until(lambda: standby.query(is_delayed), "the commit is delayed")
+    client = standby.connect()
+    assert count_rows(client) == (None if preload_setting else 0)
+
+    standby.alter_system("recovery_min_apply_delay", "1ms")
+    if preload_setting:
+        assert wait_for_first_count(client) == 1
+
+
+@pytest.mark.parametrize("preload_setting", PRELOAD_SETTINGS)
+def test_standby_with_restore_command_is_refused(postgres_stream, preload_setting):
+    stream = postgres_stream.start_default()
+    standby = add_standby(stream, preload_setting)
+    restart_with_old_disk(stream, standby, restore_command="false")
+    client = standby.connect()
+    standby.wait_for_rows(1)
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="restore_command"):
+        client.execute(COUNT)
+
+    standby.alter_system("restore_command", "")
+    wait_until(lambda: not query_value(client, "SHOW restore_command"), "the client reloads")
+    assert wait_for_first_count(client) == 1
+
+
+@with_and_without_module
+@pytest.mark.parametrize("source", ["witness", "primary"])
+def test_old_disk_that_follows_a_replaced_server(postgres_stream, preload_setting, source):
+    stream = postgres_stream.start_default(replicas=("standby", "successor"))
+    old_primary, old_witness = stream.primary, stream.witness
+    standby = add_standby(stream, preload_setting)
+    successor = stream.add_standby("successor")
+    old_settings = {}
+    if source == "primary":
+        old_settings = {"primary_conninfo": old_primary.conninfo, "primary_slot_name": ""}
+    standby.restart_and_copy_disk()
+    if source == "primary":
+        stream.fail_over(successor)
+    else:
+        stream.replace_unreachable_witness()
+        standby.alter_system("primary_conninfo", stream.get_standby_conninfo())
+    stream.commit_rows(1)
+    standby.wait_for_rows(1)
+
+    standby.restart_from_copy(**old_settings)
+
+    wait_for_sender(
+        standby, (old_primary.address if source == "primary" else old_witness.postgres_address)[1]
+    )
+    client = standby.connect()
+    deadline = time.monotonic() + 1.5
+    while time.monotonic() < deadline:
+        assert count_rows(client) == (None if preload_setting else 0)
+        time.sleep(0.05)
+    if preload_setting and source == "witness":
+        standby.alter_system("primary_conninfo", stream.get_standby_conninfo())
+        assert wait_for_first_count(client) == 1
+
+
+def test_standby_that_has_caught_up_answers_without_a_primary(postgres_stream):
+    stream = postgres_stream.start_default()
+    standby = add_standby(stream, PRELOAD_SETTINGS[0])
+    commit_after_restore_point(stream, standby)
+    assert wait_for_first_count(standby.connect()) == 1
+    stream.primary.crash_server()
+    receiver_pid = "SELECT max(pid) FROM pg_stat_wal_receiver"
+    old_pid = standby.query(receiver_pid)
+    os.kill(old_pid, signal.SIGTERM)
+    is_unconfirmed = """SELECT count(*) FROM pg_stat_wal_receiver
+        WHERE pid <> %s AND latest_end_lsn = pg_last_wal_replay_lsn()"""
+    wait_until(lambda: standby.query(is_unconfirmed, old_pid), "the standby reconnects")
+    assert count_rows(standby.connect()) == 1
