@@ -88,8 +88,9 @@ The random faults found nothing. These came from the runbook and from reading.
 | Wait for every node before each failover | Not built: one dead replica would block or delay every failover |
 | Rebuild the records from the nodes | Kept, as `registry recover`. A term commits nothing until its witness has stored the configuration, so the newest stored one is the active one |
 
-The refusal is only a second safeguard. If controllers run before the recovery, and every node that
-knows the newer term is unreachable or slow, the old primary can still be activated. The simulator and
+The refusal alone was not enough: if controllers ran before the recovery, and every node that knew the
+newer term was unreachable or slow, the old primary was still activated.
+[registry-rollback.md](registry-rollback.md) describes the detection that followed. The simulator and
 the Spin model do not roll the registry back.
 
 ## Review of changed fault tests

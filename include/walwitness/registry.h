@@ -25,6 +25,13 @@ struct RegistryWrite {
   std::optional<int64_t> expected_revision;
   /// If not 0, the key is deleted when this lease expires.
   int64_t lease_id = 0;
+  /// If true, the write fails with kDataLoss from a rollback of the store until its recovery.
+  bool is_guarded = false;
+};
+
+struct RegistryHealth {
+  /// Why the store is known to have lost acknowledged writes. Empty if it is not.
+  std::string rollback_reason;
 };
 
 /// Destruction ends the watch.
@@ -58,6 +65,17 @@ class Registry {
   virtual void grant_lease(Duration time_to_live, Callback<int64_t> on_done) = 0;
   /// Fails with kNotFound if the lease expired.
   virtual void renew_lease(int64_t lease_id, Callback<void> on_done) = 0;
+
+  // The defaults below are those of a store that is never rolled back. They complete at once.
+
+  virtual void check_health(const Callback<RegistryHealth>& on_done) { on_done(RegistryHealth{}); }
+  /// Returns the result of the last check.
+  virtual RegistryHealth get_health() const { return {}; }
+  /// Checks the health periodically. `log_host` is the caller's name, or empty for a controller.
+  virtual void start_monitoring(const std::string& /*log_host*/) {}
+  /// Refuses guarded writes, and accepts the store's present state as the base of later checks.
+  /// Returns the revision of the rollback key, whose deletion ends the recovery.
+  virtual void begin_recovery(const Callback<int64_t>& on_done) { on_done(0); }
 };
 
 struct EtcdOptions {

@@ -15,6 +15,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No controller is the leader, so no failure is repaired"
+      - alert: WalwitnessRegistryRolledBack
+        expr: max(walwitness_registry_rolled_back) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd has lost writes, so no failure is repaired until 'registry recover' has run"
       - alert: WalwitnessHostUnreachable
         expr: >-
           max(walwitness_controller_unreachable_hosts and walwitness_controller_leader == 1) > 0

@@ -51,6 +51,8 @@ tests:
         values: 0x54 1x5
       - series: walwitness_reconfigurations_total{cause="witness_failed",outcome="refused"}
         values: 0x29 1+1x30
+      - series: walwitness_registry_rolled_back{instance="c"}
+        values: 0x29 1x30
       - series: walwitness_certificate_expiry_timestamp_seconds{instance="h"}
         values: 2593800x60
     promql_expr_test:
@@ -61,6 +63,7 @@ tests:
         eval_time: 60m
         exp_samples:
           - {labels: '{alertname="WalwitnessTargetDown"}', value: 1}
+          - {labels: '{alertname="WalwitnessRegistryRolledBack"}', value: 1}
           - {labels: '{alertname="WalwitnessHostUnreachable"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamsNotServed"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamUnprotected"}', value: 1}

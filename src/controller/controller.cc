@@ -29,6 +29,7 @@ class ControllerImpl final : public Controller {
         election_(loop, registry, options.name, options.lease_time_to_live),
         tick_time_(loop.get_time()),
         tick_timer_(loop.create_timer([this] { handle_tick(); })) {
+    registry.start_monitoring(/*log_host=*/"");
     // One watch, so that a stream is never seen before the nodes that it names.
     watch_ = registry.watch(kRootKeyPrefix, Registry::Match::kPrefix,
                             [this](const auto& entries) { apply_entries(entries); });
@@ -42,13 +43,14 @@ class ControllerImpl final : public Controller {
     statistics.host_count = monitors_.size();
     statistics.unreachable_host_count = count_silent_hosts(supervision_.times.host_timeout);
     statistics.running_reconfiguration_count = supervision_.reconfiguration_limit.get_count();
+    statistics.registry = supervision_.context.registry.get_health();
     return statistics;
   }
 
   void stop(Task on_stopped) override {
     on_stopped_ = std::move(on_stopped);
     stop_deadline_ = loop_.get_time() + options_.reconfiguration.request_timeout;
-    supervision_.may_act = false;
+    supervision_.may_act = is_leader_ = false;
   }
 
  private:
@@ -202,10 +204,12 @@ class ControllerImpl final : public Controller {
         count_silent_hosts(2 * supervision_.times.host_timeout) == monitors_.size();
     const bool is_finished = stop_deadline_ && supervision_.reconfiguration_limit.get_count() == 0;
     election_.set_eligible(has_registry_view_ && !is_cut_off && !is_finished);
-    const bool may_act = election_.is_leader() && !stop_deadline_;
-    if (std::exchange(supervision_.may_act, may_act) == may_act) return;
-    supervision_.statistics.leadership_count += may_act;
-    log_info("controller {} is {}", options_.name, may_act ? "the leader" : "a standby");
+    const bool is_leader = election_.is_leader() && !stop_deadline_;
+    supervision_.may_act =
+        is_leader && supervision_.context.registry.get_health().rollback_reason.empty();
+    if (std::exchange(is_leader_, is_leader) == is_leader) return;
+    supervision_.statistics.leadership_count += is_leader;
+    log_info("controller {} is {}", options_.name, is_leader ? "the leader" : "a standby");
   }
 
   size_t count_silent_hosts(Duration min_silence) const {
@@ -225,6 +229,7 @@ class ControllerImpl final : public Controller {
   /// Reviewed at every tick. The others are reviewed only when their host answers a poll.
   std::set<std::string> unsettled_streams_;
   bool has_registry_view_ = false;
+  bool is_leader_ = false;
   TimePoint tick_time_;
   std::optional<TimePoint> stop_deadline_;
   Task on_stopped_;

@@ -48,6 +48,7 @@ struct ControllerStatistics {
   uint64_t running_reconfiguration_count = 0;
   uint64_t edit_count = 0;
   std::map<Cause, CauseStatistics> reconfigurations;
+  RegistryHealth registry;
 };
 
 /// Detects failures and reconfigures streams while it holds the leader lease. Keeps no state of its

@@ -90,6 +90,7 @@ class Operator {
 
   /// Rebuilds the stream records from what the nodes know, after the registry has lost writes.
   /// Leaves a record as it is, and fails, if a node other than `ignored_nodes` does not answer.
+  /// No stream is reconfigured from its start until a run has recovered every record.
   virtual void recover_registry(std::set<std::string> ignored_nodes, Callback<void> on_done) = 0;
 
   /// Fails only if the registry cannot be read.

@@ -139,9 +139,11 @@ void RecordRecovery::write_record() {
     return true;
   };
   update_ = std::make_unique<StreamUpdate>(
-      context_, name_, stored_, replace_record, [this](const Result<StoredStream>& stream) {
+      context_, name_, stored_, replace_record,
+      [this](const Result<StoredStream>& stream) {
         stream ? finish(describe_record(stream->record)) : finish(make_error(stream.error()));
-      });
+      },
+      StreamUpdate::Mode::kRecovery);
 }
 
 std::string RecordRecovery::describe_record(const StreamRecord& record) const {

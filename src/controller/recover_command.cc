@@ -10,8 +10,9 @@ namespace {
 /// Each recovery sends one request to every log host, which accepts 256 per connection.
 constexpr size_t kMaxRunningRecoveryCount = 32;
 
-/// Deletes the shutdown records, lists the streams of the registry and of the log hosts, recovers
-/// each record, and checks that every member has registered.
+/// Blocks reconfigurations, deletes the shutdown records, lists the streams of the registry and of
+/// the log hosts, recovers each record, permits reconfigurations, and checks that every member has
+/// registered.
 class RecoverCommand final : public Command {
  public:
   RecoverCommand(const ControlContext& context, const OperatorOptions& options,
@@ -23,19 +24,28 @@ class RecoverCommand final : public Command {
   void run() override {
     cluster_ = {};
     outstanding_count_ = 0;
+    problem_count_ = 0;
+    context_.registry.begin_recovery(lifetime_.guard([this](const Result<int64_t>& revision) {
+      if (!revision) return retry_or_fail(revision.error(), on_done_);
+      rollback_revision_ = *revision;
+      delete_shutdown_records();
+    }));
+  }
+
+ private:
+  void delete_shutdown_records() {
     auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
       if (!entries) return retry_or_fail(entries.error(), on_done_);
       if (entries->empty()) return read_registry([this] { poll_hosts(); });
       // A restored watermark would validate a disk that lacks what the host acknowledged later.
-      context_.registry.write({.key = entries->front().key},
-                              lifetime_.guard([this](const Result<int64_t>& revision) {
-                                revision ? run() : retry_or_fail(revision.error(), on_done_);
-                              }));
+      context_.registry.write(
+          {.key = entries->front().key}, lifetime_.guard([this](const Result<int64_t>& revision) {
+            revision ? delete_shutdown_records() : retry_or_fail(revision.error(), on_done_);
+          }));
     };
     context_.registry.read(kShutdownKeyPrefix, Registry::Match::kPrefix, lifetime_.guard(on_read));
   }
 
- private:
   void read_registry(Task on_read) {
     read_cluster(cluster_, {kRootKeyPrefix}, [this, on_read](const Status& status) {
       status ? on_read() : retry_or_fail(status.error(), on_done_);
@@ -84,7 +94,19 @@ class RecoverCommand final : public Command {
       recoveries_[name] =
           std::make_unique<RecordRecovery>(context_, cluster_, name, ignored_nodes_, on_recovered);
     }
-    if (recoveries_.empty()) read_registry([this] { check_registrations(); });
+    if (recoveries_.empty()) permit_reconfigurations();
+  }
+
+  /// Precedes the check of the registrations, because some of its remedies change stream records.
+  void permit_reconfigurations() {
+    const Task continue_recovery = [this] { read_registry([this] { check_registrations(); }); };
+    if (problem_count_ > 0) return continue_recovery();
+    context_.registry.write({.key = kRollbackKey, .expected_revision = rollback_revision_},
+                            lifetime_.guard([=, this](const Result<int64_t>& revision) {
+                              if (!revision) return retry_or_fail(revision.error(), on_done_);
+                              report_progress("every stream is recovered and can be reconfigured");
+                              continue_recovery();
+                            }));
   }
 
   /// A controller takes a log host without a node record for silent, and needs each node's zone.
@@ -121,6 +143,7 @@ class RecoverCommand final : public Command {
   std::set<std::string> ignored_nodes_;
   Callback<void> on_done_;
   ClusterState cluster_;
+  int64_t rollback_revision_ = 0;
   size_t outstanding_count_ = 0;
   size_t problem_count_ = 0;
   std::set<std::string> waiting_streams_;

@@ -25,14 +25,24 @@ class StatusCommand final : public Command {
         if (entry.key != kLeaderKey) continue;
         leader_ = decode_record<LeaderRecord>(entry.value).value_or(LeaderRecord{}).controller;
       }
+      check_registry();
       poll_hosts();
     };
     context_.registry.read(kRootKeyPrefix, Registry::Match::kPrefix, lifetime_.guard(on_read));
   }
 
  private:
+  void check_registry() {
+    // The second count is released by poll_hosts.
+    outstanding_count_ = 2;
+    context_.registry.check_health(lifetime_.guard([this](const Result<RegistryHealth>& health) {
+      if (!health) report_progress("cannot check etcd for a rollback: " + health.error().message);
+      registry_health_ = health.value_or(RegistryHealth{});
+      count_answer();
+    }));
+  }
+
   void poll_hosts() {
-    ++outstanding_count_;
     for (const auto& [name, host] : cluster_.get_hosts()) {
       if (!host.node) continue;
       ++outstanding_count_;
@@ -89,7 +99,7 @@ class StatusCommand final : public Command {
 
   void count_answer() {
     if (--outstanding_count_ > 0) return;
-    ClusterStatus status{.leader = leader_};
+    ClusterStatus status{.leader = leader_, .registry = registry_health_};
     for (const auto& [name, stream] : cluster_.get_streams()) {
       if (stream.record.is_deleted) continue;
       const auto host = hosts_.find(stream.record.active.witness.name);
@@ -109,6 +119,7 @@ class StatusCommand final : public Command {
   Callback<ClusterStatus> on_done_;
   ClusterState cluster_;
   std::string leader_;
+  RegistryHealth registry_health_;
   std::map<std::string, Result<HostStatus>> hosts_;
   std::map<std::string, StatusSnapshot> snapshots_;
   /// By stream.

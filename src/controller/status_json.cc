@@ -84,9 +84,11 @@ Json convert_host(const HostSummary& host) {
 }  // namespace
 
 std::string format_status_json(const ClusterStatus& status) {
+  const std::string& rollback_reason = status.registry.rollback_reason;
   Json json = {{"streams", Json::array()},
                {"hosts", Json::array()},
                {"controller", status.leader.empty() ? Json() : Json(status.leader)},
+               {"registry_rollback", rollback_reason.empty() ? Json() : Json(rollback_reason)},
                {"version", kStatusVersion}};
   for (const StreamSummary& stream : status.streams)
     json["streams"].push_back(convert_stream(stream));

@@ -101,6 +101,9 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
   if (status.streams.empty()) notes.emplace_back("no streams");
   notes.push_back(status.leader.empty() ? "no controller is the leader: failures are not repaired"
                                         : "controller " + status.leader + " is the leader");
+  if (const std::string& reason = status.registry.rollback_reason; !reason.empty()) {
+    notes.push_back(describe_rollback(reason));
+  }
   return notes;
 }
 

@@ -11,11 +11,12 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& stream,
                            std::optional<StoredStream> known, Edit edit,
-                           Callback<StoredStream> on_done)
+                           Callback<StoredStream> on_done, Mode mode)
     : context_(context),
       key_(kStreamKeyPrefix + stream),
       edit_(std::move(edit)),
       on_done_(std::move(on_done)),
+      mode_(mode),
       deadline_(context.loop.get_time() + context.options.registry_timeout),
       retry_timer_(context.loop.create_timer([this] { read_record(); })) {
   if (!known) {
@@ -44,6 +45,7 @@ void StreamUpdate::edit_record(StoredStream stream) {
     return finish(make_error(status.error()));
   }
   RegistryWrite request{key_, encode_record(stream.record), stream.revision};
+  request.is_guarded = mode_ == Mode::kOrdinary;
   auto on_written = [this, record = std::move(stream.record)](const Result<int64_t>& revision) {
     if (!revision) return retry_update(revision.error());
     finish(StoredStream{record, *revision});

@@ -15,10 +15,14 @@ class StreamUpdate {
   /// recognize its own earlier change. A missing key is passed with revision 0.
   using Edit = std::function<Result<bool>(StoredStream& stream)>;
 
+  /// A kOrdinary update fails with kDataLoss from a rollback of the registry until its recovery.
+  enum class Mode : uint8_t { kOrdinary, kRecovery };
+
   /// `known` saves the first read. `on_done` receives the record as it is stored, and may destroy
   /// the update. After kTimeout the change may still take effect.
   StreamUpdate(const ControlContext& context, const std::string& stream,
-               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done);
+               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done,
+               Mode mode = Mode::kOrdinary);
 
  private:
   void read_record();
@@ -30,6 +34,7 @@ class StreamUpdate {
   std::string key_;
   Edit edit_;
   Callback<StoredStream> on_done_;
+  Mode mode_;
   TimePoint deadline_;
   int failure_count_ = 0;
   std::unique_ptr<Timer> retry_timer_;

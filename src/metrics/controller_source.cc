@@ -35,6 +35,8 @@ MetricWriter convert_statistics(ControllerStatistics statistics) {
                    statistics.unreachable_host_count);
   writer.add_gauge("reconfigurations_running", "Reconfigurations under way.",
                    statistics.running_reconfiguration_count);
+  writer.add_gauge("registry_rolled_back", "1 from a rollback of etcd until its recovery.",
+                   !statistics.registry.rollback_reason.empty());
   // Every series starts at 0, because increase() misses the first sample of a series.
   for (size_t index = 0; index < kCauseCount; ++index) {
     const auto cause = static_cast<Cause>(index);

@@ -184,11 +184,13 @@ HttpRequest Client::make_http_request(size_t member_index, const Request& reques
           .token = token_.value_or("")};
 }
 
-Result<Response> Client::decode_http_response(size_t member_index,
-                                              const HttpResponse& response) const {
+Result<Response> Client::decode_http_response(size_t member_index, const HttpResponse& response) {
   Result<Response> result =
       response.error ? make_error(*response.error) : decode_response(response.body);
-  if (result) return result;
+  if (result) {
+    observed_revision_ = std::max(observed_revision_, result->revision);
+    return result;
+  }
   return make_error(result.error().code, "etcd at {}: {}", options_.urls[member_index],
                     result.error().message);
 }

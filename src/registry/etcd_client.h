@@ -33,6 +33,9 @@ class Client {
   /// Selects the next member, unless an earlier report already did.
   void report_failure(size_t member_index);
   Duration get_request_timeout() const { return options_.request_timeout; }
+  /// Returns the highest revision of any response since the last reset.
+  int64_t get_observed_revision() const { return observed_revision_; }
+  void reset_observed_revision(int64_t revision) { observed_revision_ = revision; }
 
  private:
   static constexpr size_t kMaxConcurrentRequests = 64;
@@ -52,7 +55,7 @@ class Client {
   };
 
   HttpRequest make_http_request(size_t member_index, const Request& request) const;
-  Result<Response> decode_http_response(size_t member_index, const HttpResponse& response) const;
+  Result<Response> decode_http_response(size_t member_index, const HttpResponse& response);
   void start_attempt(const std::shared_ptr<Call>& call, size_t member_index);
   void finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
                       const HttpResponse& http_response);
@@ -66,6 +69,7 @@ class Client {
   EtcdOptions options_;
   HttpClient http_;
   size_t member_index_ = 0;
+  int64_t observed_revision_ = 0;
   std::deque<Call> queued_calls_;
   size_t running_call_count_ = 0;
   std::vector<std::shared_ptr<Call>> calls_awaiting_leader_;

@@ -1,6 +1,7 @@
 #include "registry/etcd_codec.h"
 
 #include <charconv>
+#include <limits>
 
 #include "io/base64.h"
 #include "registry/json_parser.h"
@@ -20,11 +21,15 @@ std::string get_bytes(const Json& object, const char* name) {
 }
 
 /// The gateway encodes 64-bit integers as strings. The upper bound leaves room for `revision + 1`.
-int64_t get_integer(const Json& object, const char* name) {
+template <typename Integer = int64_t>
+Integer get_integer(const Json& object, const char* name) {
   const std::string text = object.value(name, "0");
-  int64_t value = 0;
+  Integer value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error == std::errc() && end == text.data() + text.size() && value < INT64_MAX) return value;
+  if (error == std::errc() && end == text.data() + text.size() &&
+      value < std::numeric_limits<Integer>::max()) {
+    return value;
+  }
   throw std::invalid_argument(fmt::format("{} is not an integer", name));
 }
 
@@ -65,6 +70,8 @@ Error decode_error(const Json& document) {
 
 Response decode_fields(const Json& object) {
   Response response{.revision = get_integer(object.at("header"), "revision"),
+                    .cluster_id = get_integer<uint64_t>(object.at("header"), "cluster_id"),
+                    .raft_index = get_integer<uint64_t>(object, "raftIndex"),
                     .has_more = object.value("more", false),
                     .key_count = get_integer(object, "count"),
                     .has_succeeded = object.value("succeeded", false),
@@ -72,8 +79,14 @@ Response decode_fields(const Json& object) {
                     .lease_seconds = get_integer(object, "TTL"),
                     .is_canceled = object.value("canceled", false),
                     .token = object.value("token", "")};
-  for (const Json& entry : object.value("kvs", Json::array())) {
-    response.entries.push_back(decode_entry(entry));
+  const auto add_entries = [&](const Json& range) {
+    for (const Json& entry : range.value("kvs", Json::array())) {
+      response.entries.push_back(decode_entry(entry));
+    }
+  };
+  add_entries(object);
+  for (const Json& operation : object.value("responses", Json::array())) {
+    if (operation.contains("response_range")) add_entries(operation.at("response_range"));
   }
   for (const Json& event : object.value("events", Json::array())) {
     RegistryEntry& entry = response.entries.emplace_back(decode_entry(event.at("kv")));
@@ -103,25 +116,43 @@ Request encode_range(const RangeQuery& query) {
   return {"/v3/kv/range", body.dump()};
 }
 
-Request encode_write(const RegistryWrite& write) {
-  const std::string key = encode_base64(write.key);
-  Json operation;
-  if (write.value) {
-    operation["request_put"] = {{"key", key},
-                                {"value", encode_base64(*write.value)},
-                                {"lease", std::to_string(write.lease_id)}};
-  } else {
-    operation["request_delete_range"]["key"] = key;
-  }
+Request encode_ranges(const std::vector<KeyRange>& ranges) {
   Json body;
-  body["success"].push_back(std::move(operation));
-  if (write.expected_revision) {
-    body["compare"].push_back({{"key", key},
-                               {"target", "MOD"},
-                               {"result", "EQUAL"},
-                               {"mod_revision", std::to_string(*write.expected_revision)}});
+  for (const KeyRange& range : ranges) {
+    body["success"].push_back(Json{{"request_range", encode_key_range(range)}});
+  }
+  return {"/v3/kv/txn", body.dump()};
+}
+
+Request encode_writes(const std::vector<RegistryWrite>& writes, std::vector<Condition> conditions) {
+  Json body;
+  for (const RegistryWrite& write : writes) {
+    const std::string key = encode_base64(write.key);
+    Json operation;
+    if (write.value) {
+      operation["request_put"] = {{"key", key},
+                                  {"value", encode_base64(*write.value)},
+                                  {"lease", std::to_string(write.lease_id)}};
+    } else {
+      operation["request_delete_range"]["key"] = key;
+    }
+    body["success"].push_back(std::move(operation));
+    if (write.expected_revision) {
+      conditions.push_back({{write.key}, "EQUAL", *write.expected_revision});
+    }
+  }
+  for (const Condition& condition : conditions) {
+    Json comparison = encode_key_range(condition.range);
+    comparison["target"] = "MOD";
+    comparison["result"] = condition.relation;
+    comparison["mod_revision"] = std::to_string(condition.revision);
+    body["compare"].push_back(std::move(comparison));
   }
   return {"/v3/kv/txn", body.dump(), /*is_idempotent=*/false};
+}
+
+Request encode_status() {
+  return {"/v3/maintenance/status", "{}"};
 }
 
 Request encode_watch(const KeyRange& range, int64_t start_revision) {

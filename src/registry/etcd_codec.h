@@ -27,8 +27,23 @@ struct RangeQuery {
   bool keys_only = false;
 };
 
+/// Holds if the mod_revision of every key in `range`, or 0 if it has none, is in `relation` to
+/// `revision`.
+struct Condition {
+  KeyRange range;
+  /// EQUAL, LESS or GREATER.
+  std::string_view relation;
+  int64_t revision = 0;
+};
+
 Request encode_range(const RangeQuery& query);
-Request encode_write(const RegistryWrite& write);
+/// Reads all ranges at one revision.
+Request encode_ranges(const std::vector<KeyRange>& ranges);
+/// Applies all writes if every condition and expected_revision holds, and otherwise none.
+Request encode_writes(const std::vector<RegistryWrite>& writes,
+                      std::vector<Condition> conditions = {});
+/// The member answers from its own state, which can lag.
+Request encode_status();
 Request encode_watch(const KeyRange& range, int64_t start_revision);
 Request encode_lease_grant(Duration time_to_live);
 Request encode_lease_renewal(int64_t lease_id);
@@ -51,7 +66,10 @@ Request encode_permission_grant(const std::string& role, const Permission& permi
 /// The fields of all responses. The gateway omits those that are zero or false.
 struct Response {
   int64_t revision = 0;
-  /// The keys of a range, or the events of a watch, in which a deleted key has revision 0.
+  uint64_t cluster_id = 0;
+  /// For a status: the member's committed index, which etcd reads after `revision`.
+  uint64_t raft_index = 0;
+  /// The keys of the ranges, or the events of a watch, in which a deleted key has revision 0.
   std::vector<RegistryEntry> entries;
   /// For a watch: the revision of each entry's event.
   std::vector<int64_t> event_revisions;

@@ -1,6 +1,7 @@
 #include <list>
 
 #include "base/check.h"
+#include "registry/etcd_monitor.h"
 #include "registry/etcd_watch.h"
 
 namespace walwitness {
@@ -19,7 +20,8 @@ class WatchHandle final : public RegistryWatch {
 
 class EtcdRegistry final : public Registry {
  public:
-  EtcdRegistry(EventLoop& loop, const EtcdOptions& options) : loop_(loop), client_(loop, options) {}
+  EtcdRegistry(EventLoop& loop, const EtcdOptions& options)
+      : loop_(loop), client_(loop, options), guard_(loop, client_) {}
 
   void read(const std::string& key, Match match,
             Callback<std::vector<RegistryEntry>> on_done) override {
@@ -30,13 +32,10 @@ class EtcdRegistry final : public Registry {
   }
 
   void write(RegistryWrite request, Callback<int64_t> on_done) override {
-    client_.queue_request(encode_write(request), [on_done, key = request.key,
-                                                  expected_revision = request.expected_revision](
-                                                     Result<Response> response) {
-      if (!response) return on_done(make_error(response.error()));
-      if (response->has_succeeded) return on_done(response->revision);
-      on_done(make_error(ErrorCode::kConflict, "key {} does not have expected_revision={}", key,
-                         expected_revision.value_or(0)));
+    if (!request.is_guarded) return send_write(request, {}, on_done);
+    guard_.authorize_write([=, this](const Result<std::vector<Condition>>& conditions) {
+      if (!conditions) return on_done(make_error(conditions.error()));
+      send_write(request, *conditions, on_done);
     });
   }
 
@@ -64,9 +63,38 @@ class EtcdRegistry final : public Registry {
     });
   }
 
+  void check_health(const Callback<RegistryHealth>& on_done) override {
+    guard_.check_registry([this, on_done](const Result<Response>& status) {
+      status ? on_done(get_health()) : on_done(make_error(status.error()));
+    });
+  }
+
+  RegistryHealth get_health() const override { return {guard_.get_reason()}; }
+
+  void start_monitoring(const std::string& log_host) override {
+    guard_.set_log_host(log_host);
+    if (!monitor_) monitor_.emplace(loop_, guard_);
+  }
+
+  void begin_recovery(const Callback<int64_t>& on_done) override { guard_.begin_recovery(on_done); }
+
  private:
+  void send_write(const RegistryWrite& request, const std::vector<Condition>& conditions,
+                  const Callback<int64_t>& on_done) {
+    auto on_response = [=, this](Result<Response> response) {
+      if (!response) return on_done(make_error(response.error()));
+      if (response->has_succeeded) return on_done(response->revision);
+      if (request.is_guarded) guard_.handle_conflict();
+      on_done(make_error(ErrorCode::kConflict, "key {} does not have expected_revision={}",
+                         request.key, request.expected_revision.value_or(0)));
+    };
+    client_.queue_request(encode_writes({request}, conditions), std::move(on_response));
+  }
+
   EventLoop& loop_;
   Client client_;
+  RollbackGuard guard_;
+  std::optional<Monitor> monitor_;
   std::list<Watch> watches_;
   Lifetime lifetime_;
 };

@@ -133,6 +133,15 @@ INSTANTIATE_RECORD_CODEC(NodeRecord);
 INSTANTIATE_RECORD_CODEC(ShutdownRecord);
 INSTANTIATE_RECORD_CODEC(DrainRecord);
 INSTANTIATE_RECORD_CODEC(LeaderRecord);
+INSTANTIATE_RECORD_CODEC(PositionRecord);
+INSTANTIATE_RECORD_CODEC(RollbackRecord);
+
+std::string describe_rollback(const std::string& reason) {
+  return fmt::format(
+      "etcd has lost writes ({}); no stream is reconfigured until 'walwitness registry recover' "
+      "has recovered every stream",
+      reason);
+}
 
 NodeRegistration::NodeRegistration(EventLoop& loop, Registry& registry, const NodeRecord& record)
     : registry_(registry),

@@ -25,6 +25,10 @@ inline const std::string kShutdownKeyPrefix = "/walwitness/shutdown/";
 inline const std::string kDrainKeyPrefix = "/walwitness/drain/";
 /// The value is a LeaderRecord, bound to the acting controller's lease.
 inline const std::string kLeaderKey = "/walwitness/leader";
+/// The value is a PositionRecord. Written by controllers and operators.
+inline const std::string kPositionKey = "/walwitness/position";
+/// The value is a RollbackRecord. While the key exists, only a recovery changes stream records.
+inline const std::string kRollbackKey = "/walwitness/rollback";
 
 struct PendingConfiguration {
   std::string primary;
@@ -76,7 +80,9 @@ struct NodeRecord {
 struct ShutdownRecord {
   /// One per device.
   std::vector<Watermark> watermarks;
-  WALWITNESS_FIELDS(watermarks)
+  /// If not empty, the record has the effect of a RollbackRecord, which a witness may not write.
+  std::string rollback_reason;
+  WALWITNESS_FIELDS(watermarks, rollback_reason)
 };
 
 /// Controllers place no stream on a host while its key exists.
@@ -91,6 +97,24 @@ struct LeaderRecord {
   uint64_t lease_id = 0;
   WALWITNESS_FIELDS(controller, lease_id)
 };
+
+/// Ties the data to the etcd cluster that wrote it. A restore keeps the data, but not the Raft log.
+struct PositionRecord {
+  uint64_t cluster_id = 0;
+  /// An index that was committed before this record was written.
+  uint64_t raft_index = 0;
+  /// Random for each recovery, and 0 before the first.
+  uint64_t recovery_id = 0;
+  WALWITNESS_FIELDS(cluster_id, raft_index, recovery_id)
+};
+
+struct RollbackRecord {
+  std::string reason;
+  WALWITNESS_FIELDS(reason)
+};
+
+/// Returns the message for operators, with the remedy.
+std::string describe_rollback(const std::string& reason);
 
 /// Both are defined for the record types above. Decoding checks the version, and validates the
 /// configuration of a StreamRecord.

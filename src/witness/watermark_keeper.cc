@@ -48,6 +48,7 @@ Status WatermarkKeeper::remove_files() const {
 
 void WatermarkKeeper::take_watermarks(std::function<void(std::vector<Watermark>)> on_done) {
   on_taken_ = std::move(on_done);
+  if (registry_) registry_->start_monitoring(options_.name);
   if (registry_ && !has_all_files()) return read_record();
   loop_.post(lifetime_.guard([this] { on_taken_({}); }));
 }
@@ -57,18 +58,27 @@ void WatermarkKeeper::read_record() {
                   lifetime_.guard([this](const Result<std::vector<RegistryEntry>>& entries) {
                     if (!entries) return retry_read(entries.error());
                     if (entries->empty()) return on_taken_({});
-                    delete_record(entries->front());
+                    check_record(entries->front());
                   }));
 }
 
+/// A rollback of the registry can bring back a record that an earlier start has deleted.
+void WatermarkKeeper::check_record(const RegistryEntry& entry) {
+  const Result<ShutdownRecord> record = decode_record<ShutdownRecord>(entry.value);
+  if (!record) log_warning("ignoring {}: {}", key_, record.error());
+  if (record && !record->rollback_reason.empty()) return on_taken_({});
+  registry_->check_health(lifetime_.guard([=, this](const Result<RegistryHealth>& health) {
+    if (!health) return retry_read(health.error());
+    const bool is_trusted = record && health->rollback_reason.empty();
+    delete_record(entry.revision, is_trusted ? record->watermarks : std::vector<Watermark>{});
+  }));
+}
+
 /// Only a deletion that is known to be this process's own makes the watermarks trustworthy.
-void WatermarkKeeper::delete_record(const RegistryEntry& entry) {
-  registry_->write({.key = key_, .expected_revision = entry.revision},
-                   lifetime_.guard([this, value = entry.value](const Result<int64_t>& revision) {
-                     if (!revision) return retry_read(revision.error());
-                     const Result<ShutdownRecord> record = decode_record<ShutdownRecord>(value);
-                     if (!record) log_warning("ignoring {}: {}", key_, record.error());
-                     on_taken_(record.value_or(ShutdownRecord{}).watermarks);
+void WatermarkKeeper::delete_record(int64_t revision, const std::vector<Watermark>& watermarks) {
+  registry_->write({.key = key_, .expected_revision = revision},
+                   lifetime_.guard([this, watermarks](const Result<int64_t>& deletion) {
+                     deletion ? on_taken_(watermarks) : retry_read(deletion.error());
                    }));
 }
 
@@ -83,6 +93,11 @@ void WatermarkKeeper::save_watermarks(std::vector<Watermark> watermarks, Callbac
   registry_->read(
       key_, Registry::Match::kKey, lifetime_.guard([this, request, on_done](const auto& entries) {
         if (!entries) return on_done(make_error(entries.error()));
+        // The key may hold this host's report of the rollback.
+        if (const std::string reason = registry_->get_health().rollback_reason; !reason.empty()) {
+          log_warning("not saving the watermarks: {}", describe_rollback(reason));
+          return on_done({});
+        }
         if (const Status removed = remove_files(); !removed) return on_done(removed);
         registry_->write(request, lifetime_.guard([on_done](const Result<int64_t>& revision) {
           on_done(revision ? Status() : Status(make_error(revision.error())));

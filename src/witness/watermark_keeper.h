@@ -22,7 +22,7 @@ class WatermarkKeeper {
   std::string get_watermark_path(size_t device_index) const;
 
   /// Deletes the ShutdownRecord if one can exist, and passes on its watermarks. Retries for as long
-  /// as the registry is unavailable.
+  /// as the registry is unavailable. Also starts the registry's monitoring, which shares the key.
   void take_watermarks(std::function<void(std::vector<Watermark>)> on_done);
   /// Nothing may be acknowledged afterwards. Keeps the files if the registry is unavailable.
   void save_watermarks(std::vector<Watermark> watermarks, Callback<void> on_done);
@@ -31,7 +31,8 @@ class WatermarkKeeper {
   bool has_all_files() const;
   Status remove_files() const;
   void read_record();
-  void delete_record(const RegistryEntry& entry);
+  void check_record(const RegistryEntry& entry);
+  void delete_record(int64_t revision, const std::vector<Watermark>& watermarks);
   void retry_read(const Error& error);
 
   EventLoop& loop_;

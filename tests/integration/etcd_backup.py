@@ -1,5 +1,6 @@
-"""The runbook's etcdctl procedures, for a lab without TLS."""
+"""The runbook's etcdctl procedures."""
 
+import hashlib
 import os
 import subprocess
 
@@ -16,21 +17,43 @@ def run_etcdctl(*arguments):
     return result.stdout
 
 
+def derive_password(key_path):
+    key = subprocess.check_output(["openssl", "pkey", "-outform", "DER", "-in", key_path])
+    return hashlib.sha256(key + b"walwitness etcd password, version 1").hexdigest()
+
+
+def run_as_operator(lab, *arguments, member=None):
+    """Runs etcdctl against `member`, or against any running member."""
+    url = f"{get_url_scheme(lab)}://{lab.nodes[member]['address']}" if member else lab.etcd_url
+    flags = [f"--endpoints={url}"]
+    if files := lab.tls_files:
+        flags += [f"--cacert={files['ca']}", f"--cert={files['certificate']}"]
+        flags += [f"--key={files['key']}", "--user=operator:lab"]
+        flags += [f"--password={derive_password(files['key'])}"]
+    return run_etcdctl(*flags, *arguments)
+
+
+def get_url_scheme(lab):
+    return "https" if lab.tls_files else "http"
+
+
 def save_snapshot(lab):
-    arguments = (f"--endpoints={lab.etcd_url}", "snapshot", "save", lab.directory / "registry.db")
-    wait_until(lambda: run_etcdctl(*arguments), "the snapshot is saved")
+    arguments = ("snapshot", "save", lab.directory / "registry.db")
+    wait_until(lambda: run_as_operator(lab, *arguments), "the snapshot is saved")
 
 
-def restore_snapshot(lab):
+def restore_snapshot(lab, cluster_token="etcd-cluster"):
     """Replaces the data of every etcd member with the last snapshot."""
     peer_urls = {
-        name: f"http://127.0.0.2:{lab.get_port(name, 'peer_address')}" for name in ETCD_MEMBERS
+        name: f"{get_url_scheme(lab)}://127.0.0.2:{lab.get_port(name, 'peer_address')}"
+        for name in ETCD_MEMBERS
     }
     lab.kill_nodes(*ETCD_MEMBERS, wipe=True)
     for name, peer_url in peer_urls.items():
         run_etcdctl(
             *("snapshot", "restore", lab.directory / "registry.db", f"--name={name}"),
             f"--data-dir={lab.get_data_directory(name)}",
+            f"--initial-cluster-token={cluster_token}",
             f"--initial-advertise-peer-urls={peer_url}",
             f"--initial-cluster={','.join(map('='.join, peer_urls.items()))}",
         )

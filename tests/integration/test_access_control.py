@@ -1,7 +1,6 @@
 """What each certificate may do on a lab with TLS, on every port and in etcd."""
 
 import base64
-import hashlib
 import http.client
 import json
 import os
@@ -14,6 +13,7 @@ from pathlib import Path
 
 import pytest
 import redis
+from etcd_backup import derive_password
 from lab import (
     CONTROLLERS,
     EAST_NODE,
@@ -30,11 +30,6 @@ from lab import (
 
 TENANT = "database:stream-1:stream-1-home"
 STREAM_KEY = f"/walwitness/streams/{STREAM}"
-
-
-def derive_password(key_path):
-    key = subprocess.check_output(["openssl", "pkey", "-outform", "DER", "-in", key_path])
-    return hashlib.sha256(key + b"walwitness etcd password, version 1").hexdigest()
 
 
 def encode_base64(text):

@@ -31,6 +31,8 @@ def restore_registry(lab, manifest):
         if address
     }
     for key, value in manifest["registry"].items():
+        if key == "/walwitness/position":
+            continue  # It names the etcd cluster that wrote the fixture.
         for old_address, new_address in new_addresses.items():
             value = value.replace(old_address, new_address)
         call_etcd(lab, "kv/put", {"key": key, "value": value})

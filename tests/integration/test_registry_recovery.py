@@ -45,7 +45,7 @@ def test_restored_record_does_not_revive_the_old_primary(
         lab.kill_nodes(LOG_HOST, wipe=True)
         lab.start_nodes(LOG_HOST)
 
-    # The operator starts the controllers too early.
+    # The controllers start before the recovery.
     lab.start_nodes(HOME_NODE, *CONTROLLERS)
     wait_until(
         lambda: any("registry recover" in lab.read_log(name) for name in CONTROLLERS),

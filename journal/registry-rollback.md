@@ -1,0 +1,43 @@
+# Detecting a rollback of etcd
+
+## Problem
+
+After a restore of etcd, only the runbook kept controllers from acting on old records, and systemd
+restarts controllers by itself. `test_registry_rollback.py` takes a snapshot in term 1, fails over,
+commits, kills every server, wipes the old log host, restores the snapshot, and starts only the members
+of term 1 and the controllers. On etcd 3.4.23 the old primary served again in all four variants, without
+79, 83, 91 and 124 acknowledged transactions.
+
+No rule about nodes can close this. One member suffices for a seal, so the nodes that a stale
+controller reaches need not include one that knows the newer term. The registry must show the rollback.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Store the cluster ID | Kept, and exact if the restore has a new token, which the runbook now passes. The test confirms that the same token and peer URLs give the same ID |
+| Store the Raft term | Not built. A cluster without a second election has the term of a restored one, and a partitioned member without pre-vote reports a term that the others never had |
+| Raft index minus revision never falls | Kept. It needs no process that outlives the restore. Entries that change no key close the gap again, so the finding is stored at once, and a rewrite every 10 s makes the gap grow with the cluster's age |
+| Pad the Raft log at the first start | Not built: thousands of writes in each new cluster, for a case that a new token closes |
+| A process has seen a higher revision | Kept. It is the only evidence of a file-level copy, which restores the Raft log too |
+| Let database nodes report that as well | Not built: a tenant could stop every failover |
+| Require a recovery whenever all members have restarted | Not built. It would cover file-level copies, but a power failure that also kills a primary would then need an operator |
+
+## Details that matter
+
+- **Sampling order.** A status is not atomic. The stored index is read before the write whose revision
+  it is paired with, and etcd reads a status's revision before its index. Both errors favor "healthy".
+  A unit test shows that the bound is met with equality when every entry is a write.
+- **Check after the read.** A periodic check alone leaves a second in which a restored record can be
+  read and claimed. Each write of a stream record therefore waits for a status, which one member answers
+  without a quorum round trip, and concurrent writes share it. Only a doubtful status, a conflict or a
+  process's first write costs a linearizable read.
+- **Evidence expires with a recovery.** A process that was paused through the restore and the recovery
+  still remembers a higher revision, and would block failover again. `recovery_id` tells it to forget.
+  The price: a file-level copy from between two recoveries looks like a new recovery.
+- **The recovery blocks first.** It sets the `rollback` key itself, so that an incomplete recovery of an
+  undetected rollback also stops the controllers.
+- **Shutdown records.** A restored record could validate an old disk of a log host before the recovery
+  deleted it. The host now checks etcd before it trusts one.
+
+The simulator's registry is never rolled back, so only tests against real etcd cover this.

@@ -1,0 +1,206 @@
+"""Controllers and commands detect that etcd has lost writes, and only that."""
+
+import json
+import shutil
+
+import pytest
+from etcd_backup import restore_snapshot, run_as_operator, save_snapshot
+from lab import (
+    CONTROLLERS,
+    EAST_NODE,
+    ETCD_MEMBERS,
+    HOME_NODE,
+    LOG_HOST,
+    SPARE_HOST,
+    STREAM,
+    WEST_NODE,
+    CommandError,
+    wait_until,
+)
+
+ROLLBACK_METRIC = "walwitness_registry_rolled_back"
+
+
+def read_status(lab):
+    return wait_until(lambda: json.loads(lab.run_walwitness("status", "--json")), "etcd answers")
+
+
+def read_etcd_header(lab):
+    arguments = ("get", "/walwitness/leader", "--write-out=json")
+    return json.loads(wait_until(lambda: run_as_operator(lab, *arguments), "a read"))["header"]
+
+
+def restore_with_same_cluster_id(lab):
+    cluster_id = read_etcd_header(lab)["cluster_id"]
+    restore_snapshot(lab, json.loads((lab.directory / "lab.json").read_text())["identifier"])
+    assert read_etcd_header(lab)["cluster_id"] == cluster_id
+
+
+def copy_etcd_directories(lab):
+    for name in ETCD_MEMBERS:
+        lab.copy_data_directory(name)
+
+
+def restore_etcd_directories(lab):
+    lab.kill_nodes(*ETCD_MEMBERS)
+    for name in ETCD_MEMBERS:
+        lab.restore_data_directory(name)
+    lab.start_nodes(*ETCD_MEMBERS)
+
+
+def fail_over_and_stop_servers(lab, workload, running_nodes=()):
+    """Commits in a later term, and kills every node that has it. Returns the killed servers."""
+    lab.kill_nodes(HOME_NODE)
+    lab.wait_for_stream("a failover", lambda entry: entry["primary"] != HOME_NODE)
+    workload.wait_for_commits()
+    lab.kill_nodes(*set(CONTROLLERS) - set(running_nodes))
+    servers = lab.nodes.keys() - {*ETCD_MEMBERS, *running_nodes}
+    lab.kill_nodes(*servers - {HOME_NODE, LOG_HOST, *CONTROLLERS})
+    lab.kill_nodes(LOG_HOST, wipe=True)
+    return servers
+
+
+def verify_refusal_and_recovery(lab, workload, stopped_nodes, expected_reason):
+    """Starts the members of term 1 and the controllers, and the other nodes only afterwards."""
+    first_nodes = stopped_nodes & {HOME_NODE, LOG_HOST, SPARE_HOST, *CONTROLLERS}
+    lab.start_nodes(*first_nodes)
+
+    def is_decided():
+        is_refused = all(lab.read_metrics(name).get(ROLLBACK_METRIC) for name in CONTROLLERS)
+        return is_refused or not lab.get_info(HOME_NODE)["loading"]
+
+    wait_until(is_decided, "the controllers refuse the record, or activate it")
+    if not lab.get_info(HOME_NODE)["loading"]:
+        rows = set(lab.create_client(HOME_NODE).scan_iter("row:*", count=10000))
+        lost_row_count = len(workload.history.acknowledged_rows.keys() - rows)
+        pytest.fail(f"the old primary serves, with lost_row_count={lost_row_count}")
+
+    def is_promotion_refused():
+        with pytest.raises(CommandError) as failure:
+            lab.run_walwitness("promote", STREAM, "--to", HOME_NODE, "--allow-data-loss")
+        return "etcd has lost writes" in str(failure.value)
+
+    wait_until(is_promotion_refused, "promote names the rollback")
+    assert expected_reason in read_status(lab)["registry_rollback"]
+    assert "registry recover" in lab.run_walwitness("status")
+    assert all("etcd has lost writes" in lab.read_log(name) for name in CONTROLLERS)
+
+    # Neither an incomplete recovery nor a restart of every process ends the refusal.
+    with pytest.raises(CommandError, match="--ignore"):
+        lab.run_walwitness("registry", "recover", "--retry-timeout=1ms")
+    running_nodes = lab.nodes.keys() - stopped_nodes | first_nodes
+    lab.kill_nodes(*running_nodes)
+    lab.start_nodes(*lab.nodes)
+    assert read_status(lab)["registry_rollback"]
+    assert lab.get_stream()["term"] == 1
+
+    lab.retry_walwitness("registry", "recover")
+    workload.verify_history()
+    assert read_status(lab)["registry_rollback"] is None
+    assert [lab.read_metrics(name)[ROLLBACK_METRIC] for name in CONTROLLERS] == [0, 0, 0]
+
+
+@pytest.mark.parametrize("flags", [(), ("--tls",)], ids=["plain", "tls"])
+@pytest.mark.parametrize(
+    ("restore", "expected_reason"),
+    [(restore_snapshot, "cluster_id"), (restore_with_same_cluster_id, "raft_index")],
+)
+def test_restored_snapshot_is_detected_by_new_processes(
+    start_lab, start_workload, flags, restore, expected_reason
+):
+    lab = start_lab(*flags)
+    workload = start_workload(lab)
+    save_snapshot(lab)
+    stopped_nodes = fail_over_and_stop_servers(lab, workload)
+    restore(lab)
+    verify_refusal_and_recovery(lab, workload, stopped_nodes, expected_reason)
+
+
+@pytest.mark.parametrize("running_node", [CONTROLLERS[0], SPARE_HOST])
+def test_restored_data_directories_are_detected_by_a_running_process(
+    start_lab, start_workload, running_node
+):
+    lab = start_lab("--tls")
+    workload = start_workload(lab)
+    copy_etcd_directories(lab)
+    stopped_nodes = fail_over_and_stop_servers(lab, workload, [running_node])
+    restore_etcd_directories(lab)
+    wait_until(lambda: "etcd has lost writes" in lab.read_log(running_node), "the detection")
+    verify_refusal_and_recovery(lab, workload, stopped_nodes, "observed_revision")
+
+
+def test_command_detects_a_restored_snapshot_without_a_controller(start_lab, start_workload):
+    lab = start_lab()
+    save_snapshot(lab)
+    fail_over_and_stop_servers(lab, start_workload(lab))
+    restore_with_same_cluster_id(lab)
+
+    for arguments in (("set", STREAM, "--cap=8MiB"), ("delete", STREAM)):
+        with pytest.raises(CommandError, match="etcd has lost writes.*registry recover"):
+            lab.run_walwitness("stream", *arguments)
+
+
+def test_process_that_was_paused_during_the_recovery_reports_no_rollback(start_lab):
+    lab = start_lab()
+    save_snapshot(lab)
+    for index in range(50):
+        run_as_operator(lab, "put", "/walwitness/unused", index)
+    paused_nodes = (CONTROLLERS[0], SPARE_HOST)
+    lab.run_lab("pause", *paused_nodes)
+    restore_snapshot(lab)
+    lab.retry_walwitness("registry", "recover", "--ignore", SPARE_HOST)
+    lab.run_lab("resume", *paused_nodes)
+
+    lab.kill_nodes(*CONTROLLERS[1:], HOME_NODE)
+    lab.wait_for_stream("a failover", lambda entry: entry["primary"] != HOME_NODE)
+    assert read_status(lab)["registry_rollback"] is None
+
+
+def test_restored_shutdown_record_is_not_trusted(start_lab):
+    lab = start_lab()
+    lab.kill_nodes(*CONTROLLERS)
+    lab.stop_nodes(LOG_HOST)
+    save_snapshot(lab)
+    shutil.copytree(lab.get_data_directory(LOG_HOST), lab.directory / "copies" / LOG_HOST)
+    lab.start_nodes(LOG_HOST)
+    lab.set_on_primary("key", "value")
+    lab.kill_nodes(LOG_HOST, HOME_NODE)
+    lab.clear_tmpfs_state(LOG_HOST)
+    lab.restore_data_directory(LOG_HOST)
+    restore_snapshot(lab)
+
+    lab.start_nodes(LOG_HOST)
+    entry = lab.wait_for_stream("the log host reports", lambda entry: entry["is_known"])
+    assert entry["state"] == "stale_witness"
+
+
+@pytest.mark.parametrize("flags", [(), ("--tls",)], ids=["plain", "tls"])
+def test_etcd_maintenance_is_no_rollback(start_lab, start_workload, flags):
+    lab = start_lab(*flags)
+    workload = start_workload(lab)
+
+    def switch_over():
+        primary = EAST_NODE if lab.get_stream()["primary"] == WEST_NODE else WEST_NODE
+        lab.retry_walwitness("promote", STREAM, "--to", primary)
+
+    for name in ETCD_MEMBERS:
+        for fault, repair in (("kill", "start"), ("pause", "resume")):
+            lab.run_lab(fault, name)
+            switch_over()
+            lab.run_lab(repair, name)
+        lab.kill_nodes(name, wipe=True)
+        lab.start_nodes(name)
+        run_as_operator(lab, "put", "/walwitness/unused", name)
+        run_as_operator(lab, "compact", "--physical", read_etcd_header(lab)["revision"])
+        wait_until(lambda: run_as_operator(lab, "defrag", member=name), "the defragmentation")
+    lab.run_lab("partition", ETCD_MEMBERS[0])
+    switch_over()
+    lab.run_lab("heal")
+    lab.kill_nodes(*ETCD_MEMBERS)
+    lab.start_nodes(*ETCD_MEMBERS)
+
+    lab.wait_for_replicas()
+    primary = lab.get_stream()["primary"]
+    lab.kill_nodes(primary)
+    workload.verify_history(offline_nodes=[primary])
+    assert [name for name in lab.nodes if "etcd has lost writes" in lab.read_log(name)] == []
