@@ -2,8 +2,8 @@ cmake_minimum_required(VERSION 3.25)
 project(walwitness VERSION 0.1.0 LANGUAGES C CXX)
 
 option(WALWITNESS_TESTS "Build the tests" ON)
-option(WALWITNESS_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 option(WALWITNESS_FUZZ "Build the libFuzzer targets (requires clang)" OFF)
+set(WALWITNESS_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)

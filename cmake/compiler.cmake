@@ -12,8 +12,8 @@ add_compile_options(-Wall -Wextra -Werror=unused-result -Werror=return-type
 
 if(WALWITNESS_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -D_GLIBCXX_ASSERTIONS")
-  add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:-fsanitize=address,undefined;-fno-sanitize-recover=all>")
-  add_link_options("$<$<LINK_LANGUAGE:CXX>:-fsanitize=address,undefined>")
+  add_compile_options("$<$<COMPILE_LANGUAGE:CXX>:-fsanitize=${WALWITNESS_SANITIZE};-fno-sanitize-recover=all>")
+  add_link_options("$<$<LINK_LANGUAGE:CXX>:-fsanitize=${WALWITNESS_SANITIZE}>")
 endif()
 if(WALWITNESS_FUZZ)
   add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fsanitize=fuzzer-no-link>)

@@ -25,6 +25,15 @@ void write_to_standard_error(LogLevel level, std::string_view message) {
   logger->log(convert_level(level), message);
 }
 
+/// The pool's thread is joined before the logger is destroyed. ThreadSanitizer does not see that
+/// thread release its references to the logger, because spdlog is not instrumented.
+struct BackgroundSink {
+  std::shared_ptr<spdlog::logger> logger;
+  std::shared_ptr<spdlog::details::thread_pool> pool =
+      std::make_shared<spdlog::details::thread_pool>(BackgroundLogging::kMaxQueuedCount, 1);
+  std::atomic<size_t> reported_count = 0;
+};
+
 LogLevel minimum_level = LogLevel::kInfo;
 std::function<void(LogLevel, std::string_view)> current_sink = write_to_standard_error;
 
@@ -39,17 +48,15 @@ void set_log_sink(std::function<void(LogLevel, std::string_view)> sink) {
 }
 
 BackgroundLogging::BackgroundLogging() {
-  const auto pool = std::make_shared<spdlog::details::thread_pool>(kMaxQueuedCount, 1);
-  set_log_sink([pool,
-                logger = create_logger<spdlog::async_logger>(
-                    pool, spdlog::async_overflow_policy::overrun_oldest),
-                reported_count = std::make_shared<std::atomic<size_t>>()](
-                   LogLevel level, std::string_view message) {
-    const size_t dropped_count = pool->overrun_counter();
-    if (reported_count->exchange(dropped_count) == dropped_count)
-      return logger->log(convert_level(level), message);
-    logger->log(convert_level(level), "{} (standard error is too slow: dropped_count={})", message,
-                dropped_count);
+  const auto sink = std::make_shared<BackgroundSink>();
+  sink->logger = create_logger<spdlog::async_logger>(sink->pool,
+                                                     spdlog::async_overflow_policy::overrun_oldest);
+  set_log_sink([sink](LogLevel level, std::string_view message) {
+    const size_t dropped_count = sink->pool->overrun_counter();
+    if (sink->reported_count.exchange(dropped_count) == dropped_count)
+      return sink->logger->log(convert_level(level), message);
+    sink->logger->log(convert_level(level), "{} (standard error is too slow: dropped_count={})",
+                      message, dropped_count);
   });
 }
 
