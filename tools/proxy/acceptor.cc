@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <utility>
 
 #include "base/check.h"
 #include "base/logging.h"
@@ -65,12 +66,16 @@ void Acceptor::identify_etcd_connections(const std::stop_token& stop_token) {
                                       [this] { return !unidentified_routes_.empty(); })) {
       return;
     }
-    Route route = std::move(unidentified_routes_.front());
-    unidentified_routes_.pop_front();
+    std::deque<Route> routes = std::exchange(unidentified_routes_, {});
     lock.unlock();
-    route.source.node = find_dialing_member(table_, route.source.socket);
-    // A connection from an unknown source is closed, since it could bypass a partition.
-    if (route.source.node != kNoNode) start_route(std::move(route));
+    // One read serves all waiting connections. With a read for each, a busy machine identifies them
+    // more slowly than etcd times out and dials again, and the queue never drains.
+    const std::string socket_table = read_socket_table();
+    for (Route& route : routes) {
+      route.source.node = find_dialing_member(table_, socket_table, route.source.socket);
+      // A connection from an unknown source is closed, since it could bypass a partition.
+      if (route.source.node != kNoNode) start_route(std::move(route));
+    }
   }
 }
 

@@ -16,19 +16,17 @@ std::string format_proc_address(const sockaddr_in& address) {
 }
 
 /// Returns the target of the /proc/PID/fd link of the socket at the other end, or an empty string.
-std::string find_peer_socket_name(const Descriptor& socket) {
-  constexpr int kInodeFieldIndex = 9;
+std::string find_peer_socket_name(const std::string& socket_table, const Descriptor& socket) {
+  // Counted from the local address.
+  constexpr int kInodeFieldIndex = 8;
   const std::string addresses = fmt::format("{} {}", format_proc_address(get_peer_address(socket)),
                                             format_proc_address(get_local_address(socket)));
-  std::ifstream file("/proc/net/tcp");
-  for (std::string line; std::getline(file, line);) {
-    if (line.find(addresses) == std::string::npos) continue;
-    std::istringstream fields(line);
-    std::string field;
-    for (int index = 0; index <= kInodeFieldIndex; ++index) fields >> field;
-    return fmt::format("socket:[{}]", field);
-  }
-  return {};
+  const size_t offset = socket_table.find(addresses);
+  if (offset == std::string::npos) return {};
+  std::istringstream fields(socket_table.substr(offset, socket_table.find('\n', offset) - offset));
+  std::string field;
+  for (int index = 0; index <= kInodeFieldIndex; ++index) fields >> field;
+  return fmt::format("socket:[{}]", field);
 }
 
 bool has_open_socket(int pid, const std::string& socket_name) {
@@ -53,8 +51,13 @@ bool is_process_running(int pid) {
 
 }  // namespace
 
-uint16_t find_dialing_member(const LinkTable& table, const Descriptor& socket) {
-  const std::string socket_name = find_peer_socket_name(socket);
+std::string read_socket_table() {
+  return (std::ostringstream() << std::ifstream("/proc/net/tcp").rdbuf()).str();
+}
+
+uint16_t find_dialing_member(const LinkTable& table, const std::string& socket_table,
+                             const Descriptor& socket) {
+  const std::string socket_name = find_peer_socket_name(socket_table, socket);
   if (socket_name.empty()) return kNoNode;
   for (const EtcdMember& member : table.etcd_members) {
     if (has_open_socket(member.pid, socket_name)) return member.node;
