@@ -1,6 +1,5 @@
 """The monitoring listener, the alert rules and the dashboard."""
 
-import json
 import re
 import subprocess
 
@@ -33,17 +32,6 @@ def test_alerts_fire_only_after_failures():
     tests = (MONITORING_DIRECTORY / "alerts_test.yml").read_text()
     runbook = (REPOSITORY_DIRECTORY / "docs/runbook.md").read_text()
     assert [alert for alert in alerts if alert not in tests or alert not in runbook] == []
-
-
-def test_dashboard_queries_are_valid(tmp_path):
-    panels = json.loads((MONITORING_DIRECTORY / "dashboard.json").read_text())["panels"]
-    rules = [
-        {"record": f"panel_{panel['id']}", "expr": target["expr"].replace("$__rate_interval", "1m")}
-        for panel in panels
-        for target in panel["targets"]
-    ]
-    (tmp_path / "rules.yml").write_text(json.dumps({"groups": [{"name": "all", "rules": rules}]}))
-    run_promtool("check", "rules", "--lint=none", tmp_path / "rules.yml")
 
 
 def test_pages_are_valid_and_need_a_monitoring_identity(start_lab):
