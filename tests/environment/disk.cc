@@ -51,6 +51,11 @@ void Disk::overwrite_file(const std::string& path, uint64_t offset, std::string_
   get_inode(path).sync_range(offset, data.size());
 }
 
+void Disk::put_file(const std::string& path, Inode inode) {
+  inode.sync();
+  durable_names_[path] = names_[path] = std::make_shared<Inode>(std::move(inode));
+}
+
 void Disk::delete_file(const std::string& path) {
   change_name(path, "");
   sync_directory(get_parent_path(path));

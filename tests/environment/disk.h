@@ -75,6 +75,8 @@ class Disk {
   void flip_bit(const std::string& path, uint64_t offset, unsigned bit_index = 0);
   /// Durably overwrites part of the file.
   void overwrite_file(const std::string& path, uint64_t offset, std::string_view data);
+  /// Durably creates or replaces a file, without a check of the capacity.
+  void put_file(const std::string& path, Inode inode);
   /// Durably removes the name. Open handles keep working.
   void delete_file(const std::string& path);
 

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/check.h"
+
 namespace walwitness::simulation {
 namespace {
 
@@ -22,8 +24,16 @@ void Inode::Content::set_page(uint64_t index, PagePointer page) {
   }
 }
 
+Inode::Inode(uint64_t size, ContentGenerator generator) : generator_(std::move(generator)) {
+  cached_.size = durable_.size = size;
+}
+
 size_t Inode::read(uint64_t offset, std::span<char> target) const {
   const size_t size = std::min(target.size(), cached_.size - std::min(offset, cached_.size));
+  if (generator_) {
+    generator_(offset, target.first(size));
+    return size;
+  }
   for (size_t copied_bytes = 0; copied_bytes < size;) {
     const uint64_t position = offset + copied_bytes;
     const size_t part_bytes = std::min(size - copied_bytes, kPageBytes - position % kPageBytes);
@@ -35,6 +45,7 @@ size_t Inode::read(uint64_t offset, std::span<char> target) const {
 }
 
 void Inode::write(uint64_t offset, std::string_view data) {
+  CHECK(!generator_, "cannot write a generated file at offset={}", offset);
   while (!data.empty()) {
     const uint64_t index = offset / kPageBytes;
     const size_t part_bytes = std::min(data.size(), kPageBytes - offset % kPageBytes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
@@ -14,9 +15,16 @@ namespace walwitness::simulation {
 inline constexpr uint64_t kSectorBytes = 512;
 inline constexpr uint64_t kPageBytes = 4096;
 
+/// Fills `target` with the bytes of a file at `offset`.
+using ContentGenerator = std::function<void(uint64_t offset, std::span<char> target)>;
+
 /// The content of a file, in the page cache and on the medium. Copies share unchanged pages.
 class Inode {
  public:
+  Inode() = default;
+  /// Creates a durable file that stores no content and cannot be written.
+  Inode(uint64_t size, ContentGenerator generator);
+
   uint64_t get_size() const { return cached_.size; }
   size_t read(uint64_t offset, std::span<char> target) const;
   /// Changes the page cache only.
@@ -49,6 +57,7 @@ class Inode {
     uint64_t size = 0;
   };
 
+  ContentGenerator generator_;
   Content cached_;
   Content durable_;
   /// The unsynced versions of each page, oldest first.

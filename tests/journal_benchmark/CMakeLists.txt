@@ -1,7 +1,2 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
-add_executable(journal-benchmark ${sources})
-target_link_libraries(journal-benchmark PRIVATE walwitness_environment walwitness_journal
-                      walwitness_program)
-if(NOT WALWITNESS_SANITIZE)
-  target_link_libraries(journal-benchmark PRIVATE walwitness_allocator)
-endif()
+add_component(journal_benchmark PROGRAM journal-benchmark
+              DEPENDS walwitness_environment walwitness_program walwitness_witness)

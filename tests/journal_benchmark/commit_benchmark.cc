@@ -230,9 +230,12 @@ void add_commit_command(CLI::App& program) {
   command.add_option("--catching-up", scenario->catching_up_count,
                      "Logs that retain everything, and are read during the measurement");
   set_action(command, [scenario]() -> Status {
-    RETURN_IF_ERROR(check_directory_is_unused(scenario->journal.directory));
+    const std::string& directory = scenario->journal.directory;
+    if (std::filesystem::exists(directory) && !std::filesystem::is_empty(directory)) {
+      return make_error(ErrorCode::kAlreadyExists, "directory {} is not empty", directory);
+    }
     Status status = run_scenario(*scenario);
-    std::filesystem::remove_all(scenario->journal.directory);
+    std::filesystem::remove_all(directory);
     return status;
   });
 }

@@ -1,143 +1,85 @@
-#include <sys/resource.h>
-#include <sys/wait.h>
-#include <unistd.h>
+#include <jemalloc/jemalloc.h>
 
-#include <filesystem>
+#include <ctime>
 #include <fstream>
 
 #include "base/check.h"
 #include "base/units.h"
-#include "journal/catalog.h"
-#include "journal/limits.h"
-#include "journal/manifest.h"
 #include "tests/journal_benchmark/benchmarks.h"
+#include "tests/journal_benchmark/retaining_witness.h"
+
+// Sanitized builds do not link jemalloc.
+#pragma weak mallctl
 
 namespace walwitness::journal {
 namespace {
 
-struct Scenario {
-  std::string directory;
-  uint64_t retained_bytes = 430'000'000'000;
-  uint64_t log_count = 40;
-  int run_count = 3;
+using Milliseconds = std::chrono::duration<double, std::milli>;
 
-  JournalOptions get_options() const {
-    return {.directory = directory, .capacity_bytes = retained_bytes / 3 * 4 + 64 * kGiB};
-  }
+struct RestartOptions {
+  RetentionScenario scenario;
+  uint64_t read_count = 4000;
+  Duration disk_latency = std::chrono::microseconds(200);
+  uint64_t disk_bytes_per_second = 2'000'000'000;
 };
 
-/// Adds a closed segment that every log shares. Its file is empty: a restart does not read it.
-Status add_closed_segment(FileSystem& file_system, const Scenario& scenario, Catalog& catalog) {
-  const auto segment_id = static_cast<SegmentId>(catalog.get_segments().size());
-  const auto size = static_cast<uint32_t>(catalog.journal.segment_bytes / scenario.log_count);
-  for (uint32_t id = 0; id < scenario.log_count; ++id) {
-    const Lsn lsn{uint64_t{segment_id} * size};
-    catalog.apply_entry({LogId{id}, lsn, {Lsn{}, lsn + size, lsn}, size}, segment_id, id * size,
-                        {});
-  }
-  catalog.set_segment_state(segment_id, SegmentState::kClosed);
-  RETURN_IF_ERROR(
-      file_system.open_file(get_segment_path(scenario.directory, segment_id), {.create = true}));
-  return {};
+/// Returns free memory to the kernel, so that a restart faults in its pages as a new process does.
+void reset_peak_memory() {
+  const std::string purge_all = fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL);
+  if (mallctl != nullptr) mallctl(purge_all.c_str(), nullptr, nullptr, nullptr, 0);
+  std::ofstream("/proc/self/clear_refs") << "5";
 }
 
-/// Writes the longest manifest that the journal can have at this size: a snapshot, and changes up
-/// to almost half of its size.
-Status create_sparse_journal(SystemLoop& loop, const Scenario& scenario) {
-  FileSystem& file_system = loop.get_file_system();
-  RETURN_IF_ERROR(file_system.create_directories(scenario.directory));
-  ASSIGN_OR_RETURN(const Limits limits, derive_limits(scenario.get_options()));
-  ASSIGN_OR_RETURN(const auto manifest, Manifest::open(file_system, scenario.directory, false));
-  Catalog catalog;
-  catalog.journal = {limits.segment_bytes, limits.capacity_bytes, Incarnation{1}};
-  const uint64_t segment_count = scenario.retained_bytes / limits.segment_bytes + 1;
-  const uint64_t snapshot_count = segment_count * 9 / 10;
-  while (catalog.get_segments().size() < snapshot_count) {
-    RETURN_IF_ERROR(add_closed_segment(file_system, scenario, catalog));
+uint64_t get_peak_memory_bytes() {
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "VmHWM:") {
   }
-  catalog.take_changes();
-  const ManifestRecord snapshot = catalog.create_snapshot();
-  RETURN_IF_ERROR(
-      manifest->rewrite(snapshot, 1, align_up(Manifest::get_required_bytes(snapshot) * 3 / 2)));
-  while (catalog.get_segments().size() < segment_count) {
-    RETURN_IF_ERROR(add_closed_segment(file_system, scenario, catalog));
-    const ManifestRecord changes = catalog.take_changes();
-    CHECK(manifest->can_append(changes), "the manifest is full at segment_count={}",
-          catalog.get_segments().size());
-    RETURN_IF_ERROR(manifest->append(changes));
-  }
-  fmt::print("sparse files: retained={} logs={} segments={} segment_size={} manifest={}\n",
-             format_size(scenario.retained_bytes), scenario.log_count, segment_count,
-             format_size(limits.segment_bytes), format_size(manifest->get_file_bytes()));
-  return {};
+  uint64_t size_kib = 0;
+  status >> size_kib;
+  return size_kib * kKiB;
 }
 
-/// Appends almost a whole segment, which is the most that a restart normally scans.
-Status fill_head(SystemLoop& loop, const Scenario& scenario) {
-  JournalOptions options = scenario.get_options();
-  options.scrub_bytes_per_second = 0;
-  ASSIGN_OR_RETURN(const Limits limits, derive_limits(options));
-  ASSIGN_OR_RETURN(const auto journal, open_journal(loop, options));
-  const std::unique_ptr<LogStore> log = journal->open_log(loop, LogId{0});
-  const Bytes data(std::string(limits.segment_bytes / 100 * 97, 'x'));
-  log->append(data, {log->get_positions().write_lsn + data.size()});
-  Status status;
-  log->flush([&](const Status& result) {
-    status = result;
-    loop.stop();
-  });
-  loop.run();
-  return status;
+/// Blocking I/O takes no simulated time, so the disk's time is computed from its counters. No part
+/// of the restart is assumed to overlap another.
+void measure_restart(RetainingWitness& witness, const RestartOptions& options) {
+  simulation::DiskCounters& counters = witness.get_disk().counters;
+  counters = {};
+  const TimePoint start_time = witness.get_time();
+  const std::clock_t start_clock = std::clock();
+  witness.restart();
+  const Milliseconds cpu_time(1000.0 * static_cast<double>(std::clock() - start_clock) /
+                              CLOCKS_PER_SEC);
+  const Milliseconds wait_time = witness.get_time() - start_time;
+  const Milliseconds disk_time =
+      options.disk_latency * (counters.read_count + counters.write_count + counters.sync_count) +
+      Milliseconds(1000.0 * static_cast<double>(counters.read_bytes + counters.written_bytes) /
+                   static_cast<double>(options.disk_bytes_per_second));
+  fmt::print("restart: total_ms={:.0f} cpu_ms={:.0f} disk_ms={:.0f} wait_ms={:.0f}\n",
+             (cpu_time + disk_time + wait_time).count(), cpu_time.count(), disk_time.count(),
+             wait_time.count());
+  fmt::print("restart: reads={} read={} writes={} written={} syncs={}\n", counters.read_count,
+             format_size(counters.read_bytes), counters.write_count,
+             format_size(counters.written_bytes), counters.sync_count);
 }
 
-uint64_t get_device_read_bytes() {
-  std::ifstream counters("/proc/self/io");
-  std::string name;
-  uint64_t value = 0;
-  while (counters >> name >> value && name != "read_bytes:") {
-  }
-  return value;
-}
+Status run_benchmark(const RestartOptions& options) {
+  RetainingWitness witness(options.scenario);
+  reset_peak_memory();
+  const uint64_t base_bytes = get_peak_memory_bytes();
+  measure_restart(witness, options);
+  const uint64_t restart_bytes = get_peak_memory_bytes();
 
-Status measure_restart(SystemLoop& loop, const Scenario& scenario) {
-  const auto start_time = std::chrono::steady_clock::now();
-  ASSIGN_OR_RETURN(const auto journal, open_journal(loop, scenario.get_options()));
-  std::vector<std::unique_ptr<LogStore>> logs;
-  for (const LogId id : journal->list_recovered_logs()) logs.push_back(journal->open_log(loop, id));
-  const Duration duration = std::chrono::steady_clock::now() - start_time;
-  CHECK(journal->get_space().live_bytes >= scenario.retained_bytes / 100 * 99 &&
-            !journal->was_recovered_short(),
-        "recovered only live_bytes={}", journal->get_space().live_bytes);
-  rusage usage{};
-  ::getrusage(RUSAGE_SELF, &usage);
-  fmt::print("restart={} read={} peak_memory={}\n", format_duration(duration),
-             format_size(get_device_read_bytes()), format_size(usage.ru_maxrss * kKiB));
-  return {};
-}
-
-/// Each step has its own process, so that the peak memory is that of the restart.
-Status run_in_child_process(Status (*step)(SystemLoop&, const Scenario&),
-                            const Scenario& scenario) {
-  const pid_t pid = ::fork();
-  if (pid == 0) {
-    const auto loop = create_system_loop();
-    const Status status = loop ? step(**loop, scenario) : make_error(loop.error());
-    if (!status) fmt::print(stderr, "{}\n", status.error());
-    std::fflush(stdout);
-    ::_exit(status ? 0 : 1);
-  }
-  int wait_status = -1;
-  if (pid > 0) ::waitpid(pid, &wait_status, 0);
-  if (wait_status == 0) return {};
-  return make_error(ErrorCode::kIoError, "a step ended with wait_status={}", wait_status);
-}
-
-Status run_scenario(const Scenario& scenario) {
-  RETURN_IF_ERROR(run_in_child_process(create_sparse_journal, scenario));
-  for (int run = 0; run < scenario.run_count; ++run) {
-    RETURN_IF_ERROR(run_in_child_process(fill_head, scenario));
-    RETURN_IF_ERROR(run_in_child_process(measure_restart, scenario));
-  }
+  RETURN_IF_ERROR(witness.sweep_log(options.read_count));
+  const GeneratedLog& log = witness.get_generated_log();
+  fmt::print("sweep: verified={} index_reads={} payload_read={}\n",
+             format_size(options.read_count * RetainingWitness::kSweepReadBytes),
+             log.index_read_count, format_size(log.payload_read_bytes));
+  fmt::print("peak memory: restart={} sweep={}, above {} for the simulated disk\n",
+             format_size(restart_bytes - base_bytes),
+             format_size(get_peak_memory_bytes() - base_bytes), format_size(base_bytes));
+  fmt::print("simulated disk: retained_bytes={} closed_segments={}\n",
+             witness.collect_metrics().status.live_bytes, log.get_segment_count());
   return {};
 }
 
@@ -145,19 +87,22 @@ Status run_scenario(const Scenario& scenario) {
 
 void add_restart_command(CLI::App& program) {
   CLI::App& command = *program.add_subcommand(
-      "restart", "Restart time, bytes read and memory; the closed segments are empty files");
-  auto scenario = std::make_shared<Scenario>();
-  command.add_option("--directory", scenario->directory, "Created, and deleted afterwards")
-      ->required();
-  add_size_option(command, "--retained", scenario->retained_bytes, "Retained log, in all");
-  command.add_option("--logs", scenario->log_count, "Logs; each has bytes in every segment")
-      ->check(CLI::Range(1, 100'000));
-  command.add_option("--runs", scenario->run_count, "Measured restarts");
-  set_action(command, [scenario]() -> Status {
-    RETURN_IF_ERROR(check_directory_is_unused(scenario->directory));
-    Status status = run_scenario(*scenario);
-    std::filesystem::remove_all(scenario->directory);
-    return status;
+      "restart", "Restart time and memory of a witness with 40 streams, on a simulated disk");
+  auto options = std::make_shared<RestartOptions>();
+  add_size_option(command, "--retained", options->scenario.retained_bytes, "Retained log, in all");
+  command.add_flag("--compacted", options->scenario.is_compacted,
+                   "One stream retains all log, in the segments that compaction writes");
+  command.add_option("--reads", options->read_count, "Reads that then sweep the retained log")
+      ->check(CLI::Range(0, 1'000'000));
+  add_duration_option(command, "--disk-latency", options->disk_latency, "Time per operation");
+  add_size_option(command, "--disk-bandwidth", options->disk_bytes_per_second, "Bytes per second");
+  set_action(command, [options]() -> Status {
+    const uint64_t retained_bytes = options->scenario.retained_bytes;
+    if (retained_bytes < kGiB || retained_bytes > 64 * kKiB * kGiB) {
+      return make_error(ErrorCode::kInvalidArgument, "--retained={} must be from 1GiB to 64TiB",
+                        format_size(retained_bytes));
+    }
+    return run_benchmark(*options);
   });
 }
 
