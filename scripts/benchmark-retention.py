@@ -25,6 +25,7 @@ COLUMNS = {
     "catch_up_p99_us": "catch_up_p99",
     "bulk_mb_per_s": "bulk_MB/s",
     "catch_up_loaded_mb_per_s": "catch_up_MB/s",
+    "catch_up_end_s": "caught_up_s",
     "disk_read_bytes_per_catch_up_byte": "read/B",
     "disk_bytes_per_log_byte": "written/B",
     "witness_rss_mb": "rss_MB",

@@ -161,7 +161,7 @@ Status print_report(const Json& report, bool is_json) {
       if (is_table(value)) print_table(name, value);
     }
     for (const auto& [name, value] : report.items()) {
-      if (!is_table(value) && name != "errors") fmt::print("{:<28}{}\n", name, format_cell(value));
+      if (!is_table(value) && name != "errors") fmt::print("{:<27} {}\n", name, format_cell(value));
     }
   }
   std::fflush(stdout);
