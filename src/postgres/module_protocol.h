@@ -10,4 +10,10 @@ namespace walwitness::postgres {
 /// it.
 inline constexpr uint64_t kConfirmedEndFlag = 1;
 
+/// `SET <this> = '<witness name>'` tells the module that the witness was unsealed after it received
+/// the result of the session's previous such statement. It returns when a client needs that again.
+inline constexpr char kTermExchangeSetting[] = "walwitness.term_exchange";
+/// Without such a client, the statement returns after this long.
+inline constexpr int kMaxTermExchangeMs = 1000;
+
 }  // namespace walwitness::postgres

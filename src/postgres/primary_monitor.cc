@@ -75,6 +75,11 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   const Configuration& configuration = cluster_.get_stream().get_configuration();
   // The witness is still unsealed too, since a seal destroys the monitor.
   if (is_term_current(*settings, configuration)) cluster_.confirm_term(term_request_index_);
+  if (settings->module_enforce.empty()) {
+    term_exchange_.reset();
+  } else if (!term_exchange_ || term_exchange_->has_stopped()) {
+    term_exchange_ = std::make_unique<TermExchange>(cluster_.get_stream(), options_);
+  }
   std::vector<std::string> problems =
       list_setting_problems(*settings, get_witness_name(configuration.term),
                             get_setting(configuration, kRequireModuleSetting) != "off");

@@ -2,6 +2,7 @@
 
 #include "postgres/cluster_view.h"
 #include "postgres/pq_connection.h"
+#include "postgres/term_exchange.h"
 
 namespace walwitness::postgres {
 
@@ -32,6 +33,8 @@ class PrimaryMonitor {
   const PqOptions options_;
   Task on_answered_;
   std::unique_ptr<PqConnection> connection_;
+  /// Exists while the primary has the module.
+  std::unique_ptr<TermExchange> term_exchange_;
   TimePoint check_time_;
   /// The last request for a term check that preceded the start of the latest check.
   uint64_t term_request_index_ = 0;

@@ -1,12 +1,12 @@
 #include "postgres_module/confirmation.h"
 
 #include "postgres_module/settings.h"
+#include "postgres_module/shared_memory.h"
 
 namespace walwitness::postgres_module {
 namespace {
 
 constexpr char kWitnessNamePrefix[] = "walwitness_";
-constexpr long kPollIntervalMs = 2;
 
 /// Values of `unconfirmed_lsn` that are not log positions. After a start or a promotion, any commit
 /// in the log may be unconfirmed.
@@ -15,16 +15,6 @@ constexpr uint64 kEndOfLog = PG_UINT64_MAX;
 
 /// In shared memory: the witness must reach this LSN before every visible commit is confirmed.
 pg_atomic_uint64* unconfirmed_lsn = nullptr;
-
-/// Allocates from the server's reserve, which unlike a request also works after startup.
-void attach_shared_memory() {
-  bool is_initialized = false;
-  LWLockAcquire(AddinShmemInitLock, LW_EXCLUSIVE);
-  unconfirmed_lsn = static_cast<pg_atomic_uint64*>(
-      ShmemInitStruct("walwitness unconfirmed_lsn v1", sizeof(pg_atomic_uint64), &is_initialized));
-  if (!is_initialized) pg_atomic_init_u64(unconfirmed_lsn, kEndOfLog);
-  LWLockRelease(AddinShmemInitLock);
-}
 
 bool is_witness_name(const char* name) {
   constexpr size_t kPrefixLength = sizeof(kWitnessNamePrefix) - 1;
@@ -65,36 +55,6 @@ bool is_witness_process(pid_t pid) {
   return false;
 }
 
-/// Whether a connected witness that `synchronous_standby_names` lists has flushed through `lsn`.
-bool has_witness_flushed(XLogRecPtr lsn) {
-  for (int index = 0; index < max_wal_senders; ++index) {
-    WalSnd* sender = &WalSndCtl->walsnds[index];
-    SpinLockAcquire(&sender->mutex);
-    const pid_t pid = sender->pid;
-    const bool has_flushed = sender->sync_standby_priority > 0 && sender->flush >= lsn;
-    SpinLockRelease(&sender->mutex);
-    if (pid != 0 && has_flushed && is_witness_process(pid)) return true;
-  }
-  return false;
-}
-
-/// Returns a flushed LSN above every existing record. The witness confirms only record ends, which
-/// the server's flush and insert positions need not be, so this writes an empty record.
-XLogRecPtr write_marker_record() {
-  const XLogRecPtr transaction_end_lsn = XactLastRecEnd;
-  XLogBeginInsert();
-  const XLogRecPtr marker_lsn = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
-  XLogFlush(marker_lsn);
-  XactLastRecEnd = transaction_end_lsn;
-  return marker_lsn;
-}
-
-void raise_unconfirmed_lsn(XLogRecPtr lsn) {
-  uint64 current_lsn = pg_atomic_read_u64(unconfirmed_lsn);
-  while (current_lsn < lsn && !pg_atomic_compare_exchange_u64(unconfirmed_lsn, &current_lsn, lsn)) {
-  }
-}
-
 /// Advances `unconfirmed_lsn` from `kEndOfLog` to an LSN, or from there to `kAllConfirmed`.
 void refresh_unconfirmed_lsn() {
   uint64 current_lsn = pg_atomic_read_u64(unconfirmed_lsn);
@@ -126,11 +86,36 @@ void end_session_without_reply(XLogRecPtr lsn) {
   InterruptPending = true;
 }
 
-}  // namespace
-
 bool is_protected() {
   return unconfirmed_lsn != nullptr && pg_atomic_read_u64(unconfirmed_lsn) == kAllConfirmed &&
          is_server_wait_enabled() && is_witness_configured();
+}
+
+}  // namespace
+
+bool has_witness_flushed(XLogRecPtr lsn) {
+  for (int index = 0; index < max_wal_senders; ++index) {
+    WalSnd* sender = &WalSndCtl->walsnds[index];
+    SpinLockAcquire(&sender->mutex);
+    const pid_t pid = sender->pid;
+    const bool has_flushed = sender->sync_standby_priority > 0 && sender->flush >= lsn;
+    SpinLockRelease(&sender->mutex);
+    if (pid != 0 && has_flushed && is_witness_process(pid)) return true;
+  }
+  return false;
+}
+
+XLogRecPtr write_marker_record() {
+  const XLogRecPtr transaction_end_lsn = XactLastRecEnd;
+  XLogBeginInsert();
+  const XLogRecPtr marker_lsn = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+  XLogFlush(marker_lsn);
+  XactLastRecEnd = transaction_end_lsn;
+  return marker_lsn;
+}
+
+bool is_configured_witness(const char* name) {
+  return is_witness_configured() && strcmp(name, SyncRepConfig->member_names) == 0;
 }
 
 void require_protection() {
@@ -143,7 +128,11 @@ void require_protection() {
             errhint("Restore the setting, or set walwitness.enforce to off to detach the cluster "
                     "from its witness."));
   }
-  if (unconfirmed_lsn == nullptr) attach_shared_memory();
+  if (unconfirmed_lsn == nullptr) {
+    unconfirmed_lsn = attach_shared_memory<pg_atomic_uint64>(
+        "walwitness unconfirmed_lsn v1",
+        [](pg_atomic_uint64& lsn) { pg_atomic_init_u64(&lsn, kEndOfLog); });
+  }
   const TimestampTz start_time = GetCurrentTimestamp();
   for (refresh_unconfirmed_lsn(); !is_protected(); refresh_unconfirmed_lsn()) {
     CHECK_FOR_INTERRUPTS();
@@ -159,7 +148,7 @@ void require_protection() {
 
 void confirm_commit(XLogRecPtr lsn) {
   if (is_server_wait_confirmed(lsn) || has_witness_flushed(lsn)) return;
-  raise_unconfirmed_lsn(lsn);
+  raise_atomic_value(unconfirmed_lsn, lsn);
   const TimestampTz start_time = GetCurrentTimestamp();
   while (!has_witness_flushed(lsn)) {
     if (ProcDiePending || !wait_for_next_poll(start_time)) return end_session_without_reply(lsn);

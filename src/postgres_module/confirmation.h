@@ -6,13 +6,23 @@
 
 namespace walwitness::postgres_module {
 
+/// How often a session that waits for the witness reads its position.
+inline constexpr long kPollIntervalMs = 2;
+
+/// Whether `synchronous_standby_names` is exactly the witness `name`.
+bool is_configured_witness(const char* name);
+
+/// Whether a connected witness that `synchronous_standby_names` lists has flushed through `lsn`.
+bool has_witness_flushed(XLogRecPtr lsn);
+
+/// Returns a flushed LSN above every existing record. The witness confirms only record ends, which
+/// the server's flush and insert positions need not be, so this writes an empty record.
+XLogRecPtr write_marker_record();
+
 /// Returns once commits wait for the witness alone and it has confirmed every visible commit.
 /// Raises an error if `synchronous_standby_names` does not name only the witness, if the statement
 /// is canceled, or after `walwitness.confirmation_timeout`. Requires that recovery has ended.
 void require_protection();
-
-/// Whether `require_protection` would return at once. Takes no lock.
-bool is_protected();
 
 /// Call after the server's own wait for the record that ends at `lsn`. Returns at once if the
 /// witness ended that wait. Otherwise waits for the witness, and holds other sessions in

@@ -6,6 +6,7 @@
 #include "postgres_module/replay.h"
 #include "postgres_module/server_headers.h"
 #include "postgres_module/settings.h"
+#include "postgres_module/term.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -90,6 +91,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   }
   end_protected_commit();
   has_accessed_user_data = false;
+  reset_transaction_term();
   refresh_replay_state();
 }
 
@@ -102,14 +104,16 @@ bool is_exempt_statement(bool accesses_user_data) {
 }
 
 /// Runs after the statement's snapshot is taken, so it covers every commit in that snapshot.
-void admit_statement(bool accesses_user_data) {
+void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   deliver_deferred_cancel();
   if (!has_caught_up() && is_session_covered() && !is_exempt_statement(accesses_user_data)) {
     refuse_during_replay();
   }
   if (!is_enforced()) return;
   has_accessed_user_data |= accesses_user_data;
-  if (!is_protected() && !is_exempt_statement(accesses_user_data)) require_protection();
+  if (is_exempt_statement(accesses_user_data)) return;
+  require_protection();
+  if (settings.confirm_reads) require_current_term(is_silent_write);
 }
 
 bool has_user_relation(const PlannedStmt* statement) {
@@ -120,7 +124,9 @@ bool has_user_relation(const PlannedStmt* statement) {
 }
 
 void start_executor(QueryDesc* query, int flags) {
-  admit_statement(has_user_relation(query->plannedstmt));
+  const PlannedStmt* statement = query->plannedstmt;
+  admit_statement(has_user_relation(statement), statement->commandType != CMD_SELECT &&
+                                                    !statement->hasReturning && has_written_log());
   next_executor_start(query, flags);
 }
 
@@ -154,15 +160,15 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
                      ProcessUtilityContext context, ParamListInfo parameters,
                      QueryEnvironment* environment, DestReceiver* receiver,
                      QueryCompletion* completion) {
+  if (is_term_exchange(statement->utilityStmt)) return run_term_exchange(statement->utilityStmt);
   // COMMIT PREPARED and ROLLBACK PREPARED wait inside the statement, with no transaction event.
   // They fail in a subtransaction, whose abort would not call `end_protected_commit`.
   const bool is_second_phase = is_ending_prepared_transaction(statement->utilityStmt) &&
                                !IsSubTransaction() && is_enforced();
-  if (is_second_phase) {
-    begin_protected_commit();
-  } else if (!is_control_statement(statement->utilityStmt)) {
+  if (is_second_phase || !is_control_statement(statement->utilityStmt)) {
     admit_statement(/*accesses_user_data=*/true);
   }
+  if (is_second_phase) begin_protected_commit();
   next_process_utility(statement, query_text, is_tree_read_only, context, parameters, environment,
                        receiver, completion);
   if (is_second_phase) {

@@ -2,6 +2,7 @@
 
 #include "postgres/module_protocol.h"
 #include "postgres_module/server_headers.h"
+#include "postgres_module/shared_memory.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -18,15 +19,6 @@ struct ReplayTarget {
 /// In shared memory, guarded by `WalRcv->mutex`.
 ReplayTarget* shared_target = nullptr;
 bool is_caught_up = false;
-
-void attach_shared_memory() {
-  bool is_initialized = false;
-  LWLockAcquire(AddinShmemInitLock, LW_EXCLUSIVE);
-  shared_target = static_cast<ReplayTarget*>(
-      ShmemInitStruct("walwitness replay target v1", sizeof(ReplayTarget), &is_initialized));
-  if (!is_initialized) *shared_target = {};
-  LWLockRelease(AddinShmemInitLock);
-}
 
 /// An archive holds log that the witness has not confirmed, so the witness's end is no bound.
 bool has_restore_command() {
@@ -58,7 +50,10 @@ bool has_replayed(const ReplayTarget& target) {
 
 void wait_for_catch_up(bool may_wait) {
   if (is_caught_up || !RecoveryInProgress()) return;
-  if (shared_target == nullptr) attach_shared_memory();
+  if (shared_target == nullptr) {
+    shared_target = attach_shared_memory<ReplayTarget>("walwitness replay target v1",
+                                                       [](ReplayTarget& target) { target = {}; });
+  }
   const ReplayTarget target = sample_target();
   while (may_wait && target.lsn != InvalidXLogRecPtr && !has_replayed(target) &&
          !TimestampDifferenceExceeds(target.sample_time, GetCurrentTimestamp(), kMaxWaitMs)) {

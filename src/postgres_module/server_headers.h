@@ -21,10 +21,12 @@ extern "C" {
 #include <fmgr.h>
 #include <miscadmin.h>
 #include <postmaster/interrupt.h>
+#include <replication/slot.h>
 #include <replication/syncrep.h>
 #include <replication/walreceiver.h>
 #include <replication/walsender.h>
 #include <replication/walsender_private.h>
+#include <storage/condition_variable.h>
 #include <storage/ipc.h>
 #include <storage/latch.h>
 #include <storage/lwlock.h>
@@ -35,6 +37,8 @@ extern "C" {
 #include <utils/acl.h>
 #include <utils/backend_status.h>
 #include <utils/guc.h>
+#include <utils/memutils.h>
+#include <utils/snapmgr.h>
 #include <utils/timestamp.h>
 #include <utils/wait_event.h>
 #if PG_VERSION_NUM >= 160000

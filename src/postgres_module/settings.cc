@@ -21,9 +21,14 @@ void define_settings() {
       "walwitness.administrative", "Exempts this session from walwitness.enforce.",
       "Its commits can be acknowledged with one durable copy.", &settings.administrative,
       kDefaults.administrative, PGC_SUSET, GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("walwitness.confirm_reads",
+                           "Makes statements on a primary confirm its term with the witness.",
+                           "Without it, a deposed primary can return stale rows.",
+                           &settings.confirm_reads, kDefaults.confirm_reads, PGC_USERSET, 0,
+                           nullptr, nullptr, nullptr);
   DefineCustomIntVariable(
       "walwitness.confirmation_timeout",
-      "Sets the maximum time to wait for the witness to confirm commits that are already visible.",
+      "Sets the maximum time to wait for the witness to confirm the term or the visible commits.",
       "The ordinary wait for synchronous replication has no timeout.",
       &settings.confirmation_timeout_ms, kDefaults.confirmation_timeout_ms, 1, INT_MAX, PGC_SUSET,
       GUC_UNIT_MS, nullptr, nullptr, nullptr);

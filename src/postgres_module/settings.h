@@ -6,6 +6,7 @@ namespace walwitness::postgres_module {
 struct Settings {
   bool enforce = true;
   bool administrative = false;
+  bool confirm_reads = true;
   int confirmation_timeout_ms = 10'000;
   char* version = nullptr;
 };

@@ -137,6 +137,9 @@ class Campaign:
             report.counts["transactions with a cancel"] += transaction.was_cancel_sent
         report.counts["transactions of pgbench"] = self.clients.pgbench_commit_count
         report.counts["reads"] = len(history.reads)
+        report.counts["reads checked for staleness"] = sum(
+            read.is_primary and read.confirm_reads for read in history.reads
+        )
         report.counts["failovers"] = len(report.failover_seconds)
         report.counts["WAL bytes compared"] = self.wal_comparison.compared_bytes
         return report

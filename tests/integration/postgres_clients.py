@@ -16,7 +16,9 @@ from lab import wait_until
 from postgres_history import REGISTER_COUNT, History, Outcome, Read, Transaction
 from standalone_postgres import POSTGRES_DIRECTORY
 
-WRITERS_PER_NODE = 2
+# walwitness.confirm_reads of each writer on a node. Only with False does a transaction reach its
+# commit while the witness is away.
+WRITER_CONFIRM_READS = (False, False, True)
 CANCEL_DELAYS_SECONDS = (0.001, 0.05, 0.2, 0.2)
 REPLY_TIMEOUT_SECONDS = 0.7
 PGBENCH_FLAGS = ("--no-vacuum", "--client=3", "--rate=200", "--time=3")
@@ -92,9 +94,12 @@ class RecordingClients:
         ]
         subprocess.run([*self._pgbench_command, "--initialize"], check=True, capture_output=True)
         lab.commit_on_primary(SCHEMA)
-        tasks = [(self._run_pgbench,), *((self._read_registers, name) for name in names)]
-        for name, index in itertools.product(names, range(WRITERS_PER_NODE)):
-            tasks.append((self._write_registers, name, random.Random(f"{seed} {name} {index}")))
+        tasks = [(self._run_pgbench,)]
+        for name in names:
+            tasks += [(self._read_registers, name, False), (self._read_registers, name, True)]
+            for index, confirm_reads in enumerate(WRITER_CONFIRM_READS):
+                generator = random.Random(f"{seed} {name} {index}")
+                tasks.append((self._write_registers, name, confirm_reads, generator))
         self._threads = [
             threading.Thread(target=function, args=arguments, daemon=True)
             for function, *arguments in tasks
@@ -114,9 +119,10 @@ class RecordingClients:
                 if match := re.search(r"actually processed: (\d+)", output):
                     self.pgbench_commit_count += int(match[1])
 
-    def _write_registers(self, name, generator):
+    def _write_registers(self, name, confirm_reads, generator):
         while not self._stop_event.wait(0.02):
             options = f"-c synchronous_commit={generator.choice(('on', 'on', 'local', 'off'))}"
+            options += f" -c walwitness.confirm_reads={confirm_reads}"
             with contextlib.suppress(psycopg.Error):
                 with contextlib.closing(self.lab.connect(name, options)) as connection:
                     while not self._stop_event.wait(0.015):
@@ -127,12 +133,17 @@ class RecordingClients:
                         if transaction.outcome is Outcome.ACKNOWLEDGED:
                             self.last_commit_start_time = transaction.start_time
 
-    def _read_registers(self, name):
+    def _read_registers(self, name, confirm_reads):
+        options = f"-c walwitness.confirm_reads={confirm_reads}"
         while not self._stop_event.wait(0.01):
-            with contextlib.suppress(psycopg.Error), self.lab.connect(name) as connection:
+            with contextlib.suppress(psycopg.Error), self.lab.connect(name, options) as connection:
                 while not self._stop_event.is_set():
+                    is_primary = connection.info.parameter_status("in_hot_standby") == "off"
+                    start_time = time.monotonic()
                     row = connection.execute(READ_STATEMENT).fetchone()
-                    self.history.reads.append(Read(name, time.monotonic(), *row))
+                    self.history.reads.append(
+                        Read(name, time.monotonic(), *row, start_time, is_primary, confirm_reads)
+                    )
                     time.sleep(0.03)
 
     def wait_for_commit(self):

@@ -5,6 +5,7 @@ Each transaction increments the version of one register and stores its own ID th
 """
 
 import bisect
+import collections
 import enum
 import itertools
 from dataclasses import dataclass, field
@@ -38,13 +39,18 @@ class Read:
     writer_ids: list[int]
     """Both lists are indexed by register. Version 0 has the writer ID 0."""
     is_balanced: bool = True
+    start_time: float = 0
+    is_primary: bool = False
+    """The node had left recovery before `start_time`."""
+    confirm_reads: bool = True
+    """The session's walwitness.confirm_reads."""
 
 
 @dataclass
 class History:
     transactions: list[Transaction] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
-    """In order for each node, which has one reader."""
+    """In order for each node and value of `confirm_reads`, which have one reader."""
     witness_outages: list[tuple[float, float]] = field(default_factory=list)
     """Intervals in which the witness was paused and could not be replaced."""
 
@@ -88,8 +94,8 @@ def check_witness_outages(history):
 def check_reads(history, final_rows):
     previous_reads = {}
     for read in history.reads:
-        previous = previous_reads.get(read.node, read)
-        previous_reads[read.node] = read
+        previous = previous_reads.get((read.node, read.confirm_reads), read)
+        previous_reads[read.node, read.confirm_reads] = read
         location = f"{read.node} at time={read.end_time:.3f}"
         if not read.is_balanced:
             yield "non_atomic_read", location
@@ -101,12 +107,27 @@ def check_reads(history, final_rows):
                 yield "abandoned_read", f"{location} showed transaction {writer_id}"
 
 
+def check_primary_reads(history, final_rows):
+    """A primary's read shows every transaction that was acknowledged before it was sent."""
+    acknowledged = collections.deque(history.list_acknowledged())
+    min_versions = [0] * REGISTER_COUNT
+    reads = (read for read in history.reads.copy() if read.is_primary and read.confirm_reads)
+    for read in sorted(reads, key=lambda read: read.start_time):
+        while acknowledged and acknowledged[0].end_time < read.start_time:
+            register, version = final_rows.get(acknowledged.popleft().id, (0, 0))
+            min_versions[register] = max(min_versions[register], version)
+        if any(version < minimum for version, minimum in zip(read.versions, min_versions)):
+            counts = f"{sum(read.versions)} transactions; expected {sum(min_versions)} or more"
+            yield "stale_read", f"{read.node} at time={read.start_time:.3f} showed {counts}"
+
+
 def check_history(history, final_rows):
     """Yields (check name, details). `final_rows` maps a transaction ID to (register, version)."""
     yield from check_outcomes(history, final_rows)
     yield from check_fencing(history)
     yield from check_witness_outages(history)
     yield from check_reads(history, final_rows)
+    yield from check_primary_reads(history, final_rows)
 
 
 def list_failover_gaps(history):

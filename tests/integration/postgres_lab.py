@@ -107,7 +107,8 @@ class PostgresLab(Lab):
 
 
 class PostgresWorkload:
-    """Each node has a writer, so a deposed primary keeps receiving transactions."""
+    """Each node has two writers. The one without walwitness.confirm_reads reaches its commit on a
+    deposed primary too."""
 
     def __init__(self, lab):
         self.lab = lab
@@ -116,12 +117,13 @@ class PostgresWorkload:
         self._row_ids = itertools.count()
         self._stop_event = threading.Event()
         lab.commit_on_primary("CREATE TABLE IF NOT EXISTS ledger (id int PRIMARY KEY)")
-        for name in lab.list_database_nodes():
-            threading.Thread(target=self._write_rows, args=(name,), daemon=True).start()
+        for arguments in itertools.product(lab.list_database_nodes(), (False, True)):
+            threading.Thread(target=self._write_rows, args=arguments, daemon=True).start()
 
-    def _write_rows(self, name):
+    def _write_rows(self, name, confirm_reads):
+        options = f"-c walwitness.confirm_reads={confirm_reads}"
         while not self._stop_event.wait(0.05):
-            with contextlib.suppress(psycopg.Error), self.lab.connect(name) as connection:
+            with contextlib.suppress(psycopg.Error), self.lab.connect(name, options) as connection:
                 while not self._stop_event.wait(0.005):
                     row_id = next(self._row_ids)
                     connection.execute("INSERT INTO ledger VALUES (%s)", (row_id,))

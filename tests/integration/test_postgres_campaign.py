@@ -40,6 +40,7 @@ def test_campaign_finds_no_violation(campaign, fault_names):
         campaign.run_fault(name)
     report = campaign.finish()
     assert report.violations == []
+    assert report.counts["reads checked for staleness"] > 0
     for name in ("failovers", "reads", "transactions acknowledged", "WAL bytes compared"):
         assert report.counts[name] > 0, name
 
@@ -67,6 +68,7 @@ def test_campaign_fails_when_commits_do_not_wait(campaign):
         "lost_transaction",
         "fenced_acknowledgement",
         "abandoned_read",
+        "stale_read",
     }
 
 
@@ -76,6 +78,13 @@ def test_campaign_fails_when_commits_do_not_wait(campaign):
         (History([Transaction(1, "a", 0, 1, Outcome.ABORTED)]), "aborted_transaction_applied"),
         (History(reads=[Read("a", 0, [1], [1]), Read("a", 1, [0], [0])]), "backward_read"),
         (History(reads=[Read("a", 0, [1], [1], is_balanced=False)]), "non_atomic_read"),
+        (
+            History(
+                [Transaction(1, "b", 0, 1, Outcome.ACKNOWLEDGED)],
+                [Read("a", 3, [0], [0], start_time=2, is_primary=True)],
+            ),
+            "stale_read",
+        ),
     ],
 )
 def test_history_check_fails(history, check_name):

@@ -40,6 +40,8 @@ def server(request):
     server = ModuleServer()
     settings = {NAMES: WITNESS, "max_prepared_transactions": 2, "fsync": "off"}
     settings["walwitness.confirmation_timeout"] = f"{TIMEOUT_SECONDS}s"
+    # Statements must reach their commit while no witness is connected.
+    settings["walwitness.confirm_reads"] = "off"
     if request.param:
         settings[request.param] = server.module_path
         server.has_module = True
@@ -361,7 +363,7 @@ def test_acknowledged_commits_are_confirmed_under_cancels_and_term_changes(serve
 
 
 @with_module
-def test_reads_and_unlogged_writes_need_no_witness(server):
+def test_unconfirmed_reads_and_unlogged_writes_need_no_witness(server):
     server.admin.execute("CREATE UNLOGGED TABLE cache (id int); GRANT ALL ON cache TO application")
     client = server.connect_client()
     assert client.execute("INSERT INTO cache VALUES (1)").rowcount == 1

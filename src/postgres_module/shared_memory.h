@@ -1,0 +1,26 @@
+#pragma once
+
+#include "postgres_module/server_headers.h"
+
+namespace walwitness::postgres_module {
+
+/// Returns the shared object `name`, which the first process passes to `initialize`. Allocates from
+/// the server's reserve, which unlike a request also works after startup.
+template <typename Object, typename Initializer>
+Object* attach_shared_memory(const char* name, Initializer initialize) {
+  bool is_initialized = false;
+  LWLockAcquire(AddinShmemInitLock, LW_EXCLUSIVE);
+  auto* object = static_cast<Object*>(ShmemInitStruct(name, sizeof(Object), &is_initialized));
+  if (!is_initialized) initialize(*object);
+  LWLockRelease(AddinShmemInitLock);
+  return object;
+}
+
+/// Sets `value` to `minimum` unless it is higher.
+inline void raise_atomic_value(pg_atomic_uint64* value, uint64 minimum) {
+  uint64 current = pg_atomic_read_u64(value);
+  while (current < minimum && !pg_atomic_compare_exchange_u64(value, &current, minimum)) {
+  }
+}
+
+}  // namespace walwitness::postgres_module

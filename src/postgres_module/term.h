@@ -1,0 +1,29 @@
+/// Keeps a deposed primary from answering with stale data, without a clock.
+///
+/// A later term needs a seal of the witness or of the primary. A statement therefore waits for a
+/// message that the witness sent after the statement arrived, and that found the primary unsealed.
+/// The witness keeps one session in `kTermExchangeSetting`, which returns when a statement waits.
+/// Its next use confirms the term for all statements that were waiting then.
+#pragma once
+
+#include "postgres_module/server_headers.h"
+
+namespace walwitness::postgres_module {
+
+/// Returns once the term is known to have been current after the client's request arrived. Raises
+/// an error if the statement is canceled, or after `walwitness.confirmation_timeout`.
+///
+/// `is_silent_write` is for an INSERT, UPDATE, DELETE or MERGE that returns no rows, in a
+/// transaction whose commit will wait for the witness. It relies on an earlier statement of that
+/// transaction, if one has confirmed the term.
+void require_current_term(bool is_silent_write);
+
+/// Call at the end of each transaction.
+void reset_transaction_term();
+
+bool is_term_exchange(const Node* statement);
+
+/// Runs the witness's side of one exchange. Requires `is_term_exchange(statement)`.
+void run_term_exchange(Node* statement);
+
+}  // namespace walwitness::postgres_module
