@@ -4,6 +4,7 @@
 #include "postgres/naming.h"
 #include "postgres_control/commands.h"
 #include "postgres_control/patroni.h"
+#include "protocol/asynchronous_primary.h"
 
 namespace walwitness {
 namespace {
@@ -49,7 +50,10 @@ Status print_protection(ClusterClient& client, const std::string& stream) {
   ASSIGN_OR_RETURN(const StreamRecord record, client.read_stream(stream));
   ASSIGN_OR_RETURN(const StreamStatus status, client.get_stream_status(record.active));
   print_configuration([](const Status&) {})(record.active);
-  const std::string& reason = status.unprotected_reason;
+  std::string reason = status.unprotected_reason;
+  if (reason.empty() && (status.is_primary_asynchronous || is_marked_asynchronous(record.active))) {
+    reason = describe_asynchronous_primary(record.active);
+  }
   fmt::print("stream {} is {}{}\n", stream, reason.empty() ? "protected" : "unprotected: ", reason);
   return {};
 }

@@ -1,6 +1,7 @@
 #include "controller/attempt.h"
 
 #include "base/units.h"
+#include "protocol/asynchronous_primary.h"
 
 namespace walwitness {
 namespace {
@@ -221,6 +222,10 @@ void Attempt::end_seal() {
   Result<SealOutcome> outcome = decide_log_end(base_, seal_responses_, snapshot_, request_.policy);
   if (!outcome) return finish(make_error(outcome.error()));
   *outcome = limit_log_end(base_, seal_responses_, snapshot_, request_.policy, *outcome, primary);
+  if (const Status status = check_promotion(base_, seal_responses_, snapshot_, primary); !status) {
+    if (!request_.policy.allow_data_loss) return finish(status);
+    outcome->data_loss = fmt::format("primary {} was asynchronous", base_.primary.name);
+  }
   on_progress_(fmt::format("sealed term {} at lsn={}", base_.term, outcome->end_lsn));
   if (!outcome->data_loss.empty()) {
     on_progress_(fmt::format("commits after lsn={} are lost: {}", outcome->end_lsn,
@@ -282,6 +287,11 @@ void Attempt::activate_term() {
                                                 choice_.witness, end_lsn_);
   if (is_data_lost_ && next.database != DatabaseKind::kNative) {
     next.settings[kDataLossSetting] = std::to_string(end_lsn_.value);
+  }
+  if (next.primary.name != base_.primary.name) {
+    next.settings.erase(kAsynchronousSetting);
+  } else if (is_primary_asynchronous(base_, seal_responses_, snapshot_)) {
+    next.settings.try_emplace(kAsynchronousSetting, kAsynchronousObserved);
   }
   const std::string summary =
       fmt::format("cause={} [{}]", get_cause_name(request_.cause), result_.step_durations);

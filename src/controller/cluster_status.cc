@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/asynchronous_primary.h"
+
 namespace walwitness {
 namespace {
 
@@ -63,6 +65,10 @@ StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStat
         host && !*host ? fmt::format("log host {} is unreachable: {}", active.witness.name,
                                      host->error().message)
                        : fmt::format("log host {} does not report the stream", active.witness.name);
+  }
+  if (is_marked_asynchronous(active) || status.is_primary_asynchronous) {
+    if (!status.unprotected_reason.empty()) status.unprotected_reason += "; ";
+    status.unprotected_reason += describe_asynchronous_primary(active);
   }
   if (!active.history.empty()) {
     status.commit_lsn = std::max(status.commit_lsn, active.history.back().start_lsn);

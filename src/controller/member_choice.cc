@@ -97,6 +97,8 @@ class MemberChooser {
                         error ? error->message : "no answer yet");
     }
     if (base_.term == Term{}) return {};
+    if (!request_.policy.allow_data_loss)
+      RETURN_IF_ERROR(check_promotion(base_, {}, snapshot_, name));
     RETURN_IF_ERROR(get_usable_end(base_, *status));
     const Lsn reachable_lsn = find_reachable_end(ranges_.at(name).end_lsn, ranges_);
     if (reachable_lsn >= end_lsn_ || request_.policy.allow_data_loss) return {};

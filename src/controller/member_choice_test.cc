@@ -65,6 +65,13 @@ TEST_F(MemberChoiceTest, RefusesAReplicaThatCannotGetTheLog) {
   EXPECT_EQ(describe_choice(), "east host-east-0");
 }
 
+TEST_F(MemberChoiceTest, ReplacesAnAsynchronousPrimaryOnlyIfDataLossIsAllowed) {
+  (*snapshot_.witnesses.at("host-home-0"))->is_primary_asynchronous = true;
+  EXPECT_THAT(choose(), has_error(ErrorCode::kUnavailable, "commits that the witness lacks"));
+  request_.policy.allow_data_loss = true;
+  EXPECT_EQ(describe_choice(), "west host-west-0");
+}
+
 TEST_F(MemberChoiceTest, PrefersAReplicaWhoseZoneHasAHost) {
   cluster_.set_draining("host-west-0", true);
   EXPECT_EQ(describe_choice(), "east host-east-0");

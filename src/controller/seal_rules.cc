@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "protocol/asynchronous_primary.h"
 
 namespace walwitness {
 namespace {
@@ -152,6 +153,24 @@ SealOutcome limit_log_end(const Configuration& base, const SealResponses& respon
   if (reachable_lsn == outcome.end_lsn) return outcome;
   return {reachable_lsn, std::min(outcome.commit_lsn, reachable_lsn),
           fmt::format("{} cannot get the log up to lsn={}", primary, outcome.end_lsn)};
+}
+
+bool is_primary_asynchronous(const Configuration& base, const SealResponses& responses,
+                             const StatusSnapshot& snapshot) {
+  const auto is_flagged = [](const auto* report) {
+    return report && report->is_primary_asynchronous;
+  };
+  return is_marked_asynchronous(base) || is_flagged(snapshot.find_database(base.primary.name)) ||
+         is_flagged(snapshot.find_witness(base.witness.name)) ||
+         is_flagged(find_response(base.primary, responses)) ||
+         is_flagged(find_response(base.witness, responses));
+}
+
+Status check_promotion(const Configuration& base, const SealResponses& responses,
+                       const StatusSnapshot& snapshot, const std::string& primary) {
+  if (primary == base.primary.name || !is_primary_asynchronous(base, responses, snapshot))
+    return {};
+  return make_error(ErrorCode::kUnavailable, "{}", describe_asynchronous_primary(base));
 }
 
 std::map<std::string, LogRange> list_sealed_ranges(const Configuration& base,

@@ -41,6 +41,14 @@ SealOutcome limit_log_end(const Configuration& base, const SealResponses& respon
                           const StatusSnapshot& snapshot, SealPolicy policy, SealOutcome outcome,
                           const std::string& primary);
 
+/// Returns true if the registry or any member shows that the primary is asynchronous, or has been.
+bool is_primary_asynchronous(const Configuration& base, const SealResponses& responses,
+                             const StatusSnapshot& snapshot);
+
+/// Fails if `primary` would replace a primary that may have acknowledged commits alone.
+Status check_promotion(const Configuration& base, const SealResponses& responses,
+                       const StatusSnapshot& snapshot, const std::string& primary);
+
 /// Returns the log that each sealed or probed node holds below `end_lsn`.
 std::map<std::string, LogRange> list_sealed_ranges(const Configuration& base,
                                                    const SealResponses& responses,

@@ -31,6 +31,7 @@ StreamSupervisor::StreamSupervisor(Supervision& supervision, const StoredStream&
       request_review_(std::move(request_review)),
       detector_(supervision.times, stream.record.active, get_time()),
       maintenance_(supervision),
+      asynchrony_tracker_(supervision),
       logged_term_(stream.record.active.term),
       flapping_backoff_(supervision.times.failure_timeout, 30 * supervision.times.failure_timeout,
                         5 * supervision.times.failure_timeout),
@@ -66,11 +67,18 @@ void StreamSupervisor::record_report(const StoredStream& stream, TimePoint reque
                                      const StreamStatus* status) {
   follow_record(stream);
   detector_.record_report(request_time, status);
+  if (status) asynchrony_tracker_.record_report(stream.record.active, *status);
   if (!reconfiguration_ && request_time >= record_time_) maintenance_.review_report(stream, status);
 }
 
 bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact host) {
   follow_record(stream);
+  // Also during a reconfiguration, since waiting commits are why an operator overrides the module.
+  if (stream.record.active.database != DatabaseKind::kNative && supervision_.may_act &&
+      stream.record.active.term != Term{} && !probe_permit_ &&
+      (detector_.is_routine_probe_due(get_time()) || asynchrony_tracker_.is_probe_due())) {
+    probe_primary(stream.record.active);
+  }
   if (reconfiguration_) return false;
   log_activation(stream.record);
   if (stream.record.pending || stream.record.active.term == Term{}) {
@@ -83,10 +91,6 @@ bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact hos
     return true;
   }
   are_replicas_contacted_ = false;
-  if (stream.record.active.database != DatabaseKind::kNative && supervision_.may_act &&
-      detector_.is_routine_probe_due(get_time()) && !probe_permit_) {
-    probe_primary(stream.record.active);
-  }
   if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) link_failure_count_ = 0;
   if (stream.record.is_placement_temporary) review_placement(stream);
   return maintenance_.has_work();
@@ -156,8 +160,11 @@ void StreamSupervisor::probe_primary(const Configuration& active) {
   if (!probe_permit_) return;
   NodeClient& nodes = supervision_.context.nodes;
   const Duration timeout = supervision_.times.probe_timeout;
-  auto on_status = [this, request_time = get_time()](const Result<DatabaseStatus>& status) {
+  auto on_status = [this, request_time = get_time(),
+                    track_result = asynchrony_tracker_.begin_probe(active)](
+                       const Result<DatabaseStatus>& status) {
     probe_permit_.reset();
+    if (status) track_result(*status);
     detector_.record_probe(request_time, status);
     request_review_();
   };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/asynchrony_tracker.h"
 #include "controller/reconfiguration.h"
 #include "controller/stream_maintenance.h"
 
@@ -46,6 +47,7 @@ class StreamSupervisor {
 
   FailureDetector detector_;
   StreamMaintenance maintenance_;
+  AsynchronyTracker asynchrony_tracker_;
   ConcurrencyLimit::Permit probe_permit_;
   bool are_replicas_contacted_ = false;
 

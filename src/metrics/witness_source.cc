@@ -66,8 +66,9 @@ void add_stream_metrics(MetricWriter& writer, const StreamStatus& stream) {
   }
   writer.add_gauge("stream_term", "Term of the newest configuration.", stream.term.value, labels);
   const bool is_serving = stream.role == WitnessRole::kServing;
-  writer.add_gauge("stream_protected", "1 if the commits would survive the loss of the primary.",
-                   is_serving && stream.unprotected_reason.empty(), labels);
+  writer.add_gauge(
+      "stream_protected", "1 if the commits would survive the loss of the primary.",
+      is_serving && stream.unprotected_reason.empty() && !stream.is_primary_asynchronous, labels);
   if (!is_serving) return;
   writer.add_gauge("stream_commit_lsn", "End of the committed log.", stream.commit_lsn.value,
                    labels);

@@ -34,6 +34,11 @@ std::string get_setting(const Configuration& configuration, const Setting& setti
   return entry == configuration.settings.end() ? std::string(setting.default_value) : entry->second;
 }
 
+bool is_module_required(const Configuration& configuration) {
+  const std::string value = get_setting(configuration, kRequireModuleSetting);
+  return value != "warn" && value != "off";
+}
+
 std::string get_standby_user(const Configuration& configuration) {
   const std::string user = get_setting(configuration, kStandbyUserSetting);
   return user.empty() ? configuration.stream : user;

@@ -44,10 +44,12 @@ inline constexpr Setting kSslModeSetting{"sslmode", "prefer"};
 inline constexpr Setting kStandbyUserSetting{"standby_user", ""};
 /// The most WAL that kRetentionSlotName keeps on the primary.
 inline constexpr Setting kPrimaryRetentionSetting{"primary_retention", "8GiB"};
-/// Unless this is "off", a primary without the walwitness module is reported as unprotected.
+/// A primary without the walwitness module is asynchronous with "on", only reported as unprotected
+/// with "warn", and protected with "off".
 inline constexpr Setting kRequireModuleSetting{"require_module", "on"};
 
 std::string get_setting(const Configuration& configuration, const Setting& setting);
+bool is_module_required(const Configuration& configuration);
 std::string get_standby_user(const Configuration& configuration);
 
 /// Checks the values of the settings above, and that the nodes have distinct slot names.

@@ -5,13 +5,14 @@
 #include "base/logging.h"
 #include "base/units.h"
 #include "postgres/naming.h"
-#include "postgres/primary_settings.h"
 
 namespace walwitness::postgres {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr Duration kCheckTimeout = std::chrono::seconds(10);
+/// The first check can precede the reload of the other sessions, and the flush of their commits.
+constexpr int kRequiredCheckCount = 2;
 
 uint64_t get_retention_limit(const Configuration& configuration) {
   return parse_size(get_setting(configuration, kPrimaryRetentionSetting))
@@ -27,6 +28,8 @@ PrimaryMonitor::PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_
 
 void PrimaryMonitor::handle_tick(TimePoint now, bool is_urgent) {
   is_urgent |= term_request_index_ != cluster_.get_term_request_count();
+  review_catch_up();
+  is_urgent |= synchronous_check_count_ > 0 && synchronous_check_count_ < kRequiredCheckCount;
   if (!connection_ || connection_->is_idle()) {
     if (now - check_time_ >= kCheckInterval || (is_urgent && connection_)) start_check();
   } else if (now - check_time_ >= kCheckTimeout) {
@@ -39,6 +42,8 @@ void PrimaryMonitor::start_check() {
   AdapterStream& stream = cluster_.get_stream();
   check_time_ = stream.get_loop().get_time();
   term_request_index_ = cluster_.get_term_request_count();
+  const uint64_t revision = stream.get_configuration().revision;
+  if (std::exchange(checked_revision_, revision) != revision) synchronous_check_count_ = 0;
   if (!connection_) connection_ = std::make_unique<PqConnection>(stream.get_loop(), options_);
   connection_->execute(build_retention_commands(), [this](const Result<PqResult>& result) {
     retention_error_ = result ? std::nullopt : std::optional(result.error());
@@ -69,6 +74,7 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   const Result<PrimarySettings> settings =
       result ? parse_settings(*result) : make_error(result.error());
   if (!settings) {
+    synchronous_check_count_ = 0;
     set_problems(fmt::format("cannot check the primary's settings: {}", settings.error().message));
     return connection_.reset();
   }
@@ -89,8 +95,35 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   }
   set_problems(problems.empty() ? ""
                                 : fmt::format("on the primary, {}", fmt::join(problems, "; ")));
+  track_asynchrony(*settings);
   if (settings->is_session_outdated) connection_.reset();
   on_answered_();
+}
+
+void PrimaryMonitor::track_asynchrony(const PrimarySettings& settings) {
+  AdapterStream& stream = cluster_.get_stream();
+  if (is_asynchronous(settings, is_module_required(stream.get_configuration()))) {
+    synchronous_check_count_ = 0;
+    stream.set_primary_asynchronous(true);
+  } else if (!stream.is_primary_asynchronous() || settings.is_session_outdated) {
+    synchronous_check_count_ = 0;
+  } else if (synchronous_check_count_ < kRequiredCheckCount) {
+    ++synchronous_check_count_;
+    catch_up_lsn_ = settings.flush_lsn;
+  }
+  review_catch_up();
+}
+
+void PrimaryMonitor::review_catch_up() {
+  AdapterStream& stream = cluster_.get_stream();
+  if (synchronous_check_count_ < kRequiredCheckCount || stream.get_flush_lsn() < catch_up_lsn_ ||
+      stream.get_configuration().revision != checked_revision_) {
+    return;
+  }
+  log_info("stream {}: the primary is synchronous, and the witness has its log up to {}",
+           cluster_.get_name(), format_lsn(catch_up_lsn_));
+  synchronous_check_count_ = 0;
+  stream.set_primary_asynchronous(false);
 }
 
 void PrimaryMonitor::set_problems(std::string problems) {

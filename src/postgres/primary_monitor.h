@@ -1,7 +1,7 @@
 #pragma once
 
 #include "postgres/cluster_view.h"
-#include "postgres/pq_connection.h"
+#include "postgres/primary_settings.h"
 #include "postgres/term_exchange.h"
 
 namespace walwitness::postgres {
@@ -27,6 +27,8 @@ class PrimaryMonitor {
   void start_check();
   std::string build_retention_commands() const;
   void finish_check(const Result<PqResult>& result);
+  void track_asynchrony(const PrimarySettings& settings);
+  void review_catch_up();
   void set_problems(std::string problems);
 
   ClusterView& cluster_;
@@ -38,6 +40,12 @@ class PrimaryMonitor {
   TimePoint check_time_;
   /// The last request for a term check that preceded the start of the latest check.
   uint64_t term_request_index_ = 0;
+  /// Of the configuration when the last check started.
+  uint64_t checked_revision_ = 0;
+  /// Checks in a row that found an asynchronous primary synchronous again.
+  int synchronous_check_count_ = 0;
+  /// The primary's flush position at the last of the required checks.
+  Lsn catch_up_lsn_;
   std::optional<Error> retention_error_;
   std::string problems_{kNotChecked};
 };

@@ -18,15 +18,6 @@ constexpr uint64_t kMinorVersionRange = 10000;
 /// std::regex recurses once per character.
 constexpr size_t kMaxNamesBytes = 256;
 
-/// `witness_name` has no character that is special in a regular expression.
-bool lists_only_witness(const std::string& names, const std::string& witness_name) {
-  if (names == witness_name) return true;
-  const std::string name = fmt::format(R"(\s*({0}|"{0}")\s*)", witness_name);
-  const std::regex pattern(fmt::format(R"({0}|\s*(first|any)?\s*1\s*\({0}\)\s*)", name),
-                           std::regex::icase);
-  return names.size() <= kMaxNamesBytes && std::regex_match(names, pattern);
-}
-
 }  // namespace
 
 Status check_major_version(std::string_view version) {
@@ -49,7 +40,7 @@ std::string get_settings_query() {
       ({}),
       (SELECT backend_start < pg_conf_load_time() FROM pg_stat_get_activity(pg_backend_pid())),
       EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1) AND NOT pg_is_in_recovery(),
-      {})";
+      {}, pg_current_wal_flush_lsn())";
   return fmt::format(kFormat, kCommitOverrideQuery, kIncarnationExpression);
 }
 
@@ -68,21 +59,43 @@ Result<PrimarySettings> parse_settings(const PqResult& result) {
   ASSIGN_OR_RETURN(settings.witness_connection_count,
                    parse_unsigned("count", result.get_text(0, 6)));
   ASSIGN_OR_RETURN(settings.commit_override_count, parse_unsigned("count", result.get_text(0, 7)));
+  ASSIGN_OR_RETURN(settings.flush_lsn, parse_lsn(result.get_text(0, 11)));
   return settings;
 }
 
 bool is_term_current(const PrimarySettings& settings, const Configuration& configuration) {
   // A restarted primary can have a disk from before its seal.
   return settings.incarnation == configuration.primary.incarnation && settings.has_term_slot &&
-         lists_only_witness(settings.synchronous_standby_names,
-                            get_witness_name(configuration.term));
+         parse_synchronous_term(settings.synchronous_standby_names) == configuration.term;
+}
+
+Term parse_synchronous_term(const std::string& names) {
+  static const std::regex kPattern(
+      fmt::format(R"(\s*(?:{0}|(?:first|any)?\s*1\s*\(\s*{0}\s*\))\s*)",
+                  fmt::format(R"re((?:{0}|"{0}"))re", std::string(kNamePrefix) + R"([1-9]\d*)")),
+      std::regex::icase);
+  if (names.size() > kMaxNamesBytes || !std::regex_match(names, kPattern)) return {};
+  const size_t begin = names.find('_') + 1;
+  const size_t end = names.find_first_not_of("0123456789", begin);
+  return Term{parse_unsigned("term", names.substr(begin, end - begin)).value_or(0)};
+}
+
+bool is_asynchronous(const PrimarySettings& settings, bool is_module_required) {
+  const bool may_skip_wait = is_module_required || settings.commit_override_count > 0 ||
+                             settings.synchronous_commit == "off" ||
+                             settings.synchronous_commit == "local";
+  return parse_synchronous_term(settings.synchronous_standby_names) == Term{} ||
+         settings.witness_connection_count > 1 ||
+         (settings.module_enforce != "on" && may_skip_wait);
 }
 
 std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
                                                const std::string& witness_name,
                                                bool require_module) {
   std::vector<std::string> problems;
-  if (!lists_only_witness(settings.synchronous_standby_names, witness_name)) {
+  if (settings.synchronous_standby_names != witness_name &&
+      get_witness_name(parse_synchronous_term(settings.synchronous_standby_names)) !=
+          witness_name) {
     problems.push_back(fmt::format("synchronous_standby_names is '{}'; set it to '{}'",
                                    settings.synchronous_standby_names, witness_name));
   }

@@ -27,6 +27,7 @@ struct PrimarySettings {
   bool has_term_slot = false;
   /// The postmaster's start time.
   Incarnation incarnation;
+  Lsn flush_lsn;
 };
 
 /// Returns PrimarySettings::commit_override_count.
@@ -47,6 +48,14 @@ Result<PrimarySettings> parse_settings(const PqResult& result);
 
 /// Returns true if `settings` are those of the primary of `configuration`, and it is not sealed.
 bool is_term_current(const PrimarySettings& settings, const Configuration& configuration);
+
+/// Returns the term of the witness if `names`, a value of synchronous_standby_names, lists only
+/// that witness. Returns 0 otherwise.
+Term parse_synchronous_term(const std::string& names);
+
+/// Returns true if the primary can acknowledge a commit that no witness has. The name of another
+/// term is no such case, because a seal sets it.
+bool is_asynchronous(const PrimarySettings& settings, bool is_module_required);
 
 /// Returns each way in which `settings` void a promise, with its remedy.
 std::vector<std::string> list_setting_problems(const PrimarySettings& settings,

@@ -29,6 +29,27 @@ TEST(PrimarySettingsTest, OnlyThisTermsWitnessMayReleaseCommits) {
   }
 }
 
+TEST(PrimarySettingsTest, PrimaryIsAsynchronousIfACommitCanSkipTheWitness) {
+  const PrimarySettings valid{150018, "walwitness_3", "on", "on", "on", "on", 1, 0};
+  const auto is_asynchronous_with = [&](auto field, auto value, bool is_module_required) {
+    PrimarySettings settings = valid;
+    if (!is_module_required) settings.module_enforce = "";
+    settings.*field = value;
+    return is_asynchronous(settings, is_module_required);
+  };
+  using Settings = PrimarySettings;
+  for (const char* names : {"", "*", "walwitness_0", "walwitness_3, east", "2 (walwitness_3)"}) {
+    EXPECT_TRUE(is_asynchronous_with(&Settings::synchronous_standby_names, names, true)) << names;
+  }
+  EXPECT_FALSE(is_asynchronous_with(&Settings::synchronous_standby_names, "walwitness_4", true));
+  EXPECT_TRUE(is_asynchronous_with(&Settings::witness_connection_count, 2, true));
+  EXPECT_TRUE(is_asynchronous_with(&Settings::module_enforce, "allow_data_loss", true));
+  EXPECT_FALSE(is_asynchronous_with(&Settings::synchronous_commit, "local", true));
+  EXPECT_TRUE(is_asynchronous_with(&Settings::synchronous_commit, "local", false));
+  EXPECT_TRUE(is_asynchronous_with(&Settings::commit_override_count, 1, false));
+  EXPECT_FALSE(is_asynchronous_with(&Settings::synchronous_commit, "on", false));
+}
+
 TEST(PrimarySettingsTest, ReportsMinorVersionsThatSkipTheWait) {
   const auto field = &PrimarySettings::server_version_number;
   for (const uint64_t number : {150012, 160008, 170004}) {
@@ -42,7 +63,7 @@ TEST(PrimarySettingsTest, ReportsRemoteApplyAndADisabledModule) {
   EXPECT_THAT(list_problems_with(&PrimarySettings::synchronous_commit, "remote_write"), IsEmpty());
   EXPECT_THAT(list_problems_with(&PrimarySettings::synchronous_commit, "remote_apply"),
               ElementsAre(HasSubstr("synchronous_commit is 'remote_apply'")));
-  EXPECT_THAT(list_problems_with(&PrimarySettings::module_enforce, "off"),
+  EXPECT_THAT(list_problems_with(&PrimarySettings::module_enforce, "detached"),
               ElementsAre(HasSubstr("set walwitness.enforce")));
 }
 

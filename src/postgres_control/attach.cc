@@ -6,6 +6,7 @@
 #include "postgres_control/node_checks.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/statements.h"
+#include "protocol/asynchronous_primary.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -53,6 +54,7 @@ class Attachment {
     return {};
   }
 
+  Status permit_promotions() { return retry_step(&Attachment::remove_asynchronous_mark); }
   Status wait_for_protection() { return retry_step(&Attachment::check_protection); }
 
   void restore_settings() {
@@ -218,6 +220,22 @@ class Attachment {
     return {};
   }
 
+  Status remove_asynchronous_mark() {
+    ASSIGN_OR_RETURN(const StreamStatus status, client_.get_stream_status(active_));
+    if (!has_confirmed_synchronous(active_, status)) {
+      return make_error(ErrorCode::kUnavailable, "stream {} is attached, but {}; {}", stream_,
+                        describe_asynchronous_primary(active_), status.unprotected_reason);
+    }
+    return client_.edit_configuration(stream_, [&](Configuration& active) -> Result<bool> {
+      if (!is_marked_asynchronous(active)) return false;
+      if (is_newer(active, active_)) {
+        return make_error(ErrorCode::kConflict, "stream {} has changed to term={} revision={}",
+                          stream_, active.term, active.revision);
+      }
+      return active.settings.erase(kAsynchronousSetting) > 0;
+    });
+  }
+
   Status check_protection() {
     ASSIGN_OR_RETURN(const StreamStatus status, client_.get_stream_status(active_));
     if (status.unprotected_reason.empty()) return {};
@@ -293,6 +311,8 @@ Status create_stream(ClusterClient& client, const ClusterState& cluster,
   CreateStreamRequest creation = request.stream;
   creation.database = DatabaseKind::kPostgres;
   creation.primary = request.primary.member.name;
+  creation.settings[kAsynchronousSetting] = kAsynchronousObserved;
+  if (request.options.module.empty()) creation.settings.emplace(kRequireModuleSetting.key, "warn");
   RETURN_IF_ERROR(register_node(client, creation.stream, request.primary));
   for (const NodeSpecification& standby : request.standbys) {
     RETURN_IF_ERROR(register_node(client, creation.stream, standby));
@@ -375,6 +395,7 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
   if (!status && is_new) undo_attachment(client, configuration, attachment);
   RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(attachment.finish_nodes(nodes));
+  RETURN_IF_ERROR(attachment.permit_promotions());
   const bool can_be_protected = !request.options.module.empty() && !request.standbys.empty();
   return can_be_protected ? attachment.wait_for_protection() : Status{};
 }

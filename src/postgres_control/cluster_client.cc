@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "controller/cluster_status.h"
+#include "controller/stream_update.h"
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/statements.h"
 
@@ -61,6 +62,16 @@ Result<std::vector<RegistryEntry>> ClusterClient::read_registry(const std::strin
 Status ClusterClient::write_registry(const RegistryWrite& request) {
   return wait_for_result<void>(
       [&](auto on_done) { registry_.write(request, discard_value<int64_t>(std::move(on_done))); });
+}
+
+Status ClusterClient::edit_configuration(const std::string& stream,
+                                         std::function<Result<bool>(Configuration&)> change) {
+  std::optional<StreamUpdate> update;
+  return wait_for_result<void>([&](auto on_done) {
+    update.emplace(ControlContext{loop_, registry_, witnesses_, options_.reconfiguration}, stream,
+                   std::nullopt, make_configuration_edit(stream, std::move(change)),
+                   discard_value<StoredStream>(std::move(on_done)));
+  });
 }
 
 Result<std::string> ClusterClient::read_witness_address(const Configuration& configuration) {

@@ -32,6 +32,9 @@ class ClusterClient {
   Result<StreamRecord> read_stream(const std::string& stream);
   Result<std::vector<RegistryEntry>> read_registry(const std::string& prefix);
   Status write_registry(const RegistryWrite& request);
+  /// See make_configuration_edit.
+  Status edit_configuration(const std::string& stream,
+                            std::function<Result<bool>(Configuration&)> change);
   Result<std::string> read_witness_address(const Configuration& configuration);
 
   template <typename Request>

@@ -7,6 +7,7 @@
 #include "postgres_control/commands.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/statements.h"
+#include "protocol/asynchronous_primary.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -33,7 +34,7 @@ Status disable_module(ClusterClient& client, const Configuration& configuration,
   return client.change_node(configuration, node, [&](const NodeState& state) -> Result<Statements> {
     RETURN_IF_ERROR(check_not_deposed(configuration, node, state));
     if (module.rows.empty()) return Statements{};
-    return Statements{make_set_statement("walwitness.enforce", "off"),
+    return Statements{make_set_statement("walwitness.enforce", "detached"),
                       std::string(kReloadStatement)};
   });
 }
@@ -129,6 +130,19 @@ Status check_primary(ClusterClient& client, const StreamRecord& record) {
                     cause);
 }
 
+/// No standby may be promoted once the primary has changed, even if the command is interrupted.
+Status mark_detaching(ClusterClient& client, const Configuration& checked) {
+  return client.edit_configuration(checked.stream, [&](Configuration& active) -> Result<bool> {
+    if (active.term != checked.term) {
+      return make_error(ErrorCode::kConflict,
+                        "stream {} has changed to term={}; run the command again", active.stream,
+                        active.term);
+    }
+    return std::exchange(active.settings[kAsynchronousSetting], kAsynchronousDetaching) !=
+           kAsynchronousDetaching;
+  });
+}
+
 }  // namespace
 
 Status delete_stream(ClusterClient& client, const std::string& stream, bool force) {
@@ -142,6 +156,7 @@ Status delete_stream(ClusterClient& client, const std::string& stream, bool forc
   }
   if (is_postgres && !record.is_deleted && !force) {
     RETURN_IF_ERROR(check_primary(client, record));
+    RETURN_IF_ERROR(mark_detaching(client, record.active));
     // The module would close the connections of the commits that wait when the witness leaves.
     RETURN_IF_ERROR(disable_module(client, record.active, record.active.primary));
   }

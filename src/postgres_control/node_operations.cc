@@ -142,7 +142,8 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
     }
     response_ = {.incarnation = state_.incarnation,
                  .start_lsn = state_.start_lsn,
-                 .commit_lsn = node.commit_position.lsn};
+                 .commit_lsn = node.commit_position.lsn,
+                 .is_primary_asynchronous = node.is_primary_asynchronous};
     promise_term([this] {
       // The slot of its term shows describe_divergence whether the node needs a rewind.
       if (state_.is_in_recovery && has_external_leader(request_.base)) return wait_for_replay();

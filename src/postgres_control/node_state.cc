@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "controller/database_driver.h"
 #include "postgres/naming.h"
+#include "postgres/primary_settings.h"
 #include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
@@ -44,7 +45,8 @@ SELECT is_standby,
      WHERE application_name = current_setting('synchronous_standby_names')),
   current_setting('primary_conninfo'), current_setting('primary_slot_name'),
   is_standby AND (current_setting('recovery_min_apply_delay') <> '0' OR
-    EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryPause'))
+    EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryPause')),
+  lower(current_setting('walwitness.enforce', true)) IN ('detached', 'allow_data_loss')
 FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
@@ -139,13 +141,14 @@ Result<NodeState> parse_state(const PqResult& result) {
     ASSIGN_OR_RETURN(const Lsn lsn, parse_segment_start(oldest_segment, common.segment_bytes));
     state.start_lsn = std::min(lsn, state.end_lsn);
   }
-  state.required_term = parse_witness_name(take_column());
-  state.promised_term = std::max(state.required_term, parse_witness_name(take_column()));
+  state.required_term = parse_synchronous_term(take_column());
+  state.promised_term = std::max(state.required_term, parse_synchronous_term(take_column()));
   ASSIGN_OR_RETURN(state.slots, parse_slots(take_column()));
   state.witness_reply_time = take_column();
   state.primary_conninfo = take_column();
   state.primary_slot_name = take_column();
   state.is_replay_delayed = take_column() == "t";
+  state.is_module_disabled = take_column() == "t";
   return state;
 }
 
@@ -224,7 +227,10 @@ DatabaseStatus make_database_status(const Configuration& configuration, const st
       .is_serving_primary = has_applied_term && state.promised_term <= configuration.term,
       .unusable_reason = describe_unusable_state(configuration, name, state),
       .start_lsn = state.start_lsn,
-      .flush_position = get_log_position(history, state.end_lsn)};
+      .flush_position = get_log_position(history, state.end_lsn),
+      .is_primary_asynchronous = !state.is_in_recovery &&
+                                 (!state.is_attached() ||
+                                  (state.is_module_disabled && is_module_required(configuration)))};
   if (status.unusable_reason.empty()) {
     status.commit_position = get_log_position(history, std::min(commit_lsn, state.end_lsn));
   }

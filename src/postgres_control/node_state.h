@@ -31,6 +31,8 @@ struct NodeState {
   std::string primary_slot_name;
   /// True if replay is paused or recovery_min_apply_delay is set.
   bool is_replay_delayed = false;
+  /// False also if the session has not loaded the module, since it can predate the attachment.
+  bool is_module_disabled = false;
 
   /// True if commits on this node wait for a witness, or would after a promotion.
   bool is_attached() const { return required_term != Term{}; }

@@ -125,8 +125,7 @@ void require_protection() {
             errmsg("synchronous_standby_names is \"%s\", but walwitness.enforce requires the "
                    "single name %s<term>",
                    SyncRepStandbyNames, kWitnessNamePrefix),
-            errhint("Restore the setting, or set walwitness.enforce to off to detach the cluster "
-                    "from its witness."));
+            errhint("Restore the setting. %s", kDetachHint));
   }
   if (unconfirmed_lsn == nullptr) {
     unconfirmed_lsn = attach_shared_memory<pg_atomic_uint64>(

@@ -23,7 +23,7 @@ int session_synchronous_commit = SYNCHRONOUS_COMMIT_ON;
 /// Autovacuum and the cleanup of temporary tables at exit acknowledge nothing to a client. A
 /// parallel worker is covered by its leader.
 bool is_session_covered() {
-  return settings.enforce && !settings.administrative &&
+  return settings.enforce == kOn && !settings.administrative &&
          (MyBackendType == B_BACKEND || MyBackendType == B_BG_WORKER) && !IsParallelWorker() &&
          !proc_exit_inprogress;
 }

@@ -5,6 +5,23 @@
 #include "postgres_module/server_headers.h"
 
 namespace walwitness::postgres_module {
+namespace {
+
+constexpr config_enum_entry kEnforcementOptions[] = {{"on", kOn, false},
+                                                     {"allow_data_loss", kAllowDataLoss, false},
+                                                     {"detached", kDetached, true},
+                                                     {"off", kOff, true},
+                                                     {}};
+
+// NOLINTNEXTLINE(readability-non-const-parameter): the server defines the signature.
+bool check_enforcement(int* value, void** /*extra*/, GucSource /*source*/) {
+  if (*value != kOff) return true;
+  GUC_check_errdetail("A failover would lose the commits that the witness lacks.");
+  GUC_check_errhint("%s", kDetachHint);
+  return false;
+}
+
+}  // namespace
 
 constinit Settings settings;
 
@@ -13,10 +30,9 @@ void define_settings() {
   DefineCustomStringVariable("walwitness.version", "Shows the version of the walwitness module.",
                              nullptr, &settings.version, WALWITNESS_VERSION, PGC_INTERNAL,
                              GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
-  DefineCustomBoolVariable("walwitness.enforce", "Requires the witness to confirm every commit.",
-                           "Turn this off to detach the cluster from its witness.",
-                           &settings.enforce, kDefaults.enforce, PGC_SIGHUP, 0, nullptr, nullptr,
-                           nullptr);
+  DefineCustomEnumVariable("walwitness.enforce", "Requires the witness to confirm every commit.",
+                           kDetachHint, &settings.enforce, kDefaults.enforce, kEnforcementOptions,
+                           PGC_SIGHUP, 0, check_enforcement, nullptr, nullptr);
   DefineCustomBoolVariable(
       "walwitness.administrative", "Exempts this session from walwitness.enforce.",
       "Its commits can be acknowledged with one durable copy.", &settings.administrative,

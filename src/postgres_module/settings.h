@@ -2,9 +2,16 @@
 
 namespace walwitness::postgres_module {
 
+/// The values of `walwitness.enforce`. Only `kOn` enforces, and `kOff` is refused.
+enum Enforcement : unsigned char { kOn, kOff, kDetached, kAllowDataLoss };
+
+inline constexpr char kDetachHint[] =
+    "To detach the cluster, run \"walwitness stream delete\". If walwitness is gone for good, set "
+    "walwitness.enforce to allow_data_loss.";
+
 /// The current values of the `walwitness.*` parameters. See docs/postgresql-module.md.
 struct Settings {
-  bool enforce = true;
+  int enforce = kOn;
   bool administrative = false;
   bool confirm_reads = true;
   int confirmation_timeout_ms = 10'000;

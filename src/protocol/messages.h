@@ -187,8 +187,10 @@ struct SealResponse {
   std::vector<Slot> slots;
   /// The adapter's opaque state.
   std::string adapter_metadata;
+  /// As in the node's status.
+  bool is_primary_asynchronous = false;
   WALWITNESS_FIELDS(incarnation, is_log_intact, start_lsn, flush_lsn, commit_lsn, slots,
-                    adapter_metadata)
+                    adapter_metadata, is_primary_asynchronous)
 };
 
 /// On receipt the node stops acknowledging and confirming terms below `term`. It truncates against

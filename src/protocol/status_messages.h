@@ -49,10 +49,13 @@ struct StreamStatus {
   uint64_t host_cap_bytes = 0;
   /// True from a PrepareRemoval until the next configuration.
   bool has_prepared_removal = false;
+  /// The log may lack acknowledged commits. See protocol/asynchronous_primary.h.
+  bool is_primary_asynchronous = false;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
-                    unprotected_reason, host_cap_bytes, has_prepared_removal)
+                    unprotected_reason, host_cap_bytes, has_prepared_removal,
+                    is_primary_asynchronous)
 };
 
 struct HostStatus {
@@ -93,8 +96,11 @@ struct DatabaseStatus {
   LogPosition flush_position;
   /// End of the log that the node knows to be committed.
   LogPosition commit_position;
+  /// The node is a primary that can acknowledge commits without a witness.
+  bool is_primary_asynchronous = false;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
-                    witness_silence, unusable_reason, start_lsn, flush_position, commit_position)
+                    witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
+                    is_primary_asynchronous)
 };
 
 struct GetDatabaseStatus {

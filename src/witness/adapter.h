@@ -110,6 +110,11 @@ class AdapterStream {
   virtual void put_adapter_metadata(std::string metadata, Callback<void> on_durable) = 0;
   static constexpr size_t kMaxAdapterMetadataBytes = 48 * kKiB;
 
+  /// See protocol/asynchronous_primary.h. A new revision of the configuration can set the flag too,
+  /// so clear it only on evidence that is newer than that revision. A change is saved at once.
+  virtual bool is_primary_asynchronous() const = 0;
+  virtual void set_primary_asynchronous(bool is_asynchronous) = 0;
+
   /// Succeeds if a peer of that database and term may open such a session now. Fails with
   /// kUnavailable if the term is not applied here yet.
   virtual Status check_session(SessionKind kind, SystemId system_id, Term term) const = 0;

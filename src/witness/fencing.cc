@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "protocol/asynchronous_primary.h"
 
 namespace walwitness {
 namespace {
@@ -200,7 +201,9 @@ void install_configuration(StreamMetadata& metadata, Configuration next,
     }
     metadata.pending.reset();
     metadata.commit_lsn = start_lsn;
+    metadata.is_primary_asynchronous = false;
   }
+  metadata.is_primary_asynchronous |= is_marked_asynchronous(next);
   if (metadata.is_synchronized)
     metadata.slot_table.match_replicas(next.replicas, metadata.commit_lsn);
   metadata.prepared_removals.clear();

@@ -143,6 +143,12 @@ void Stream::put_adapter_metadata(std::string metadata, Callback<void> on_durabl
   store_.save(std::move(on_durable));
 }
 
+void Stream::set_primary_asynchronous(bool is_asynchronous) {
+  if (std::exchange(metadata_.is_primary_asynchronous, is_asynchronous) != is_asynchronous) {
+    store_.save();
+  }
+}
+
 void Stream::read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
   log_.read(begin_lsn, max_bytes, std::move(on_done));
 }
@@ -236,7 +242,8 @@ std::optional<StreamStatus> Stream::get_status() const {
                       .incarnation = identity_.incarnation,
                       .start_lsn = log_.get_start_lsn(),
                       .flush_lsn = log_.get_end_lsn(),
-                      .commit_lsn = get_commit_lsn()};
+                      .commit_lsn = get_commit_lsn(),
+                      .is_primary_asynchronous = is_primary_asynchronous()};
   for (const Slot& slot : metadata_.slot_table.slots) {
     // A change of state is reported only once it is durable.
     const Slot* durable = find_slot(store_.get_durable_slots(), slot.replica);

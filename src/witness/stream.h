@@ -59,6 +59,8 @@ class Stream final : public AdapterStream {
   const std::vector<Slot>& get_durable_slots() const override { return store_.get_durable_slots(); }
   const std::string& get_adapter_metadata() const override { return metadata_.adapter_metadata; }
   void put_adapter_metadata(std::string metadata, Callback<void> on_durable) override;
+  bool is_primary_asynchronous() const override { return metadata_.is_primary_asynchronous; }
+  void set_primary_asynchronous(bool is_asynchronous) override;
   Status check_session(SessionKind kind, SystemId system_id, Term term) const override;
   Result<std::unique_ptr<StreamWriter>> open_writer(StreamWriter::Handlers handlers) override;
   void open_reader(ReaderRequest request, Callback<std::unique_ptr<StreamReader>> on_done) override;

@@ -67,9 +67,11 @@ struct StreamMetadata {
   RunList runs;
   /// The replicas that the next configuration may omit. Their slots protect nothing.
   std::vector<std::string> prepared_removals;
+  /// See StreamStatus::is_primary_asynchronous.
+  bool is_primary_asynchronous = false;
   WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
                     is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
-                    adapter_metadata, runs, prepared_removals)
+                    adapter_metadata, runs, prepared_removals, is_primary_asynchronous)
 };
 
 /// Fails with kUnsupportedVersion or kCorruption.

@@ -35,7 +35,8 @@ void Stream::seal(Seal request, Callback<SealResponse> reply) {
                        .flush_lsn = is_readable ? log_.get_end_lsn() : metadata_.commit_lsn,
                        .commit_lsn = metadata_.commit_lsn,
                        .slots = metadata_.slot_table.slots,
-                       .adapter_metadata = metadata_.adapter_metadata});
+                       .adapter_metadata = metadata_.adapter_metadata,
+                       .is_primary_asynchronous = is_primary_asynchronous()});
   });
 }
 

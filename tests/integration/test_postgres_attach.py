@@ -25,8 +25,11 @@ class Server(StandalonePostgres):
     def __init__(self, name):
         super().__init__()
         self.name = name
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self.port = listener.getsockname()[1]
+        # While this socket is bound, the kernel gives the port to no other test's connection.
+        self.port_reservation = socket.socket()
+        self.port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.port_reservation.bind(("127.0.0.1", 0))
+        self.port = self.port_reservation.getsockname()[1]
         self.specification = f"{name}=127.0.0.1:{self.port}@home"
 
     def listen_on_port(self):
@@ -136,6 +139,7 @@ def cluster(start_lab):
     yield cluster
     for server in (cluster.primary, cluster.standby):
         print(server.name, server.destroy_cluster()[-1500:])
+        server.port_reservation.close()
 
 
 @pytest.mark.parametrize("synchronous_names", ["", "old"])
@@ -229,6 +233,16 @@ def test_attach_warns_of_a_log_host_in_another_zone(cluster):
         f"--standby={cluster.standby.specification}",
     )
     assert "warning: db-1 is in zone unknown, but its log host" in output
+
+
+def test_stream_without_the_module_is_unprotected_but_fails_over(cluster):
+    nodes = ("--primary", cluster.primary.specification, "--standby", cluster.standby.specification)
+    output = cluster.lab.run_walwitness("postgres", "attach", STREAM, "--no-module", *nodes)
+    assert "unprotected: on the primary, a canceled commit succeeds" in output
+    cluster.primary.stop_server(signal.SIGQUIT)
+    cluster.lab.wait_for_stream(
+        "the standby is promoted", lambda entry: entry["primary"] == cluster.standby.name, STREAM
+    )
 
 
 def test_attach_lists_every_problem_and_changes_nothing(cluster):

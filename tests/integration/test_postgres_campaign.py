@@ -47,11 +47,14 @@ def test_campaign_finds_no_violation(campaign, fault_names):
 
 def test_campaign_fails_when_commits_do_not_wait(campaign):
     lab, clients = campaign.lab, campaign.clients
-    lab.alter_system(HOME_NODE, "walwitness.enforce", "off")
+    lab.alter_system(HOME_NODE, "walwitness.enforce", "allow_data_loss")
     campaign.run_fault("freeze_log_host")
+    lab.alter_system(HOME_NODE, "walwitness.enforce", "on")
+    lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"])
     old_primary = lab.get_stream()["primary"]
-    lab.alter_system(old_primary, "walwitness.enforce", "off")
     lab.run_lab("partition", old_primary)
+    # Neither the witness nor a controller can see this change.
+    lab.alter_system(old_primary, "walwitness.enforce", "allow_data_loss")
     lab.wait_for_new_primary(old_primary)
     lab.commit_on_primary("SELECT")
     start_time = time.monotonic()

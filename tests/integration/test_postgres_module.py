@@ -401,7 +401,7 @@ def test_attach_and_detach_need_no_restart(server):
     commit = server.start_waiting(server.connect_with_short_timeout(), "DELETE FROM payment")
 
     server.admin = server.connect("postgres")
-    server.admin.execute("ALTER SYSTEM SET walwitness.enforce = off")
+    server.admin.execute("ALTER SYSTEM SET walwitness.enforce = allow_data_loss")
     server.alter_system(NAMES, "")
 
     assert isinstance(commit.exception(TIMEOUT_SECONDS), psycopg.OperationalError)
