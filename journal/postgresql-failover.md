@@ -52,9 +52,16 @@ A standby cannot be told to fetch a range, only where to stream from. Three case
 The postmaster's start time. A crashed backend restarts the server without changing it, which is right:
 the kernel and the disk are the same, and WAL is flushed before it is sent.
 
-Unlike a native node, a restarted primary needs nobody's permission: the witness dials it again. The
-controller could miss the restart, and would later refuse to replace a dead witness because the primary
+At first a restarted primary needed nobody's permission: the witness dialed it again. The controller
+could miss the restart, and would later refuse to replace a dead witness because the primary
 "restarted". It now probes each PostgreSQL primary every two failure timeouts.
+
+That freedom lost data. An unreachable witness is replaced by sealing only the primary, and a disk from
+before that seal still has the old term's name and slot. In a test, the replaced witness accepted such
+a primary and acknowledged a commit on a history that lacked an acknowledged row. The witness now
+compares the incarnation before it acknowledges, so a restarted primary waits for a new term, like a
+native one. A physical replication connection runs no SQL, so the check opens a second one with
+`replication=database`; an ordinary session could be locked out by `max_connections`.
 
 A primary restored from an old disk keeps its timeline ID and soon passes the witness's position with
 other bytes. `pg_last_wal_replay_lsn()` gives the end of its crash recovery, but a healthy primary's

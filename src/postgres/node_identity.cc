@@ -97,7 +97,10 @@ PqOptions make_node_options(const Configuration& configuration, const Member& no
                                    {"application_name", std::string(kAuxiliaryApplicationName)}},
                     .connect_timeout = kSessionTimeout};
   if (!password_file.empty()) options.parameters["passfile"] = password_file;
-  if (purpose == ConnectionPurpose::kMonitor) {
+  if (purpose == ConnectionPurpose::kMonitor || purpose == ConnectionPurpose::kCheckIncarnation) {
+    // Such a session runs SQL too, and connects while clients use up max_connections.
+    if (purpose == ConnectionPurpose::kCheckIncarnation)
+      options.parameters["replication"] = "database";
     options.parameters["dbname"] = get_setting(configuration, kDatabaseSetting);
     options.parameters["options"] = "-c search_path=pg_catalog";
     return options;

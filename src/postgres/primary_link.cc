@@ -45,7 +45,8 @@ bool PrimaryLink::matches_configuration() const {
 
 void PrimaryLink::start_receiver() {
   receiver_ = std::make_unique<WalReceiver>(
-      cluster_, receiver_options_, [this](const Error& error) { handle_receiver_end(error); });
+      cluster_, receiver_options_, make_options(ConnectionPurpose::kCheckIncarnation),
+      [this](const Error& error) { handle_receiver_end(error); });
 }
 
 void PrimaryLink::handle_receiver_end(const Error& error) {

@@ -22,12 +22,13 @@ std::map<TimelineId, std::string> get_served_files(const ClusterView& cluster) {
 
 }  // namespace
 
-WalReceiver::WalReceiver(ClusterView& cluster, PqOptions options,
+WalReceiver::WalReceiver(ClusterView& cluster, PqOptions options, PqOptions incarnation_options,
                          std::function<void(Error)> on_ended)
     : cluster_(cluster),
       stream_(cluster.get_stream()),
       on_ended_(std::move(on_ended)),
       connection_(stream_.get_loop(), std::move(options)),
+      incarnation_options_(std::move(incarnation_options)),
       repeat_timer_(stream_.get_loop().create_timer([this] { repeat_status(); })) {
   query_node_identity(connection_, get_served_files(cluster),
                       [this](Result<NodeIdentity> node) { handle_identity(std::move(node)); });
@@ -89,12 +90,32 @@ void WalReceiver::handle_wal(Bytes data) {
   if (const Status status = overlap_->consume_received(data); !status) {
     return end_session(status.error());
   }
-  if (overlap_->is_complete()) save_metadata(std::move(data));
+  if (overlap_->is_complete()) check_incarnation(std::move(data));
+}
+
+/// Connects after connection_, which therefore cannot lead to a later incarnation.
+void WalReceiver::check_incarnation(Bytes first_data) {
+  connection_.set_reading_paused(true);
+  incarnation_connection_ =
+      std::make_unique<PqConnection>(stream_.get_loop(), incarnation_options_);
+  incarnation_connection_->execute(
+      fmt::format("SELECT {}", kIncarnationExpression),
+      [this, first_data](const Result<PqResult>& result) {
+        if (!result) return end_session(result.error());
+        const Configuration& configuration = stream_.get_configuration();
+        if (result->get_text(0, 0) != std::to_string(configuration.primary.incarnation.value)) {
+          return end_session({ErrorCode::kWrongIncarnation,
+                              fmt::format("the node has restarted since term={} began, and needs a "
+                                          "new term from a controller",
+                                          configuration.term)});
+        }
+        incarnation_connection_.reset();
+        save_metadata(first_data);
+      });
 }
 
 void WalReceiver::save_metadata(Bytes first_data) {
   // An equal value can still be on its way to the disk, so it is saved as well.
-  connection_.set_reading_paused(true);
   stream_.put_adapter_metadata(encode_metadata(metadata_),
                                lifetime_.guard([this, first_data](const Status& status) {
                                  if (!status) return end_session(status.error());

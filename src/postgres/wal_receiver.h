@@ -10,13 +10,16 @@ namespace walwitness::postgres {
 /// One connection to the primary, as its synchronous standby. In order:
 ///  1. The node is a primary of this cluster whose timeline history contains the stored log.
 ///  2. Its WAL equals the end of the stored log.
-///  3. Its metadata is made durable.
-///  4. The writer opens. Only from here is any position reported, because PostgreSQL does not
+///  3. It has not restarted since the term began. Its disk could be from before a seal, and a
+///     replaced witness would then find nothing wrong with its log.
+///  4. Its metadata is made durable.
+///  5. The writer opens. Only from here is any position reported, because PostgreSQL does not
 ///     validate a reported position, and keeps the highest.
 class WalReceiver {
  public:
-  /// `on_ended` must destroy the receiver.
-  WalReceiver(ClusterView& cluster, PqOptions options, std::function<void(Error)> on_ended);
+  /// `incarnation_options` are for kCheckIncarnation. `on_ended` must destroy the receiver.
+  WalReceiver(ClusterView& cluster, PqOptions options, PqOptions incarnation_options,
+              std::function<void(Error)> on_ended);
 
   bool is_acknowledging() const { return writer_ != nullptr; }
   /// Returns true while flow control keeps the primary's messages unread.
@@ -33,6 +36,7 @@ class WalReceiver {
   void handle_download_end(const Error& error);
   /// `data` is empty for a keepalive.
   void handle_wal(Bytes data);
+  void check_incarnation(Bytes first_data);
   void save_metadata(Bytes first_data);
   void open_writer(Bytes first_data);
   void append_wal(Bytes data);
@@ -48,6 +52,8 @@ class WalReceiver {
   AdapterStream& stream_;
   std::function<void(Error)> on_ended_;
   PqConnection connection_;
+  const PqOptions incarnation_options_;
+  std::unique_ptr<PqConnection> incarnation_connection_;
   ClusterMetadata metadata_;
   std::unique_ptr<OverlapCheck> overlap_;
   std::unique_ptr<WalDownload> download_;

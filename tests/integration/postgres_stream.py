@@ -345,14 +345,18 @@ class PostgresStream:
         candidate.promote()
         return sealed.flush_lsn
 
-    def replace_unreachable_witness(self):
-        """Seals only the primary. The old witness keeps serving its term."""
-        # Only a seal returns the adapter's metadata, so the old witness first gets another term.
+    def renew_term(self):
+        """Starts the next term with the same members. Returns the response to the seal."""
         sealed = self.seal()
-        primary, term = self.primary, self.configuration.term + 1
-        self.prepare_primary(primary, term)
-        self.start_term(primary, self.witness, sealed)
+        self.prepare_primary(self.primary, self.configuration.term + 1)
+        self.start_term(self.primary, self.witness, sealed)
         self.wait_until_protected()
+        return sealed
+
+    def replace_unreachable_witness(self, sealed):
+        """Seals only the primary, so the old witness keeps its term. `sealed` is a result of
+        `renew_term`, which supplies the slots and the adapter's metadata."""
+        primary, term = self.primary, self.configuration.term
         self.prepare_primary(primary, term + 1)
         terminate_sender = """SELECT count(pg_terminate_backend(active_pid))
             FROM pg_replication_slots WHERE slot_name = %s"""

@@ -188,7 +188,7 @@ def test_old_disk_that_follows_a_replaced_server(postgres_stream, preload_settin
     if source == "primary":
         stream.fail_over(successor)
     else:
-        stream.replace_unreachable_witness()
+        stream.replace_unreachable_witness(stream.renew_term())
         standby.alter_system("primary_conninfo", stream.get_standby_conninfo())
     stream.commit_rows(1)
     standby.wait_for_rows(1)

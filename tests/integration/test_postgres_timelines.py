@@ -138,7 +138,7 @@ def test_crash_recovery_overwrites_a_record_that_was_cut(postgres_stream):
         if path.name >= lost_segment:
             path.unlink()
     primary.start_server()
-    stream.client = None
+    stream.renew_term()
     stream.commit_rows(1)
     standby.wait_for_rows(101)
     standby.wait_for_log("successfully skipped missing contrecord")

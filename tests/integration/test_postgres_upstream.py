@@ -72,9 +72,34 @@ def test_clean_shutdown_and_restart_of_the_primary(postgres_stream):
     stream.commit_rows(10)
     stream.primary.stop_server(signal.SIGINT)
     stream.primary.start_server()
-    stream.client = None
+    stream.wait_for_reason("has restarted")
+    stream.renew_term()
     stream.commit_rows(10)
     standby.wait_for_rows(20)
+
+
+def test_replaced_witness_refuses_a_primary_with_a_disk_from_before_its_seal(postgres_stream):
+    stream = postgres_stream.start_default()
+    old_witness, sealed = stream.witness, stream.renew_term()
+    old_witness.stop_process()
+    stream.primary.restart_and_copy_disk()
+    stream.replace_unreachable_witness(sealed)
+    stream.commit_rows(1)
+
+    stream.primary.restart_from_copy()
+    stream.client = None
+    stream.restart_witness(old_witness)
+
+    assert stream.primary.count_rows() == 0
+    stream.witness = old_witness
+    wait_until(
+        lambda: (status := stream.get_status()).is_primary_connected
+        or "has restarted" in status.unprotected_reason,
+        "the old witness accepts or refuses the primary",
+    )
+    commit = futures.ThreadPoolExecutor(1).submit(stream.commit_rows, 1)
+    assert not futures.wait([commit], timeout=1).done, "the acknowledged row is lost"
+    expect_refusal(stream, "has restarted")
 
 
 @pytest.mark.parametrize("is_previous_segment_removed", [False, True])
