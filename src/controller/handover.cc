@@ -44,24 +44,30 @@ bool can_catch_up(const SealedLog& log, Lsn probed_lsn) {
       ranges, [&](const auto& entry) { return entry.second.end_lsn <= reachable_lsn; });
 }
 
+/// Corrects the `reported` slot, which is active or unknown, by the replica's own answer.
+std::optional<Slot> verify_slot(const SealedLog& log, const std::optional<Slot>& reported,
+                                const DatabaseStatus& status) {
+  // No slot has pinned the log for the old primary, or for a replica that was not reported.
+  const bool is_pinned = reported && status.name != log.base.primary.name;
+  const Lsn reported_lsn = reported ? reported->flush_lsn : Lsn{};
+  const Result<Lsn> end_lsn = get_usable_end(log.base, status);
+  const bool can_continue =
+      end_lsn && ((is_pinned && *end_lsn >= reported_lsn) || can_catch_up(log, *end_lsn));
+  if (can_continue) {
+    const Lsn probed_lsn = std::min(status.commit_position.lsn, *end_lsn);
+    return Slot{status.name, SlotState::kActive, std::max(probed_lsn, reported_lsn)};
+  }
+  if (!is_pinned) return std::nullopt;
+  // Its resync can have finished since it answered, so the slot keeps its position.
+  return Slot{status.name, SlotState::kResyncing, std::min(reported_lsn, log.outcome.end_lsn)};
+}
+
 /// Returns nullopt if the replica has no known position from which it can continue.
 std::optional<Slot> derive_slot(const SealedLog& log, const std::string& name) {
   std::optional<Slot> slot = find_reported_slot(log, name);
   const DatabaseStatus* status = log.snapshot.find_database(name);
-  if (status && (!slot || slot->state == SlotState::kActive)) {
-    const Result<Lsn> end_lsn = get_usable_end(log.base, *status);
-    if (!end_lsn && !slot) return std::nullopt;
-    // Its resync can have finished since it answered, so the slot keeps its position.
-    if (!end_lsn)
-      return Slot{name, SlotState::kResyncing, std::min(slot->flush_lsn, log.outcome.end_lsn)};
-    const Lsn probed_lsn = std::min(status->commit_position.lsn, *end_lsn);
-    const Lsn slot_lsn = std::max(probed_lsn, slot ? slot->flush_lsn : Lsn{});
-    // No slot has pinned the log for the old primary, or for a replica that was not reported.
-    const bool was_pinned = slot && name != log.base.primary.name;
-    if (!was_pinned && !can_catch_up(log, *end_lsn)) return std::nullopt;
-    const bool has_gap = *end_lsn < slot_lsn && !can_catch_up(log, *end_lsn);
-    slot = Slot{name, has_gap ? SlotState::kResyncing : SlotState::kActive, slot_lsn};
-  }
+  if (status && (!slot || slot->state == SlotState::kActive))
+    slot = verify_slot(log, slot, *status);
   if (slot && slot->flush_lsn > log.outcome.end_lsn) {
     // The replica has applied log that the new history drops.
     slot = Slot{name, SlotState::kBroken, log.outcome.end_lsn};
