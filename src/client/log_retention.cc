@@ -1,6 +1,7 @@
 #include "client/log_retention.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace walwitness {
 
@@ -10,14 +11,15 @@ Lsn get_retention_lsn(const RetentionInput& input) {
   };
   Lsn lowest_lsn = kMaxLsn;
   std::optional<Lsn> protected_lsn;
-  if (!input.slots) protected_lsn = Lsn{};
-  for (const Slot& slot : input.slots.value_or(std::vector<Slot>())) {
-    // A report that lists the primary dates from before its promotion, and lacks the old primary.
-    if (slot.replica == input.node_name && input.is_primary) return Lsn{};
-    if (slot.replica == input.node_name || slot.state == SlotState::kBroken) continue;
-    lowest_lsn = std::min(lowest_lsn, slot.flush_lsn);
-    if (slot.state == SlotState::kActive) {
-      protected_lsn = std::max(protected_lsn.value_or(Lsn{}), slot.flush_lsn);
+  if (input.report.term != input.term) {
+    protected_lsn = Lsn{};
+  } else {
+    for (const Slot& slot : input.report.slots) {
+      if (slot.replica == input.node_name || slot.state == SlotState::kBroken) continue;
+      lowest_lsn = std::min(lowest_lsn, slot.flush_lsn);
+      if (slot.state == SlotState::kActive) {
+        protected_lsn = std::max(protected_lsn.value_or(Lsn{}), slot.flush_lsn);
+      }
     }
   }
   if (protected_lsn && !input.is_primary) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -8,11 +7,18 @@
 
 namespace walwitness {
 
+/// The slots that the witness of `term` reported.
+struct ReportedSlots {
+  Term term;
+  std::vector<Slot> slots;
+};
+
 struct RetentionInput {
   std::string_view node_name;
   bool is_primary = false;
-  /// nullopt until a witness has reported them.
-  std::optional<std::vector<Slot>> slots;
+  /// The active term. Its slots are unknown while `report` has another one.
+  Term term;
+  const ReportedSlots& report;
   Lsn checkpoint_lsn;
   Lsn write_lsn;
   uint64_t usable_bytes = 0;

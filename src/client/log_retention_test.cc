@@ -6,8 +6,9 @@ namespace walwitness {
 namespace {
 
 /// The caps of this log are at lsn=5000 (half) and lsn=2500 (three quarters).
-uint64_t get_start(bool is_primary, std::optional<std::vector<Slot>> slots) {
-  return get_retention_lsn({"self", is_primary, std::move(slots), Lsn{9000}, Lsn{10000}, 10000})
+uint64_t get_start(bool is_primary, std::vector<Slot> slots, Term report_term = Term{2}) {
+  const ReportedSlots report{report_term, std::move(slots)};
+  return get_retention_lsn({"self", is_primary, Term{2}, report, Lsn{9000}, Lsn{10000}, 10000})
       .value;
 }
 
@@ -21,13 +22,14 @@ TEST(LogRetentionTest, KeepsLogFromCheckpoint) {
 }
 
 TEST(LogRetentionTest, KeepsLogWhileSlotsAreUnknown) {
-  EXPECT_EQ(get_start(true, std::nullopt), 0);
-  EXPECT_EQ(get_start(false, std::nullopt), 2500);
+  EXPECT_EQ(get_start(true, {}, Term{}), 0);
+  EXPECT_EQ(get_start(false, {}, Term{}), 2500);
 }
 
-TEST(LogRetentionTest, PromotedNodeKeepsLogUntilTheFirstReportOfItsTerm) {
-  EXPECT_EQ(get_start(true, {{create_slot("self", 8000)}}), 0);
-  EXPECT_EQ(get_start(true, {{create_slot("a", 9900), create_slot("self", 8000)}}), 0);
+TEST(LogRetentionTest, KeepsLogUntilTheFirstReportOfItsTerm) {
+  EXPECT_EQ(get_start(true, {create_slot("self", 8000)}, Term{1}), 0);
+  EXPECT_EQ(get_start(true, {create_slot("a", 9900)}, Term{1}), 0);
+  EXPECT_EQ(get_start(false, {create_slot("a", 9900)}, Term{1}), 2500);
 }
 
 TEST(LogRetentionTest, KeepsLogForLowestSlotUpToCap) {

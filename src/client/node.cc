@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "base/logging.h"
-#include "client/log_retention.h"
 
 namespace walwitness {
 namespace {
@@ -146,7 +145,8 @@ void Node::handle_applied_records() {
 }
 
 void Node::receive_slots(const std::vector<Slot>& slots) {
-  slots_ = slots;
+  // A new term ends the sessions of the previous one.
+  slot_report_ = {configuration_->term, slots};
   schedule_maintenance();
 }
 
@@ -160,10 +160,12 @@ void Node::maintain_log() {
   const uint64_t usable_bytes = log_->get_usable_bytes();
   max_log_bytes_ = usable_bytes / 8 * 7;
   if (!configuration_) return;
+  const ReportedSlots empty_report{configuration_->term};
   log_->get_store().release(
       get_retention_lsn({.node_name = options_.name,
                          .is_primary = configuration_->primary.name == options_.name,
-                         .slots = configuration_->replicas.empty() ? std::vector<Slot>() : slots_,
+                         .term = configuration_->term,
+                         .report = configuration_->replicas.empty() ? empty_report : slot_report_,
                          .checkpoint_lsn = state_->get_checkpoint_lsn(),
                          .write_lsn = log_->get_positions().write_lsn,
                          .usable_bytes = usable_bytes}));

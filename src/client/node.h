@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/log_receiver.h"
+#include "client/log_retention.h"
 #include "client/resync.h"
 #include "client/snapshot_server.h"
 #include "client/synchronization.h"
@@ -98,7 +99,7 @@ class Node final : public DatabaseNode {
   bool is_deleted_ = false;
   std::optional<Error> failure_;
   NodeRole role_ = NodeRole::kLoading;
-  std::optional<std::vector<Slot>> slots_;
+  ReportedSlots slot_report_;
   /// The local log counts as full above this size.
   uint64_t max_log_bytes_ = 0;
   uint64_t max_record_bytes_ = 0;

@@ -120,7 +120,7 @@ Status Node::answer(const Identity& peer, Seal request, Callback<SealResponse> r
         .start_lsn = positions.start_lsn,
         .flush_lsn = is_readable ? positions.record_end_lsn : state_->get_applied_lsn(),
         .commit_lsn = get_commit_lsn(),
-        .slots = slots_.value_or(std::vector<Slot>())});
+        .slots = slot_report_.slots});
   });
   return {};
 }

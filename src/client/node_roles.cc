@@ -66,7 +66,7 @@ Status Node::adopt_system_id(const Configuration& configuration, Term term) {
   stop_appenders({ErrorCode::kWrongSystemId, "the stream was created again"});
   resync_.reset();
   configuration_.reset();
-  slots_.reset();
+  slot_report_ = {};
   is_deleted_ = is_readable_ = false;
   state_->adopt_history({});
   log_->set_metadata(&NodeMetadata::system_id, configuration.system_id);
