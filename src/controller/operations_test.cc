@@ -1,4 +1,5 @@
 #include "controller/cluster_testing.h"
+#include "controller/status_format.h"
 
 namespace walwitness {
 namespace {
@@ -322,6 +323,19 @@ TEST_F(OperationsTest, OnlyReplicaIsKeptWhileItsSlotIsNotActive) {
   ASSERT_TRUE(
       run_command<Configuration>(&Operator::remove_replica, ReplicaRequest{"s0", "s0-east", true}));
   EXPECT_TRUE(get_active().replicas.empty());
+}
+
+TEST_F(OperationsTest, PoweredOffReplicaIsDisconnectedAndNoSubstitute) {
+  create_streams();
+  get_machine("s0-west").lose_power();
+  world_.run_for(kSessionTimeout + 500ms);
+  const std::string table =
+      format_status_table(run_command<ClusterStatus>(&Operator::get_status).value());
+  EXPECT_THAT(table, testing::ContainsRegex("s0-east +active +yes"));
+  EXPECT_THAT(table, testing::ContainsRegex("s0-west +disconnected +no"));
+  EXPECT_THAT(
+      run_command<Configuration>(&Operator::remove_replica, ReplicaRequest{"s0", "s0-east"}),
+      has_error(ErrorCode::kUnavailable, "last usable replica"));
 }
 
 TEST_F(OperationsTest, CapFollowsTheStreamAndStatusWorksWithoutItsHost) {

@@ -49,13 +49,22 @@ Row format_stream(const StreamSummary& stream) {
           format_known_size(stream.is_known, status.effective_cap_bytes)};
 }
 
+std::string format_replica_state(const StreamSummary& stream, const ReplicaSummary& replica) {
+  if (!replica.is_known) return "unknown";
+  const SlotStatus& status = replica.status;
+  if (stream.is_known && status.slot.state == SlotState::kActive && !status.is_connected) {
+    return "disconnected";
+  }
+  return std::string(get_slot_state_name(status.slot.state));
+}
+
 Row format_replica(const StreamSummary& stream, const ReplicaSummary& replica) {
   const SlotStatus& status = replica.status;
   const char* unbounded_time = stream.is_known ? "-" : "?";
   const char* connection = status.is_connected ? "yes" : "no";
   return {stream.record.active.stream,
           replica.name,
-          replica.is_known ? std::string(get_slot_state_name(status.slot.state)) : "unknown",
+          format_replica_state(stream, replica),
           stream.is_known ? connection : "?",
           replica.is_known ? std::to_string(status.slot.flush_lsn.value) : "?",
           format_known_size(replica.is_known, replica.lag_bytes),

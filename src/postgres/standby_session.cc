@@ -33,6 +33,8 @@ void StandbySession::handle_tick(TimePoint now) {
     return close({ErrorCode::kTimeout,
                   fmt::format("the client was silent for {}", format_duration(kSilenceTimeout))});
   }
+  // The session stays open, because a standby that was only slow needs seconds to reconnect.
+  if (sender_) sender_->set_silent(now - receive_time_ >= kSessionTimeout);
   if (now - std::max(receive_time_, keepalive_time_) >= kReaderKeepaliveInterval) {
     keepalive_time_ = now;
     send_keepalive(/*is_reply_requested=*/true);

@@ -58,6 +58,7 @@ void WalSender::handle_reader(Result<std::unique_ptr<StreamReader>> reader) {
   }
   history_ = configuration.history;
   reader_ = std::move(*reader);
+  reader_->set_silent(is_silent_);
   reader_->set_handlers({.on_readable = [this] { advance(); },
                          .on_closed =
                              [this](const Error& error) {
@@ -152,6 +153,11 @@ Status WalSender::handle_status(const StandbyStatus& status) {
   client_flush_lsn_ = status.flush_lsn;
   report_flush_lsn();
   return {};
+}
+
+void WalSender::set_silent(bool is_silent) {
+  is_silent_ = is_silent;
+  if (reader_) reader_->set_silent(is_silent);
 }
 
 void WalSender::report_flush_lsn() {

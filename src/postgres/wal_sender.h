@@ -37,6 +37,8 @@ class WalSender {
   void advance();
   /// Fails if the client has replayed log that is not in the stream's history.
   Status handle_status(const StandbyStatus& status);
+  /// See StreamReader::set_silent.
+  void set_silent(bool is_silent);
 
  private:
   void open_reader();
@@ -64,6 +66,7 @@ class WalSender {
   /// reader_ is from create_stored_log_reader.
   bool is_reading_stale_log_ = false;
   bool is_opening_ = false;
+  bool is_silent_ = false;
   TimePoint open_deadline_;
   /// Read but not sent.
   LogQueue unsent_;

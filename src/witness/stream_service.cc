@@ -119,8 +119,7 @@ RetentionPolicyInput StreamService::make_policy_input() const {
       .now = context_.shard.loop.get_time()};
   const std::vector<Slot>& slots = slot_table_.slots;
   for (size_t index = 0; index < slots.size(); ++index) {
-    input.connected_slots[index] =
-        find_reader(slots[index].replica) != nullptr && can_take_over(slots[index]);
+    input.connected_slots[index] = is_connected(slots[index]) && can_take_over(slots[index]);
   }
   return input;
 }

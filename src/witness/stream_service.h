@@ -68,6 +68,7 @@ class StreamService {
   bool can_take_over(const Slot& slot) const;
   bool may_acknowledge() const;
   LogCursor* find_reader(const std::string& replica) const;
+  bool is_connected(const Slot& slot) const;
   /// Returns the first position that `slot` needs.
   Lsn get_needed_lsn(const Slot& slot) const;
   /// Returns the first position that any slot needs, which is at most commit_lsn.

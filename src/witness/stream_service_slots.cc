@@ -23,6 +23,11 @@ LogCursor* StreamService::find_reader(const std::string& replica) const {
   return reader == readers_.end() ? nullptr : *reader;
 }
 
+bool StreamService::is_connected(const Slot& slot) const {
+  const LogCursor* reader = find_reader(slot.replica);
+  return reader && !reader->is_silent();
+}
+
 Lsn StreamService::get_needed_lsn(const Slot& slot) const {
   const LogCursor* reader = find_reader(slot.replica);
   return std::min(context_.adapter.get_retained_lsn(slot.flush_lsn),
@@ -41,11 +46,10 @@ Lsn StreamService::get_floor_lsn() const {
 std::vector<Lsn> StreamService::list_needed_lsns() const {
   if (!context_.log.find_gap({get_floor_lsn(), get_commit_lsn()})) return {};
   std::vector<Lsn> needed_lsns;
-  for (const bool is_connected : {true, false}) {
+  for (const bool is_connected_group : {true, false}) {
     const size_t group_start = needed_lsns.size();
     for (const Slot& slot : slot_table_.slots) {
-      if (slot.state != SlotState::kBroken &&
-          (find_reader(slot.replica) != nullptr) == is_connected) {
+      if (slot.state != SlotState::kBroken && is_connected(slot) == is_connected_group) {
         needed_lsns.push_back(get_needed_lsn(slot));
       }
     }

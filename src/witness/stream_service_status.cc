@@ -91,7 +91,7 @@ void StreamService::fill_status(StreamStatus& status) const {
   status.unprotected_reason = describe_missing_protection();
   for (SlotStatus& entry : status.slots) {
     const Slot& slot = entry.slot;
-    entry.is_connected = find_reader(slot.replica) != nullptr;
+    entry.is_connected = is_connected(slot);
     if (slot.state == SlotState::kBroken) continue;
     entry.headroom_bytes = slot.flush_lsn +
                            RetentionPolicy::get_slot_cap(slot_table_, slot, limits_) -

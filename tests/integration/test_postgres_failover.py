@@ -269,14 +269,15 @@ def test_standby_past_the_cap_is_broken_until_it_rejoins(start_postgres):
 
 def test_standby_is_removed_only_while_another_is_usable(start_postgres):
     lab, workload = start_postgres()
-    lab.stop_nodes(WEST_NODE)
+    lab.run_lab("pause", WEST_NODE)
     lab.wait_for_stream(
         "the standby is disconnected",
         lambda entry: not all(replica["is_connected"] for replica in entry["replicas"]),
     )
+    assert "the client was silent" not in lab.read_log(LOG_HOST), "the session was closed first"
     with pytest.raises(CommandError, match="last usable replica"):
         lab.run_walwitness("replica", "remove", STREAM, EAST_NODE, "--retry-timeout=1s")
-    lab.start_nodes(WEST_NODE)
+    lab.run_lab("resume", WEST_NODE)
     lab.retry_walwitness("replica", "remove", STREAM, EAST_NODE)
     workload.wait_for_commits()
     lab.kill_nodes(HOME_NODE, wipe=True)
