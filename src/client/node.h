@@ -71,6 +71,8 @@ class Node final : public DatabaseNode {
   Status check_claim(const Configuration& base, Term term) const;
   Status check_synchronize(const Synchronize& request);
   void start_synchronization(Synchronize request);
+  void request_resync_permission(const RequestResync& request, Callback<EmptyResponse> reply);
+  Status accept_resync(const RequestResync& request, Callback<EmptyResponse> reply);
   Lsn get_commit_lsn() const;
   /// Each invokes `reply` only if it returns no error.
   Status answer(const Identity& peer, GetDatabaseStatus request, Callback<DatabaseStatus> reply);
@@ -127,6 +129,8 @@ class Node final : public DatabaseNode {
   bool is_readable_ = false;
   /// Why the witness cannot continue this replica's log, or an empty string.
   std::string witness_refusal_;
+  /// Set while the witness decides on a RequestResync. No receiver starts until then.
+  std::optional<RpcClient> resync_permission_client_;
   std::optional<Resync> resync_;
   std::optional<Synchronization> synchronization_;
 

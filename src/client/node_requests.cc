@@ -223,6 +223,31 @@ Status Node::answer(const Identity& peer, GetConfiguration request,
 Status Node::answer(const Identity& peer, RequestResync request, Callback<EmptyResponse> reply) {
   RETURN_IF_ERROR(authorize_control(peer));
   RETURN_IF_ERROR(check_stream(request.stream));
+  return accept_resync(request, std::move(reply));
+}
+
+/// The witness checks for a substitute and gives up the slot in one step. The receiver stops first,
+/// because its next connection would make the slot active again.
+void Node::request_resync_permission(const RequestResync& request, Callback<EmptyResponse> reply) {
+  receiver_.reset();
+  resync_permission_client_.emplace(loop_, configuration_->witness.address);
+  resync_permission_client_->call(
+      BeginResync{request.stream, configuration_->system_id, request.term, options_.name,
+                  /*requires_substitute=*/true},
+      Resync::kPinTimeout,
+      [this, request, reply = std::move(reply)](const Result<BeginResyncResponse>& response) {
+        resync_permission_client_.reset();
+        const Status status = response ? accept_resync({request.stream, request.term}, reply)
+                                       : make_error(ErrorCode::kUnavailable,
+                                                    "the log host does not permit the resync: {}",
+                                                    response.error().message);
+        if (status) return;
+        reconcile();
+        reply(make_error(status.error()));
+      });
+}
+
+Status Node::accept_resync(const RequestResync& request, Callback<EmptyResponse> reply) {
   const Term promised_term = log_->get_metadata().promised_term;
   if (!is_term_current() || request.term != promised_term) {
     return make_error(
@@ -233,6 +258,14 @@ Status Node::answer(const Identity& peer, RequestResync request, Callback<EmptyR
   if (!is_configured_replica()) {
     return make_error(ErrorCode::kInvalidArgument, "node {} is not a replica of stream {}",
                       options_.name, options_.stream);
+  }
+  if (request.requires_substitute && get_resync_reason().empty()) {
+    if (synchronization_ || resync_permission_client_) {
+      return make_error(ErrorCode::kUnavailable, "node {} is busy with another command",
+                        options_.name);
+    }
+    request_resync_permission(request, std::move(reply));
+    return {};
   }
   if (synchronization_) stop_appenders({ErrorCode::kResyncRequired, "a resync was requested"});
   log_->set_metadata(&NodeMetadata::is_resync_requested, true);

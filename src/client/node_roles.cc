@@ -190,8 +190,8 @@ void Node::reconcile_replica() {
   if (!resync_reason.empty() || (!is_replica && !is_configured_primary())) is_readable_ = false;
   if (!is_replica || resync_reason.empty()) resync_.reset();
 
-  const bool is_log_busy =
-      state_->is_installing() || (synchronization_ && synchronization_->is_copying());
+  const bool is_log_busy = state_->is_installing() || resync_permission_client_ ||
+                           (synchronization_ && synchronization_->is_copying());
   if (!is_replica || !is_term_current() || !has_registry_view_ || is_log_busy ||
       replica_retry_timer_->is_started() || receiver_ || resync_) {
     return;

@@ -8,7 +8,6 @@
 namespace walwitness {
 namespace {
 
-constexpr Duration kPinTimeout = std::chrono::seconds(2);
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 
 }  // namespace

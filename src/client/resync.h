@@ -9,6 +9,8 @@ namespace walwitness {
 /// other replicas, then the primary. Retries until it succeeds. Does not touch the node's state.
 class Resync {
  public:
+  static constexpr Duration kPinTimeout = std::chrono::seconds(2);
+
   /// `configuration` is read again at each attempt, and must outlive the object. `on_downloaded`
   /// may destroy it.
   Resync(EventLoop& loop, CheckpointDirectory& directory, const Configuration& configuration,

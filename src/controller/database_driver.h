@@ -66,7 +66,8 @@ class DatabaseDriver {
                                    Duration timeout, Callback<void> on_done) = 0;
 
   virtual void request_resync(const Member& node, const Configuration& configuration,
-                              Duration timeout, Callback<void> on_done) = 0;
+                              bool requires_substitute, Duration timeout,
+                              Callback<void> on_done) = 0;
 
   /// Returns false, without a callback, if replicas of this kind have no settings to check.
   /// Otherwise lists why the replica would not keep the promises after a promotion.

@@ -37,40 +37,6 @@ class EditCommand : public Command {
         context_, name_, stream, make_configuration_edit(name_, std::move(change)), on_updated);
   }
 
-  /// Runs `on_permitted` unless the stream would be left without a usable replica.
-  void check_other_replica(Configuration active, const ReplicaRequest& request, Task on_permitted) {
-    if (request.force || !active.require_replica) return on_permitted();
-    cluster_.refresh_addresses(active);
-    auto on_status = [=, this](const Result<HostStatus>& host) {
-      if (!host || host->streams.empty()) {
-        return fail({ErrorCode::kUnavailable,
-                     fmt::format("log host {} does not report the other replicas ({}); --force "
-                                 "skips this check",
-                                 active.witness.name,
-                                 host ? "it lacks the stream" : host.error().message)});
-      }
-      const StreamStatus& stream = host->streams.front();
-      bool is_active = false;
-      bool has_substitute = false;
-      for (const SlotStatus& status : stream.slots) {
-        const Slot& slot = status.slot;
-        if (slot.state != SlotState::kActive || !find_member(active.replicas, slot.replica))
-          continue;
-        is_active |= slot.replica == request.replica;
-        // The witness may break any other slot before it learns of this command.
-        has_substitute |= slot.replica != request.replica && status.is_connected &&
-                          status.headroom_bytes >= stream.effective_cap_bytes / 2;
-      }
-      if (!is_active || has_substitute) return on_permitted();
-      fail({ErrorCode::kUnavailable,
-            fmt::format("{} is the last usable replica of stream {}, so commits would wait and the "
-                        "primary would hold the only copy of the database; --force accepts that",
-                        request.replica, name_)});
-    };
-    context_.nodes.get_host_status(active.witness, name_, context_.options.probe_timeout,
-                                   lifetime_.guard(on_status));
-  }
-
   Error describe_non_replica(const Configuration& active, const std::string& node) const {
     if (node == active.primary.name) {
       return {ErrorCode::kInvalidArgument,
@@ -188,17 +154,18 @@ class ResyncCommand final : public RequestCommand<ReplicaRequest> {
     cluster_.refresh_addresses(active);
     const Member* replica = find_member(active.replicas, request_.replica);
     if (!replica) return fail(describe_non_replica(active, request_.replica));
-    auto on_requested = [this, active](const Status& status) {
+    const bool requires_substitute = active.require_replica && !request_.force;
+    auto on_requested = [=, this](const Status& status) {
       if (status) return finish(active);
-      const bool is_superseded = status.error().code == ErrorCode::kStaleTerm;
-      fail({is_superseded ? ErrorCode::kConflict : status.error().code,
-            fmt::format("replica {}: {}", request_.replica, status.error().message)});
+      const Error& error = status.error();
+      const bool may_force = requires_substitute && error.code == ErrorCode::kUnavailable;
+      fail({error.code == ErrorCode::kStaleTerm ? ErrorCode::kConflict : error.code,
+            fmt::format("replica {}: {}{}", request_.replica, error.message,
+                        may_force ? "; --force does not ask the log host" : "")});
     };
-    check_other_replica(active, request_, [=, this, replica = *replica] {
-      context_.nodes.get_driver(active.database)
-          .request_resync(replica, active, context_.options.request_timeout,
-                          lifetime_.guard(on_requested));
-    });
+    context_.nodes.get_driver(active.database)
+        .request_resync(*replica, active, requires_substitute, context_.options.request_timeout,
+                        lifetime_.guard(on_requested));
   }
 };
 

@@ -37,10 +37,10 @@ class NativeDriver final : public DatabaseDriver {
                 discard_value<EmptyResponse>(std::move(on_done)));
   }
 
-  void request_resync(const Member& node, const Configuration& configuration, Duration timeout,
-                      Callback<void> on_done) override {
-    nodes_.call(node, RequestResync{configuration.stream, configuration.term}, timeout,
-                discard_value<EmptyResponse>(std::move(on_done)));
+  void request_resync(const Member& node, const Configuration& configuration,
+                      bool requires_substitute, Duration timeout, Callback<void> on_done) override {
+    nodes_.call(node, RequestResync{configuration.stream, configuration.term, requires_substitute},
+                timeout, discard_value<EmptyResponse>(std::move(on_done)));
   }
 
  private:

@@ -96,6 +96,33 @@ TEST_F(ReplicaRemovalTest, ConcurrentRemovalOfTheOtherReplicaIsRefused) {
   EXPECT_EQ(finish_removal().value().replicas.at(0).name, "s0-west");
 }
 
+TEST_F(ReplicaRemovalTest, ConcurrentResyncOfTheOtherReplicaIsRefused) {
+  start_removal();
+  start_second_operator();
+  record_bytes_ = 100;
+  EXPECT_THAT(run_command<void>(&Operator::resync_replica, ReplicaRequest{"s0", "s0-west"}),
+              has_error(ErrorCode::kUnavailable, "last usable replica"));
+  expect_convergence();
+  EXPECT_EQ(get_node("west").clear_count, 0);
+  ASSERT_TRUE(run_command<void>(&Operator::resync_replica, ReplicaRequest{"s0", "s0-west", true}));
+  EXPECT_TRUE(wait_until([&] { return get_node("west").clear_count > 0; }));
+}
+
+TEST_F(ReplicaRemovalTest, ConcurrentResyncsLeaveOneReplicaActive) {
+  for (const char* replica : {"s0-east", "s0-west"}) {
+    operator_->resync_replica({"s0", replica}, [](const Status& status) { EXPECT_TRUE(status); });
+  }
+  const auto has_resynced = [&] {
+    return get_node("east").clear_count > 0 && get_node("west").clear_count > 0;
+  };
+  EXPECT_TRUE(wait_until([&] {
+    return has_resynced() || (get_node("east").role == NodeRole::kLoading &&
+                              get_node("west").role == NodeRole::kLoading);
+  }));
+  EXPECT_TRUE(has_resynced());
+  expect_convergence();
+}
+
 TEST_F(ReplicaRemovalTest, ReconfigurationCancelsTheDecision) {
   start_removal();
   start_second_operator();

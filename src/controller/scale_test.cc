@@ -108,7 +108,8 @@ class FakeDriver final : public DatabaseDriver {
                            Callback<void> on_done) override {
     answer(node, timeout, on_done, Status{});
   }
-  void request_resync(const Member&, const Configuration&, Duration, Callback<void>) override {
+  void request_resync(const Member&, const Configuration&, bool, Duration,
+                      Callback<void>) override {
     FAIL();
   }
 

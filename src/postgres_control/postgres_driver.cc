@@ -50,7 +50,7 @@ class PostgresDriver final : public DatabaseDriver {
                             on_done);
   }
 
-  void request_resync(const Member& node, const Configuration& configuration, Duration,
+  void request_resync(const Member& node, const Configuration& configuration, bool, Duration,
                       Callback<void> on_done) override {
     const Status refusal = make_error(
         ErrorCode::kInvalidArgument,

@@ -149,7 +149,9 @@ struct BeginResync {
   SystemId system_id;
   Term term;
   std::string replica;
-  WALWITNESS_FIELDS(stream, system_id, term, replica)
+  /// If true, the request fails with kUnavailable for the last usable replica.
+  bool requires_substitute = false;
+  WALWITNESS_FIELDS(stream, system_id, term, replica, requires_substitute)
 };
 
 // Requests that witnesses and database nodes both answer.
@@ -284,7 +286,9 @@ struct RequestResync {
   using Response = EmptyResponse;
   std::string stream;
   Term term;
-  WALWITNESS_FIELDS(stream, term)
+  /// If true, the replica first asks the witness, which refuses for the last usable replica.
+  bool requires_substitute = false;
+  WALWITNESS_FIELDS(stream, term, requires_substitute)
 };
 
 }  // namespace walwitness

@@ -128,7 +128,7 @@ void Stream::open_reader(ReaderRequest request, Callback<std::unique_ptr<StreamR
 void Stream::begin_resync(BeginResync request, Callback<BeginResyncResponse> reply) {
   const Status status = check_session(SessionKind::kReader, request.system_id, request.term);
   if (!status) return reply(make_error(status.error()));
-  service_->begin_resync(request.replica, std::move(reply));
+  service_->begin_resync(request, std::move(reply));
 }
 
 void Stream::put_adapter_metadata(std::string metadata, Callback<void> on_durable) {

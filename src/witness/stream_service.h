@@ -28,7 +28,7 @@ class StreamService {
   std::unique_ptr<StreamWriter> open_writer(StreamWriter::Handlers handlers);
   /// These three may complete from inside the call.
   void open_reader(const ReaderRequest& request, Callback<std::unique_ptr<StreamReader>> on_done);
-  void begin_resync(const std::string& replica, Callback<BeginResyncResponse> on_done);
+  void begin_resync(const BeginResync& request, Callback<BeginResyncResponse> on_done);
   void prepare_removal(const std::string& replica, Callback<EmptyResponse> on_done);
 
   /// Acts on new positions: breaks slots, and notifies the writer and the readers.

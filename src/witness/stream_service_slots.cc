@@ -175,8 +175,9 @@ void StreamService::prepare_removal(const std::string& replica, Callback<EmptyRe
   });
 }
 
-void StreamService::begin_resync(const std::string& replica,
+void StreamService::begin_resync(const BeginResync& request,
                                  Callback<BeginResyncResponse> on_done) {
+  const std::string& replica = request.replica;
   Slot* slot = slot_table_.find_slot(replica);
   if (!slot) return on_done(make_missing_slot_error(context_.metadata.configuration, replica));
   if (is_sealed()) {
@@ -184,6 +185,10 @@ void StreamService::begin_resync(const std::string& replica,
         make_error(ErrorCode::kUnavailable,
                    "stream {}: promised_term={} is not active yet, so no slot can change",
                    context_.get_name(), context_.metadata.promised_term));
+  }
+  if (const Status status = request.requires_substitute ? check_dispensable(*slot) : Status();
+      !status) {
+    return on_done(make_error(status.error()));
   }
   if (LogCursor* reader = find_reader(replica)) {
     reader->close({ErrorCode::kUnavailable, "a resync of the replica began"});
