@@ -33,15 +33,15 @@ unrecoverable after a single lost disk.
 | The only active slot is still being backfilled. Commits continue, and the primary, which is the backfill's source, is lost | Only a slot whose remaining log is stored permits acknowledgements, or lets another slot break |
 | No slot is active, so the new witness starts at the end of the log. Activation then acknowledges records that no witness ever held | It starts at `commit_lsn` at the latest |
 | A replica does not answer and no member knows its slot, so it is pinned at the end of the log, and the witness releases what it needs | It is pinned at the start of the sealed witness's log |
-| `replica remove` accepts a substitute that breaks milliseconds later | The substitute must be connected and within half the cap, as for the witness. A narrower race remains, because the check and the edit are on different nodes |
+| `replica remove` accepts a substitute that breaks milliseconds later | The substitute must be connected and within half the cap, as for the witness. A narrower race remained; see [replica-removal.md](replica-removal.md) |
 | A new primary answers `Synchronize` and crashes before its "log is intact" mark is durable. If the witness is lost too, an empty stream needs `--allow-data-loss` | The mark is flushed before the answer |
 
 ### Overload
 
 With a 1 KiB window and a slow disk, the simulated clients offered more than the stream could commit.
 The log advanced, but every write waited longer than the commit timeout, so no client saw a success.
-A fixed pause after a timeout was shorter than the backlog. The clients now double their pause until a
-write succeeds. `walkv` itself sheds no load, so real clients must back off too.
+A fixed pause after a timeout was shorter than the backlog. The clients then doubled their pause until a
+write succeeded, which [the progress check](#the-progress-check) later replaced. `walkv` itself sheds no load, so real clients must back off too.
 
 ## The second million
 
@@ -59,10 +59,31 @@ stream that no node could take over.
 ## The fourth run
 
 On 853c8e0, 3 of 1,227,000 seeds failed, all with `no_progress`. In two, the log advanced under overload
-and no client saw a success; they remain. In 1027836 a promoted node released its log before the first
+and no client saw a success. In 1027836 a promoted node released its log before the first
 slot report of its term, the witness failed, and the old primary had to resync. The new primary's disk
 was rolled back before that finished. A promoted node now keeps its log until that report. No million
 was run after this fix.
+
+## The progress check
+
+The backoff was the wrong fix. It made the load disappear, so a stall that clears only without load
+could pass, and it was random, so overload still failed 2 seeds. The check had mixed two questions:
+whether the stream commits, and whether a reply beats the timeout. Now the clients never back off. A
+write sent after the faults must be applied by the primary under the full load. Only then, and only
+after 30 s without an acknowledgement, may the load stop; an acknowledgement is still required within
+the same 120 s. We rejected "`commit_lsn` advances" as the first condition, because an activation or an
+old backlog satisfies it.
+
+We added the new check to 853c8e0 and kept that commit's backoff, so that its seeds replay:
+
+| Seed | Cause | Old check | New check |
+|---|---|---|---|
+| 1602113, 2926688 | Overload | Fail | Pass |
+| 1027836 | The product bug above | Fail | Fail: no new write committed under load |
+
+The mutation `commit_under_load` lets reads starve writes. On 853c8e0 it failed 7 of seeds 1 to 20 with
+the backoff and the old check, and 17 with the new check and no backoff. `commit_reply` drops every
+reply, which only the second condition can detect.
 
 ## Mutations
 

@@ -147,19 +147,19 @@ std::vector<FaultInjector::Fault> FaultInjector::list_damage_faults() {
   };
 }
 
-/// Stalls the command at a random step, while another replica stops following the log.
+/// Stalls the command after its request to the witness, while another replica stops following the
+/// log.
 void FaultInjector::remove_replica_slowly(const Stream& stream, Duration duration) {
   const std::vector<Member>& replicas = stream.record.active.replicas;
   if (replicas.size() < 2) return;
   const size_t index = random_.draw_below(replicas.size());
   console_.toggle_replica(*cluster_.find_node(replicas[index].name));
   Node* other = cluster_.find_node(replicas[(index + 1) % replicas.size()].name);
-  const Duration max_delay = random_.draw_element<Duration>({10ms, 50ms});
-  world_.schedule(random_.draw_duration({{}, max_delay}), [=, this] {
+  on_command_step_ = [=, this] {
     if (!is_active_ || other == damage_.get_lost_node()) return;
     console_.pause_commands(duration);
     kill_node(*other, duration, false);
-  });
+  };
 }
 
 std::vector<FaultInjector::Fault> FaultInjector::list_operator_commands() {

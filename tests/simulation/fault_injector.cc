@@ -46,6 +46,9 @@ void FaultInjector::inject_periodically() {
 }
 
 void FaultInjector::handle_step(Node& source, Node& target) {
+  if (on_command_step_ && source.type == NodeType::kOperator) {
+    world_.schedule({}, std::exchange(on_command_step_, {}));
+  }
   if (!is_active_ || !random_.draw_bool(cluster_.get_scenario().triggered_fault_probability))
     return;
   // A command's messages are steps too, so triggered commands could multiply without end.

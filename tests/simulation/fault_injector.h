@@ -57,6 +57,8 @@ class FaultInjector {
   std::vector<Fault> faults_;
   bool is_active_ = false;
   size_t triggered_fault_count_ = 0;
+  /// Runs once, after the next step of an operator's command.
+  Task on_command_step_;
   std::map<uint64_t, Task> undo_tasks_;
   uint64_t next_undo_id_ = 0;
 };

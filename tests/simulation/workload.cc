@@ -11,11 +11,6 @@ namespace {
 constexpr size_t kMaxPendingRequestCount = 50;
 /// Probability that it closes such a connection instead. A peer without power never closes it.
 constexpr double kClientTimeoutProbability = 0.01;
-/// Probability that the clients pause after a TIMEOUT. Otherwise a load above the simulated disk's
-/// capacity would time out every write.
-constexpr double kBackoffProbability = 0.003;
-/// The pause doubles until a write is acknowledged, so that the primary's backlog can drain.
-constexpr Duration kMaxBackoff = std::chrono::seconds(20);
 constexpr size_t kLargeValueBytes = 80 * kKiB;
 
 }  // namespace
@@ -25,8 +20,29 @@ Workload::Workload(Cluster& cluster, Stream& stream, EventLoop& loop)
       stream_(stream),
       loop_(loop),
       random_(cluster.get_world().get_random()),
-      timer_(loop.create_timer([this] { send_burst(); })) {
+      timer_(loop.create_timer([this] { is_probing_ ? send_probe() : send_burst(); })) {
   timer_->start({});
+}
+
+void Workload::set_probing(bool is_probing) {
+  if (std::exchange(is_probing_, is_probing) != is_probing) timer_->start({});
+}
+
+std::optional<TimePoint> Workload::find_applied_send_time() const {
+  if (!stream_.is_active()) return std::nullopt;
+  const kv::Server* primary =
+      cluster_.find_node(stream_.record.active.primary.name)->get_database();
+  if (primary == nullptr) return std::nullopt;
+  const checker::WriteId write_id = checker::parse_counter(
+      checker::Value(primary->get_store().find_value(key_space_.get_last_key())));
+  if (write_id == 0) return std::nullopt;
+  return stream_.history.writes.at(write_id - 1).send_time;
+}
+
+void Workload::send_probe() {
+  timer_->start(cluster_.get_scenario().database.commit_timeout);
+  connections_.clear();
+  send_write(draw_primary_index());
 }
 
 void Workload::send_burst() {
@@ -94,21 +110,9 @@ void Workload::handle_write_reply(checker::WriteId write_id, const Result<bench:
   write.reply_time = loop_.get_time();
   if (reply->is_error) {
     report_error(write.node_index, *reply->text);
-    if (!reply->text->starts_with("TIMEOUT")) {
-      write.outcome = checker::WriteOutcome::kRefused;
-      return;
-    }
-    const bool is_starved =
-        loop_.get_time() - stream_.last_commit_time.value_or(TimePoint{}) > kMaxBackoff;
-    if (timer_->is_started() &&
-        random_.draw_bool(backoff_ > Duration{} || is_starved ? 0.05 : kBackoffProbability)) {
-      backoff_ =
-          std::clamp(2 * backoff_, cluster_.get_scenario().database.commit_timeout, kMaxBackoff);
-      timer_->start(backoff_);
-    }
+    if (!reply->text->starts_with("TIMEOUT")) write.outcome = checker::WriteOutcome::kRefused;
     return;
   }
-  backoff_ = {};
   write.outcome = checker::WriteOutcome::kAcknowledged;
   write.sequence = checker::parse_counter(reply->elements.at(0));
   stream_.last_commit_time =

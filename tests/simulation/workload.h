@@ -14,7 +14,12 @@ class Workload {
  public:
   Workload(Cluster& cluster, Stream& stream, EventLoop& loop);
 
+  const Stream& get_stream() const { return stream_; }
   void stop() { timer_->cancel(); }
+  /// While probing, the load is replaced by one write at a time, each on a new connection.
+  void set_probing(bool is_probing);
+  /// Returns when the last write that the primary has applied was sent, if there is one.
+  std::optional<TimePoint> find_applied_send_time() const;
 
   /// Checks the history. Unless the stream was deleted, all its members must be running.
   void check_history();
@@ -23,6 +28,7 @@ class Workload {
   enum class Purpose : uint8_t { kWrite, kPrimaryRead, kReplicaRead };
 
   void send_burst();
+  void send_probe();
   size_t draw_primary_index();
   bench::KvConnection& get_connection(size_t node_index, Purpose purpose);
   void send_write(size_t node_index);
@@ -38,7 +44,7 @@ class Workload {
   checker::KeySpace key_space_{""};
   std::map<std::pair<size_t, Purpose>, std::unique_ptr<bench::KvConnection>> connections_;
   std::unique_ptr<Timer> timer_;
-  Duration backoff_{};
+  bool is_probing_ = false;
 };
 
 }  // namespace walwitness::simulation
