@@ -5,6 +5,14 @@
 #include "base/check.h"
 
 namespace walwitness::journal {
+namespace {
+
+/// Page faults would otherwise dominate the read of a large manifest; see journal/recovery.md.
+Buffer allocate_buffer(uint64_t size) {
+  return size >= 16 * kMiB ? Buffer::allocate_huge_pages(size) : Buffer(size);
+}
+
+}  // namespace
 
 Result<std::string_view> BlockReader::read(uint64_t offset, uint64_t size) {
   const bool is_start_buffered =
@@ -15,7 +23,7 @@ Result<std::string_view> BlockReader::read(uint64_t offset, uint64_t size) {
 
   const uint64_t target_bytes = align_up(size) + read_ahead_bytes_;
   const uint64_t kept_bytes = align_down(buffered.size());
-  const Buffer target = buffer_.size() >= target_bytes ? buffer_ : Buffer(target_bytes);
+  const Buffer target = buffer_.size() >= target_bytes ? buffer_ : allocate_buffer(target_bytes);
   if (kept_bytes > 0) std::memmove(target.data(), buffered.data(), kept_bytes);
   buffer_ = target;
   buffer_offset_ = offset;

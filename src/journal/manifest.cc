@@ -1,5 +1,7 @@
 #include "journal/manifest.h"
 
+#include <utility>
+
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -88,14 +90,18 @@ Result<std::shared_ptr<Manifest>> Manifest::open(FileSystem& file_system,
 Status Manifest::load(const std::function<void(ManifestRecord)>& apply) {
   // Copy 1 is newer only after a crash or damage. Its snapshot then replaces what copy 0 gave.
   const RecordVisitor decode = [&](uint64_t offset, std::string_view input) -> Status {
-    std::optional<ManifestRecord> record = decode_manifest_record(input);
+    bool is_snapshot = offset == 0;
+    const auto apply_part = [&](ManifestRecord part) {
+      part.is_snapshot = std::exchange(is_snapshot, false);
+      apply(std::move(part));
+    };
+    std::optional<ManifestRecord> record = decode_manifest_record(input, apply_part);
     if (!record) {
       return make_error(ErrorCode::kCorruption,
                         "the manifest record at offset={} has a valid checksum but is malformed",
                         offset);
     }
-    record->is_snapshot = offset == 0;
-    apply(std::move(*record));
+    apply_part(std::move(*record));
     return {};
   };
   const RecordVisitor skip = [](uint64_t, std::string_view) { return Status(); };

@@ -1,5 +1,7 @@
 #include "journal/manifest_record.h"
 
+#include <utility>
+
 #include "base/codec.h"
 
 namespace walwitness::journal {
@@ -7,6 +9,7 @@ namespace {
 
 /// Bounds the encoded size of the fixed-size fields of a JournalRecord or a LogRecord.
 constexpr uint64_t kFixedFieldBytes = 72;
+constexpr size_t kMinPartExtentCount = 256;
 
 template <typename T>
 void write_array(const std::vector<T>& elements, std::string& output) {
@@ -67,7 +70,8 @@ void encode_manifest_record(const ManifestRecord& record, std::string& output) {
   }
 }
 
-std::optional<ManifestRecord> decode_manifest_record(std::string_view input) {
+std::optional<ManifestRecord> decode_manifest_record(
+    std::string_view input, const std::function<void(ManifestRecord)>& on_part) {
   ManifestRecord record;
   Decoder decoder(input);
   uint32_t log_count = 0;
@@ -82,6 +86,9 @@ std::optional<ManifestRecord> decode_manifest_record(std::string_view input) {
     LogRecord& log = record.logs.emplace_back();
     if (!decoder.read(log) || !read_array(decoder, log.extents) || !is_valid(log)) {
       return std::nullopt;
+    }
+    if (on_part && log.extents.size() >= kMinPartExtentCount) {
+      on_part(std::exchange(record, {.journal = record.journal}));
     }
   }
   return record;

@@ -76,6 +76,9 @@ uint64_t estimate_encoded_bytes(const ManifestRecord& record);
 /// Appends the encoding to `output`.
 void encode_manifest_record(const ManifestRecord& record, std::string& output);
 /// Returns nullopt if `input` is malformed or a value is out of range. Ignores trailing bytes.
-std::optional<ManifestRecord> decode_manifest_record(std::string_view input);
+/// With `on_part`, a record with many extents is passed there in parts, to be applied in order, and
+/// the result is the last part. That bounds the memory of the decoded extents.
+std::optional<ManifestRecord> decode_manifest_record(
+    std::string_view input, const std::function<void(ManifestRecord)>& on_part = {});
 
 }  // namespace walwitness::journal
