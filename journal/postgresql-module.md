@@ -92,13 +92,50 @@ The module refuses a statement below the floor instead of holding it, because it
 The sample is taken by the first session, when a loaded standby is always slightly behind, so sessions
 that start within a second of the sample wait for replay before their first statement.
 
+## Reads on a deposed primary
+
+A primary that was cut off or frozen answered reads until a controller stopped it. In a test it showed 0
+rows after its successor had acknowledged 1.
+
+| Option | Verdict |
+|---|---|
+| A lease that promotion outwaits | Not built. Reads would be free, but safety would depend on clocks, which a paused virtual machine stops |
+| Any standby reply that arrives after the statement | Not built. It can have been sent before the seal, and have waited in the socket of a frozen primary |
+| A keepalive from the WAL sender, with a number to echo | Not built. The sender's loop has no hook, and `session_preload_libraries` does not load the module there |
+| An empty WAL record that the witness must flush | The fallback. Alone, it would cost every read two serial flushes, and stop reads at the stream's cap |
+| A statement of the witness that returns when a client waits, and that the witness repeats while it is unsealed | Chosen. The repetition follows the return, which follows the client's request, so no clock or disk is involved |
+
+The fallback exists because the witness's session needs a connection slot, and clients that pile up
+during the replacement of a witness can take them all. Without it, they would then hold their slots
+while they wait for a witness that cannot connect.
+
+An unsealed witness is not enough: a switchover without the witness seals only the primary. That seal
+changes `synchronous_standby_names`, which each process reloads in its own time, so the exchange also
+looks for the term's slot, which the seal drops before it returns.
+
+The first idea was to let writes skip the confirmation, since their commit waits for the witness
+anyway. That is unsound. An `INSERT` that violates a constraint on a stale row, or an `UPDATE` that finds
+no row, answers the client without a commit, and no hook runs reliably between an error and its
+delivery. Once per transaction is unsound too: drivers leave a `READ COMMITTED` transaction open
+indefinitely, and each statement takes a new snapshot. What remains is to skip a write without
+`RETURNING` in a transaction that has already confirmed and written, which takes `tpcb-like` from five
+confirmations to two. The end of a client's request is detected by a reset callback on
+`MessageContext`, not by comparing statement timestamps.
+
+[performance.md](../docs/performance.md#postgresql-reads) has every run. A serial read took 0.12 to
+0.19 ms without the confirmation and 0.31 to 0.40 ms with it. The exchange passes four wakeups where the
+read itself has two, which fits that ratio. 16 clients reached about a third of their rate. Spinning
+before each sleep was not tried.
+
 ## Verification
 
 Thirteen mutations, each removing one safeguard, were run once on PostgreSQL 15, and each failed a
 test: no deferral, no SIGTERM handler, deferring shutdown too, keeping `synchronous_commit`, no
 verification of a commit or of a prepare, ignoring a pending reload, ignoring the sender's name, not
 raising the shared LSN, no hold at startup, ignoring the checkpointer's flag, no check before a
-read-only commit, and no handling of `COMMIT PREPARED`.
+read-only commit, and no handling of `COMMIT PREPARED`. So did four of the term's confirmation:
+ignoring the slot, ignoring the name, counting a message that was sent before the request, and treating
+a `REPEATABLE READ` transaction as confirmed before it has a snapshot.
 
 ## Cost
 

@@ -14,7 +14,7 @@ This check was written from the promises alone, without reusing those tests' wor
 | Promotion takes all of the witness's log, and older terms are refused | guarantees.md | No timeline acknowledges a transaction that was sent after a later timeline acknowledged one |
 | Without the witness, commits wait, also if cancelled or with a lower `synchronous_commit` | postgresql-module.md | Nothing sent to a primary whose witness is paused is acknowledged or read before it resumes |
 | A standby shows no abandoned history and never goes backward | guarantees.md | Every version that any node showed names the same writer in the final table, and none decreases |
-| A deposed primary's reads are at most stale | postgresql.md | The same check, on its reads |
+| A primary's reads are never stale | guarantees.md | Each shows every version that was acknowledged before it was sent. Readers that opt out get the check above |
 | No gap; the witness serves the primary's bytes | postgresql-protocol.md | After each fault, `pg_wal` of the writer against each standby's, and `pg_waldump` |
 | A standby past its cap is `broken`; one command rejoins it, or an old primary | postgresql.md | After each fault, all nodes must be `active` and replay a new commit |
 | A link failure replaces the witness | architecture.md | Failovers per kind of fault, in the report |
@@ -34,8 +34,8 @@ To cut a record, the campaign pauses the witness, lets the primary write 24 MiB 
 it while the socket buffers hold the start.
 
 Each check was made to fail. With `walwitness.enforce = off`, a real lab yields a lost transaction, a
-fenced acknowledgement, a commit without the witness, and unconfirmed and abandoned reads. An inverted
-byte, an index without one row and a changed balance trip the node checks. Three synthetic histories
+fenced acknowledgement, a commit without the witness, and unconfirmed, abandoned and stale reads. An inverted
+byte, an index without one row and a changed balance trip the node checks. Four synthetic histories
 cover the rest. `no_progress` fired in the runs below; `crash` has never fired.
 
 ## Findings
@@ -74,6 +74,7 @@ other jobs. Transactions are the acknowledged ones, of the recording clients and
 | `c5b4981` | 61 | 77 | 50 | 176,952 | 63,370 | 2.6 GB | 0 |
 | `684c379` | 71 to 75 | 100 | 60 | 283,149 | 100,011 | 3.7 GB | 1: seed 72 stalled, and counts only with its faults |
 | `1764d93` | 72, and 81 to 85 | 91 | 54 | 194,600 | 61,242 | 3.2 GB | 0 |
+| `1d9d985` | 91 to 96, the last three with nine kinds; the first runs with `stale_read`, on 22,866 reads | 58 | 36 | 196,399 | 126,267 | 2.5 GB | 0 |
 
 ## Failover times
 
