@@ -74,7 +74,7 @@ other jobs. Transactions are the acknowledged ones, of the recording clients and
 | `c5b4981` | 61 | 77 | 50 | 176,952 | 63,370 | 2.6 GB | 0 |
 | `684c379` | 71 to 75 | 100 | 60 | 283,149 | 100,011 | 3.7 GB | 1: seed 72 stalled, and counts only with its faults |
 | `1764d93` | 72, and 81 to 85 | 91 | 54 | 194,600 | 61,242 | 3.2 GB | 0 |
-| `1d9d985` | 91 to 96, the last three with nine kinds; the first runs with `stale_read`, on 22,866 reads | 58 | 36 | 196,399 | 126,267 | 2.5 GB | 0 |
+| `1d9d985` | 91 to 96, the last three with nine kinds; the first runs with `stale_read`, on 22,866 reads | 60 | 36 | 196,399 | 126,267 | 2.5 GB | 0 |
 
 ## Failover times
 
