@@ -1,11 +1,11 @@
-# Design review of the native system
+# Design review
 
 ## Problem
 
 The simulator runs the protocol, but not the real loops, threads, TLS or the etcd client, and its
 peers follow the protocol. This review read that code and the limits around it, and asked of each
 part: can it lose a commit, stall or crash a log host, or let one stream harm another? It was done by
-a model that had written none of the code, and does not cover the PostgreSQL components. It read all
+a model that had written none of the code, and a [later section](#postgresql-components) covers PostgreSQL. It read all
 of `src/{io,journal,protocol,replication,witness,client,registry,kv,program}`, most of
 `src/controller`, parts of `src/{base,cli}` and the history checker. The other tools were only
 searched for repeated and unused code. A second pass, by another such model, read the later changes
@@ -93,3 +93,52 @@ be missing. `RegistryFollower` was split from the witness's request routing.
 | The controller's `Backoff` | It also decays with time, and gives no delay for a timer |
 | `is_loopback_address` splits `HOST:PORT` itself | With `parse_address`, a missing port would be reported as missing TLS |
 | Two `read_file` and `write_file` pairs, two calls of `RAND_bytes`, two `get_local_address` | They differ in limits, durability or result type |
+
+## PostgreSQL components
+
+A third model, which had written none of this code, read `src/postgres_control`, `src/postgres_module`,
+the `postgres` commands and the Patroni integration. Of `src/postgres` it read the libpq connection, the
+links to database nodes, the standby sessions and authentication, but not the WAL scanner, the sender or
+the message parsers. It compared them with libpq's rules for asynchronous use. The one known way to lose
+commits has [its own entry](asynchronous-primary.md).
+
+| Defect | Fix | Test |
+|---|---|---|
+| A deeply nested value in a Patroni key overflowed the stack. Controllers parse one such key, which Patroni's etcd user can write | The registry's parser with its depth limit, and at most 64 KiB | `TreatsDeeplyNestedSettingsAsMalformed` |
+| `rejoin` took any failure of `pg_ctl status` for a stopped server, so it could replace the directory of a running one | Only exit status 3 means that | `test_rejoin_leaves_a_server_whose_state_is_unknown` |
+| Programs ran through `env`. It took a `--bin-directory` with `=` for an assignment, and executed the next argument | `posix_spawnp` with its own environment | The same |
+| A repeated `attach` ignored flags such as `--sslmode verify-full`, and reported success | It refuses a setting that differs | `test_repeated_attach_refuses_other_settings` |
+| Closing a connection cancels nothing. After a timeout, a statement kept its backend for 60 s, and the witness's check without a limit, while each retry opened another | `client_connection_check_interval` | `test_detach_refuses_promotions_before_it_changes_the_primary` |
+| Queued handshake steps ran after their connection was destroyed, each with its name lookup. The native connections had the same defect | The worker holds a weak reference | `SkipsQueuedHandshakesOfDestroyedConnections` |
+| `PGTARGETSESSIONATTRS=read-write` in an operator's shell made every standby unreachable, and `PGHOSTADDR` replaced the host of every node | The first is overridden, the second refused | `test_libpq_environment_selects_no_other_server` |
+| libpq reads a host with a comma as a list, so one node's name could lead to several servers | Refused | `test_attach_refuses_wrong_nodes` |
+| `rejoin` kept an override of `walwitness.enforce` | It removes the line | `test_observation_of_the_controller_suffices` |
+| The witness accepted `ANY 1 (walwitness_3)`, which the controller took for a detached node | One parser | `PrimarySettingsTest` |
+| With Kerberos credentials, libpq prefers GSSAPI encryption to `sslmode`, and the check for buffered input knows only TLS | `gssencmode=disable` | None: the tests have no Kerberos server |
+| `PGRES_BAD_RESPONSE` counted as success | It is an error | None |
+
+These were checked, and found correct:
+
+- Every handshake step, with name resolution and the password file, runs on a worker. The socket is
+  watched afresh after each, and the connection has its own timeout, since `PQconnectPoll` ignores
+  `connect_timeout`.
+- Results are read until the last, also after `COPY` and after an error.
+- Users' text reaches SQL only through `quote_literal` or as a parameter, and conninfo only through
+  `format_conninfo`. `expand_dbname` is off.
+- No message of walwitness prints `primary_conninfo`, `restore_command` or a line of the users file.
+
+Known and not fixed:
+
+- libpq tries a host's addresses in order within one timeout, so a first address that drops packets
+  hides the others.
+- `sslmode` defaults to `prefer`, which authenticates no server. It can be changed only by a detach and
+  a new attach.
+- A node with `log_statement = ddl` logs the `primary_conninfo` that is written to it. That has a secret
+  only if the node's own value had `sslpassword`, or a `password` that a failed attach restores.
+- A refused login is recognized by libpq's English text. Otherwise it is only retried sooner.
+- The programs that `rejoin` runs have no timeout, since a copy can take hours.
+
+The search for repeated lines found only boilerplate. Reading found the lookup of the witness's address
+and the check of a standby's replay, each written twice. `attach.cc`, `rejoin.cc` and `data_directory.cc`
+each had several jobs: the steps on the nodes, the standby's configuration file, child processes and
+file access now have a file each.

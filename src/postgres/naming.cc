@@ -3,9 +3,20 @@
 #include <algorithm>
 #include <map>
 
+#include "base/check.h"
 #include "base/units.h"
 
 namespace walwitness::postgres {
+namespace {
+
+/// libpq would try each element of a list, so the name could stand for different servers.
+Status check_single_host(const Member& node) {
+  if (node.address.find(',') == std::string::npos) return {};
+  return make_error(ErrorCode::kInvalidArgument, "node {} has address={}; expected one host",
+                    node.name, node.address);
+}
+
+}  // namespace
 
 std::string get_witness_name(Term term) {
   return fmt::format("{}{}", kNamePrefix, term);
@@ -49,9 +60,11 @@ Status validate_postgres_configuration(const Configuration& configuration) {
     return make_error(ErrorCode::kInvalidArgument, "stream {}: setting {}: {}",
                       configuration.stream, kPrimaryRetentionSetting.key, size.error().message);
   }
+  RETURN_IF_ERROR(check_single_host(configuration.primary));
   std::map<std::string, std::string> node_by_slot_name = {
       {get_slot_name(configuration.primary.name), configuration.primary.name}};
   for (const Member& replica : configuration.replicas) {
+    RETURN_IF_ERROR(check_single_host(replica));
     const auto [entry, is_new] =
         node_by_slot_name.emplace(get_slot_name(replica.name), replica.name);
     if (!is_new) {

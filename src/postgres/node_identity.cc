@@ -102,7 +102,9 @@ PqOptions make_node_options(const Configuration& configuration, const Member& no
     if (purpose == ConnectionPurpose::kCheckIncarnation)
       options.parameters["replication"] = "database";
     options.parameters["dbname"] = get_setting(configuration, kDatabaseSetting);
-    options.parameters["options"] = "-c search_path=pg_catalog";
+    // Closing a connection cancels no statement unless the server checks for that.
+    options.parameters["options"] =
+        "-c search_path=pg_catalog -c client_connection_check_interval=1s";
     return options;
   }
   options.parameters["dbname"] = "replication";

@@ -5,6 +5,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "base/logging.h"
@@ -82,6 +83,15 @@ PqConnection::PqConnection(EventLoop& loop, PqOptions options)
     fail(address.error());
     return;
   }
+  // libpq would prefer it to `host`, and no parameter can reset it.
+  if (std::getenv("PGHOSTADDR") != nullptr) {  // NOLINT(concurrency-mt-unsafe)
+    fail({ErrorCode::kInvalidArgument,
+          fmt::format("unset PGHOSTADDR, which would replace the address {}", options_.address)});
+    return;
+  }
+  // GSSAPI would take precedence over `sslmode`, and buffers input that has_unread_input misses.
+  handle_->parameters["gssencmode"] = "disable";
+  handle_->parameters["target_session_attrs"] = "any";
   handle_->parameters["host"] = address->host;
   handle_->parameters["port"] = std::to_string(address->port);
   connect_timer_->start(options_.connect_timeout);
@@ -98,7 +108,10 @@ PGconn* PqConnection::get_connection() const {
 void PqConnection::run_handshake_step() {
   watch_.reset();
   loop_.run_blocking(
-      [handle = handle_] {
+      [weak_handle = std::weak_ptr(handle_)] {
+        // Steps that wait behind a silent name server must not outlast their connections.
+        const std::shared_ptr<Handle> handle = weak_handle.lock();
+        if (!handle) return;
         if (handle->connection) {
           handle->polling_status = PQconnectPoll(handle->connection.get());
         } else {
@@ -263,12 +276,13 @@ bool PqConnection::read_result(Command& command) {
 
 void PqConnection::record_result(Command& command, const PGresult& result) {
   if (!command.result) return;
-  if (PQresultStatus(&result) == PGRES_FATAL_ERROR) {
+  const ExecStatusType status = PQresultStatus(&result);
+  if (status == PGRES_FATAL_ERROR || status == PGRES_BAD_RESPONSE) {
     command.sqlstate = format_message(PQresultErrorField(&result, PG_DIAG_SQLSTATE));
     command.result = make_error(get_error_code(command.sqlstate), "PostgreSQL at {}: {}",
                                 options_.address, format_message(PQresultErrorMessage(&result)));
   }
-  if (PQresultStatus(&result) != PGRES_TUPLES_OK) return;
+  if (status != PGRES_TUPLES_OK) return;
   command.result->rows.clear();
   for (int row_index = 0; row_index < PQntuples(&result); ++row_index) {
     PqResult::Row& row = command.result->rows.emplace_back(PQnfields(&result));

@@ -1,16 +1,9 @@
 #include "postgres_control/data_directory.h"
 
-#include <fcntl.h>
-#include <spawn.h>
-#include <sys/mman.h>
-#include <sys/wait.h>
-
 #include <algorithm>
-#include <fstream>
-#include <sstream>
 
 #include "base/check.h"
-#include "io/file_descriptor.h"
+#include "postgres_control/local_files.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -18,8 +11,14 @@ namespace {
 namespace filesystem = std::filesystem;
 
 constexpr size_t kMaxReportedOutputBytes = 2000;
-/// The exit status of `env` if it does not find the program.
-constexpr int kNotFoundExitStatus = 127;
+/// The exit status of `pg_ctl status` if no server runs.
+constexpr int kNotRunningExitStatus = 3;
+
+Error describe_failure(const std::string& name, std::string output) {
+  output.erase(0, output.size() - std::min(output.size(), kMaxReportedOutputBytes));
+  std::ranges::replace(output, '\n', ' ');
+  return {ErrorCode::kIoError, fmt::format("{} failed: {}", name, output)};
+}
 
 /// Returns the value in a "label: value" line of pg_controldata's output.
 std::string find_field(const std::string& output, std::string_view label) {
@@ -94,7 +93,10 @@ Result<ControlData> DataDirectory::read_control_data() const {
 }
 
 Status DataDirectory::stop_server() const {
-  if (!has_file("postmaster.pid") || !run_program("pg_ctl", {"status", "-D", path_})) return {};
+  if (!has_file("postmaster.pid")) return {};
+  ASSIGN_OR_RETURN(const ProcessResult status, try_program("pg_ctl", {"status", "-D", path_}));
+  if (status.exit_status == kNotRunningExitStatus) return {};
+  if (status.exit_status != 0) return make_error(describe_failure("pg_ctl", status.output));
   // A primary's shutdown checkpoint could remove WAL that pg_rewind needs.
   const std::string mode = has_file("standby.signal") ? "fast" : "immediate";
   RETURN_IF_ERROR(run_program("pg_ctl", {"stop", "--wait", "-m", mode, "-D", path_}));
@@ -145,63 +147,20 @@ Status DataDirectory::run_base_backup(const std::string& conninfo,
 
 Result<std::string> DataDirectory::run_program(const std::string& name,
                                                std::vector<std::string> arguments) const {
-  // The output is parsed, so it must not be translated.
-  arguments.insert(arguments.begin(), {"env", "LC_ALL=C", bin_directory_ / name});
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
-  const FileDescriptor output_file(::memfd_create("output", MFD_CLOEXEC));
-  posix_spawn_file_actions_t actions;
-  ::posix_spawn_file_actions_init(&actions);
-  ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  ::posix_spawn_file_actions_adddup2(&actions, output_file.get(), STDOUT_FILENO);
-  ::posix_spawn_file_actions_adddup2(&actions, output_file.get(), STDERR_FILENO);
-  pid_t process_id = 0;
-  const int error = ::posix_spawnp(&process_id, "env", &actions, nullptr, pointers.data(), environ);
-  ::posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) {
-    return make_error(ErrorCode::kIoError, "cannot run {}: {}", name, describe_errno(error));
-  }
-  int wait_status = 0;
-  const bool has_succeeded = ::waitpid(process_id, &wait_status, 0) > 0 && wait_status == 0;
-  ASSIGN_OR_RETURN(std::string output,
-                   read_file(fmt::format("/proc/self/fd/{}", output_file.get())));
-  if (has_succeeded) return output;
-  if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == kNotFoundExitStatus) {
-    output += "Pass --bin-directory, which on Debian is /usr/lib/postgresql/VERSION/bin";
-  }
-  output.erase(0, output.size() - std::min(output.size(), kMaxReportedOutputBytes));
-  std::ranges::replace(output, '\n', ' ');
-  return make_error(ErrorCode::kIoError, "{} failed: {}", name, output);
+  ASSIGN_OR_RETURN(ProcessResult result, try_program(name, std::move(arguments)));
+  if (result.exit_status == 0) return std::move(result.output);
+  return make_error(describe_failure(name, std::move(result.output)));
 }
 
-Result<std::string> read_file(const filesystem::path& path) {
-  const std::ifstream file(path, std::ios::binary);
-  if (!file) {
-    return make_error(ErrorCode::kIoError, "cannot read {}: {}", path.string(), describe_errno());
+Result<ProcessResult> DataDirectory::try_program(const std::string& name,
+                                                 std::vector<std::string> arguments) const {
+  arguments.insert(arguments.begin(), bin_directory_ / name);
+  Result<ProcessResult> result = run_process(std::move(arguments));
+  if (!result) {
+    result.error().message +=
+        ". Pass --bin-directory, which on Debian is /usr/lib/postgresql/VERSION/bin";
   }
-  std::ostringstream content;
-  content << file.rdbuf();
-  return std::move(content).str();
-}
-
-Status sync_path(const filesystem::path& path) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.is_open() && ::fsync(file.get()) == 0) return {};
-  return make_error(ErrorCode::kIoError, "cannot sync {}: {}", path.string(), describe_errno());
-}
-
-Status write_file(const filesystem::path& path, std::string_view content) {
-  const filesystem::path temporary_path = path.string() + ".tmp";
-  const FileDescriptor file(
-      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file.is_open() ||
-      ::write(file.get(), content.data(), content.size()) != std::ssize(content) ||
-      ::fsync(file.get()) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_error(ErrorCode::kIoError, "cannot write {}: {}", path.string(), describe_errno());
-  }
-  return sync_path(path.parent_path());
+  return result;
 }
 
 }  // namespace walwitness::postgres

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "postgres/cluster_metadata.h"
+#include "postgres_control/process.h"
 
 namespace walwitness::postgres {
 
@@ -41,18 +42,16 @@ class DataDirectory {
   Status run_base_backup(const std::string& conninfo, const std::filesystem::path& target) const;
 
  private:
-  /// Returns the output of a program that exits with status 0. No shell is involved.
+  /// Returns the output of a program that exits with status 0.
   Result<std::string> run_program(const std::string& name,
                                   std::vector<std::string> arguments) const;
+  /// Fails only if the program cannot be started.
+  Result<ProcessResult> try_program(const std::string& name,
+                                    std::vector<std::string> arguments) const;
 
   std::filesystem::path path_;
   std::filesystem::path bin_directory_;
   std::string config_file_;
 };
-
-Result<std::string> read_file(const std::filesystem::path& path);
-Status sync_path(const std::filesystem::path& path);
-/// Replaces the file atomically and durably. Only its owner can read it.
-Status write_file(const std::filesystem::path& path, std::string_view content);
 
 }  // namespace walwitness::postgres

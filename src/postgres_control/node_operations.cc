@@ -72,14 +72,19 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
         plan_repoint(configuration, context_.node.name, source, state_);
     statements ? run_statements(*statements, on_done) : session_.fail(statements.error());
   }
-  void repoint_to_witness(const Configuration& configuration, const Task& on_done) {
-    auto on_address = [=, this](const Result<std::string>& address) {
-      if (!address) return session_.fail(address.error());
-      repoint(configuration, make_witness_source(configuration, *address, context_.node.name),
-              on_done);
+  void read_witness_address(const Configuration& configuration,
+                            const std::function<void(const std::string&)>& on_address) {
+    auto on_read = [this, on_address](const Result<std::string>& address) {
+      address ? on_address(*address) : session_.fail(address.error());
     };
     read_client_address(context_.registry, configuration.witness.name,
-                        session_.guard(keep_alive(on_address)));
+                        session_.guard(keep_alive(on_read)));
+  }
+  void repoint_to_witness(const Configuration& configuration, const Task& on_done) {
+    read_witness_address(configuration, [=, this](const std::string& address) {
+      repoint(configuration, make_witness_source(configuration, address, context_.node.name),
+              on_done);
+    });
   }
   void finish(Result<Response> result) { session_.finish(on_done_, std::move(result)); }
 
@@ -302,12 +307,9 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     auto on_published = session_.guard(keep_alive([this](const Status& status) {
       status ? configure_patroni_standby() : session_.fail(status.error());
     }));
-    auto on_address = [this, on_published](const Result<std::string>& address) {
-      if (!address) return session_.fail(address.error());
-      publish_witness_member(context_.registry, request_, *address, on_published);
-    };
-    read_client_address(context_.registry, request_.witness.name,
-                        session_.guard(keep_alive(on_address)));
+    read_witness_address(request_, [this, on_published](const std::string& address) {
+      publish_witness_member(context_.registry, request_, address, on_published);
+    });
   }
 
   /// A node that may have diverged keeps the slots that show it, until Patroni rewinds it.

@@ -7,6 +7,7 @@
 
 #include "controller/node_client.h"
 #include "controller/status_snapshot.h"
+#include "registry/json_parser.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -14,12 +15,17 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view kLeaderKeyName = "leader";
+/// Bounds the time of parse_json, since Patroni's etcd user can write what controllers read.
+constexpr size_t kMaxValueBytes = 64 * kKiB;
 
-/// Returns null if `text` is not JSON or has no value at `pointer`.
+/// Returns null if `text` is too large, is not JSON or has no value at `pointer`.
 Json find_value(const std::string& text, const std::string& pointer) {
-  const Json document = Json::parse(text, nullptr, /*allow_exceptions=*/false);
-  const Json::json_pointer path(pointer);
-  return document.contains(path) ? document.at(path) : Json();
+  if (text.size() > kMaxValueBytes) return {};
+  try {
+    return parse_json<Json>(text).at(Json::json_pointer(pointer));
+  } catch (const std::exception&) {
+    return {};
+  }
 }
 
 bool is_off(const Json& value) {

@@ -50,5 +50,12 @@ TEST(PatroniKeysTest, TreatsMalformedSettingsAsDefaults) {
   }
 }
 
+TEST(PatroniKeysTest, TreatsDeeplyNestedSettingsAsMalformed) {
+  for (const size_t depth : {30'000, 500'000}) {
+    const std::string nested = std::string(depth, '[') + std::string(depth, ']');
+    EXPECT_EQ(check_keys({{"config", R"({"ignore_slots":)" + nested + "}"}}).size(), 2);
+  }
+}
+
 }  // namespace
 }  // namespace walwitness::postgres

@@ -3,13 +3,14 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <sstream>
 
 #include "base/check.h"
 #include "io/file_descriptor.h"
 #include "postgres/naming.h"
 #include "postgres_control/commands.h"
 #include "postgres_control/data_directory.h"
+#include "postgres_control/local_files.h"
+#include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/wal_sample.h"
 
@@ -40,16 +41,6 @@ void link_or_copy_file(const filesystem::path& source, const filesystem::path& t
   std::error_code error;
   filesystem::create_hard_link(source, target, error);
   if (error) filesystem::copy_file(source, target);
-}
-
-/// Reverses the quoting with which ALTER SYSTEM writes a value.
-std::string parse_setting_value(std::string_view line) {
-  std::string value;
-  for (size_t index = line.find('\'') + 1; index > 0 && index + 1 < line.size(); ++index) {
-    if (line[index] == '\'' || line[index] == '\\') ++index;
-    value += line[index];
-  }
-  return value;
 }
 
 /// Keeps the node's configuration files in a work directory beside the data directory until the
@@ -366,27 +357,9 @@ class Rejoin {
     RETURN_IF_ERROR(copy_local_files(work_directory_ / "files", directory_.get_path()));
     const filesystem::path path = directory_.get_path() / kAutoConfigurationFile;
     ASSIGN_OR_RETURN(const std::string old_content, read_file(path));
-    std::string content;
-    std::string conninfo;
-    std::istringstream lines(old_content);
-    for (std::string line; std::getline(lines, line);) {
-      const std::string name = line.substr(0, line.find_first_of(" ="));
-      if (name == "primary_conninfo") {
-        conninfo = parse_setting_value(line);
-      } else if (name != "primary_slot_name" && name != "synchronous_standby_names" &&
-                 name != "default_transaction_read_only") {
-        content += line + "\n";
-      }
-    }
     ASSIGN_OR_RETURN(const std::string address, client_.read_witness_address(active_));
-    const WalSource source = make_witness_source(active_, address, request_.node);
-    ASSIGN_OR_RETURN(auto settings,
-                     make_standby_settings(active_, request_.node, source, conninfo));
-    settings["synchronous_standby_names"] = get_witness_name(active_.term);
-    for (const auto& [name, value] : settings) {
-      // A configuration file has the escapes of an E'' literal.
-      content += fmt::format("{} = {}\n", name, quote_literal(value).substr(1));
-    }
+    ASSIGN_OR_RETURN(const std::string content,
+                     make_standby_file(active_, request_.node, address, old_content));
     RETURN_IF_ERROR(write_file(path, content));
     return write_file(directory_.get_path() / "standby.signal", "");
   }

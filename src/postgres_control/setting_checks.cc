@@ -39,7 +39,7 @@ constexpr RequiredValue kRequiredValues[] = {
     {"recovery_min_apply_delay", "0", "a standby cannot be promoted in time"},
     {"restore_command", "", "a standby can replay log that the witness never acknowledged"},
     {"idle_replication_slot_timeout", "0", "the primary can drop the WAL that standbys need"},
-    {"walwitness.enforce", "on", "a cancelled commit succeeds with one durable copy"},
+    {"walwitness.enforce", "on", "a canceled commit succeeds with one durable copy"},
 };
 
 /// The witness's two connections, and a base backup's two.

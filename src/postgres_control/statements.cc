@@ -10,10 +10,12 @@ namespace walwitness::postgres {
 namespace {
 
 /// Overrides the defaults of the role and the database, on which the statements must not depend.
+/// Closing a connection cancels no statement unless the server checks for that.
 constexpr std::string_view kSessionOptions =
     "-c walwitness.administrative=on -c search_path=pg_catalog -c statement_timeout=60s "
     "-c lock_timeout=0 -c default_transaction_read_only=off "
-    "-c default_transaction_isolation=read\\ committed -c jit=off";
+    "-c default_transaction_isolation=read\\ committed -c jit=off "
+    "-c client_connection_check_interval=1s";
 
 /// Puts `text` in single quotes, with `quote_escape` before a quote and each backslash doubled.
 std::string quote_text(std::string_view text, char quote_escape) {

@@ -72,19 +72,20 @@ bool has_caught_up() {
 
 void refuse_during_replay() {
   if (has_restore_command() && RecoveryInProgress()) {
-    ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
-            errmsg("restore_command is set, but walwitness.enforce requires a standby to take its "
-                   "WAL from the witness"),
-            errdetail("An archive can hold commits that a failover loses."),
-            errhint("Reset restore_command, or set walwitness.enforce to off on a server that is "
-                    "not a node of a stream."));
+    ereport(
+        ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+        errmsg("restore_command is set, but walwitness.enforce requires a standby to take its "
+               "WAL from the witness"),
+        errdetail("An archive can hold commits that a failover loses."),
+        errhint("Reset restore_command, or set walwitness.enforce to detached on a server that is "
+                "not a node of a stream."));
   }
   ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
           errmsg("the standby has not caught up with its witness since it started"),
           errdetail("This statement could see an older state than the standby has shown before."),
           errhint("Retry the transaction. primary_conninfo must lead to the current witness, and "
                   "that must reach the primary; check the stream with \"walwitness status\". On a "
-                  "server that is not a node of a stream, set walwitness.enforce to off."));
+                  "server that is not a node of a stream, set walwitness.enforce to detached."));
 }
 
 }  // namespace walwitness::postgres_module

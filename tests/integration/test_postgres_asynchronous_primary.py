@@ -1,5 +1,7 @@
 """A primary that commits without its witness must not be replaced by a standby."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
@@ -19,14 +21,22 @@ NAMES = "synchronous_standby_names"
 REFUSAL = "may have acknowledged commits that the witness lacks"
 
 
-def override_module(lab):
-    lab.alter_system(HOME_NODE, "walwitness.enforce", "allow_data_loss")
-    lab.alter_system(HOME_NODE, NAMES, "")
+def override_module(lab, name=HOME_NODE):
+    lab.alter_system(name, "walwitness.enforce", "allow_data_loss")
+    lab.alter_system(name, NAMES, "")
 
 
 def restore_module(lab):
     lab.alter_system(HOME_NODE, NAMES, f"walwitness_{lab.get_stream()['term']}")
     lab.alter_system(HOME_NODE, "walwitness.enforce", "on")
+
+
+def attach_again(lab):
+    nodes = [
+        f"--{'primary' if name == HOME_NODE else 'standby'}={name}={lab.nodes[name]['address']}"
+        for name in lab.list_database_nodes()
+    ]
+    assert "is protected" in lab.run_walwitness("postgres", "attach", STREAM, *nodes)
 
 
 def wait_for_controller_log(lab, text):
@@ -88,6 +98,9 @@ def test_observation_of_the_controller_suffices(start_postgres):
         workload.verify_nodes()
     with pytest.raises(CommandError, match="--discard-lost-commits"):
         lab.run_lab("rejoin", HOME_NODE)
+    lab.start_nodes(HOME_NODE)
+    enforce = retry_sql(lambda: lab.query(HOME_NODE, "SHOW walwitness.enforce"), "it has rejoined")
+    assert enforce == ["on"]
 
 
 def test_observation_survives_a_move(start_postgres):
@@ -140,6 +153,44 @@ def test_promotion_stays_refused_until_the_witness_has_caught_up(start_postgres)
     workload.verify_nodes(absent_nodes={HOME_NODE})
 
 
+def test_override_that_starts_with_the_standbys_needs_no_observer(start_postgres):
+    lab, workload = start_postgres("--replicas=1")
+    lab.run_lab("pause", *CONTROLLERS)
+    lab.stop_nodes(LOG_HOST)
+    for name in (EAST_NODE, HOME_NODE):
+        override_module(lab, name)
+    workload.wait_for_commits()
+    lab.kill_nodes(HOME_NODE)
+    lab.start_nodes(LOG_HOST)
+    with pytest.raises(CommandError, match="names no witness"):
+        lab.run_walwitness("promote", STREAM)
+
+    lab.start_nodes(HOME_NODE)
+    lab.run_lab("resume", *CONTROLLERS)
+    lab.wait_for_term_above(1)
+    attach_again(lab)
+    lab.kill_nodes(HOME_NODE, wipe=True)
+    lab.wait_for_new_primary(HOME_NODE)
+    assert set(workload.acknowledged_rows.copy()) <= set(
+        lab.query(EAST_NODE, "SELECT id FROM ledger")
+    )
+
+
+def test_observation_revokes_a_running_promotion(start_postgres):
+    lab, workload = start_postgres("--no-auto-failover")
+    lab.run_lab("partition", EAST_NODE, LOG_HOST)
+    workload.wait_for_commits()
+    with ThreadPoolExecutor() as executor:
+        arguments = ("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=0")
+        promotion = executor.submit(lab.run_walwitness, *arguments)
+        wait_until(lambda: "walwitness_handover" in lab.list_slots(HOME_NODE), "it is sealed")
+        override_module(lab)
+        with pytest.raises(CommandError, match="superseded"):
+            promotion.result()
+    assert lab.wait_for_term_above(1)["primary"] == HOME_NODE
+    assert REFUSAL in lab.get_stream()["unprotected_reason"]
+
+
 def test_module_cannot_be_turned_off(start_postgres):
     lab, _ = start_postgres()
     with pytest.raises(psycopg.errors.InvalidParameterValue, match="walwitness stream delete"):
@@ -158,15 +209,16 @@ def test_detach_refuses_promotions_before_it_changes_the_primary(start_postgres)
         connection.execute("SELECT pg_advisory_lock(8602275989016047219)")
         with pytest.raises(CommandError, match="did not finish a request"):
             lab.run_walwitness("stream", "delete", STREAM)
+        wait_until(
+            lambda: "connection to client lost" in lab.read_log(HOME_NODE),
+            "the server ends the abandoned statement",
+        )
+        assert "statement timeout" not in lab.read_log(HOME_NODE)
     assert lab.query(HOME_NODE, "SHOW walwitness.enforce") == ["on"]
     assert "is being detached" in lab.get_stream()["unprotected_reason"]
     with pytest.raises(CommandError, match="is being detached"):
         lab.run_walwitness("promote", STREAM, "--retry-timeout=0")
 
-    nodes = [
-        f"--{'primary' if name == HOME_NODE else 'standby'}={name}={lab.nodes[name]['address']}"
-        for name in lab.list_database_nodes()
-    ]
-    assert "is protected" in lab.run_walwitness("postgres", "attach", STREAM, *nodes)
+    attach_again(lab)
     lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
     lab.wait_until_stopped(HOME_NODE)

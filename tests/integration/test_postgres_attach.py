@@ -225,6 +225,36 @@ def test_attach_does_not_weaken_the_sslmode_of_a_standby_by_default(cluster):
     assert "every check passed" in cluster.attach("--check", "--sslmode=prefer")
 
 
+def test_repeated_attach_refuses_other_settings(cluster):
+    cluster.attach()
+    with pytest.raises(CommandError, match="has sslmode='prefer', not 'disable'"):
+        cluster.attach("--sslmode=disable")
+    assert "is protected" in cluster.attach("--sslmode=prefer")
+
+
+def test_libpq_environment_selects_no_other_server(cluster, monkeypatch):
+    monkeypatch.setenv("PGTARGETSESSIONATTRS", "read-write")
+    assert "every check passed" in cluster.attach("--check")
+    monkeypatch.setenv("PGHOSTADDR", "127.0.0.1")
+    with pytest.raises(CommandError, match="unset PGHOSTADDR"):
+        cluster.attach("--check")
+
+
+def test_rejoin_leaves_a_server_whose_state_is_unknown(cluster):
+    standby = cluster.standby
+    cluster.attach()
+    bin_directory = standby.directory / "version=current"
+    bin_directory.mkdir()
+    for name in ("pg_controldata", "pg_basebackup"):
+        (bin_directory / name).symlink_to(POSTGRES_DIRECTORY / name)
+    command = ["postgres", "rejoin", STREAM, standby.name, f"--etcd={cluster.lab.etcd_url}"]
+    command += [f"--data-directory={standby.data_directory}", f"--bin-directory={bin_directory}"]
+    with pytest.raises(AssertionError, match="cannot run .*pg_ctl"):
+        standby.run_walwitness(*command, "--base-backup", "--no-start")
+    assert (standby.data_directory / "postmaster.pid").exists()
+    cluster.wait_for_standby()
+
+
 def test_attach_warns_of_a_log_host_in_another_zone(cluster):
     primary = cluster.primary
     output = primary.run_walwitness(
@@ -281,6 +311,7 @@ def test_attach_refuses_wrong_nodes(cluster):
         (("--primary", primary, "--standby", standby.replace("db-2", LOG_HOST)), "a log host"),
         (("--primary", primary), "--no-require-replica"),
         (("--primary", "db-1"), "NAME=HOST:PORT"),
+        (("--primary", primary.replace("=", "=127.0.0.1,"), "--standby", standby), "one host"),
         (("--primary", primary, "--standby", standby, "--admin-user=walwitness"), "superuser"),
     ):
         with pytest.raises(CommandError, match=message):

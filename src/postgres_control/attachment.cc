@@ -1,0 +1,247 @@
+#include "postgres_control/attachment.h"
+
+#include "base/check.h"
+#include "postgres/naming.h"
+#include "postgres_control/node_checks.h"
+#include "postgres_control/patroni.h"
+#include "postgres_control/statements.h"
+#include "protocol/asynchronous_primary.h"
+
+namespace walwitness::postgres {
+namespace {
+
+/// PostgreSQL's default of 5 s would delay a standby after each refused connection.
+constexpr std::string_view kRetryInterval = "200ms";
+
+/// The value of a list setting cannot be assigned as one literal.
+std::string make_preload_statement(const PqResult& libraries, const std::string& module) {
+  std::string values;
+  for (size_t row_index = 0; row_index < libraries.rows.size(); ++row_index) {
+    const std::string library = libraries.get_text(row_index, 0);
+    if (library != module) values += quote_literal(library) + ", ";
+  }
+  return "ALTER SYSTEM SET session_preload_libraries = " + values + quote_literal(module);
+}
+
+}  // namespace
+
+Status check_replay(ClusterClient& client, const Configuration& configuration,
+                    const Member& standby, Lsn lsn) {
+  ASSIGN_OR_RETURN(const NodeState state, client.read_state(configuration, standby));
+  if (state.end_lsn >= lsn) return {};
+  return make_error(ErrorCode::kTimeout, "{} must stream from the primary until {}, and is at {}",
+                    standby.name, format_lsn(lsn), format_lsn(state.end_lsn));
+}
+
+Status Attachment::protect_commits(const std::vector<Member>& standbys) {
+  RETURN_IF_ERROR(retry_step(&Attachment::check_witness_streaming));
+  RETURN_IF_ERROR(widen_synchronous_standbys());
+  for (const Member& standby : standbys) RETURN_IF_ERROR(move_standby(standby));
+  RETURN_IF_ERROR(retry_step(&Attachment::require_witness));
+  client_.report_progress("a probe commit waited for log host " + active_.witness.name);
+  return {};
+}
+
+Status Attachment::move_standby(const Member& standby) {
+  client_.report_progress("repointing " + standby.name + " to the witness");
+  return retry_step(&Attachment::repoint_standby, standby);
+}
+
+Status Attachment::finish_nodes(const std::vector<Member>& nodes) {
+  for (const Member& node : nodes) {
+    RETURN_IF_ERROR(retry_step(&Attachment::finish_node, node));
+  }
+  for (const std::string& slot : former_slots_) RETURN_IF_ERROR(drop_former_slot(slot));
+  return {};
+}
+
+Status Attachment::permit_promotions() {
+  return retry_step(&Attachment::remove_asynchronous_mark);
+}
+
+Status Attachment::wait_for_protection() {
+  return retry_step(&Attachment::check_protection);
+}
+
+void Attachment::restore_settings() {
+  for (const auto& [name, statements] : restorations_) {
+    const Status status = client_.change_node(active_, statements.first,
+                                              [&](const NodeState&) { return statements.second; });
+    if (!status) client_.report_progress("cannot restore " + status.error().message);
+  }
+}
+
+/// Runs `step` against the stream's current configuration until it succeeds.
+template <typename Step, typename... Arguments>
+Status Attachment::retry_step(Step step, const Arguments&... arguments) {
+  return client_.wait_until(options_.timeout, [&]() -> Status {
+    ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream(stream_));
+    active_ = record.active;
+    return (this->*step)(arguments...);
+  });
+}
+
+void Attachment::remember_settings(const Member& node,
+                                   const std::map<std::string, std::string>& settings) {
+  Statements statements;
+  for (const auto& [name, value] : settings) {
+    statements.push_back(make_set_statement(name, value));
+  }
+  statements.emplace_back(kReloadStatement);
+  restorations_.try_emplace(node.name, node, std::move(statements));
+}
+
+Status Attachment::check_witness_streaming() {
+  ASSIGN_OR_RETURN(const PqResult result,
+                   client_.run_query(active_, active_.primary,
+                                     "SELECT FROM pg_stat_replication WHERE state = 'streaming' "
+                                     "AND application_name = " +
+                                         quote_literal(get_witness_name(active_.term))));
+  if (!result.rows.empty()) return {};
+  return make_error(ErrorCode::kTimeout,
+                    "log host {} has not caught up with {}; its log has the cause. pg_hba.conf "
+                    "must admit role {} from it, for replication and for database {}",
+                    active_.witness.name, active_.primary.name,
+                    get_setting(active_, kReplicationUserSetting),
+                    get_setting(active_, kDatabaseSetting));
+}
+
+/// Synchronous standbys are about to leave the primary, so the witness may stand in for them.
+Status Attachment::widen_synchronous_standbys() {
+  ASSIGN_OR_RETURN(const PqResult result,
+                   client_.run_query(active_, active_.primary, "SHOW synchronous_standby_names"));
+  const std::string names = result.get_text(0, 0);
+  return client_.change_node(active_, active_.primary, [&](const NodeState& state) -> Statements {
+    if (state.promised_term != Term{}) return {};
+    remember_settings(active_.primary, {{"synchronous_standby_names", names}});
+    if (names.empty()) return {};
+    return {make_set_statement("synchronous_standby_names", "*"), std::string(kReloadStatement)};
+  });
+}
+
+Status Attachment::repoint_standby(const Member& standby) {
+  ASSIGN_OR_RETURN(const SlotStatus slot, client_.get_slot_status(active_, standby.name));
+  if (has_external_leader(active_)) former_slots_.insert(get_slot_name(standby.name));
+  if (slot.is_connected && slot.slot.state == SlotState::kActive) return {};
+  ASSIGN_OR_RETURN(const std::string address, client_.read_witness_address(active_));
+  if (has_external_leader(active_)) return publish_witness(standby, address, slot.slot.flush_lsn);
+  const WalSource source = make_witness_source(active_, address, standby.name);
+  auto plan_change = [&](const NodeState& state) -> Result<Statements> {
+    const bool is_first_change = !restorations_.contains(standby.name);
+    if (is_first_change && state.primary_slot_name != source.slot_name &&
+        state.end_lsn < slot.slot.flush_lsn) {
+      return make_error(ErrorCode::kTimeout,
+                        "it has replayed up to {}, and must stream from the primary until {}",
+                        format_lsn(state.end_lsn), format_lsn(slot.slot.flush_lsn));
+    }
+    if (is_first_change) former_slots_.insert(state.primary_slot_name);
+    remember_settings(standby, {{"primary_conninfo", state.primary_conninfo},
+                                {"primary_slot_name", state.primary_slot_name}});
+    ASSIGN_OR_RETURN(Statements statements, plan_repoint(active_, standby.name, source, state));
+    if (statements.empty()) return statements;
+    statements.insert(statements.begin(),
+                      make_set_statement("wal_retrieve_retry_interval", kRetryInterval));
+    return statements;
+  };
+  RETURN_IF_ERROR(client_.change_node(active_, standby, plan_change));
+  return make_error(ErrorCode::kTimeout,
+                    "{} does not stream from {} as user {}; its server log has the cause",
+                    standby.name, address, source.user);
+}
+
+/// Patroni repoints all standbys at once, so each must have reached the witness's log.
+Status Attachment::publish_witness(const Member& standby, const std::string& address,
+                                   Lsn start_lsn) {
+  const bool is_first_attachment = restorations_.contains(active_.primary.name);
+  if (is_first_attachment) {
+    for (const Member& node : active_.replicas) {
+      RETURN_IF_ERROR(check_replay(client_, active_, node, start_lsn));
+    }
+  }
+  RETURN_IF_ERROR(client_.wait_for_result<void>([&](auto on_done) {
+    publish_witness_member(client_.get_registry(), active_, address, std::move(on_done));
+  }));
+  return make_error(ErrorCode::kTimeout,
+                    "{} does not stream from {}; it needs the Patroni tag 'replicatefrom: {}', and "
+                    "the log host must map Patroni's replication user to stream {}",
+                    standby.name, address, kWitnessMemberName, stream_);
+}
+
+Status Attachment::require_witness() {
+  RETURN_IF_ERROR(check_witness_streaming());
+  RETURN_IF_ERROR(client_.change_node(active_, active_.primary,
+                                      [&](const NodeState& state) -> Result<Statements> {
+                                        RETURN_IF_ERROR(check_claim(active_, active_.term, state));
+                                        return plan_promise(active_.term, state);
+                                      }));
+  return probe_commit(client_, active_);
+}
+
+Status Attachment::finish_node(const Member& node) {
+  ASSIGN_OR_RETURN(const PqResult libraries,
+                   client_.run_query(active_, node,
+                                     R"(SELECT btrim(entry[1], ' "') FROM regexp_matches(
+        current_setting('session_preload_libraries'), '("[^"]*"|[^, ][^,]*)', 'g') AS entry)"));
+  ASSIGN_OR_RETURN(const PqResult module,
+                   client_.run_query(active_, node,
+                                     R"(SELECT current_setting('shared_preload_libraries') ~
+        '(^|[ ,"/])walwitness([.]so)?($|[ ,"])',
+        EXISTS (SELECT FROM pg_file_settings WHERE name = 'walwitness.enforce'))"));
+  const bool is_preloaded = module.get_text(0, 0) == "t";
+  if (!is_preloaded && !options_.module.empty()) {
+    client_.report_progress(fmt::format(
+        "{} loads the module in new sessions; reconnect the clients that are connected now",
+        node.name));
+  }
+  return client_.change_node(active_, node, [&](const NodeState& state) -> Result<Statements> {
+    RETURN_IF_ERROR(check_claim(active_, active_.term, state));
+    Statements statements = plan_promise(active_.term, state);
+    statements.push_back(make_set_statement("wal_retrieve_retry_interval", kRetryInterval));
+    if (!is_preloaded && !options_.module.empty()) {
+      statements.push_back("LOAD " + quote_literal(options_.module));
+      statements.push_back(make_preload_statement(libraries, options_.module));
+    }
+    if (module.get_text(0, 1) == "t" && (is_preloaded || !options_.module.empty())) {
+      statements.push_back(make_set_statement("walwitness.enforce", "on"));
+    }
+    statements.emplace_back(kReloadStatement);
+    return statements;
+  });
+}
+
+/// The slot through which a standby streamed from the primary would keep WAL forever.
+Status Attachment::drop_former_slot(const std::string& slot) {
+  ASSIGN_OR_RETURN(const PqResult result,
+                   client_.run_query(active_, active_.primary,
+                                     "SELECT pg_drop_replication_slot(slot_name) FROM "
+                                     "pg_replication_slots WHERE NOT active AND slot_type = "
+                                     "'physical' AND slot_name = " +
+                                         quote_literal(slot)));
+  if (!result.rows.empty()) client_.report_progress("dropped the primary's unused slot " + slot);
+  return {};
+}
+
+Status Attachment::remove_asynchronous_mark() {
+  ASSIGN_OR_RETURN(const StreamStatus status, client_.get_stream_status(active_));
+  if (!has_confirmed_synchronous(active_, status)) {
+    return make_error(ErrorCode::kUnavailable, "stream {} is attached, but {}; {}", stream_,
+                      describe_asynchronous_primary(active_), status.unprotected_reason);
+  }
+  return client_.edit_configuration(stream_, [&](Configuration& active) -> Result<bool> {
+    if (!is_marked_asynchronous(active)) return false;
+    if (is_newer(active, active_)) {
+      return make_error(ErrorCode::kConflict, "stream {} has changed to term={} revision={}",
+                        stream_, active.term, active.revision);
+    }
+    return active.settings.erase(kAsynchronousSetting) > 0;
+  });
+}
+
+Status Attachment::check_protection() {
+  ASSIGN_OR_RETURN(const StreamStatus status, client_.get_stream_status(active_));
+  if (status.unprotected_reason.empty()) return {};
+  return make_error(ErrorCode::kUnavailable, "stream {} is attached but not protected: {}", stream_,
+                    status.unprotected_reason);
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,42 @@
+#include "postgres_control/local_files.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "io/file_descriptor.h"
+
+namespace walwitness::postgres {
+
+namespace filesystem = std::filesystem;
+
+Result<std::string> read_file(const filesystem::path& path) {
+  const std::ifstream file(path, std::ios::binary);
+  if (!file) {
+    return make_error(ErrorCode::kIoError, "cannot read {}: {}", path.string(), describe_errno());
+  }
+  std::ostringstream content;
+  content << file.rdbuf();
+  return std::move(content).str();
+}
+
+Status sync_path(const filesystem::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.is_open() && ::fsync(file.get()) == 0) return {};
+  return make_error(ErrorCode::kIoError, "cannot sync {}: {}", path.string(), describe_errno());
+}
+
+Status write_file(const filesystem::path& path, std::string_view content) {
+  const filesystem::path temporary_path = path.string() + ".tmp";
+  const FileDescriptor file(
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_open() ||
+      ::write(file.get(), content.data(), content.size()) != std::ssize(content) ||
+      ::fsync(file.get()) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot write {}: {}", path.string(), describe_errno());
+  }
+  return sync_path(path.parent_path());
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "walwitness/configuration.h"
+
+namespace walwitness::postgres {
+
+/// Returns the postgresql.auto.conf with which `node` streams from `witness_address`. It keeps the
+/// lines of `old_content` that set nothing which walwitness owns.
+Result<std::string> make_standby_file(const Configuration& configuration, const std::string& node,
+                                      const std::string& witness_address,
+                                      const std::string& old_content);
+
+}  // namespace walwitness::postgres
