@@ -57,11 +57,18 @@ def test_campaign_fails_when_commits_do_not_wait(campaign):
     lab.alter_system(old_primary, "walwitness.enforce", "allow_data_loss")
     lab.wait_for_new_primary(old_primary)
     lab.commit_on_primary("SELECT")
+    retry_sql(
+        lambda: "fenced_acknowledgement" in get_check_names(check_history(clients.history, {})),
+        "both primaries acknowledge",
+    )
+    # A read that began before the change is held until walwitness.confirmation_timeout.
     start_time = time.monotonic()
     retry_sql(
-        lambda: "fenced_acknowledgement" in get_check_names(check_history(clients.history, {}))
-        and any(r.node == old_primary and r.end_time > start_time for r in clients.history.reads),
-        "both primaries acknowledge",
+        lambda: any(
+            read.node == old_primary and read.confirm_reads and read.start_time > start_time
+            for read in clients.history.reads.copy()
+        ),
+        "the old primary answers a new read",
     )
     lab.run_lab("heal")
     campaign.repair_lab()
