@@ -31,6 +31,30 @@ etcd's permissions cover keys, not values, so a node can still describe itself a
 node records in the controller would not stop a tenant that takes a dead log host's port. So clients
 check the role in the server's certificate, on the first response. No log is sent before that.
 
+## etcd's quota
+
+A tenant may write its own node record, and etcd keeps every old value until a compaction. The shipped
+configuration compacts hourly, which bounds nothing within the hour.
+
+| Option | Outcome |
+|---|---|
+| A shorter periodic compaction | Not built: the history still grows without a bound within the period, and safety would depend on etcd's configuration |
+| Controllers compact on growth | Chosen. etcd 3.4.23 lets a controller compact, but refuses it a defragmentation |
+| Controllers disarm the alarm | Not built: the quota applies to the file's size, which only a defragmentation lowers |
+| Nodes register through a log host, and get no etcd user | Not built. It is the only complete fix: a tenant's user could also grant a lease and raise the `NOSPACE` alarm |
+
+Four clients rewrote one key with 1.4 MB values, against one etcd 3.4.23 member with the default quota
+and one controller. Each row is one run, on a loaded machine.
+
+| Controller | Written | etcd's file | Controller's peak memory |
+|---|---|---|---|
+| Without compaction | 2,031 MB in 68 s, then `NOSPACE` | 2,155 MB | 57 MB |
+| With it | 3,084 MB in 81 s, no error | 623 MB | 310 MB |
+
+The file grew far beyond the few seconds of writes that we expected. The memory suggests that the
+controller fell behind in parsing the watch events, and polled late; that was not examined. So this
+bounds a faulty node, not a determined one.
+
 ## The monitoring listener
 
 cpp-httplib was the plan. It has its own threads and TLS context, so it would have needed its own

@@ -32,6 +32,12 @@ struct RegistryWrite {
 struct RegistryHealth {
   /// Why the store is known to have lost acknowledged writes. Empty if it is not.
   std::string rollback_reason;
+  /// The store has reached its quota, and refuses writes.
+  bool is_full = false;
+  /// Of one member, and known only while a controller monitors the store: the size that counts
+  /// against the quota, and the part of it that is not free for reuse.
+  uint64_t database_bytes = 0;
+  uint64_t used_bytes = 0;
 };
 
 /// Destruction ends the watch.
@@ -71,7 +77,8 @@ class Registry {
   virtual void check_health(const Callback<RegistryHealth>& on_done) { on_done(RegistryHealth{}); }
   /// Returns the result of the last check.
   virtual RegistryHealth get_health() const { return {}; }
-  /// Checks the health periodically. `log_host` is the caller's name, or empty for a controller.
+  /// Checks the health periodically. `log_host` is the caller's name, or empty for a controller,
+  /// which also compacts the store's history when it grows.
   virtual void start_monitoring(const std::string& /*log_host*/) {}
   /// Refuses guarded writes, and accepts the store's present state as the base of later checks.
   /// Returns the revision of the rollback key, whose deletion ends the recovery.

@@ -20,6 +20,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "etcd has lost writes, so no failure is repaired until 'registry recover' has run"
+      - alert: WalwitnessRegistryLarge
+        expr: max(walwitness_registry_database_bytes) > 2 ^ 30
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd's database exceeds 1 GiB, half of its default quota"
+      - alert: WalwitnessRegistryFull
+        expr: max(walwitness_registry_full) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd has reached its quota, so no failure is repaired"
       - alert: WalwitnessHostUnreachable
         expr: >-
           max(walwitness_controller_unreachable_hosts and walwitness_controller_leader == 1) > 0

@@ -53,6 +53,10 @@ tests:
         values: 0x29 1+1x30
       - series: walwitness_registry_rolled_back{instance="c"}
         values: 0x29 1x30
+      - series: walwitness_registry_database_bytes{instance="c"}
+        values: 1000000000x29 1100000000x30
+      - series: walwitness_registry_full{instance="c"}
+        values: 0x29 1x30
       - series: walwitness_certificate_expiry_timestamp_seconds{instance="h"}
         values: 2593800x60
     promql_expr_test:
@@ -64,6 +68,8 @@ tests:
         exp_samples:
           - {labels: '{alertname="WalwitnessTargetDown"}', value: 1}
           - {labels: '{alertname="WalwitnessRegistryRolledBack"}', value: 1}
+          - {labels: '{alertname="WalwitnessRegistryLarge"}', value: 1}
+          - {labels: '{alertname="WalwitnessRegistryFull"}', value: 1}
           - {labels: '{alertname="WalwitnessHostUnreachable"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamsNotServed"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamUnprotected"}', value: 1}

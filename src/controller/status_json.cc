@@ -89,6 +89,7 @@ std::string format_status_json(const ClusterStatus& status) {
                {"hosts", Json::array()},
                {"controller", status.leader.empty() ? Json() : Json(status.leader)},
                {"registry_rollback", rollback_reason.empty() ? Json() : Json(rollback_reason)},
+               {"is_registry_full", status.registry.is_full},
                {"version", kStatusVersion}};
   for (const StreamSummary& stream : status.streams)
     json["streams"].push_back(convert_stream(stream));

@@ -113,6 +113,7 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
   if (const std::string& reason = status.registry.rollback_reason; !reason.empty()) {
     notes.push_back(describe_rollback(reason));
   }
+  if (status.registry.is_full) notes.emplace_back(kRegistryFullMessage);
   return notes;
 }
 

@@ -37,6 +37,12 @@ MetricWriter convert_statistics(ControllerStatistics statistics) {
                    statistics.running_reconfiguration_count);
   writer.add_gauge("registry_rolled_back", "1 from a rollback of etcd until its recovery.",
                    !statistics.registry.rollback_reason.empty());
+  writer.add_gauge("registry_full", "1 if etcd has reached its quota.",
+                   statistics.registry.is_full);
+  writer.add_gauge("registry_database_bytes", "Size that counts against etcd's quota.",
+                   statistics.registry.database_bytes);
+  writer.add_gauge("registry_used_bytes", "Part of etcd's database that is not free for reuse.",
+                   statistics.registry.used_bytes);
   // Every series starts at 0, because increase() misses the first sample of a series.
   for (size_t index = 0; index < kCauseCount; ++index) {
     const auto cause = static_cast<Cause>(index);

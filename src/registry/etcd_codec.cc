@@ -72,6 +72,8 @@ Response decode_fields(const Json& object) {
   Response response{.revision = get_integer(object.at("header"), "revision"),
                     .cluster_id = get_integer<uint64_t>(object.at("header"), "cluster_id"),
                     .raft_index = get_integer<uint64_t>(object, "raftIndex"),
+                    .database_bytes = get_integer<uint64_t>(object, "dbSize"),
+                    .used_bytes = get_integer<uint64_t>(object, "dbSizeInUse"),
                     .has_more = object.value("more", false),
                     .key_count = get_integer(object, "count"),
                     .has_succeeded = object.value("succeeded", false),
@@ -79,6 +81,9 @@ Response decode_fields(const Json& object) {
                     .lease_seconds = get_integer(object, "TTL"),
                     .is_canceled = object.value("canceled", false),
                     .token = object.value("token", "")};
+  for (const Json& alarm : object.value("errors", Json::array())) {
+    response.is_full |= alarm.get<std::string>().find("NOSPACE") != std::string::npos;
+  }
   const auto add_entries = [&](const Json& range) {
     for (const Json& entry : range.value("kvs", Json::array())) {
       response.entries.push_back(decode_entry(entry));
@@ -153,6 +158,10 @@ Request encode_writes(const std::vector<RegistryWrite>& writes, std::vector<Cond
 
 Request encode_status() {
   return {"/v3/maintenance/status", "{}"};
+}
+
+Request encode_compaction(int64_t revision) {
+  return {"/v3/kv/compaction", Json{{"revision", std::to_string(revision)}}.dump()};
 }
 
 Request encode_watch(const KeyRange& range, int64_t start_revision) {
@@ -232,6 +241,10 @@ bool is_token_refused(const Error& error) {
   return error.message.ends_with("invalid auth token") ||
          error.message.ends_with("user name is empty") ||
          error.message.ends_with("revision of auth store is old");
+}
+
+bool is_already_compacted(const Error& error) {
+  return error.message.ends_with("required revision has been compacted");
 }
 
 bool is_authentication_disabled(const Error& error) {

@@ -44,6 +44,8 @@ Request encode_writes(const std::vector<RegistryWrite>& writes,
                       std::vector<Condition> conditions = {});
 /// The member answers from its own state, which can lag.
 Request encode_status();
+/// Discards the values that were replaced at or before `revision`.
+Request encode_compaction(int64_t revision);
 Request encode_watch(const KeyRange& range, int64_t start_revision);
 Request encode_lease_grant(Duration time_to_live);
 Request encode_lease_renewal(int64_t lease_id);
@@ -69,6 +71,10 @@ struct Response {
   uint64_t cluster_id = 0;
   /// For a status: the member's committed index, which etcd reads after `revision`.
   uint64_t raft_index = 0;
+  /// For a status: see RegistryHealth.
+  uint64_t database_bytes = 0;
+  uint64_t used_bytes = 0;
+  bool is_full = false;
   /// The keys of the ranges, or the events of a watch, in which a deleted key has revision 0.
   std::vector<RegistryEntry> entries;
   /// For a watch: the revision of each entry's event.
@@ -92,5 +98,6 @@ bool is_leader_missing(const Error& error);
 /// Returns true if a request was not executed because it needs a new token.
 bool is_token_refused(const Error& error);
 bool is_authentication_disabled(const Error& error);
+bool is_already_compacted(const Error& error);
 
 }  // namespace walwitness::etcd

@@ -1,8 +1,9 @@
 #include <list>
 
 #include "base/check.h"
-#include "registry/etcd_monitor.h"
 #include "registry/etcd_watch.h"
+#include "registry/rollback_monitor.h"
+#include "registry/space_monitor.h"
 
 namespace walwitness {
 namespace etcd {
@@ -65,15 +66,26 @@ class EtcdRegistry final : public Registry {
 
   void check_health(const Callback<RegistryHealth>& on_done) override {
     guard_.check_registry([this, on_done](const Result<Response>& status) {
-      status ? on_done(get_health()) : on_done(make_error(status.error()));
+      if (!status && status.error().code != ErrorCode::kNoSpace) {
+        return on_done(make_error(status.error()));
+      }
+      // A full etcd can refuse even the transaction that reads the guard's records.
+      RegistryHealth health = get_health();
+      health.is_full = !status || status->is_full;
+      on_done(health);
     });
   }
 
-  RegistryHealth get_health() const override { return {guard_.get_reason()}; }
+  RegistryHealth get_health() const override {
+    if (!space_monitor_) return {guard_.get_reason()};
+    const Response& status = space_monitor_->get_status();
+    return {guard_.get_reason(), status.is_full, status.database_bytes, status.used_bytes};
+  }
 
   void start_monitoring(const std::string& log_host) override {
     guard_.set_log_host(log_host);
-    if (!monitor_) monitor_.emplace(loop_, guard_);
+    if (!rollback_monitor_) rollback_monitor_.emplace(loop_, guard_);
+    if (!space_monitor_ && log_host.empty()) space_monitor_.emplace(loop_, client_);
   }
 
   void begin_recovery(const Callback<int64_t>& on_done) override { guard_.begin_recovery(on_done); }
@@ -94,7 +106,8 @@ class EtcdRegistry final : public Registry {
   EventLoop& loop_;
   Client client_;
   RollbackGuard guard_;
-  std::optional<Monitor> monitor_;
+  std::optional<RollbackMonitor> rollback_monitor_;
+  std::optional<SpaceMonitor> space_monitor_;
   std::list<Watch> watches_;
   Lifetime lifetime_;
 };

@@ -189,9 +189,8 @@ TEST_F(EtcdTest, WatchReportsDeletionsThatWereCompacted) {
   write_key({"w/deleted", std::nullopt});
   const int64_t revision = write_key({"w/created", "3"});
   Client client(*loop_, {cluster_->get_urls(), std::nullopt, 30s});
-  get_value(wait_for_result<Response>(*loop_, [&](auto done) {
-    client.send_request({"/v3/kv/compaction", fmt::format(R"({{"revision":{}}})", revision)}, done);
-  }));
+  get_value(wait_for_result<Response>(
+      *loop_, [&](auto done) { client.send_request(encode_compaction(revision), done); }));
   watched_keys_.clear();
   proxy.is_refusing = false;
   ASSERT_TRUE(wait_for_values({{"w/created", "3"}, {"w/unchanged", "2"}}));

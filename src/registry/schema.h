@@ -113,6 +113,10 @@ struct RollbackRecord {
   WALWITNESS_FIELDS(reason)
 };
 
+inline constexpr std::string_view kRegistryFullMessage =
+    "etcd has reached its quota (alarm NOSPACE), so no stream can be reconfigured; compact and "
+    "defragment it, and disarm the alarm";
+
 /// Returns the message for operators, with the remedy.
 std::string describe_rollback(const std::string& reason);
 

@@ -69,6 +69,9 @@ void WatermarkKeeper::check_record(const RegistryEntry& entry) {
   if (record && !record->rollback_reason.empty()) return on_taken_({});
   registry_->check_health(lifetime_.guard([=, this](const Result<RegistryHealth>& health) {
     if (!health) return retry_read(health.error());
+    // A full registry may not have been checked for a rollback, and would refuse the deletion.
+    if (health->is_full)
+      return retry_read({ErrorCode::kNoSpace, std::string(kRegistryFullMessage)});
     const bool is_trusted = record && health->rollback_reason.empty();
     delete_record(entry.revision, is_trusted ? record->watermarks : std::vector<Watermark>{});
   }));

@@ -1,4 +1,4 @@
-#include "registry/etcd_monitor.h"
+#include "registry/rollback_monitor.h"
 
 #include "base/logging.h"
 
@@ -11,14 +11,14 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
-Monitor::Monitor(EventLoop& loop, RollbackGuard& guard)
+RollbackMonitor::RollbackMonitor(EventLoop& loop, RollbackGuard& guard)
     : guard_(guard), check_timer_(loop.create_timer([this] {
-        guard_.check_registry(std::bind_front(&Monitor::handle_check, this));
+        guard_.check_registry(std::bind_front(&RollbackMonitor::handle_check, this));
       })) {
   check_timer_->start({});
 }
 
-void Monitor::handle_check(const Result<Response>& status) {
+void RollbackMonitor::handle_check(const Result<Response>& status) {
   const bool is_unreachable = !status && (status.error().code == ErrorCode::kUnavailable ||
                                           status.error().code == ErrorCode::kTimeout);
   check_timer_->start(is_unreachable ? kRetryDelay : kCheckInterval);

@@ -5,9 +5,9 @@
 namespace walwitness::etcd {
 
 /// Runs the guard's check once per second, and logs each change of its result.
-class Monitor {
+class RollbackMonitor {
  public:
-  Monitor(EventLoop& loop, RollbackGuard& guard);
+  RollbackMonitor(EventLoop& loop, RollbackGuard& guard);
 
  private:
   void handle_check(const Result<Response>& status);
