@@ -40,4 +40,9 @@ controller reaches need not include one that knows the newer term. The registry 
 - **Shutdown records.** A restored record could validate an old disk of a log host before the recovery
   deleted it. The host now checks etcd before it trusts one.
 
+The first test of file-level copies paused and copied one member after another. On a loaded machine it
+stalled once: one copy had committed index 131 in term 4, the other two ended at 121 and 127 and elected
+a second leader of term 4, and the clients of the first member never saw the recovery end. Such an etcd
+is no longer one store, which nothing here detects. The test now pauses all members for the copy.
+
 The simulator's registry is never rolled back, so only tests against real etcd cover this.

@@ -37,8 +37,11 @@ def restore_with_same_cluster_id(lab):
 
 
 def copy_etcd_directories(lab):
+    """Copies from different moments would let two members commit different entries at one index."""
+    lab.run_lab("pause", *ETCD_MEMBERS)
     for name in ETCD_MEMBERS:
-        lab.copy_data_directory(name)
+        shutil.copytree(lab.get_data_directory(name), lab.directory / "copies" / name)
+    lab.run_lab("resume", *ETCD_MEMBERS)
 
 
 def restore_etcd_directories(lab):
