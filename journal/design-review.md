@@ -46,11 +46,21 @@ A blocking write stops the timer, so its stall is measured in elapsed time.
 
 ## Data races
 
-`walwitness` and `walkv` were built with `-fsanitize=thread` and without jemalloc. They ran the TLS,
-rolling restart, planned change and monitoring tests (18), part of the retention and disk tests, and
-6 s of `walwitness-bench witness` on each I/O backend with three shards and two writes in flight.
-ThreadSanitizer reported nothing. That build preceded the fixes above and the blocking writes, and CI
-does not repeat it.
+The preset `thread-sanitize` builds with `-fsanitize=thread` and without jemalloc. With the blocking
+write path, it ran the unit tests that use threads, the TLS, rolling restart and retention tests (15),
+and 6 s of `walwitness-bench witness` with three shards and a catch-up: with blocking writes on each
+I/O backend, and with TLS and two writes in flight.
+
+- The only report came from every server at a clean exit: the logger was freed after the logging
+  thread had used it. That is no race. The thread had released its reference, but inside spdlog,
+  which is not instrumented. The thread is now joined first, so no suppression is needed.
+- One rolling restart timed out because the lab's etcd members could not connect to each other. The
+  proxy read `/proc/net/tcp` once for each of their connections, which took 0.08 to 0.24 s with 20,000
+  sockets on the machine, and etcd dials again after 5 s. A queue that never drained is the probable
+  cause; it was not reproduced. One read now serves all waiting connections.
+
+ThreadSanitizer does not model the fences before a slab is reused (hence `-Wno-tsan`), or the kernel's
+accesses through io_uring. The PostgreSQL tests did not run under it, and CI does not repeat it.
 
 ## Suspicions that were wrong
 

@@ -16,19 +16,41 @@ last write, which is harmless, from the loss of acknowledged data, which is not.
 The manifest has 24 bytes for each log and segment. Indexes are loaded when a segment is read, into
 a bounded cache.
 
-`journal-benchmark restart --retained SIZE` measures the opening of the journal and its 40 logs, on
-the real disk. **The closed segments are empty files**, since a restart does not read them. The
-manifest is real and is the worst case: every log is in every segment, a tenth of the segments are
-in change records, and the head segment is 97% full.
+The first benchmark opened only the journal and its 40 logs, on the real disk, with empty files as
+closed segments. The manifest was the worst case: every log in every segment, a tenth of the segments
+in change records, and the head segment 97% full.
 
 | Retained | Segments | Manifest copy | Read | Restart, three runs | Peak memory |
 |---|---|---|---|---|---|
 | 430 GB | 3,204 of 128 MiB | 4.1 MiB | 132 MiB | 166, 238, 144 ms | 29 MiB |
 | 17 TB | 63,330 of 256 MiB | 80.9 MiB | 406 MiB | 971, 933, 893 ms | 137 MiB |
 
-The target holds at 17 TB with little margin. Of the 406 MiB, 248 are the head segment (computed),
-and the rest is both manifest copies. Smaller segments would shorten the scan and lengthen the
-manifest. That trade-off was not measured.
+Of the 406 MiB, 248 are the head segment (computed), and the rest is both manifest copies. Smaller
+segments would shorten the scan and lengthen the manifest. That trade-off was not measured.
+
+## The whole witness on the simulated disk
+
+Empty files could show neither that streams are served nor what reads do to memory.
+`journal-benchmark restart` now runs the production witness on the simulated disk, with the same
+worst case and closed segments that are computed on demand; docs/performance.md has the method and
+the figures. Compaction keeps one extent for each source extent, so one stream that retains 430 GB
+has as many extents as 40 streams that share it, and restarts as fast.
+
+At 17 TB the first runs took 714, 1,027 and 904 ms, of which the disk model was 260. In a profile,
+page faults were 434 of 771 ms of CPU time. The 55 MiB of the snapshot were touched three times: as
+the read buffer, as decoded extents, and in the catalog.
+
+| Change (three runs each, on a loaded machine) | CPU time, ms | Peak memory, MiB |
+|---|---|---|
+| None | 573, 603, 629 | 154 to 162 |
+| Huge pages for a read buffer of 16 MiB or more | 457, 516, 663 | 156 to 163 |
+| The snapshot is decoded and applied log by log | 526, 527, 616 | 127 |
+| Both (chosen) | 376, 422, 575 | 127 |
+
+Each change alone is within the noise. With both, the restart took 734, 585 and 675 ms on the quiet
+machine. The CPU time includes the simulated disk's copies, which a real device does by DMA. Not
+measured: a restart whose first record does not fit in the manifest, and which therefore
+writes a snapshot before it serves.
 
 ## Torn or corrupt
 
