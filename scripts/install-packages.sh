@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the missing Debian 12 packages of the given groups: build, test, postgres, lint.
+# Installs the missing Debian 12 packages of the given groups: build, test, postgres, benchmark, lint.
 set -euo pipefail
 
 declare -A group_packages=(
@@ -10,6 +10,7 @@ declare -A group_packages=(
   [test]="etcd-client postgresql-15 redis-tools python3-redis python3-pytest python3-pytest-xdist
     python3-pytest-timeout python3-psycopg spin prometheus git patroni python3-etcd"
   [postgres]="postgresql-15 python3-psycopg"
+  [benchmark]="fio postgresql-15 python3-psycopg redis-tools"
   [lint]="clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev flake8 mypy shellcheck"
 )
 

@@ -1,9 +1,11 @@
 #!/usr/bin/python3
 """Measures the commit latency of the same PostgreSQL primaries with no standby, with one
-`pg_receivewal --synchronous` each, and with one log host for all. The modes alternate."""
+`pg_receivewal --synchronous` each, and with one log host for all. The modes alternate.
+A log host is measured with walwitness.confirm_reads on, the default, and off."""
 
 import argparse
 import contextlib
+import itertools
 import os
 from collections.abc import Callable
 from functools import partial
@@ -73,12 +75,14 @@ def prepare_modes(
 
 
 def measure_rates(arguments: argparse.Namespace, primaries: list[Primary], mode: str) -> None:
-    for rate in arguments.rates:
+    settings = ("on", "off") if mode.startswith("witness") else ("on",)
+    for rate, confirm_reads in itertools.product(arguments.rates, settings):
         if not arguments.no_recycling:
             run_in_parallel(Primary.recycle_space, primaries)
         os.sync()
-        load = Load(rate, arguments.clients if rate else 1, arguments.seconds)
-        print(mode, rate, *measure_load(primaries if rate else primaries[:1], load), flush=True)
+        load = Load(rate, arguments.clients if rate else 1, arguments.seconds, confirm_reads)
+        name = mode if confirm_reads == "on" else f"{mode}-off"
+        print(name, rate, *measure_load(primaries if rate else primaries[:1], load), flush=True)
 
 
 def main() -> None:

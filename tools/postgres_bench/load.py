@@ -16,6 +16,7 @@ class Load:
     rate: int  # Commits per second on all primaries together; 0 is a closed loop.
     client_count: int  # Per primary.
     seconds: int
+    confirm_reads: str  # The value of walwitness.confirm_reads.
 
 
 def read_cpu_times() -> list[int]:
@@ -30,7 +31,8 @@ def start_pgbench(primary: Primary, load: Load, primary_count: int) -> "subproce
     flags = ["--no-vacuum", "--protocol=prepared", "--file=insert.sql", "--log"]
     flags += [f"--client={load.client_count}", f"--time={WARM_UP_SECONDS + load.seconds}"]
     flags += [f"--rate={load.rate / primary_count}"] if load.rate else []
-    command = [str(POSTGRES_DIRECTORY / "pgbench"), *flags, primary.conninfo]
+    conninfo = f"{primary.conninfo} options='-c walwitness.confirm_reads={load.confirm_reads}'"
+    command = [str(POSTGRES_DIRECTORY / "pgbench"), *flags, conninfo]
     return subprocess.Popen(command, cwd=primary.directory, stdout=subprocess.DEVNULL)
 
 
