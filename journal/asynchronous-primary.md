@@ -7,9 +7,9 @@ The module's manual told a superuser to set `walwitness.enforce = off` and to cl
 complete and promoted a standby. Status showed the cause only while the witness could query the primary.
 `stream delete` had a smaller case of the same: it disabled the module before it wrote the tombstone.
 
-Three tests reproduced it on the earlier code, by promoting a standby that lacked acknowledged commits: a
-failover after a restart of the witness, a failover after a move, and a switchover while the primary was
-cut off from its witness.
+On the earlier code, three tests promoted a standby after those steps: by a failover after a restart of
+the witness, by a failover after a move, and by a switchover while the primary was cut off from its
+witness.
 
 ## Where the finding is stored
 
@@ -48,3 +48,10 @@ No option can stop a superuser, who can also remove the module. The chosen one l
 accidental way to commit alone unnoticed: a standby without the witness's name is no candidate, so the
 override starts with the standbys. What remains is a primary that is changed by hand and fails unseen.
 The campaign's test of its own checks now uses exactly that to lose commits.
+
+## Verification
+
+`test_postgres_asynchronous_primary.py` passed on PostgreSQL 15, 16 and 18. One of its tests forces the
+refused promotion, and finds acknowledged rows missing. A build without the catch-up condition, the
+revocation of a claim and the mark of `stream delete` failed the test of each. The simulator runs no
+PostgreSQL stream, so it does not cover any of this.
