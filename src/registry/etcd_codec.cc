@@ -42,9 +42,10 @@ Json encode_key_range(const KeyRange& range) {
   return {{"key", encode_base64(range.key)}, {"range_end", encode_base64(range.range_end)}};
 }
 
-/// Unary calls report {"error": TEXT, "code": N}; streaming ones {"error": {"grpc_code": N, ...}}.
+/// Unary calls report {"code": N, "message": TEXT}, and before etcd 3.6 also "error": TEXT.
+/// Streaming calls report that object as "error", and before etcd 3.6 with "grpc_code".
 Error decode_error(const Json& document) {
-  const Json& details = document.at("error").is_object() ? document.at("error") : document;
+  const Json& details = document.value("error", Json()).is_object() ? document["error"] : document;
   const std::string message = details.value("message", "no message");
   const Json code = details.value("code", details.value("grpc_code", Json()));
   const bool is_too_large = message.find("too large") != std::string::npos ||
@@ -224,7 +225,9 @@ Request encode_permission_grant(const std::string& role, const Permission& permi
 Result<Response> decode_response(std::string_view body) {
   try {
     const Json document = parse_json<Json>(body);
-    if (document.contains("error")) return make_error(decode_error(document));
+    if (document.contains("error") || document.contains("code")) {
+      return make_error(decode_error(document));
+    }
     return decode_fields(document.contains("result") ? document.at("result") : document);
   } catch (const std::exception&) {
     // A proxy's error page says nothing about the outcome of a write.

@@ -69,7 +69,7 @@ Request encode_permission_grant(const std::string& role, const Permission& permi
 struct Response {
   int64_t revision = 0;
   uint64_t cluster_id = 0;
-  /// For a status: the member's committed index, which etcd reads after `revision`.
+  /// For a status: the member's committed index, which etcd reads after `revision`. Otherwise 0.
   uint64_t raft_index = 0;
   /// For a status: see RegistryHealth.
   uint64_t database_bytes = 0;

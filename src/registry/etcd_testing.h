@@ -112,13 +112,17 @@ class FaultyProxy {
           Link& link =
               links_.emplace_back(std::move(client), loop.get_plain_network().connect(target));
           const auto close_link = [&link](const Error&) { link = {}; };
-          link.client->set_handlers({.on_data =
-                                         [&link](Bytes data) {
-                                           link.is_watch |=
-                                               data.view().starts_with("POST /v3/watch");
-                                           link.server->send(std::move(data));
-                                         },
-                                     .on_closed = close_link});
+          link.client->set_handlers(
+              {.on_data =
+                   [this, &link](Bytes data) {
+                     if (is_status_denied &&
+                         data.view().starts_with("POST /v3/maintenance/status")) {
+                       return deny_request(*link.client);
+                     }
+                     link.is_watch |= data.view().starts_with("POST /v3/watch");
+                     link.server->send(std::move(data));
+                   },
+               .on_closed = close_link});
           link.server->set_handlers({.on_data =
                                          [this, &link](Bytes data) {
                                            if (std::exchange(should_drop_next_response, false)) {
@@ -144,8 +148,16 @@ class FaultyProxy {
   bool is_refusing = false;
   /// Closes the connection on which etcd answers next.
   bool should_drop_next_response = false;
+  /// Answers a status request as etcd 3.6.5 does for a user without the root role.
+  bool is_status_denied = false;
 
  private:
+  static void deny_request(Connection& client) {
+    const std::string_view body = R"({"code":7,"message":"etcdserver: permission denied"})";
+    client.send_copy(
+        fmt::format("HTTP/1.1 403 Forbidden\r\nContent-Length: {}\r\n\r\n{}", body.size(), body));
+  }
+
   struct Link {
     std::unique_ptr<Connection> client;
     std::unique_ptr<Connection> server;

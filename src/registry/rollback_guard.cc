@@ -13,6 +13,12 @@ KeyRange get_shutdown_range() {
   return make_key_range(kShutdownKeyPrefix, Registry::Match::kPrefix);
 }
 
+/// Requires status.revision >= position.revision.
+bool has_restarted_raft_log(const StoredPosition& position, const Response& status) {
+  return status.raft_index != 0 &&
+         status.raft_index < get_min_raft_index(position, status.revision);
+}
+
 }  // namespace
 
 uint64_t get_min_raft_index(const StoredPosition& position, int64_t revision) {
@@ -23,9 +29,19 @@ RollbackGuard::RollbackGuard(EventLoop& loop, Client& client)
     : loop_(loop),
       client_(client),
       check_([this](const Callback<Response>& on_done) { read_records(false, on_done); }),
-      status_([this](Callback<Response> on_done) {
-        client_.send_request(encode_status(), std::move(on_done));
-      }) {}
+      status_([this](const Callback<Response>& on_done) { read_status(on_done); }) {}
+
+/// Some releases of etcd 3.5 and 3.6 give a status only to the root role. The header of a read has
+/// the cluster_id and the revision too, so only the evidence of the raft_index is lost.
+void RollbackGuard::read_status(const Callback<Response>& on_done) {
+  client_.send_request(encode_status(), [=, this](const Result<Response>& status) {
+    if (status || status.error().code != ErrorCode::kPermissionDenied) return on_done(status);
+    if (!std::exchange(is_denial_logged_, true)) {
+      log_warning("cannot check the raft_index for a rollback: {}", status.error());
+    }
+    client_.send_request(encode_ranges({{kPositionKey}}), on_done);
+  });
+}
 
 Result<RollbackGuard::Records> RollbackGuard::decode_records(const Response& response) {
   Records records{.revision = response.revision};
@@ -89,7 +105,7 @@ std::string RollbackGuard::find_evidence(const Records& records, const Response&
     return fmt::format("etcd has cluster_id={:x}, but its data was written by cluster_id={:x}",
                        status.cluster_id, position.record.cluster_id);
   }
-  if (position.revision != 0 && status.raft_index < get_min_raft_index(position, status.revision)) {
+  if (position.revision != 0 && has_restarted_raft_log(position, status)) {
     return fmt::format("etcd has raft_index={}, but its revision={} needs at least raft_index={}",
                        status.raft_index, status.revision,
                        get_min_raft_index(position, status.revision));
@@ -146,7 +162,7 @@ void RollbackGuard::write_position(const Response& status, Callback<void> on_don
 }
 
 void RollbackGuard::refresh_position(const Response& status) {
-  if (!reason_.empty() || !log_host_.empty()) return;
+  if (!reason_.empty() || !log_host_.empty() || status.raft_index == 0) return;
   if (loop_.get_time() - position_time_ < kPositionInterval) return;
   write_position(status, [](const Status& written) {
     if (!written) log_debug("cannot write {}: {}", kPositionKey, written.error());
@@ -172,7 +188,7 @@ void RollbackGuard::authorize_write(Callback<std::vector<Condition>> on_done) {
 bool RollbackGuard::is_position_confirmed(const Response& status) const {
   return checked_revision_ != 0 && status.revision >= position_.revision &&
          status.cluster_id == position_.record.cluster_id &&
-         status.raft_index >= get_min_raft_index(position_, status.revision);
+         !has_restarted_raft_log(position_, status);
 }
 
 Result<std::vector<Condition>> RollbackGuard::list_conditions() const {

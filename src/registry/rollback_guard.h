@@ -51,6 +51,7 @@ class RollbackGuard {
   };
 
   static Result<Records> decode_records(const Response& response);
+  void read_status(const Callback<Response>& on_done);
   void read_records(bool is_confirmation, const Callback<Response>& on_done);
   std::string find_evidence(const Records& records, const Response& status,
                             int64_t observed_revision) const;
@@ -74,6 +75,7 @@ class RollbackGuard {
   std::string reason_;
   /// The revision at which the records were last read, or 0 if they must be read again.
   int64_t checked_revision_ = 0;
+  bool is_denial_logged_ = false;
   SharedRequest<Response> check_;
   SharedRequest<Response> status_;
 };

@@ -112,6 +112,23 @@ TEST_F(RollbackGuardTest, RevisionFromBeforeARecoveryIsNoEvidence) {
   EXPECT_THAT(check_reason(*registry_), HasSubstr("recovery_id"));
 }
 
+TEST_F(RollbackGuardTest, DeniedStatusStopsNeitherWritesNorDetection) {
+  FaultyProxy proxy(*loop_, cluster_.get_urls().front());
+  proxy.is_status_denied = true;
+  const auto registry =
+      get_value(create_etcd_registry(*loop_, {{proxy.get_url()}, std::nullopt, 30s}));
+  // The first write creates a position without a raft_index, and the recovery one with it.
+  EXPECT_EQ(write_guarded(*registry), std::nullopt);
+  EXPECT_EQ(check_reason(*other_), "");
+  get_value(write_key(*other_, {kRollbackKey, std::nullopt, begin_recovery()}));
+  EXPECT_EQ(write_guarded(*registry), std::nullopt);
+  EXPECT_EQ(check_reason(*registry), "");
+
+  get_value(write_key(*other_, {kPositionKey, encode_record(PositionRecord{.cluster_id = 1})}));
+  EXPECT_THAT(check_reason(*registry), HasSubstr("cluster_id=1"));
+  EXPECT_EQ(write_guarded(*registry), ErrorCode::kDataLoss);
+}
+
 TEST_F(RollbackGuardTest, CallbackMayDestroyRegistry) {
   int callback_count = 0;
   for (int count = 0; count < 10; ++count) {
