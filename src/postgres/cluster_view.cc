@@ -40,7 +40,7 @@ TimelineId ClusterView::get_served_timeline() const {
 }
 
 Lsn ClusterView::get_reported_end_lsn(uint64_t request_index) const {
-  return Lsn{get_end_lsn().value | (is_term_confirmed(request_index) ? kConfirmedEndFlag : 0)};
+  return Lsn{encode_end_lsn(get_end_lsn().value, is_term_confirmed(request_index))};
 }
 
 Status ClusterView::check_serving() const {

@@ -6,9 +6,14 @@
 namespace walwitness::postgres {
 
 /// Set in the end of log that a witness sends to a standby, once it has confirmed that its term was
-/// current after that standby connected. Log positions are multiples of 8, so no other sender sets
-/// it.
+/// current after that standby connected. PostgreSQL's positions are multiples of 8, so no other
+/// sender sets it.
 inline constexpr uint64_t kConfirmedEndFlag = 1;
+
+/// The witness's own `end_lsn` can be odd, because a batch of its journal can end at any byte.
+constexpr uint64_t encode_end_lsn(uint64_t end_lsn, bool is_confirmed) {
+  return is_confirmed ? end_lsn | kConfirmedEndFlag : end_lsn & ~kConfirmedEndFlag;
+}
 
 /// `SET <this> = '<witness name>'` tells the module that the witness was unsealed after it received
 /// the result of the session's previous such statement. It returns when a client needs that again.

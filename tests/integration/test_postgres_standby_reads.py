@@ -123,12 +123,20 @@ def test_idle_standby_at_a_segment_boundary_answers(postgres_stream):
     stream = postgres_stream.start_default()
     standby = add_standby(stream, PRELOAD_SETTINGS[0])
     stream.commit_rows(1)
-    stream.primary.query("SELECT pg_switch_wal()")
-    end_lsn = stream.wait_until_current()
-    wait_until(lambda: standby.get_replay_lsn() >= end_lsn, "the standby replays the switch")
-    standby.crash_server()
-    standby.start_server()
-    assert wait_for_first_count(standby.connect()) == 1
+    # The background writer's periodic record would move the end of the log off the boundary.
+    writer_pid = stream.primary.query(
+        "SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'"
+    )
+    os.kill(writer_pid, signal.SIGSTOP)
+    try:
+        stream.primary.query("SELECT pg_switch_wal()")
+        end_lsn = stream.wait_until_current()
+        wait_until(lambda: standby.get_replay_lsn() >= end_lsn, "the standby replays the switch")
+        standby.crash_server()
+        standby.start_server()
+        assert wait_for_first_count(standby.connect()) == 1
+    finally:
+        os.kill(writer_pid, signal.SIGCONT)
 
 
 @with_and_without_module
