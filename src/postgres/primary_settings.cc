@@ -36,7 +36,8 @@ std::string get_settings_query() {
       current_setting('full_page_writes'),
       CASE WHEN current_setting('walwitness.version', true) <> ''
         THEN current_setting('walwitness.enforce', true) END,
-      (SELECT count(*) FROM pg_stat_replication WHERE lower(application_name) = $1),
+      (SELECT count(*) FROM pg_stat_replication AS sender WHERE lower(application_name) = $1
+         AND NOT EXISTS (SELECT FROM pg_stat_get_activity(sender.pid) WHERE state = 'idle')),
       ({}),
       (SELECT backend_start < pg_conf_load_time() FROM pg_stat_get_activity(pg_backend_pid())),
       EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1) AND NOT pg_is_in_recovery(),

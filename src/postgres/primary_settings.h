@@ -17,7 +17,8 @@ struct PrimarySettings {
   std::string full_page_writes;
   /// walwitness.enforce. Empty if the walwitness module is not loaded.
   std::string module_enforce;
-  /// Replication connections whose application_name is the witness's.
+  /// Replication connections whose application_name is the witness's. Omits those that are known to
+  /// be idle: a handshake that the witness abandoned in a network outage can stay open for hours.
   uint64_t witness_connection_count = 0;
   /// Roles and databases whose default for synchronous_commit does not wait for a flush.
   uint64_t commit_override_count = 0;

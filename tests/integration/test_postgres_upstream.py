@@ -201,6 +201,18 @@ def test_settings_that_void_a_promise_are_reported(postgres_stream):
     stream.wait_for_reason("a canceled commit succeeds")
 
 
+def test_abandoned_handshake_of_the_witness_is_no_second_standby(postgres_stream):
+    stream = postgres_stream.start_default()
+    primary = stream.primary
+    primary.connect("walwitness", replication="database", application_name="walwitness_1")
+    # The new reason shows that the witness has checked the primary since then.
+    primary.alter_system("full_page_writes", "off")
+    stream.wait_for_reason("full_page_writes is 'off'")
+    assert "another replication client" not in stream.get_status().unprotected_reason
+    primary.alter_system("full_page_writes", "on")
+    stream.wait_until_protected()
+
+
 def test_module_does_not_hold_the_witnesss_checks(postgres_stream):
     stream = postgres_stream.start_default()
     primary = stream.primary
