@@ -8,16 +8,16 @@ import argparse
 import json
 import os
 import re
+import signal
 import subprocess
 import tempfile
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
-COMMAND_TIMEOUT = "10m"
+COMMAND_TIMEOUT = "5m"
 MILLISECONDS_PER_UNIT = {"us": 0.001, "ms": 1, "s": 1000}
 
 # Each command runs in bash. $DIR is an empty directory on the disk under test.
@@ -126,7 +126,7 @@ def list_reconfigurations(log_directory: Path) -> list[str]:
 
 
 def format_faults(output: str, directory: Path) -> str:
-    report: dict[str, Any] = json.loads(output)
+    report = json.loads(output)
     first_p99_us = max(window["p99_us"] for window in report["windows"] if window["start_s"] == 0)
     fields = ("longest_commit_gap_us", "claim_to_commit_us", "unaffected_p99_us")
     faults = [
@@ -197,28 +197,39 @@ def read_cpu_times() -> tuple[int, int]:
     return sum(times), times[7]
 
 
+def run_command(command: str, variables: dict[str, str]) -> tuple[int, str, str]:
+    """Returns the exit status, standard output and standard error."""
+    search_path = f"{SOURCE_DIRECTORY}/build/release/bin:{os.environ['PATH']}"
+    with subprocess.Popen(
+        ["timeout", "--signal=INT", "--kill-after=1m", COMMAND_TIMEOUT, "bash", "-c", command],
+        cwd=SOURCE_DIRECTORY, env=os.environ | variables | {"PATH": search_path},
+        stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+    ) as process:
+        try:
+            output, errors = process.communicate()
+        except KeyboardInterrupt:
+            # timeout has its own process group, and the command must stop its servers.
+            process.send_signal(signal.SIGINT)
+            process.communicate()
+            raise
+    return process.returncode, output, errors
+
+
 def run_case(section: Section, command: str, arguments: argparse.Namespace) -> tuple[str, bool]:
     """Returns the figures of one run, and whether it was valid."""
     with tempfile.TemporaryDirectory(prefix="walwitness-", dir=arguments.directory) as directory:
         os.chmod(directory, 0o755)  # PostgreSQL may run as another user.
-        environment = os.environ | {
-            "DIR": directory,
-            "BASELINE": str(arguments.baseline),
-            "PATH": f"{SOURCE_DIRECTORY}/build/release/bin:{os.environ['PATH']}",
-        }
         os.sync()
         times_before = read_cpu_times()
-        result = subprocess.run(
-            ["timeout", "--signal=INT", "--kill-after=1m", COMMAND_TIMEOUT, "bash", "-c", command],
-            cwd=SOURCE_DIRECTORY, env=environment, capture_output=True, text=True,
-        )
+        variables = {"DIR": directory, "BASELINE": str(arguments.baseline)}
+        status, output, errors = run_command(command, variables)
         total, steal = (after - before for before, after in zip(times_before, read_cpu_times()))
-        row = section.format_output(result.stdout, Path(directory)) if result.stdout else ""
+        row = section.format_output(output, Path(directory)) if output else ""
     if section.format_output is format_text:
         row += f"; cpu_steal_percent={100 * steal / max(total, 1):.1f}"
-    if result.returncode != 0:
-        row += f",INVALID status={result.returncode}: {' '.join(result.stderr.split())[-200:]}"
-    return row, result.returncode == 0
+    if status != 0:
+        row += f",INVALID status={status}: {' '.join(errors.split())[-200:]}"
+    return row, status == 0
 
 
 def parse_arguments() -> argparse.Namespace:
