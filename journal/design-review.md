@@ -4,15 +4,18 @@
 
 The simulator runs the protocol, but not the real loops, threads, TLS or the etcd client, and its
 peers follow the protocol. This review read that code and the limits around it, and asked of each
-part: can it lose a commit, stall or crash a log host, or let one stream harm another? It was done by
-a model that had written none of the code, and a [later section](#postgresql-components) covers PostgreSQL. It read all
-of `src/{io,journal,protocol,replication,witness,client,registry,kv,program}`, most of
-`src/controller`, parts of `src/{base,cli}` and the history checker. The other tools were only
-searched for repeated and unused code. A second pass, by another such model, read the later changes
-to the commit path, journal recovery, handover and registry recovery, and the manual.
+part: can it lose a commit, stall or crash a log host, or let one stream harm another? Each pass was done
+by a model that had written none of the code that it read.
 
-Neither pass found a way to lose an acknowledged commit or to read another stream. Nearly every defect
-was a stall or an unbounded resource.
+| Pass | Read |
+|---|---|
+| 1 | All of `src/{io,journal,protocol,replication,witness,client,registry,kv,program}`, most of `src/controller`, parts of `src/{base,cli}` and the history checker. The other tools were only searched for repeated and unused code |
+| 2 | The later changes to the commit path, journal recovery, handover and registry recovery, and the manual |
+| 3 | The [PostgreSQL components](#postgresql-components) |
+| 4 | The [last safety changes](#the-last-safety-changes) and their fault tests, and again the io_uring driver, TLS and the etcd client |
+
+The first two passes found no way to lose an acknowledged commit or to read another stream. Nearly
+every defect was a stall or an unbounded resource.
 
 ## Defects and fixes
 
@@ -82,7 +85,8 @@ accesses through io_uring. The PostgreSQL tests did not run under it, and CI doe
 - A log host that is frozen for `--stall-timeout` during a blocking write can report a stall just
   after it wakes. That can cost a needless move of its streams.
 - A host's status must fit in one frame of 4 MiB. Beyond that, polls fail with `limit_exceeded`.
-- A database node can fill etcd's quota by rewriting its own record. Commits continue, failover stops.
+- A database node can still fill [etcd's quota](access-control.md#etcds-quota) on purpose. Commits
+  continue, failover stops.
 - `EMFILE` still fails a journal in one rare step: evicting a segment for a larger manifest.
 - A failure to create a worker thread ends the process.
 - Each `Append` frame costs a queue entry until it is in a batch, so a window of one-byte frames
@@ -106,7 +110,7 @@ be missing. `RegistryFollower` was split from the witness's request routing.
 
 ## PostgreSQL components
 
-A third model, which had written none of this code, read `src/postgres_control`, `src/postgres_module`,
+The third pass read `src/postgres_control`, `src/postgres_module`,
 the `postgres` commands and the Patroni integration. Of `src/postgres` it read the libpq connection, the
 links to database nodes, the standby sessions and authentication, but not the WAL scanner, the sender or
 the message parsers. It compared them with libpq's rules for asynchronous use. The one known way to lose
@@ -152,3 +156,55 @@ The search for repeated lines found only boilerplate. Reading found the lookup o
 and the check of a standby's replay, each written twice. `attach.cc`, `rejoin.cc` and `data_directory.cc`
 each had several jobs: the steps on the nodes, the standby's configuration file, child processes and
 file access now have a file each.
+
+## The last safety changes
+
+The fourth pass read rollback detection, etcd compaction, replica removal and resync, slot reports, read
+confirmation, the standby's read floor, the asynchronous primary, and the journal's read scheduling. It
+found no way to lose a commit. Each new check can refuse a failover, so it looked above all for false
+refusals.
+
+| Defect | Fix | Test |
+|---|---|---|
+| etcd 3.6.0 and 3.5.28 give a member's status only to the root role, until a change of May 2026 (etcd issues 21466 and 21663). Each write of a stream record waits for a status, so no controller could have failed over, and no log host could have started after a reboot | After a refusal, the header of a read supplies the cluster ID and the revision. The Raft index is then not checked | `DeniedStatusStopsNeitherWritesNorDetection` |
+| etcd 3.6 omits `error` from an error response (etcd issue 21100). Every error would have looked like a proxy's page, so an expired token was never renewed | `code` also marks an error | `DecodesTheErrorsOfEveryGatewayVersion` |
+| The lowest bit of the end of log tells a standby that the term is confirmed, because PostgreSQL's positions are even. But a batch can end at any byte, so a replaced witness could set it, and a restarted standby could read backward | The bit is cleared unless the term is confirmed | `OnlyAConfirmedEndHasTheFlag`, of the encoding alone |
+| A handshake that the witness abandons in a network outage stays open on the primary, since `wal_sender_timeout` applies only to streaming. It counted as a second client with the witness's name, which forbids promotions | An idle session of the witness's role is not counted | `test_abandoned_handshake_of_the_witness_is_no_second_standby` |
+
+Only etcd 3.4 was available. The first two defects come from etcd's source and issues, and their tests
+imitate the newer responses; nothing has run against 3.5 or 3.6.
+
+We did not give controllers the root role instead, because they could then change every identity. Without
+the Raft index, a restore with the old cluster token is noticed only by a process that kept running, or
+by a command. The runbook's restore uses a new token.
+
+These cannot cause a false rollback finding:
+
+| Event | Why |
+|---|---|
+| Leader change, member replacement | They keep the cluster ID, and add Raft entries without revisions |
+| A member restarts and reports a low index | It serves clients only once it has applied an entry of its own |
+| A lagging or partitioned member | Its revision and index lag together. Only a linearizable read is compared with earlier revisions |
+| Lease expiry, a transaction, compaction | Each takes one entry and at most one revision |
+
+The check adds one or two round trips to one member before the claim, and again before the activation.
+That was not measured by itself.
+
+### Changed fault tests
+
+| Change | As strict as before |
+|---|---|
+| The simulator's progress check | Yes, and stricter. The same acknowledgement is due within the same 120 s. The load, which clients could drop at any time, now stops only after a new write has committed under it |
+| The slot oracle keeps its slots across edits | Stricter |
+| PostgreSQL workloads and module tests turn `confirm_reads` off | Yes. Those sessions behave as before, and the workloads have further ones with it on |
+| The campaign's self-check overrides the module after the partition | Yes. It requires the same violations, and `stale_read` |
+| Tests that restart a primary start a new term; a standby without a witness is refused | Yes. The old expectations were the defects |
+| The rollback test copies all etcd members at one moment | Yes for the promise, with the same assertions. Copies from different moments are no longer tested, and the runbook warns of them |
+| The idle standby at a segment boundary keeps its primary | No: the primary's periodic record could move the end off the boundary within the timeout. The test now suspends the background writer |
+
+Known and not fixed:
+
+- The witness needs two free WAL senders to reconnect, because it checks the primary's incarnation over a
+  second connection.
+- A log host can stop every failover by reporting a rollback, and so can an interrupted `registry recover`.
+  Both raise an alert.
