@@ -122,3 +122,7 @@ All 19 are detected. The seeds change with the code, and these come from three c
 | `recovery_checksum` | 782 | `last_replica_broken` |
 | `witness_incarnation_check` | 1 | `stale_witness_serves` |
 | `watermark` | 95 | `forgotten_acknowledgement` |
+
+After the clients' backoff was removed, seeds 1 to 10,000 passed, and all 22 mutations were detected on
+939a7d1. The new ones are `prepared_removal` (seed 919, `last_replica_removed`), and
+`commit_under_load` and `commit_reply` (seed 1, `no_progress`).
