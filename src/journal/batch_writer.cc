@@ -44,7 +44,8 @@ bool BatchWriter::write_open_batch() {
 }
 
 bool BatchWriter::is_blocking() const {
-  return context_.options.blocks_on_batch_write && context_.options.max_writes_in_flight == 1;
+  return context_.options.blocks_on_batch_write && context_.options.max_writes_in_flight == 1 &&
+         !budget_.needs_continuous_reads();
 }
 
 uint64_t BatchWriter::get_head_room() const {
@@ -155,7 +156,7 @@ void BatchWriter::acknowledge(const Write& write) {
     state.statistics.batch_bytes.record(write.size);
   });
   LogTable::post_acknowledgements(std::move(acknowledgements));
-  budget_.finish_batch(write.budget_marker, *write.latency, write.size);
+  budget_.finish_batch(write.budget_marker, *write.latency);
   if (write.is_last_of_segment) pool_.close_segment(segment.id);
 }
 

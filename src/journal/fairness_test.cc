@@ -81,11 +81,10 @@ TEST_F(FairnessTest, PerLogModeWritesOnceForEachLog) {
   }
 }
 
-/// One consumer reads as fast as the budget allows, beside a log that appends kBatchBytes per
+/// One consumer reads as fast as the budget allows, beside a log that appends batch_bytes_ per
 /// batch.
 class IoBudgetTest : public testing::Test {
  protected:
-  static constexpr uint64_t kBatchBytes = 10'000;
   static constexpr uint64_t kReadBytes = 64 * kKiB;
   static constexpr Duration kLatency = 200us;
   static constexpr double kMinRatio = 1.25;
@@ -97,8 +96,8 @@ class IoBudgetTest : public testing::Test {
   void submit_read() {
     budget_.record_activity({LogId{1}});
     budget_.submit({LogId{1}}, kReadBytes, kReadBytes, [this](Task on_finished) {
-      ++running_count_;
-      world_.schedule(kLatency, [this, on_finished] {
+      max_running_count_ = std::max(max_running_count_, ++running_count_);
+      world_.schedule(read_latency_, [this, on_finished] {
         --running_count_;
         read_bytes_ += kReadBytes;
         on_finished();
@@ -111,20 +110,23 @@ class IoBudgetTest : public testing::Test {
   double run_appends(Duration delay_per_read) {
     uint64_t appended_bytes = 0;
     for (int index = 0; index < 20'000; ++index) {
-      if (index == 10'000) read_bytes_ = appended_bytes = 0;
+      if (index == 10'000) read_bytes_ = appended_bytes = max_running_count_ = 0;
       const Duration latency = kLatency + delay_per_read * running_count_;
       const uint64_t marker = budget_.begin_batch();
       world_.run_for(latency);
-      budget_.record_append(LogId{1}, kBatchBytes);
-      budget_.finish_batch(marker, latency, kBatchBytes);
-      appended_bytes += kBatchBytes;
+      budget_.record_append(LogId{1}, batch_bytes_);
+      budget_.finish_batch(marker, latency);
+      appended_bytes += batch_bytes_;
     }
     return static_cast<double>(read_bytes_) / static_cast<double>(appended_bytes);
   }
 
   simulation::World world_;
   IoBudget budget_{world_.add_machine("host").start_process().get_loop(), kMinRatio};
+  uint64_t batch_bytes_ = 10'000;
+  Duration read_latency_ = kLatency;
   int running_count_ = 0;
+  int max_running_count_ = 0;
   uint64_t read_bytes_ = 0;
 };
 
@@ -141,6 +143,27 @@ TEST_F(IoBudgetTest, YieldsToAppendLatencyDownToTheMinimumRatio) {
 
 TEST_F(IoBudgetTest, KeepsTwiceTheIngestRateIfAppendsAreSlowedLittle) {
   EXPECT_GE(run_appends(60us), 2);
+}
+
+TEST_F(IoBudgetTest, ReadsOneAtATimeIfThatMeetsTheFloor) {
+  batch_bytes_ = 200'000;
+  EXPECT_GE(run_appends(1ms), kMinRatio - 0.01);
+  EXPECT_EQ(max_running_count_, 1);
+  EXPECT_TRUE(budget_.needs_continuous_reads());
+}
+
+TEST_F(IoBudgetTest, RaisesTheQueueDepthIfReadsAreTooSlowForTheFloor) {
+  read_latency_ = 20 * kLatency;
+  EXPECT_GE(run_appends(10us), kMinRatio);
+  EXPECT_GE(max_running_count_, 4);
+  EXPECT_FALSE(budget_.needs_continuous_reads());
+}
+
+TEST_F(IoBudgetTest, RaisesTheQueueDepthIfAppendsAreUndisturbed) {
+  batch_bytes_ = 100;
+  read_latency_ = 20 * kLatency;
+  run_appends(0ms);
+  EXPECT_EQ(max_running_count_, 8);
 }
 
 TEST_F(IoBudgetTest, ShortensReadsWhileLogsAreAppended) {

@@ -23,6 +23,10 @@ constexpr double kMaxReadBytes = 256.0 * kKiB;
 constexpr double kOperationOverheadBytes = 48.0 * kKiB;
 /// The floor saves the tokens of this many batches while its consumers have nothing queued.
 constexpr double kFloorBurstBatchCount = 8;
+/// Unspent floor tokens show that the queue depth is too low. Each running byte takes this many, so
+/// that one slow batch does not release a burst of reads, which would slow the next.
+constexpr double kTokensPerRunningByte = 16;
+constexpr uint64_t kMaxRunningCount = 8;
 /// Compaction must outpace a lagging log whatever min_catch_up_ratio is.
 constexpr double kCompactionRatio = 2;
 /// Factors of the undisturbed flush latency from which the surplus and the floor fall.
@@ -58,16 +62,23 @@ bool IoBudget::has_recent_batch(Duration duration) const {
 
 bool IoBudget::has_free_depth(bool is_idle) const {
   if (is_idle) return running_count_ < 16 && running_bytes_ < 4 * kMiB;
-  // A serial device alternates between the two queues, so the floor needs a batch's tokens at once.
-  const double max_running_bytes = std::max(mean_batch_bytes_, 2 * mean_floor_tokens_);
-  return running_count_ < 8 &&
+  const double max_running_bytes =
+      get_surplus_bytes_per_batch() + floor_tokens_ / kTokensPerRunningByte;
+  return running_count_ < kMaxRunningCount &&
          (running_count_ == 0 || static_cast<double>(running_bytes_) < max_running_bytes);
+}
+
+double IoBudget::get_surplus_bytes_per_batch() const {
+  return bytes_per_second_ * undisturbed_latency_ns_ / 1e9;
+}
+
+bool IoBudget::needs_continuous_reads() const {
+  return mean_floor_tokens_ > kMaxReadBytes / 2;
 }
 
 uint64_t IoBudget::get_read_bytes() const {
   if (!has_recent_batch(kIdleDelay)) return static_cast<uint64_t>(kMaxReadBytes);
-  const double bytes_per_batch =
-      mean_floor_tokens_ + bytes_per_second_ * undisturbed_latency_ns_ / 1e9;
+  const double bytes_per_batch = mean_floor_tokens_ + get_surplus_bytes_per_batch();
   return std::bit_floor(
       static_cast<uint64_t>(std::clamp(bytes_per_batch, kMinReadBytes, kMaxReadBytes)));
 }
@@ -85,9 +96,8 @@ void IoBudget::start_operations() {
   const bool is_idle = !has_recent_batch(kIdleDelay);
   while (!queues_.empty() && has_free_depth(is_idle)) {
     if (!is_idle && floor_tokens_ <= 0 && surplus_tokens_ <= 0) {
-      window_.was_throttled = true;
       if (!timer_->is_started()) timer_->start(milliseconds(1));
-      return;
+      break;
     }
     auto queue = queues_.upper_bound(last_consumer_);
     if (queue == queues_.end()) queue = queues_.begin();
@@ -111,6 +121,7 @@ void IoBudget::start_operations() {
       start_operations();
     });
   }
+  window_.was_throttled |= !is_idle && !queues_.empty();
 }
 
 uint64_t IoBudget::begin_batch() {
@@ -127,15 +138,16 @@ void IoBudget::record_append(LogId log_id, uint64_t size) {
   }
 }
 
-void IoBudget::finish_batch(uint64_t marker, Duration latency, uint64_t size) {
+void IoBudget::finish_batch(uint64_t marker, Duration latency) {
   --batches_in_flight_;
   last_batch_time_ = loop_.get_time();
   const auto latency_ns = static_cast<double>(latency.count());
-  mean_batch_bytes_ = update_mean(mean_batch_bytes_, static_cast<double>(size));
   mean_floor_tokens_ = update_mean(mean_floor_tokens_, new_floor_tokens_);
+  const double max_floor_tokens = queues_.empty()
+                                      ? kFloorBurstBatchCount * mean_floor_tokens_
+                                      : kMaxRunningCount * kMaxReadBytes * kTokensPerRunningByte;
   // A large append keeps its tokens, although they exceed the usual burst.
-  floor_tokens_ = std::min(floor_tokens_, kFloorBurstBatchCount * mean_floor_tokens_) +
-                  std::exchange(new_floor_tokens_, 0);
+  floor_tokens_ = std::min(floor_tokens_, max_floor_tokens) + std::exchange(new_floor_tokens_, 0);
   if (running_count_ == 0 && finished_count_ == marker) {
     undisturbed_latency_ns_ = update_mean(undisturbed_latency_ns_, latency_ns);
   } else {

@@ -21,8 +21,7 @@ struct Consumer {
 /// Schedules reads and compaction around appends, round-robin among consumers.
 ///
 /// Without recent appends only the queue depth is limited. Otherwise an operation starts when
-/// either of two token buckets allows it. Both are small, so that operations spread over many
-/// batches.
+/// either of two token buckets allows it, at the lowest queue depth that sustains their rates.
 /// - The floor gets a multiple of the bytes appended to each consumer's log, and is charged what
 ///   consumers need, so that each gains on its log. The multiple falls, as far as
 ///   min_catch_up_ratio, while commits are slowed much.
@@ -41,12 +40,15 @@ class IoBudget {
   void record_activity(Consumer consumer);
   /// Returns the size of the reads to submit, a power of two.
   uint64_t get_read_bytes() const;
+  /// Returns true if one read per batch is too little for the floor, so the loop must be able to
+  /// start reads while a batch is being written.
+  bool needs_continuous_reads() const;
   uint64_t get_queued_bytes() const { return queued_bytes_; }
 
   /// Returns the value to pass to finish_batch.
   uint64_t begin_batch();
   void record_append(LogId log_id, uint64_t size);
-  void finish_batch(uint64_t marker, Duration latency, uint64_t size);
+  void finish_batch(uint64_t marker, Duration latency);
   /// Returns true if a batch is in flight, or ended within `duration`.
   bool has_recent_batch(Duration duration) const;
 
@@ -59,6 +61,7 @@ class IoBudget {
 
   void start_operations();
   bool has_free_depth(bool is_idle) const;
+  double get_surplus_bytes_per_batch() const;
   void refill_surplus();
   void adapt_rate(TimePoint now);
 
@@ -82,7 +85,6 @@ class IoBudget {
   TimePoint refill_time_;
   uint64_t batches_in_flight_ = 0;
   TimePoint last_batch_time_;
-  double mean_batch_bytes_ = 0;
   /// Mean latency of the batches that ran without background I/O.
   double undisturbed_latency_ns_ = 0;
   struct {

@@ -46,7 +46,8 @@ struct JournalOptions {
   /// batches are small; see journal/batch-write-path.md.
   bool uses_huge_pages = false;
   /// With one write in flight, writes each batch from the journal's loop, which saves two thread
-  /// wake-ups per batch. Requires a loop that serves nothing else; see journal/batch-write-path.md.
+  /// wake-ups per batch, except during a large catch-up. Requires a loop that serves nothing else;
+  /// see journal/batch-write-path.md.
   bool blocks_on_batch_write = false;
   /// File on tmpfs that holds the watermark. If it is empty and trusted_watermark is unset, every
   /// open starts a new incarnation.

@@ -178,11 +178,14 @@ void StreamService::notify_readers() {
 }
 
 void StreamService::trim_tail() {
-  Lsn start_lsn = get_commit_lsn();
-  for (const LogCursor* reader : readers_) start_lsn = std::min(start_lsn, reader->get_next_lsn());
   const uint64_t end_offset = tail_.get_end_lsn().value;
-  tail_.release(
-      std::max(start_lsn, Lsn{end_offset - std::min(end_offset, 2 * limits_.window_bytes)}));
+  const Lsn min_lsn{end_offset - std::min(end_offset, 2 * limits_.window_bytes)};
+  Lsn start_lsn = std::max(get_commit_lsn(), min_lsn);
+  for (const LogCursor* reader : readers_) {
+    // A reader below min_lsn reads from disk, so the tail keeps nothing for it.
+    if (reader->get_next_lsn() >= min_lsn) start_lsn = std::min(start_lsn, reader->get_next_lsn());
+  }
+  tail_.release(start_lsn);
 }
 
 /// Compares the positions with their saved values. Without slots, commit_lsn alone frees log.
