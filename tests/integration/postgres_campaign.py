@@ -57,7 +57,7 @@ class Campaign:
         FAULTS[name](faults)
         self.lab.run_lab("heal")
         # A restored disk no longer has the WAL that its node sent.
-        if FAULTS[name] is not Faults.restore_primary_from_old_disk:
+        if faults.primary not in faults.restored_nodes:
             self.compare_wal_of_old_primary(faults.primary)
         self.repair_lab()
 
@@ -93,7 +93,7 @@ class Campaign:
             self.lab.start_nodes(node["name"])
 
     def repair_lab(self):
-        """Returns the primary and the standbys, once all have replayed a new commit."""
+        """Returns the primary and the standbys, once all have a new commit and answer reads."""
         commits = {}
 
         def get_replayed_commit():
@@ -108,6 +108,8 @@ class Campaign:
             for name in states:
                 if not self.lab.has_replayed(name, lsn):
                     raise CommandError(f"{name} has not replayed lsn={lsn:X}; status: {entry}")
+            for name in (entry["primary"], *states):
+                self.lab.query(name, "SELECT count(*) FROM register", options="")
             return entry["primary"], list(states), lsn
 
         primary, standbys, lsn = retry_sql(get_replayed_commit, "every node has a new commit")

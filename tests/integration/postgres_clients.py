@@ -1,5 +1,6 @@
 """pgbench, and writers and readers on every node that record a History."""
 
+import collections
 import contextlib
 import itertools
 import random
@@ -83,6 +84,8 @@ class RecordingClients:
         self.history = History()
         self.pgbench_commit_count = 0
         self.last_commit_start_time = 0
+        self.last_read_start_times = collections.defaultdict(float)
+        """By node. Both times count only sessions with the default walwitness.confirm_reads."""
         self._transaction_ids = itertools.count(1)
         self._stop_event = threading.Event()
         names = lab.list_database_nodes()
@@ -130,7 +133,7 @@ class RecordingClients:
                         transaction = Transaction(transaction_id, name, time.monotonic())
                         self.history.transactions.append(transaction)
                         run_transaction(connection, transaction, generator)
-                        if transaction.outcome is Outcome.ACKNOWLEDGED:
+                        if confirm_reads and transaction.outcome is Outcome.ACKNOWLEDGED:
                             self.last_commit_start_time = transaction.start_time
 
     def _read_registers(self, name, confirm_reads):
@@ -144,11 +147,18 @@ class RecordingClients:
                     self.history.reads.append(
                         Read(name, time.monotonic(), *row, start_time, is_primary, confirm_reads)
                     )
+                    if confirm_reads:
+                        self.last_read_start_times[name] = start_time
                     time.sleep(0.03)
 
     def wait_for_commit(self):
         start_time = time.monotonic()
         wait_until(lambda: self.last_commit_start_time > start_time, "a new transaction commits")
+
+    def wait_for_reads(self, *names):
+        start_time = time.monotonic()
+        for name in names:
+            wait_until(lambda: self.last_read_start_times[name] > start_time, f"{name} answers")
 
     def request_stop(self):
         self._stop_event.set()

@@ -7,7 +7,7 @@ import shutil
 import signal
 import time
 
-from lab import CONTROLLERS, REGIONS, STREAM, CommandError
+from lab import CONTROLLERS, ETCD_MEMBERS, REGIONS, STREAM, CommandError
 from postgres_lab import retry_sql
 
 CAP_MEBIBYTES = 96
@@ -25,17 +25,20 @@ class Faults:
         self.primary, self.log_host = self.entry["primary"], self.entry["log_host"]
         self.standbys = sorted(replica["name"] for replica in self.entry["replicas"])
         generator.shuffle(self.standbys)
+        self.restored_nodes = set()
 
     def sleep_up_to(self, seconds):
         time.sleep(self.generator.uniform(0, seconds))
 
     def wait_for_failover(self):
-        self.lab.wait_for_new_primary(self.primary)
+        new_primary = self.lab.wait_for_new_primary(self.primary)
         self.clients.wait_for_commit()
+        self.clients.wait_for_reads(new_primary)
 
     def wait_for_new_term(self):
-        self.lab.wait_for_term_above(self.entry["term"])
+        entry = self.lab.wait_for_term_above(self.entry["term"])
         self.clients.wait_for_commit()
+        self.clients.wait_for_reads(entry["primary"])
 
     @contextlib.contextmanager
     def pause_nodes(self, *names):
@@ -50,15 +53,39 @@ class Faults:
         except CommandError as error:
             print(error)
 
+    def restart_from_copy(self, name):
+        self.lab.kill_nodes(name, wipe=True)
+        self.lab.restore_data_directory(name)
+        self.restored_nodes.add(name)
+        shutil.rmtree(self.lab.directory / "copies")
+        self.lab.start_nodes(name)
+
     def restart_from_old_disk(self, name):
         self.lab.copy_data_directory(name)
         self.clients.wait_for_commit()
         self.sleep_up_to(1)
-        self.lab.kill_nodes(name, wipe=True)
-        self.lab.restore_data_directory(name)
-        shutil.rmtree(self.lab.directory / "copies")
-        self.lab.start_nodes(name)
+        self.restart_from_copy(name)
         self.sleep_up_to(2)
+
+    def restore_behind_replaced_log_host(self, name):
+        """The node's old disk meets the replaced witness, which still has the old term."""
+        with self.pause_nodes(*CONTROLLERS):
+            for peer in (*CONTROLLERS, *ETCD_MEMBERS):
+                self.lab.run_lab("partition", self.log_host, peer)
+            self.lab.run_lab("pause", self.log_host)
+            self.lab.copy_data_directory(name)
+        self.wait_for_new_term()
+        for standby in self.standbys:
+            self.wait_for_catch_up(standby)
+        with self.pause_nodes(*CONTROLLERS):
+            self.restart_from_copy(name)
+            self.lab.run_lab("resume", self.log_host)
+            time.sleep(4)
+
+    def wait_for_catch_up(self, name):
+        lsn = self.lab.commit_marker(self.lab.get_stream()["primary"])
+        retry_sql(lambda: self.lab.has_replayed(name, lsn), f"{name} replays lsn={lsn:X}")
+        self.clients.wait_for_reads(name)
 
     def kill_primary(self):
         self.lab.kill_nodes(self.primary)
@@ -153,6 +180,40 @@ class Faults:
             self.restart_from_old_disk(self.primary)
         self.wait_for_failover()
 
+    def restore_primary_behind_replaced_log_host(self):
+        self.restore_behind_replaced_log_host(self.primary)
+        self.wait_for_failover()
+
+    def restart_standbys_while_primary_is_down(self):
+        """The standbys refuse reads until a new primary confirms the witness's term."""
+        with self.pause_nodes(*CONTROLLERS):
+            self.lab.kill_nodes(self.primary, wipe=True)
+            self.lab.kill_nodes(*self.standbys)
+            self.lab.start_nodes(*self.standbys)
+            self.sleep_up_to(2)
+        self.wait_for_failover()
+        self.clients.wait_for_reads(*self.standbys)
+
+    def destroy_primary_after_reconnects(self):
+        """What the witness's old connections leave must not make the primary asynchronous."""
+        with self.pause_nodes(*CONTROLLERS):
+            for _ in range(3):
+                self.lab.run_lab("partition", self.primary, self.log_host)
+                self.sleep_up_to(4)
+                if self.generator.random() < 0.5:
+                    self.lab.kill_nodes(self.log_host)
+                    self.lab.start_nodes(self.log_host)
+                self.lab.run_lab("heal")
+                self.sleep_up_to(0.5)
+            self.lab.kill_nodes(self.primary, wipe=True)
+        self.wait_for_failover()
+
+    def destroy_primary_after_restart(self):
+        self.restart_primary()
+        self.sleep_up_to(1)
+        if self.lab.get_stream()["primary"] == self.primary:
+            self.destroy_primary()
+
     def switch_over_without_log_host(self):
         with self.pause_nodes(*CONTROLLERS):
             self.lab.kill_nodes(self.log_host, wipe=True)
@@ -175,6 +236,22 @@ class Faults:
     def crash_backend(self):
         with contextlib.closing(self.lab.connect(self.primary)) as connection:
             os.kill(connection.info.backend_pid, signal.SIGKILL)
+
+    def crash_backend_in_record(self):
+        """Crash recovery keeps the term, and overwrites the rest of the record that is cut."""
+        message = f"pg_logical_emit_message(true, 'cut', repeat('x', {2 * CUT_RECORD_BYTES}))"
+        with contextlib.closing(self.lab.connect(self.primary)) as connection:
+            with self.pause_nodes(*CONTROLLERS), self.lab.connect(self.primary) as observer:
+                (lsn,) = observer.execute("SELECT pg_current_wal_flush_lsn()").fetchone()
+                connection.pgconn.send_query(f"SELECT {message}".encode())
+                statement = f"SELECT pg_current_wal_flush_lsn() - '{lsn}' > 4e6"
+                # The interval of retry_sql is longer than the write of the record.
+                retry_sql(
+                    lambda: any(observer.execute(statement).fetchone()[0] for _ in range(10_000)),
+                    "the start of the record is flushed",
+                )
+                os.kill(connection.info.backend_pid, signal.SIGKILL)
+                self.clients.wait_for_commit()
 
     def destroy_log_host(self):
         self.lab.run_lab("partition", self.standbys[0], self.log_host)
@@ -228,6 +305,10 @@ class Faults:
         self.restart_from_old_disk(self.standbys[0])
         self.lab.run_lab("rejoin", self.standbys[0])
 
+    def restore_standby_behind_replaced_log_host(self):
+        self.restore_behind_replaced_log_host(self.standbys[0])
+        self.lab.run_lab("rejoin", self.standbys[0])
+
     def exceed_cap(self):
         self.lab.stop_nodes(self.standbys[0])
         self.lab.write_log(CAP_MEBIBYTES + 16)
@@ -249,6 +330,10 @@ FAILOVER_FAULTS = (
     Faults.kill_primary_and_successor,
     Faults.kill_primary_after_move,
     Faults.restore_primary_from_old_disk,
+    Faults.restore_primary_behind_replaced_log_host,
+    Faults.restart_standbys_while_primary_is_down,
+    Faults.destroy_primary_after_reconnects,
+    Faults.destroy_primary_after_restart,
     Faults.switch_over,
     Faults.switch_over_without_log_host,
 )
@@ -256,6 +341,7 @@ OTHER_FAULTS = (
     Faults.move_stream,
     Faults.restart_primary,
     Faults.crash_backend,
+    Faults.crash_backend_in_record,
     Faults.destroy_log_host,
     Faults.restart_log_host,
     Faults.cut_link_to_log_host,
@@ -264,5 +350,6 @@ OTHER_FAULTS = (
     Faults.kill_standby,
     Faults.destroy_standby,
     Faults.restore_standby_from_old_disk,
+    Faults.restore_standby_behind_replaced_log_host,
     Faults.exceed_cap,
 )

@@ -114,6 +114,8 @@ class PostgresWorkload:
         self.lab = lab
         self.acknowledged_rows = {}
         """The node that acknowledged each row."""
+        self._default_commit_count = 0
+        """Of the writers with the default walwitness.confirm_reads."""
         self._row_ids = itertools.count()
         self._stop_event = threading.Event()
         lab.commit_on_primary("CREATE TABLE IF NOT EXISTS ledger (id int PRIMARY KEY)")
@@ -128,13 +130,14 @@ class PostgresWorkload:
                     row_id = next(self._row_ids)
                     connection.execute("INSERT INTO ledger VALUES (%s)", (row_id,))
                     self.acknowledged_rows[row_id] = name
+                    self._default_commit_count += confirm_reads
 
     def count_rows(self, name):
         return list(self.acknowledged_rows.values()).count(name)
 
     def wait_for_commits(self):
-        expected_count = len(self.acknowledged_rows) + 20
-        wait_until(lambda: len(self.acknowledged_rows) >= expected_count, "the workload commits")
+        expected_count = self._default_commit_count + 20
+        wait_until(lambda: self._default_commit_count >= expected_count, "the workload commits")
 
     def stop_threads(self):
         self._stop_event.set()

@@ -17,7 +17,7 @@ from lab import (
     CommandError,
     wait_until,
 )
-from postgres_lab import retry_sql
+from postgres_lab import PostgresLab, retry_sql
 
 
 def partition_standbys(lab, workload):
@@ -61,6 +61,24 @@ def test_promotion_waits_for_log_that_only_the_witness_holds(start_postgres):
     lab.start_nodes(HOME_NODE)
     workload.verify_nodes()
     assert lab.count_base_backups() == 1
+
+
+@pytest.mark.parametrize("flags", [("--replicas=1",), ()], ids=["one", "two"])
+def test_idle_standbys_that_restart_without_a_primary_answer_after_the_failover(start_lab, flags):
+    lab = start_lab("--no-auto-failover", *flags, lab_type=PostgresLab)
+    standbys = set(lab.list_database_nodes()) - {HOME_NODE}
+    lab.commit_on_primary("CREATE TABLE ledger AS SELECT 1")
+    lab.kill_nodes(HOME_NODE, *standbys)
+    lab.start_nodes(*standbys)
+    for name in standbys:
+        retry_sql(lambda: lab.query(name, "TABLE ledger"), f"{name} replays the commit")
+        with pytest.raises(psycopg.errors.CannotConnectNow, match="has not caught up"):
+            lab.query(name, "TABLE ledger", options="")
+
+    lab.retry_walwitness("promote", STREAM)
+    for name in standbys:
+        rows = retry_sql(lambda: lab.query(name, "TABLE ledger", options=""), f"{name} answers")
+        assert rows == [1]
 
 
 def test_allowed_data_loss_is_detected_and_its_commits_are_not_discarded(start_postgres):
