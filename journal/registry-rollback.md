@@ -45,4 +45,13 @@ stalled once: one copy had committed index 131 in term 4, the other two ended at
 a second leader of term 4, and the clients of the first member never saw the recovery end. Such an etcd
 is no longer one store, which nothing here detects. The test now pauses all members for the copy.
 
+**Tokens from before a restore caused timeouts.** Following the runbook on three machines, the restore and
+`registry recover` succeeded, but the controllers that had kept running never saw a later record, and
+did not replace a failed log host. An etcd token names the Raft index of its login, and etcd waits until it has
+applied that index before it refuses the token. The tokens had indexes 69 to 114 and the restored log
+ended at 60, so each request timed out, and only a refusal made a client log in again. Lease renewals
+need no token, so the leader kept its leadership. The tests had missed it: their processes either restarted after
+the restore, or used no TLS. A client now also discards its token when a request with it times out.
+That costs one login, and a new listing for each watch that reconnects before that login.
+
 The simulator's registry is never rolled back, so only tests against real etcd cover this.

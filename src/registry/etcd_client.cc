@@ -74,6 +74,7 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, size_t member_inde
 
 void Client::finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
                             const HttpResponse& http_response) {
+  discard_token_after_timeout(call->token, http_response);
   Result<Response> response = decode_http_response(member_index, http_response);
   if (!response && is_token_refused(response.error()) && options_.tls &&
       are_all_https(options_.urls) && ++call->refused_token_count <= kMaxRefusedTokenCount) {
@@ -98,6 +99,12 @@ void Client::finish_attempt(const std::shared_ptr<Call>& call, size_t member_ind
     }
   }
   call->on_done(std::move(response));
+}
+
+void Client::discard_token_after_timeout(const std::string& token, const HttpResponse& response) {
+  const bool is_timeout =
+      response.was_sent && response.error && response.error->code == ErrorCode::kTimeout;
+  if (is_timeout && !token.empty() && token_ == token) token_.reset();
 }
 
 void Client::authenticate() {
@@ -152,10 +159,11 @@ void Client::list_next_page(RangeQuery query, std::shared_ptr<Response> listing,
 
 HttpClient::RequestId Client::send_to_member(size_t member_index, const Request& request,
                                              Callback<Response> on_done) {
-  return http_.start_request(make_http_request(member_index, request),
-                             {.on_done = [=, this](const HttpResponse& response) {
-                               on_done(decode_http_response(member_index, response));
-                             }});
+  const auto on_response = [=, this, token = token_.value_or("")](const HttpResponse& response) {
+    discard_token_after_timeout(token, response);
+    on_done(decode_http_response(member_index, response));
+  };
+  return http_.start_request(make_http_request(member_index, request), {.on_done = on_response});
 }
 
 HttpClient::RequestId Client::open_stream(size_t member_index, const Request& request,

@@ -8,7 +8,8 @@
 namespace walwitness::etcd {
 
 /// Sends requests to the member that answered last, and fails over to the others. With TLS it
-/// authenticates first, and again whenever its token is refused. A callback may destroy the client.
+/// authenticates first, and again whenever its token is refused or a request with it times out.
+/// A callback may destroy the client.
 class Client {
  public:
   Client(EventLoop& loop, const EtcdOptions& options);
@@ -59,6 +60,9 @@ class Client {
   void start_attempt(const std::shared_ptr<Call>& call, size_t member_index);
   void finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
                       const HttpResponse& http_response);
+  /// A token names the Raft index of its login, and etcd holds a request until it has applied that
+  /// index. After a snapshot restore, an earlier token therefore causes timeouts, not a refusal.
+  void discard_token_after_timeout(const std::string& token, const HttpResponse& response);
   void authenticate();
   void finish_authentication(Result<Response> response);
   void start_queued_calls();

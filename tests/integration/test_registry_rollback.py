@@ -159,6 +159,34 @@ def test_process_that_was_paused_during_the_recovery_reports_no_rollback(start_l
     assert read_status(lab)["registry_rollback"] is None
 
 
+def test_running_processes_replace_tokens_from_before_a_restore(start_lab, start_workload):
+    lab = start_lab("--tls")
+    workload = start_workload(lab)
+    save_snapshot(lab)
+    # Restarting etcd forces new logins, at Raft indexes that the restored log will not reach.
+    for index in range(100):
+        run_as_operator(lab, "put", "/walwitness/unused", index)
+    lab.kill_nodes(*ETCD_MEMBERS)
+    lab.start_nodes(*ETCD_MEMBERS)
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
+    wait_until(
+        lambda: all(f"primary={EAST_NODE}" in lab.read_log(name) for name in CONTROLLERS),
+        "every controller has logged in and observed the promotion",
+    )
+    restore_snapshot(lab)
+
+    # No command runs meanwhile, because its login would advance the Raft index.
+    wait_until(
+        lambda: all(lab.read_metrics(name).get(ROLLBACK_METRIC) for name in CONTROLLERS),
+        "every controller detects the restore",
+    )
+    lab.retry_walwitness("registry", "recover")
+    lab.retry_walwitness("promote", STREAM, "--to", WEST_NODE)
+    lab.kill_nodes(WEST_NODE)
+    lab.wait_for_stream("a failover", lambda entry: entry["primary"] != WEST_NODE)
+    workload.verify_history(offline_nodes=[WEST_NODE])
+
+
 def test_restored_shutdown_record_is_not_trusted(start_lab):
     lab = start_lab()
     lab.kill_nodes(*CONTROLLERS)
