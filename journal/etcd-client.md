@@ -24,5 +24,11 @@ not measured.
 
 The read asks for keys changed since the watch's revision, and compares the key count to find
 deletions. It therefore also finds a stream that is dead while its member is healthy. A prefix is
-scanned only if the store's revision has moved. A clean result advances the watch's revision, so an
-idle watch can resume after a compaction without listing again.
+scanned only if the store's revision has moved.
+
+A failed watch first resumed at its revision, and listed again only if etcd's revision had fallen. The
+[promise check](promise-check.md) cut a controller off while etcd was restored and recovered. When it
+returned, the revision had passed the old one, so it kept a record of term 2 while term 1003 was active,
+and as the leader it repaired nothing. A restore ends every connection, so a watch now lists again after
+each failure. It compares the values too, because a restored etcd reuses revisions. The cost, one listing
+per reconnection, was not measured.

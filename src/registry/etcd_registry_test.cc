@@ -158,7 +158,7 @@ TEST_F(EtcdTest, SendsWriteToNextUrlAfterRefusedConnection) {
   EXPECT_TRUE(write_key(*connect_registry({closed_url, cluster_->get_urls()[0]}, 30s), {"k", "v"}));
 }
 
-TEST_F(EtcdTest, WatchResumesByRevisionAfterRestart) {
+TEST_F(EtcdTest, WatchReportsEachMissedChangeOnceAfterRestart) {
   start_cluster(1);
   write_key({"w/a", "1"});
   FaultyProxy proxy(*loop_, cluster_->get_urls()[0]);
@@ -174,7 +174,7 @@ TEST_F(EtcdTest, WatchResumesByRevisionAfterRestart) {
   write_key({"w/b", "3"});
   proxy.is_refusing = false;
   ASSERT_TRUE(wait_for_values({{"w/b", "3"}, {"w/c", "2"}}));
-  EXPECT_THAT(watched_keys_, testing::ElementsAre("w/a", "w/c", "w/a", "w/b"));
+  EXPECT_THAT(watched_keys_, testing::ElementsAre("w/a", "w/a", "w/c", "w/b"));
 }
 
 TEST_F(EtcdTest, WatchReportsDeletionsThatWereCompacted) {
@@ -225,6 +225,27 @@ TEST_F(EtcdTest, WatchListsAgainAfterRevisionGoesBackward) {
   wait_until_readable(*registry_);
   write_key({"w/new", "2"});
   EXPECT_TRUE(wait_for_values({{"w/new", "2"}}));
+}
+
+TEST_F(EtcdTest, WatchReportsValuesOfARestoredStoreWhoseRevisionHasCaughtUp) {
+  start_cluster(1);
+  const int64_t revision = write_key({"w/same_revision", "lost"});
+  write_key({"unrelated", "1"});
+  write_key({"w/lower_revision", "lost"});
+  FaultyProxy proxy(*loop_, cluster_->get_urls()[0]);
+  const auto registry = connect_registry({proxy.get_url()}, 300ms);
+  start_watch(*registry);
+  proxy.is_refusing = true;
+  proxy.close_connections();
+  cluster_->kill_member(0);
+  cluster_->delete_member_data(0);
+  cluster_->start_member(0);
+  wait_until_readable(*registry_);
+  ASSERT_EQ(write_key({"w/same_revision", "new"}), revision);
+  write_key({"w/lower_revision", "new"});
+  for (int count = 0; count < 5; ++count) write_key({"unrelated", "1"});
+  proxy.is_refusing = false;
+  EXPECT_TRUE(wait_for_values({{"w/lower_revision", "new"}, {"w/same_revision", "new"}}));
 }
 
 TEST_F(EtcdTest, WatchAndReadsLeavePausedMember) {

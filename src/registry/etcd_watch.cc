@@ -30,14 +30,15 @@ void Watch::list_keys() {
 }
 
 void Watch::apply_listing(Response listing) {
-  std::map<std::string, int64_t> previous_revisions = std::exchange(key_revisions_, {});
+  std::map<std::string, KeyVersion> previous_versions = std::exchange(key_versions_, {});
   std::vector<RegistryEntry> changes;
   for (RegistryEntry& entry : listing.entries) {
-    key_revisions_[entry.key] = entry.revision;
-    const auto previous = previous_revisions.extract(entry.key);
-    if (!previous || previous.mapped() != entry.revision) changes.push_back(std::move(entry));
+    const KeyVersion version(entry);
+    key_versions_.emplace(entry.key, version);
+    const auto previous = previous_versions.extract(entry.key);
+    if (!previous || previous.mapped() != version) changes.push_back(std::move(entry));
   }
-  for (const auto& [key, revision] : previous_revisions) changes.push_back({.key = key});
+  for (const auto& [key, version] : previous_versions) changes.push_back({.key = key});
   revision_ = listing.revision;
   open_stream();
   if (std::exchange(has_reported_listing_, true)) {
@@ -67,8 +68,8 @@ void Watch::apply_events(Response message) {
     if (message.event_revisions[index] <= known_revision) continue;
     revision_ = message.event_revisions[index];
     const RegistryEntry& entry = changes.emplace_back(std::move(message.entries[index]));
-    key_revisions_[entry.key] = entry.revision;
-    if (entry.revision == 0) key_revisions_.erase(entry.key);
+    key_versions_.insert_or_assign(entry.key, KeyVersion(entry));
+    if (entry.revision == 0) key_versions_.erase(entry.key);
   }
   if (changes.empty()) return;
   retry_delay_.reset();
@@ -98,7 +99,7 @@ void Watch::check_probe(const Response& response, bool is_revision_probe) {
   if (response.revision < *revision_) return restart_from_listing();
   if (response.revision > *revision_) {
     if (is_revision_probe) return send_probe(false);
-    if (!response.entries.empty() || response.key_count != std::ssize(key_revisions_)) {
+    if (!response.entries.empty() || response.key_count != std::ssize(key_versions_)) {
       // An event cancels this step. A listing is right even if the event can no longer be replayed.
       return schedule_step(client_.get_request_timeout() / 4, [this] { restart_from_listing(); });
     }
@@ -117,10 +118,11 @@ void Watch::restart_from_listing() {
 void Watch::handle_failure(const Error& error) {
   cancel_requests();
   if (revision_) client_.report_failure(member_index_);
+  revision_.reset();
   if (!retry_delay_.has_failure()) log_warning("watch of {} is retrying: {}", range_.key, error);
   const Duration delay = retry_delay_.record_failure();
   schedule_step(delay / 2 + Duration(loop_.generate_random() % delay.count()),
-                [this] { revision_ ? open_stream() : list_keys(); });
+                [this] { list_keys(); });
 }
 
 void Watch::cancel_requests() {

@@ -5,7 +5,8 @@
 
 namespace walwitness::etcd {
 
-/// Lists a key range, then follows it from that revision across failures.
+/// Lists a key range, then follows it from that revision. After a failure it lists the range again,
+/// because etcd may have been restored, and may have reused the revisions that the watch has seen.
 ///
 /// A silent stream proves nothing, and etcd 3.4 sends no timely heartbeat. So after each
 /// request_timeout of silence, the watch asks the same member in a linearizable read whether the
@@ -17,6 +18,16 @@ class Watch {
   ~Watch() { cancel_requests(); }
 
  private:
+  struct KeyVersion {
+    explicit KeyVersion(const RegistryEntry& entry)
+        : revision(entry.revision), value_hash(std::hash<std::string>()(entry.value)) {}
+    bool operator==(const KeyVersion&) const = default;
+
+    int64_t revision;
+    /// A restored etcd can give another value the same revision.
+    size_t value_hash;
+  };
+
   void list_keys();
   void apply_listing(Response listing);
   void open_stream();
@@ -35,9 +46,9 @@ class Watch {
   Client& client_;
   const KeyRange range_;
   const std::shared_ptr<Registry::WatchHandler> on_change_;
-  /// The existing keys as last reported, with their revisions.
-  std::map<std::string, int64_t> key_revisions_;
-  /// key_revisions_ is the range's state at this revision. nullopt means that a listing is needed.
+  /// The existing keys as last reported.
+  std::map<std::string, KeyVersion> key_versions_;
+  /// key_versions_ is the range's state at this revision. nullopt means that a listing is needed.
   std::optional<int64_t> revision_;
   bool has_reported_listing_ = false;
   size_t member_index_ = 0;
