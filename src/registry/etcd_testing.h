@@ -36,6 +36,11 @@ class ChildProcess {
   }
 
   void send_signal(int signal_number) const { ::kill(process_id_, signal_number); }
+  /// Returns once every thread has stopped. Until then, the process can still answer a request.
+  void pause_process() const {
+    send_signal(SIGSTOP);
+    ::waitpid(process_id_, nullptr, WUNTRACED);
+  }
 
  private:
   pid_t process_id_;
@@ -85,7 +90,7 @@ class TestCluster {
     members_[index].emplace(std::move(arguments), directory_.get_path(name + ".log"));
   }
   void kill_member(size_t index) { members_[index].reset(); }
-  void pause_member(size_t index) { members_[index]->send_signal(SIGSTOP); }
+  void pause_member(size_t index) { members_[index]->pause_process(); }
   void delete_member_data(size_t index) {
     std::filesystem::remove_all(directory_.get_path(fmt::format("m{}", index)));
   }
