@@ -127,6 +127,41 @@ One stumble: the guide said to wait until a replica is `active`, but `status` al
 machine that is powered off. In a rolling restart that would take down the next node too early. The guide
 now asks for `active` and connected, or `replica wait`.
 
+### Second walk-through
+
+The package of `c2c24f7` was installed on three wiped machines of 4 vCPUs, again under `systemd-nspawn`, with machine3
+30 ms away. `/var/lib` was on the disk that a power loss affects. The command blocks came from the installed
+documents, with only their placeholders filled in. Eight clients wrote unique keys throughout, and every acknowledged
+key was then read from all three nodes. A key that was never written served as the control, and was reported each time.
+
+| Step | Result |
+|---|---|
+| Install, certificates, etcd, access, servers, stream, `status` | Every command succeeded |
+| `/healthz`, `/readyz` and `/metrics` of six servers, as `monitor` | Status 200 |
+| Power loss of the primary's machine, which also had etcd's leader | Commits paused for 4.15 s |
+| Its boot, `replica wait` and the switchover back | Paused for 0.13 s. None of 18,740 writes was missing |
+| Restore of a snapshot from term 1 in term 3, `registry recover` and a switchover | All six servers detected it. Only the switchover paused commits, for 0.32 s |
+| Power loss of the log host's machine, and its return with empty data directories for etcd, the journal and `walkv` | Paused for 1.35 s. None of 28,407 more writes was missing |
+
+Two rehearsals (`de1ec7c` and `93af7ad`) paused for 4.12 and 3.85 s at the first power loss, and had also lost etcd's
+leader. In all three runs the claim of the new term took 2.4 s. The first rehearsal found most of the stumbles:
+
+| Stumble | Fix |
+|---|---|
+| After a restore and a successful recovery, the running controllers [hung on their old etcd tokens](registry-rollback.md). A failed log host was not replaced, and the stream stayed down | `4573d78`. Its test fails on the earlier binaries |
+| The runbook needs `etcdctl`, which `etcd-server` does not install | The guide installs `etcd-client` |
+| The restore had no commands to move the data directory and start etcd, and no link to `etcdctl`'s credentials | Added |
+| The README gave only the 1.5 s of a failover that keeps etcd's leader | It gives both figures |
+| The PostgreSQL guide did not say that a detach leaves the standbys without slots | It does now |
+
+Checking only `status` after the recovery would have missed the first one: it showed a healthy stream, and an
+operator's `promote` worked, because each command logs in anew. The next failure exposed it.
+
+On one machine, also at `c2c24f7`, both demos and the README's failover by hand worked in a fresh clone. So did the PostgreSQL
+guide, with the package, two Debian clusters of version 15 and `verify-full`, but in a `chroot` without systemd: attach, detach,
+attach, failover, rejoin, switchover, rejoin and detach. No insert failed during an attach or a detach, and both nodes had all 262
+acknowledged rows.
+
 ## Catch-up over one connection
 
 At `74c51bb`, a replica caught up at 69 to 85 MB/s over 30 ms and at 27 MB/s over 100 ms. One `iperf3`
