@@ -60,6 +60,11 @@ bool IoBudget::has_recent_batch(Duration duration) const {
          (last_batch_time_ != TimePoint() && loop_.get_time() - last_batch_time_ < duration);
 }
 
+bool IoBudget::has_recent_append() const {
+  return batches_in_flight_ > 0 ||
+         (last_append_time_ && loop_.get_time() - *last_append_time_ < kIdleDelay);
+}
+
 bool IoBudget::has_free_depth(bool is_idle) const {
   if (is_idle) return running_count_ < 16 && running_bytes_ < 4 * kMiB;
   const double max_running_bytes =
@@ -77,7 +82,7 @@ bool IoBudget::needs_continuous_reads() const {
 }
 
 uint64_t IoBudget::get_read_bytes() const {
-  if (!has_recent_batch(kIdleDelay)) return static_cast<uint64_t>(kMaxReadBytes);
+  if (!has_recent_append()) return static_cast<uint64_t>(kMaxReadBytes);
   const double bytes_per_batch = mean_floor_tokens_ + get_surplus_bytes_per_batch();
   return std::bit_floor(
       static_cast<uint64_t>(std::clamp(bytes_per_batch, kMinReadBytes, kMaxReadBytes)));
@@ -93,7 +98,7 @@ void IoBudget::refill_surplus() {
 void IoBudget::start_operations() {
   if (queues_.empty()) return;
   refill_surplus();
-  const bool is_idle = !has_recent_batch(kIdleDelay);
+  const bool is_idle = !has_recent_append();
   while (!queues_.empty() && has_free_depth(is_idle)) {
     if (!is_idle && floor_tokens_ <= 0 && surplus_tokens_ <= 0) {
       if (!timer_->is_started()) timer_->start(milliseconds(1));
@@ -130,6 +135,7 @@ uint64_t IoBudget::begin_batch() {
 }
 
 void IoBudget::record_append(LogId log_id, uint64_t size) {
+  last_append_time_ = loop_.get_time();
   for (auto activity = activity_times_.lower_bound({log_id, 0});
        activity != activity_times_.end() && activity->first.log_id == log_id; ++activity) {
     const bool is_compaction = activity->first.cursor == Consumer::kCompactionCursor;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "journal/format.h"
 
@@ -60,6 +61,9 @@ class IoBudget {
   };
 
   void start_operations();
+  /// Ignores finished batches without log bytes, because a catch-up causes those by saving its
+  /// slot.
+  bool has_recent_append() const;
   bool has_free_depth(bool is_idle) const;
   double get_surplus_bytes_per_batch() const;
   void refill_surplus();
@@ -85,6 +89,7 @@ class IoBudget {
   TimePoint refill_time_;
   uint64_t batches_in_flight_ = 0;
   TimePoint last_batch_time_;
+  std::optional<TimePoint> last_append_time_;
   /// Mean latency of the batches that ran without background I/O.
   double undisturbed_latency_ns_ = 0;
   struct {
