@@ -67,23 +67,82 @@ of each batch: about 300 MB/s, which raises the device's load by half.
 We guessed that large sends to the bulk stream's replicas delayed its shard. Smaller sends made it
 worse. The memory suggests that those replicas fell behind and were served from the disk; that was
 not confirmed, and the benchmark moved the bulk primary to another thread in the same commit. The
-limit is 512 KiB again. A smaller share of each batch would favor the other streams, but would also
-limit the busiest stream of a skewed load. It was not tried.
+limit is 512 KiB again. A smaller share of each batch is tried under [Queue depth](#queue-depth).
+
+## The device's limit
+
+`scripts/measure-read-interference.sh` runs the probe at 380,000 commits/s beside two reads in flight
+from fio. Each case ran once, with no steal time. The probe's p99 alone was 975 µs beside the 4 GB
+file, which the virtual machine's host probably cached, and 1,115 µs beside the 40 GB file.
+
+| Reads | 4 GB file: MB/s, p99 ratio | 40 GB file: MB/s, p99 ratio |
+|---|---|---|
+| 64 KiB at 60 MB/s | 60, 1.09 | 60, 1.38 |
+| 256 KiB at 60 MB/s | | 60, 1.26 |
+| 256 KiB at 700 MB/s | 701, 1.38 | |
+| 256 KiB at 1,140 MB/s | 1,143, 1.50 | |
+| 256 KiB, unlimited | 1,550, 1.66 | 1,451, 2.53 |
+| 1 MiB, unlimited | 2,114; commits saturate | 2,005; commits saturate |
+
+So we had been wrong to blame the disk for all of the outage's p99: at 730 MB/s the witness had a
+ratio of 2.3 to 4.3. For a cold backlog, on the other hand, the device alone already misses 1.25.
+
+## Queue depth
+
+A trace of the outage showed that the writes themselves were slow: their p99 rose from 0.45 ms to 1.5
+to 2.3 ms. The journal's thread blocks in each write, so it submitted a whole batch's reads just
+before one. A slow write made a larger batch, which earned more reads. Also, 154,000 page faults fell
+in the first second, as the block cache and the streams' tails grew.
+
+Each row adds to the row that it names. The undisturbed p99 was 1.2 to 1.5 ms, and steal time at most
+2%. The last three rows are from another instance, on which only runs with at most 1% steal time are
+comparable; its other runs had p99 of 10 to 420 ms at 4 to 24%.
+
+| Variant | p99 during the catch-up, ms | Catch-up, MB/s | Memory, MB |
+|---|---|---|---|
+| Paced budget | 7.1, 4.1, 4.1 | 717-724 | 720 |
+| A: no tail for a reader that is on the disk | 7.7, 5.8, 4.2 | 714-732 | 368 |
+| B: A with a block cache of 64 MiB | 5.8, 5.6, 3.9 | 718-723 | 164 |
+| B, half the running bytes, a smaller bucket | 7.1, 4.0, 3.3 | 698-743 | 166 |
+| C: B with two reads in flight | 3.2, 2.6, 2.5 | 547-693 | 167 |
+| C with results from 512 KiB of a segment | 3.4, 2.6, 2.9 | 442-533 | 183 |
+| B with one read in flight | 2.9, 2.4, 2.7 | 349-440 | 171 |
+| **The same with asynchronous writes** | 2.9, 2.8, 2.5 | 707-728 | 165 |
+| B with three reads in flight | 3.4 | 690 | 164 |
+| B with one reader thread | 3.0, 4.1 | 811, 718 | 165 |
+| The same with reads of 128 KiB | 4.8, 4.1, 4.0 | 524-557 | 165 |
+
+Only the number of reads in flight moved the p99, and one read sustains the floor only if the loop
+can start the next during a write. So the budget now raises the depth only as unspent floor tokens
+accumulate, and the writer stops blocking while the floor needs more than 128 KiB per batch. A is
+kept for its memory. The cache stays at 256 MiB, because replicas in different regions drift apart.
+
+| Alternating runs | p99 during the catch-up, ms | Catch-up, MB/s | Memory, MB |
+|---|---|---|---|
+| Before (80551bd) | 5.3, 4.5, 3.3, 5.0, 3.1, 3.7 | 721-737 | 719-723 |
+| After | 2.9, 2.8, 2.6, 2.8, 3.1, 3.0 | 719-753 | 367-386 |
+| Before, `--min-catch-up-ratio 2` | 5.7, 5.8, 5.0 | 1,001-1,132 | 711-715 |
+| After, `--min-catch-up-ratio 2` | 3.9, 4.4, 3.6 | 1,175-1,177 | 521-527 |
+
+The undisturbed p99 was 1.1 to 1.4 ms, and steal time under 0.1%. With a ratio of 2 this disk now
+meets the rate target. That is not the default, because a device that cannot sustain it queues
+commits without bound. The p99 stays about twice the probe's; we did not find what the rest consists of.
+
+Halving a bulk load's share of each batch gave p99 ratios of 1.3, 1.2 and 1.1, against 1.3, 1.7 and
+1.2, in the runs without steal time. But the busiest stream of `--stream-skew 1.0` then reached its
+share: that load's p99 was 1.3 ms and 130 ms, against 1.1 and 1.8 ms. The share stays.
 
 ## The 40 GB case
 
-Three runs with a backlog of 40 GB were ended by the 215 s limit that we had set for a round, before
-they reported. So they gave no figures for that size.
+The first six runs with a backlog of 40 GB timed out or lacked disk space. A timeline of the disk then
+showed no stall: writing the backlog takes 105 to 140 s, and once the load had ended, the replica
+caught up at a steady 112 MB/s. Two later runs completed in 383 and 234 s.
 
-One run with 10 GB, with the witness on tmpfs and other work on the machine, delivered every record.
-Its replica caught up at 298 MB/s after the load had ended, at which 40 GB takes 134 s (computed). A
-reader has one request of 256 KiB outstanding; whether that is the limit was not measured.
-
-Three more runs, on 48dd823 with `--capacity=76GiB`, gave no valid figure either. The first reached the
-round's 450 s timeout in this scenario; the other two rounds took 169 s each. Free disk space then
-fell from 80 to 38 GiB, probably because the terminated run left its journal behind. In runs 2 and 3
-the slot broke at a cap of 22.7 GiB, and the benchmark reported the run as invalid. The next attempt
-needs a longer timeout and an empty directory for each run.
+We guessed that cold reads were slow on the virtual disk. But fio read a 40 GB file at 1.4 GB/s, and
+a witness on tmpfs was as slow, at 96 MB/s. The cause was the budget. A slot is saved after 8 MiB of
+progress, that save is a batch, and any batch made the budget treat the next 50 ms as a time under
+load, at the rate to which the earlier load had lowered it: 8 MiB per 75 ms. A run after a light load,
+which had left that rate high, reached 990 MB/s and so hid the fault. Only batches with log bytes count now.
 
 ## Superseded figures
 
@@ -98,7 +157,7 @@ undisturbed p99 of 1.8 to 3.0 ms. The witness's peak memory was 740 MB.
 | Region outage: bytes read per byte of catch-up | 1.01 | 1.01 | 1.01 | Read once: met |
 | Bytes written per byte of log, current replicas | 1.020 | 1.024 | 1.026 | 1.1: met |
 
-The runs on 48dd823 that [replace them](../docs/performance.md#retention) had up to 11.4% steal time,
+Later runs on 48dd823 had up to 11.4% steal time,
 so the differences do not show a change in the code. Their p99 was 3.74, 5.57 and 4.00 ms beside the
 bulk load, and 10.2, 8.1 and 12.5 ms during the catch-up, at 705, 713 and 684 MB/s. The bulk ratio of
 0.63 in run 1 divides by the undisturbed run that had 11.4% steal time.
