@@ -95,8 +95,7 @@ before one. A slow write made a larger batch, which earned more reads. Also, 154
 in the first second, as the block cache and the streams' tails grew.
 
 Each row adds to the row that it names. The undisturbed p99 was 1.2 to 1.5 ms, and steal time at most
-2%. The last three rows are from another instance, on which only runs with at most 1% steal time are
-comparable; its other runs had p99 of 10 to 420 ms at 4 to 24%.
+2%, unless it is given in parentheses. The last five rows are from another instance.
 
 | Variant | p99 during the catch-up, ms | Catch-up, MB/s | Memory, MB |
 |---|---|---|---|
@@ -108,9 +107,11 @@ comparable; its other runs had p99 of 10 to 420 ms at 4 to 24%.
 | C with results from 512 KiB of a segment | 3.4, 2.6, 2.9 | 442-533 | 183 |
 | B with one read in flight | 2.9, 2.4, 2.7 | 349-440 | 171 |
 | **The same with asynchronous writes** | 2.9, 2.8, 2.5 | 707-728 | 165 |
-| B with three reads in flight | 3.4 | 690 | 164 |
-| B with one reader thread | 3.0, 4.1 | 811, 718 | 165 |
-| The same with reads of 128 KiB | 4.8, 4.1, 4.0 | 524-557 | 165 |
+| B with three reads in flight | 365 (24%), 419 (20%), 3.4 | 176, 183, 690 | 164-374 |
+| B with two reader threads | 11.8 (4%), 403 (18%), 4.5 | 680, 487, 717 | 168-327 |
+| D: B with one reader thread | 10.2 (4%), 3.0, 4.1 | 541, 811, 718 | 165 |
+| D with reads of 128 KiB | 4.8, 4.1, 4.0 | 524-557 | 165 |
+| D with results from 1 MiB of a segment | 5.6, 3.9, 4.0 | 683-714 | 184 |
 
 Only the number of reads in flight moved the p99, and one read sustains the floor only if the loop
 can start the next during a write. So the budget now raises the depth only as unspent floor tokens
@@ -128,9 +129,14 @@ The undisturbed p99 was 1.1 to 1.4 ms, and steal time under 0.1%. With a ratio o
 meets the rate target. That is not the default, because a device that cannot sustain it queues
 commits without bound. The p99 stays about twice the probe's; we did not find what the rest consists of.
 
-Halving a bulk load's share of each batch gave p99 ratios of 1.3, 1.2 and 1.1, against 1.3, 1.7 and
-1.2, in the runs without steal time. But the busiest stream of `--stream-skew 1.0` then reached its
-share: that load's p99 was 1.3 ms and 130 ms, against 1.1 and 1.8 ms. The share stays.
+Halving a bulk load's share of each batch halves its rate and gains little. The busiest stream of a
+skewed load then reaches that share too, so the share stays. The figures are p99 in ms.
+
+| Load | Present share | Half the share |
+|---|---|---|
+| Bulk, first instance | 6.0 (5%), 1.8, 2.1 | 7.0 (9%), 1.9, 1.5 |
+| Bulk, second instance | 3.0, 10.7 (12%), 1.6 | 5.5 (6%), 5.2 (6%), 1.5 |
+| `--stream-skew 1.0` | 440 (32%), 1.8, 1.1 | 2,382 (36%), 130, 1.3 |
 
 ## The 40 GB case
 
