@@ -270,7 +270,7 @@ void Attempt::synchronize_witness(Synchronize request) {
          (incarnation.error().code == ErrorCode::kNoSpace && request_.may_defer_backlog))) {
       on_progress_(incarnation.error().message);
       if (incarnation.error().code == ErrorCode::kLogNotRetained) {
-        skip_missing_log(request, request.commit_lsn);
+        skip_missing_log(request, {base_, snapshot_, seal_responses_, {}});
       }
       request.start_lsn = request.commit_lsn;
       return synchronize_witness(request);

@@ -166,14 +166,17 @@ void set_sources(Synchronize& request, const SealedLog& log, const std::string& 
                              [&](const Member& node) { return ranges.at(node.name).end_lsn; });
     return nodes;
   };
-  std::vector<Member> witnesses = log.base.previous_witnesses;
-  witnesses.insert(witnesses.begin(), log.base.witness);
-  request.witness_sources = select_sources(std::move(witnesses));
+  request.witness_sources = select_sources(list_witnesses(log.base));
   request.database_sources = select_sources(list_database_nodes(log.base));
 }
 
-void skip_missing_log(Synchronize& request, Lsn start_lsn) {
-  request.start_lsn = start_lsn;
+void skip_missing_log(Synchronize& request, const SealedLog& log) {
+  const Lsn start_lsn = request.start_lsn = request.commit_lsn;
+  const auto has_answered = [&](const Member& witness) {
+    return log.responses.contains(witness.name) || (log.snapshot.witnesses.contains(witness.name) &&
+                                                    !log.snapshot.find_error(witness.name));
+  };
+  if (!std::ranges::all_of(list_witnesses(log.base), has_answered)) return;
   for (Slot& slot : request.slots) {
     if (slot.state != SlotState::kBroken && slot.flush_lsn < start_lsn) {
       slot = {slot.replica, SlotState::kResyncing, start_lsn};

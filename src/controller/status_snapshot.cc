@@ -28,6 +28,12 @@ std::vector<Member> list_database_nodes(const Configuration& configuration) {
   return nodes;
 }
 
+std::vector<Member> list_witnesses(const Configuration& configuration) {
+  std::vector<Member> witnesses = configuration.previous_witnesses;
+  witnesses.insert(witnesses.begin(), configuration.witness);
+  return witnesses;
+}
+
 bool is_serving(const Configuration& configuration, const StatusSnapshot& snapshot) {
   const DatabaseStatus* primary = snapshot.find_database(configuration.primary.name);
   const StreamStatus* witness = snapshot.find_witness(configuration.witness.name);
