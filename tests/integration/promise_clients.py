@@ -7,6 +7,7 @@ import json
 import random
 import threading
 import time
+from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 import redis
@@ -18,17 +19,30 @@ CLIENT_TIMEOUT_SECONDS = 8
 WRITER_COUNT_PER_NODE = 3
 RETRY_SECONDS = 0.02
 FIXED_KEYS = {b"sequence": 0, **{b"payload:%d" % index: 0 for index in range(8)}}
-PAYLOAD_WEIGHTS = {100: 900, 1500: 90, 30_000: 9, 1_000_000: 0.2}
+
+
+@dataclass(frozen=True)
+class Load:
+    weight_by_payload_bytes: dict
+    interval_seconds: float
+    """A writer's pause after each commit."""
+
+
+SMALL_LOAD = Load({100: 900, 1500: 90, 30_000: 9, 1_000_000: 0.2}, 0)
+BULK_LOAD = Load({100: 5, 30_000: 3, 300_000: 1}, 0.005)
+# During a catch-up, batches of this size make the journal change its write mode.
+LARGE_RECORD_LOAD = Load({100: 1, 400_000: 2, 1_000_000: 1}, 0.05)
 
 
 class RecordingClients:
-    def __init__(self, lab, stream, seed):
+    def __init__(self, lab, stream, seed, load=SMALL_LOAD):
         self.lab = lab
         self.stream = stream
         self.history = TimedHistory()
         self.commit_count = 0
         self.nodes = [name for name, node in lab.nodes.items() if node["stream"] == stream]
         self._seed = seed
+        self._load = load
         self._stop_event = threading.Event()
         lab.create_client(lab.get_stream(stream)["primary"]).mset(FIXED_KEYS)
         lab.wait_for_replicas(stream)
@@ -67,8 +81,9 @@ class RecordingClients:
     def _write_rows(self, node, writer_index):
         client = self.lab.create_client(node, timeout_seconds=CLIENT_TIMEOUT_SECONDS)
         generator = random.Random(f"{self._seed} {node} {writer_index}")
+        weights = self._load.weight_by_payload_bytes
         for row_index in itertools.count():
-            size = generator.choices(list(PAYLOAD_WEIGHTS), PAYLOAD_WEIGHTS.values())[0]
+            size = generator.choices(list(weights), weights.values())[0]
             row = f"row:{node}:{writer_index}:{row_index}".encode()
             transaction = client.pipeline(transaction=True)
             transaction.incrby("sequence", 1).get("last_row").mset({"last_row": row, row: 1})
@@ -86,7 +101,9 @@ class RecordingClients:
                 pass
             write.reply_time = time.monotonic()
             self.history.writes.append(write)
-            if self._stop_event.wait(0 if write.outcome == Outcome.ACKNOWLEDGED else RETRY_SECONDS):
+            is_acknowledged = write.outcome == Outcome.ACKNOWLEDGED
+            delay_seconds = self._load.interval_seconds if is_acknowledged else RETRY_SECONDS
+            if self._stop_event.wait(delay_seconds):
                 return
 
     def _read_positions(self, node, readonly):
@@ -121,7 +138,7 @@ class RecordingClients:
         observations = self.history.observations
         while not self._stop_event.wait(RETRY_SECONDS):
             send_time = time.monotonic()
-            active = self._read_configuration()
+            active = self.read_configuration()
             # A restored etcd returns an older term until it is recovered.
             if active and (not observations or active["term"] >= observations[-1].term):
                 members = (active["primary"]["name"], active["witness"]["name"])
@@ -129,7 +146,7 @@ class RecordingClients:
                     Observation(send_time, time.monotonic(), active["term"], *members)
                 )
 
-    def _read_configuration(self):
+    def read_configuration(self):
         key = base64.b64encode(f"/walwitness/streams/{self.stream}".encode()).decode()
         connection = http.client.HTTPConnection(urlsplit(self.lab.etcd_url).netloc, timeout=1)
         try:

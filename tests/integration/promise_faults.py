@@ -56,6 +56,21 @@ class FaultInjector:
         time.sleep(self.generator.choice(OUTAGE_SECONDS))
         self.outages += [Outage(node, begin_time, time.monotonic()) for node in nodes]
 
+    def read_status(self):
+        return self.lab.get_stream(self.stream)
+
+    def wait_for_status(self, description, is_expected):
+        return self.lab.wait_for_stream(description, is_expected, self.stream)
+
+    def require_failover(self, role):
+        """Keeps the machine with `role` away until the stream commits without it."""
+        self.lab.wait_for_replicas(self.stream)
+        node = self.read_status()[role]
+        self.lab.kill_nodes(node, wipe=self.generator.random() < 0.5)
+        self.wait_for_status(f"{node} is replaced", lambda entry: entry[role] != node)
+        self.clients.wait_for_commits()
+        self.lab.start_nodes(node)
+
     def crash(self, node):
         self.lab.kill_nodes(node)
         self.record_outage(node)

@@ -8,7 +8,7 @@ import subprocess
 from dataclasses import replace
 
 import pytest
-from promise_clients import RecordingClients
+from promise_clients import BULK_LOAD, LARGE_RECORD_LOAD, SMALL_LOAD, RecordingClients
 from promise_faults import FAULTS, FaultInjector
 from promise_history import (
     Observation,
@@ -19,17 +19,29 @@ from promise_history import (
     Write,
     find_violations,
 )
+from promise_registry_faults import REGISTRY_FAULTS, RegistryFaultInjector
+from promise_retention_faults import (
+    FULL_DISK_FAULTS,
+    SLOT_FAULTS,
+    STREAM_CAP_BYTES,
+    RetentionFaultInjector,
+)
 
 SEED = int(os.environ.get("WALWITNESS_SEED", 1))
 FAULT_COUNT = int(os.environ.get("WALWITNESS_FAULT_COUNT", 6))
 STREAMS = ("stream-0", "stream-1")
 CAPACITY_BYTES = 128 << 20
+BULK_CAPACITY_BYTES = 512 << 20
+
+long_campaign = pytest.mark.skipif(
+    "WALWITNESS_FAULT_COUNT" not in os.environ, reason="runs only with WALWITNESS_FAULT_COUNT"
+)
 
 
-def draw_faults(generator):
+def draw_faults(generator, faults):
     """Yields every fault once, in a random order, before it repeats one."""
     while True:
-        yield from generator.sample(FAULTS, k=len(FAULTS))
+        yield from generator.sample(faults, k=len(faults))
 
 
 def wait_for_repair(lab, all_clients):
@@ -38,34 +50,27 @@ def wait_for_repair(lab, all_clients):
         lab.wait_for_replicas(clients.stream)
 
 
-def check_disk_usage(lab):
+def check_disk_usage(lab, capacity_bytes):
     for name, node in lab.nodes.items():
         if node["kind"] == "witness":
             command = ["du", "--summarize", "--block-size=1", lab.get_data_directory(name)]
             # du reports a failure if a segment is renamed while it runs.
             output = subprocess.run(command, capture_output=True, text=True).stdout
-            assert int(output.split()[0]) <= CAPACITY_BYTES
+            assert int(output.split()[0]) <= capacity_bytes
 
 
-def test_promises_hold_during_random_faults(start_lab):
-    lab = start_lab(
-        f"--streams={len(STREAMS)}",
-        f"--capacity={CAPACITY_BYTES}B",
-        "--stream-cap=4MiB",
-        "--database-flags=--checkpoint-interval=4MiB",
-    )
-    all_clients = [RecordingClients(lab, stream, SEED) for stream in STREAMS]
+def run_campaign(lab, all_clients, injector_type, faults, capacity_bytes):
     outages = []
     try:
         wait_for_repair(lab, all_clients)
-        faults = itertools.islice(draw_faults(random.Random(SEED)), FAULT_COUNT)
-        for index, fault in enumerate(faults):
+        drawn_faults = itertools.islice(draw_faults(random.Random(SEED), faults), FAULT_COUNT)
+        for index, fault in enumerate(drawn_faults):
             generator = random.Random(f"{SEED} {index}")
             clients = generator.choice(all_clients)
             print(f"fault {index} of {clients.stream}:", *fault)
-            FaultInjector(lab, clients, outages, generator).inject_fault(*fault)
+            injector_type(lab, clients, outages, generator).inject_fault(*fault)
             wait_for_repair(lab, all_clients)
-            check_disk_usage(lab)
+            check_disk_usage(lab, capacity_bytes)
     finally:
         for clients in all_clients:
             clients.stop_threads()
@@ -80,6 +85,45 @@ def test_promises_hold_during_random_faults(start_lab):
         violations = find_violations(history)
         assert not violations
         assert counts["LINEARIZABLE_READ"] and counts["READ"] and counts["TERM"]
+
+
+def start_small_lab(start_lab):
+    return start_lab(
+        f"--streams={len(STREAMS)}",
+        f"--capacity={CAPACITY_BYTES}B",
+        "--stream-cap=4MiB",
+        "--database-flags=--checkpoint-interval=4MiB",
+    )
+
+
+def test_promises_hold_during_random_faults(start_lab):
+    lab = start_small_lab(start_lab)
+    all_clients = [RecordingClients(lab, stream, SEED) for stream in STREAMS]
+    run_campaign(lab, all_clients, FaultInjector, FAULTS, CAPACITY_BYTES)
+
+
+@long_campaign
+def test_promises_hold_during_registry_faults(start_lab):
+    lab = start_small_lab(start_lab)
+    all_clients = [RecordingClients(lab, stream, SEED) for stream in STREAMS]
+    run_campaign(lab, all_clients, RegistryFaultInjector, REGISTRY_FAULTS, CAPACITY_BYTES)
+
+
+@long_campaign
+@pytest.mark.parametrize(
+    "faults", [SLOT_FAULTS, FULL_DISK_FAULTS], ids=["slot_faults", "full_disk_faults"]
+)
+def test_promises_hold_during_retention_faults(start_lab, faults):
+    lab = start_lab(
+        f"--streams={len(STREAMS)}",
+        f"--capacity={BULK_CAPACITY_BYTES}B",
+        f"--stream-cap={STREAM_CAP_BYTES}B",
+        "--database-flags=--checkpoint-interval=4MiB",
+    )
+    # The second stream leaves the segments that it shares with the first mostly dead.
+    loads = (SMALL_LOAD, BULK_LOAD if SEED % 2 else LARGE_RECORD_LOAD)
+    all_clients = [RecordingClients(lab, name, SEED, load) for name, load in zip(STREAMS, loads)]
+    run_campaign(lab, all_clients, RetentionFaultInjector, faults, BULK_CAPACITY_BYTES)
 
 
 COMMITS = [

@@ -1,0 +1,170 @@
+"""Faults of etcd and the controllers. After each, a failover must succeed without an operator."""
+
+import base64
+import http.client
+import json
+import time
+from urllib.parse import urlsplit
+
+from etcd_backup import restore_snapshot, run_as_operator, save_snapshot
+from lab import CONTROLLERS, ETCD_MEMBERS, CommandError, wait_until
+from promise_faults import FaultInjector
+
+REGISTRY_FAULTS = [
+    ("disrupt_members",),
+    ("restart_all_members",),
+    ("replace_all_members",),
+    ("compact_behind_paused_nodes",),
+    ("grow_history",),
+    ("raise_quota_alarm",),
+    ("lose_all_controllers",),
+    ("restore_under_load",),
+    ("restore_with_old_members",),
+]
+ROLLBACK_MESSAGE = "etcd has lost writes"
+MEMBER_STEP_COUNT = 14
+# Longer than the interval at which the controllers rewrite /walwitness/position.
+LAG_SECONDS = 11
+# Long enough for a leader election, a failure timeout and an activation.
+REFUSAL_SECONDS = 6
+
+
+class RegistryFaultInjector(FaultInjector):
+    def inject_fault(self, name):
+        report_count = self.count_rollback_reports()
+        getattr(self, name)()
+        self.require_failover(self.generator.choice(["primary", "log_host"]))
+        assert self.read_rollback_reason() is None, "false_rollback"
+        if not name.startswith("restore"):
+            assert self.count_rollback_reports() == report_count, "false_rollback"
+
+    def count_rollback_reports(self):
+        return sum(self.lab.read_log(name).count(ROLLBACK_MESSAGE) for name in self.lab.nodes)
+
+    def read_rollback_reason(self):
+        status = wait_until(lambda: self.lab.run_walwitness("status", "--json"), "etcd answers")
+        return json.loads(status)["registry_rollback"]
+
+    def send_request(self, path, request):
+        def send_once():
+            connection = http.client.HTTPConnection(urlsplit(self.lab.etcd_url).netloc, timeout=10)
+            try:
+                connection.request("POST", f"/v3/{path}", json.dumps(request))
+                response = json.load(connection.getresponse())
+            except (OSError, http.client.HTTPException) as error:
+                raise CommandError(error) from None
+            finally:
+                connection.close()
+            if "error" in response and "compacted" not in response["error"]:
+                raise CommandError(response)
+            return response
+
+        return wait_until(send_once, f"etcd answers {path}")
+
+    def put_value(self, value):
+        key, value = (base64.b64encode(data).decode() for data in (b"/walwitness/unused", value))
+        return self.send_request("kv/put", {"key": key, "value": value})["header"]
+
+    def disrupt_members(self):
+        """One member lags throughout, while the others and the controllers come and go."""
+        lagging_member, *members = self.generator.sample(ETCD_MEMBERS, k=3)
+        fault, repair = self.generator.choice([("pause", "resume"), ("kill", "start")])
+        self.lab.run_lab(fault, lagging_member)
+        time.sleep(LAG_SECONDS)
+        self.switch_over()
+        self.lab.run_lab(repair, lagging_member)
+        for _ in range(MEMBER_STEP_COUNT):
+            node = self.generator.choice([*ETCD_MEMBERS, *members, *CONTROLLERS])
+            self.generator.choice([self.crash, self.pause, self.isolate, self.drop_outbound])(node)
+
+    def restart_all_members(self):
+        self.lab.kill_nodes(*ETCD_MEMBERS)
+        self.clients.wait_for_commits()
+        self.lab.kill_nodes(*CONTROLLERS, self.log_host)
+        self.lab.start_nodes(*ETCD_MEMBERS, *CONTROLLERS, self.log_host)
+
+    def replace_all_members(self):
+        for member in self.generator.sample(ETCD_MEMBERS, k=3):
+            self.lab.kill_nodes(member, wipe=True)
+            self.lab.start_nodes(member)
+
+    def compact_behind_paused_nodes(self):
+        """The paused nodes' watches resume at a compacted revision, and have missed a term."""
+        nodes = (self.primary, self.replicas[1], *self.generator.sample(CONTROLLERS, k=2))
+        self.lab.run_lab("pause", *nodes)
+        self.wait_for_status("a failover", lambda entry: entry["primary"] == self.replica)
+        self.lab.kill_nodes(*ETCD_MEMBERS)
+        self.lab.start_nodes(*ETCD_MEMBERS)
+        revision = self.put_value(b"x")["revision"]
+        self.send_request("kv/compaction", {"revision": revision, "physical": True})
+        member = self.generator.choice(ETCD_MEMBERS)
+        wait_until(lambda: run_as_operator(self.lab, "defrag", member=member), "defrag succeeds")
+        self.lab.run_lab("resume", *nodes)
+
+    def grow_history(self):
+        """The controllers compact etcd during promotions."""
+
+        def count_compactions():
+            return sum(self.lab.read_log(name).count("compacted etcd") for name in CONTROLLERS)
+
+        compaction_count = count_compactions()
+        threads = []
+
+        def write_until_compacted():
+            threads.append(self.start_promotion(self.generator.choice(self.clients.nodes)))
+            for _ in range(4):
+                self.put_value(b"x" * 1_000_000)
+            return count_compactions() > compaction_count
+
+        wait_until(write_until_compacted, "a controller compacts etcd")
+        for thread in threads:
+            thread.join()
+
+    def raise_quota_alarm(self):
+        alarm = {"alarm": "NOSPACE", "memberID": self.put_value(b"x")["member_id"]}
+        self.send_request("maintenance/alarm", alarm | {"action": "ACTIVATE"})
+        self.clients.wait_for_commits()
+        self.generator.choice([self.crash, self.pause])(
+            self.generator.choice([self.primary, self.log_host])
+        )
+        self.send_request("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+
+    def lose_all_controllers(self):
+        self.lab.kill_nodes(*CONTROLLERS)
+        self.clients.wait_for_commits()
+        self.wipe(self.generator.choice([self.primary, self.log_host]))
+        self.lab.start_nodes(*CONTROLLERS)
+
+    def restore_last_snapshot(self):
+        """The lab's own token can repeat the cluster ID, which leaves only the Raft index."""
+        lab_token = json.loads((self.lab.directory / "lab.json").read_text())["identifier"]
+        new_token = f"token-{self.generator.getrandbits(32)}"
+        restore_snapshot(self.lab, self.generator.choice([lab_token, new_token]))
+
+    def restore_under_load(self):
+        """The controllers keep running, and a member fails before the recovery."""
+        save_snapshot(self.lab)
+        self.switch_over()
+        self.restore_last_snapshot()
+        self.clients.wait_for_commits()
+        wait_until(self.read_rollback_reason, "the rollback is detected")
+        self.generator.choice([self.crash, self.pause])(self.generator.choice(self.clients.nodes))
+        self.lab.retry_walwitness("registry", "recover")
+
+    def restore_with_old_members(self):
+        """Only the members of the restored term run, and neither knows the later term."""
+        save_snapshot(self.lab)
+        self.lab.kill_nodes(self.primary)
+        self.wait_for_status("a failover", lambda entry: entry["primary"] != self.primary)
+        self.clients.wait_for_commits()
+        informed_nodes = {*self.replicas, self.read_status()["log_host"]}
+        self.lab.kill_nodes(*CONTROLLERS, *informed_nodes)
+        first_nodes = {self.primary, *CONTROLLERS}
+        if self.log_host not in informed_nodes:
+            self.lab.kill_nodes(self.log_host, wipe=True)
+            first_nodes.add(self.log_host)
+        self.restore_last_snapshot()
+        self.lab.start_nodes(*first_nodes)
+        time.sleep(REFUSAL_SECONDS)
+        self.lab.start_nodes(*informed_nodes)
+        self.lab.retry_walwitness("registry", "recover")

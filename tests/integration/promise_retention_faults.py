@@ -1,0 +1,255 @@
+"""Faults around slots, catch-up and disk space. An assertion's message names the violation."""
+
+import contextlib
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import CommandError, get_replica_states, wait_until
+from promise_faults import FaultInjector
+
+MIB = 1 << 20
+STREAM_CAP_BYTES = 192 * MIB
+SMALL_CAP_BYTES = 2 * MIB
+# A record of the largest payload may be admitted at the cap.
+CAP_SLACK_BYTES = 1_100_000
+# Several times the recent log that a witness keeps in memory.
+BACKLOG_BYTES = 32 * MIB
+# Longer than the age at which a segment is compacted.
+BACKLOG_SECONDS = 6
+# Longer than the time after which a silent replica counts as disconnected.
+SILENCE_SECONDS = 4
+HOST_FAULTS = ("crash", "reboot", "wipe", "pause", "isolate")
+SLOT_FAULTS = [("catch_up_after", name) for name in (*HOST_FAULTS, "move_stream")]
+SLOT_FAULTS += [
+    ("lose_primary_behind_backlog",),
+    ("lose_host_then_primary",),
+    ("stall_at_cap",),
+    ("race_slot_commands", "remove", "remove"),
+    ("race_slot_commands", "remove", "resync"),
+    ("race_slot_commands", "resync", "resync"),
+    ("give_up_last_replica", "remove"),
+    ("give_up_last_replica", "resync"),
+]
+FULL_DISK_FAULTS = [
+    ("fill_host_disk",),
+    ("fill_replica_disk",),
+    ("fill_primary_disk", "promote"),
+    ("fill_primary_disk", "free_space"),
+]
+
+
+def get_lowest_lag(entry):
+    active_replicas = [replica for replica in entry["replicas"] if replica["state"] == "active"]
+    return min(replica["lag_bytes"] for replica in active_replicas)
+
+
+class RetentionFaultInjector(FaultInjector):
+    def inject_fault(self, name, *arguments):
+        getattr(self, name)(*arguments)
+
+    def list_streams(self):
+        return sorted({node["stream"] for node in self.lab.nodes.values()} - {None})
+
+    def colocate_streams(self):
+        for stream in self.list_streams():
+            if self.lab.get_stream(stream)["log_host"] != self.log_host:
+                self.lab.retry_walwitness("move", stream, "--to", self.log_host)
+
+    @contextlib.contextmanager
+    def disconnect_nodes(self, *nodes):
+        fault, repair = self.generator.choice([("kill", "start"), ("pause", "resume")])
+        self.lab.run_lab(fault, *nodes)
+        yield
+        self.lab.run_lab(repair, *nodes)
+
+    def wait_for_backlog(self):
+        def sum_commit_lsns():
+            return sum(self.lab.get_stream(name)["commit_lsn"] for name in self.list_streams())
+
+        expected_sum = sum_commit_lsns() + BACKLOG_BYTES
+        time.sleep(BACKLOG_SECONDS)
+        wait_until(lambda: sum_commit_lsns() >= expected_sum, "the backlog has grown")
+        metrics = self.lab.read_metrics(self.read_status()["log_host"])
+        print("compacted_bytes", sum(metrics[name] for name in metrics if "compacted" in name))
+
+    def count_resyncs(self):
+        return [self.lab.count_resyncs(name) for name in self.replicas]
+
+    def catch_up_after(self, host_fault):
+        """All replicas are away during one fault, and catch up during another."""
+        self.colocate_streams()
+        self.lab.wait_for_replicas(self.stream)
+        resync_counts = self.count_resyncs()
+        start_lsn = min(replica["flush_lsn"] for replica in self.read_status()["replicas"])
+        with self.disconnect_nodes(*self.replicas):
+            self.wait_for_backlog()
+            getattr(self, host_fault)(*([self.log_host] if host_fault in HOST_FAULTS else []))
+            self.clients.wait_for_commits(20)
+        time.sleep(self.generator.uniform(0, 0.3))
+        action = self.generator.choice(["none", "promote", "primary", "log_host"])
+        if action == "promote":
+            self.switch_over()
+        elif action != "none":
+            self.crash(self.read_status()[action])
+        self.lab.wait_for_replicas(self.stream)
+        if self.read_status()["commit_lsn"] - start_lsn < STREAM_CAP_BYTES:
+            assert self.count_resyncs() == resync_counts, "resync_within_cap"
+
+    def replace_primary(self, disconnection):
+        """Wipes the primary, and only then closes the ExitStack `disconnection`."""
+        self.lab.kill_nodes(self.primary, wipe=True)
+        before = self.wait_for_status("the log host reports", lambda entry: entry["is_known"])
+        disconnection.close()
+        self.wait_for_status("a failover", lambda entry: entry["primary"] != self.primary)
+        history = wait_until(self.clients.read_configuration, "etcd answers")["history"]
+        print("promotion", before["commit_lsn"], before["flush_lsn"], history[-1]["start_lsn"])
+        assert history[-1]["start_lsn"] >= before["commit_lsn"], "short_promotion"
+        self.lab.start_nodes(self.primary)
+
+    def lose_primary_behind_backlog(self):
+        self.colocate_streams()
+        with contextlib.ExitStack() as disconnection:
+            disconnection.enter_context(self.disconnect_nodes(*self.replicas))
+            self.wait_for_backlog()
+            self.replace_primary(disconnection)
+
+    def lose_host_then_primary(self):
+        """A commit through the new host promises that it has the whole backlog."""
+        with contextlib.ExitStack() as disconnection:
+            disconnection.enter_context(self.disconnect_nodes(*self.replicas))
+            self.wait_for_backlog()
+            self.lab.kill_nodes(self.log_host, wipe=True)
+            self.wait_for_status("a new host", lambda entry: entry["log_host"] != self.log_host)
+            self.clients.wait_for_commits(10)
+            self.replace_primary(disconnection)
+        self.lab.start_nodes(self.log_host)
+
+    @contextlib.contextmanager
+    def lower_cap(self):
+        self.lab.retry_walwitness("stream", "set", self.stream, f"--cap={SMALL_CAP_BYTES}B")
+        yield
+        self.lab.retry_walwitness("stream", "set", self.stream, f"--cap={STREAM_CAP_BYTES}B")
+
+    def stall_at_cap(self):
+        def is_near_cap(entry):
+            assert "active" in get_replica_states(entry).values(), "last_replica_broken"
+            return entry["is_known"] and get_lowest_lag(entry) > SMALL_CAP_BYTES * 3 // 4
+
+        self.colocate_streams()
+        with self.lower_cap(), contextlib.ExitStack() as disconnection:
+            self.lab.wait_for_replicas(self.stream)
+            disconnection.enter_context(self.disconnect_nodes(*self.replicas))
+            self.wait_for_status("the lag is near the cap", is_near_cap)
+            self.generator.choice([self.crash, self.reboot, self.pause])(self.log_host)
+            time.sleep(SILENCE_SECONDS)
+            for stream in set(self.list_streams()) - {self.stream}:
+                self.lab.set_on_primary("payload:0", "another stream is throttled", stream)
+            entry = self.wait_for_status("the lag is near the cap", is_near_cap)
+            assert get_lowest_lag(entry) <= SMALL_CAP_BYTES + CAP_SLACK_BYTES, "cap_exceeded"
+            self.replace_primary(disconnection)
+
+    def run_slot_command(self, command, replica):
+        """Returns whether the command succeeded."""
+        arguments = ("replica", "remove") if command == "remove" else (command,)
+        try:
+            self.lab.run_walwitness(*arguments, self.stream, replica, "--retry-timeout=1s")
+        except CommandError as error:
+            print(error)
+            return False
+        return True
+
+    def restore_replicas(self):
+        entry = self.read_status()
+        for node in set(self.clients.nodes) - {entry["primary"], *get_replica_states(entry)}:
+            self.lab.retry_walwitness("replica", "add", self.stream, node)
+
+    def race_slot_commands(self, *commands):
+        """Each command alone is permitted. The primary is lost as soon as both have returned."""
+        with ThreadPoolExecutor() as executor:
+            results = list(executor.map(self.run_slot_command, commands, self.replicas))
+        print("succeeded", results)
+        assert "active" in get_replica_states(self.read_status()).values(), "last_replica_removed"
+        self.replace_primary(contextlib.ExitStack())
+        self.restore_replicas()
+
+    def give_up_last_replica(self, command):
+        with self.disconnect_nodes(self.replicas[1]):
+            time.sleep(SILENCE_SECONDS)
+            assert not self.run_slot_command(command, self.replica), "last_replica_removed"
+            self.clients.wait_for_commits()
+            self.replace_primary(contextlib.ExitStack())
+
+    @contextlib.contextmanager
+    def mount_empty_disk(self, node):
+        """Needs the right to mount. The node loses its disk on entry and on exit."""
+        directory = self.lab.get_data_directory(node)
+        self.lab.kill_nodes(node, wipe=True)
+        directory.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1G", "tmpfs", directory], check=True)
+        try:
+            self.lab.start_nodes(node)
+            self.wait_for_all_streams()
+            yield
+            self.wait_for_all_streams()
+            self.lab.kill_nodes(node)
+        finally:
+            subprocess.run(["umount", "--lazy", directory], check=True)
+        self.lab.start_nodes(node)
+
+    def wait_for_all_streams(self):
+        for stream in self.list_streams():
+            self.lab.set_on_primary("payload:0", "after a change of disks", stream)
+            self.lab.wait_for_replicas(stream)
+
+    @contextlib.contextmanager
+    def fill_disk(self, node):
+        directory = self.lab.get_data_directory(node)
+
+        def resize_disk(size):
+            command = ["mount", "-o", f"remount,size={size}", directory]
+            return subprocess.run(command, capture_output=True).returncode == 0
+
+        wait_until(lambda: resize_disk(shutil.disk_usage(directory).used), "the disk is full")
+        yield
+        assert resize_disk("1G")
+        if self.lab.refresh_nodes()[node]["state"] == "dead":
+            print("exited on a full disk:", self.lab.read_log(node).splitlines()[-1])
+            self.lab.start_nodes(node)
+
+    def restart_on_full_disk(self, node):
+        if self.generator.random() < 0.5:
+            try:
+                self.crash(node)
+            except CommandError as error:
+                print("did not start on a full disk:", error)
+
+    def fill_host_disk(self):
+        with self.mount_empty_disk(self.log_host):
+            self.colocate_streams()
+            self.wait_for_all_streams()
+            with self.fill_disk(self.log_host), contextlib.ExitStack() as disconnection:
+                disconnection.enter_context(self.disconnect_nodes(*self.replicas))
+                time.sleep(BACKLOG_SECONDS)
+                self.restart_on_full_disk(self.log_host)
+                if self.lab.refresh_nodes()[self.log_host]["state"] == "running":
+                    self.replace_primary(disconnection)
+
+    def fill_replica_disk(self):
+        with self.mount_empty_disk(self.replica), self.fill_disk(self.replica):
+            time.sleep(BACKLOG_SECONDS)
+            self.restart_on_full_disk(self.replica)
+            self.clients.wait_for_commits()
+
+    def fill_primary_disk(self, remedy):
+        """Commits may wait until the runbook's `remedy`."""
+        with self.mount_empty_disk(self.replica):
+            self.switch_over()
+            with self.fill_disk(self.replica):
+                time.sleep(BACKLOG_SECONDS)
+                self.restart_on_full_disk(self.replica)
+                if remedy == "promote":
+                    self.lab.retry_walwitness("promote", self.stream, "--to", self.replicas[1])
+                    self.clients.wait_for_commits()
+            self.clients.wait_for_commits()
