@@ -1,11 +1,13 @@
 """Faults of etcd and the controllers. After each, a failover must succeed without an operator."""
 
 import base64
+import contextlib
 import http.client
 import json
 import time
 from urllib.parse import urlsplit
 
+import pytest
 from etcd_backup import restore_snapshot, run_as_operator, save_snapshot
 from lab import CONTROLLERS, ETCD_MEMBERS, CommandError, wait_until
 from promise_faults import FaultInjector
@@ -17,9 +19,11 @@ REGISTRY_FAULTS = [
     ("compact_behind_paused_nodes",),
     ("grow_history",),
     ("raise_quota_alarm",),
+    ("abandon_removal",),
     ("lose_all_controllers",),
     ("restore_under_load",),
     ("restore_with_old_members",),
+    ("restore_behind_isolated_nodes",),
 ]
 ROLLBACK_MESSAGE = "etcd has lost writes"
 MEMBER_STEP_COUNT = 14
@@ -27,6 +31,9 @@ MEMBER_STEP_COUNT = 14
 LAG_SECONDS = 11
 # Long enough for a leader election, a failure timeout and an activation.
 REFUSAL_SECONDS = 6
+LOST_REVISION_COUNT = 40
+# Long enough for an idle watch to learn the current revision.
+WATCH_PROBE_SECONDS = 3
 
 
 class RegistryFaultInjector(FaultInjector):
@@ -120,14 +127,27 @@ class RegistryFaultInjector(FaultInjector):
         for thread in threads:
             thread.join()
 
-    def raise_quota_alarm(self):
+    @contextlib.contextmanager
+    def refuse_writes(self):
         alarm = {"alarm": "NOSPACE", "memberID": self.put_value(b"x")["member_id"]}
         self.send_request("maintenance/alarm", alarm | {"action": "ACTIVATE"})
-        self.clients.wait_for_commits()
-        self.generator.choice([self.crash, self.pause])(
-            self.generator.choice([self.primary, self.log_host])
-        )
+        yield
         self.send_request("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+
+    def raise_quota_alarm(self):
+        with self.refuse_writes():
+            self.clients.wait_for_commits()
+            node = self.generator.choice([self.primary, self.log_host])
+            self.generator.choice([self.crash, self.pause])(node)
+
+    def abandon_removal(self):
+        """The witness permits a removal that etcd then refuses, and the substitute is lost."""
+        with self.refuse_writes():
+            with pytest.raises(CommandError):
+                self.lab.run_walwitness("replica", "remove", self.stream, self.replica)
+            self.lab.kill_nodes(self.replicas[1], wipe=True)
+            self.generator.choice([self.crash, self.pause])(self.log_host)
+        self.lab.start_nodes(self.replicas[1])
 
     def lose_all_controllers(self):
         self.lab.kill_nodes(*CONTROLLERS)
@@ -168,3 +188,23 @@ class RegistryFaultInjector(FaultInjector):
         time.sleep(REFUSAL_SECONDS)
         self.lab.start_nodes(*informed_nodes)
         self.lab.retry_walwitness("registry", "recover")
+
+    def restore_behind_isolated_nodes(self):
+        """The revision passes its old value before the isolated nodes can see it fall."""
+        controller, *other_controllers = self.generator.sample(CONTROLLERS, k=3)
+        save_snapshot(self.lab)
+        for _ in range(LOST_REVISION_COUNT):
+            revision = int(self.put_value(b"x")["revision"])
+        time.sleep(WATCH_PROBE_SECONDS)
+        for node in (controller, self.primary, self.log_host, self.replicas[1]):
+            for member in ETCD_MEMBERS:
+                self.lab.run_lab("partition", node, member)
+        self.restore_last_snapshot()
+        self.lab.retry_walwitness("registry", "recover")
+        self.switch_over()
+        while int(self.put_value(b"x")["revision"]) < revision + LOST_REVISION_COUNT:
+            pass
+        self.lab.kill_nodes(*other_controllers)
+        self.lab.run_lab("heal")
+        self.require_failover("primary")
+        self.lab.start_nodes(*other_controllers)

@@ -4,6 +4,7 @@ import collections
 import itertools
 import os
 import random
+import re
 import subprocess
 from dataclasses import replace
 
@@ -29,6 +30,7 @@ from promise_retention_faults import (
 
 SEED = int(os.environ.get("WALWITNESS_SEED", 1))
 FAULT_COUNT = int(os.environ.get("WALWITNESS_FAULT_COUNT", 6))
+FAULT_PATTERN = os.environ.get("WALWITNESS_FAULT_PATTERN", "")
 STREAMS = ("stream-0", "stream-1")
 CAPACITY_BYTES = 128 << 20
 BULK_CAPACITY_BYTES = 512 << 20
@@ -40,6 +42,8 @@ long_campaign = pytest.mark.skipif(
 
 def draw_faults(generator, faults):
     """Yields every fault once, in a random order, before it repeats one."""
+    faults = [fault for fault in faults if re.search(FAULT_PATTERN, " ".join(fault))]
+    assert faults, f"no fault matches WALWITNESS_FAULT_PATTERN={FAULT_PATTERN}"
     while True:
         yield from generator.sample(faults, k=len(faults))
 
