@@ -1,17 +1,16 @@
 """Clients that write to and read from every node of a stream, and fill a TimedHistory."""
 
 import base64
-import http.client
 import itertools
 import json
 import random
 import threading
 import time
 from dataclasses import dataclass
-from urllib.parse import urlsplit
 
 import redis
-from lab import wait_until
+from etcd_gateway import EtcdGateway, encode_base64
+from lab import CommandError, wait_until
 from promise_history import Observation, Outcome, Read, TimedHistory, Write
 from workload import read_contents
 
@@ -43,6 +42,7 @@ class RecordingClients:
         self.nodes = [name for name, node in lab.nodes.items() if node["stream"] == stream]
         self._seed = seed
         self._load = load
+        self._etcd = EtcdGateway(lab, timeout_seconds=1)
         self._stop_event = threading.Event()
         lab.create_client(lab.get_stream(stream)["primary"]).mset(FIXED_KEYS)
         lab.wait_for_replicas(stream)
@@ -147,13 +147,9 @@ class RecordingClients:
                 )
 
     def read_configuration(self):
-        key = base64.b64encode(f"/walwitness/streams/{self.stream}".encode()).decode()
-        connection = http.client.HTTPConnection(urlsplit(self.lab.etcd_url).netloc, timeout=1)
+        request = {"key": encode_base64(f"/walwitness/streams/{self.stream}")}
         try:
-            connection.request("POST", "/v3/kv/range", json.dumps({"key": key}))
-            entries = json.load(connection.getresponse()).get("kvs")
-        except (OSError, http.client.HTTPException, json.JSONDecodeError):
+            entries = self._etcd.send_request("kv/range", request).get("kvs")
+        except CommandError:
             return None
-        finally:
-            connection.close()
         return entries and json.loads(base64.b64decode(entries[0]["value"]))["active"]

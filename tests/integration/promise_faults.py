@@ -64,6 +64,8 @@ class FaultInjector:
 
     def require_failover(self, role):
         """Keeps the machine with `role` away until the stream commits without it."""
+        # A restarted member needs its peer until the next term, so the last fault must be repaired.
+        self.clients.wait_for_commits()
         self.lab.wait_for_replicas(self.stream)
         node = self.read_status()[role]
         self.lab.kill_nodes(node, wipe=self.generator.random() < 0.5)

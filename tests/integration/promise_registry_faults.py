@@ -1,14 +1,12 @@
 """Faults of etcd and the controllers. After each, a failover must succeed without an operator."""
 
-import base64
 import contextlib
-import http.client
 import json
 import time
-from urllib.parse import urlsplit
 
 import pytest
 from etcd_backup import restore_snapshot, run_as_operator, save_snapshot
+from etcd_gateway import EtcdGateway, encode_base64
 from lab import CONTROLLERS, ETCD_MEMBERS, CommandError, wait_until
 from promise_faults import FaultInjector
 
@@ -37,6 +35,10 @@ WATCH_PROBE_SECONDS = 3
 
 
 class RegistryFaultInjector(FaultInjector):
+    def __init__(self, lab, *arguments):
+        super().__init__(lab, *arguments)
+        self.etcd = EtcdGateway(lab, timeout_seconds=10)
+
     def inject_fault(self, name):
         report_count = self.count_rollback_reports()
         getattr(self, name)()
@@ -53,24 +55,11 @@ class RegistryFaultInjector(FaultInjector):
         return json.loads(status)["registry_rollback"]
 
     def send_request(self, path, request):
-        def send_once():
-            connection = http.client.HTTPConnection(urlsplit(self.lab.etcd_url).netloc, timeout=10)
-            try:
-                connection.request("POST", f"/v3/{path}", json.dumps(request))
-                response = json.load(connection.getresponse())
-            except (OSError, http.client.HTTPException) as error:
-                raise CommandError(error) from None
-            finally:
-                connection.close()
-            if "error" in response and "compacted" not in response["error"]:
-                raise CommandError(response)
-            return response
-
-        return wait_until(send_once, f"etcd answers {path}")
+        return wait_until(lambda: self.etcd.send_request(path, request), f"etcd answers {path}")
 
     def put_value(self, value):
-        key, value = (base64.b64encode(data).decode() for data in (b"/walwitness/unused", value))
-        return self.send_request("kv/put", {"key": key, "value": value})["header"]
+        request = {"key": encode_base64("/walwitness/unused"), "value": encode_base64(value)}
+        return self.send_request("kv/put", request)["header"]
 
     def disrupt_members(self):
         """One member lags throughout, while the others and the controllers come and go."""
@@ -102,8 +91,12 @@ class RegistryFaultInjector(FaultInjector):
         self.wait_for_status("a failover", lambda entry: entry["primary"] == self.replica)
         self.lab.kill_nodes(*ETCD_MEMBERS)
         self.lab.start_nodes(*ETCD_MEMBERS)
-        revision = self.put_value(b"x")["revision"]
-        self.send_request("kv/compaction", {"revision": revision, "physical": True})
+
+        def compact_history():
+            request = {"revision": self.put_value("x")["revision"], "physical": True}
+            return self.etcd.send_request("kv/compaction", request)
+
+        wait_until(compact_history, "etcd is compacted")
         member = self.generator.choice(ETCD_MEMBERS)
         wait_until(lambda: run_as_operator(self.lab, "defrag", member=member), "defrag succeeds")
         self.lab.run_lab("resume", *nodes)
@@ -120,7 +113,7 @@ class RegistryFaultInjector(FaultInjector):
         def write_until_compacted():
             threads.append(self.start_promotion(self.generator.choice(self.clients.nodes)))
             for _ in range(4):
-                self.put_value(b"x" * 1_000_000)
+                self.put_value("x" * 1_000_000)
             return count_compactions() > compaction_count
 
         wait_until(write_until_compacted, "a controller compacts etcd")
@@ -129,7 +122,7 @@ class RegistryFaultInjector(FaultInjector):
 
     @contextlib.contextmanager
     def refuse_writes(self):
-        alarm = {"alarm": "NOSPACE", "memberID": self.put_value(b"x")["member_id"]}
+        alarm = {"alarm": "NOSPACE", "memberID": self.put_value("x")["member_id"]}
         self.send_request("maintenance/alarm", alarm | {"action": "ACTIVATE"})
         yield
         self.send_request("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
@@ -194,7 +187,7 @@ class RegistryFaultInjector(FaultInjector):
         controller, *other_controllers = self.generator.sample(CONTROLLERS, k=3)
         save_snapshot(self.lab)
         for _ in range(LOST_REVISION_COUNT):
-            revision = int(self.put_value(b"x")["revision"])
+            revision = int(self.put_value("x")["revision"])
         time.sleep(WATCH_PROBE_SECONDS)
         for node in (controller, self.primary, self.log_host, self.replicas[1]):
             for member in ETCD_MEMBERS:
@@ -202,7 +195,7 @@ class RegistryFaultInjector(FaultInjector):
         self.restore_last_snapshot()
         self.lab.retry_walwitness("registry", "recover")
         self.switch_over()
-        while int(self.put_value(b"x")["revision"]) < revision + LOST_REVISION_COUNT:
+        while int(self.put_value("x")["revision"]) < revision + LOST_REVISION_COUNT:
             pass
         self.lab.kill_nodes(*other_controllers)
         self.lab.run_lab("heal")

@@ -25,6 +25,7 @@ SLOT_FAULTS = [("catch_up_after", name) for name in (*HOST_FAULTS, "move_stream"
 SLOT_FAULTS += [
     ("lose_primary_behind_backlog",),
     ("lose_host_then_primary",),
+    ("return_below_slot",),
     ("stall_at_cap",),
     ("race_slot_commands", "remove", "remove"),
     ("race_slot_commands", "remove", "resync"),
@@ -97,6 +98,17 @@ class RetentionFaultInjector(FaultInjector):
         if self.read_status()["commit_lsn"] - start_lsn < STREAM_CAP_BYTES:
             assert self.count_resyncs() == resync_counts, "resync_within_cap"
 
+    def return_below_slot(self):
+        """The other replica pins the log, so the one on an old disk needs no resync."""
+        with self.disconnect_nodes(self.replicas[1]):
+            self.lab.copy_data_directory(self.replica)
+            self.wait_for_backlog()
+            self.lab.kill_nodes(self.replica)
+            self.lab.restore_data_directory(self.replica)
+            shutil.rmtree(self.lab.directory / "copies")
+            self.lab.start_nodes(self.replica)
+            self.clients.wait_for_commits()
+
     def replace_primary(self, disconnection):
         """Wipes the primary, and only then closes the ExitStack `disconnection`."""
         self.lab.kill_nodes(self.primary, wipe=True)
@@ -132,22 +144,30 @@ class RetentionFaultInjector(FaultInjector):
         yield
         self.lab.retry_walwitness("stream", "set", self.stream, f"--cap={STREAM_CAP_BYTES}B")
 
-    def stall_at_cap(self):
-        def is_near_cap(entry):
-            assert "active" in get_replica_states(entry).values(), "last_replica_broken"
-            return entry["is_known"] and get_lowest_lag(entry) > SMALL_CAP_BYTES * 3 // 4
+    def wait_for_stall(self):
+        """Checks the slots until the throttled stream has stopped committing."""
+        first_time_by_lsn = {}
 
+        def is_stalled(entry):
+            if not entry["is_known"]:
+                return False
+            assert "active" in get_replica_states(entry).values(), "last_replica_broken"
+            assert get_lowest_lag(entry) <= SMALL_CAP_BYTES + CAP_SLACK_BYTES, "cap_exceeded"
+            first_time = first_time_by_lsn.setdefault(entry["commit_lsn"], time.monotonic())
+            return entry["is_throttled"] and time.monotonic() - first_time > SILENCE_SECONDS
+
+        self.wait_for_status("the stream stalls", is_stalled)
+
+    def stall_at_cap(self):
         self.colocate_streams()
         with self.lower_cap(), contextlib.ExitStack() as disconnection:
             self.lab.wait_for_replicas(self.stream)
             disconnection.enter_context(self.disconnect_nodes(*self.replicas))
-            self.wait_for_status("the lag is near the cap", is_near_cap)
-            self.generator.choice([self.crash, self.reboot, self.pause])(self.log_host)
-            time.sleep(SILENCE_SECONDS)
+            self.wait_for_stall()
             for stream in set(self.list_streams()) - {self.stream}:
                 self.lab.set_on_primary("payload:0", "another stream is throttled", stream)
-            entry = self.wait_for_status("the lag is near the cap", is_near_cap)
-            assert get_lowest_lag(entry) <= SMALL_CAP_BYTES + CAP_SLACK_BYTES, "cap_exceeded"
+            self.generator.choice([self.crash, self.reboot, self.pause])(self.log_host)
+            self.wait_for_stall()
             self.replace_primary(disconnection)
 
     def run_slot_command(self, command, replica):

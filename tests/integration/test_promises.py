@@ -31,6 +31,7 @@ from promise_retention_faults import (
 SEED = int(os.environ.get("WALWITNESS_SEED", 1))
 FAULT_COUNT = int(os.environ.get("WALWITNESS_FAULT_COUNT", 6))
 FAULT_PATTERN = os.environ.get("WALWITNESS_FAULT_PATTERN", "")
+LAB_FLAGS = os.environ.get("WALWITNESS_LAB_FLAGS", "").split()
 STREAMS = ("stream-0", "stream-1")
 CAPACITY_BYTES = 128 << 20
 BULK_CAPACITY_BYTES = 512 << 20
@@ -97,6 +98,7 @@ def start_small_lab(start_lab):
         f"--capacity={CAPACITY_BYTES}B",
         "--stream-cap=4MiB",
         "--database-flags=--checkpoint-interval=4MiB",
+        *LAB_FLAGS,
     )
 
 
@@ -123,6 +125,7 @@ def test_promises_hold_during_retention_faults(start_lab, faults):
         f"--capacity={BULK_CAPACITY_BYTES}B",
         f"--stream-cap={STREAM_CAP_BYTES}B",
         "--database-flags=--checkpoint-interval=4MiB",
+        *LAB_FLAGS,
     )
     # The second stream leaves the segments that it shares with the first mostly dead.
     loads = (SMALL_LOAD, BULK_LOAD if SEED % 2 else LARGE_RECORD_LOAD)
