@@ -109,15 +109,20 @@ class RetentionFaultInjector(FaultInjector):
             self.lab.start_nodes(self.replica)
             self.clients.wait_for_commits()
 
+    def read_term_start_lsn(self):
+        configuration = wait_until(self.clients.read_configuration, "etcd answers")
+        return configuration["history"][-1]["start_lsn"]
+
     def replace_primary(self, disconnection):
         """Wipes the primary, and only then closes the ExitStack `disconnection`."""
         self.lab.kill_nodes(self.primary, wipe=True)
         before = self.wait_for_status("the log host reports", lambda entry: entry["is_known"])
         disconnection.close()
         self.wait_for_status("a failover", lambda entry: entry["primary"] != self.primary)
-        history = wait_until(self.clients.read_configuration, "etcd answers")["history"]
-        print("promotion", before["commit_lsn"], before["flush_lsn"], history[-1]["start_lsn"])
-        assert history[-1]["start_lsn"] >= before["commit_lsn"], "short_promotion"
+        start_lsn = self.read_term_start_lsn()
+        print("promotion", before["commit_lsn"], before["flush_lsn"], start_lsn)
+        if before["primary"] == self.primary:
+            assert start_lsn >= before["flush_lsn"], "short_promotion"
         self.lab.start_nodes(self.primary)
 
     def lose_primary_behind_backlog(self):
@@ -152,15 +157,20 @@ class RetentionFaultInjector(FaultInjector):
             if not entry["is_known"]:
                 return False
             assert "active" in get_replica_states(entry).values(), "last_replica_broken"
-            assert get_lowest_lag(entry) <= SMALL_CAP_BYTES + CAP_SLACK_BYTES, "cap_exceeded"
+            if get_lowest_lag(entry) > SMALL_CAP_BYTES + CAP_SLACK_BYTES:
+                # A new term starts with all of the primary's log, and must add nothing to it.
+                assert entry["commit_lsn"] <= self.read_term_start_lsn(), "cap_exceeded"
             first_time = first_time_by_lsn.setdefault(entry["commit_lsn"], time.monotonic())
             return entry["is_throttled"] and time.monotonic() - first_time > SILENCE_SECONDS
 
         self.wait_for_status("the stream stalls", is_stalled)
 
     def stall_at_cap(self):
-        self.colocate_streams()
         with self.lower_cap(), contextlib.ExitStack() as disconnection:
+            # A new term ends the credit window that was granted under the higher cap.
+            self.move_stream()
+            self.log_host = self.read_status()["log_host"]
+            self.colocate_streams()
             self.lab.wait_for_replicas(self.stream)
             disconnection.enter_context(self.disconnect_nodes(*self.replicas))
             self.wait_for_stall()
