@@ -1,6 +1,7 @@
 """Faults around slots, catch-up and disk space. An assertion's message names the violation."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 import time
@@ -20,11 +21,13 @@ BACKLOG_BYTES = 32 * MIB
 BACKLOG_SECONDS = 6
 # Longer than the time after which a silent replica counts as disconnected.
 SILENCE_SECONDS = 4
+DAMAGE_INTERVAL_BYTES = 100_003
 HOST_FAULTS = ("crash", "reboot", "wipe", "pause", "isolate")
 SLOT_FAULTS = [("catch_up_after", name) for name in (*HOST_FAULTS, "move_stream")]
 SLOT_FAULTS += [
     ("lose_primary_behind_backlog",),
     ("lose_host_then_primary",),
+    ("damage_backlog_on_primary",),
     ("return_below_slot",),
     ("stall_at_cap",),
     ("race_slot_commands", "remove", "remove"),
@@ -44,6 +47,19 @@ FULL_DISK_FAULTS = [
 def get_lowest_lag(entry):
     active_replicas = [replica for replica in entry["replicas"] if replica["state"] == "active"]
     return min(replica["lag_bytes"] for replica in active_replicas)
+
+
+def damage_segments(directory):
+    """Changes a byte in every DAMAGE_INTERVAL_BYTES of each segment file."""
+    for path in directory.glob("*segment*"):
+        with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+            for offset in range(DAMAGE_INTERVAL_BYTES, path.stat().st_size, DAMAGE_INTERVAL_BYTES):
+                os.pwrite(file.fileno(), b"\x5a", offset)
+            os.fsync(file.fileno())
+
+
+def is_near_cap(entry):
+    return entry["is_throttled"] and get_lowest_lag(entry) > entry["effective_cap_bytes"] * 3 // 4
 
 
 class RetentionFaultInjector(FaultInjector):
@@ -87,7 +103,11 @@ class RetentionFaultInjector(FaultInjector):
         with self.disconnect_nodes(*self.replicas):
             self.wait_for_backlog()
             getattr(self, host_fault)(*([self.log_host] if host_fault in HOST_FAULTS else []))
-            self.clients.wait_for_commits(20)
+            expected_count = self.clients.commit_count + 20
+            self.wait_for_status(
+                "the stream commits, or is throttled near its cap",
+                lambda entry: self.clients.commit_count >= expected_count or is_near_cap(entry),
+            )
         time.sleep(self.generator.uniform(0, 0.3))
         action = self.generator.choice(["none", "promote", "primary", "log_host"])
         if action == "promote":
@@ -142,6 +162,18 @@ class RetentionFaultInjector(FaultInjector):
             self.clients.wait_for_commits(10)
             self.replace_primary(disconnection)
         self.lab.start_nodes(self.log_host)
+
+    def damage_backlog_on_primary(self):
+        """The only intact copy of the backlog is on a host that misses its own replacement."""
+        with contextlib.ExitStack() as disconnection:
+            disconnection.enter_context(self.disconnect_nodes(*self.replicas))
+            time.sleep(SILENCE_SECONDS)
+            damage_segments(self.lab.get_data_directory(self.primary) / "log")
+            self.lab.run_lab("pause", self.log_host)
+            self.wait_for_status("a new host", lambda entry: entry["log_host"] != self.log_host)
+            self.lab.run_lab("resume", self.log_host)
+            self.clients.wait_for_commits(10)
+            self.replace_primary(disconnection)
 
     @contextlib.contextmanager
     def lower_cap(self):
