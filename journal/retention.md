@@ -129,6 +129,9 @@ The undisturbed p99 was 1.1 to 1.4 ms, and steal time under 0.1%. With a ratio o
 meets the rate target. That is not the default, because a device that cannot sustain it queues
 commits without bound. The p99 stays about twice the probe's; we did not find what the rest consists of.
 
+The simulator's loads are too light to switch the write mode. With the threshold lowered to 200 bytes
+and blocking writes in every seed, it switched often, and 3,000 seeds passed.
+
 Halving a bulk load's share of each batch halves its rate and gains little. The busiest stream of a
 skewed load then reaches that share too, so the share stays. The figures are p99 in ms.
 
