@@ -71,6 +71,33 @@ The loss of one machine paused its streams for at most 1.8 s, and a site's power
 was 6.7 to 6.8 s in four of them, and 9.5 and 11.3 s in the others. In the one examined, two of three streams
 failed over 3.7 s after the decision, and the third's new host waited 5 s for the cut-off primary.
 
+### After rollback detection
+
+The same machines, workload and fault mix. The formats of the registry and the wire had changed since round 8.
+Each history was checked with a margin of 0.1 s and with none.
+
+| Round | Commit | Faults | Power losses among them | Acknowledged writes | Reads | Steal | Violations | Seeds of the faults and the load |
+|---|---|---|---|---|---|---|---|---|
+| 9 | `c2c24f7` | 49 | 28 | 2,816,390 | 1,124,798 | 10.1% | 0 | 104409, 943896510 |
+| 10 | `c2c24f7`, mutual TLS | 45 | 23 | 2,846,513 | 1,140,232 | 1.1% | 0 | 105310, 961147601 |
+
+No server crashed, every stream and replica recovered, and 420 stream-seconds of outage were checked.
+1,166 of 1,171 concurrent `promote` and `move` commands succeeded, and the other five reported an error.
+
+| Fault | Count | Longest pause of each (s) | Target of 2.5 s |
+|---|---|---|---|
+| Power loss, pause or other partition of one database machine or log host | 57 | At most 2.2 | Met |
+| Database machine cut off from every log host for 10 s | 9 | 7.0, 7.1, 6.9, 6.5; 10.6, 7.0, 7.0, 6.7. One had no primary | **Missed** |
+| One site cannot send to the others for 4 s | 7 | 1.3 to 1.7 in four; 4.4, 4.6 and 3.5 | **Missed** in three |
+| Power loss of a site, restarted after 2 s | 7 | 3.2 to 4.1 in six; 8.3 | None: the streams wait for the site |
+
+- In the pause of 10.6 s, two `move` commands competed with the controller for the stream until the partition ended.
+  One of them claimed a term between two attempts of the controller, whose warning then wrongly suggested
+  that etcd might have been restored. It detected no rollback, and the next `move` succeeded.
+- In each of the three long one-way partitions, the site had the acting controller, and another took over.
+- In the pause of 8.3 s, a restarted log host served again 3 s after its databases, and the claim of the new
+  term then took 2.3 s. The next fault had paused one of the three etcd members.
+
 ## Findings
 
 - **Most faults of round 1 hit nothing.** Only 8 of 43 reached a primary or a witness, because
@@ -193,6 +220,7 @@ need `O_DSYNC`; only the simulated disk does. PostgreSQL was not part of these r
 | `e82993d` | 1,551,000 | 33: 31 `no_progress`, 1 `no_failover`, 1 `last_replica_broken` | 39 h |
 | `5a7b7d5` | 609,000 | 3 `no_progress`: 1202523, 1602113, 1716356 | 16 h |
 | `853c8e0` | 1,227,000 | 3 `no_progress`: 1027836, 1602113, 2926688 | 31 h |
+| `c2c24f7` | 1,188,000 | 1 `no_progress`, which was a loss of data: 530221 | 30 h |
 
 [simulation.md](simulation.md) has the causes. Equal seed ranges left three slow machines running after
 the other 37 had finished, so the second run gave every machine 385 s instead.

@@ -85,6 +85,22 @@ The mutation `commit_under_load` lets reads starve writes. On 853c8e0 it failed 
 the backoff and the old check, and 17 with the new check and no backoff. `commit_reply` drops every
 reply, which only the second condition can detect.
 
+## The fifth run
+
+On c2c24f7, with the new progress check, 1 of 1,188,000 seeds failed, and none through overload. Seed 530221
+reported only `no_progress`, but **the product had deleted the last intact copy of acknowledged log**:
+
+1. The only replica is down, the witness is paused, and the primary's log and checkpoint are damaged.
+2. A `move` seals only the primary. The new witness cannot copy the replica's backlog from it, so the
+   attempt marks the slot `resyncing`, and starts at `commit_lsn`.
+3. With nothing to backfill, the controller releases the old witness, which is back by then and deletes its log.
+4. The primary restarts and cannot load its checkpoint. The replica has no source for a resync.
+
+The wrong assumption was that `log_not_retained` from every source means that the log is gone. The sources
+are only the nodes that answered. Since a7b0e3e, the slots stay active if a witness that did not answer may
+hold that log, so the new witness backfills from it, and the old one is kept until then. The cost is that commits wait for
+that witness or a forced resync.
+
 ## Mutations
 
 Two of the 19 mutations passed 6,000 seeds at first: the witness's incarnation check and the watermark.
