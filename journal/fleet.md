@@ -103,3 +103,32 @@ ranks replicas by their log, not by the load of their site's log hosts.
 
 No stream was reconfigured without a fault, in the saturated runs too, and no product change was
 needed for this size.
+
+## The same machine types at `524aa5d`
+
+The layout and workloads were unchanged, on new machines. Creating the streams took 27 s. This time each of
+three rounds ran every host alone, with a run of 12, 2, 4 or 8 hosts after every third, so each ratio has its
+own round's baseline. `docs/performance.md` has the rates. No commit of the 93,649,254 failed, and every history was clean.
+
+The failover run had 32,607,582 acknowledged writes, 551,919 reads and 1,200 final states, with no violation.
+176,883 commits failed. All 12 clients could send their load, and the cut-off primaries were not wiped.
+
+| Fault | Streams | Pause, median and longest (ms) | Claim to commit, longest (ms) | Other streams' p99, median over clients (ms) |
+|---|---|---|---|---|
+| None | | | | 50 |
+| Log host destroyed | 34 | 1,534, 1,889 | 579 | 53 |
+| 40 primaries cut off | 40 | 1,543, 1,753 | 477 | 48 |
+| Log host destroyed | 33 | 1,501, 1,721 | 435 | 52 |
+| 40 primaries lose power at once | 40 | 1,566, 1,743 | 518 | 54 |
+| Log host loses power | 33 | 1,511, 1,686 | 407 | 97 |
+| 40 primaries cut off | 40 | 1,973, 2,270 | 1,129 | 308 |
+
+- **The time from claim to commit is longer than at `852dbc0`,** where it was 339 to 376 ms for 40 primaries.
+  The runs were not alternated and used different machines, so this does not separate the code from the
+  hardware. In the last fault's slow reconfigurations that we read, `synchronize` took 545 and 643 ms.
+- **All 120 promotions again chose `east`,** and this time its two log hosts were overloaded. On four
+  clients examined, the p99 was 0.9 to 2.9 s in the last 6 s. About 15 s after the last promotions, the controller moved
+  four streams from one of those hosts to the other with `cause=link_failed`. Promotion still ignores the load
+  of a site's log hosts, so each replica zone must be sized for every stream that may be promoted there.
+- One client's p99 was 1.5 s in the interval before the first fault. That interval ends 1 s before its own
+  log host was destroyed; the value was not examined.

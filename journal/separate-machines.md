@@ -206,6 +206,27 @@ The runs were not alternated: all runs with the kernel's limits came first. Afte
 15 MB unsent in the witness's socket and 79 MB retransmitted of 926 MB, so the link limits the rate, not the
 witness or the replica. The cost is kernel memory: that socket held up to 24 MB during the catch-up.
 
+### Repeated with alternating runs
+
+One stream had a replica at 30 ms and one at 100 ms, which were paused together and resumed in turn. The limits
+alternated, and the replicas restarted after each change, so that no connection kept its old buffers. Rates are in MB/s.
+
+| Commit | Round trip | Limits | Replica | `iperf3`, 1 connection | `iperf3`, 8 connections | Highest steal (%) |
+|---|---|---|---|---|---|---|
+| `74c51bb`, above | 30 ms | Kernel | 85 / 69 / 72 | 109 / 109 / 107 | 328 / 351 / 337 | 3.9 in all |
+| | 30 ms | Package | 135 / 167 / 171 | 221 / 218 / 212 | 411 / 394 / 381 | |
+| | 100 ms | Kernel | 27 / 27 / 27 | 31 / 31 / 32 | 212 / 236 / 254 | |
+| | 100 ms | Package | 115 / 129 / 113 | 152 / 142 / 170 | 302 / 306 / 272 | |
+| `c2c24f7` | 30 ms | Kernel | 85 / 93 / 92 | 91 / 106 / 106 | 295 / 398 / 374 | 12.6 / 0.7 / 0.8 |
+| | 30 ms | Package | 168 / 184 / 207 | 252 / 231 / 254 | 406 / 413 / 418 | 6.1 / 2.0 / 0.4 |
+| | 100 ms | Kernel | 27 / 28 / 27 | 31 / 31 / 31 | 240 / 230 / 204 | 0.6 / 1.6 / 1.4 |
+| | 100 ms | Package | 123 / 105 / 120 | 4 / 122 / 180 | 306 / 245 / 296 | 1.9 / 12.1 / 2.2 |
+
+`docs/performance.md` has the same measurement at `524aa5d`, on other machines and while a fleet ran beside them.
+The replica reached only 90 to 120 MB/s at 30 ms there, but one `iperf3` connection fell as much, to 112 to 132, and
+eight to 227 to 244. So the link was slower, and these two runs cannot show the effect of `23240db`, which
+changed the throttling of a catch-up between them. The `iperf3` run of 4 MB/s was not examined.
+
 ## Limits
 
 The power loss discards the page cache, but keeps `O_DIRECT` writes and tears no block. It tests
