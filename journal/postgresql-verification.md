@@ -120,4 +120,74 @@ The failures on `f1d7c41` were the paused primary above. Those on `c5b4981`:
 - On 17, once, a witness that was started right after its killed predecessor had been reaped found the
   watermark file still locked, and exited. This is **neither explained nor fixed**.
 
-The full set was not repeated after `c5b4981`.
+## Second check
+
+The module has since gained read confirmation and the standby's read floor, the witness refuses a
+restarted primary, and an asynchronous primary forbids promotions. Each of these refuses something, so
+this check also asked whether a failure leaves a refusal in force for good. It found no violation.
+
+| Added promise | Source | Evidence |
+|---|---|---|
+| A primary's read is never stale | guarantees.md | `stale_read`, with a frozen or isolated primary |
+| A standby on an old disk never goes backward, also behind a replaced witness | postgresql-module.md | `restore_standby_behind_replaced_log_host` |
+| A restarted primary commits only in a new term | postgresql.md | `restore_primary_behind_replaced_log_host` |
+| Only an asynchronous primary blocks a failover | postgresql.md | `destroy_primary_after_reconnects` and `destroy_primary_after_restart` must fail over |
+| A standby that restarts without a primary answers after the failover | postgresql.md | `restart_standbys_while_primary_is_down`, and a test without load |
+
+### Review of the changed tests
+
+| Change | Result |
+|---|---|
+| The writers of the campaign and of `PostgresWorkload` include sessions with `confirm_reads = off` | **Weaker.** Their commits satisfied every wait for progress. Since `4c46e8b` only default sessions count |
+| The campaign's repair check was unchanged | **Too weak** for the new refusals: it used administrative sessions and exempt statements. Since `4c46e8b` every node must answer a default session |
+| The cut record's test starts a new term | **Narrower.** A backend's crash still overwrites a cut record within one term. `crash_backend_in_record` now covers that |
+| The idle standby's test keeps its primary running | Follows the new behavior: a restarted standby needs a primary. The last row above covers the removed case |
+| `test_postgres_module.py` turns `confirm_reads` off | As strict: the commit's protection is tested without a second guard before it |
+| `test_campaign_fails_when_commits_do_not_wait` overrides the module after the partition | Stricter: the same five violations, and `stale_read` |
+| The clean restart's test starts a new term | Stricter: it first expects the refusal |
+| The rollback test copies all etcd members at one moment | The same assertions. Copies from different moments are now untested, and the runbook warns of them |
+| The simulator's clients never back off | Stricter: a write must also commit under the full load |
+
+`test_postgres_attach.py` once lost its port to another test. Since `d243b7e` a bound socket reserves
+it. Of 20,000 binds to port 0, 558 got one of 200 released ports, and none got one of 200 reserved ones.
+
+### The checks can fail
+
+The first three changes were in one build, each with its own faults.
+
+| Change to the product | Fault | Violations |
+|---|---|---|
+| No read confirmation | `freeze_primary`, `isolate_primary` | `stale_read` |
+| No check of the primary's incarnation | `restore_primary_behind_replaced_log_host` | `lost_transaction`, `lost_pgbench_transaction`, `stale_read`, `abandoned_read`, `backward_read` |
+| Any sender's end of log is the read floor | `restore_standby_behind_replaced_log_host` | `backward_read` |
+| The witness confirms only term 1 to standbys | `kill_primary` | `no_progress`, from the new read of the rejoined node |
+
+### Runs
+
+The servers had the module's default settings. So had pgbench, and one writer and one reader per node;
+the other clients turned `confirm_reads` off. PostgreSQL 15.20 unless stated, with a load average of 40
+to 130 on 32 cores. The campaign has 33 kinds of fault. `a2ac676` has the product code of `a7b0e3e`.
+
+| Commit | Seeds and options | Faults | Failovers | Transactions | Reads | Checked for staleness | WAL compared | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `c2c24f7` | 201 and 202 | 129 | 80 | 408,254 | 242,209 | 42,093 | 5.2 GB | 0 |
+| `c2c24f7` | 203, `--tls` | 31 | 20 | 105,855 | 61,124 | 11,693 | 1.4 GB | 0 |
+| `a7b0e3e` | 204 | 33 | 21 | 88,467 | 56,782 | 9,929 | 1.3 GB | 0 |
+| `a7b0e3e` | 205, `--replicas=1`, 15 kinds | 31 | 20 | 77,418 | 32,864 | 9,047 | 0.5 GB | 0 |
+| `a7b0e3e` | 206, PostgreSQL 18.6 | 32 | 21 | 95,571 | 60,950 | 10,641 | 1.3 GB | 0 |
+| `a2ac676` | 207 | 18 | 12 | 54,120 | 33,039 | 6,153 | 0.8 GB | 0 |
+
+In seed 207, one `crash_backend` and one `restart_primary` ended in a failover, which loses nothing.
+
+All 272 PostgreSQL tests passed at the first attempt on 16.14, 17.10 and 18.6 with `c2c24f7`, and on
+15.20 with `4c46e8b` and `a2ac676`. The locked watermark file did not recur. On `c2c24f7`, all 221 tests
+of the regression suite passed, and the nodes had the same 280 MB of WAL and 12.8 MB dump.
+
+Not checked:
+
+- Power loss. A killed process keeps its unsynced writes, and the simulator has no PostgreSQL.
+- Connections that stay half-open after a partition has healed, beyond one test of an idle handshake.
+- Patroni, `session_preload_libraries` and a real asynchronous primary under random faults. They have
+  only their own tests.
+- A primary whose clients use up `max_connections`. By the code, a new witness then cannot confirm its
+  term to a restarted standby, which refuses reads until a connection is free.
