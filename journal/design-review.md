@@ -209,4 +209,5 @@ Known and not fixed:
 - A log host can stop every failover by reporting a rollback, and so can an interrupted `registry recover`.
   Both raise an alert.
 - During a large catch-up the journal changes from blocking to asynchronous writes. With a counter added,
-  `ThreadingTest` made that change, but simulator seeds 1 to 300 did not, so it is untested under faults.
+  `ThreadingTest` made that change, but simulator seeds 1 to 300 did not. The
+  [promise check](promise-check.md#results) makes it under faults.

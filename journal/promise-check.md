@@ -104,3 +104,74 @@ the Spin model do not roll the registry back.
 | The operator alternates its two `promote` commands | As strict |
 | Clients back off for up to 20 s | No safety check changed. The doubling acted in 17 of 3,000 seeds and cost 0.5% of the commits; without it, 2 seeds failed. **Weaker for liveness:** a stall that ends only when the clients pause now passes. Requiring `commit_lsn` to advance under load would close that |
 | Failover bound of 5.5 s instead of 3.5 s, for a primary that reaches no log host | A relaxed limit, equal to a deliberate 2 s increase of the product's timeout. The missed target is documented |
+
+## Second check, on a7b0e3e
+
+Another model that had written none of the product repeated the check after rollback detection, removal
+and resync at the witness, etcd compaction and the new catch-up reads. It added 31 kinds of fault, and
+kept the 35 and the history checks unchanged.
+
+| Promise | Faults | Evidence beyond the history |
+|---|---|---|
+| A restored etcd loses no commit | Restores with the old or a new token: under load, with only the old members running, and behind isolated nodes | A failover follows the recovery |
+| Nothing else is taken for a rollback | Members that lag, restart or are replaced; compaction behind paused nodes; the controllers' compaction; the quota alarm; no controller | `false_rollback`, and a failover with the failed machine kept away |
+| Promotion takes all log of the log host | The primary is wiped, also with every replica away | `short_promotion`: the term starts at the witness's `flush_lsn` or later |
+| The last usable replica stays | Racing `replica remove` and `resync`; a silent substitute; an abandoned removal; a stall at the cap | `last_replica_removed`, `last_replica_broken`, `cap_exceeded`; the other stream commits |
+| A replica within its cap catches up | Every replica is away for at least 6 s and 32 MiB of the host's log, with a host fault or a move, and a crash or promotion during the catch-up | `resync_within_cap` |
+| One damaged or full disk loses nothing | A damaged backlog on the primary; a full tmpfs under a host, a replica or a primary | Commits resume |
+
+### Results
+
+The machine had 32 cores and a load average of 50 to 95. These are the runs that reached the history check.
+
+| Commit | Runs (TLS, io_uring) | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| c2c24f7 | 31 (8, 4) | 272 | 530 | 1,250,485 | 1,145,448 | 122,711 | 196,412 | 932,879 | 0 |
+| a7b0e3e | 15 (5, 4) | 138, all 66 kinds | 240 | 739,370 | 622,409 | 53,890 | 108,535 | 502,689 | 0 |
+
+No run failed on a7b0e3e. Six ended early on c2c24f7: finding 2, and five that are listed under the
+corrections. All 62 compared promotions started exactly at `flush_lsn`. The host had compacted by the end of
+34 of 49 backlogs. In a build with a counter, the catch-up faults made the journal change to asynchronous
+writes, which the simulator had not.
+
+### Findings
+
+1. **A controller that was cut off during a restore never failed over again.** Found on 1f8de4c, fixed in
+   c2c24f7; see [etcd-client.md](etcd-client.md#silent-watches).
+2. **The last intact copy of a backlog was deleted.** The simulator found this, with seed 530221.
+   `damage_backlog_on_primary` reproduces it with real processes on c2c24f7, and passes on a7b0e3e.
+3. **A primary with a full file system waits, with no failover and no alert.** Not fixed. Freeing space
+   and `promote` both end it without loss, and the runbook now says so.
+4. **The lag can exceed the cap**, after a lowered cap or a new term. The first was inferred from the code.
+   In the second, a new term added 3.2 MB to a stream that had stalled at a cap of 2 MiB. Both are bounded,
+   and `docs/retention.md` now has them.
+
+### Corrections to the new faults
+
+The author of the faults made these, and nobody else has reviewed them.
+
+| First version | Failed runs | Now |
+|---|---|---|
+| A primary with a full disk must be replaced automatically | 1, on de1ec7c | It must commit after either remedy of finding 3. **Weaker**, but no document had promised the failover |
+| The lag never exceeds the cap by more than a record | 3 | A new term follows the lowered cap, and past the cap nothing may commit beyond a term's start. The three seeds then passed |
+| A stream commits while its replicas are away | 1, with a backlog of 196 MB at a cap of 201 MB | It commits, or is throttled above 3/4 of its cap |
+| The log host is killed before a restarted primary has a new term | 1 | The first fault is repaired first. That double failure waits by design |
+
+### Broken builds
+
+| Change | Result |
+|---|---|
+| The witness permits every removal and resync | `last_replica_removed` |
+| The last replica breaks at its cap | `last_replica_broken` |
+| No throttling | `cap_exceeded`. A first version missed this and the previous row, because it stopped at 3/4 of the cap |
+| Slots break at 1/64 of the cap | `resync_within_cap` |
+| Promotion ends at the replica's position | `short_promotion`. A first version compared with `commit_lsn`, and missed it |
+| A restarted replica serves once it is connected | `backward_read`, with `return_below_slot`. The first check had missed this |
+| Read without confirming the term | `stale_primary_read` |
+| No rollback detection | The nodes ended with different contents |
+| A false rollback | The failover timed out, before the `false_rollback` assertion |
+| Commit without the witness | Only a crash and a stall, so the first check's build remains the evidence |
+| A new host acknowledges before it has the backlog | **Missed** in three faults, presumably because the copy ends first |
+
+Not checked: the flushes, I/O errors, backlogs above about 200 MB, more than two streams, restores of etcd's
+files, access control, and latency.
