@@ -80,22 +80,29 @@ Each history was checked with a margin of 0.1 s and with none.
 |---|---|---|---|---|---|---|---|---|
 | 9 | `c2c24f7` | 49 | 28 | 2,816,390 | 1,124,798 | 10.1% | 0 | 104409, 943896510 |
 | 10 | `c2c24f7`, mutual TLS | 45 | 23 | 2,846,513 | 1,140,232 | 1.1% | 0 | 105310, 961147601 |
+| 11 | `a7b0e3e` | 46 | 21 | 2,801,833 | 1,134,752 | 12.0% | 0 | 111611, 73574609 |
 
-No server crashed, every stream and replica recovered, and 420 stream-seconds of outage were checked.
-1,166 of 1,171 concurrent `promote` and `move` commands succeeded, and the other five reported an error.
+No server crashed, every stream and replica recovered, and 717 stream-seconds of outage were checked.
+1,810 of 1,818 concurrent `promote` and `move` commands succeeded, and the other eight reported an error.
 
 | Fault | Count | Longest pause of each (s) | Target of 2.5 s |
 |---|---|---|---|
-| Power loss, pause or other partition of one database machine or log host | 57 | At most 2.2 | Met |
-| Database machine cut off from every log host for 10 s | 9 | 7.0, 7.1, 6.9, 6.5; 10.6, 7.0, 7.0, 6.7. One had no primary | **Missed** |
-| One site cannot send to the others for 4 s | 7 | 1.3 to 1.7 in four; 4.4, 4.6 and 3.5 | **Missed** in three |
-| Power loss of a site, restarted after 2 s | 7 | 3.2 to 4.1 in six; 8.3 | None: the streams wait for the site |
+| Power loss, pause or other partition of one database machine or log host | 85 | At most 2.44 | Met |
+| Pause or power loss of one machine with etcd and a controller | 21 | No stream's member was affected | |
+| Database machine cut off from every log host for 10 s | 13 | Round 9: 7.0, 7.1, 6.9, 6.5. Round 10: 10.6, 7.0, 7.0, 6.7, and one without a primary. Round 11: 11.2, 10.7, 11.5, 7.1 | **Missed** |
+| One site cannot send to the others for 4 s | 11 | 1.3 to 2.3 in six; 3.5 to 4.6 in five | **Missed** in five |
+| Power loss of a site, restarted after 2 s | 10 | 3.2 to 4.1 in nine; 8.3 | None: the streams wait for the site |
 
-- In the pause of 10.6 s, two `move` commands competed with the controller for the stream until the partition ended.
-  One of them claimed a term between two attempts of the controller, whose warning then wrongly suggested
+- **The stall timeout of the copy does not always expire.** In the pauses of 11.2 and 11.5 s, no command was involved. The new
+  host copied the part that other nodes had, failed at the cut-off primary's part, and started again. Its `flush_lsn`
+  thus alternated between two values, and `LogCopy` counts every change as progress. The copy lasted 9.6 and 9.5 s, until about the end
+  of the partition. Counting only a new maximum should fix that; it was found after the last round.
+- In the pauses of 10.6 and 10.7 s, a `move` or `promote` held the stream until the partition ended.
+  In the first, a command claimed a term between two attempts of the controller, whose warning then wrongly suggested
   that etcd might have been restored. It detected no rollback, and the next `move` succeeded.
-- In each of the three long one-way partitions, the site had the acting controller, and another took over.
-- In the pause of 8.3 s, a restarted log host served again 3 s after its databases, and the claim of the new
+- In the three long one-way partitions of rounds 9 and 10, the site had the acting controller, and another took over.
+  The two of round 11 were not examined.
+- In the pause of 8.3 s, a restarted log host took 2.7 s to start, and the claim of the new
   term then took 2.3 s. The next fault had paused one of the three etcd members.
 
 ## Findings
@@ -242,6 +249,7 @@ need `O_DSYNC`; only the simulated disk does. PostgreSQL was not part of these r
 | `5a7b7d5` | 609,000 | 3 `no_progress`: 1202523, 1602113, 1716356 | 16 h |
 | `853c8e0` | 1,227,000 | 3 `no_progress`: 1027836, 1602113, 2926688 | 31 h |
 | `c2c24f7` | 1,188,000 | 1 `no_progress`, which was a loss of data: 530221 | 30 h |
+| `a7b0e3e` | 1,135,000, all new | 1 `no_failover`, 12230797, and 1 `last_replica_broken`, 12602701 | 28 h |
 
 [simulation.md](simulation.md) has the causes. Equal seed ranges left three slow machines running after
 the other 37 had finished, so the second run gave every machine 385 s instead.

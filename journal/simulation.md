@@ -101,6 +101,16 @@ are only the nodes that answered. Since a7b0e3e, the slots stay active if a witn
 hold that log, so the new witness backfills from it, and the old one is kept until then. The cost is that commits wait for
 that witness or a forced resync.
 
+## The sixth run
+
+On a7b0e3e, seed 530221 passes, and 2 of 1,135,000 new seeds failed. Neither lost data or reached the changed
+code, and **neither is fixed**.
+
+| Seed | Check | Schedule | Cost |
+|---|---|---|---|
+| 12602701, which also fails on c2c24f7 | `last_replica_broken` | A witness recovers an old slot position from a damaged journal, and is synchronized again in place. `SlotTable::take_over` prefers that position to the transferred one. The replica advances it, but the witness crashes 0.35 s later, before it has saved that. After the restart, the backfill finds no source, and breaks the slot before the replica reconnects | A current replica resyncs, and none can be promoted meanwhile |
+| 12230797 | `no_failover` | After a switchover, the old primary, which is the only replica, crashes, and the log host is lost. The new primary releases log that the new witness has not yet backfilled. The only other possible source is the lost host, which times out | Commits wait for that host, up to `--backfill-timeout` (1 h). They resumed when the simulator replaced the machine, after 120 s |
+
 ## Mutations
 
 Two of the 19 mutations passed 6,000 seeds at first: the witness's incarnation check and the watermark.
