@@ -104,7 +104,7 @@ that witness or a forced resync.
 ## The sixth run
 
 On a7b0e3e, seed 530221 passes, and 2 of 1,135,000 new seeds failed. Neither lost data or reached the changed
-code, and **neither is fixed**.
+code. The first is fixed: `take_over` now keeps the further of two active positions. **The second is not.**
 
 | Seed | Check | Schedule | Cost |
 |---|---|---|---|

@@ -34,7 +34,10 @@ void SlotTable::take_over(std::vector<Slot> transferred, Lsn start_lsn) {
   for (Slot& slot : transferred) {
     const Slot* local = find_slot(slot.replica);
     if (local && (slot.state == SlotState::kActive || local->state == SlotState::kBroken)) {
-      slot = *local;
+      // A damaged journal can have recovered an older position than the replica reported.
+      const bool is_outdated =
+          local->state == SlotState::kActive && local->flush_lsn < slot.flush_lsn;
+      if (!is_outdated) slot = *local;
     }
     slot.flush_lsn = std::min(slot.flush_lsn, start_lsn);
   }

@@ -23,7 +23,8 @@ struct SlotTable {
   /// Keeps exactly one slot per member of `replicas`. A new slot is resyncing at `commit_lsn`.
   void match_replicas(const std::vector<Member>& replicas, Lsn commit_lsn);
   /// Replaces the slots by those of a new term that starts at `start_lsn`. A slot of this table is
-  /// newer than its copy in `transferred`, unless the controller has made that copy unusable.
+  /// newer than its copy in `transferred`, unless the controller has made that copy unusable, or
+  /// both are active and the copy is further.
   void take_over(std::vector<Slot> transferred, Lsn start_lsn);
   /// Makes `slot` resyncing, whatever its state, and pins the log from `commit_lsn`.
   void begin_resync(Slot& slot, Lsn commit_lsn);
