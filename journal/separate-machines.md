@@ -96,7 +96,7 @@ No server crashed, every stream and replica recovered, and 717 stream-seconds of
 - **The stall timeout of the copy does not always expire.** In the pauses of 11.2 and 11.5 s, no command was involved. The new
   host copied the part that other nodes had, failed at the cut-off primary's part, and started again. Its `flush_lsn`
   thus alternated between two values, and `LogCopy` counts every change as progress. The copy lasted 9.6 and 9.5 s, until about the end
-  of the partition. Counting only a new maximum should fix that; it was found after the last round.
+  of the partition. `LogCopy` now counts only a new maximum.
 - In the pauses of 10.6 and 10.7 s, a `move` or `promote` held the stream until the partition ended.
   In the first, a command claimed a term between two attempts of the controller, whose warning then wrongly suggested
   that etcd might have been restored. It detected no rollback, and the next `move` succeeded.

@@ -44,7 +44,11 @@ void LogCopy::handle_response(const Result<SynchronizeResponse>& response) {
   if (response->is_complete) return finish(response->incarnation);
 
   const TimePoint now = context_.loop.get_time();
-  if (std::exchange(flush_lsn_, response->flush_lsn) != response->flush_lsn) advance_time_ = now;
+  // A node that repeats a failed copy reports lower positions again, which is no progress.
+  if (response->flush_lsn > flush_lsn_) {
+    flush_lsn_ = response->flush_lsn;
+    advance_time_ = now;
+  }
   if (now - advance_time_ >= stall_timeout_) {
     return finish(make_error(ErrorCode::kTimeout,
                              "{} made no progress for {}: flush_lsn={}, end_lsn={}", node_.name,
