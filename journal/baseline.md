@@ -55,3 +55,63 @@ them on tmpfs and warms up for 8 s, so later figures are not a like-for-like gai
 
 With `--poll-duration 500us` on the databases, the later p99 was 1,442, 1,377 and 1,770 µs against 1,704,
 1,524 and 1,868, in alternating runs. It stays off in `walkv`, because a lab runs up to 1,200 of them.
+
+## Superseded figures of one log host
+
+These are from the same series as the comparison above, with polling for 200 µs instead of 500.
+The probe's headline was 1,181,461, 872,406 and 951,366, and that of a flush per stream 100, 110 and 96.
+
+| Flags | p50 (ms) | Worst stream's p99 (ms) | Target |
+|---|---|---|---|
+| `--rate 100000` | 0.50 / 0.52 / 0.52 | 1.6 / 1.0 / 1.0 | 1.3 times the probe's p99: met, 1.1 |
+| `--rate 400000` | 0.71 / 0.75 / 0.84 | 1.4 / 1.8 / 1.9 | Missed, 1.8 |
+| `--rate 600000` | 0.76 / 0.66 / 1.02 | 1.8 / 1.4 / 2.1 | |
+| `--rate 800000` | 0.92 / 1.12 / 0.80 | 5.2 / 24.6 / 1.9 | Missed, 2.5 |
+| `--rate 1000000` | 0.95 / 0.98 / 1.07 | 3.7 / 11.5 / 2.6 | |
+| `--rate 1200000 --compression lz4 --payload ledger` | 0.83 / 0.80 / 0.85 | 1.9 / 2.0 / 2.1 | |
+| `--rate 1600000 --compression lz4 --payload ledger` | 1.07 / 1.02 / 1.23 | 3.4 / 2.8 / 6.1 | Rate met; 2 ms missed |
+| `--rate 600000 --compression lz4` (incompressible) | 0.75 / 0.75 / 0.74 | 2.0 / 2.4 / 2.6 | |
+| `--rate 600000 --directory /var/tmp` (two journals) | 0.87 / 0.79 / 0.79 | 1.9 / 2.0 / 1.9 | |
+
+| Flags | p99 of all commits (ms) | p99.9 over p99 (target 3) | Worst stream's p99 (ms) |
+|---|---|---|---|
+| `--stream-skew 1.0` | 2.0 / 1.3 / 1.6 | 2.8 / 1.5 / 2.4 | 2.1 / 1.4 / 1.6 |
+| `--arrival bursty` | 1.6 / 5.4 / 1.9 | 1.9 / 1.7 / 2.0 | 3.1 / 8.3 / 3.6 |
+| `--record-size 100:50,1500:49.99,4MB:0.01` | 5.2 / 11.3 / 6.0 | 2.8 / 1.8 / 2.5 | 11.0 / 18.1 / 11.9 |
+| `--idle-streams 1000` | 4.3 / 4.7 / 3.5 | 1.3 / 2.6 / 1.4 | 5.8 / 11.8 / 5.8 |
+| `--rate 600000 --duration 20s --witness-flags='--capacity 4GiB'` | 1.8 / 1.8 / 1.7 | 1.5 / **5.5** / 2.3 | 1.8 / 1.9 / 1.9 |
+
+| Case | Cores | Memory (MB) | Target |
+|---|---|---|---|
+| 1,000,000 commits/s | 8.3 to 8.4 | 96 to 114 | 2 GiB: met. 4 cores: **missed** |
+| The same with `--witness-flags='--threads 4'` (steal time up to 1.7%) | 4.3 to 4.4 | 98 to 224 | Missed; the p99 is 5 / 12 / 71 ms |
+| 100,000 commits/s | 8.3 to 8.4 | 69 to 71 | |
+| 600,000 commits/s with `--witness-flags='--poll-duration 0s'` | 6.7 to 6.9 | 79 to 82 | |
+| `--rate 1 --duration 3s`: 120 connected sessions | 0.04 to 0.05 | 30 | 0.02: **missed** |
+
+Without streams, a witness used 0.6 ms of CPU in 4 s (one run). Four journals on tmpfs:
+
+| Case | Million commits/s | Worst stream's p99 (ms) | Witness cores | Target of 3.2 million |
+|---|---|---|---|---|
+| No replicas | 3.2 / 3.2 / 3.2 | 0.6 / 0.7 / 10.4 | 16.0 | Met |
+| 80 replicas, 8 + 10 load threads, no polling | 2.5 / 2.3 / 2.5 | Saturated | 14.4 to 14.7 | **Missed** |
+
+`walkv`, with its replicas on tmpfs:
+
+| Workload | Commits/s | p50 (ms) | p99 (ms) | Target |
+|---|---|---|---|---|
+| `single-primary`: both fsyncs on the one disk, with checkpoints | 40,035 / 40,033 / 40,034 | 0.77 / 0.72 / 0.88 | 1.70 / 1.52 / 1.87 | 2 ms at 40,000: met |
+| `serial-client`: one waiting client, both fsyncs on the one disk | 1,893 / 1,800 / 1,597 | 0.51 / 0.54 / 0.61 | 0.86 / 0.91 / 0.99 | 1.3 times the probe: **missed**, 2.0 |
+| `forty-primaries`: closed loop, **primaries on tmpfs**; steal time 0.4% / 0.7% / 11% | 311,000 / 360,000 / 275,000 | 3.8 / 3.3 / 4.3 | 10.2 / 8.1 / 10.9 | |
+
+One durable write plus one round trip took 275, 275 and 295 µs in the probe, and 232, 209 and 248 µs in
+the log host. `walkv --poll-duration 500us` lowered the serial client's median to 418, 426 and 463 µs.
+On tmpfs, a primary committed 217,000, 230,000 and 191,000 times per second, and a replica caught up
+at 156,000, 151,000 and 148,000.
+
+On c2c24f7, before a catch-up on a host without appends stopped throttling itself, the replica reached
+130,000, 144,000 and 149,000 against the primary's 190,000, 212,000 and 208,000.
+
+The figures in `docs/performance.md` are from c2c24f7 and, for failover, PostgreSQL, the restart, the replica's
+rate on tmpfs and the runs on the second machine, from a2ac676.
+Those from separate machines, in "Replica catch-up" and "Fleet", are from 524aa5d.

@@ -63,7 +63,7 @@ primary. The new value has been timed only in simulation.
 
 ## Pauses before the blocking write path
 
-The rows that `docs/performance.md` now gives for 24df8d6 were, in ms:
+The rows marked † in the next section were, in ms:
 
 | Event | Runs 1, 2, 3 |
 |---|---|
@@ -78,3 +78,48 @@ The rows that `docs/performance.md` now gives for 24df8d6 were, in ms:
 | Drain of 2 streams | 91 / 91 / 94 |
 
 The later runs shared the machine with two idle labs.
+
+## Superseded figures
+
+| Event | Workload | Target (ms) | Pause in runs 1, 2, 3 (ms) |
+|---|---|---|---|
+| Primary killed † | `failover-primary` | 2,500 | 1,327 / 1,409 / 1,404 |
+| Primary frozen † | `failover-primary` | 2,500 | 1,349 / 1,422 / 1,391 |
+| Primary cut off † | `failover-primary` | 2,500 | 1,374 / 1,311 / 1,372 |
+| Primary frozen at 40,000 commits/s | `failover-peak` | 2,500 | 1,291 / 1,368 / 1,302 |
+| 40 primaries killed † | `failover-40-primaries` | 2,500 | 1,372 / 1,419 / 1,471 |
+| 40 primaries frozen | `failover-silent` | 2,500 | 1,475 / 1,467 / 1,411 |
+| Log host with 40 streams destroyed † | `failover-log-host` | 2,500 | 1,549 / 1,382 / 1,534 |
+| Log host with 40 streams frozen | `failover-silent` | 2,500 | 1,462 / 1,423 / 1,373 |
+| Witness process killed and started, 40 streams † | `witness-restart` | 1,000 | 457 / 403 / 438 |
+| Move † | `planned-changes` | 250 | 46 / 90 / 81 |
+| Move at 40,000 commits/s | `failover-peak` | 250 | 81 / 129 / 89 |
+| Drain of 2 streams † | `planned-changes` | 250 | 59 / 85 / 89 |
+| Switchover † | `planned-changes` | 500 | 118 / 143 / 140 |
+| Switchover at 40,000 commits/s | `failover-peak` | 500 | 111 / 141 / 114 |
+
+† Measured at 24df8d6, with 1.0% to 16.4% steal time. The others predate the blocking write path, and
+had up to 13.4%.
+
+| Event | Decision to serving (ms) | Claim to first commit (ms) |
+|---|---|---|
+| One primary, any of the three failures | 198 / 197 / 256 | 141 / 133 / 168 |
+| 40 primaries killed | 291 / 223 / 218 | 218 / 164 / 161 |
+| 40 primaries frozen | 345 / 362 / 380 | 249 / 265 / 282 |
+
+| Event | Other streams' p99 before (ms) | During the event (ms) |
+|---|---|---|
+| One primary, worst of the three failures | 1.9 / 1.9 / 1.7 | 2.3 / 2.1 / 2.1 |
+| Log host destroyed; the others' host takes its 40 streams | 7.9 / 5.2 / 5.0 | 10.5 / 7.5 / 9.0 |
+| 40 primaries frozen, 7 s after their host had frozen | 5.3 / 4.3 / 4.8 | 7.2 / 5.8 / 9.2 |
+| Worst of move, switchover and drain | 3.8 / 4.8 / 8.1 | 7.3 / 7.5 / 13.6 |
+
+- **Flapping link** (`flapping-link`). Three outages with pauses of 0.7 s caused no failover. Eight
+  longer ones in 20 s, each aimed at the current primary, caused five reconfigurations in every run.
+  The delay between them doubles, up to 30 s, so the longest pause was 4.3 s.
+- **No controller, then no etcd,** for 3 s each (`control-plane-loss`). No commit failed. The p99 was
+  3.8, 5.7 and 10.4 ms before, and at most 5.4, 7.3 and 11.1 ms during the outages.
+
+On a2ac676, `flapping-link` first ran three times on a machine with a load average of about 115. All three
+runs were invalid: applying and healing a partition took so long that later faults found no target.
+No commit failed, each run had five reconfigurations, and the longest pauses were 3,102, 3,257 and 3,051 ms.

@@ -122,7 +122,7 @@ indefinitely, and each statement takes a new snapshot. What remains is to skip a
 confirmations to two. The end of a client's request is detected by a reset callback on
 `MessageContext`, not by comparing statement timestamps.
 
-[performance.md](../docs/performance.md#postgresql-reads) has every run. A serial read took 0.12 to
+[postgresql-speed.md](postgresql-speed.md#the-first-measurement-of-read-confirmation) has every run. A serial read took 0.12 to
 0.19 ms without the confirmation and 0.31 to 0.40 ms with it. The exchange passes four wakeups where the
 read itself has two, which fits that ratio. 16 clients reached about a third of their rate. Spinning
 before each sleep was not tried.

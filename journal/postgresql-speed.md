@@ -94,3 +94,32 @@ They helped `pg_receivewal` more. p50 in three runs; the witness has 4 shards.
 So a part of `pg_receivewal`'s latency on shared cores is not the disk's. Its throughput does not
 collapse either, because each flush covers the WAL that arrived during the previous one. Separate
 machines would decide the comparison, and were not measured.
+
+## Before read confirmation
+
+| Runs 1, 2, 3 | No standby | `pg_receivewal` | Witness |
+|---|---|---|---|
+| p50 at 20,000 commits/s (ms) | 0.26 / 0.26 / 0.23 | 2.91 / 2.17 / 1.77 | 1.60 / 1.14 / 1.01 |
+| p50 at 40,000 commits/s (ms) | 0.27 / 0.26 / 0.22 | 4.36 / 3.82 / 3.22 | 2.37 / 1.86 / 1.48 |
+| p99 at 40,000 commits/s (ms) | 86 / 22 / 0.8 | 199 / 130 / 23 | 182 / 102 / 3.9 |
+| CPU steal time at 40,000 (%) | 6.7 / 4.5 / 0.0 | 10.2 / 7.7 / 0.9 | 10.9 / 4.5 / 0.8 |
+| Commits/s at a p50 of 2 ms, interpolated | | under 20,000 twice / 21,000 | 24,000 / 51,000 / 68,000 |
+| Serial client, p50 (µs) | 162 / 154 / 155 | 451 / 397 / 384 | 429 / 385 / 366 |
+| Serial client, p99 (µs) | 651 / 668 / 768 | 1,287 / 1,436 / 583 | 2,049 / 1,169 / 1,710 |
+| Serial client, commits/s | 5,407 / 5,532 / 5,512 | 2,025 / 2,201 / 2,491 | 1,978 / 2,316 / 2,321 |
+
+With 6 reserved cores, in the one run without steal time, the witness had 1.9 times the commits/s at a
+p50 of 2 ms, 0.64 of the added latency, and a p99 of 8.7 against 8.3 ms at 40,000 commits/s.
+
+## The first measurement of read confirmation
+
+One primary and its witness on one disk, in alternating runs of 1 s.
+
+| Transactions/s in runs 1 to 4 | Clients | `walwitness.confirm_reads = off` | `on`, the default | Highest CPU steal time (%) |
+|---|---|---|---|---|
+| `select-only` | 1 | 5,309 / 8,360 / 6,630 / 7,625 | 3,163 / 3,274 / 2,478 / 2,544 | 0.1 |
+| | 16 | 90,179 / 73,102 / 87,904 / 67,079 | 29,613 / 29,990 / 26,169 / 20,125 | 11.1 |
+| `tpcb-like`, two confirmations | 1 | 352 / 288 / 313 / 316 | 220 / 297 / 252 / 243 | 0.1 |
+| | 16 | 3,221 / 3,464 / 3,720 / 3,299 | 2,998 / 3,588 / 3,046 / 3,005 | 3.7 |
+| One 1,400 B `INSERT` | 1 | 823 / 749 / 725 / 751 | 701 / 721 / 638 / 545 | 0.1 |
+| | 16 | 7,281 / 8,151 / 8,143 / 8,908 | 6,449 / 8,483 / 6,714 / 5,150 | 1.8 |

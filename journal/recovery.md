@@ -69,3 +69,20 @@ alone. The tests cut the last writes at every sector, and flip a bit in every by
   segments. Their removal was not synced, so a power loss restored them beside the larger manifest:
   2,547,712 bytes in use for a capacity of 2,097,152. The test that crashes at each step had passed
   until an unrelated change moved its random draws. The directory is now synced first.
+
+## Superseded figures on the simulated disk
+
+| Simulated disk | 430 GB, 40 streams | 430 GB, one compacted stream | 17 TB, 40 streams | Target |
+|---|---|---|---|---|
+| Restart, ms | 164 / 177 / 169 | 176 / 179 / 178 | 734 / 585 / 675 | 1 s: met |
+| Of that, CPU, ms | 66 / 79 / 71 | 78 / 81 / 81 | 473 / 324 / 415 | |
+| Of that, disk model, ms | 98 | 97 | 260 | |
+| Reads | 42, of 152 MiB in all | 42, 152 MiB | 120, 431 MiB | |
+| Writes and syncs | 44, of 0.9 MiB in all | 40, 0.9 MiB | 46, 1.4 MiB | |
+| Peak memory of the restart, MiB | 20 | 26 | 128 | 2 GiB: met |
+| Peak memory of the sweep, MiB | 394 | 378 | 538 | 2 GiB: met |
+| Commit | cddea7a | cddea7a | fe24b73 | |
+
+Memory is the highest of the three runs, above the 201 or 587 MiB that the process holds beforehand
+for the simulated disk. One sweep of all 64,050 segments at 17 TB (`--reads 64051`) peaked at 553 MiB.
+Steal time was under 0.1%.

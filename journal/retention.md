@@ -170,3 +170,35 @@ Later runs on 48dd823 had up to 11.4% steal time,
 so the differences do not show a change in the code. Their p99 was 3.74, 5.57 and 4.00 ms beside the
 bulk load, and 10.2, 8.1 and 12.5 ms during the catch-up, at 705, 713 and 684 MB/s. The bulk ratio of
 0.63 in run 1 divides by the undisturbed run that had 11.4% steal time.
+
+### The tables before the last changes to the catch-up
+
+| Figure | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| Undisturbed p99, ms | 5.96 | 1.79 | 3.61 | |
+| p99 ratio beside a bulk load of 304 to 319 MB/s | 0.63 | 3.12 | 1.11 | 1.25: missed in run 2 |
+| Region outage: catch-up as a multiple of the ingest | 1.24 | 1.25 | 1.20 | 2: missed; or the disk's limit, not measured in these runs |
+| Region outage: p99 ratio during the catch-up | 1.71 | 4.51 | 3.45 | 1.5: missed |
+| Region outage: bytes read per byte of catch-up | 1.013 | 1.012 | 1.013 | Read once: met |
+| Bytes written per byte of log, current replicas | 1.018 | 1.027 | 1.024 | 1.1: met |
+| One replica 40 GB behind | Timed out | Invalid | Invalid | Not shown |
+| Steal time, %: undisturbed, bulk load, outage | 11.4, 2.6, 4.7 | 0.2, 7.0, 3.2 | 2.9, 3.1, 5.4 | |
+
+**The targets for one lagging replica are set for a backlog of 40 GB, which has no valid run.** Run 1
+reached its 450 s timeout in that scenario. Runs 2 and 3 had only 38 GiB of free disk space, and the
+slot broke at a cap of 22.7 GiB. The next table has a smaller backlog (`--backlog 3GB`, commit
+9010852) and a lower rate (commit 6cf5481), with steal time of at most 1.4% unless stated.
+
+| Figure | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| p99 ratio, one replica offline and 3 GB behind | 0.90 | 1.18 | 1.42 | 1.25: missed once |
+| p99 ratio while it catches up, at 50 to 61 MB/s | 1.02 | 1.35 | 0.96 | 1.25: missed once |
+| Region outage at 150,000 commits/s: catch-up multiple | 1.83 | 1.67 | 1.68 | |
+| Region outage at 150,000 commits/s: p99 ratio (steal up to 2.4%) | 1.74 | 1.65 | 1.43 | |
+| Bytes written per byte of log, one replica lagging | 1.046 | 1.046 | 1.046 | 1.2: met |
+
+After a region outage the limit is the disk, which serves one operation at a time: the catch-up puts
+684 to 713 MB/s of reads beside the 570 MB/s of writes. The witness's peak memory was 719 MB; an
+earlier commit used 1,227 MB with [`--min-catch-up-ratio 0`](../docs/retention.md#catch-up).
+
+Under overload, the host completed 738,000 to 872,000 commits/s, and ten quiet streams had a p99 of 4.5 to 5.4 ms.
