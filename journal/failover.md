@@ -123,3 +123,5 @@ had up to 13.4%.
 On a2ac676, `flapping-link` first ran three times on a machine with a load average of about 115. All three
 runs were invalid: applying and healing a partition took so long that later faults found no target.
 No commit failed, each run had five reconfigurations, and the longest pauses were 3,102, 3,257 and 3,051 ms.
+Of three more, the first was valid. The load then rose again, and the others failed in the same way, with
+longest pauses of 3,096 and 3,055 ms.
