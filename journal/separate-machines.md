@@ -105,6 +105,30 @@ No server crashed, every stream and replica recovered, and 717 stream-seconds of
 - In the pause of 8.3 s, a restarted log host took 2.7 s to start, and the claim of the new
   term then took 2.3 s. The next fault had paused one of the three etcd members.
 
+### After the fix of the stall timeout
+
+Round 12 ran `175d4e4` without TLS, with the seeds 113412 (faults) and 269940201 (load). The partition of a database machine from
+every log host had six times its usual weight. The round had 37 faults, 15 of them power losses, 2,772,786 acknowledged writes, 1,102,254 reads
+and 1.1% steal. The checker found no violation, with a margin of 0.1 s (330 stream-seconds of outage) or with none. No server crashed,
+and every stream and replica recovered. 611 of 621 concurrent commands succeeded, and the other ten reported an error.
+
+| Fault | Count | Longest pause of each (s) | Target of 2.5 s |
+|---|---|---|---|
+| Database machine cut off from every log host for 10 s | 9 | 10.5, 6.9, 13.1, 6.9, 10.9, 7.0, 6.9, 10.4, 4.8 | **Missed** |
+| Power loss, pause or other partition of one database machine or log host | 22 | At most 1.72 in 21; 11.1 | **Missed** in one |
+| Pause or power loss of one machine with etcd and a controller | 2 | No stream's member was affected | |
+| One site cannot send to the others for 4 s | 3 | 4.5, 2.2, 2.3 | **Missed** in one |
+| Power loss of a site, restarted after 2 s | 1 | 3.9 | None |
+
+- **No partition paused a stream for over 7.0 s without a command.** The nine partitions affected 38 streams. The five of them
+  that paused for over 10 s each had a concurrent `move` (four) or `promote` (one), which lasted 6.0 to 10.4 s. The controller
+  logged 12 stall timeouts, each after 3.0 or 3.1 s. Only 2 of the 12 earlier partitions had shown the defect, so nine
+  without it are weak evidence; `LogCopyTest` is the direct test.
+- **One power loss of a database machine paused three of its nine streams for 10.4 to 11.1 s,** and a fourth for 5.8 s. It came
+  2 s after the end of such a partition of another machine. One of the three had a `move`, and two had no command. In all three, the term was sealed
+  within 0.2 s of the decision, and the new primary or log host then took 7 to 10 s to copy a few MiB at most, with
+  the old witness on the same host. The cause of the slow copy is not known.
+
 ## Findings
 
 - **Most faults of round 1 hit nothing.** Only 8 of 43 reached a primary or a witness, because
@@ -250,6 +274,7 @@ need `O_DSYNC`; only the simulated disk does. PostgreSQL was not part of these r
 | `853c8e0` | 1,227,000 | 3 `no_progress`: 1027836, 1602113, 2926688 | 31 h |
 | `c2c24f7` | 1,188,000 | 1 `no_progress`, which was a loss of data: 530221 | 30 h |
 | `a7b0e3e` | 1,135,000, all new | 1 `no_failover`, 12230797, and 1 `last_replica_broken`, 12602701 | 28 h |
+| `175d4e4` | 1,020,500, all new | **1 `diverged_log`, 22531121**; 2 `no_failover`, 20514495 and 23013170; 1 `no_progress`, 21305549 | 25 h |
 
 [simulation.md](simulation.md) has the causes. Equal seed ranges left three slow machines running after
 the other 37 had finished, so the second run gave every machine 385 s instead.

@@ -111,6 +111,26 @@ code. The first is fixed: `take_over` now keeps the further of two active positi
 | 12602701, which also fails on c2c24f7 | `last_replica_broken` | A witness recovers an old slot position from a damaged journal, and is synchronized again in place. `SlotTable::take_over` prefers that position to the transferred one. The replica advances it, but the witness crashes 0.35 s later, before it has saved that. After the restart, the backfill finds no source, and breaks the slot before the replica reconnects | A current replica resyncs, and none can be promoted meanwhile |
 | 12230797 | `no_failover` | After a switchover, the old primary, which is the only replica, crashes, and the log host is lost. The new primary releases log that the new witness has not yet backfilled. The only other possible source is the lost host, which times out | Commits wait for that host, up to `--backfill-timeout` (1 h). They resumed when the simulator replaced the machine, after 120 s |
 
+## The seventh run
+
+On 175d4e4, 4 of 1,020,500 new seeds failed. **Seed 22531121 (`diverged_log`) is a safety defect of the product, which that commit
+does not fix: a witness sent a replica bytes that were never committed.**
+
+1. The primary of term 2 stops after it has sent [55575, 57036), which the witness never acknowledges.
+2. Term 3 starts at 55575, and commits other bytes in that range.
+3. In term 4, a bit flip corrupts one batch of the witness's journal, and the host restarts. Recovery stops the log at the lost
+   mutation, at 57036, which is the end of term 2's bytes. We infer that the batch held their truncation.
+4. The witness reports `is_log_intact=false`, but also term 4. It is synchronized in place, keeps its log, and copies only from 57036.
+5. A replica reads from 55575, and receives 1,461 bytes that differ from the committed ones.
+
+The wrong assumption is that a prefix of a log's mutations is a prefix of the current log. That fails if a truncation is
+lost while the later term survives. The primary's copy was correct.
+
+| Seed | Check | Schedule |
+|---|---|---|
+| 20514495, 23013170 | `no_failover` | One of two log hosts is lost, and the other is draining, so no host can take the stream. The `drain` key was written after the simulator had cancelled its commands and deleted those keys. The refusal is correct, and the simulator's cleanup is incomplete |
+| 21305549 | `no_progress` | One replica has been removed, and the other is resyncing, when the primary's disk is emptied. No member then has a complete copy, so the stream cannot recover. Why the simulator allowed that fault was not examined |
+
 ## Mutations
 
 Two of the 19 mutations passed 6,000 seeds at first: the witness's incarnation check and the watermark.
