@@ -75,6 +75,7 @@ other jobs. Transactions are the acknowledged ones, of the recording clients and
 | `684c379` | 71 to 75 | 100 | 60 | 283,149 | 100,011 | 3.7 GB | 1: seed 72 stalled, and counts only with its faults |
 | `1764d93` | 72, and 81 to 85 | 91 | 54 | 194,600 | 61,242 | 3.2 GB | 0 |
 | `1d9d985` | 91 to 96, the last three with nine kinds; the first runs with `stale_read`, on 22,866 reads | 60 | 36 | 196,399 | 126,267 | 2.5 GB | 0 |
+| `175d4e4` | 901 to 903, run by a model that wrote none of the product; 33 kinds; `stale_read` on 29,861 reads | 80 | 51 | 278,236 | 166,202 | 3.5 GB | 0 |
 
 ## Failover times
 
@@ -93,7 +94,7 @@ the default failure timeout of 1 s. The machine was overloaded, so this is no be
 | Switchover with the log host destroyed | 3 | 1.37 | 1.44 | 2.42 |
 
 Faults that themselves delay the failover, by a pause or a partition, took up to 6.50 s in that run and
-13.34 s in any. On `6cf265e`, 8 switchovers took 0.32 to 0.59 s, so some miss the target of 0.5 s.
+14.75 s in any. On `6cf265e`, 8 switchovers took 0.32 to 0.59 s, so some miss the target of 0.5 s.
 
 ## Regression suite
 

@@ -148,7 +148,7 @@ writes, which the simulator had not.
 
 ### Corrections to the new faults
 
-The author of the faults made these, and nobody else has reviewed them.
+The author of the faults made these. The [third check](#third-check-on-175d4e4) reviewed them.
 
 | First version | Failed runs | Now |
 |---|---|---|
@@ -175,3 +175,37 @@ The author of the faults made these, and nobody else has reviewed them.
 
 Not checked: the flushes, I/O errors, backlogs above about 200 MB, more than two streams, restores of etcd's
 files, access control, and latency.
+
+## Third check, on 175d4e4
+
+A third model that had written none of the product repeated the second check with new seeds between 9100
+and 9702, at a load average of up to about 120 on 32 cores. Four more runs never started a lab, because of
+an invalid lab flag.
+
+| Runs (TLS, io_uring) | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 22 (8, 3) | 170, 61 of the 66 kinds | 314 | 966,767 | 800,101 | 67,053 | 137,866 | 671,959 | 0 |
+
+All 36 compared promotions started exactly at `flush_lsn`. These runs did not find the defect of simulator
+seed 22531121, which this commit has; see [simulation.md](simulation.md).
+
+### Review of the last four product commits
+
+This was by reading. It found no way to lose a commit.
+
+| Commit | Result |
+|---|---|
+| 23240db, I/O budget | Changes only when reads start. It also lowered a unit test's minimum ratio by 0.01; that test passes on 175d4e4 with the old limit |
+| a7b0e3e, `skip_missing_log` | Releases less log. **Stalls longer:** if the primary's backlog is damaged and the old witness never returns, commits wait for `backfill_timeout` (1 h) or `resync --force`. Before, the replica resynced at once. `docs/retention.md` has this wait |
+| f68f662, `take_over` | A replica that returns on an old disk during a reconfiguration lowers its slot, and the new term raises it again. The witness can then release log that the replica needs, which costs a resync. The same disk would cost that just after the reconfiguration. Not reproduced |
+| 175d4e4, `LogCopy` | Repeating a range for longer than the stall timeout now fails the attempt. The next attempt starts with a new maximum |
+
+### Review of the corrected tests
+
+| Correction | Judgement |
+|---|---|
+| A primary with a full disk | **Weaker**, as stated above. It matches the runbook |
+| The lag past the cap | **Weaker.** A cap that is lowered within a term is no longer checked, and nothing asserts that a new term adds at most `max_uncommitted_bytes` |
+| Commits while the replicas are away | **Weaker.** A complete stall above 3/4 of the cap passes, although commits should only slow down there |
+| The first fault is repaired first | As strict. It adds a wait for commits, and removes only an accidental double failure |
+| `test_idle_standby_at_a_segment_boundary_answers` | As strict in practice. It pauses the background writer where it first killed the primary, but does not assert that the log stays at the boundary. That assertion, added temporarily, held in 3 of 3 runs |
