@@ -164,7 +164,7 @@ TEST_F(IoBudgetTest, ReadsOneAtATimeIfThatMeetsTheFloor) {
 
 TEST_F(IoBudgetTest, RaisesTheQueueDepthIfReadsAreTooSlowForTheFloor) {
   read_latency_ = 20 * kLatency;
-  EXPECT_GE(run_appends(10us), kMinRatio - 0.01);
+  EXPECT_GE(run_appends(10us), kMinRatio);
   EXPECT_GE(max_running_count_, 4);
   EXPECT_FALSE(budget_.needs_continuous_reads());
 }

@@ -156,6 +156,17 @@ void StreamLog::truncate(Lsn end_lsn) {
   }
 }
 
+void StreamLog::drop_unproven_tails(const History& history) {
+  for (auto& [run_id, run] : runs_) {
+    const LogPositions& positions = run.store->get_positions();
+    // A backfilled run has no commit mark.
+    if (run_id != run_list_.head && positions.commit_lsn == Lsn{}) continue;
+    const auto timeline = std::ranges::lower_bound(
+        history, std::max(positions.start_lsn, positions.commit_lsn), {}, &Timeline::start_lsn);
+    if (timeline != history.end()) run.truncate(timeline->start_lsn);
+  }
+}
+
 void StreamLog::clear() {
   cancel_fetch();
   while (!runs_.empty()) remove_run(runs_.begin()->first);

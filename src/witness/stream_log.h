@@ -51,6 +51,10 @@ class StreamLog {
   void drop_partial_record();
   /// Discards the log from `end_lsn`, a record boundary. Cancels a fetch.
   void truncate(Lsn end_lsn);
+  /// Repeats the truncations that a damaged journal may have lost: cuts each run that was a head at
+  /// the first timeline start from its own commit mark, since it may hold an abandoned branch
+  /// there.
+  void drop_unproven_tails(const History& history);
   /// Discards every run. Cancels a fetch.
   void clear();
   void release(Lsn start_lsn);
