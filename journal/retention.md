@@ -151,7 +151,18 @@ We guessed that cold reads were slow on the virtual disk. But fio read a 40 GB f
 a witness on tmpfs was as slow, at 96 MB/s. The cause was the budget. A slot is saved after 8 MiB of
 progress, that save is a batch, and any batch made the budget treat the next 50 ms as a time under
 load, at the rate to which the earlier load had lowered it: 8 MiB per 75 ms. A run after a light load,
-which had left that rate high, reached 990 MB/s and so hid the fault. Only batches with log bytes count now.
+which had left that rate high, reached 990 MB/s and so hid the fault. Only batches with log bytes count now,
+and the rest of the backlog takes 25 s, at 1.3 to 1.8 GB/s.
+
+| The two runs before that fix | Undisturbed p99, ms | Offline, ms | Catching up, ms | Steal time, % |
+|---|---|---|---|---|
+| 1 | 16.3 | 2.8 | 10.4 | 20, then 2.4 |
+| 2 | 1.7 | 2,147 | 6.3 | 0.1, then 1.0 |
+
+A stall of all streams like that of run 2 recurred in one of the three
+[later runs](../docs/performance.md#one-lagging-replica), where the disk's counters showed slow writes.
+The first 5 s of a lag pin every segment, so the head moves into unwritten blocks. Writing more spare
+segments in advance (`--spare-size`) would test that explanation; it was not tried.
 
 ## Superseded figures
 
