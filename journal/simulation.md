@@ -131,6 +131,21 @@ lost while the later term survives. The primary's copy was correct.
 | 20514495, 23013170 | `no_failover` | One of two log hosts is lost, and the other is draining, so no host can take the stream. The `drain` key was written after the simulator had cancelled its commands and deleted those keys. The refusal is correct, and the simulator's cleanup is incomplete |
 | 21305549 | `no_progress` | One replica has been removed, and the other is resyncing, when the primary's disk is emptied. No member then has a complete copy, so the stream cannot recover. Why the simulator allowed that fault was not examined |
 
+## The eighth run
+
+After a short recovery, the witness now cuts its head at the first timeline start from the head's own commit
+mark (442746e). Seed 22531121 passes, and `LostTruncationTest` fails without the change. **One case stays open:**
+a term that starts below the commit mark, which needs an override. Closing it needs the journal to report which logs
+lost a mutation, or a term in each mark. The cut can also remove acknowledged log from a witness that is
+not intact, so `--allow-data-loss` may recover less from it.
+
+On that commit, 2 of 867,500 new seeds failed. Neither had a short recovery, and neither is fixed.
+
+| Seed | Check | Schedule |
+|---|---|---|
+| 31127013 | `no_progress` | An operator removes one of two replicas while the other is down, and the primary's machine is lost. The other replica returns below its slot, apparently on an old disk, so no complete copy remains |
+| 31210066 | `no_failover` | A restarted log host has too little space for the log that it must copy, and the stream stays fenced. Why no other host took it was not traced |
+
 ## Mutations
 
 Two of the 19 mutations passed 6,000 seeds at first: the witness's incarnation check and the watermark.
