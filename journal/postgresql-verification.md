@@ -76,6 +76,7 @@ other jobs. Transactions are the acknowledged ones, of the recording clients and
 | `1764d93` | 72, and 81 to 85 | 91 | 54 | 194,600 | 61,242 | 3.2 GB | 0 |
 | `1d9d985` | 91 to 96, the last three with nine kinds; the first runs with `stale_read`, on 22,866 reads | 60 | 36 | 196,399 | 126,267 | 2.5 GB | 0 |
 | `175d4e4` | 901 to 903, run by a model that wrote none of the product; 33 kinds; `stale_read` on 29,861 reads | 80 | 51 | 278,236 | 166,202 | 3.5 GB | 0 |
+| `442746e` | 1201 and 1202, run by another such model; 29 kinds; `stale_read` on 14,243 reads | 42 | 28 | 112,442 | 83,165 | 1.8 GB | 0 |
 
 ## Failover times
 

@@ -209,3 +209,22 @@ This was by reading. It found no way to lose a commit.
 | Commits while the replicas are away | **Weaker.** A complete stall above 3/4 of the cap passes, although commits should only slow down there |
 | The first fault is repaired first | As strict. It adds a wait for commits, and removes only an accidental double failure |
 | `test_idle_standby_at_a_segment_boundary_answers` | As strict in practice. It pauses the background writer where it first killed the primary, but does not assert that the log stays at the boundary. That assertion, added temporarily, held in 3 of 3 runs |
+
+## Fourth check, on 442746e
+
+A fourth model that had written none of the product ran 15 new seeds between 12100 and 12401, without TLS,
+at a load average of up to about 100 on 32 cores. Of the faults, 14 restored an old disk, 17 wiped one and
+5 damaged the primary's backlog. None damages a witness's journal, so the runs do not target this commit.
+
+| Runs | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 17 | 94, 39 of the 66 kinds | 139 | 318,907 | 306,638 | 24,144 | 53,260 | 247,393 | 0 |
+
+The review of `StreamLog::drop_unproven_tails` used temporary unit tests with native streams.
+
+| Case | Result |
+|---|---|
+| A term starts below the run's commit mark, as after an override that loses commits, and its truncation is damaged | **Not fixed**, reproduced. The search skips that timeline, and `ReadLog` serves the abandoned bytes under the new history |
+| Another stream makes the journal short, and the commit mark has not passed the term's start | Reproduced: 5,000 acknowledged, undamaged bytes are discarded. Such a witness already could not fix the end of the log, but `--allow-data-loss` and backfill now find less there |
+| An archive run that was a head, but only ever fetched | It has no commit mark and is skipped. By reading; not reproduced |
+| A second crash during the recovery, after 0 to 29 disk mutations | The abandoned tail did not return |
