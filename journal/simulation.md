@@ -137,9 +137,10 @@ After a short recovery, the witness now cuts its head at the first timeline star
 mark (442746e). Seed 22531121 passes, and `LostTruncationTest` fails without the change. **One case stays open:**
 a term that starts below the commit mark, which needs an override. Closing it needs the journal to report which logs
 lost a mutation, or a term in each mark. The cut can also remove acknowledged log from a witness that is
-not intact, so `--allow-data-loss` may recover less from it.
+not intact, so `--allow-data-loss` may recover less from it. A review also suspects a former head that only fetched
+log: it has no commit mark, so it is not cut.
 
-On that commit, 2 of 867,500 new seeds failed. Neither had a short recovery, and neither is fixed.
+On that commit, 2 of 866,000 new seeds failed. Neither had a short recovery, and neither is fixed.
 
 | Seed | Check | Schedule |
 |---|---|---|
