@@ -134,13 +134,14 @@ lost while the later term survives. The primary's copy was correct.
 ## The eighth run
 
 After a short recovery, the witness now cuts its head at the first timeline start from the head's own commit
-mark (442746e). Seed 22531121 passes, and `LostTruncationTest` fails without the change. **One case stays open:**
-a term that starts below the commit mark, which needs an override. Closing it needs the journal to report which logs
-lost a mutation, or a term in each mark. The cut can also remove acknowledged log from a witness that is
+mark (442746e). Seed 22531121 passes, and `LostTruncationTest` fails without the change. A review then reproduced a second
+case: after an override, a term starts below the commit mark, which then proves nothing. The stream's metadata now
+records the discarded range, and a mark within it counts only up to that range's start.
+The cut can also remove acknowledged log from a witness that is
 not intact, so `--allow-data-loss` may recover less from it. A review also suspects a former head that only fetched
 log: it has no commit mark, so it is not cut.
 
-On that commit, 2 of 866,000 new seeds failed. Neither had a short recovery, and neither is fixed.
+On 442746e, 2 of 866,000 new seeds failed. Neither had a short recovery, and neither is fixed.
 
 | Seed | Check | Schedule |
 |---|---|---|

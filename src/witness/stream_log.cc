@@ -146,6 +146,11 @@ void StreamLog::drop_partial_record() {
 
 void StreamLog::truncate(Lsn end_lsn) {
   cancel_fetch();
+  if (StreamMetadata& metadata = metadata_store_.get_metadata(); end_lsn < metadata.commit_lsn) {
+    const bool is_first = metadata.discarded_begin_lsn == metadata.discarded_end_lsn;
+    if (is_first || end_lsn < metadata.discarded_begin_lsn) metadata.discarded_begin_lsn = end_lsn;
+    metadata.discarded_end_lsn = std::max(metadata.discarded_end_lsn, metadata.commit_lsn);
+  }
   for (auto entry = runs_.begin(); entry != runs_.end();) {
     auto& [run_id, run] = *entry++;
     if (end_lsn < run.store->get_positions().start_lsn) {
@@ -156,13 +161,19 @@ void StreamLog::truncate(Lsn end_lsn) {
   }
 }
 
-void StreamLog::drop_unproven_tails(const History& history) {
+void StreamLog::drop_unproven_tails() {
+  const StreamMetadata& metadata = metadata_store_.get_metadata();
+  const History& history = metadata.configuration.history;
   for (auto& [run_id, run] : runs_) {
     const LogPositions& positions = run.store->get_positions();
     // A backfilled run has no commit mark.
     if (run_id != run_list_.head && positions.commit_lsn == Lsn{}) continue;
+    // A mark within discarded log can be from before the override.
+    const Lsn proven_lsn = positions.commit_lsn <= metadata.discarded_end_lsn
+                               ? std::min(positions.commit_lsn, metadata.discarded_begin_lsn)
+                               : positions.commit_lsn;
     const auto timeline = std::ranges::lower_bound(
-        history, std::max(positions.start_lsn, positions.commit_lsn), {}, &Timeline::start_lsn);
+        history, std::max(positions.start_lsn, proven_lsn), {}, &Timeline::start_lsn);
     if (timeline != history.end()) run.truncate(timeline->start_lsn);
   }
 }

@@ -54,7 +54,7 @@ class StreamLog {
   /// Repeats the truncations that a damaged journal may have lost: cuts each run that was a head at
   /// the first timeline start from its own commit mark, since it may hold an abandoned branch
   /// there.
-  void drop_unproven_tails(const History& history);
+  void drop_unproven_tails();
   /// Discards every run. Cancels a fetch.
   void clear();
   void release(Lsn start_lsn);

@@ -69,9 +69,13 @@ struct StreamMetadata {
   std::vector<std::string> prepared_removals;
   /// See StreamStatus::is_primary_asynchronous.
   bool is_primary_asynchronous = false;
+  /// Covers all committed log that an override has truncated. Equal if there is none.
+  Lsn discarded_begin_lsn;
+  Lsn discarded_end_lsn;
   WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
                     is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
-                    adapter_metadata, runs, prepared_removals, is_primary_asynchronous)
+                    adapter_metadata, runs, prepared_removals, is_primary_asynchronous,
+                    discarded_begin_lsn, discarded_end_lsn)
 };
 
 /// Fails with kUnsupportedVersion or kCorruption.
