@@ -60,6 +60,40 @@ Otherwise it was never acknowledged, and is dropped. After a power loss the wate
 damaged last batch passes for a torn one; the new incarnation then keeps this witness from sealing
 alone. The tests cut the last writes at every sector, and flip a bit in every byte of the last batch.
 
+## A lost truncation
+
+After a corrupt batch, each log is a prefix of its own mutations, but two logs can end at different
+times. A witness keeps a stream's history in one log and its bytes in others. The simulator found a
+run that had lost its truncation while the newer history survived, so that the witness forwarded an
+abandoned branch ([the eighth run](simulation.md#the-eighth-run)).
+
+| Option | Result |
+|---|---|
+| After a short recovery, cut at the first timeline start from the run's commit mark (442746e) | Wrong after an override, where a term starts below the mark |
+| Also record the range that overrides discarded (b72e7c5) | Four defects, listed below |
+| A term in every entry's marks | Not built. It adds 8 bytes to each entry on the commit path, and a term alone does not locate the divergence if the history forks, as it can after a recovery of the registry |
+| The history in each run's own metadata (chosen) | One rule at every start: a run ends where its history diverges from the stream's |
+
+`LostTruncationTest` corrupts each block of a term change in turn. On b72e7c5 it showed that:
+
+- A former head that had only fetched log had no commit mark, and served its abandoned branch.
+- Damage to another stream's batch cut acknowledged log above the commit mark: 5,000 of 25,000 bytes.
+- If the configuration was lost and the run was not, bytes of the new term were served under the old
+  history.
+- The offline reader behind `journal export` repeated no truncation at all.
+
+The history need not share a batch with the bytes: it precedes them in the same log, and
+`control_count` ends that log at a lost metadata entry. A run records it only before it takes bytes of
+a new history, so a term change does not write to the archive runs. The head does so when the term's
+service starts, which is one small write for each term. Appends are unchanged.
+
+Some acknowledged log can still be lost with the damaged batch. If that batch held the truncation, the
+run's history or the stream's configuration, the witness keeps nothing of the new term. It is then not
+intact, so only an override can start a term from it.
+
+A database node has no such case, because its history and its records share one log. `NodeLogTest`
+corrupts each batch of three terms to check that.
+
 ## Failures that tests found
 
 - **Old manifest records came back.** The records after a snapshot shared its generation. When one

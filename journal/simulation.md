@@ -139,7 +139,8 @@ case: after an override, a term starts below the commit mark, which then proves 
 records the discarded range, and a mark within it counts only up to that range's start.
 The cut can also remove acknowledged log from a witness that is
 not intact, so `--allow-data-loss` may recover less from it. A review also suspects a former head that only fetched
-log: it has no commit mark, so it is not cut.
+log: it has no commit mark, so it is not cut. Tests confirmed both, and each run now
+[records its history](recovery.md#a-lost-truncation) instead.
 
 On 442746e, 2 of 866,000 new seeds failed. Neither had a short recovery, and neither is fixed.
 

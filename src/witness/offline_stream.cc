@@ -11,7 +11,13 @@ using Log = OfflineJournal::Log;
 OfflineStream::OfflineStream(OfflineJournal& journal, StreamMetadata metadata,
                              std::vector<Log> runs)
     : journal_(&journal), metadata_(std::move(metadata)), runs_(std::move(runs)) {
-  for (const Log& run : runs_) {
+  for (Log& run : runs_) {
+    LogPositions& positions = run.positions;
+    const Lsn divergence_lsn =
+        find_run_divergence(run.metadata, positions.start_lsn, metadata_.configuration.history);
+    for (Lsn* lsn : {&positions.start_lsn, &positions.record_end_lsn, &positions.flush_lsn}) {
+      *lsn = std::min(*lsn, divergence_lsn);
+    }
     if (get_run_id(run.id) != metadata_.runs.head) continue;
     start_lsn_ = run.positions.start_lsn;
     end_lsn_ = run.positions.record_end_lsn;
@@ -31,7 +37,8 @@ Result<Bytes> OfflineStream::read(Lsn begin_lsn, size_t max_bytes) const {
   if (begin_lsn >= end_lsn_) return data;
   for (const Log& run : runs_) {
     if (begin_lsn < run.positions.start_lsn || begin_lsn >= run.positions.flush_lsn) continue;
-    data = journal_->read(run.id, begin_lsn, std::min(max_bytes, end_lsn_ - begin_lsn));
+    const Lsn end_lsn = std::min(end_lsn_, run.positions.flush_lsn);
+    data = journal_->read(run.id, begin_lsn, std::min(max_bytes, end_lsn - begin_lsn));
     if (data) break;
   }
   return data;

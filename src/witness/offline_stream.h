@@ -8,7 +8,8 @@ namespace walwitness {
 /// One stream in the journal of a stopped witness. The journal outlives it.
 class OfflineStream {
  public:
-  /// `runs` are the journal logs that `metadata` lists.
+  /// `runs` are the journal logs that `metadata` lists. As in StreamLog, each counts only up to its
+  /// divergence from the stream's history.
   OfflineStream(OfflineJournal& journal, StreamMetadata metadata,
                 std::vector<OfflineJournal::Log> runs);
 

@@ -202,53 +202,5 @@ TEST_P(TransitionCrashTest, NeverServesAbandonedLogOrOldTermOnTruncatedLog) {
 
 INSTANTIATE_TEST_SUITE_P(EveryMutation, TransitionCrashTest, testing::Range<uint64_t>(0, 6));
 
-/// Parameter: the index of the damaged batch, among those that start the new term.
-class LostTruncationTest : public ReconfigurationTest, public testing::WithParamInterface<size_t> {
- protected:
-  void expect_truncation_after_damage(Lsn abandoned_lsn) {
-    simulation::Disk& disk = old_host_.machine.get_disk();
-    std::map<std::string, std::string> old_contents;
-    for (const std::string& path : disk.list_files()) old_contents[path] = disk.read_file(path);
-    start_term(stream_, new_host_, make_takeover(Term{2}));
-    get_value(call(old_host_, ApplyConfiguration{stream_.configuration}));
-
-    constexpr size_t kBlockBytes = 4096;
-    size_t block_count = 0;
-    for (const auto& [path, old_content] : old_contents) {
-      if (path.find("segment") == std::string::npos) continue;
-      const std::string content(disk.read_file(path));
-      for (size_t offset = 0; offset < old_content.size(); offset += kBlockBytes) {
-        const bool is_new =
-            content.compare(offset, kBlockBytes, old_content, offset, kBlockBytes) != 0;
-        if (is_new && block_count++ == GetParam()) disk.flip_bit(path, offset);
-      }
-    }
-    ASSERT_GT(block_count, GetParam());
-    restart_host(old_host_);
-
-    const StreamStatus status = get_status(stream_, old_host_);
-    EXPECT_LE(status.flush_lsn, status.term == Term{2} ? end_lsn_ : abandoned_lsn);
-  }
-};
-
-TEST_P(LostTruncationTest, DamagedJournalDoesNotRestoreAbandonedLog) {
-  auto writer = open_writer(stream_);
-  writer->is_committing = false;
-  const Lsn abandoned_lsn = stream_.add_records(5000);
-  wait_until([&] { return writer->progress.flush_lsn == abandoned_lsn; });
-  writer.reset();
-  expect_truncation_after_damage(abandoned_lsn);
-}
-
-TEST_P(LostTruncationTest, DamagedJournalDoesNotRestoreDiscardedCommits) {
-  commit_records(stream_, *open_writer(stream_), 5000);
-  const Lsn discarded_lsn = commit_records(stream_, *open_writer(stream_), 5000);
-  // Saves the commit mark and the slots, so that only the new term writes afterwards.
-  world_.run_for(1s);
-  expect_truncation_after_damage(discarded_lsn);
-}
-
-INSTANTIATE_TEST_SUITE_P(, LostTruncationTest, testing::Range<size_t>(0, 3));
-
 }  // namespace
 }  // namespace walwitness

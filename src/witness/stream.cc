@@ -35,7 +35,6 @@ Stream::Stream(ShardContext& shard, Device& device, StreamId stream_id,
   const LogStore* head = log_.find_head();
   if (head) metadata_.commit_lsn = std::max(metadata_.commit_lsn, head->get_positions().commit_lsn);
   if (!head || device.journal->was_recovered_short()) metadata_.is_log_complete = false;
-  if (device.journal->was_recovered_short()) log_.drop_unproven_tails();
   if (!metadata_.is_log_complete) {
     metadata_.is_synchronized = false;
     metadata_.pending.reset();

@@ -24,7 +24,9 @@ StreamLog::StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, Meta
       run_list_.archives.push_back(run_id);
     } else {
       remove_run(run_id);
+      continue;
     }
+    drop_diverged_log(run_id);
   }
   drop_partial_record();
 }
@@ -45,7 +47,9 @@ RunId StreamLog::create_run(Lsn start_lsn) {
   while (run_id == kMetadataRunId || runs_.contains(run_id)) {
     run_id = static_cast<RunId>(loop_.generate_random());
   }
-  open_run(run_id).reset(start_lsn);
+  LogStore& run = open_run(run_id);
+  run.reset(start_lsn);
+  record_history(run);
   return run_id;
 }
 
@@ -64,6 +68,38 @@ void StreamLog::remove_run(RunId run_id) {
     return true;
   });
   if (!flush_waiters_.empty()) restart_flush();
+}
+
+void StreamLog::truncate_run(RunId run_id, Lsn end_lsn) {
+  Run& run = runs_.at(run_id);
+  if (end_lsn < run.store->get_positions().start_lsn) return remove_run(run_id);
+  run.truncate(end_lsn);
+}
+
+Lsn StreamLog::find_divergence(const LogStore& run) const {
+  return find_run_divergence(run.get_metadata(), run.get_positions().start_lsn,
+                             metadata_store_.get_metadata().configuration.history);
+}
+
+void StreamLog::record_history(LogStore& run) {
+  if (find_divergence(run) == kMaxLsn) return;
+  run.put_metadata(encode_run_metadata(metadata_store_.get_metadata().configuration.history,
+                                       run.get_positions().start_lsn));
+}
+
+void StreamLog::drop_diverged_log(RunId run_id) {
+  const LogStore& run = *runs_.at(run_id).store;
+  const LogPositions& positions = run.get_positions();
+  const Lsn divergence_lsn = find_divergence(run);
+  if (const Lsn begin_lsn = std::max(divergence_lsn, positions.start_lsn);
+      begin_lsn < positions.write_lsn) {
+    const Configuration& configuration = metadata_store_.get_metadata().configuration;
+    log_warning(
+        "stream {}: discarding the recovered log in [{}, {}), which is not in the history "
+        "of term={}",
+        configuration.stream, begin_lsn, positions.write_lsn, configuration.term);
+  }
+  truncate_run(run_id, divergence_lsn);
 }
 
 void StreamLog::mark_damaged(RunId run_id, LsnRange range) {
@@ -146,36 +182,7 @@ void StreamLog::drop_partial_record() {
 
 void StreamLog::truncate(Lsn end_lsn) {
   cancel_fetch();
-  if (StreamMetadata& metadata = metadata_store_.get_metadata(); end_lsn < metadata.commit_lsn) {
-    const bool is_first = metadata.discarded_begin_lsn == metadata.discarded_end_lsn;
-    if (is_first || end_lsn < metadata.discarded_begin_lsn) metadata.discarded_begin_lsn = end_lsn;
-    metadata.discarded_end_lsn = std::max(metadata.discarded_end_lsn, metadata.commit_lsn);
-  }
-  for (auto entry = runs_.begin(); entry != runs_.end();) {
-    auto& [run_id, run] = *entry++;
-    if (end_lsn < run.store->get_positions().start_lsn) {
-      remove_run(run_id);
-    } else {
-      run.truncate(end_lsn);
-    }
-  }
-}
-
-void StreamLog::drop_unproven_tails() {
-  const StreamMetadata& metadata = metadata_store_.get_metadata();
-  const History& history = metadata.configuration.history;
-  for (auto& [run_id, run] : runs_) {
-    const LogPositions& positions = run.store->get_positions();
-    // A backfilled run has no commit mark.
-    if (run_id != run_list_.head && positions.commit_lsn == Lsn{}) continue;
-    // A mark within discarded log can be from before the override.
-    const Lsn proven_lsn = positions.commit_lsn <= metadata.discarded_end_lsn
-                               ? std::min(positions.commit_lsn, metadata.discarded_begin_lsn)
-                               : positions.commit_lsn;
-    const auto timeline = std::ranges::lower_bound(
-        history, std::max(positions.start_lsn, proven_lsn), {}, &Timeline::start_lsn);
-    if (timeline != history.end()) run.truncate(timeline->start_lsn);
-  }
+  for (auto entry = runs_.begin(); entry != runs_.end();) truncate_run((entry++)->first, end_lsn);
 }
 
 void StreamLog::clear() {
@@ -265,6 +272,7 @@ void StreamLog::fetch(LsnRange gap, SourceFactory create_sources, Callback<void>
     return loop_.defer(fetch_lifetime_.guard([error, on_done] { on_done(error); }));
   }
   fetch_target_ = &select_fetch_target(gap.begin_lsn);
+  record_history(*fetch_target_);
   start_fetcher(gap.end_lsn, std::move(create_sources), std::move(on_done));
 }
 

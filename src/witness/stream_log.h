@@ -20,6 +20,9 @@ struct LsnRange {
 /// ends the log and receives the primary's appends. Archive runs hold older log that was
 /// backfilled, and replacements of damaged ranges. Runs may overlap, and there may be gaps between
 /// them.
+///
+/// A damaged journal recovers a prefix of each log's mutations, so a run and the stream's metadata
+/// can be of different terms. Each run therefore records the history before it takes bytes of it.
 class StreamLog {
  public:
   struct Handlers {
@@ -29,8 +32,9 @@ class StreamLog {
   };
   using SourceFactory = std::function<std::vector<std::unique_ptr<LogSource>>()>;
 
-  /// Opens the runs that `store` lists and deletes the other `recovered_runs`. Keeps the list up to
-  /// date in memory; fetch saves it.
+  /// Opens the runs that `store` lists and deletes the other `recovered_runs`. Truncates each run
+  /// where its history diverges from the stream's. Keeps the list up to date in memory; fetch saves
+  /// it.
   StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, MetadataStore& store,
             const std::vector<RunId>& recovered_runs, Handlers handlers);
 
@@ -47,14 +51,12 @@ class StreamLog {
 
   /// Starts an empty head run. The previous one becomes an archive run.
   void start_head(Lsn start_lsn);
+  /// Must precede the first append to the head run in each term.
+  void record_head_history() { record_history(*head_); }
   /// Discards what follows the head run's durable record boundary.
   void drop_partial_record();
   /// Discards the log from `end_lsn`, a record boundary. Cancels a fetch.
   void truncate(Lsn end_lsn);
-  /// Repeats the truncations that a damaged journal may have lost: cuts each run that was a head at
-  /// the first timeline start from its own commit mark, since it may hold an abandoned branch
-  /// there.
-  void drop_unproven_tails();
   /// Discards every run. Cancels a fetch.
   void clear();
   void release(Lsn start_lsn);
@@ -90,6 +92,11 @@ class StreamLog {
   LogStore& open_run(RunId run_id);
   RunId create_run(Lsn start_lsn);
   void remove_run(RunId run_id);
+  void truncate_run(RunId run_id, Lsn end_lsn);
+  /// Returns the first LSN at which the history of `run` differs from the stream's, or kMaxLsn.
+  Lsn find_divergence(const LogStore& run) const;
+  void record_history(LogStore& run);
+  void drop_diverged_log(RunId run_id);
   void mark_damaged(RunId run_id, LsnRange range);
   /// Returns the readable range that starts at `lsn` and ends last.
   std::optional<Extent> find_extent(Lsn lsn) const;

@@ -1,5 +1,7 @@
 #include "witness/stream_metadata.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/codec.h"
 
@@ -10,6 +12,17 @@ struct MetadataPrefix {
   uint32_t version = 0;
   WALWITNESS_FIELDS(version)
 };
+
+struct RunMetadata {
+  History history;
+  WALWITNESS_FIELDS(history)
+};
+
+/// Drops the timelines that end below `start_lsn`.
+History trim_history(const History& history, Lsn start_lsn) {
+  const auto next = std::ranges::lower_bound(history, start_lsn, {}, &Timeline::start_lsn);
+  return {next == history.begin() ? next : std::prev(next), history.end()};
+}
 
 }  // namespace
 
@@ -28,6 +41,18 @@ Result<StreamMetadata> decode_stream_metadata(std::string_view encoded) {
                       encoded.size());
   }
   return metadata;
+}
+
+std::string encode_run_metadata(const History& history, Lsn start_lsn) {
+  return encode_struct(RunMetadata{trim_history(history, start_lsn)});
+}
+
+Lsn find_run_divergence(std::string_view run_metadata, Lsn start_lsn, const History& history) {
+  const Result<RunMetadata> run = decode_struct<RunMetadata>(run_metadata);
+  if (!run || !is_valid_history(run->history)) return Lsn{};
+  // The log that was copied at creation precedes every timeline.
+  if (run->history.empty()) return history.empty() ? kMaxLsn : history.front().start_lsn;
+  return find_divergence(trim_history(run->history, start_lsn), trim_history(history, start_lsn));
 }
 
 MetadataStore::MetadataStore(std::unique_ptr<LogStore> log, StreamMetadata metadata, Task on_saved,

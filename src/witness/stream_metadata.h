@@ -46,7 +46,8 @@ struct RunList {
 
 /// Everything that a witness knows durably about a stream, except the log bytes.
 struct StreamMetadata {
-  static constexpr uint32_t kVersion = 1;
+  /// Also the version of the runs' metadata.
+  static constexpr uint32_t kVersion = 2;
   uint32_t version = kVersion;
   /// The newest configuration applied. Every stored byte follows its history.
   Configuration configuration;
@@ -69,17 +70,20 @@ struct StreamMetadata {
   std::vector<std::string> prepared_removals;
   /// See StreamStatus::is_primary_asynchronous.
   bool is_primary_asynchronous = false;
-  /// Covers all committed log that an override has truncated. Equal if there is none.
-  Lsn discarded_begin_lsn;
-  Lsn discarded_end_lsn;
   WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
                     is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
-                    adapter_metadata, runs, prepared_removals, is_primary_asynchronous,
-                    discarded_begin_lsn, discarded_end_lsn)
+                    adapter_metadata, runs, prepared_removals, is_primary_asynchronous)
 };
 
 /// Fails with kUnsupportedVersion or kCorruption.
 Result<StreamMetadata> decode_stream_metadata(std::string_view encoded);
+
+/// Returns the metadata of a run that holds the log of `history` from `start_lsn`.
+std::string encode_run_metadata(const History& history, Lsn start_lsn);
+
+/// Returns the first LSN at which a run that starts at `start_lsn` cannot hold the log of
+/// `history`, or kMaxLsn if there is none. Missing or malformed `run_metadata` agrees with nothing.
+Lsn find_run_divergence(std::string_view run_metadata, Lsn start_lsn, const History& history);
 
 /// Keeps a stream's metadata in a journal log of its own, so that saving it never waits behind
 /// appends on a full device.

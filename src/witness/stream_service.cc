@@ -23,6 +23,7 @@ StreamService::StreamService(StreamContext context)
       tick_time_(primary_message_time_),
       rates_{.time = primary_message_time_, .commit_lsn = get_commit_lsn()},
       forward_timer_(context.shard.loop.create_timer([this] { update(); })) {
+  context_.log.record_head_history();
   ++context_.device.stream_count;
   ++context_.device.host_stream_count;
   update();
