@@ -15,7 +15,7 @@ void add_certificate_command(CLI::App& program) {
   command
       .add_option("--host", request->hosts,
                   "Host name or IP address at which the holders listen; repeatable. "
-                  "Default: localhost, 127.0.0.1 and ::1")
+                  "Default: those of the renewed certificate, or localhost, 127.0.0.1 and ::1")
       ->allow_extra_args(false);
   command.add_option("--days", request->validity_days, "Validity of the certificates")
       ->check(CLI::Range(1, 36500))

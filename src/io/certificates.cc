@@ -22,6 +22,8 @@ constexpr int kAuthorityValidityDays = 3650;
 constexpr std::chrono::seconds kMaxClockSkew = std::chrono::hours(1);
 constexpr std::string_view kEtcdPrefix = "etcd:";
 
+using Extension = OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free>;
+
 struct Authority {
   Certificate certificate;
   Key key;
@@ -37,8 +39,8 @@ Status validate_identity(const std::string& identity) {
   return {};
 }
 
-/// Returns the subjectAltName value in OpenSSL's configuration syntax.
-Result<std::string> format_alternative_names(std::vector<std::string> hosts) {
+/// Returns a subjectAltName extension.
+Result<Extension> encode_hosts(std::vector<std::string> hosts) {
   if (hosts.empty()) hosts = {"localhost", "127.0.0.1", "::1"};
   std::string names;
   for (const std::string& host : hosts) {
@@ -52,7 +54,17 @@ Result<std::string> format_alternative_names(std::vector<std::string> hosts) {
     }
     names += fmt::format("{}{}:{}", names.empty() ? "" : ",", address ? "IP" : "DNS", host);
   }
-  return names;
+  Extension extension(X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, names.c_str()));
+  if (extension) return extension;
+  return make_error(ErrorCode::kInvalidArgument, "cannot encode the hosts {}: {}", names,
+                    take_openssl_error());
+}
+
+/// Returns the subjectAltName extension of the certificate in `path`, or nullptr if it has none.
+Result<Extension> read_hosts(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto certificate, read_pem_file<Certificate>(path, PEM_read_bio_X509));
+  const int index = X509_get_ext_by_NID(certificate.get(), NID_subject_alt_name, -1);
+  return Extension(X509_delete_ext(certificate.get(), index));
 }
 
 Status write_pem_file(const std::string& path, mode_t mode, auto write_object) {
@@ -93,10 +105,10 @@ Result<Key> load_or_create_key(const std::string& path) {
 
 using Extensions = std::vector<std::pair<int, std::string>>;
 
-/// The certificate is self-signed if `issuer` is nullptr.
+/// The certificate is self-signed if `issuer` is nullptr. `hosts`, if set, is its subjectAltName.
 Result<Certificate> issue_certificate(std::string_view common_name, const Key& key,
                                       int validity_days, Extensions extensions,
-                                      const Authority* issuer) {
+                                      const Authority* issuer, X509_EXTENSION* hosts = nullptr) {
   Certificate owner(X509_new());
   X509* certificate = owner.get();
   X509* issuer_certificate = issuer ? issuer->certificate.get() : certificate;
@@ -112,15 +124,14 @@ Result<Certificate> issue_certificate(std::string_view common_name, const Key& k
           X509_get_subject_name(certificate), NID_commonName, V_ASN1_UTF8STRING,
           reinterpret_cast<const unsigned char*>(common_name.data()), common_name.size(), -1, 0) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer_certificate)) &&
-      X509_set_pubkey(certificate, key.get());
+      X509_set_pubkey(certificate, key.get()) && (!hosts || X509_add_ext(certificate, hosts, -1));
 
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer_certificate, certificate, nullptr, nullptr, 0);
   extensions.emplace_back(NID_subject_key_identifier, "hash");
   if (issuer) extensions.emplace_back(NID_authority_key_identifier, "keyid,issuer");
   for (const auto& [nid, value] : extensions) {
-    const OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
-        X509V3_EXT_conf_nid(nullptr, &context, nid, value.c_str()));
+    const Extension extension(X509V3_EXT_conf_nid(nullptr, &context, nid, value.c_str()));
     is_valid = is_valid && extension && X509_add_ext(certificate, extension.get(), -1);
   }
   if (is_valid && X509_sign(certificate, (issuer ? issuer->key : key).get(), EVP_sha256()) > 0) {
@@ -167,11 +178,10 @@ Status create_certificates(const CertificateRequest& request) {
   for (const std::string& identity : request.identities) {
     RETURN_IF_ERROR(validate_identity(identity));
   }
-  ASSIGN_OR_RETURN(const std::string alternative_names, format_alternative_names(request.hosts));
+  ASSIGN_OR_RETURN(const Extension requested_hosts, encode_hosts(request.hosts));
   const Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                  {NID_key_usage, "critical,digitalSignature"},
-                                 {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                 {NID_subject_alt_name, alternative_names}};
+                                 {NID_ext_key_usage, "serverAuth,clientAuth"}};
 
   FileSystem& file_system = get_posix_file_system();
   RETURN_IF_ERROR(file_system.create_directories(request.directory));
@@ -181,10 +191,14 @@ Status create_certificates(const CertificateRequest& request) {
   ASSIGN_OR_RETURN(const Authority authority, load_or_create_authority(request.directory));
   for (const std::string& identity : request.identities) {
     const TlsFiles files = get_certificate_files(request.directory, identity);
+    Extension previous_hosts;
+    if (request.hosts.empty() && has_file(files.certificate_file)) {
+      ASSIGN_OR_RETURN(previous_hosts, read_hosts(files.certificate_file));
+    }
     ASSIGN_OR_RETURN(const Key key, load_or_create_key(files.key_file));
-    ASSIGN_OR_RETURN(
-        const Certificate certificate,
-        issue_certificate(identity, key, request.validity_days, extensions, &authority));
+    ASSIGN_OR_RETURN(const Certificate certificate,
+                     issue_certificate(identity, key, request.validity_days, extensions, &authority,
+                                       (previous_hosts ? previous_hosts : requested_hosts).get()));
     RETURN_IF_ERROR(write_certificate(files.certificate_file, certificate));
   }
   return file_system.sync_directory(request.directory);

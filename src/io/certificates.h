@@ -11,7 +11,8 @@ struct CertificateRequest {
   std::string directory;
   /// Common names: those of protocol/identity.h, or `etcd:NAME`.
   std::vector<std::string> identities;
-  /// Host names and IP addresses at which the holders listen. Empty selects the loopback ones.
+  /// Host names and IP addresses at which the holders listen. If empty, a renewed certificate
+  /// keeps its hosts, and a new one gets the loopback ones.
   std::vector<std::string> hosts;
   int validity_days = 730;
 };

@@ -1,11 +1,14 @@
 #include "io/certificates.h"
 
 #include <gmock/gmock.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
 
 #include <fstream>
 #include <sstream>
 
 #include "io/loop_testing.h"
+#include "io/openssl.h"
 
 namespace walwitness {
 namespace {
@@ -34,6 +37,26 @@ TEST_F(CertificatesTest, RenewalKeepsAuthorityAndPrivateKey) {
   for (const char* name : {"ca.key", "database+stream+node.key"}) {
     EXPECT_EQ(fs::status(directory_.get_path(name)).permissions(), fs::perms{0600});
   }
+}
+
+TEST_F(CertificatesTest, RenewalKeepsHostsUnlessItNamesOthers) {
+  const auto issue_and_list_hosts = [&](std::vector<std::string> hosts) {
+    request_.hosts = std::move(hosts);
+    get_value(create_certificates(request_));
+    const Certificate certificate = get_value(read_pem_file<Certificate>(
+        directory_.get_path("database+stream+node.crt"), PEM_read_bio_X509));
+    std::vector<std::string> valid_hosts;
+    for (const char* host : {"localhost", "a.test", "b.test"}) {
+      if (X509_check_host(certificate.get(), host, 0, 0, nullptr) == 1) {
+        valid_hosts.emplace_back(host);
+      }
+    }
+    return valid_hosts;
+  };
+  EXPECT_THAT(issue_and_list_hosts({}), testing::ElementsAre("localhost"));
+  EXPECT_THAT(issue_and_list_hosts({"a.test"}), testing::ElementsAre("a.test"));
+  EXPECT_THAT(issue_and_list_hosts({}), testing::ElementsAre("a.test"));
+  EXPECT_THAT(issue_and_list_hosts({"b.test"}), testing::ElementsAre("b.test"));
 }
 
 TEST_F(CertificatesTest, InvalidRequestCreatesNoFile) {
