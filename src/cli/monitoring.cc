@@ -22,7 +22,8 @@ Result<std::unique_ptr<MonitoringServer>> start_monitoring(Runtime& runtime,
                      {{"name", name}, {"zone", zone}, {"version", WALWITNESS_VERSION}});
     if (!tls) return;
     writer.add_gauge("certificate_expiry_timestamp_seconds",
-                     "Unix time at which the loaded certificate expires.", tls->get_expiry_time());
+                     "Unix time at which the loaded certificate or its CA expires.",
+                     tls->get_expiry_time());
   };
   source.collect_metrics = [add_process_metrics, collect_metrics = source.collect_metrics](
                                const Callback<MetricWriter>& on_done) {

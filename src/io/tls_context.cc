@@ -1,5 +1,8 @@
 #include "io/tls_context.h"
 
+#include <algorithm>
+#include <limits>
+
 #include "base/check.h"
 
 namespace walwitness {
@@ -8,6 +11,38 @@ namespace {
 tl::unexpected<Error> make_load_error(std::string_view role, const std::string& path) {
   return make_error(ErrorCode::kInvalidArgument, "cannot load the TLS {} from '{}': {}", role, path,
                     take_openssl_error());
+}
+
+time_t get_expiry_time(const X509& certificate) {
+  tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time);
+  return timegm(&time);
+}
+
+/// Checks the context's own certificate as a peer with the same CA file would. Returns the Unix
+/// time at which the first certificate of its chain expires.
+Result<time_t> verify_own_certificate(SSL_CTX* context, const TlsFiles& files) {
+  STACK_OF(X509)* intermediates = nullptr;
+  // NOLINTNEXTLINE(bugprone-multi-level-implicit-pointer-conversion): inside OpenSSL's macro.
+  SSL_CTX_get0_chain_certs(context, &intermediates);
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+  CHECK(verifier && X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
+                                        SSL_CTX_get0_certificate(context), intermediates),
+        "X509_STORE_CTX_init failed: {}", take_openssl_error());
+  if (X509_verify_cert(verifier.get()) != 1) {
+    ERR_clear_error();
+    const bool is_issuer = X509_STORE_CTX_get_error_depth(verifier.get()) > 0;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the TLS certificate in '{}' is not valid for the CA in '{}': {}{}",
+                      files.certificate_file, files.ca_file, is_issuer ? "its issuer: " : "",
+                      X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
+  }
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verifier.get());
+  time_t expiry_time = std::numeric_limits<time_t>::max();
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    expiry_time = std::min(expiry_time, get_expiry_time(*sk_X509_value(chain, index)));
+  }
+  return expiry_time;
 }
 
 }  // namespace
@@ -37,8 +72,10 @@ Status TlsContext::load_files() {
       SSL_CTX_check_private_key(context) != 1) {
     return make_load_error("key", files_.key_file);
   }
+  ASSIGN_OR_RETURN(const time_t expiry_time, verify_own_certificate(context, files_));
   const std::lock_guard lock(mutex_);
   context_.swap(owner);
+  expiry_time_ = expiry_time;
   return {};
 }
 
@@ -51,9 +88,7 @@ SslPointer TlsContext::create_session() const {
 
 time_t TlsContext::get_expiry_time() const {
   const std::lock_guard lock(mutex_);
-  tm time{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())), &time);
-  return timegm(&time);
+  return expiry_time_;
 }
 
 Result<std::shared_ptr<TlsContext>> load_tls_context(const TlsFiles& files) {

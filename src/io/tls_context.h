@@ -16,17 +16,19 @@ class TlsContext {
  public:
   explicit TlsContext(TlsFiles files) : files_(std::move(files)) {}
 
-  /// On error the previous certificates stay in use.
+  /// Refuses a certificate that the CA file does not validate. On error the previous certificates
+  /// stay in use.
   Status load_files();
   /// The session keeps its certificates across later loads.
   SslPointer create_session() const;
-  /// Returns the Unix time at which the loaded certificate expires.
+  /// Returns the Unix time at which the loaded certificate or one of its issuers expires.
   time_t get_expiry_time() const;
 
  private:
   const TlsFiles files_;
   mutable std::mutex mutex_;
   OpenSslPointer<SSL_CTX, SSL_CTX_free> context_;
+  time_t expiry_time_ = 0;
 };
 
 }  // namespace walwitness

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "io/connection_testing.h"
 #include "io/tls_context.h"
 #include "io/tls_session.h"
@@ -105,8 +107,8 @@ TEST_F(TlsTest, ClientRejectsServerWithoutItsHostName) {
 
 TEST_F(TlsTest, EachSideRejectsCertificateOfAnotherAuthority) {
   TestCertificates other_certificates;
-  TlsFiles files = other_certificates.create_files("operator:other");
-  files.ca_file = server_files_.ca_file;
+  const TlsFiles files = other_certificates.create_files("operator:other");
+  std::ofstream(files.ca_file, std::ios::app) << std::ifstream(server_files_.ca_file).rdbuf();
   const std::shared_ptr<TlsContext> other_context = get_value(load_tls_context(files));
   EXPECT_FALSE(exchange_data(*other_context));
   expect_rejection(server_, "certificate verify failed");
@@ -117,9 +119,14 @@ TEST_F(TlsTest, EachSideRejectsCertificateOfAnotherAuthority) {
 
 TEST_F(TlsTest, ServerRejectsExpiredCertificate) {
   const std::string directory = fs::path(server_files_.ca_file).parent_path();
+  const TlsFiles files = certificates_.create_files("operator:old");
+  const std::shared_ptr<TlsContext> context = get_value(load_tls_context(files));
   get_value(create_certificates({directory, {"operator:old"}, {}, /*validity_days=*/-1}));
-  EXPECT_FALSE(exchange_data(
-      *get_value(load_tls_context(get_certificate_files(directory, "operator:old")))));
+  // Imitates an expiry after the load, which would refuse this file.
+  ASSERT_EQ(SSL_CTX_use_certificate_chain_file(SSL_get_SSL_CTX(context->create_session().get()),
+                                               files.certificate_file.c_str()),
+            1);
+  EXPECT_FALSE(exchange_data(*context));
   expect_rejection(server_, "expired");
 }
 
@@ -166,6 +173,35 @@ TEST_F(TlsTest, ReloadAffectsOnlyNewConnectionsAndKeepsCertificatesOnError) {
   EXPECT_EQ(client_.connection->get_peer_name(), "witness:server");
   ASSERT_TRUE(exchange_data(*client_context_));
   EXPECT_EQ(client_.connection->get_peer_name(), "witness:new");
+}
+
+TEST_F(TlsTest, ReloadRefusesCertificateThatPeersWouldReject) {
+  const auto expect_refused_reload = [&](const std::string& reason) {
+    const Status status = reload_tls_context(*server_context_);
+    ASSERT_EQ(get_error_code(status), ErrorCode::kInvalidArgument);
+    EXPECT_THAT(status.error().message, HasSubstr(reason));
+    EXPECT_TRUE(exchange_data(*client_context_));
+  };
+  const std::string directory = fs::path(server_files_.ca_file).parent_path();
+  get_value(create_certificates({directory, {"witness:server"}, {}, /*validity_days=*/-1}));
+  expect_refused_reload("certificate has expired");
+
+  TestCertificates other_certificates;
+  const TlsFiles other_files = other_certificates.create_files("witness:server");
+  fs::rename(other_files.certificate_file, server_files_.certificate_file);
+  fs::rename(other_files.key_file, server_files_.key_file);
+  expect_refused_reload("unable to get local issuer certificate");
+}
+
+TEST_F(TlsTest, ExpiryTimeIsThatOfTheAuthorityIfItExpiresFirst) {
+  const auto get_remaining_days = [&] {
+    return (server_context_->get_expiry_time() - std::time(nullptr)) / 86400.0;
+  };
+  EXPECT_NEAR(get_remaining_days(), 730, 1);
+  const std::string directory = fs::path(server_files_.ca_file).parent_path();
+  get_value(create_certificates({directory, {"witness:server"}, {}, /*validity_days=*/9000}));
+  get_value(reload_tls_context(*server_context_));
+  EXPECT_NEAR(get_remaining_days(), 3650, 1);
 }
 
 TEST_F(TlsTest, UpdatesTheKeyAfterMaxRecordsPerKey) {
