@@ -15,6 +15,7 @@ void print_summary(const OfflineJournal::Summary& summary) {
   if (summary.has_torn_write) {
     fmt::print("the last write is incomplete and is ignored; this is expected after a crash\n");
   }
+  if (summary.is_short) fmt::print("durable writes are lost; any log may lack its last part\n");
 }
 
 Status list_streams(OfflineJournal& journal) {

@@ -63,7 +63,7 @@ Result<Lsn> write_log(FileSystem& file_system, const OfflineStream& stream, Lsn 
 }
 
 Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn start_lsn,
-                      const std::string& directory) {
+                      bool is_end_uncertain, const std::string& directory) {
   const Configuration& configuration = stream.get_metadata().configuration;
   nlohmann::ordered_json manifest = {{"version", kExportVersion},
                                      {"stream", configuration.stream},
@@ -71,7 +71,8 @@ Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn 
                                      {"term", configuration.term.value},
                                      {"start_lsn", start_lsn.value},
                                      {"commit_lsn", stream.get_commit_lsn().value},
-                                     {"end_lsn", stream.get_end_lsn().value}};
+                                     {"end_lsn", stream.get_end_lsn().value},
+                                     {"is_end_uncertain", is_end_uncertain}};
   for (const auto& [term, timeline_lsn] : configuration.history) {
     manifest["history"].push_back({{"term", term.value}, {"start_lsn", timeline_lsn.value}});
   }
@@ -95,10 +96,15 @@ Status export_stream(FileSystem& file_system, OfflineJournal& journal,
   const std::string& directory = request.output_directory;
   RETURN_IF_ERROR(create_empty_directory(file_system, directory));
   ASSIGN_OR_RETURN(start_lsn, write_log(file_system, stream, start_lsn, directory));
-  RETURN_IF_ERROR(write_manifest(file_system, stream, start_lsn, directory));
+  const bool is_end_uncertain = journal.get_summary().is_short;
+  RETURN_IF_ERROR(write_manifest(file_system, stream, start_lsn, is_end_uncertain, directory));
   fmt::print("exported [{}, {}) of stream {}, {}, to {}\n", start_lsn, stream.get_end_lsn(),
              request.stream, format_size(stream.get_end_lsn() - start_lsn), directory);
-  return {};
+  if (!is_end_uncertain) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "the journal has lost durable writes, so the export may lack acknowledged "
+                    "commits after end_lsn={}; 'journal verify' lists the damage",
+                    stream.get_end_lsn());
 }
 
 }  // namespace walwitness

@@ -13,7 +13,8 @@ struct ExportRequest {
 };
 
 /// Writes a stream's log and then manifest.json, durably. If part of the log is unreadable, keeps
-/// the log before it, writes no manifest and fails.
+/// the log before it, writes no manifest and fails. If the end of the log may be lost, writes
+/// everything and fails.
 Status export_stream(FileSystem& file_system, OfflineJournal& journal,
                      const ExportRequest& request);
 

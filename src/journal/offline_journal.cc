@@ -55,7 +55,8 @@ OfflineJournal::Summary OfflineJournal::get_summary() const {
   Summary summary{.watermark = {record.incarnation, record.batch_sequence},
                   .capacity_bytes = record.capacity_bytes,
                   .segment_bytes = record.segment_bytes,
-                  .has_torn_write = recovered_.has_torn_write};
+                  .has_torn_write = recovered_.has_torn_write,
+                  .is_short = recovered_.is_short};
   for (const Segment& segment : recovered_.catalog.get_segments()) {
     if (segment.state == SegmentState::kAbsent) continue;
     ++summary.segment_count;

@@ -69,6 +69,30 @@ def test_export_recovers_commits_that_only_the_log_host_has(start_lab, tmp_path)
     assert (tmp_path / "all/log.bin").read_bytes().startswith(intact_log)
 
 
+def test_export_fails_if_the_end_of_the_log_is_lost(start_lab, tmp_path):
+    lab = start_lab("--log-hosts=1", "--no-auto-failover")
+    lab.kill_nodes(EAST_NODE, WEST_NODE)
+    lab.set_on_primary("key", VALUES[0])
+    # After the restart, the log continues in a segment whose contents the manifest does not list.
+    lab.stop_nodes(LOG_HOST)
+    lab.start_nodes(LOG_HOST)
+    lab.set_on_primary("key", "last-value")
+    lab.kill_nodes(LOG_HOST)
+    data_directory = lab.get_data_directory(LOG_HOST)
+    intact_manifest = export_stream(data_directory, tmp_path / "intact")
+    assert intact_manifest["is_end_uncertain"] is False
+
+    [last_path] = [path for path in data_directory.iterdir() if b"last-value" in path.read_bytes()]
+    last_path.unlink()
+    assert "writes are lost" in run_program("walwitness", "journal", "list", data_directory)
+    with pytest.raises(CommandError, match="may lack acknowledged commits"):
+        export_stream(data_directory, tmp_path / "short")
+    manifest = json.loads((tmp_path / "short/manifest.json").read_text())
+    assert manifest["is_end_uncertain"] is True
+    assert manifest["end_lsn"] < intact_manifest["end_lsn"]
+    assert VALUES[0] in (tmp_path / "short/log.bin").read_bytes()
+
+
 def damage_value(data_directory, value):
     for path in data_directory.iterdir():
         if (offset := path.read_bytes().find(value[:100])) >= 0:
