@@ -52,6 +52,10 @@ Result<WitnessLoops> add_loops(Runtime& runtime, const ServeOptions& options) {
 
 Status run_witness(ServeOptions options) {
   const BackgroundLogging logging;
+  if (options.witness.journal.stall_timeout <= Duration::zero()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--stall-timeout must be positive; 0 would report every write as a stall");
+  }
   options.witness.name = options.server.name;
   options.witness.zone = options.server.zone;
   for (std::string& directory : options.witness.data_directories) {
@@ -126,8 +130,8 @@ void add_serve_command(CLI::App& program) {
   }
   add_server_options(command, options->server);
   command.add_option("--listen", witness.listen_address, "HOST:PORT to listen on")->required();
-  command.add_option("--advertise", witness.advertise_address,
-                     "HOST:PORT at which other nodes reach this one, if not --listen");
+  add_advertise_option(command, "--advertise", witness.advertise_address,
+                       "HOST:PORT at which other nodes reach this one, if not --listen");
   add_monitoring_option(command, options->metrics_address);
   command
       .add_option("--data-directory", witness.data_directories, "Journal directory; one per device")

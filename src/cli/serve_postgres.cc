@@ -5,8 +5,8 @@ namespace walwitness {
 void add_postgres_adapter_options(CLI::App& command, postgres::AdapterOptions& options) {
   command.add_option("--postgres-listen", options.listen_address,
                      "HOST:PORT at which PostgreSQL standbys stream from this host");
-  command.add_option("--postgres-advertise", options.advertise_address,
-                     "HOST:PORT at which standbys reach this host, if not --postgres-listen");
+  add_advertise_option(command, "--postgres-advertise", options.advertise_address,
+                       "HOST:PORT at which standbys reach this host, if not --postgres-listen");
   command.add_option("--postgres-users", options.users_file,
                      "File with one line 'USER STREAM SECRET' per user that may stream");
   command

@@ -42,10 +42,10 @@ void add_options(CLI::App& program) {
       ->capture_default_str();
   program.add_option("--peer-listen", node.listen_address, "HOST:PORT for other nodes")
       ->capture_default_str();
-  program.add_option("--advertise", node.advertise_address,
-                     "HOST:PORT at which other nodes reach --peer-listen");
-  program.add_option("--advertise-client", node.client_address,
-                     "HOST:PORT at which clients reach --listen");
+  add_advertise_option(program, "--advertise", node.advertise_address,
+                       "HOST:PORT at which other nodes reach --peer-listen");
+  add_advertise_option(program, "--advertise-client", node.client_address,
+                       "HOST:PORT at which clients reach --listen");
   add_size_option(program, "--log-capacity", node.log_capacity_bytes,
                   "Disk space of the log (default: from the available space)");
   add_size_option(program, "--log-spare-size", node.log_spare_bytes,

@@ -4,8 +4,10 @@
 #include <CLI/Formatter.hpp>
 
 #include <csignal>
+#include <cstring>
 
 #include "base/units.h"
+#include "io/socket_address.h"
 
 namespace walwitness {
 namespace {
@@ -44,10 +46,14 @@ int run_program(int argument_count, char** arguments, const std::string& name,
   } catch (const CLI::ParseError& error) {
     return program.exit(error) == 0 ? 0 : 2;
   } catch (const ActionFailure& failure) {
+    // If both streams share a file, the error follows the output that it refers to.
+    std::fflush(stdout);
     fmt::print(stderr, "{}: {}\n", name, failure.error);
     return 1;
   }
-  return 0;
+  if (std::fflush(stdout) == 0) return 0;
+  fmt::print(stderr, "{}: cannot write to standard output: {}\n", name, std::strerror(errno));
+  return 1;
 }
 
 void set_action(CLI::App& command, std::function<Status()> action) {
@@ -61,6 +67,15 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
   return add_parsed_option(command, name, byte_count, description, parse_size)
       ->type_name("SIZE")
       ->default_str(byte_count == 0 ? "" : format_size(byte_count));
+}
+
+CLI::Option* add_advertise_option(CLI::App& command, const std::string& name, std::string& address,
+                                  const std::string& description) {
+  return command.add_option(name, address, description)->check([](const std::string& text) {
+    const Result<HostAndPort> parsed = parse_address(text);
+    if (!parsed) return parsed.error().message;
+    return parsed->port == 0 ? fmt::format("nothing can connect to port 0 of '{}'", text) : "";
+  });
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,

@@ -24,6 +24,9 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
                              const std::string& description);
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
                                  const std::string& description);
+/// Accepts a HOST:PORT that other machines dial, so the process itself would notice no mistake.
+CLI::Option* add_advertise_option(CLI::App& command, const std::string& name, std::string& address,
+                                  const std::string& description);
 
 /// Adds an option whose value is one of the names in `choices`.
 template <typename T>

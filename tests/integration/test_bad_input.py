@@ -146,6 +146,9 @@ def test_second_witness_on_one_directory_or_port_is_refused(undisturbed_lab, tmp
         ("--threads=-1", "--threads"),
         ("--flush-mode=never", "--flush-mode"),
         ("--unknown", "--unknown"),
+        ("--advertise=machine1", "is not HOST:PORT"),
+        ("--postgres-advertise=machine1:0", "port 0"),
+        ("--stall-timeout=0s", "must be positive"),
         ("--config=missing.toml", "missing.toml"),
     ],
 )
@@ -172,6 +175,14 @@ def test_invalid_configuration_file(tmp_path, contents, message):
     path.write_bytes(contents)
     with pytest.raises(CommandError, match=message):
         run_witness(tmp_path / "data", "--listen=127.0.0.1:0", "--config", path)
+
+
+def test_command_fails_if_its_output_cannot_be_written(tmp_path):
+    arguments = ["certificates", "create", f"--directory={tmp_path}", "operator:admin"]
+    with open("/dev/full", "w") as output:
+        command = [PROGRAM_DIRECTORY / "walwitness", *arguments]
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 1 and "cannot write to standard output" in result.stderr
 
 
 def test_connection_flood_with_few_descriptors_and_unread_log(tmp_path):
