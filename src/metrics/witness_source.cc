@@ -1,4 +1,5 @@
 #include <array>
+#include <nlohmann/json.hpp>
 
 #include "metrics/sources.h"
 
@@ -106,10 +107,17 @@ MetricWriter convert_metrics(const WitnessMetrics& metrics,
   return writer;
 }
 
+/// A path can hold any bytes, but one label that is not UTF-8 makes Prometheus reject the page.
+std::string replace_invalid_utf8(const std::string& text) {
+  using nlohmann::json;
+  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
+}
+
 }  // namespace
 
 MonitoringSource create_witness_source(Witness& witness,
                                        std::vector<std::string> data_directories) {
+  for (std::string& directory : data_directories) directory = replace_invalid_utf8(directory);
   const auto collect_metrics = [&witness, data_directories](const Callback<MetricWriter>& on_done) {
     witness.collect_metrics([data_directories, on_done](const Result<WitnessMetrics>& metrics) {
       if (!metrics) return on_done(make_error(metrics.error()));

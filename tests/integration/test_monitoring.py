@@ -1,7 +1,11 @@
 """The monitoring listener, the alert rules and the dashboard."""
 
+import http.client
+import json
+import os
 import re
 import subprocess
+import tempfile
 
 import pytest
 from lab import (
@@ -10,6 +14,7 @@ from lab import (
     ETCD_MEMBERS,
     HOME_NODE,
     LOG_HOST,
+    PROGRAM_DIRECTORY,
     REPOSITORY_DIRECTORY,
     WEST_NODE,
     CommandError,
@@ -53,6 +58,53 @@ def test_pages_are_valid_and_need_a_monitoring_identity(start_lab):
     for lab.tls_files in ({"ca": lab.tls_files["ca"]}, {}):
         with pytest.raises(OSError):
             lab.fetch_page(LOG_HOST, "/healthz")
+
+
+def fetch_metrics(address):
+    connection = http.client.HTTPConnection(address)
+    connection.request("GET", "/metrics")
+    with connection.getresponse() as response:
+        return response.status == 200 and response.read().decode()
+
+
+def test_any_data_directory_is_a_valid_label(tmp_path):
+    directory = os.fsencode(tmp_path) + b'/a"\\\n\xe9}\xc3\xa9'
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as runtime_directory:
+        command = [PROGRAM_DIRECTORY / "walwitness", "serve", "--name=host", "--capacity=16MiB"]
+        command += ["--listen=127.0.0.1:0", "--metrics-listen=127.0.0.1:0"]
+        command += ["--data-directory", directory, "--runtime-directory", runtime_directory]
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as witness:
+            try:
+                matches = (re.search(rb"metrics are on (\S+)", line) for line in witness.stderr)
+                address = next(filter(None, matches))[1].decode()
+                page = wait_until(lambda: fetch_metrics(address), "the host has started")
+            finally:
+                witness.kill()
+    run_promtool("check", "metrics", input=page)
+    assert f'directory="{tmp_path}/a\\"\\\\\\n\ufffd}}\u00e9"' in page
+
+
+def test_status_watch_follows_a_failover_until_it_is_interrupted(start_lab):
+    lab = start_lab()
+    command = [PROGRAM_DIRECTORY / "walwitness", "status", f"--etcd={lab.etcd_url}"]
+    command += ["--watch", "--json", "--interval=100ms"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            primaries = (json.loads(line)["streams"][0]["primary"] for line in process.stdout)
+            assert next(primaries) == HOME_NODE
+            lab.kill_nodes(HOME_NODE)
+            wait_until(lambda: next(primaries) != HOME_NODE, "a new primary is shown")
+        finally:
+            process.terminate()
+            process.communicate()
+    assert process.returncode == 0
+
+    def find_log_line():
+        text = "".join(map(lab.read_log, CONTROLLERS))
+        return re.search(r"activated .* cause=primary_failed total=\S+ \[(.*)\]", text)
+
+    steps = wait_until(find_log_line, "the leader logs the failover")[1]
+    assert {"claim", "seal", "activate"} <= set(re.findall(r"(\w+)=[0-9.]+\w+", steps))
 
 
 def test_metrics_follow_commits_lag_and_failover(start_lab):
