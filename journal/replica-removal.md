@@ -25,7 +25,14 @@ PostgreSQL streams.
 
 The mark is the moment of the removal. If the remaining replica loses its disk afterwards, commits
 wait, as they would after the edit. A slot that was not active when it was marked cannot become active,
-because it was marked without a substitute.
+because a broken one is marked without a substitute.
+
+At first a `resyncing` slot needed no substitute either, on the assumption that its replica has no usable
+state. But a reconfiguration also gives that state to an intact replica whose position no member knows.
+Two simulator seeds removed such a replica and then lost the primary's disk; see
+[simulation.md](simulation.md#six-progress-failures). A fourth slot state would tell the two apart, at the cost of a new
+value in the disk and wire formats. We chose to require the substitute for both. Removing a replica that really is resyncing now
+needs `--force` while no other one is usable.
 
 A controller cancels a mark that is five failure timeouts old. It does not complete the removal,
 because by then the marked replica may be the only healthy one.

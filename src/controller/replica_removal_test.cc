@@ -135,6 +135,25 @@ TEST_F(ReplicaRemovalTest, ReconfigurationCancelsTheDecision) {
   expect_convergence();
 }
 
+TEST_F(ReplicaRemovalTest, ReplicaWithAnUnknownPositionIsNotRemovedWithoutASubstitute) {
+  get_node("east").crash();
+  ASSERT_TRUE(wait_until(
+      [&] { return get_summary().replicas.at(0).status.slot.state == SlotState::kBroken; }));
+  record_bytes_ = 100;
+  // The primary's restart and the loss of the witness leave no member that knows the slots.
+  get_node("west").crash();
+  get_node("home").crash();
+  replace_disk("host-home-0");
+  ASSERT_TRUE(get_node("home").start());
+  ASSERT_TRUE(promote({"s0", "s0-home", /*trust_disk=*/true}));
+  ASSERT_EQ(get_summary().replicas.at(1).status.slot.state, SlotState::kResyncing);
+
+  EXPECT_THAT(
+      run_command<Configuration>(&Operator::remove_replica, ReplicaRequest{"s0", "s0-west"}),
+      has_error(ErrorCode::kUnavailable, "may be the last usable replica"));
+  expect_failover_to_west();
+}
+
 TEST_F(ReplicaRemovalTest, ControllerCancelsTheRemovalOfACrashedCommand) {
   start_removal();
   start_operator();

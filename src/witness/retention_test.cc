@@ -75,6 +75,8 @@ TEST_F(RetentionTest, PreparedRemovalLastsUntilTheNextConfiguration) {
   EXPECT_EQ(prepare_removal("north"), ErrorCode::kNotFound);
   EXPECT_EQ(prepare_removal("east"), ErrorCode::kUnavailable);
   get_value(begin_resync(stream_, host_, "east"));
+  EXPECT_EQ(prepare_removal("east"), ErrorCode::kUnavailable);
+  const auto west = open_reader(stream_, "west");
   // The witness learns of this revision from the request.
   ++stream_.configuration.revision;
   EXPECT_EQ(prepare_removal("east"), std::nullopt);

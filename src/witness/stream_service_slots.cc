@@ -92,7 +92,7 @@ Status StreamService::move_slot_to_reader(const ReaderRequest& request) {
   Slot* slot = slot_table_.find_slot(request.replica);
   if (!slot) return make_missing_slot_error(context_.metadata.configuration, request.replica);
   if (slot->state == SlotState::kBroken) return {};
-  // Its removal was permitted without a substitute, so it must not become the last usable replica.
+  // A broken slot's removal needed no substitute, so it must not become the last usable replica.
   if (slot->state != SlotState::kActive && is_removal_prepared(*slot)) {
     return make_error(ErrorCode::kUnavailable, "stream {}: replica {} is being removed",
                       context_.get_name(), slot->replica);
@@ -155,7 +155,14 @@ Status StreamService::check_dispensable(const Slot& slot) const {
   const RetentionPolicyInput input = make_policy_input();
   SlotSet substitutes = RetentionPolicy::find_usable_slots(slot_table_, input);
   substitutes.reset(&slot - slot_table_.slots.data());
-  if (slot.state != SlotState::kActive || !input.require_replica || substitutes.any()) return {};
+  if (slot.state == SlotState::kBroken || !input.require_replica || substitutes.any()) return {};
+  // A reconfiguration gives this state to an intact replica whose position no member knew.
+  if (slot.state == SlotState::kResyncing) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} may be the last usable replica of stream {}: it has not reported its "
+                      "position, and no other replica is connected and current",
+                      slot.replica, context_.get_name());
+  }
   return make_error(ErrorCode::kUnavailable,
                     "{} is the last usable replica of stream {}, so commits would wait and the "
                     "primary would hold the only copy of the database",
