@@ -21,6 +21,7 @@ Lsn get_retention_lsn(const RetentionInput& input) {
         protected_lsn = std::max(protected_lsn.value_or(Lsn{}), slot.flush_lsn);
       }
     }
+    if (!protected_lsn && input.is_primary && input.require_replica) protected_lsn = lowest_lsn;
   }
   if (protected_lsn && !input.is_primary) {
     protected_lsn = apply_cap(*protected_lsn, input.usable_bytes / 4 * 3);

@@ -50,5 +50,17 @@ TEST(LogRetentionTest, KeepsLogForMostAdvancedActiveReplicaBeyondCap) {
   EXPECT_EQ(get_start(false, slots), 2500);
 }
 
+TEST(LogRetentionTest, PrimaryKeepsLogForResyncingSlotsBeyondCapWhileCommitsWait) {
+  const ReportedSlots report{
+      Term{2},
+      {create_slot("a", 1000, SlotState::kResyncing), create_slot("b", 9900, SlotState::kResyncing),
+       create_slot("c", 100, SlotState::kBroken)}};
+  RetentionInput input{"self", true, Term{2}, report, Lsn{9000}, Lsn{10000}, 10000};
+  EXPECT_EQ(get_retention_lsn(input), Lsn{1000});
+  input.require_replica = false;
+  EXPECT_EQ(get_retention_lsn(input), Lsn{5000});
+  EXPECT_EQ(get_start(false, report.slots), 5000);
+}
+
 }  // namespace
 }  // namespace walwitness

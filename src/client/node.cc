@@ -168,7 +168,8 @@ void Node::maintain_log() {
                          .report = configuration_->replicas.empty() ? empty_report : slot_report_,
                          .checkpoint_lsn = state_->get_checkpoint_lsn(),
                          .write_lsn = log_->get_positions().write_lsn,
-                         .usable_bytes = usable_bytes}));
+                         .usable_bytes = usable_bytes,
+                         .require_replica = configuration_->require_replica}));
   report_available_space();
   // The journal's usable space can grow without an event.
   if (is_space_awaited_) schedule_maintenance();
