@@ -60,6 +60,13 @@ whose primary died before the resync. Now the slots stay, the witness backfills 
 and commits wait until it holds all that one of them needs. A planned change still fails and restores the old
 members.
 
+**Some host has room for the primary's uncommitted log.** In simulator seed 31210066 the only host restarted with 343,703 of
+425,984 usable bytes retained for three streams. Each primary held 66,131 to 70,114 bytes of waiting writes, and the
+host offered 26,624. A restarted witness serves no replica, so its backlog never drained. The reserve for large records, up to 15/16 of
+the device, would have offered 55,657 bytes, and the whole device would take other streams' space. The last attempt now ends the log
+at the witness's `flush_lsn`, as a promotion does. A restarted witness cannot show that this covers every commit, but a primary with its
+incarnation can; the model's safeguard `COMMIT_BOUND` is that comparison. If both have restarted, or the old witness does not answer, the stream still waits for space.
+
 **Confirming the term makes a read current.** The model applies a record as it commits, so it could not
 show this. The primary announces `commit_lsn` at once, but applies at most 256 KiB per loop iteration.
 After a failover at 60 MB/s, the clients' backlog kept it behind a replica that was 30 ms away, and

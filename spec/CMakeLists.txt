@@ -29,6 +29,7 @@ add_safeguard_test(PRIMARY_SEAL_INCARNATION commits_survive MAX_TERM=2 RESTARTS 
 add_safeguard_test(WITNESS_SERVE_INCARNATION replica_shows_commits MAX_TERM=2 RESTARTS OLD_DISK)
 add_safeguard_test(PRIMARY_SERVE_INCARNATION replica_shows_commits MAX_TERM=2 RESTARTS OLD_DISK)
 add_safeguard_test(INTACT_LOG commits_survive MAX_TERM=2 CORRUPT_DISK)
+add_safeguard_test(COMMIT_BOUND commits_survive MAX_TERM=2 RESTARTS OLD_DISK)
 add_safeguard_test(HISTORY_TRUNCATION replica_shows_commits)
 add_safeguard_test(SOURCE_HISTORY replica_shows_commits)
 add_safeguard_test(WITNESS_COPY replica_shows_commits)

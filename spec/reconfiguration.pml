@@ -113,6 +113,14 @@ proctype run_attempt(byte index) {
        select (witness : 2 .. 3);
        end_lsn = ((primary != BASE.primary && has_witness_log) || sealed_lsn[1] > sealed_lsn[0]
                   -> sealed_lsn[1] : sealed_lsn[0]);
+       /* Without space on any witness, the primary's uncommitted log is dropped. */
+       if
+       :: primary == BASE.primary && is_witness_sealed &&
+          (has_witness_log ||
+           (has_primary_log && (!HAS(COMMIT_BOUND) || sealed_lsn[1] >= BASE.commit_lsn))) ->
+          end_lsn = sealed_lsn[1]
+       :: skip
+       fi;
        sealed_lsn[0] = 0; sealed_lsn[1] = 0;
        is_primary_sealed = false; is_witness_sealed = false;
        has_primary_log = false; has_witness_log = false;

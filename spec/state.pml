@@ -25,6 +25,7 @@
 #define COMMITTED_FORWARDING 15
 #define TERM_CONFIRMATION 16
 #define REGISTRY_VIEW 17
+#define COMMIT_BOUND 18
 #ifndef REMOVED
 #define REMOVED 0
 #endif

@@ -222,6 +222,9 @@ void Attempt::end_seal() {
   Result<SealOutcome> outcome = decide_log_end(base_, seal_responses_, snapshot_, request_.policy);
   if (!outcome) return finish(make_error(outcome.error()));
   *outcome = limit_log_end(base_, seal_responses_, snapshot_, request_.policy, *outcome, primary);
+  if (request_.may_defer_backlog && primary == base_.primary.name) {
+    *outcome = drop_uncommitted_log(base_, seal_responses_, *outcome);
+  }
   if (const Status status = check_promotion(base_, seal_responses_, snapshot_, primary); !status) {
     if (!request_.policy.allow_data_loss) return finish(status);
     outcome->data_loss = fmt::format("primary {} was asynchronous", base_.primary.name);

@@ -75,6 +75,25 @@ TEST_F(ControllerTest, KeepsTheReplicasIfNoHostHasSpaceForTheirBacklog) {
   EXPECT_EQ(std::min(get_node("east").clear_count, get_node("west").clear_count), 0);
 }
 
+TEST_F(ControllerTest, DropsUncommittedLogIfNoHostHasSpaceForIt) {
+  host_capacity_bytes_ = 4 * kMiB;
+  for (const char* name : {"host-home-0", "host-home-1", "host-east-0", "host-west-0"}) {
+    replace_disk(name);
+    start_host(name);
+  }
+  create_streams();
+  get_machine("host-home-0").lose_power();
+  record_bytes_ = 32 * kKiB;
+  world_.run_for(1s);
+  record_bytes_ = 100;
+  start_host("host-home-0");
+  start_leader();
+  ASSERT_TRUE(wait_until([&] { return get_active().term > Term{1}; }));
+  EXPECT_EQ(get_active().primary.name, "s0-home");
+  expect_convergence();
+  EXPECT_EQ(get_node("east").clear_count + get_node("west").clear_count, 0);
+}
+
 TEST_F(ControllerTest, FrozenPrimaryRejoinsAsAReplica) {
   create_streams();
   start_leader();

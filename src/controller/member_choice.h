@@ -30,6 +30,7 @@ struct ReconfigurationRequest {
   bool is_foreign_zone_intended = false;
   SealPolicy policy;
   /// A witness without space for the log that the replicas need backfills it as they advance.
+  /// Writes that only the primary holds are dropped, because they need space too.
   bool may_defer_backlog = false;
   /// Nodes that are not contacted, so that nothing waits for their timeout.
   std::set<std::string> unreachable_nodes;

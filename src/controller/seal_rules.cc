@@ -155,6 +155,21 @@ SealOutcome limit_log_end(const Configuration& base, const SealResponses& respon
           fmt::format("{} cannot get the log up to lsn={}", primary, outcome.end_lsn)};
 }
 
+SealOutcome drop_uncommitted_log(const Configuration& base, const SealResponses& responses,
+                                 SealOutcome outcome) {
+  const SealResponse* witness = find_response(base.witness, responses);
+  if (!witness || !witness->is_log_intact || witness->flush_lsn < outcome.commit_lsn) {
+    return outcome;
+  }
+  // A native primary that has its incarnation reports every commit in its commit_lsn.
+  const bool is_commit_lsn_final =
+      base.database == DatabaseKind::kNative && has_current_log(base.primary, responses);
+  if (is_commit_lsn_final || has_current_log(base.witness, responses)) {
+    outcome.end_lsn = std::min(outcome.end_lsn, witness->flush_lsn);
+  }
+  return outcome;
+}
+
 bool is_primary_asynchronous(const Configuration& base, const SealResponses& responses,
                              const StatusSnapshot& snapshot) {
   const auto is_flagged = [](const auto* report) {

@@ -41,6 +41,11 @@ SealOutcome limit_log_end(const Configuration& base, const SealResponses& respon
                           const StatusSnapshot& snapshot, SealPolicy policy, SealOutcome outcome,
                           const std::string& primary);
 
+/// Lowers the end to the witness's flush_lsn if one member can show that nothing above it was
+/// committed. Otherwise returns `outcome` unchanged.
+SealOutcome drop_uncommitted_log(const Configuration& base, const SealResponses& responses,
+                                 SealOutcome outcome);
+
 /// Returns true if the registry or any member shows that the primary is asynchronous, or has been.
 bool is_primary_asynchronous(const Configuration& base, const SealResponses& responses,
                              const StatusSnapshot& snapshot);

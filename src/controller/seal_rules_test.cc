@@ -122,6 +122,27 @@ TEST_F(SealRulesTest, ReplacedPrimaryExtendsTheLogOnlyIfTheWitnessIsNotCurrent) 
   EXPECT_EQ(get_end_lsn("east"), Lsn{600});
 }
 
+TEST_F(SealRulesTest, DropsOnlyLogThatAMemberShowsToBeUncommitted) {
+  const auto get_end_lsn = [&] {
+    return drop_uncommitted_log(base_, responses_, decide().value()).end_lsn;
+  };
+  seal_primary({kConfigured, true, Lsn{}, Lsn{600}, Lsn{500}});
+  EXPECT_EQ(get_end_lsn(), Lsn{600}) << "the witness did not answer";
+  seal_witness({kRestarted, true, Lsn{}, Lsn{450}, Lsn{450}});
+  EXPECT_EQ(get_end_lsn(), Lsn{600}) << "the witness lacks committed log";
+  seal_witness({kRestarted, false, Lsn{}, Lsn{520}, Lsn{450}});
+  EXPECT_EQ(get_end_lsn(), Lsn{600}) << "the witness's log is damaged";
+  seal_witness({kRestarted, true, Lsn{}, Lsn{520}, Lsn{450}});
+  EXPECT_EQ(get_end_lsn(), Lsn{520});
+  base_.database = DatabaseKind::kPostgres;
+  EXPECT_EQ(get_end_lsn(), Lsn{600}) << "PostgreSQL does not report every commit";
+  base_.database = DatabaseKind::kNative;
+  responses_["home"].incarnation = kRestarted;
+  EXPECT_EQ(get_end_lsn(), Lsn{600}) << "both members restarted";
+  responses_["host-home-0"].incarnation = kConfigured;
+  EXPECT_EQ(get_end_lsn(), Lsn{520});
+}
+
 TEST_F(SealRulesTest, DataLossEndsTheLogBeforeAGap) {
   const SealPolicy policy{.allow_data_loss = true};
   seal_witness({kConfigured, true, Lsn{450}, Lsn{500}, Lsn{500}});
