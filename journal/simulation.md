@@ -104,7 +104,7 @@ that witness or a forced resync.
 ## The sixth run
 
 On a7b0e3e, seed 530221 passes, and 2 of 1,135,000 new seeds failed. Neither lost data or reached the changed
-code. The first is fixed: `take_over` now keeps the further of two active positions. **The second is not.**
+code. The first is fixed: `take_over` now keeps the further of two active positions. The second was [fixed later](#six-progress-failures).
 
 | Seed | Check | Schedule | Cost |
 |---|---|---|---|
@@ -142,12 +142,30 @@ not intact, so `--allow-data-loss` may recover less from it. A review also suspe
 log: it has no commit mark, so it is not cut. Tests confirmed both, and each run now
 [records its history](recovery.md#a-lost-truncation) instead.
 
-On 442746e, 2 of 866,000 new seeds failed. Neither had a short recovery, and neither is fixed.
+On 442746e, 2 of 866,000 new seeds failed. Neither had a short recovery. The next section corrects these first readings.
 
 | Seed | Check | Schedule |
 |---|---|---|
 | 31127013 | `no_progress` | An operator removes one of two replicas while the other is down, and the primary's machine is lost. The other replica returns below its slot, apparently on an old disk, so no complete copy remains |
 | 31210066 | `no_failover` | A restarted log host has too little space for the log that it must copy, and the stream stays fenced. Why no other host took it was not traced |
+
+## Six progress failures
+
+Six seeds of the last three runs had been left with a guess at their cause. Four were defects of the product, and **two of those
+lost acknowledged data after the loss of one disk**. Our guesses for these two, a fault that the simulator should not have allowed and an old
+disk, were wrong: neither run had any earlier damage.
+
+Three have one root. If the witness is lost before the primary has a slot report of its term, and a replica does not answer, no member knows
+that replica's position. Its new slot is `resyncing`, although the replica is intact. Two rules took that state to mean that it holds nothing.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 21305549, 31127013 | `replica remove` accepted such a replica without a substitute. The other replica was really behind, and the primary's disk was lost next | Only a broken slot needs no substitute; see [replica-removal.md](replica-removal.md) |
+| 12230797 | The primary kept log for such a slot only up to half of its space, which a full file system had reduced. It released that log before the backfill | While no slot is active, a primary keeps all log of resyncing slots. Commits wait in that state, so that log is bounded |
+| 31210066 | The only remaining host had no space for the primaries' uncommitted log, and could free none while its streams were fenced | That log is dropped; see [reconfiguration.md](reconfiguration.md) |
+| 20514495, 23013170 | The simulator. A killed `drain` command's write was applied 1 ms and 2.7 s after the cleanup | The cleanup runs again after the longest delay of a registry request. No check changed |
+
+We applied the fixes to each seed's own commit. Every trace is identical up to the changed decision, and then passes.
 
 ## Mutations
 

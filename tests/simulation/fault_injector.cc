@@ -34,6 +34,10 @@ void FaultInjector::heal() {
   is_active_ = false;
   for (const auto& [undo_id, undo] : std::exchange(undo_tasks_, {})) undo();
   console_.cancel_commands();
+  // The registry can still apply a write that a killed `drain` command has sent.
+  const auto& options = world_.get_registry_server().options;
+  world_.schedule(2 * (options.latency.maximum + options.request_timeout),
+                  [this] { console_.cancel_drains(); });
 }
 
 void FaultInjector::inject_periodically() {

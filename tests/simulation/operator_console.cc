@@ -137,6 +137,10 @@ void OperatorConsole::kill_commands() {
 
 void OperatorConsole::cancel_commands() {
   kill_commands();
+  cancel_drains();
+}
+
+void OperatorConsole::cancel_drains() {
   RegistryServer& registry = cluster_.get_world().get_registry_server();
   for (const RegistryEntry& entry : registry.read(kDrainKeyPrefix, Registry::Match::kPrefix)) {
     std::ignore = registry.write({.key = entry.key});

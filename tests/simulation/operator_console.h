@@ -29,6 +29,8 @@ class OperatorConsole {
   void kill_commands();
   /// Kills the running commands and makes all hosts available for placement.
   void cancel_commands();
+  /// Makes all hosts available for placement.
+  void cancel_drains();
 
  private:
   /// Returns the Operator of a new process. The process ends when `create_callback` is invoked.
