@@ -127,6 +127,32 @@ confirmations to two. The end of a client's request is detected by a reset callb
 read itself has two, which fits that ratio. 16 clients reached about a third of their rate. Spinning
 before each sleep was not tried.
 
+## Replies that no executor produces
+
+The holds above sit in the executor and utility hooks. On a deposed primary, a restarted primary and a
+restarted standby, tests still got an answer from a fast-path call (`lo_read` returned an overwritten
+large object), 42P01 for a table that the successor had, a successful Parse, and a superuser's count of
+`pg_class`. The belief that fast-path calls pass no hook was wrong: they invoke `object_access_hook`, and
+are the caller that has no query text.
+
+| How to hold an error | Verdict |
+|---|---|
+| Confirm before parsing | Not built. No hook precedes parse analysis, and the extended protocol would pay a second round trip |
+| `emit_log_hook` | Not built. It runs only for errors that `log_min_messages` logs |
+| Wait while the error is sent | Not built. The transaction has not aborted, so it can hold any lock, and a second error resets the memory of the first |
+| Wrap `PqCommMethods`, buffer the error, and confirm when `MessageContext` is reset | Chosen. The reset follows the abort and precedes the next read, also if the client sent Flush and no Sync. A failure there is an ordinary error, which replaces the buffered one |
+
+The same buffer holds the replies to Parse and Describe. If Bind and Execute follow before a flush, their
+confirmation releases it, so the usual statement still costs one round trip.
+
+The exemption used to cover every query without a user table, even an `UPDATE` of a catalog. It is now an
+allowlist, taken from the queries of Patroni 3.0.2, `pg_rewind` and the witness, and from the server-wide
+statistics views; the controller's sessions are administrative. A denylist would miss each function that a
+new release adds. The check reads the query before planning, because the planner folds an immutable user
+function into a constant, and records the result in the plan's dependencies, which a cached plan keeps.
+Four shared catalogs stay readable: Patroni's REST API reads `pg_authid`, the statistics views join it and
+`pg_database`, `pg_rewind` reads `pg_tablespace`, and the witness `pg_db_role_setting`.
+
 ## Verification
 
 Thirteen mutations, each removing one safeguard, were run once on PostgreSQL 15, and each failed a

@@ -86,11 +86,6 @@ void end_session_without_reply(XLogRecPtr lsn) {
   InterruptPending = true;
 }
 
-bool is_protected() {
-  return unconfirmed_lsn != nullptr && pg_atomic_read_u64(unconfirmed_lsn) == kAllConfirmed &&
-         is_server_wait_enabled() && is_witness_configured();
-}
-
 }  // namespace
 
 bool has_witness_flushed(XLogRecPtr lsn) {
@@ -116,6 +111,11 @@ XLogRecPtr write_marker_record() {
 
 bool is_configured_witness(const char* name) {
   return is_witness_configured() && strcmp(name, SyncRepConfig->member_names) == 0;
+}
+
+bool is_protected() {
+  return unconfirmed_lsn != nullptr && pg_atomic_read_u64(unconfirmed_lsn) == kAllConfirmed &&
+         is_server_wait_enabled() && is_witness_configured();
 }
 
 void require_protection() {

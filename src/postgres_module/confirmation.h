@@ -19,6 +19,9 @@ bool has_witness_flushed(XLogRecPtr lsn);
 /// the server's flush and insert positions need not be, so this writes an empty record.
 XLogRecPtr write_marker_record();
 
+/// Whether `require_protection` is known to return at once.
+bool is_protected();
+
 /// Returns once commits wait for the witness alone and it has confirmed every visible commit.
 /// Raises an error if `synchronous_standby_names` does not name only the witness, if the statement
 /// is canceled, or after `walwitness.confirmation_timeout`. Requires that recovery has ended.

@@ -3,15 +3,21 @@
 
 #include "postgres_module/confirmation.h"
 #include "postgres_module/interrupts.h"
+#include "postgres_module/output.h"
 #include "postgres_module/replay.h"
 #include "postgres_module/server_headers.h"
 #include "postgres_module/settings.h"
+#include "postgres_module/status_query.h"
 #include "postgres_module/term.h"
 
 namespace walwitness::postgres_module {
 namespace {
 
+post_parse_analyze_hook_type next_post_parse_analyze = nullptr;
+planner_hook_type next_planner = nullptr;
+object_access_hook_type next_object_access = nullptr;
 ExecutorStart_hook_type next_executor_start = nullptr;
+ExecutorRun_hook_type next_executor_run = nullptr;
 ProcessUtility_hook_type next_process_utility = nullptr;
 
 /// Whether the current transaction ran a statement that can depend on other sessions' commits.
@@ -19,14 +25,6 @@ bool has_accessed_user_data = false;
 /// Whether the process is between `begin_protected_commit` and `end_protected_commit`.
 bool is_commit_protected = false;
 int session_synchronous_commit = SYNCHRONOUS_COMMIT_ON;
-
-/// Autovacuum and the cleanup of temporary tables at exit acknowledge nothing to a client. A
-/// parallel worker is covered by its leader.
-bool is_session_covered() {
-  return settings.enforce == kOn && !settings.administrative &&
-         (MyBackendType == B_BACKEND || MyBackendType == B_BG_WORKER) && !IsParallelWorker() &&
-         !proc_exit_inprogress;
-}
 
 bool is_enforced() {
   return is_session_covered() && !RecoveryInProgress();
@@ -66,6 +64,7 @@ bool has_written_log() {
 
 void handle_pre_commit(bool is_prepare) {
   wait_for_catch_up(/*may_wait=*/is_session_covered());
+  confirm_output();
   if (!is_enforced()) return;
   if (is_prepare || has_written_log()) {
     begin_protected_commit();
@@ -93,10 +92,16 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   has_accessed_user_data = false;
   reset_transaction_term();
   refresh_replay_state();
+  set_error_exemption(false);
 }
 
-/// Superusers, monitoring roles and replication roles, such as the witness's, may always query
-/// system catalogs, views and functions.
+void handle_subtransaction_event(SubXactEvent event, SubTransactionId /*id*/,
+                                 SubTransactionId /*parent_id*/, void* /*argument*/) {
+  if (event == SUBXACT_EVENT_ABORT_SUB) set_error_exemption(false);
+}
+
+/// Superusers, monitoring roles and replication roles, such as the witness's, may always run status
+/// queries.
 bool is_exempt_statement(bool accesses_user_data) {
   const Oid role = GetSessionUserId();
   return !accesses_user_data &&
@@ -114,20 +119,41 @@ void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   if (is_exempt_statement(accesses_user_data)) return;
   require_protection();
   if (settings.confirm_reads) require_current_term(is_silent_write);
+  release_output();
 }
 
-bool has_user_relation(const PlannedStmt* statement) {
-  for (int index = 0; index < list_length(statement->relationOids); ++index) {
-    if (list_nth_oid(statement->relationOids, index) >= FirstNormalObjectId) return true;
+PlannedStmt* plan_query(Query* query, const char* query_text, int options,
+                        ParamListInfo parameters) {
+  // The planner modifies `query`, and replaces calls by their results or their bodies.
+  const bool is_status = is_status_query(query);
+  PlannedStmt* plan = next_planner(query, query_text, options, parameters);
+  if (!is_status) mark_data_plan(plan);
+  return plan;
+}
+
+/// A call through the fast-path protocol has no query text and passes no other hook.
+void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int column,
+                          void* argument) {
+  if (access == OAT_FUNCTION_EXECUTE && MyBackendType == B_BACKEND &&
+      debug_query_string == nullptr) {
+    admit_statement(/*accesses_user_data=*/true);
   }
-  return false;
+  if (next_object_access != nullptr) next_object_access(access, catalog, object, column, argument);
 }
 
 void start_executor(QueryDesc* query, int flags) {
   const PlannedStmt* statement = query->plannedstmt;
-  admit_statement(has_user_relation(statement), statement->commandType != CMD_SELECT &&
-                                                    !statement->hasReturning && has_written_log());
+  admit_statement(is_data_plan(statement), statement->commandType != CMD_SELECT &&
+                                               !statement->hasReturning && has_written_log());
   next_executor_start(query, flags);
+}
+
+/// The other parameters depend on the server's version.
+template <typename... Arguments>
+void run_executor(QueryDesc* query, Arguments... arguments) {
+  set_error_exemption(is_exempt_statement(is_data_plan(query->plannedstmt)));
+  next_executor_run(query, arguments...);
+  set_error_exemption(false);
 }
 
 bool is_ending_prepared_transaction(const Node* statement) {
@@ -136,17 +162,25 @@ bool is_ending_prepared_transaction(const Node* statement) {
   return kind == TRANS_STMT_COMMIT_PREPARED || kind == TRANS_STMT_ROLLBACK_PREPARED;
 }
 
+/// The server evaluates the parameters of EXECUTE outside the executor.
+bool has_only_literal_parameters(const ExecuteStmt* statement) {
+  for (int index = 0; index < list_length(statement->params); ++index) {
+    if (!IsA(list_nth(statement->params, index), A_Const)) return false;
+  }
+  return true;
+}
+
 /// Whether the statement itself neither reads nor changes data. Any query that it runs passes
 /// through the hooks.
 bool is_control_statement(const Node* statement) {
   switch (nodeTag(statement)) {
+    case T_ExecuteStmt:
+      return has_only_literal_parameters(reinterpret_cast<const ExecuteStmt*>(statement));
     case T_AlterSystemStmt:
     case T_CheckPointStmt:
     case T_ClosePortalStmt:
     case T_DeallocateStmt:
     case T_DiscardStmt:
-    case T_ExecuteStmt:
-    case T_PrepareStmt:
     case T_TransactionStmt:
     case T_VariableSetStmt:
     case T_VariableShowStmt:
@@ -156,21 +190,40 @@ bool is_control_statement(const Node* statement) {
   }
 }
 
+/// A client can parse and describe a statement without running it. If it does run it before it
+/// requests the replies, that confirmation covers both.
+void handle_parsed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
+  if (query->commandType == CMD_UTILITY ? !is_control_statement(query->utilityStmt)
+                                        : !is_exempt_statement(!is_status_query(query))) {
+    hold_output();
+  }
+  if (next_post_parse_analyze != nullptr) next_post_parse_analyze(state, query, jumble_state);
+}
+
 void process_utility(PlannedStmt* statement, const char* query_text, bool is_tree_read_only,
                      ProcessUtilityContext context, ParamListInfo parameters,
                      QueryEnvironment* environment, DestReceiver* receiver,
                      QueryCompletion* completion) {
-  if (is_term_exchange(statement->utilityStmt)) return run_term_exchange(statement->utilityStmt);
+  if (is_term_exchange(statement->utilityStmt)) {
+    set_error_exemption(true);
+    run_term_exchange(statement->utilityStmt);
+    return set_error_exemption(false);
+  }
   // COMMIT PREPARED and ROLLBACK PREPARED wait inside the statement, with no transaction event.
   // They fail in a subtransaction, whose abort would not call `end_protected_commit`.
   const bool is_second_phase = is_ending_prepared_transaction(statement->utilityStmt) &&
                                !IsSubTransaction() && is_enforced();
   if (is_second_phase || !is_control_statement(statement->utilityStmt)) {
     admit_statement(/*accesses_user_data=*/true);
+  } else {
+    confirm_output();
+    // EXECUTE can parse and plan its statement again.
+    set_error_exemption(!IsA(statement->utilityStmt, ExecuteStmt));
   }
   if (is_second_phase) begin_protected_commit();
   next_process_utility(statement, query_text, is_tree_read_only, context, parameters, environment,
                        receiver, completion);
+  set_error_exemption(false);
   if (is_second_phase) {
     HOLD_INTERRUPTS();
     confirm_commit(XactLastRecEnd);
@@ -181,6 +234,16 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
 
 void install_hooks() {
   RegisterXactCallback(handle_transaction_event, nullptr);
+  RegisterSubXactCallback(handle_subtransaction_event, nullptr);
+  install_output_hooks();
+  next_post_parse_analyze = post_parse_analyze_hook;
+  post_parse_analyze_hook = handle_parsed_query;
+  next_planner = planner_hook ? planner_hook : standard_planner;
+  planner_hook = plan_query;
+  next_object_access = object_access_hook;
+  object_access_hook = handle_object_access;
+  next_executor_run = ExecutorRun_hook ? ExecutorRun_hook : standard_ExecutorRun;
+  ExecutorRun_hook = run_executor;
   next_executor_start = ExecutorStart_hook ? ExecutorStart_hook : standard_ExecutorStart;
   ExecutorStart_hook = start_executor;
   next_process_utility = ProcessUtility_hook ? ProcessUtility_hook : standard_ProcessUtility;

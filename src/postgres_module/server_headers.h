@@ -15,11 +15,20 @@ extern "C" {
 #include <access/xlog.h>
 #include <access/xloginsert.h>
 #include <access/xlogrecovery.h>
+#include <catalog/objectaccess.h>
 #include <catalog/pg_authid_d.h>
+#include <catalog/pg_class_d.h>
 #include <catalog/pg_control.h>
+#include <catalog/pg_database_d.h>
+#include <catalog/pg_db_role_setting_d.h>
+#include <catalog/pg_proc_d.h>
+#include <catalog/pg_tablespace_d.h>
 #include <executor/executor.h>
 #include <fmgr.h>
 #include <miscadmin.h>
+#include <nodes/nodeFuncs.h>
+#include <optimizer/planner.h>
+#include <parser/analyze.h>
 #include <postmaster/interrupt.h>
 #include <replication/slot.h>
 #include <replication/syncrep.h>
@@ -36,11 +45,18 @@ extern "C" {
 #include <tcop/utility.h>
 #include <utils/acl.h>
 #include <utils/backend_status.h>
+#include <utils/builtins.h>
 #include <utils/guc.h>
+#include <utils/lsyscache.h>
 #include <utils/memutils.h>
 #include <utils/snapmgr.h>
 #include <utils/timestamp.h>
 #include <utils/wait_event.h>
+// libpq.h needs only these names from libpq-be.h, which requires the Kerberos and OpenSSL headers.
+#define LIBPQ_BE_H
+struct ClientSocket;
+struct Port;
+#include <libpq/libpq.h>
 #if PG_VERSION_NUM >= 160000
 #include <utils/guc_hooks.h>
 #else

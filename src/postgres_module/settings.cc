@@ -25,6 +25,14 @@ bool check_enforcement(int* value, void** /*extra*/, GucSource /*source*/) {
 
 constinit Settings settings;
 
+/// Autovacuum and the cleanup of temporary tables at exit acknowledge nothing to a client. A
+/// parallel worker is covered by its leader.
+bool is_session_covered() {
+  return settings.enforce == kOn && !settings.administrative &&
+         (MyBackendType == B_BACKEND || MyBackendType == B_BG_WORKER) && !IsParallelWorker() &&
+         !proc_exit_inprogress;
+}
+
 void define_settings() {
   constexpr Settings kDefaults;
   DefineCustomStringVariable("walwitness.version", "Shows the version of the walwitness module.",

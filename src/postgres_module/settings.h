@@ -20,6 +20,9 @@ struct Settings {
 
 extern Settings settings;
 
+/// Whether the module applies to this process now.
+bool is_session_covered();
+
 /// Registers the parameters with the server, which from then on updates `settings`.
 void define_settings();
 

@@ -127,16 +127,23 @@ void wait_for_request(SharedState& state) {
 
 }  // namespace
 
+bool is_term_confirmed() {
+  return is_request_confirmed || is_transaction_snapshot_confirmed;
+}
+
+void confirm_request() {
+  if (is_request_confirmed) return;
+  wait_for_confirmation();
+  is_request_confirmed = true;
+  // The server resets MessageContext before it reads a client's next message.
+  const bool has_client = MyBackendType == B_BACKEND && MessageContext != nullptr;
+  MemoryContextRegisterResetCallback(has_client ? MessageContext : TopTransactionContext,
+                                     &request_end_callback);
+}
+
 void require_current_term(bool is_silent_write) {
   if (is_transaction_snapshot_confirmed || (is_silent_write && is_transaction_confirmed)) return;
-  if (!is_request_confirmed) {
-    wait_for_confirmation();
-    is_request_confirmed = true;
-    // The server resets MessageContext before it reads a client's next message.
-    const bool has_client = MyBackendType == B_BACKEND && MessageContext != nullptr;
-    MemoryContextRegisterResetCallback(has_client ? MessageContext : TopTransactionContext,
-                                       &request_end_callback);
-  }
+  confirm_request();
   is_transaction_confirmed = true;
   is_transaction_snapshot_confirmed = IsolationUsesXactSnapshot() && FirstSnapshotSet;
 }

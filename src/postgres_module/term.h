@@ -10,8 +10,14 @@
 
 namespace walwitness::postgres_module {
 
+/// Whether a confirmation covers the client's request, or the transaction's only snapshot.
+bool is_term_confirmed();
+
 /// Returns once the term is known to have been current after the client's request arrived. Raises
 /// an error if the statement is canceled, or after `walwitness.confirmation_timeout`.
+void confirm_request();
+
+/// The same for a statement, which can rely on its transaction's earlier confirmation.
 ///
 /// `is_silent_write` is for an INSERT, UPDATE, DELETE or MERGE that returns no rows, in a
 /// transaction whose commit will wait for the witness. It relies on an earlier statement of that

@@ -1,0 +1,169 @@
+#include "postgres_module/output.h"
+
+#include "postgres_module/confirmation.h"
+#include "postgres_module/replay.h"
+#include "postgres_module/settings.h"
+#include "postgres_module/term.h"
+
+namespace walwitness::postgres_module {
+namespace {
+
+/// ParseComplete, BindComplete, CloseComplete and NoData, which have no body.
+constexpr char kEmptyMessageTypes[] = "123n";
+/// The same, ParameterDescription, RowDescription and CommandComplete. An error can replace these
+/// without a loss of session state.
+constexpr char kReplaceableMessageTypes[] = "123ntTC";
+constexpr int kMaxBufferBytes = 8192;
+
+struct MessageHeader {
+  char type;
+  size_t body_bytes;
+};
+
+const PQcommMethods* next_methods = nullptr;
+PQcommMethods methods;
+
+/// A sequence of `MessageHeader` and body.
+StringInfoData buffer;
+bool is_holding = false;
+/// Whether the hold began before the standby had caught up, which no later event can confirm.
+bool is_hold_before_catch_up = false;
+bool is_error_exempt = false;
+bool is_callback_registered = false;
+
+bool needs_confirmation() {
+  if (MyBackendType != B_BACKEND || MessageContext == nullptr || !is_session_covered()) {
+    return false;
+  }
+  if (!has_caught_up()) return true;
+  if (RecoveryInProgress()) return false;
+  return !is_protected() || (settings.confirm_reads && !is_term_confirmed());
+}
+
+/// False while the server reports an error, commits or aborts.
+bool can_raise_error() {
+  return InterruptHoldoffCount == 0 && CritSectionCount == 0 && !proc_exit_inprogress;
+}
+
+void buffer_message(char type, const char* body, size_t body_bytes) {
+  const MessageHeader header{type, body_bytes};
+  appendBinaryStringInfo(&buffer, reinterpret_cast<const char*>(&header), sizeof(header));
+  appendBinaryStringInfo(&buffer, body, static_cast<int>(body_bytes));
+}
+
+/// Empties the buffer. Without `is_confirmed`, drops everything from the first message with a body.
+void send_buffer(bool is_confirmed) {
+  const auto end_offset = static_cast<size_t>(buffer.len);
+  buffer.len = 0;
+  MessageHeader header{};
+  for (size_t offset = 0; offset < end_offset; offset += header.body_bytes) {
+    memcpy(&header, buffer.data + offset, sizeof(header));
+    offset += sizeof(header);
+    if (!is_confirmed && strchr(kEmptyMessageTypes, header.type) == nullptr) return;
+    next_methods->putmessage(header.type, buffer.data + offset, header.body_bytes);
+  }
+}
+
+/// Returns the field `code` of an ErrorResponse, or an empty string.
+const char* get_error_field(const char* body, char code) {
+  while (*body != '\0' && *body != code) body += strlen(body) + 1;
+  return *body == '\0' ? body : body + 1;
+}
+
+/// An error that ends the session cannot wait. Connection exceptions (class 08), invalid
+/// transaction states (25), insufficient resources (53) and operator interventions (57) describe
+/// the session or the server.
+bool is_exempt_error(const char* body) {
+  const char* sqlstate = get_error_field(body, PG_DIAG_SQLSTATE);
+  constexpr const char* kExemptClasses[] = {"08", "25", "53", "57"};
+  for (const char* error_class : kExemptClasses) {
+    if (strncmp(sqlstate, error_class, 2) == 0) return true;
+  }
+  return is_error_exempt ||
+         strcmp(get_error_field(body, PG_DIAG_SEVERITY_NONLOCALIZED), "ERROR") != 0;
+}
+
+/// The server reports an error before it aborts, while it can still hold any lock. It resets
+/// MessageContext after the abort and before it reads the next message, and can handle a second
+/// error there.
+MemoryContextCallback error_callback{.func = [](void*) {
+  is_callback_registered = false;
+  pq_flush();
+}};
+
+void prepare_error(const char* body) {
+  if (is_exempt_error(body)) {
+    send_buffer(/*is_confirmed=*/!is_holding);
+    release_output();
+    is_error_exempt = false;
+    return;
+  }
+  hold_output();
+  if (!is_holding || is_callback_registered) return;
+  is_callback_registered = true;
+  MemoryContextRegisterResetCallback(MessageContext, &error_callback);
+}
+
+int put_message(char type, const char* body, size_t body_bytes) {
+  if (type == 'E') {
+    prepare_error(body);
+  } else if (is_holding && can_raise_error() &&
+             (strchr(kReplaceableMessageTypes, type) == nullptr || buffer.len > kMaxBufferBytes)) {
+    confirm_output();
+  }
+  if (is_holding) {
+    buffer_message(type, body, body_bytes);
+    return 0;
+  }
+  send_buffer(/*is_confirmed=*/true);
+  return next_methods->putmessage(type, body, body_bytes);
+}
+
+int flush_messages() {
+  if (can_raise_error()) confirm_output();
+  if (!is_holding) send_buffer(/*is_confirmed=*/true);
+  return next_methods->flush();
+}
+
+}  // namespace
+
+void install_output_hooks() {
+  MemoryContext previous_context = MemoryContextSwitchTo(TopMemoryContext);
+  initStringInfo(&buffer);
+  MemoryContextSwitchTo(previous_context);
+  next_methods = PqCommMethods;
+  methods = *next_methods;
+  methods.putmessage = put_message;
+  methods.flush = flush_messages;
+  PqCommMethods = &methods;
+}
+
+void hold_output() {
+  if (is_holding || !needs_confirmation()) return;
+  send_buffer(/*is_confirmed=*/true);
+  is_holding = true;
+  is_hold_before_catch_up = !has_caught_up();
+}
+
+void confirm_output() {
+  if (!is_holding) return;
+  const bool was_error_exempt = is_error_exempt;
+  is_error_exempt = true;
+  if (is_hold_before_catch_up) refuse_during_replay();
+  if (is_session_covered()) {
+    require_protection();
+    if (settings.confirm_reads) confirm_request();
+  }
+  is_error_exempt = was_error_exempt;
+  release_output();
+}
+
+void release_output() {
+  is_holding = false;
+}
+
+void set_error_exemption(bool is_exempt) {
+  is_error_exempt = is_exempt;
+}
+
+}  // namespace walwitness::postgres_module

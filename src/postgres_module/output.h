@@ -1,0 +1,25 @@
+/// Keeps a reply from reaching the client while it can show unconfirmed or stale state. Parsing and
+/// planning read the catalogs before any hook can hold the statement, so this wraps the server's
+/// functions that send protocol messages.
+#pragma once
+
+namespace walwitness::postgres_module {
+
+void install_output_hooks();
+
+/// Buffers further messages, unless the client's request is already confirmed. Whatever would send
+/// them calls `confirm_output` first.
+void hold_output();
+
+/// Ends a hold by confirming the request. Raises the errors of `require_protection`,
+/// `confirm_request` and `refuse_during_replay`, which then replace the buffered messages.
+void confirm_output();
+
+/// Ends a hold. Requires that the caller has confirmed the request.
+void release_output();
+
+/// While `is_exempt`, errors are sent without confirmation. Any other error starts a hold. Reset it
+/// at each abort of a transaction or subtransaction.
+void set_error_exemption(bool is_exempt);
+
+}  // namespace walwitness::postgres_module
