@@ -72,7 +72,15 @@ class Registry {
   /// Fails with kNotFound if the lease expired.
   virtual void renew_lease(int64_t lease_id, Callback<void> on_done) = 0;
 
-  // The defaults below are those of a store that is never rolled back. They complete at once.
+  // The defaults below are those of a store that is never rolled back. All but read_guarded
+  // complete at once.
+
+  /// Reads one key, and fails with kDataLoss if the result may be from a rolled-back store. Takes
+  /// several requests, and writes nothing.
+  virtual void read_guarded(const std::string& key,
+                            const Callback<std::vector<RegistryEntry>>& on_done) {
+    read(key, Match::kKey, on_done);
+  }
 
   virtual void check_health(const Callback<RegistryHealth>& on_done) { on_done(RegistryHealth{}); }
   /// Returns the result of the last check.

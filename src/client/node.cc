@@ -65,6 +65,8 @@ Status Node::open(Registry& registry) {
   registration_.emplace(loop_, registry,
                         NodeRecord{options_.name, NodeKind::kDatabase, options_.zone, address,
                                    options_.client_address, options_.stream});
+  record_verifier_.emplace(loop_, registry, options_.name, options_.stream,
+                           std::bind_front(&Node::receive_verified_record, this));
   watch_ = registry.watch(kStreamKeyPrefix + options_.stream, Registry::Match::kKey,
                           std::bind_front(&Node::receive_registry_entries, this));
   const std::string unusable_reason = get_unusable_reason();

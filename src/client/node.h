@@ -4,6 +4,7 @@
 
 #include "client/log_receiver.h"
 #include "client/log_retention.h"
+#include "client/record_verifier.h"
 #include "client/resync.h"
 #include "client/snapshot_server.h"
 #include "client/synchronization.h"
@@ -40,6 +41,7 @@ class Node final : public DatabaseNode {
   // node_roles.cc: configurations and roles.
   void receive_registry_entries(const std::vector<RegistryEntry>& entries);
   void receive_stream_record(const StreamRecord& record);
+  void receive_verified_record(const StreamRecord& record);
   /// `term` is the highest term that the sender of `configuration` knows.
   Status adopt_system_id(const Configuration& configuration, Term term);
   void adopt_configuration(const Configuration& configuration);
@@ -96,8 +98,9 @@ class Node final : public DatabaseNode {
 
   /// The newest one that was seen in this incarnation.
   std::optional<Configuration> configuration_;
-  /// True once configuration_ is at least as new as the registry was after the start.
-  bool has_registry_view_ = false;
+  /// Exists until configuration_ is at least as new as a record that was read after the start and
+  /// passed the rollback check. Until then, an earlier incarnation may have served a later term.
+  std::optional<RecordVerifier> record_verifier_;
   bool is_deleted_ = false;
   std::optional<Error> failure_;
   NodeRole role_ = NodeRole::kLoading;

@@ -16,7 +16,6 @@ std::string_view get_role_name(NodeRole role) {
 }  // namespace
 
 void Node::receive_registry_entries(const std::vector<RegistryEntry>& entries) {
-  has_registry_view_ |= entries.empty();
   for (const RegistryEntry& entry : entries) {
     if (entry.revision == 0 || failure_) continue;
     if (const auto record = decode_record<StreamRecord>(entry.value)) {
@@ -39,7 +38,7 @@ void Node::receive_stream_record(const StreamRecord& record) {
   }
   const Status status = check_configuration(record.active, record.claimed_term);
   if (status) {
-    has_registry_view_ = true;
+    if (record_verifier_) record_verifier_->request_record();
     return adopt_configuration(record.active);
   }
   // The watch can lag behind a request that announced a new database of the same name.
@@ -49,6 +48,16 @@ void Node::receive_stream_record(const StreamRecord& record) {
   } else if (!is_outdated) {
     fail(status.error());
   }
+}
+
+/// If `record` is newer than configuration_, the watch will deliver it and request another read.
+void Node::receive_verified_record(const StreamRecord& record) {
+  if (!configuration_ || configuration_->system_id != record.active.system_id ||
+      is_newer(record.active, *configuration_)) {
+    return;
+  }
+  record_verifier_.reset();
+  reconcile();
 }
 
 Status Node::adopt_system_id(const Configuration& configuration, Term term) {
@@ -192,7 +201,7 @@ void Node::reconcile_replica() {
 
   const bool is_log_busy = state_->is_installing() || resync_permission_client_ ||
                            (synchronization_ && synchronization_->is_copying());
-  if (!is_replica || !is_term_current() || !has_registry_view_ || is_log_busy ||
+  if (!is_replica || !is_term_current() || record_verifier_ || is_log_busy ||
       replica_retry_timer_->is_started() || receiver_ || resync_) {
     return;
   }

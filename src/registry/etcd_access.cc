@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/identity.h"
+#include "registry/rollback_guard.h"
 #include "registry/schema.h"
 
 namespace walwitness::etcd {
@@ -22,7 +23,8 @@ std::vector<Permission> list_permissions(const Identity& identity) {
     return {{all_keys, false}, registration, {{kShutdownKeyPrefix + identity.name}, true}};
   }
   if (identity.role != Role::kDatabase) return {};
-  return {{{kStreamKeyPrefix + identity.stream}, false}, registration};
+  return {
+      {{kStreamKeyPrefix + identity.stream}, false}, {get_evidence_range(), false}, registration};
 }
 
 std::deque<Request> plan_grant(const Credentials& credentials, const Identity& identity) {

@@ -85,14 +85,8 @@ Response decode_fields(const Json& object) {
   for (const Json& alarm : object.value("errors", Json::array())) {
     response.is_full |= alarm.get<std::string>().find("NOSPACE") != std::string::npos;
   }
-  const auto add_entries = [&](const Json& range) {
-    for (const Json& entry : range.value("kvs", Json::array())) {
-      response.entries.push_back(decode_entry(entry));
-    }
-  };
-  add_entries(object);
-  for (const Json& operation : object.value("responses", Json::array())) {
-    if (operation.contains("response_range")) add_entries(operation.at("response_range"));
+  for (const Json& entry : object.value("kvs", Json::array())) {
+    response.entries.push_back(decode_entry(entry));
   }
   for (const Json& event : object.value("events", Json::array())) {
     RegistryEntry& entry = response.entries.emplace_back(decode_entry(event.at("kv")));
@@ -120,14 +114,6 @@ Request encode_range(const RangeQuery& query) {
   body["min_mod_revision"] = std::to_string(query.min_mod_revision);
   body["keys_only"] = query.keys_only;
   return {"/v3/kv/range", body.dump()};
-}
-
-Request encode_ranges(const std::vector<KeyRange>& ranges) {
-  Json body;
-  for (const KeyRange& range : ranges) {
-    body["success"].push_back(Json{{"request_range", encode_key_range(range)}});
-  }
-  return {"/v3/kv/txn", body.dump()};
 }
 
 Request encode_writes(const std::vector<RegistryWrite>& writes, std::vector<Condition> conditions) {

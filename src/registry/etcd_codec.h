@@ -37,8 +37,6 @@ struct Condition {
 };
 
 Request encode_range(const RangeQuery& query);
-/// Reads all ranges at one revision.
-Request encode_ranges(const std::vector<KeyRange>& ranges);
 /// Applies all writes if every condition and expected_revision holds, and otherwise none.
 Request encode_writes(const std::vector<RegistryWrite>& writes,
                       std::vector<Condition> conditions = {});
@@ -75,7 +73,7 @@ struct Response {
   uint64_t database_bytes = 0;
   uint64_t used_bytes = 0;
   bool is_full = false;
-  /// The keys of the ranges, or the events of a watch, in which a deleted key has revision 0.
+  /// The keys of the range, or the events of a watch, in which a deleted key has revision 0.
   std::vector<RegistryEntry> entries;
   /// For a watch: the revision of each entry's event.
   std::vector<int64_t> event_revisions;

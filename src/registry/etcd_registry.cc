@@ -22,7 +22,10 @@ class WatchHandle final : public RegistryWatch {
 class EtcdRegistry final : public Registry {
  public:
   EtcdRegistry(EventLoop& loop, const EtcdOptions& options)
-      : loop_(loop), client_(loop, options), guard_(loop, client_) {}
+      : loop_(loop),
+        client_(loop, options),
+        guard_(loop, client_, RollbackGuard::Access::kReadWrite),
+        read_guard_(loop, client_, RollbackGuard::Access::kReadOnly) {}
 
   void read(const std::string& key, Match match,
             Callback<std::vector<RegistryEntry>> on_done) override {
@@ -64,12 +67,17 @@ class EtcdRegistry final : public Registry {
     });
   }
 
+  void read_guarded(const std::string& key,
+                    const Callback<std::vector<RegistryEntry>>& on_done) override {
+    read_guard_.read_key(key, on_done);
+  }
+
   void check_health(const Callback<RegistryHealth>& on_done) override {
     guard_.check_registry([this, on_done](const Result<Response>& status) {
       if (!status && status.error().code != ErrorCode::kNoSpace) {
         return on_done(make_error(status.error()));
       }
-      // A full etcd can refuse even the transaction that reads the guard's records.
+      // A full etcd refuses the first write of kPositionKey.
       RegistryHealth health = get_health();
       health.is_full = !status || status->is_full;
       on_done(health);
@@ -106,6 +114,7 @@ class EtcdRegistry final : public Registry {
   EventLoop& loop_;
   Client client_;
   RollbackGuard guard_;
+  RollbackGuard read_guard_;
   std::optional<RollbackMonitor> rollback_monitor_;
   std::optional<SpaceMonitor> space_monitor_;
   std::list<Watch> watches_;

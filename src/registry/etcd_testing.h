@@ -124,6 +124,7 @@ class FaultyProxy {
                          data.view().starts_with("POST /v3/maintenance/status")) {
                        return deny_request(*link.client);
                      }
+                     if (on_request && data.view().starts_with("POST ")) on_request();
                      link.is_watch |= data.view().starts_with("POST /v3/watch");
                      link.server->send(std::move(data));
                    },
@@ -150,6 +151,8 @@ class FaultyProxy {
     return std::ranges::count_if(links_, [](Link& link) { return link.is_silent = link.is_watch; });
   }
 
+  /// Invoked before each request is forwarded.
+  Task on_request;
   bool is_refusing = false;
   /// Closes the connection on which etcd answers next.
   bool should_drop_next_response = false;

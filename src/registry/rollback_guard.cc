@@ -25,9 +25,14 @@ uint64_t get_min_raft_index(const StoredPosition& position, int64_t revision) {
   return position.record.raft_index + 1 + static_cast<uint64_t>(revision - position.revision);
 }
 
-RollbackGuard::RollbackGuard(EventLoop& loop, Client& client)
+KeyRange get_evidence_range() {
+  return {kPositionKey, get_shutdown_range().range_end};
+}
+
+RollbackGuard::RollbackGuard(EventLoop& loop, Client& client, Access access)
     : loop_(loop),
       client_(client),
+      access_(access),
       check_([this](const Callback<Response>& on_done) { read_records(false, on_done); }),
       status_([this](const Callback<Response>& on_done) { read_status(on_done); }) {}
 
@@ -39,7 +44,7 @@ void RollbackGuard::read_status(const Callback<Response>& on_done) {
     if (!std::exchange(is_denial_logged_, true)) {
       log_warning("cannot check the raft_index for a rollback: {}", status.error());
     }
-    client_.send_request(encode_ranges({{kPositionKey}}), on_done);
+    client_.send_request(encode_range({{kPositionKey}}), on_done);
   });
 }
 
@@ -54,7 +59,7 @@ Result<RollbackGuard::Records> RollbackGuard::decode_records(const Response& res
       records.has_rollback_key = true;
       records.reason = decode_record<RollbackRecord>(entry.value).value_or(RollbackRecord{}).reason;
       if (records.reason.empty()) records.reason = fmt::format("key {} exists", entry.key);
-    } else if (records.reason.empty()) {
+    } else if (records.reason.empty() && entry.key.starts_with(kShutdownKeyPrefix)) {
       records.reason =
           decode_record<ShutdownRecord>(entry.value).value_or(ShutdownRecord{}).rollback_reason;
     }
@@ -94,8 +99,7 @@ void RollbackGuard::read_records(bool is_confirmation, const Callback<Response>&
     if (!records) return on_done(make_error(records.error()));
     status_.request_result(std::bind_front(on_status, *records));
   };
-  client_.send_request(encode_ranges({{kPositionKey}, {kRollbackKey}, get_shutdown_range()}),
-                       on_read);
+  client_.send_request(encode_range({get_evidence_range()}), on_read);
 }
 
 std::string RollbackGuard::find_evidence(const Records& records, const Response& status,
@@ -129,6 +133,7 @@ void RollbackGuard::adopt_records(const Records& records) {
 
 void RollbackGuard::store_finding(const Records& records, const Response& status,
                                   const Callback<Response>& on_done) {
+  if (access_ == Access::kReadOnly) return on_done(status);
   const bool is_log_host = !log_host_.empty();
   if (reason_.empty() && position_.revision == 0 && !is_log_host) {
     return write_position(status, [=, this](const Status& written) {
@@ -166,6 +171,30 @@ void RollbackGuard::refresh_position(const Response& status) {
   if (loop_.get_time() - position_time_ < kPositionInterval) return;
   write_position(status, [](const Status& written) {
     if (!written) log_debug("cannot write {}: {}", kPositionKey, written.error());
+  });
+}
+
+void RollbackGuard::check_no_rollback(Callback<uint64_t> on_done) {
+  check_registry([this, on_done = std::move(on_done)](const Result<Response>& status) {
+    if (!status) return on_done(make_error(status.error()));
+    if (reason_.empty()) return on_done(recovery_id_);
+    on_done(make_error(ErrorCode::kDataLoss, "{}", describe_rollback(reason_)));
+  });
+}
+
+/// A restore can follow the first check, and a recovery can end before the second. Both checks pass
+/// around a stale read only if both happen, and then the recovery_id has changed.
+void RollbackGuard::read_key(const std::string& key, Callback<std::vector<RegistryEntry>> on_done) {
+  auto on_read = [=, this](uint64_t first_recovery_id, const Result<Response>& response) {
+    if (!response) return on_done(make_error(response.error()));
+    check_no_rollback([=, this](const Result<uint64_t>& recovery_id) {
+      if (!recovery_id) return on_done(make_error(recovery_id.error()));
+      *recovery_id == first_recovery_id ? on_done(response->entries) : read_key(key, on_done);
+    });
+  };
+  check_no_rollback([=, this](const Result<uint64_t>& recovery_id) {
+    if (!recovery_id) return on_done(make_error(recovery_id.error()));
+    client_.send_request(encode_range({{key}}), std::bind_front(on_read, *recovery_id));
   });
 }
 

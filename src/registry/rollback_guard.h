@@ -17,12 +17,19 @@ struct StoredPosition {
 /// entry of its own. Requires revision >= position.revision.
 uint64_t get_min_raft_index(const StoredPosition& position, int64_t revision);
 
+/// Returns the range of kPositionKey, kRollbackKey and the shutdown keys, which sort consecutively.
+/// A full etcd refuses a transaction of several reads, but not the read of one range.
+KeyRange get_evidence_range();
+
 /// Detects that etcd has lost acknowledged writes, stores that finding in etcd, and refuses guarded
 /// writes until a recovery deletes it. docs/registry-format.md lists the evidence.
 /// A callback may destroy the guard together with the client.
 class RollbackGuard {
  public:
-  RollbackGuard(EventLoop& loop, Client& client);
+  /// A kReadOnly guard keeps its finding to itself.
+  enum class Access : uint8_t { kReadWrite, kReadOnly };
+
+  RollbackGuard(EventLoop& loop, Client& client, Access access);
 
   /// Makes the guard store its finding in the host's ShutdownRecord, and write no other key.
   void set_log_host(std::string name) { log_host_ = std::move(name); }
@@ -31,6 +38,8 @@ class RollbackGuard {
 
   /// Updates get_reason(), and returns a member's status.
   void check_registry(Callback<Response> on_done) { check_.request_result(std::move(on_done)); }
+  /// See Registry::read_guarded.
+  void read_key(const std::string& key, Callback<std::vector<RegistryEntry>> on_done);
   /// Returns the conditions that a guarded write must carry, or fails with kDataLoss. Usually takes
   /// one request, which the member answers without its peers.
   void authorize_write(Callback<std::vector<Condition>> on_done);
@@ -51,6 +60,8 @@ class RollbackGuard {
   };
 
   static Result<Records> decode_records(const Response& response);
+  /// Returns the recovery_id, or fails with kDataLoss.
+  void check_no_rollback(Callback<uint64_t> on_done);
   void read_status(const Callback<Response>& on_done);
   void read_records(bool is_confirmation, const Callback<Response>& on_done);
   std::string find_evidence(const Records& records, const Response& status,
@@ -64,6 +75,7 @@ class RollbackGuard {
 
   EventLoop& loop_;
   Client& client_;
+  const Access access_;
   std::string log_host_;
   StoredPosition position_;
   /// When this process first saw position_.revision.

@@ -35,6 +35,10 @@ class RollbackGuardTest : public testing::Test {
     const auto check_health = [&](auto done) { registry.check_health(done); };
     return get_value(wait_for_result<RegistryHealth>(*loop_, check_health)).rollback_reason;
   }
+  Result<std::vector<RegistryEntry>> read_guarded(Registry& registry) {
+    return wait_for_result<std::vector<RegistryEntry>>(
+        *loop_, [&](auto done) { registry.read_guarded("key", done); });
+  }
   int64_t begin_recovery() {
     return get_value(
         wait_for_result<int64_t>(*loop_, [&](auto done) { other_->begin_recovery(done); }));
@@ -127,6 +131,51 @@ TEST_F(RollbackGuardTest, DeniedStatusStopsNeitherWritesNorDetection) {
   get_value(write_key(*other_, {kPositionKey, encode_record(PositionRecord{.cluster_id = 1})}));
   EXPECT_THAT(check_reason(*registry), HasSubstr("cluster_id=1"));
   EXPECT_EQ(write_guarded(*registry), ErrorCode::kDataLoss);
+}
+
+TEST_F(RollbackGuardTest, GuardedReadFailsWhileAFindingIsStored) {
+  get_value(write_key(*other_, {"key", "value"}));
+  for (const RegistryWrite& finding :
+       {RegistryWrite{kRollbackKey, encode_record(RollbackRecord{"reason"})},
+        RegistryWrite{kShutdownKeyPrefix + "host",
+                      encode_record(ShutdownRecord{.rollback_reason = "reason"})}}) {
+    get_value(write_key(*other_, finding));
+    EXPECT_EQ(get_error_code(read_guarded(*registry_)), ErrorCode::kDataLoss);
+    get_value(write_key(*other_, {finding.key}));
+    EXPECT_EQ(get_value(read_guarded(*registry_)).at(0).value, "value");
+  }
+}
+
+TEST_F(RollbackGuardTest, GuardedReadFindsEvidenceAndWritesNothing) {
+  const int64_t revision = get_value(write_key(*other_, {"key", "value"}));
+  EXPECT_EQ(get_error_code(read_guarded(*registry_)), std::nullopt);
+  const RegistryWrite position{kPositionKey, encode_record(PositionRecord{.cluster_id = 1})};
+  EXPECT_EQ(get_value(write_key(*other_, position)), revision + 1);
+  EXPECT_EQ(get_error_code(read_guarded(*registry_)), ErrorCode::kDataLoss);
+  EXPECT_EQ(get_value(write_key(*other_, {"key", "value"})), revision + 2);
+
+  get_value(write_key(*other_, {kRollbackKey, std::nullopt, begin_recovery()}));
+  EXPECT_EQ(get_error_code(read_guarded(*registry_)), std::nullopt);
+}
+
+TEST_F(RollbackGuardTest, GuardedReadIsRepeatedIfARecoveryEndsBeforeItsSecondCheck) {
+  get_value(write_key(*other_, {"key", "stale"}));
+  FaultyProxy proxy(*loop_, cluster_.get_urls().front());
+  const auto registry =
+      get_value(create_etcd_registry(*loop_, {{proxy.get_url()}, std::nullopt, 30s}));
+  const auto other_loop = get_value(create_system_loop());
+  Client client(*other_loop, {cluster_.get_urls(), std::nullopt, 30s});
+  const auto send_request = [&](const Request& request) {
+    return get_value(wait_for_result<Response>(
+        *other_loop, [&](auto done) { client.send_request(request, done); }));
+  };
+  const PositionRecord position{send_request(encode_status()).cluster_id, 0, /*recovery_id=*/1};
+  // The first check takes two requests, and the read one.
+  proxy.on_request = [&, request_count = 0]() mutable {
+    if (++request_count != 4) return;
+    send_request(encode_writes({{"key", "recovered"}, {kPositionKey, encode_record(position)}}));
+  };
+  EXPECT_EQ(get_value(read_guarded(*registry)).at(0).value, "recovered");
 }
 
 TEST_F(RollbackGuardTest, CallbackMayDestroyRegistry) {

@@ -66,6 +66,8 @@ TEST_F(SpaceMonitorTest, ReportsQuotaThatWasFilledWithoutAController) {
   ASSERT_EQ(get_error_code(response), ErrorCode::kNoSpace);
   const auto check_health = [&](auto done) { registry_->check_health(done); };
   EXPECT_TRUE(get_value(wait_for_result<RegistryHealth>(*loop_, check_health)).is_full);
+  const auto read_key = [&](auto done) { registry_->read_guarded("other", done); };
+  EXPECT_TRUE(wait_for_result<std::vector<RegistryEntry>>(*loop_, read_key));
 
   registry_->start_monitoring("");
   ASSERT_TRUE(run_until(*loop_, [&] { return registry_->get_health().is_full; }));

@@ -4,6 +4,7 @@ import json
 import shutil
 
 import pytest
+import redis
 from etcd_backup import restore_snapshot, run_as_operator, save_snapshot
 from lab import (
     CONTROLLERS,
@@ -185,6 +186,40 @@ def test_running_processes_replace_tokens_from_before_a_restore(start_lab, start
     lab.kill_nodes(WEST_NODE)
     lab.wait_for_stream("a failover", lambda entry: entry["primary"] != WEST_NODE)
     workload.verify_history(offline_nodes=[WEST_NODE])
+
+
+@pytest.mark.parametrize("flags", [(), ("--tls",)], ids=["plain", "tls"])
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_restarted_replica_takes_no_read_floor_from_a_restored_record(start_lab, flags, disk):
+    lab = start_lab(*flags)
+    lab.set_on_primary("key", "old")
+    lab.wait_for_replicas()
+    save_snapshot(lab)
+    lab.copy_data_directory(WEST_NODE)
+    # The log host of term 1, and the replica that could supply a snapshot, miss the later term.
+    lab.kill_nodes(LOG_HOST, EAST_NODE)
+    lab.wait_for_stream("a new term", lambda entry: entry["term"] > 1)
+    lab.set_on_primary("key", "new")
+    wait_until(lambda: lab.create_client(WEST_NODE).get("key") == b"new", "the replica has the key")
+
+    lab.kill_nodes(*CONTROLLERS, HOME_NODE, SPARE_HOST)
+    lab.kill_nodes(WEST_NODE, wipe=True)
+    if disk == "old":
+        lab.restore_data_directory(WEST_NODE)
+    restore_snapshot(lab)
+    lab.start_nodes(LOG_HOST, EAST_NODE, WEST_NODE)
+
+    def is_decided():
+        is_refused = "etcd has lost writes" in lab.read_log(WEST_NODE)
+        return is_refused or not lab.get_info(WEST_NODE)["loading"]
+
+    wait_until(is_decided, "the replica refuses the record, or serves reads")
+    with pytest.raises(redis.BusyLoadingError):
+        pytest.fail(f"the replica returns {lab.create_client(WEST_NODE).get('key')} after b'new'")
+
+    lab.start_nodes(HOME_NODE, SPARE_HOST, *CONTROLLERS)
+    lab.retry_walwitness("registry", "recover")
+    assert wait_until(lambda: lab.create_client(WEST_NODE).get("key"), "a read") == b"new"
 
 
 def test_restored_shutdown_record_is_not_trusted(start_lab):

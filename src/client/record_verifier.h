@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/exponential_delay.h"
+#include "registry/schema.h"
+
+namespace walwitness {
+
+/// Reads a stream's record with a check for a rollback of the registry. Retries with a growing
+/// delay while that fails, and otherwise sends no request until the next `request_record`.
+class RecordVerifier {
+ public:
+  /// Invoked for a record that exists and is not deleted. May destroy the verifier.
+  using RecordHandler = std::function<void(const StreamRecord& record)>;
+
+  RecordVerifier(EventLoop& loop, Registry& registry, std::string node_name,
+                 const std::string& stream, RecordHandler on_record);
+
+  /// Ensures a read that starts after this call.
+  void request_record();
+
+ private:
+  void start_read();
+  void handle_entries(const Result<std::vector<RegistryEntry>>& entries);
+  void schedule_retry(const Error& error);
+
+  EventLoop& loop_;
+  Registry& registry_;
+  const std::string node_name_;
+  const std::string key_;
+  const RecordHandler on_record_;
+  bool is_reading_ = false;
+  /// `request_record` was called during the running read.
+  bool is_read_requested_ = false;
+  std::optional<ErrorCode> logged_error_code_;
+  ExponentialDelay retry_delay_;
+  std::unique_ptr<Timer> read_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness
