@@ -60,12 +60,12 @@ void Client::start_queued_calls() {
 }
 
 void Client::start_attempt(const std::shared_ptr<Call>& call, size_t member_index) {
-  if (!token_ && !call->is_authentication) {
+  if (!token_ && !call->is_authentication && !call->request.required_token) {
     calls_awaiting_token_.push_back(call);
     if (calls_awaiting_token_.size() == 1) loop_.defer(lifetime_.guard([this] { authenticate(); }));
     return;
   }
-  call->token = token_.value_or("");
+  call->token = select_token(call->request);
   http_.start_request(make_http_request(member_index, call->request),
                       {.on_done = [this, call, member_index](const HttpResponse& response) {
                         finish_attempt(call, member_index, response);
@@ -79,7 +79,8 @@ void Client::finish_attempt(const std::shared_ptr<Call>& call, size_t member_ind
   if (!response && is_token_refused(response.error()) && options_.tls &&
       are_all_https(options_.urls) && ++call->refused_token_count <= kMaxRefusedTokenCount) {
     if (token_ == call->token) token_.reset();
-    return start_attempt(call, member_index);
+    if (!call->request.required_token) return start_attempt(call, member_index);
+    return call->on_done(make_error(ErrorCode::kUnavailable, "{}", response.error().message));
   }
   if (response || (response.error().code != ErrorCode::kUnavailable &&
                    response.error().code != ErrorCode::kTimeout)) {
@@ -159,7 +160,7 @@ void Client::list_next_page(RangeQuery query, std::shared_ptr<Response> listing,
 
 HttpClient::RequestId Client::send_to_member(size_t member_index, const Request& request,
                                              Callback<Response> on_done) {
-  const auto on_response = [=, this, token = token_.value_or("")](const HttpResponse& response) {
+  const auto on_response = [=, this, token = select_token(request)](const HttpResponse& response) {
     discard_token_after_timeout(token, response);
     on_done(decode_http_response(member_index, response));
   };
@@ -183,13 +184,17 @@ HttpClient::RequestId Client::open_stream(size_t member_index, const Request& re
   return http_.start_request(std::move(http_request), {on_line, on_done});
 }
 
+std::string Client::select_token(const Request& request) const {
+  return request.required_token.value_or(token_.value_or(""));
+}
+
 HttpRequest Client::make_http_request(size_t member_index, const Request& request) const {
   return {.url = options_.urls[member_index] + std::string(request.path),
           .body = request.body,
           .connect_timeout = options_.request_timeout / 2,
           .timeout = options_.request_timeout,
           .is_idempotent = request.is_idempotent,
-          .token = token_.value_or("")};
+          .token = select_token(request)};
 }
 
 Result<Response> Client::decode_http_response(size_t member_index, const HttpResponse& response) {

@@ -12,6 +12,8 @@ namespace walwitness::etcd {
 /// A callback may destroy the client.
 class Client {
  public:
+  static constexpr size_t kMaxConcurrentRequests = 64;
+
   Client(EventLoop& loop, const EtcdOptions& options);
 
   /// Tries each member once. A request that is not idempotent is repeated only if it certainly was
@@ -30,6 +32,8 @@ class Client {
                                     Callback<Response> on_response);
   void cancel_request(HttpClient::RequestId request_id) { http_.cancel_request(request_id); }
 
+  /// Returns nullopt if the next request needs a login.
+  const std::optional<std::string>& get_token() const { return token_; }
   size_t get_member_index() const { return member_index_; }
   /// Selects the next member, unless an earlier report already did.
   void report_failure(size_t member_index);
@@ -39,8 +43,6 @@ class Client {
   void reset_observed_revision(int64_t revision) { observed_revision_ = revision; }
 
  private:
-  static constexpr size_t kMaxConcurrentRequests = 64;
-
   struct Call {
     Request request;
     Callback<Response> on_done;
@@ -55,6 +57,7 @@ class Client {
     size_t refused_token_count = 0;
   };
 
+  std::string select_token(const Request& request) const;
   HttpRequest make_http_request(size_t member_index, const Request& request) const;
   Result<Response> decode_http_response(size_t member_index, const HttpResponse& response);
   void start_attempt(const std::shared_ptr<Call>& call, size_t member_index);

@@ -9,6 +9,8 @@ struct Request {
   std::string_view path;
   std::string body;
   bool is_idempotent = true;
+  /// If set, the request is sent with no other token, and fails with kUnavailable if it is refused.
+  std::optional<std::string> required_token;
 };
 
 /// The keys in [key, range_end), or only `key` if range_end is empty.

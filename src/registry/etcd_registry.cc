@@ -36,10 +36,13 @@ class EtcdRegistry final : public Registry {
   }
 
   void write(RegistryWrite request, Callback<int64_t> on_done) override {
-    if (!request.is_guarded) return send_write(request, {}, on_done);
+    if (!request.is_guarded) return send_write(request, {}, std::nullopt, on_done);
+    // A snapshot can hold everything that a condition compares, but holds no token. An etcd that
+    // accepts a token from before the check has therefore not been restored since the check.
+    const std::optional<std::string> token = client_.get_token();
     guard_.authorize_write([=, this](const Result<std::vector<Condition>>& conditions) {
       if (!conditions) return on_done(make_error(conditions.error()));
-      send_write(request, *conditions, on_done);
+      token ? send_write(request, *conditions, token, on_done) : write(request, on_done);
     });
   }
 
@@ -100,7 +103,7 @@ class EtcdRegistry final : public Registry {
 
  private:
   void send_write(const RegistryWrite& request, const std::vector<Condition>& conditions,
-                  const Callback<int64_t>& on_done) {
+                  std::optional<std::string> required_token, const Callback<int64_t>& on_done) {
     auto on_response = [=, this](Result<Response> response) {
       if (!response) return on_done(make_error(response.error()));
       if (response->has_succeeded) return on_done(response->revision);
@@ -108,7 +111,9 @@ class EtcdRegistry final : public Registry {
       on_done(make_error(ErrorCode::kConflict, "key {} does not have expected_revision={}",
                          request.key, request.expected_revision.value_or(0)));
     };
-    client_.queue_request(encode_writes({request}, conditions), std::move(on_response));
+    Request transaction = encode_writes({request}, conditions);
+    transaction.required_token = std::move(required_token);
+    client_.queue_request(std::move(transaction), std::move(on_response));
   }
 
   EventLoop& loop_;

@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "io/loop_testing.h"
+#include "registry/etcd_credentials.h"
 
 /// Real etcd members for tests.
 namespace walwitness::etcd {
@@ -40,6 +41,13 @@ class ChildProcess {
   void pause_process() const {
     send_signal(SIGSTOP);
     ::waitpid(process_id_, nullptr, WUNTRACED);
+  }
+  /// Returns the exit status or the signal number. The destructor reaps the process.
+  int wait_for_exit() const {
+    siginfo_t information{};
+    const int result = ::waitid(P_PID, process_id_, &information, WEXITED | WNOWAIT);
+    CHECK(result == 0, "cannot wait for process_id={}", process_id_);
+    return information.si_status;
   }
 
  private:
@@ -82,10 +90,9 @@ class TestCluster {
                                           "--pre-vote"};
     for (const std::string prefix : {"--", "--peer-"}) {
       if (!tls_) break;
-      arguments.insert(arguments.end(),
-                       {prefix + "trusted-ca-file=" + tls_->ca_file,
-                        prefix + "cert-file=" + tls_->certificate_file,
-                        prefix + "key-file=" + tls_->key_file, prefix + "client-cert-auth"});
+      arguments.insert(arguments.end(), {prefix + "trusted-ca-file=" + tls_->ca_file,
+                                         prefix + "cert-file=" + tls_->certificate_file,
+                                         prefix + "key-file=" + tls_->key_file});
     }
     members_[index].emplace(std::move(arguments), directory_.get_path(name + ".log"));
   }
@@ -95,9 +102,32 @@ class TestCluster {
     std::filesystem::remove_all(directory_.get_path(fmt::format("m{}", index)));
   }
 
+  /// Restarts the only member from a snapshot of its present data, with a new cluster_id.
+  /// Requires TLS, and the files and credentials of an operator.
+  void restore_current_snapshot(const TlsFiles& files, const Credentials& credentials) {
+    const std::string path = directory_.get_path("snapshot.db");
+    run_etcdctl({"snapshot", "save", path, "--endpoints=" + urls_[0], "--cacert=" + files.ca_file,
+                 "--cert=" + files.certificate_file, "--key=" + files.key_file,
+                 "--user=" + credentials.user, "--password=" + credentials.password,
+                 "--dial-timeout=60s"});
+    kill_member(0);
+    delete_member_data(0);
+    run_etcdctl({"snapshot", "restore", path, "--name=m0",
+                 "--data-dir=" + directory_.get_path("m0"), "--initial-cluster=" + initial_cluster_,
+                 "--initial-advertise-peer-urls=" + peer_urls_[0],
+                 "--initial-cluster-token=restored"});
+    start_member(0);
+  }
+
   const std::vector<std::string>& get_urls() const { return urls_; }
 
  private:
+  void run_etcdctl(std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), "etcdctl");
+    const int status = ChildProcess(arguments, directory_.get_path("etcdctl.log")).wait_for_exit();
+    CHECK(status == 0, "etcdctl {} {} exited with status={}", arguments[1], arguments[2], status);
+  }
+
   TemporaryDirectory directory_;
   std::optional<TlsFiles> tls_;
   std::vector<std::string> urls_;
