@@ -95,8 +95,11 @@ class EtcdRegistry final : public Registry {
 
   void start_monitoring(const std::string& log_host) override {
     guard_.set_log_host(log_host);
-    if (!rollback_monitor_) rollback_monitor_.emplace(loop_, guard_);
-    if (!space_monitor_ && log_host.empty()) space_monitor_.emplace(loop_, client_);
+    if (!space_monitor_ && log_host.empty()) space_monitor_.emplace(client_);
+    if (rollback_monitor_) return;
+    rollback_monitor_.emplace(loop_, guard_, [this](const Response& status) {
+      if (space_monitor_) space_monitor_->handle_status(status);
+    });
   }
 
   void begin_recovery(const Callback<int64_t>& on_done) override { guard_.begin_recovery(on_done); }

@@ -40,6 +40,7 @@ RollbackGuard::RollbackGuard(EventLoop& loop, Client& client, Access access)
 /// the cluster_id and the revision too, so only the evidence of the raft_index is lost.
 void RollbackGuard::read_status(const Callback<Response>& on_done) {
   client_.send_request(encode_status(), [=, this](const Result<Response>& status) {
+    if (status) last_status_ = *status;
     if (status || status.error().code != ErrorCode::kPermissionDenied) return on_done(status);
     if (!std::exchange(is_denial_logged_, true)) {
       log_warning("cannot check the raft_index for a rollback: {}", status.error());

@@ -35,6 +35,7 @@ class RollbackGuard {
   void set_log_host(std::string name) { log_host_ = std::move(name); }
   /// As of the last check. Empty if no rollback is known.
   const std::string& get_reason() const { return reason_; }
+  const Response& get_last_status() const { return last_status_; }
 
   /// Updates get_reason(), and returns a member's status.
   void check_registry(Callback<Response> on_done) { check_.request_result(std::move(on_done)); }
@@ -87,6 +88,7 @@ class RollbackGuard {
   std::string reason_;
   /// The revision at which the records were last read, or 0 if they must be read again.
   int64_t checked_revision_ = 0;
+  Response last_status_;
   bool is_denial_logged_ = false;
   SharedRequest<Response> check_;
   SharedRequest<Response> status_;

@@ -11,8 +11,8 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
-RollbackMonitor::RollbackMonitor(EventLoop& loop, RollbackGuard& guard)
-    : guard_(guard), check_timer_(loop.create_timer([this] {
+RollbackMonitor::RollbackMonitor(EventLoop& loop, RollbackGuard& guard, StatusHandler on_status)
+    : guard_(guard), on_status_(std::move(on_status)), check_timer_(loop.create_timer([this] {
         guard_.check_registry(std::bind_front(&RollbackMonitor::handle_check, this));
       })) {
   check_timer_->start({});
@@ -22,6 +22,8 @@ void RollbackMonitor::handle_check(const Result<Response>& status) {
   const bool is_unreachable = !status && (status.error().code == ErrorCode::kUnavailable ||
                                           status.error().code == ErrorCode::kTimeout);
   check_timer_->start(is_unreachable ? kRetryDelay : kCheckInterval);
+  // A check can fail after its status request, for example because etcd is full.
+  if (!is_unreachable) on_status_(guard_.get_last_status());
   if (!status) return log_debug("cannot check etcd for a rollback: {}", status.error());
   guard_.refresh_position(*status);
   const bool is_rolled_back = !guard_.get_reason().empty();

@@ -5,23 +5,9 @@
 #include "registry/schema.h"
 
 namespace walwitness::etcd {
-namespace {
 
-constexpr Duration kPollInterval = std::chrono::seconds(1);
-
-}  // namespace
-
-SpaceMonitor::SpaceMonitor(EventLoop& loop, Client& client)
-    : client_(client), poll_timer_(loop.create_timer([this] {
-        client_.send_request(encode_status(), std::bind_front(&SpaceMonitor::handle_status, this));
-      })) {
-  poll_timer_->start({});
-}
-
-void SpaceMonitor::handle_status(Result<Response> status) {
-  poll_timer_->start(kPollInterval);
-  if (!status) return;
-  const Response previous = std::exchange(status_, std::move(*status));
+void SpaceMonitor::handle_status(const Response& status) {
+  const Response previous = std::exchange(status_, status);
   if (status_.is_full && !previous.is_full) log_error("{}", kRegistryFullMessage);
   min_used_bytes_ = std::min(min_used_bytes_, status_.used_bytes);
   // The previous poll's sample leaves a paged listing one interval in which to finish.

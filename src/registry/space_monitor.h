@@ -11,20 +11,20 @@ class SpaceMonitor {
  public:
   static constexpr uint64_t kCompactionGrowthBytes = 16 << 20;
 
-  SpaceMonitor(EventLoop& loop, Client& client);
+  explicit SpaceMonitor(Client& client) : client_(client) {}
 
+  /// Must be called about once per second.
+  void handle_status(const Response& status);
   /// The last status of a member.
   const Response& get_status() const { return status_; }
 
  private:
-  void handle_status(Result<Response> status);
   void compact_history(int64_t revision);
 
   Client& client_;
   Response status_;
   /// The lowest used_bytes since the last compaction.
   uint64_t min_used_bytes_ = 0;
-  std::unique_ptr<Timer> poll_timer_;
 };
 
 }  // namespace walwitness::etcd
