@@ -272,10 +272,10 @@ void Attempt::synchronize_witness(Synchronize request) {
         (incarnation.error().code == ErrorCode::kLogNotRetained ||
          (incarnation.error().code == ErrorCode::kNoSpace && request_.may_defer_backlog))) {
       on_progress_(incarnation.error().message);
-      if (incarnation.error().code == ErrorCode::kLogNotRetained) {
-        skip_missing_log(request, {base_, snapshot_, seal_responses_, {}});
-      }
       request.start_lsn = request.commit_lsn;
+      if (incarnation.error().code == ErrorCode::kLogNotRetained) {
+        deactivate_slots_below_start(request, {base_, snapshot_, seal_responses_, {}});
+      }
       return synchronize_witness(request);
     }
     if (!incarnation) return finish(make_error(incarnation.error()), choice_.witness.name);

@@ -170,16 +170,15 @@ void set_sources(Synchronize& request, const SealedLog& log, const std::string& 
   request.database_sources = select_sources(list_database_nodes(log.base));
 }
 
-void skip_missing_log(Synchronize& request, const SealedLog& log) {
-  const Lsn start_lsn = request.start_lsn = request.commit_lsn;
+void deactivate_slots_below_start(Synchronize& request, const SealedLog& log) {
   const auto has_answered = [&](const Member& witness) {
     return log.responses.contains(witness.name) || (log.snapshot.witnesses.contains(witness.name) &&
                                                     !log.snapshot.find_error(witness.name));
   };
   if (!std::ranges::all_of(list_witnesses(log.base), has_answered)) return;
   for (Slot& slot : request.slots) {
-    if (slot.state != SlotState::kBroken && slot.flush_lsn < start_lsn) {
-      slot = {slot.replica, SlotState::kResyncing, start_lsn};
+    if (slot.state != SlotState::kBroken && slot.flush_lsn < request.start_lsn) {
+      slot = {slot.replica, SlotState::kResyncing, request.start_lsn};
     }
   }
 }

@@ -30,10 +30,10 @@ Synchronize plan_first_synchronization(const Configuration& base, Lsn start_lsn,
 /// Sets the sources from which `target` copies, with the longest logs first.
 void set_sources(Synchronize& request, const SealedLog& log, const std::string& target);
 
-/// Raises request.start_lsn to commit_lsn because no source has the log below it. A slot below it
-/// no longer counts as active until its replica has connected, unless a witness that did not answer
-/// may hold that log. The slot then makes the new witness backfill from it.
-void skip_missing_log(Synchronize& request, const SealedLog& log);
+/// Requires that no source has the log below request.start_lsn. A slot below it no longer counts as
+/// active until its replica has connected, unless a witness that did not answer may hold that log.
+/// The slot then makes the new witness backfill from it.
+void deactivate_slots_below_start(Synchronize& request, const SealedLog& log);
 
 /// Returns the configuration of `term`, whose timeline starts at `start_lsn`.
 Configuration build_next_configuration(const Configuration& base, Term term, const Member& primary,

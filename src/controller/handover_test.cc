@@ -122,29 +122,30 @@ TEST_F(HandoverTest, SourcesAreTheNodesThatAnsweredWithTheLongestLogFirst) {
 
 TEST_F(HandoverTest, SlotsBelowMissingLogStopCountingAsActive) {
   Synchronize request = plan("east");
-  skip_missing_log(request, get_log());
+  request.start_lsn = request.commit_lsn;
+  deactivate_slots_below_start(request, get_log());
   EXPECT_THAT(request.slots,
               ElementsAre(make_slot("home", 900), make_slot("west", 900, SlotState::kResyncing)));
 }
 
 TEST_F(HandoverTest, SlotsStayActiveIfAWitnessThatDidNotAnswerMayHoldTheMissingLog) {
   base_.previous_witnesses = {{"host-home-1", "a"}};
-  const auto skip_log = [&] {
+  const auto get_slots = [&] {
     Synchronize request = plan("home");
-    skip_missing_log(request, get_log());
-    EXPECT_EQ(request.start_lsn, Lsn{900});
+    request.start_lsn = request.commit_lsn;
+    deactivate_slots_below_start(request, get_log());
     return request.slots;
   };
   const auto active_slots = ElementsAre(make_slot("east", 800), make_slot("west", 700));
-  EXPECT_THAT(skip_log(), active_slots);
+  EXPECT_THAT(get_slots(), active_slots);
   snapshot_.witnesses.emplace("host-home-1", make_error(ErrorCode::kTimeout, "silent"));
-  EXPECT_THAT(skip_log(), active_slots);
+  EXPECT_THAT(get_slots(), active_slots);
   snapshot_.witnesses.at("host-home-1") = std::optional<StreamStatus>();
-  EXPECT_THAT(skip_log(), testing::Each(Field(&Slot::state, SlotState::kResyncing)));
+  EXPECT_THAT(get_slots(), testing::Each(Field(&Slot::state, SlotState::kResyncing)));
 
   responses_.emplace("home", get_witness());
   responses_.erase("host-home-0");
-  EXPECT_THAT(skip_log(), active_slots);
+  EXPECT_THAT(get_slots(), active_slots);
 }
 
 TEST_F(HandoverTest, NextConfigurationListsTheOldMembers) {
