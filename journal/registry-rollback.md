@@ -54,4 +54,45 @@ need no token, so the leader kept its leadership. The tests had missed it: their
 the restore, or used no TLS. A client now also discards its token when a request with it times out.
 That costs one login, and a new listing for each watch that reconnects before that login.
 
-The simulator's registry is never rolled back, so only tests against real etcd cover this.
+## The read floor of a restarted replica
+
+A restarted replica takes its read floor from the log host that the registry names. After a restore,
+that can be the host of an older term. `test_restarted_replica_takes_no_read_floor_from_a_restored_record`
+reads a value of term 2 from a replica, restores etcd to term 1, and restarts the replica and the log host
+of term 1. The replica returned the value of term 1 in all four variants: old or empty disk, with or
+without TLS.
+
+| Option | Outcome |
+|---|---|
+| Check once after the watch delivers the record | Not built. A recovery can end between the two, and the check then passes for a stale record |
+| Check once at the start | Not built. A node can start against an empty etcd, into which the snapshot is restored later. For the same reason, a missing record no longer counts as a view of the registry |
+| Read the record and the evidence in one transaction | Not built. A full etcd refuses transactions, so a tenant that fills the quota would keep every restarted replica in `LOADING` |
+| Check, read, check, and compare `recovery_id` | Kept: five requests per start, and none afterwards. The evidence keys sort consecutively, so every check now reads them as one range |
+| Ask only whether `rollback` exists | Not built. It misses a restore that no controller has seen yet |
+| Watch `rollback` to learn that a recovery has ended | Not built. A silent watch is probed every 2 s, which is more load than a retry after 5 to 10 s, and a disconnected watch can miss both the creation and the deletion. A changed stream record restarts the delay, and a recovery changes it just before it ends |
+
+The node's guard writes nothing and its identity gains no write permission, so a tenant cannot report a
+rollback. The price is that a tenant can read the `shutdown` keys, where log hosts store their findings.
+The node still adopts configurations from its watch. A stale one is no worse than a lagging watch, as long
+as the node follows no log host.
+
+## A restore between the check and the write
+
+No comparison in the transaction can detect it. Let the snapshot be taken just after the writer is
+suspended. The transaction must succeed on the live etcd at that instant, and the restored etcd has the
+same keys, revisions and leases, so it succeeds there too. That rules out a key that is rewritten after
+the claim, a pair of keys, and a read at a required revision. A lease only shortens the window, because a
+restored etcd renews every lease. The guard must be state that a snapshot omits:
+
+| Option | Outcome |
+|---|---|
+| Compare the cluster ID or the Raft index | etcd has no such comparison. The response's header has the ID, but nodes may already have seen the write |
+| Send the write on the check's connection | Not built. It would work without authentication too, but libcurl chooses the connection, and a proxy can keep one open across a restore |
+| Send the write with a token from before the check | Kept. A simple token exists only in the memory of members that applied its login |
+
+The restored etcd already refused the old token. The client then logged in again and repeated the
+transaction with its outdated authorization: in `GuardedWriteTest`, the write reached the restored store.
+Now the refusal is returned, and `StreamUpdate` reads and checks again. The case stays open without TLS,
+where there is no token, and with JWTs, which a restored etcd can still verify.
+
+The simulator's registry is never rolled back, so only tests against real etcd cover this file's cases.
