@@ -94,6 +94,9 @@ intact, so only an override can start a term from it.
 A database node has no such case, because its history and its records share one log. `NodeLogTest`
 corrupts each batch of three terms to check that.
 
+On 89c8c43, simulator seeds 1 to 10,000 passed, and all 22 mutations were detected. No mutation removes
+this rule, since only one seed in a million had reached it; `LostTruncationTest` covers it.
+
 ## Failures that tests found
 
 - **Old manifest records came back.** The records after a snapshot shared its generation. When one
