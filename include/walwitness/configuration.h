@@ -45,6 +45,13 @@ struct Configuration {
                     previous_witnesses, history, retention_cap_bytes, require_replica, settings)
 };
 
+/// Why a primary's own storage keeps its commits waiting. The values are part of the wire format.
+enum class PrimaryStall : uint8_t {
+  kNone = 0,
+  kDisk = 1,       ///< Its file system is full, or its writes do not complete.
+  kRetention = 2,  ///< Its log is full of records that no replica has received.
+};
+
 enum class SlotState : uint8_t { kActive, kResyncing, kBroken };
 
 /// A replica's position and state on the witness.

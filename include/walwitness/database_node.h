@@ -69,6 +69,8 @@ struct DatabaseNodeOptions {
   uint64_t checkpoint_interval_bytes = 256 * kMiB;
   /// Size of one write to a checkpoint, and of one message of a snapshot. At most 1 MiB.
   uint64_t snapshot_part_bytes = 256 * kKiB;
+  /// A primary whose own storage has blocked its commits for this long reports a PrimaryStall.
+  Duration stall_timeout = std::chrono::seconds(5);
   LogWriterOptions writer;
 };
 

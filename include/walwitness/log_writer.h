@@ -52,6 +52,8 @@ class LogWriter {
   virtual void confirm_term(Callback<void> on_done) = 0;
   /// Returns the time since the last message from the witness, or since creation.
   virtual Duration get_witness_silence() const = 0;
+  /// Sends `stall` to the witness with every later message. kDisk requests a failover.
+  virtual void set_stall(PrimaryStall stall) = 0;
   /// Follows a revision of the configuration that changes the witness's address.
   virtual void set_witness_address(const std::string& address) = 0;
 };

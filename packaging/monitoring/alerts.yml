@@ -45,6 +45,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} streams cannot commit"
+      - alert: WalwitnessPrimaryStalled
+        expr: max by (stream) (walwitness_stream_primary_stalled) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of the primary of stream {{ $labels.stream }} is full or hangs"
       - alert: WalwitnessStreamUnprotected
         expr: max by (stream) (walwitness_stream_protected) == 0
         for: 1m
@@ -102,7 +108,7 @@ groups:
       - alert: WalwitnessFailover
         expr: >-
           sum by (cause) (increase(walwitness_reconfigurations_total{outcome="activated",
-          cause=~"primary_failed|witness_failed|witness_stale|link_failed"}[10m])) > 0
+          cause=~"primary_failed|primary_stalled|witness_failed|witness_stale|link_failed"}[10m])) > 0
         labels: {severity: info}
         annotations:
           summary: "Streams were reconfigured because of {{ $labels.cause }}"

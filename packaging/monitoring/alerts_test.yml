@@ -17,6 +17,8 @@ tests:
         values: 1x29 0x30
       - series: walwitness_stream_protected{instance="stale",stream="s"}
         values: 0x60
+      - series: walwitness_stream_primary_stalled{instance="h",stream="s"}
+        values: 0x29 1x30
       - series: walwitness_stream_throttled{instance="h",stream="s"}
         values: 0x29 1x30
       - series: walwitness_replica_connected{instance="h",stream="s",replica="r"}
@@ -72,6 +74,7 @@ tests:
           - {labels: '{alertname="WalwitnessRegistryFull"}', value: 1}
           - {labels: '{alertname="WalwitnessHostUnreachable"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamsNotServed"}', value: 1}
+          - {labels: '{alertname="WalwitnessPrimaryStalled"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamUnprotected"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamThrottled"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaDisconnected"}', value: 1}

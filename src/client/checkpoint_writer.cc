@@ -20,6 +20,7 @@ CheckpointWriter::CheckpointWriter(EventLoop& loop, CheckpointDirectory& directo
 }
 
 void CheckpointWriter::write_part() {
+  ++part_count_;
   file_.append(encoder_.encode_part(part_bytes_ - file_.get_buffered_bytes()));
   if (encoder_.is_complete()) return file_.commit([this](const Status& status) { finish(status); });
   if (file_.get_buffered_bytes() < part_bytes_) return timer_->start({});

@@ -14,6 +14,8 @@ class CheckpointWriter {
 
   /// Omits the idle time, because commits are about to wait for the log space that this frees.
   void disable_pacing() { is_paced_ = false; }
+  /// Rises while the checkpoint makes progress.
+  uint64_t get_part_count() const { return part_count_; }
 
  private:
   void write_part();
@@ -25,6 +27,7 @@ class CheckpointWriter {
   const size_t part_bytes_;
   Callback<uint64_t> on_done_;
   bool is_paced_ = true;
+  uint64_t part_count_ = 0;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -62,6 +62,7 @@ class NativeLogWriter final : public LogWriter {
   }
   Lsn get_commit_lsn() const override { return commit_lsn_; }
   Duration get_witness_silence() const override { return session_.get_silence(); }
+  void set_stall(PrimaryStall stall) override { stall_ = stall; }
   void set_witness_address(const std::string& address) override { session_.set_address(address); }
 
   void confirm_term(Callback<void> on_done) override {
@@ -190,7 +191,7 @@ class NativeLogWriter final : public LogWriter {
       return;
     }
     do {
-      const Append message{open_request_.term, sent_lsn_, commit_lsn_, sent_sequence_};
+      const Append message{open_request_.term, sent_lsn_, commit_lsn_, sent_sequence_, stall_};
       sent_lsn_ = std::min(end_lsn, sent_lsn_ + kMaxAppendBytes);
       records_.get_queue().collect_slices(message.begin_lsn, sent_lsn_, slices_);
       channel->send_with_payload(message, slices_);
@@ -228,6 +229,7 @@ class NativeLogWriter final : public LogWriter {
   std::deque<Confirmation> confirmations_;
   uint64_t sent_sequence_ = 0;
   uint64_t confirmed_sequence_ = 0;
+  PrimaryStall stall_ = PrimaryStall::kNone;
   std::optional<SlotReport> slot_report_;
   std::optional<Error> stop_error_;
   bool is_iteration_scheduled_ = false;

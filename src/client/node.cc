@@ -2,11 +2,13 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "base/units.h"
 
 namespace walwitness {
 namespace {
 
 constexpr Duration kMaintenanceDelay = std::chrono::milliseconds(10);
+constexpr Duration kMinStallTimeout = std::chrono::milliseconds(100);
 
 Status validate_options(const DatabaseNodeOptions& options) {
   RETURN_IF_ERROR(validate_name("node", options.name));
@@ -18,6 +20,10 @@ Status validate_options(const DatabaseNodeOptions& options) {
   if (options.snapshot_part_bytes == 0 || options.snapshot_part_bytes > ReadSnapshot::kMaxBytes) {
     return make_error(ErrorCode::kInvalidArgument, "snapshot_part_bytes={} is not in [1, {}]",
                       options.snapshot_part_bytes, ReadSnapshot::kMaxBytes);
+  }
+  if (options.stall_timeout < kMinStallTimeout) {
+    return make_error(ErrorCode::kInvalidArgument, "stall_timeout={} is below {}",
+                      format_duration(options.stall_timeout), format_duration(kMinStallTimeout));
   }
   return {};
 }
@@ -39,6 +45,7 @@ Node::Node(EventLoop& loop, StateMachine& state_machine, DatabaseNodeOptions opt
       options_(std::move(options)),
       incarnation_{loop.generate_random() | 1},
       maintenance_timer_(loop.create_timer([this] { maintain_log(); })),
+      stall_timer_(loop.create_timer([this] { detect_stall(); })),
       replica_retry_timer_(loop.create_timer([this] { reconcile(); })),
       server_(loop) {}
 
@@ -57,6 +64,7 @@ Status Node::open(Registry& registry) {
   snapshot_server_.emplace(loop_, *state_, options_.snapshot_part_bytes);
   max_log_bytes_ = log_->get_usable_bytes() / 8 * 7;
   max_record_bytes_ = log_->get_max_usable_bytes() / 16 * 7;
+  detect_stall();
 
   add_request_handlers();
   RETURN_IF_ERROR(server_.listen(options_.listen_address));
@@ -93,9 +101,7 @@ Result<Lsn> Node::append(std::string_view payload) {
 }
 
 bool Node::is_full() const {
-  const bool is_full =
-      writer_ &&
-      (writer_->is_full() || appended_lsn_ - log_->get_positions().start_lsn > max_log_bytes_);
+  const bool is_full = writer_ && (writer_->is_full() || is_log_full());
   is_space_awaited_ |= is_full;
   // max_log_bytes_ may date from a full file system, and an idle node has no other event.
   if (is_full) schedule_maintenance();
@@ -177,10 +183,35 @@ void Node::maintain_log() {
   if (is_space_awaited_) schedule_maintenance();
 }
 
+bool Node::is_log_full() const {
+  return writer_ && appended_lsn_ - log_->get_positions().start_lsn > max_log_bytes_;
+}
+
 void Node::report_available_space() {
   if (!is_space_awaited_ || is_full()) return;
   is_space_awaited_ = false;
   state_machine_.handle_space_available();
+}
+
+void Node::detect_stall() {
+  stall_timer_->start(options_.stall_timeout / StallDetector::kSampleCount);
+  // max_log_bytes_ may date from a full file system, and an idle node has no other event.
+  if (is_log_full()) maintain_log();
+  const LogPositions& positions = log_->get_positions();
+  const PrimaryStall previous_stall = stall_detector_.get_stall();
+  stall_detector_.record_sample(
+      {.write_lsn = positions.write_lsn,
+       .flush_lsn = positions.flush_lsn,
+       .is_log_full = is_log_full(),
+       .is_log_retained = positions.start_lsn < state_->get_checkpoint_lsn(),
+       .checkpoint_part_count = state_->get_checkpoint_part_count(),
+       .checkpoint_error = state_->get_checkpoint_error()});
+  const PrimaryStall stall = stall_detector_.get_stall();
+  if (writer_) writer_->set_stall(stall);
+  if (stall == PrimaryStall::kDisk && stall != previous_stall) {
+    log_error("node {}: the disk has made no progress for stall_timeout={}: {}", options_.name,
+              format_duration(options_.stall_timeout), stall_detector_.get_disk_problem());
+  }
 }
 
 void Node::fail(const Error& error) {

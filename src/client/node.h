@@ -7,6 +7,7 @@
 #include "client/record_verifier.h"
 #include "client/resync.h"
 #include "client/snapshot_server.h"
+#include "client/stall_detector.h"
 #include "client/synchronization.h"
 #include "protocol/rpc_server.h"
 #include "protocol/status_messages.h"
@@ -35,7 +36,9 @@ class Node final : public DatabaseNode {
   void receive_slots(const std::vector<Slot>& slots);
   void schedule_maintenance() const;
   void maintain_log();
+  bool is_log_full() const;
   void report_available_space();
+  void detect_stall();
   void fail(const Error& error);
 
   // node_roles.cc: configurations and roles.
@@ -109,6 +112,8 @@ class Node final : public DatabaseNode {
   uint64_t max_log_bytes_ = 0;
   uint64_t max_record_bytes_ = 0;
   std::unique_ptr<Timer> maintenance_timer_;
+  StallDetector stall_detector_;
+  std::unique_ptr<Timer> stall_timer_;
 
   std::unique_ptr<LogWriter> writer_;
   /// The last term that had a writer. A second writer could reuse the first one's positions.

@@ -97,7 +97,8 @@ Status Node::answer(const Identity& peer, GetDatabaseStatus request,
       .unusable_reason = get_unusable_reason() + (resync_ ? resync_->describe_progress() : ""),
       .start_lsn = positions.start_lsn,
       .flush_position = get_log_position(metadata.history, positions.record_end_lsn),
-      .commit_position = get_log_position(metadata.history, get_commit_lsn())});
+      .commit_position = get_log_position(metadata.history, get_commit_lsn()),
+      .disk_problem = stall_detector_.get_disk_problem()});
   return {};
 }
 

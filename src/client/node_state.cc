@@ -189,6 +189,7 @@ void NodeState::start_checkpoint_if_due() {
     checkpoint_writer_.emplace(loop_, directory_, create_encoder(), options_.snapshot_part_bytes,
                                std::bind_front(&NodeState::finish_checkpoint, this, applied_lsn));
   }
+  if (!checkpoint_writer_) checkpoint_error_.reset();
   if (checkpoint_writer_ && replay_bytes > usable_bytes / 2) checkpoint_writer_->disable_pacing();
 }
 
@@ -196,11 +197,13 @@ void NodeState::finish_checkpoint(Lsn checkpoint_lsn, const Result<uint64_t>& si
   checkpoint_writer_.reset();
   if (!size) {
     log_warning("node {}: cannot write a checkpoint, retrying: {}", options_.name, size.error());
+    checkpoint_error_ = size.error();
     return checkpoint_retry_timer_->start(kCheckpointRetryDelay);
   }
   log_debug("node {}: checkpoint at lsn={} has size={}", options_.name, checkpoint_lsn, *size);
   checkpoint_lsn_ = checkpoint_lsn;
   checkpoint_bytes_ = *size;
+  checkpoint_error_.reset();
   handlers_.on_changed();
 }
 

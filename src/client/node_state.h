@@ -44,6 +44,11 @@ class NodeState {
   void discard_unreadable_log();
 
   void start_checkpoint_if_due();
+  /// See StallSample.
+  std::optional<uint64_t> get_checkpoint_part_count() const {
+    return checkpoint_writer_ ? std::optional(checkpoint_writer_->get_part_count()) : std::nullopt;
+  }
+  const std::optional<Error>& get_checkpoint_error() const { return checkpoint_error_; }
   /// Requires a valid state. The encoder must be destroyed before install_snapshot.
   CheckpointEncoder create_encoder();
   /// Replaces the checkpoint, the log and the state with a complete snapshot. `on_done` fails if
@@ -70,6 +75,7 @@ class NodeState {
   LogApplier applier_;
   CheckpointDirectory directory_;
   std::optional<CheckpointWriter> checkpoint_writer_;
+  std::optional<Error> checkpoint_error_;
   Lsn checkpoint_lsn_;
   uint64_t checkpoint_bytes_ = 0;
   std::unique_ptr<Timer> checkpoint_retry_timer_;

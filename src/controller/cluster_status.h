@@ -21,7 +21,8 @@ struct ReplicaSummary {
 
 struct StreamSummary {
   StreamRecord record;
-  /// serving, creating, reconfiguring, no_primary, stale_witness, not_serving or unknown.
+  /// serving, creating, reconfiguring, no_primary, primary_stalled, stale_witness, not_serving or
+  /// unknown.
   std::string state;
   /// False if the witness did not report the stream. The positions then come from the database
   /// nodes, and are lower bounds.

@@ -12,10 +12,11 @@ FailureDetector::FailureDetector(const DetectionTimes& times, const Configuratio
 
 void FailureDetector::record_report(TimePoint request_time, const StreamStatus* status) {
   if (request_time < start_time_) return;
-  Report report{request_time, WitnessState::kNotServing, request_time, {}, false};
+  Report report{request_time, WitnessState::kNotServing, request_time, {}, false, false};
   if (status) {
     report.primary_silence = status->primary_silence;
     report.is_primary_connected = status->is_primary_connected;
+    report.is_primary_stalled = status->is_primary_stalled;
     if (status->incarnation != witness_incarnation_ ||
         (status->term == term_ && status->role == WitnessRole::kStale)) {
       report.state = WitnessState::kStale;
@@ -66,8 +67,9 @@ FailureDetector::PrimaryState FailureDetector::classify_primary(
 
 bool FailureDetector::is_suspected(HostContact host) const {
   return host.is_suspected || (probe_ && probe_->state == PrimaryState::kRestarted) ||
-         (report_ && (report_->state != WitnessState::kServing || !report_->is_primary_connected ||
-                      report_->primary_silence >= times_.suspicion_timeout));
+         (report_ &&
+          (report_->state != WitnessState::kServing || !report_->is_primary_connected ||
+           report_->is_primary_stalled || report_->primary_silence >= times_.suspicion_timeout));
 }
 
 bool FailureDetector::is_probe_due(TimePoint now, HostContact host) const {
@@ -125,7 +127,9 @@ Diagnosis FailureDetector::diagnose_silent_host() const {
 }
 
 Diagnosis FailureDetector::diagnose_serving_witness(TimePoint now) const {
-  if (report_->primary_silence < times_.failure_timeout) return {};
+  if (report_->primary_silence < times_.failure_timeout) {
+    return report_->is_primary_stalled ? Diagnosis{Cause::kPrimaryStalled, true} : Diagnosis{};
+  }
   switch (probe_->state) {
     case PrimaryState::kRefusing:
     case PrimaryState::kSilent:

@@ -36,7 +36,7 @@ struct HostContact {
 struct Diagnosis {
   /// nullopt if the stream needs no reconfiguration, or cannot have one.
   std::optional<Cause> cause;
-  /// The cause rests on silence alone, which a flapping link produces too.
+  /// The cause rests on a timeout alone, which a flapping link or disk produces too.
   bool is_inferred = false;
   /// Not empty if commits wait and no reconfiguration can help.
   std::string_view blocking_reason;
@@ -84,6 +84,7 @@ class FailureDetector {
     TimePoint state_time;
     Duration primary_silence;
     bool is_primary_connected;
+    bool is_primary_stalled;
   };
   struct Probe {
     TimePoint request_time;

@@ -78,11 +78,15 @@ class MemberChooser {
   }
 
   /// Lower is better. Without data loss every candidate reaches the same end of the log.
-  std::tuple<uint64_t, bool, bool, bool, uint64_t> rank_choice(const MemberChoice& choice) const {
+  std::tuple<uint64_t, bool, bool, bool, bool, uint64_t> rank_choice(
+      const MemberChoice& choice) const {
     const std::string& name = choice.primary.name;
     const Lsn own_end_lsn = ranges_.at(name).end_lsn;
-    return {end_lsn_ - find_reachable_end(own_end_lsn, ranges_), name == base_.primary.name,
-            choice.is_placement_temporary, request_.avoided_nodes.contains(name),
+    return {end_lsn_ - find_reachable_end(own_end_lsn, ranges_),
+            !snapshot_.find_database(name)->disk_problem.empty(),
+            name == base_.primary.name,
+            choice.is_placement_temporary,
+            request_.avoided_nodes.contains(name),
             end_lsn_ - own_end_lsn};
   }
 
@@ -97,6 +101,11 @@ class MemberChooser {
                         error ? error->message : "no answer yet");
     }
     if (base_.term == Term{}) return {};
+    if (request_.cause == Cause::kPrimaryStalled && name != base_.primary.name &&
+        !status->disk_problem.empty()) {
+      return make_error(ErrorCode::kUnavailable, "{} would stall too: {}", name,
+                        status->disk_problem);
+    }
     if (!request_.policy.allow_data_loss)
       RETURN_IF_ERROR(check_promotion(base_, {}, snapshot_, name));
     RETURN_IF_ERROR(get_usable_end(base_, *status));

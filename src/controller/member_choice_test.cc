@@ -40,6 +40,15 @@ class MemberChoiceTest : public testing::Test {
   ReconfigurationRequest request_{.may_promote = true, .may_place = true};
 };
 
+TEST_F(MemberChoiceTest, ReplicaWithADiskProblemIsTheLastChoiceAndNeverEndsAStall) {
+  get_database("west").disk_problem = "full";
+  EXPECT_EQ(describe_choice(), "east host-east-0");
+  get_database("east").disk_problem = "full";
+  EXPECT_EQ(describe_choice(), "west host-west-0");
+  request_.cause = Cause::kPrimaryStalled;
+  EXPECT_THAT(choose().error().message, testing::HasSubstr("west would stall too: full"));
+}
+
 TEST_F(MemberChoiceTest, PromotesTheMostAdvancedReplicaWithAWitnessInItsZone) {
   EXPECT_EQ(describe_choice(), "west host-west-0");
 }

@@ -7,8 +7,8 @@ namespace walwitness {
 std::string_view get_cause_name(Cause cause) {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"create", "promote", "move", "drain", "primary_failed", "primary_restarted",
-       "witness_failed", "witness_stale", "link_failed", "not_serving", "unfinished",
-       "return_to_zone"});
+       "primary_stalled", "witness_failed", "witness_stale", "link_failed", "not_serving",
+       "unfinished", "return_to_zone"});
   static_assert(kNames.size() == kCauseCount);
   return kNames.at(static_cast<size_t>(cause));
 }

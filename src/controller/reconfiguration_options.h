@@ -15,6 +15,7 @@ enum class Cause : uint8_t {
   kDrain,
   kPrimaryFailed,
   kPrimaryRestarted,
+  kPrimaryStalled,  ///< The primary runs, but its disk blocks commits.
   kWitnessFailed,
   kWitnessStale,
   kLinkFailed,

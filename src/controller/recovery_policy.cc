@@ -33,6 +33,7 @@ std::optional<ReconfigurationRequest> make_recovery_request(const StreamRecord& 
   ReconfigurationRequest request{.cause = cause, .may_place = true};
   switch (cause) {
     case Cause::kPrimaryFailed:
+    case Cause::kPrimaryStalled:
       if (!may_promote) return std::nullopt;
       request.may_promote = true;
       request.excluded_nodes = {active.primary.name};

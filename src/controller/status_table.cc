@@ -95,6 +95,10 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
                fmt::format("primary {} has been silent for {}", stream.record.active.primary.name,
                            format_duration(stream.status.primary_silence)));
     }
+    if (stream.status.is_primary_stalled) {
+      add_note("commits nothing", fmt::format("the disk of primary {} is full or hangs",
+                                              stream.record.active.primary.name));
+    }
     add_note("is throttled", stream.status.throttle_reason);
     add_note("is unprotected", stream.status.unprotected_reason);
     if (const auto& pending = stream.record.pending) {

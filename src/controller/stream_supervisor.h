@@ -55,7 +55,7 @@ class StreamSupervisor {
   std::vector<ConcurrencyLimit::Permit> reconfiguration_permits_;
   uint64_t own_attempt_id_ = 0;
   Term logged_term_;
-  /// Spaces reconfigurations that silence alone caused.
+  /// Spaces reconfigurations that a timeout alone caused.
   Backoff flapping_backoff_;
   /// Spaces attempts after a failed one.
   Backoff retry_backoff_;

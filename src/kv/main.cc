@@ -57,6 +57,8 @@ void add_options(CLI::App& program) {
       {{"none", Compression::kNone}, {"lz4", Compression::kLz4}}, "Compression of log records");
   add_duration_option(program, "--commit-timeout", options->server.commit_timeout,
                       "How long a request waits before it is answered with TIMEOUT");
+  add_duration_option(program, "--stall-timeout", node.stall_timeout,
+                      "How long a primary's disk may block commits before it requests a failover");
   set_action(program, [options] { return run_server(*options); });
 }
 

@@ -77,6 +77,8 @@ void add_stream_metrics(MetricWriter& writer, const StreamStatus& stream) {
                    stream.ingest_bytes_per_second, labels);
   writer.add_gauge("stream_primary_connected", "1 if the primary is connected.",
                    stream.is_primary_connected, labels);
+  writer.add_gauge("stream_primary_stalled", "1 if the primary's disk blocks commits.",
+                   stream.is_primary_stalled, labels);
   writer.add_gauge("stream_throttled", "1 if retention slows or stops commits.",
                    !stream.throttle_reason.empty(), labels);
   writer.add_gauge("stream_backfilling", "1 while a replica needs log from another node.",

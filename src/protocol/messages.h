@@ -88,7 +88,8 @@ struct Append {
   Lsn begin_lsn;
   Lsn commit_lsn;
   uint64_t confirm_sequence = 0;
-  WALWITNESS_FIELDS(term, begin_lsn, commit_lsn, confirm_sequence)
+  PrimaryStall stall = PrimaryStall::kNone;
+  WALWITNESS_FIELDS(term, begin_lsn, commit_lsn, confirm_sequence, stall)
 };
 
 struct SlotReport {

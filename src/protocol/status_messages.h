@@ -51,11 +51,13 @@ struct StreamStatus {
   bool has_prepared_removal = false;
   /// The log may lack acknowledged commits. See protocol/asynchronous_primary.h.
   bool is_primary_asynchronous = false;
+  /// The connected primary reports PrimaryStall::kDisk.
+  bool is_primary_stalled = false;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
                     unprotected_reason, host_cap_bytes, has_prepared_removal,
-                    is_primary_asynchronous)
+                    is_primary_asynchronous, is_primary_stalled)
 };
 
 struct HostStatus {
@@ -98,9 +100,11 @@ struct DatabaseStatus {
   LogPosition commit_position;
   /// The node is a primary that can acknowledge commits without a witness.
   bool is_primary_asynchronous = false;
+  /// Empty unless the node's writes fail or hang, so that it would stall as a primary.
+  std::string disk_problem;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
-                    is_primary_asynchronous)
+                    is_primary_asynchronous, disk_problem)
 };
 
 struct GetDatabaseStatus {

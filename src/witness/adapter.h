@@ -46,6 +46,8 @@ class StreamWriter {
   virtual Status append(Lsn begin_lsn, Bytes data) = 0;
   /// Raises the stream's commit_lsn. Fails if `commit_lsn` is not durable here.
   virtual Status advance_commit_lsn(Lsn commit_lsn) = 0;
+  /// Stores the primary's report for the stream's status.
+  virtual void set_stall(PrimaryStall stall) = 0;
 };
 
 /// A cursor over a stream's committed log. Handlers are never invoked from inside a method, and may

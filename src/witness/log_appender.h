@@ -19,7 +19,9 @@ class LogAppender final : public StreamWriter {
   WriterProgress get_progress() const override { return progress_; }
   Status append(Lsn begin_lsn, Bytes data) override;
   Status advance_commit_lsn(Lsn commit_lsn) override;
+  void set_stall(PrimaryStall stall) override { stall_ = stall; }
 
+  PrimaryStall get_stall() const { return stall_; }
   /// Returns the end of the last complete record that was appended.
   Lsn get_record_end_lsn() const { return record_end_lsn_; }
   /// Returns true if either position rose.
@@ -43,6 +45,7 @@ class LogAppender final : public StreamWriter {
   Lsn record_end_lsn_;
   std::unique_ptr<RecordScanner> scanner_;
   WriterProgress progress_;
+  PrimaryStall stall_ = PrimaryStall::kNone;
   /// Record boundaries that are not acknowledged yet.
   std::deque<Arrival> arrivals_;
 };

@@ -107,6 +107,7 @@ Status NativeWriterSession::handle_frame(const Frame& frame) {
                       begin_lsn + frame.payload.size(), limit_lsn);
   }
   RETURN_IF_ERROR(writer_->advance_commit_lsn(append.commit_lsn));
+  writer_->set_stall(append.stall);
   const size_t overhead_bytes =
       frame.payload_offset == 0 ? sizeof(FrameHeader) + frame.body.size() : 0;
   RETURN_IF_ERROR(writer_->append(begin_lsn, packer_.pack_payload(frame.payload, overhead_bytes)));

@@ -42,6 +42,8 @@ std::string StreamService::describe_throttle() const {
                ? "commits wait until the log that an active replica needs is stored"
                : "commits wait because no replica is active";
   }
+  if (writer_ && writer_->get_stall() == PrimaryStall::kRetention)
+    return "commits wait because the primary's log is full of records that no replica has";
   if (!throttle_time_ || context_.shard.loop.get_time() - *throttle_time_ > kRateInterval)
     return {};
   const std::string_view cap_name = limits_.cap_bytes < limits_.host_cap_bytes ? "stream" : "host";
@@ -76,6 +78,7 @@ std::string StreamService::describe_missing_protection() const {
 
 void StreamService::fill_status(StreamStatus& status) const {
   status.is_primary_connected = writer_ != nullptr;
+  status.is_primary_stalled = writer_ && writer_->get_stall() == PrimaryStall::kDisk;
   status.primary_silence = context_.shard.loop.get_time() - primary_message_time_;
   status.is_backfilling = context_.log.find_gap({get_floor_lsn(), get_commit_lsn()}).has_value();
   status.effective_cap_bytes = limits_.cap_bytes;
