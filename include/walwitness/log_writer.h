@@ -36,6 +36,8 @@ class LogWriter {
     std::function<void(const std::vector<Slot>& slots)> on_slots;
     /// Optional. The local log failed. Nothing more commits.
     std::function<void(Error error)> on_failed;
+    /// Optional. is_at_cap has become false.
+    std::function<void()> on_below_cap;
   };
 
   virtual ~LogWriter() = default;
@@ -45,6 +47,9 @@ class LogWriter {
   virtual Result<Lsn> append(std::string_view payload) = 0;
   /// Returns true if the caller should wait for on_commit before it appends more.
   virtual bool is_full() const = 0;
+  /// Returns true if the log has reached the last usable replica's cap, or the witness has not
+  /// answered yet. A further record would wait, but a new term would commit it past the cap.
+  virtual bool is_at_cap() const = 0;
   virtual Lsn get_commit_lsn() const = 0;
 
   /// Succeeds once the witness has confirmed, after this call, that the term is current. Waits

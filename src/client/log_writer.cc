@@ -60,6 +60,7 @@ class NativeLogWriter final : public LogWriter {
   bool is_full() const override {
     return records_.get_end_lsn() - commit_lsn_ > options_.max_uncommitted_bytes;
   }
+  bool is_at_cap() const override { return records_.get_end_lsn() >= cap_lsn_; }
   Lsn get_commit_lsn() const override { return commit_lsn_; }
   Duration get_witness_silence() const override { return session_.get_silence(); }
   void set_stall(PrimaryStall stall) override { stall_ = stall; }
@@ -103,7 +104,7 @@ class NativeLogWriter final : public LogWriter {
     sent_lsn_ = response.write_lsn;
     limit_lsn_ = {};
     is_append_due_ = true;
-    return accept_progress({response.progress.flush_lsn, response.progress.limit_lsn});
+    return accept_progress({response.progress.flush_lsn, response.progress.limit_lsn, 0, response.progress.cap_lsn});
   }
 
   Status receive_frame(const Frame& frame) {
@@ -126,6 +127,8 @@ class NativeLogWriter final : public LogWriter {
     }
     witness_flush_lsn_ = std::max(witness_flush_lsn_, progress.flush_lsn);
     limit_lsn_ = std::max(limit_lsn_, progress.limit_lsn);
+    was_at_cap_ |= is_at_cap();
+    cap_lsn_ = progress.cap_lsn;
     confirmed_sequence_ = std::max(confirmed_sequence_, progress.confirm_sequence);
     schedule_iteration();
     return {};
@@ -159,6 +162,10 @@ class NativeLogWriter final : public LogWriter {
       on_done(stop_error_ ? Status(make_error(*stop_error_)) : Status());
       if (token.expired()) return false;
     }
+    if (std::exchange(was_at_cap_, false) && !is_at_cap() && handlers->on_below_cap) {
+ handlers->on_below_cap();
+ if (token.expired()) return false;
+ }
     if (const auto report = std::exchange(slot_report_, {}); report && handlers->on_slots) {
       handlers->on_slots(report->slots);
     }
@@ -223,6 +230,8 @@ class NativeLogWriter final : public LogWriter {
   Lsn sent_lsn_;
   Lsn sent_commit_lsn_;
   Lsn limit_lsn_;
+  Lsn cap_lsn_;
+  bool was_at_cap_ = false;
   /// Holds the log from commit_lsn_.
   RecordBuffer records_;
   std::vector<Bytes> slices_;

@@ -101,7 +101,7 @@ Result<Lsn> Node::append(std::string_view payload) {
 }
 
 bool Node::is_full() const {
-  const bool is_full = writer_ && (writer_->is_full() || is_log_full());
+  const bool is_full = writer_ && (writer_->is_full() || writer_->is_at_cap() || is_log_full());
   is_space_awaited_ |= is_full;
   // max_log_bytes_ may date from a full file system, and an idle node has no other event.
   if (is_full) schedule_maintenance();

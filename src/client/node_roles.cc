@@ -186,7 +186,8 @@ void Node::reconcile_primary() {
              is_writer_fenced_ = true;
              update_role();
            },
-       .on_slots = std::bind_front(&Node::receive_slots, this)});
+       .on_slots = std::bind_front(&Node::receive_slots, this),
+ .on_below_cap = [this] { report_available_space(); }});
 }
 
 void Node::reconcile_replica() {

@@ -105,5 +105,22 @@ TEST_F(PrimaryStallTest, LogThatIsFullBecauseReplicasLagIsOnlyThrottled) {
   EXPECT_EQ(get_record().claimed_term, Term{1});
 }
 
+TEST_F(PrimaryStallTest, NewTermsAddNothingToAStreamThatWaitsAtALoweredCap) {
+  ASSERT_TRUE(run_command<void>(&Operator::set_retention_cap, "s0", 2 * kMiB));
+  world_.run_for(200ms);
+  for (const char* zone : {"east", "west"}) get_node(zone).process->pause();
+  for (const char* host : {"host-home-1", "host-home-0", "host-home-1"}) {
+    world_.run_for(10s);
+    ASSERT_TRUE(move_stream(host));
+  }
+  world_.run_for(10s);
+  const std::vector<ReplicaSummary> replicas = get_summary().replicas;
+  const uint64_t lag_bytes = std::min(replicas.at(0).lag_bytes, replicas.at(1).lag_bytes);
+  EXPECT_GE(lag_bytes, 2 * kMiB - 2 * record_bytes_);
+  EXPECT_LE(lag_bytes, 2 * kMiB + 2 * record_bytes_);
+  for (const char* zone : {"east", "west"}) get_node(zone).process->resume();
+  expect_convergence();
+}
+
 }  // namespace
 }  // namespace walwitness

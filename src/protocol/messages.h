@@ -59,7 +59,10 @@ struct Acknowledge {
   Lsn limit_lsn;
   /// Highest Append::confirm_sequence that arrived while the term was current.
   uint64_t confirm_sequence = 0;
-  WALWITNESS_FIELDS(flush_lsn, limit_lsn, confirm_sequence)
+  /// Where the last usable replica reaches its cap. The primary should begin no record from here,
+  /// because a new term would commit it. Can fall.
+  Lsn cap_lsn = kMaxLsn;
+  WALWITNESS_FIELDS(flush_lsn, limit_lsn, confirm_sequence, cap_lsn)
 };
 
 struct OpenWriterResponse {

@@ -41,6 +41,8 @@ class StreamWriter {
   /// Returns the position of the next append. Initially the stream's durable record boundary.
   virtual Lsn get_write_lsn() const = 0;
   virtual WriterProgress get_progress() const = 0;
+  /// See Acknowledge::cap_lsn.
+  virtual Lsn get_cap_lsn() const = 0;
   /// Verifies and stores `data`, which may be cut anywhere. Empty data only shows that the primary
   /// is alive. Fails with kLogGap, kLogOverwrite or the scanner's error; destroy the writer then.
   virtual Status append(Lsn begin_lsn, Bytes data) = 0;

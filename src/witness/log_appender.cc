@@ -23,6 +23,10 @@ LogAppender::~LogAppender() {
   if (service_) service_->remove_writer();
 }
 
+Lsn LogAppender::get_cap_lsn() const {
+  return service_ ? service_->get_cap_lsn() : write_lsn_;
+}
+
 Status LogAppender::append(Lsn begin_lsn, Bytes data) {
   CHECK(service_, "append at begin_lsn={} on a closed writer", begin_lsn);
   const TimePoint now = context_.shard.loop.get_time();

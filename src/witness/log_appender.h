@@ -17,6 +17,7 @@ class LogAppender final : public StreamWriter {
 
   Lsn get_write_lsn() const override { return write_lsn_; }
   WriterProgress get_progress() const override { return progress_; }
+  Lsn get_cap_lsn() const override;
   Status append(Lsn begin_lsn, Bytes data) override;
   Status advance_commit_lsn(Lsn commit_lsn) override;
   void set_stall(PrimaryStall stall) override { stall_ = stall; }

@@ -91,7 +91,7 @@ void NativeWriterSession::open() {
 
 Acknowledge NativeWriterSession::make_acknowledge() const {
   const WriterProgress progress = writer_->get_progress();
-  return {progress.flush_lsn, progress.limit_lsn, confirm_sequence_};
+  return {progress.flush_lsn, progress.limit_lsn, confirm_sequence_, writer_->get_cap_lsn()};
 }
 
 Status NativeWriterSession::handle_frame(const Frame& frame) {

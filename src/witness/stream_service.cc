@@ -108,6 +108,17 @@ bool StreamService::may_acknowledge() const {
           has_active_slot(context_.store.get_durable_slots()));
 }
 
+Lsn StreamService::get_cap_lsn() const {
+  if (!context_.metadata.configuration.require_replica) return kMaxLsn;
+  std::optional<Lsn> cap_lsn;
+  for (const Slot& slot : slot_table_.slots) {
+    if (slot.state != SlotState::kActive) continue;
+    const uint64_t cap_bytes = RetentionPolicy::get_slot_cap(slot_table_, slot, limits_);
+    cap_lsn = std::max(cap_lsn.value_or(Lsn{}), slot.flush_lsn + cap_bytes);
+  }
+  return cap_lsn.value_or(kMaxLsn);
+}
+
 RetentionPolicyInput StreamService::make_policy_input() const {
   const LogPositions& head = context_.log.find_head()->get_positions();
   RetentionPolicyInput input{

@@ -42,6 +42,8 @@ class StreamService {
   Lsn get_commit_lsn() const {
     return std::min(context_.metadata.commit_lsn, context_.log.get_end_lsn());
   }
+  /// See Acknowledge::cap_lsn. kMaxLsn if no replica is required or active.
+  Lsn get_cap_lsn() const;
   const LogQueue& get_tail() const { return tail_; }
   void schedule_update();
   void record_primary_message(TimePoint now) { primary_message_time_ = now; }
