@@ -104,7 +104,8 @@ class NativeLogWriter final : public LogWriter {
     sent_lsn_ = response.write_lsn;
     limit_lsn_ = {};
     is_append_due_ = true;
-    return accept_progress({response.progress.flush_lsn, response.progress.limit_lsn, 0, response.progress.cap_lsn});
+    return accept_progress(
+        {response.progress.flush_lsn, response.progress.limit_lsn, 0, response.progress.cap_lsn});
   }
 
   Status receive_frame(const Frame& frame) {
@@ -163,9 +164,9 @@ class NativeLogWriter final : public LogWriter {
       if (token.expired()) return false;
     }
     if (std::exchange(was_at_cap_, false) && !is_at_cap() && handlers->on_below_cap) {
- handlers->on_below_cap();
- if (token.expired()) return false;
- }
+      handlers->on_below_cap();
+      if (token.expired()) return false;
+    }
     if (const auto report = std::exchange(slot_report_, {}); report && handlers->on_slots) {
       handlers->on_slots(report->slots);
     }

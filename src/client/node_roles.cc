@@ -187,7 +187,7 @@ void Node::reconcile_primary() {
              update_role();
            },
        .on_slots = std::bind_front(&Node::receive_slots, this),
- .on_below_cap = [this] { report_available_space(); }});
+       .on_below_cap = [this] { report_available_space(); }});
 }
 
 void Node::reconcile_replica() {

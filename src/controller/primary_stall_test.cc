@@ -90,6 +90,14 @@ TEST_F(PrimaryStallTest, ResumesWithoutAutoFailoverOnceSpaceIsFreed) {
   EXPECT_EQ(get_record().claimed_term, Term{1});
 }
 
+TEST_F(PrimaryStallTest, OperatorCanPromoteAReplica) {
+  fill_disk("home");
+  world_.run_for(30s);
+  EXPECT_EQ(get_summary().state, "primary_stalled");
+  ASSERT_TRUE(promote({"s0", "s0-east"}));
+  expect_commits_on("east");
+}
+
 TEST_F(PrimaryStallTest, LogThatIsFullBecauseReplicasLagIsOnlyThrottled) {
   start_leader();
   for (const char* name : {"s0-east", "s0-west"}) partition(name, "host-home-0");
@@ -106,7 +114,7 @@ TEST_F(PrimaryStallTest, LogThatIsFullBecauseReplicasLagIsOnlyThrottled) {
 }
 
 TEST_F(PrimaryStallTest, NewTermsAddNothingToAStreamThatWaitsAtALoweredCap) {
-  ASSERT_TRUE(run_command<void>(&Operator::set_retention_cap, "s0", 2 * kMiB));
+  ASSERT_TRUE(run_command<Configuration>(&Operator::set_stream, SetStreamRequest{"s0", 2 * kMiB}));
   world_.run_for(200ms);
   for (const char* zone : {"east", "west"}) get_node(zone).process->pause();
   for (const char* host : {"host-home-1", "host-home-0", "host-home-1"}) {

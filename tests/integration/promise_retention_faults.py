@@ -2,17 +2,17 @@
 
 import contextlib
 import os
+import re
 import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import CommandError, get_replica_states, wait_until
+from lab import CONTROLLERS, CommandError, get_replica_states, wait_until
 from promise_faults import FaultInjector
 
 MIB = 1 << 20
 STREAM_CAP_BYTES = 192 * MIB
-SMALL_CAP_BYTES = 2 * MIB
 # A record of the largest payload may be admitted at the cap.
 CAP_SLACK_BYTES = 1_100_000
 # Several times the recent log that a witness keeps in memory.
@@ -21,7 +21,12 @@ BACKLOG_BYTES = 32 * MIB
 BACKLOG_SECONDS = 6
 # Longer than the time after which a silent replica counts as disconnected.
 SILENCE_SECONDS = 4
+# Several times a database node's stall timeout.
+STALL_SECONDS = 15
 DAMAGE_INTERVAL_BYTES = 100_003
+SPARSE_DAMAGE_INTERVAL_BYTES = 3_000_017
+MANIFEST_DAMAGE_INTERVAL_BYTES = 1009
+ALERT_METRICS = ("walwitness_stream_primary_stalled", "walwitness_stream_throttled")
 HOST_FAULTS = ("crash", "reboot", "wipe", "pause", "isolate")
 SLOT_FAULTS = [("catch_up_after", name) for name in (*HOST_FAULTS, "move_stream")]
 SLOT_FAULTS += [
@@ -29,7 +34,8 @@ SLOT_FAULTS += [
     ("lose_host_then_primary",),
     ("damage_backlog_on_primary",),
     ("return_below_slot",),
-    ("stall_at_cap",),
+    ("stall_at_cap", "2"),
+    ("stall_at_cap", "16"),
     ("race_slot_commands", "remove", "remove"),
     ("race_slot_commands", "remove", "resync"),
     ("race_slot_commands", "resync", "resync"),
@@ -39,8 +45,14 @@ SLOT_FAULTS += [
 FULL_DISK_FAULTS = [
     ("fill_host_disk",),
     ("fill_replica_disk",),
-    ("fill_primary_disk", "promote"),
-    ("fill_primary_disk", "free_space"),
+    ("fill_primary_disk", "running"),
+    ("fill_primary_disk", "restarted"),
+    ("fill_database_disks",),
+]
+JOURNAL_FAULTS = [
+    ("damage_host_journal", state, extent)
+    for state in ("running", "killed", "stopped")
+    for extent in ("sparse", "dense", "manifest")
 ]
 
 
@@ -49,17 +61,20 @@ def get_lowest_lag(entry):
     return min(replica["lag_bytes"] for replica in active_replicas)
 
 
-def damage_segments(directory):
-    """Changes a byte in every DAMAGE_INTERVAL_BYTES of each segment file."""
-    for path in directory.glob("*segment*"):
+def damage_files(paths, first_offset, interval_bytes):
+    for path in paths:
         with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
-            for offset in range(DAMAGE_INTERVAL_BYTES, path.stat().st_size, DAMAGE_INTERVAL_BYTES):
+            for offset in range(first_offset, path.stat().st_size, interval_bytes):
                 os.pwrite(file.fileno(), b"\x5a", offset)
             os.fsync(file.fileno())
 
 
-def is_near_cap(entry):
-    return entry["is_throttled"] and get_lowest_lag(entry) > entry["effective_cap_bytes"] * 3 // 4
+def is_at_cap(entry):
+    """Returns whether an active replica has no headroom for a record of the largest payload."""
+    return entry["is_throttled"] and any(
+        replica["state"] == "active" and replica["headroom_bytes"] <= CAP_SLACK_BYTES
+        for replica in entry["replicas"]
+    )
 
 
 class RetentionFaultInjector(FaultInjector):
@@ -105,8 +120,8 @@ class RetentionFaultInjector(FaultInjector):
             getattr(self, host_fault)(*([self.log_host] if host_fault in HOST_FAULTS else []))
             expected_count = self.clients.commit_count + 20
             self.wait_for_status(
-                "the stream commits, or is throttled near its cap",
-                lambda entry: self.clients.commit_count >= expected_count or is_near_cap(entry),
+                "the stream commits, or has reached its cap",
+                lambda entry: self.clients.commit_count >= expected_count or is_at_cap(entry),
             )
         time.sleep(self.generator.uniform(0, 0.3))
         action = self.generator.choice(["none", "promote", "primary", "log_host"])
@@ -168,20 +183,62 @@ class RetentionFaultInjector(FaultInjector):
         with contextlib.ExitStack() as disconnection:
             disconnection.enter_context(self.disconnect_nodes(*self.replicas))
             time.sleep(SILENCE_SECONDS)
-            damage_segments(self.lab.get_data_directory(self.primary) / "log")
+            paths = (self.lab.get_data_directory(self.primary) / "log").glob("*segment*")
+            damage_files(paths, DAMAGE_INTERVAL_BYTES, DAMAGE_INTERVAL_BYTES)
             self.lab.run_lab("pause", self.log_host)
             self.wait_for_status("a new host", lambda entry: entry["log_host"] != self.log_host)
             self.lab.run_lab("resume", self.log_host)
             self.clients.wait_for_commits(10)
             self.replace_primary(disconnection)
 
+    def damage_journal(self, node, extent):
+        directory = self.lab.get_data_directory(node)
+        paths = sorted(directory.rglob("manifest-*" if extent == "manifest" else "segment-*"))
+        assert paths
+        if extent == "manifest":
+            paths = self.generator.sample(paths, k=self.generator.randint(1, len(paths)))
+        interval_bytes = {
+            "sparse": SPARSE_DAMAGE_INTERVAL_BYTES,
+            "dense": DAMAGE_INTERVAL_BYTES,
+            "manifest": MANIFEST_DAMAGE_INTERVAL_BYTES,
+        }[extent]
+        for path in paths:
+            damage_files([path], self.generator.randrange(interval_bytes), interval_bytes)
+
+    def count_detected_damage(self, node):
+        metrics = self.lab.read_metrics(node)
+        return sum(metrics[name] for name in metrics if re.search("damaged|problems", name))
+
+    def damage_host_journal(self, state, extent):
+        """The host holds a backlog that every replica needs, and the primary has it intact."""
+        self.colocate_streams()
+        self.lab.wait_for_replicas(self.stream)
+        resync_counts = self.count_resyncs()
+        start_lsn = min(replica["flush_lsn"] for replica in self.read_status()["replicas"])
+        with self.disconnect_nodes(*self.replicas):
+            self.wait_for_backlog()
+            if state != "running":
+                (self.lab.kill_nodes if state == "killed" else self.lab.stop_nodes)(self.log_host)
+            self.damage_journal(self.log_host, extent)
+            if state != "running":
+                self.lab.start_nodes(self.log_host)
+        self.wait_for_all_streams()
+        if self.read_status()["commit_lsn"] - start_lsn < STREAM_CAP_BYTES:
+            assert self.count_resyncs() == resync_counts, "resync_within_cap"
+        detected_count = self.count_detected_damage(self.log_host)
+        # Recovery reads the parts of the journal that a running host does not.
+        self.crash(self.log_host)
+        self.wait_for_all_streams()
+        print("detected_damage", detected_count, self.count_detected_damage(self.log_host))
+        self.require_failover("primary")
+
     @contextlib.contextmanager
-    def lower_cap(self):
-        self.lab.retry_walwitness("stream", "set", self.stream, f"--cap={SMALL_CAP_BYTES}B")
+    def lower_cap(self, cap_bytes):
+        self.lab.retry_walwitness("stream", "set", self.stream, f"--cap={cap_bytes}B")
         yield
         self.lab.retry_walwitness("stream", "set", self.stream, f"--cap={STREAM_CAP_BYTES}B")
 
-    def wait_for_stall(self):
+    def wait_for_stall(self, cap_bytes):
         """Checks the slots until the throttled stream has stopped committing."""
         first_time_by_lsn = {}
 
@@ -189,27 +246,28 @@ class RetentionFaultInjector(FaultInjector):
             if not entry["is_known"]:
                 return False
             assert "active" in get_replica_states(entry).values(), "last_replica_broken"
-            if get_lowest_lag(entry) > SMALL_CAP_BYTES + CAP_SLACK_BYTES:
-                # A new term starts with all of the primary's log, and must add nothing to it.
-                assert entry["commit_lsn"] <= self.read_term_start_lsn(), "cap_exceeded"
+            assert get_lowest_lag(entry) <= cap_bytes + CAP_SLACK_BYTES, "cap_exceeded"
             first_time = first_time_by_lsn.setdefault(entry["commit_lsn"], time.monotonic())
             return entry["is_throttled"] and time.monotonic() - first_time > SILENCE_SECONDS
 
-        self.wait_for_status("the stream stalls", is_stalled)
+        assert is_at_cap(self.wait_for_status("the stream stalls", is_stalled)), "stall_below_cap"
 
-    def stall_at_cap(self):
-        with self.lower_cap(), contextlib.ExitStack() as disconnection:
-            # A new term ends the credit window that was granted under the higher cap.
-            self.move_stream()
-            self.log_host = self.read_status()["log_host"]
-            self.colocate_streams()
+    def stall_at_cap(self, cap_mib):
+        cap_bytes = int(cap_mib) * MIB
+        self.colocate_streams()
+        with self.lower_cap(cap_bytes), contextlib.ExitStack() as disconnection:
             self.lab.wait_for_replicas(self.stream)
             disconnection.enter_context(self.disconnect_nodes(*self.replicas))
-            self.wait_for_stall()
+            self.wait_for_stall(cap_bytes)
             for stream in set(self.list_streams()) - {self.stream}:
                 self.lab.set_on_primary("payload:0", "another stream is throttled", stream)
             self.generator.choice([self.crash, self.reboot, self.pause])(self.log_host)
-            self.wait_for_stall()
+            self.wait_for_stall(cap_bytes)
+            # Each new term that keeps the primary commits the writes that it has accepted.
+            for _ in range(2):
+                self.log_host = self.read_status()["log_host"]
+                self.move_stream()
+                self.wait_for_stall(cap_bytes)
             self.replace_primary(disconnection)
 
     def run_slot_command(self, command, replica):
@@ -280,8 +338,8 @@ class RetentionFaultInjector(FaultInjector):
             print("exited on a full disk:", self.lab.read_log(node).splitlines()[-1])
             self.lab.start_nodes(node)
 
-    def restart_on_full_disk(self, node):
-        if self.generator.random() < 0.5:
+    def restart_on_full_disk(self, node, probability=0.5):
+        if self.generator.random() < probability:
             try:
                 self.crash(node)
             except CommandError as error:
@@ -304,14 +362,45 @@ class RetentionFaultInjector(FaultInjector):
             self.restart_on_full_disk(self.replica)
             self.clients.wait_for_commits()
 
-    def fill_primary_disk(self, remedy):
-        """Commits may wait until the runbook's `remedy`."""
+    def count_stall_failovers(self):
+        pattern = rf"{self.stream}: activated .* cause=primary_stalled"
+        return sum(len(re.findall(pattern, self.lab.read_log(name))) for name in CONTROLLERS)
+
+    def fill_primary_disk(self, state):
+        """The disk stays full, and no operator acts."""
         with self.mount_empty_disk(self.replica):
             self.switch_over()
+            failover_count = self.count_stall_failovers()
             with self.fill_disk(self.replica):
-                time.sleep(BACKLOG_SECONDS)
-                self.restart_on_full_disk(self.replica)
-                if remedy == "promote":
-                    self.lab.retry_walwitness("promote", self.stream, "--to", self.replicas[1])
-                    self.clients.wait_for_commits()
+                if state == "restarted":
+                    time.sleep(BACKLOG_SECONDS)
+                    self.restart_on_full_disk(self.replica, probability=1)
+                self.wait_for_status("a failover", lambda entry: entry["primary"] != self.replica)
+                self.clients.wait_for_commits()
+                time.sleep(STALL_SECONDS)
+                self.clients.wait_for_commits()
+                print("stall_failovers", self.count_stall_failovers() - failover_count)
+                assert self.count_stall_failovers() <= failover_count + 1, "repeated_failover"
+
+    def fill_database_disks(self):
+        """No replica is better off, so an alert fires and commits wait for free space."""
+
+        def has_alert():
+            metrics = self.lab.read_metrics(self.read_status()["log_host"])
+            return any(metrics.get(f'{name}{{stream="{self.stream}"}}') for name in ALERT_METRICS)
+
+        with contextlib.ExitStack() as mounts:
+            for node in self.clients.nodes:
+                mounts.enter_context(self.mount_empty_disk(node))
+            failover_count = self.count_stall_failovers()
+            with contextlib.ExitStack() as full_disks:
+                for node in self.clients.nodes:
+                    full_disks.enter_context(self.fill_disk(node))
+                wait_until(has_alert, "an alert's metric is 1")
+                time.sleep(2 * STALL_SECONDS)
+                wait_until(has_alert, "an alert's metric is still 1")
+                # A replica can be promoted before its first write has failed, but only once.
+                added_count = self.count_stall_failovers() - failover_count
+                print("stall_failovers", added_count, self.read_status()["state"])
+                assert added_count <= len(self.replicas), "repeated_failover"
             self.clients.wait_for_commits()

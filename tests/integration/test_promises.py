@@ -23,6 +23,7 @@ from promise_history import (
 from promise_registry_faults import REGISTRY_FAULTS, RegistryFaultInjector
 from promise_retention_faults import (
     FULL_DISK_FAULTS,
+    JOURNAL_FAULTS,
     SLOT_FAULTS,
     STREAM_CAP_BYTES,
     RetentionFaultInjector,
@@ -117,7 +118,9 @@ def test_promises_hold_during_registry_faults(start_lab):
 
 @long_campaign
 @pytest.mark.parametrize(
-    "faults", [SLOT_FAULTS, FULL_DISK_FAULTS], ids=["slot_faults", "full_disk_faults"]
+    "faults",
+    [SLOT_FAULTS, FULL_DISK_FAULTS, JOURNAL_FAULTS],
+    ids=["slot_faults", "full_disk_faults", "journal_faults"],
 )
 def test_promises_hold_during_retention_faults(start_lab, faults):
     lab = start_lab(
