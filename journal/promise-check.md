@@ -228,3 +228,49 @@ The review of `StreamLog::drop_unproven_tails` used temporary unit tests with na
 | Another stream makes the journal short, and the commit mark has not passed the term's start | Reproduced: 5,000 acknowledged, undamaged bytes are discarded. Such a witness already could not fix the end of the log, but `--allow-data-loss` and backfill now find less there |
 | An archive run that was a head, but only ever fetched | It has no commit mark and is skipped. By reading; not reproduced |
 | A second crash during the recovery, after 0 to 29 disk mutations | The abandoned tail did not return |
+
+## The three weakened faults, made strict
+
+### A primary with a full disk
+
+The first expectation is back: a failover without an operator, while the disk stays full. It fails on
+b72e7c5. The primary kept sending keepalives, so neither its log host nor a controller suspected it.
+
+| Option | Outcome |
+|---|---|
+| Stop the node, as after an I/O error | Not built. If every disk is full, all nodes stop, reads end too, and each needs a restart |
+| Report `unusable_reason` | Not built. Controllers do not probe a primary that its witness hears, and an unusable node's log is no source for a promotion |
+| The witness infers a stall from `commit_lsn` | Not built. A primary whose log is full appends nothing, which looks like an idle stream |
+| Controllers probe every primary | Not built: one poll per stream instead of one per host |
+| The primary reports the cause in its appends | Kept. It costs one byte per append, and gives the alert a metric on a server that is already scraped |
+
+A failed checkpoint alone causes no failover, because commits continue until the log is full. A replica's
+full disk shows only after a write has failed, so it can be promoted before that; it then stalls, and is
+refused from then on. `fill_database_disks` permits one such failover per replica.
+
+### The lag past the cap
+
+The first assertion is back unchanged, within the term in which the cap is lowered, and now also across two
+more terms. It fails on b72e7c5. Finding 4 had called the excess bounded, but the bound was per term: each
+new term committed what waited, and the primary then accepted `max_uncommitted_bytes` again.
+
+| Option | Outcome |
+|---|---|
+| Withhold acknowledgements past the cap | Not built. A new term commits the log anyway |
+| Write the local log only up to `limit_lsn` | Not built. Every move would abandon the writes beyond the window |
+| Accept writes only up to `limit_lsn` | Not built. It ties admission to the window, which can be 64 KiB, also far from the cap |
+| Accept writes only below `cap_lsn`, from each acknowledgement | Kept |
+
+### Commits while the replicas are away
+
+The first version required 20 commits whatever the lag, although the documents have always said that
+commits wait at the cap. Its failed run had 5 MB of headroom, which the throttle grants in about 2 s. The
+second version accepted a stall anywhere above 3/4 of the cap. Now the stream must make the 20 commits, or
+a replica must have less headroom than one record. `stall_at_cap` asserts the same at every stall, also
+with a cap of 16 MiB, where 3/4 of the cap and the cap are several records apart.
+
+### A damaged journal
+
+`damage_host_journal` changes bytes of the segments, or of one or both manifests, of a running, killed or
+stopped log host that holds a backlog for every replica. The replicas must catch up without a resync. The
+host then crashes, so that recovery reads the journal, and the primary is lost.
