@@ -55,6 +55,21 @@ The file grew far beyond the few seconds of writes that we expected. The memory 
 controller fell behind in parsing the watch events, and polled late; that was not examined. So this
 bounds a faulty node, not a determined one.
 
+## Revocation
+
+Without a list, a leaked certificate kept its rights on log hosts until the CA was replaced.
+
+| Option | Outcome |
+|---|---|
+| A list of refused names in etcd | Not built: database nodes may read only their own keys, and a name could never be used again |
+| A CRL inside the CA file, which OpenSSL loads without further code | Not built: etcd and Prometheus read the same file, and a copy without the CRL would silently turn the check off |
+| A CRL in a file of its own | Chosen. A missing, empty or foreign file fails the load |
+
+A CRL lists serial numbers, but a renewal keeps the key. Revoking only the current certificate would
+leave the leaked key valid with the previous one. So the CA's directory keeps every certificate, and a
+revocation covers all of an identity's. It also renames the key, or the next renewal would certify it
+again. The list expires with the CA: an expired list fails every handshake, and so every failover.
+
 ## The monitoring listener
 
 cpp-httplib was the plan. It has its own threads and TLS context, so it would have needed its own

@@ -97,6 +97,8 @@ struct TlsFiles {
   std::string ca_file;
   std::string certificate_file;
   std::string key_file;
+  /// Optional. If set, it must hold a revocation list of each CA whose certificates are accepted.
+  std::string crl_file;
 };
 
 Result<std::shared_ptr<TlsContext>> load_tls_context(const TlsFiles& files);

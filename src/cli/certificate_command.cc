@@ -3,10 +3,9 @@
 #include "io/certificates.h"
 
 namespace walwitness {
+namespace {
 
-void add_certificate_command(CLI::App& program) {
-  CLI::App& group = *program.add_subcommand("certificates", "Manage certificates for mutual TLS");
-  group.require_subcommand(1);
+void add_create_command(CLI::App& group) {
   CLI::App& command = *group.add_subcommand(
       "create", "Create a CA if the directory has none, and create or renew certificates");
   auto request = std::make_shared<CertificateRequest>();
@@ -29,11 +28,35 @@ void add_certificate_command(CLI::App& program) {
     RETURN_IF_ERROR(create_certificates(*request));
     for (const std::string& identity : request->identities) {
       const TlsFiles files = get_certificate_files(request->directory, identity);
-      fmt::print("{}: --tls-ca {} --tls-certificate {} --tls-key {}\n", identity, files.ca_file,
-                 files.certificate_file, files.key_file);
+      fmt::print("{}: --tls-ca {} --tls-certificate {} --tls-key {} --tls-crl {}\n", identity,
+                 files.ca_file, files.certificate_file, files.key_file, files.crl_file);
     }
     return {};
   });
+}
+
+void add_revoke_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand(
+      "revoke", "Add every certificate that an identity has had to the CA's revocation list");
+  auto directory = std::make_shared<std::string>();
+  auto identities = std::make_shared<std::vector<std::string>>();
+  command.add_option("--directory", *directory, "Directory of the CA")->required();
+  command.add_option("IDENTITY", *identities, "As for 'certificates create'")->required();
+  set_action(command, [directory, identities]() -> Status {
+    RETURN_IF_ERROR(revoke_certificates(*directory, *identities));
+    fmt::print("copy {} to each node's --tls-crl and reload it, and run 'access revoke' for etcd\n",
+               get_certificate_files(*directory, "ca").crl_file);
+    return {};
+  });
+}
+
+}  // namespace
+
+void add_certificate_command(CLI::App& program) {
+  CLI::App& group = *program.add_subcommand("certificates", "Manage certificates for mutual TLS");
+  group.require_subcommand(1);
+  add_create_command(group);
+  add_revoke_command(group);
 }
 
 }  // namespace walwitness

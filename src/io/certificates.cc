@@ -1,11 +1,13 @@
 #include "io/certificates.h"
 
+#include <fmt/format.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <span>
 
 #include "base/check.h"
 #include "io/openssl.h"
@@ -23,6 +25,8 @@ constexpr std::chrono::seconds kMaxClockSkew = std::chrono::hours(1);
 constexpr std::string_view kEtcdPrefix = "etcd:";
 
 using Extension = OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free>;
+using RevocationList = OpenSslPointer<X509_CRL, X509_CRL_free>;
+using Time = OpenSslPointer<ASN1_TIME, ASN1_TIME_free>;
 
 struct Authority {
   Certificate certificate;
@@ -141,19 +145,21 @@ Result<Certificate> issue_certificate(std::string_view common_name, const Key& k
                     common_name, take_openssl_error());
 }
 
-Result<Authority> load_or_create_authority(const std::string& directory) {
-  const TlsFiles files = get_certificate_files(directory, "ca");
+Result<Authority> load_authority(const TlsFiles& files) {
   Authority authority;
-  if (has_file(files.ca_file)) {
-    ASSIGN_OR_RETURN(authority.certificate,
-                     read_pem_file<Certificate>(files.ca_file, PEM_read_bio_X509));
-    ASSIGN_OR_RETURN(authority.key, read_pem_file<Key>(files.key_file, PEM_read_bio_PrivateKey));
-    if (X509_check_private_key(authority.certificate.get(), authority.key.get()) != 1) {
-      return make_error(ErrorCode::kInvalidArgument, "{} is not the key of {}: {}", files.key_file,
-                        files.ca_file, take_openssl_error());
-    }
+  ASSIGN_OR_RETURN(authority.certificate,
+                   read_pem_file<Certificate>(files.ca_file, PEM_read_bio_X509));
+  ASSIGN_OR_RETURN(authority.key, read_pem_file<Key>(files.key_file, PEM_read_bio_PrivateKey));
+  if (X509_check_private_key(authority.certificate.get(), authority.key.get()) == 1) {
     return authority;
   }
+  return make_error(ErrorCode::kInvalidArgument, "{} is not the key of {}: {}", files.key_file,
+                    files.ca_file, take_openssl_error());
+}
+
+Result<Authority> load_or_create_authority(const TlsFiles& files) {
+  if (has_file(files.ca_file)) return load_authority(files);
+  Authority authority;
   ASSIGN_OR_RETURN(authority.key, load_or_create_key(files.key_file));
   ASSIGN_OR_RETURN(authority.certificate,
                    issue_certificate("walwitness CA", authority.key, kAuthorityValidityDays,
@@ -164,14 +170,96 @@ Result<Authority> load_or_create_authority(const std::string& directory) {
   return authority;
 }
 
+/// Adds `certificates` to the revocation list in `path`, which it creates if it is missing.
+Status extend_revocation_list(const std::string& path, const Authority& authority,
+                              const std::vector<Certificate>& certificates) {
+  RevocationList owner(X509_CRL_new());
+  if (has_file(path)) {
+    ASSIGN_OR_RETURN(owner, read_pem_file<RevocationList>(path, PEM_read_bio_X509_CRL));
+    if (X509_CRL_verify(owner.get(), authority.key.get()) != 1) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is not signed by its directory's CA: {}",
+                        path, take_openssl_error());
+    }
+  }
+  X509* issuer = authority.certificate.get();
+  X509_CRL* list = owner.get();
+  const Time time(X509_gmtime_adj(nullptr, -kMaxClockSkew.count()));
+  // An expired list would fail every handshake, so it is valid for as long as the CA.
+  bool is_valid = X509_CRL_set_version(list, X509_CRL_VERSION_2) &&
+                  X509_CRL_set_issuer_name(list, X509_get_subject_name(issuer)) &&
+                  X509_CRL_set1_lastUpdate(list, time.get()) &&
+                  X509_CRL_set1_nextUpdate(list, X509_get0_notAfter(issuer));
+  if (X509_CRL_get_ext_count(list) == 0) {
+    // While a CA is replaced, two have the same name, and this tells their lists apart.
+    X509V3_CTX context{};
+    X509V3_set_ctx(&context, issuer, nullptr, nullptr, list, 0);
+    const Extension key_id(
+        X509V3_EXT_conf_nid(nullptr, &context, NID_authority_key_identifier, "keyid,issuer"));
+    is_valid = is_valid && key_id && X509_CRL_add_ext(list, key_id.get(), -1);
+  }
+  for (const Certificate& certificate : certificates) {
+    ASN1_INTEGER* serial_number = X509_get_serialNumber(certificate.get());
+    if (X509_CRL_get0_by_serial(list, nullptr, serial_number) != 0) continue;
+    X509_REVOKED* entry = X509_REVOKED_new();
+    is_valid = X509_CRL_add0_revoked(list, entry) && is_valid &&
+               X509_REVOKED_set_serialNumber(entry, serial_number) &&
+               X509_REVOKED_set_revocationDate(entry, time.get());
+  }
+  if (!is_valid || X509_CRL_sign(list, authority.key.get(), EVP_sha256()) <= 0) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot sign {}: {}", path,
+                      take_openssl_error());
+  }
+  return write_pem_file(path, 0644,
+                        [&](BIO* output) { return PEM_write_bio_X509_CRL(output, list); });
+}
+
+/// A renewal keeps the key, so a leaked key is valid with every earlier certificate too.
+std::string get_archive_directory(const TlsFiles& files) {
+  const std::filesystem::path path = files.certificate_file;
+  return path.parent_path() / "issued" / path.stem();
+}
+
+Status archive_certificate(const TlsFiles& files, const Certificate& certificate) {
+  const std::string directory = get_archive_directory(files);
+  const ASN1_INTEGER* serial_number = X509_get0_serialNumber(certificate.get());
+  const std::span bytes(ASN1_STRING_get0_data(serial_number), ASN1_STRING_length(serial_number));
+  RETURN_IF_ERROR(get_posix_file_system().create_directories(directory));
+  RETURN_IF_ERROR(write_certificate(fmt::format("{}/{:02X}.crt", directory, fmt::join(bytes, "")),
+                                    certificate));
+  return get_posix_file_system().sync_directory(directory);
+}
+
+/// Appends the current and the archived certificates. Fails if there is none.
+Status read_issued_certificates(const TlsFiles& files, std::vector<Certificate>& certificates) {
+  const std::string directory = get_archive_directory(files);
+  std::vector<std::string> paths;
+  if (has_file(directory)) {
+    ASSIGN_OR_RETURN(const auto names, get_posix_file_system().list_directory(directory));
+    for (const std::string& name : names) {
+      if (name.ends_with(".crt")) paths.push_back(fmt::format("{}/{}", directory, name));
+    }
+  }
+  if (paths.empty() || has_file(files.certificate_file)) paths.push_back(files.certificate_file);
+  for (const std::string& path : paths) {
+    ASSIGN_OR_RETURN(certificates.emplace_back(),
+                     read_pem_file<Certificate>(path, PEM_read_bio_X509));
+  }
+  return {};
+}
+
+/// Keeps concurrent commands from creating two CAs, or losing a revocation.
+Result<std::shared_ptr<File>> lock_directory(const std::string& directory) {
+  return get_posix_file_system().open_file(directory, {.read_only = true, .lock = true});
+}
+
 }  // namespace
 
 TlsFiles get_certificate_files(const std::string& directory, std::string_view identity) {
   // curl and systemd split paths at colons, and names cannot contain a plus sign.
   std::string stem(identity);
   std::ranges::replace(stem, ':', '+');
-  const std::string prefix = std::filesystem::path(directory) / stem;
-  return {std::filesystem::path(directory) / "ca.crt", prefix + ".crt", prefix + ".key"};
+  const std::filesystem::path path = directory;
+  return {path / "ca.crt", path / (stem + ".crt"), path / (stem + ".key"), path / "ca.crl"};
 }
 
 Status create_certificates(const CertificateRequest& request) {
@@ -185,10 +273,12 @@ Status create_certificates(const CertificateRequest& request) {
 
   FileSystem& file_system = get_posix_file_system();
   RETURN_IF_ERROR(file_system.create_directories(request.directory));
-  // Keeps two concurrent commands from creating two CAs.
-  ASSIGN_OR_RETURN(const auto lock,
-                   file_system.open_file(request.directory, {.read_only = true, .lock = true}));
-  ASSIGN_OR_RETURN(const Authority authority, load_or_create_authority(request.directory));
+  ASSIGN_OR_RETURN(const auto lock, lock_directory(request.directory));
+  const TlsFiles authority_files = get_certificate_files(request.directory, "ca");
+  ASSIGN_OR_RETURN(const Authority authority, load_or_create_authority(authority_files));
+  if (!has_file(authority_files.crl_file)) {
+    RETURN_IF_ERROR(extend_revocation_list(authority_files.crl_file, authority, {}));
+  }
   for (const std::string& identity : request.identities) {
     const TlsFiles files = get_certificate_files(request.directory, identity);
     Extension previous_hosts;
@@ -199,9 +289,30 @@ Status create_certificates(const CertificateRequest& request) {
     ASSIGN_OR_RETURN(const Certificate certificate,
                      issue_certificate(identity, key, request.validity_days, extensions, &authority,
                                        (previous_hosts ? previous_hosts : requested_hosts).get()));
+    RETURN_IF_ERROR(archive_certificate(files, certificate));
     RETURN_IF_ERROR(write_certificate(files.certificate_file, certificate));
   }
   return file_system.sync_directory(request.directory);
+}
+
+Status revoke_certificates(const std::string& directory,
+                           const std::vector<std::string>& identities) {
+  ASSIGN_OR_RETURN(const auto lock, lock_directory(directory));
+  const TlsFiles authority_files = get_certificate_files(directory, "ca");
+  ASSIGN_OR_RETURN(const Authority authority, load_authority(authority_files));
+  std::vector<Certificate> certificates;
+  for (const std::string& identity : identities) {
+    RETURN_IF_ERROR(validate_identity(identity));
+    RETURN_IF_ERROR(
+        read_issued_certificates(get_certificate_files(directory, identity), certificates));
+  }
+  RETURN_IF_ERROR(extend_revocation_list(authority_files.crl_file, authority, certificates));
+  FileSystem& file_system = get_posix_file_system();
+  for (const std::string& identity : identities) {
+    const std::string path = get_certificate_files(directory, identity).key_file;
+    if (has_file(path)) RETURN_IF_ERROR(file_system.rename_file(path, path + ".revoked"));
+  }
+  return file_system.sync_directory(directory);
 }
 
 }  // namespace walwitness

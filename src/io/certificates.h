@@ -17,12 +17,19 @@ struct CertificateRequest {
   int validity_days = 730;
 };
 
-/// Creates `ca.crt` and `ca.key` unless the directory has a CA, and a certificate and key for each
-/// identity, valid for both servers and clients. An identity that has a key is renewed with that
-/// key. Each file is replaced atomically, and an invalid request changes nothing.
+/// Creates `ca.crt`, `ca.key` and `ca.crl` unless the directory has them, and a certificate and key
+/// for each identity, valid for both servers and clients. An identity that has a key is renewed
+/// with that key. Keeps a copy of each certificate in `issued/STEM/`. Each file is replaced
+/// atomically, and an invalid request changes nothing.
 Status create_certificates(const CertificateRequest& request);
 
-/// Returns `ca.crt`, `STEM.crt` and `STEM.key`, where STEM is `identity` with `+` for each `:`.
+/// Adds every certificate that `identities` have had to `ca.crl`. Renames their keys to
+/// `STEM.key.revoked`, so that create_certificates makes new ones.
+Status revoke_certificates(const std::string& directory,
+                           const std::vector<std::string>& identities);
+
+/// Returns `ca.crt`, `STEM.crt`, `STEM.key` and `ca.crl`, where STEM is `identity` with `+` for
+/// each `:`.
 TlsFiles get_certificate_files(const std::string& directory, std::string_view identity);
 
 }  // namespace walwitness

@@ -72,6 +72,18 @@ TEST_F(CertificatesTest, InvalidRequestCreatesNoFile) {
   EXPECT_TRUE(fs::is_empty(directory_.get_path()));
 }
 
+TEST_F(CertificatesTest, RevocationOfUnknownIdentityChangesNothing) {
+  ASSERT_TRUE(create_certificates(request_));
+  const std::string list = read_file("ca.crl");
+  for (const char* identity : {"witness:unknown", "ca", "witness:../a"}) {
+    const Status status =
+        revoke_certificates(request_.directory, {request_.identities[0], identity});
+    EXPECT_EQ(get_error_code(status), ErrorCode::kInvalidArgument) << identity;
+  }
+  EXPECT_EQ(read_file("ca.crl"), list);
+  EXPECT_TRUE(fs::exists(directory_.get_path("database+stream+node.key")));
+}
+
 TEST_F(CertificatesTest, NeverReplacesAuthorityWhoseKeyIsWrongOrMissing) {
   ASSERT_TRUE(create_certificates(request_));
   const std::string authority = read_file("ca.crt");
@@ -84,7 +96,8 @@ TEST_F(CertificatesTest, NeverReplacesAuthorityWhoseKeyIsWrongOrMissing) {
 
 TEST_F(CertificatesTest, LoadsFilesWithCrlfAndByteOrderMark) {
   ASSERT_TRUE(create_certificates(request_));
-  for (const char* name : {"ca.crt", "database+stream+node.crt", "database+stream+node.key"}) {
+  for (const char* name :
+       {"ca.crt", "ca.crl", "database+stream+node.crt", "database+stream+node.key"}) {
     std::istringstream lines(read_file(name));
     std::ofstream file(directory_.get_path(name));
     file << "\xef\xbb\xbf";

@@ -65,6 +65,14 @@ Status TlsContext::load_files() {
   if (SSL_CTX_load_verify_file(context, files_.ca_file.c_str()) != 1) {
     return make_load_error("CA", files_.ca_file);
   }
+  if (!files_.crl_file.empty()) {
+    X509_STORE* store = SSL_CTX_get_cert_store(context);
+    X509_LOOKUP* lookup = X509_STORE_add_lookup(store, X509_LOOKUP_file());
+    if (X509_load_crl_file(lookup, files_.crl_file.c_str(), X509_FILETYPE_PEM) < 1) {
+      return make_load_error("revocation list", files_.crl_file);
+    }
+    X509_STORE_set_flags(store, X509_V_FLAG_CRL_CHECK);
+  }
   if (SSL_CTX_use_certificate_chain_file(context, files_.certificate_file.c_str()) != 1) {
     return make_load_error("certificate", files_.certificate_file);
   }

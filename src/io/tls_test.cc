@@ -15,6 +15,12 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 namespace fs = std::filesystem;
 
+/// Makes the holder of `target` trust the CA of `source` too.
+void append_authority(const TlsFiles& source, const TlsFiles& target) {
+  std::ofstream(target.ca_file, std::ios::app) << std::ifstream(source.ca_file).rdbuf();
+  std::ofstream(target.crl_file, std::ios::app) << std::ifstream(source.crl_file).rdbuf();
+}
+
 class TlsTest : public testing::Test {
  protected:
   /// Connects client_ and server_ without TLS.
@@ -108,7 +114,7 @@ TEST_F(TlsTest, ClientRejectsServerWithoutItsHostName) {
 TEST_F(TlsTest, EachSideRejectsCertificateOfAnotherAuthority) {
   TestCertificates other_certificates;
   const TlsFiles files = other_certificates.create_files("operator:other");
-  std::ofstream(files.ca_file, std::ios::app) << std::ifstream(server_files_.ca_file).rdbuf();
+  append_authority(server_files_, files);
   const std::shared_ptr<TlsContext> other_context = get_value(load_tls_context(files));
   EXPECT_FALSE(exchange_data(*other_context));
   expect_rejection(server_, "certificate verify failed");
@@ -191,6 +197,55 @@ TEST_F(TlsTest, ReloadRefusesCertificateThatPeersWouldReject) {
   fs::rename(other_files.certificate_file, server_files_.certificate_file);
   fs::rename(other_files.key_file, server_files_.key_file);
   expect_refused_reload("unable to get local issuer certificate");
+}
+
+TEST_F(TlsTest, RevocationCoversEarlierRenewalsButNotALaterKey) {
+  const std::string directory = fs::path(server_files_.ca_file).parent_path();
+  const auto other_context = certificates_.load_context("database:stream:other");
+  const auto renewed_context = certificates_.load_context("database:stream:node");
+  get_value(revoke_certificates(directory, {"database:stream:node"}));
+  // A later revocation keeps the earlier entries.
+  const TlsFiles revoked_files = certificates_.create_files("monitor:unused");
+  get_value(revoke_certificates(directory, {"monitor:unused"}));
+  get_value(reload_tls_context(*server_context_));
+  for (const auto& context : {client_context_, renewed_context}) {
+    EXPECT_FALSE(exchange_data(*context));
+    expect_rejection(server_, "certificate revoked");
+  }
+  EXPECT_TRUE(exchange_data(*other_context));
+  EXPECT_FALSE(fs::exists(revoked_files.key_file));
+  EXPECT_TRUE(exchange_data(*certificates_.load_context("database:stream:node")));
+
+  get_value(revoke_certificates(directory, {"witness:server"}));
+  get_value(reload_tls_context(*other_context));
+  EXPECT_FALSE(exchange_data(*other_context));
+  expect_rejection(client_, "certificate revoked");
+}
+
+TEST_F(TlsTest, TwoAuthoritiesOfOneNameKeepTheirOwnRevocationLists) {
+  TestCertificates new_certificates;
+  const TlsFiles new_files = new_certificates.create_files("operator:new");
+  get_value(
+      revoke_certificates(fs::path(server_files_.ca_file).parent_path(), {"database:stream:node"}));
+  const TlsFiles old_files = certificates_.create_files("operator:old");
+  append_authority(new_files, server_files_);
+  append_authority(server_files_, new_files);
+  get_value(reload_tls_context(*server_context_));
+  EXPECT_TRUE(exchange_data(*get_value(load_tls_context(new_files))));
+  EXPECT_TRUE(exchange_data(*get_value(load_tls_context(old_files))));
+  EXPECT_FALSE(exchange_data(*client_context_));
+  expect_rejection(server_, "certificate revoked");
+}
+
+TEST_F(TlsTest, ReloadRefusesRevocationListThatIsEmptyOrOfAnotherAuthority) {
+  TestCertificates other_certificates;
+  fs::rename(other_certificates.create_files("operator:other").crl_file, server_files_.crl_file);
+  EXPECT_EQ(get_error_code(reload_tls_context(*server_context_)), ErrorCode::kInvalidArgument);
+  fs::resize_file(server_files_.crl_file, 0);
+  const Status status = reload_tls_context(*server_context_);
+  ASSERT_EQ(get_error_code(status), ErrorCode::kInvalidArgument);
+  EXPECT_THAT(status.error().message, HasSubstr("revocation list"));
+  EXPECT_TRUE(exchange_data(*client_context_));
 }
 
 TEST_F(TlsTest, ExpiryTimeIsThatOfTheAuthorityIfItExpiresFirst) {

@@ -70,6 +70,9 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
     return make_error(ErrorCode::kInvalidArgument,
                       "--tls-ca, --tls-certificate and --tls-key must be set together");
   }
+  if (tls.ca_file.empty() && !tls.crl_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--tls-crl needs --tls-ca");
+  }
   if (!tls.ca_file.empty()) {
     ASSIGN_OR_RETURN(runtime->loop_options_.tls, load_tls_context(tls));
     etcd_options.tls = tls;

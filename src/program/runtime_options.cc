@@ -39,6 +39,8 @@ void add_runtime_options(CLI::App& command, RuntimeOptions& options) {
   command
       .add_option("--tls-key", options.tls.key_file, "PEM file of the certificate's private key")
       ->envname("WALWITNESS_TLS_KEY");
+  command.add_option("--tls-crl", options.tls.crl_file, "PEM file of the CA's revocation list")
+      ->envname("WALWITNESS_TLS_CRL");
   command.add_flag(
       "--insecure", options.is_insecure,
       "Allow listening outside loopback without TLS, and an etcd without access control");

@@ -161,6 +161,7 @@ void HttpClient::set_connection_options(CURL* handle, bool is_streaming) const {
   curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, static_cast<long>(needs_new_connection));
   if (!tls_) return;
   curl_easy_setopt(handle, CURLOPT_CAINFO, tls_->ca_file.c_str());
+  if (!tls_->crl_file.empty()) curl_easy_setopt(handle, CURLOPT_CRLFILE, tls_->crl_file.c_str());
   curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
   curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);
   curl_easy_setopt(handle, CURLOPT_SSLCERT, tls_->certificate_file.c_str());

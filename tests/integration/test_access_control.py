@@ -220,6 +220,48 @@ def test_certificates_reload_without_a_failed_commit(start_lab, start_workload):
     workload.verify_history()
 
 
+def test_revoked_certificate_is_refused_after_a_reload(start_lab, start_workload):
+    lab = start_lab("--tls", "--no-auto-failover")
+    workload = start_workload(lab)
+    failed_write_count = workload.failed_write_count
+    directory, identity = lab.directory / "certificates", "operator:leaked"
+    files = lab.issue_certificate(identity)
+    context = ssl.create_default_context(cafile=files["ca"])
+    context.load_cert_chain(files["certificate"], files["key"])
+    fields = {LOG_HOST: ("address", "metrics_address"), HOME_NODE: ("address", "peer_address")}
+    ports = {lab.get_port(name, field) for name in fields for field in fields[name]}
+
+    def is_refused(port):
+        connection = socket.create_connection(("127.0.0.1", port), timeout=TIMEOUT_SECONDS)
+        with context.wrap_socket(connection, server_hostname="127.0.0.1") as tls_socket:
+            try:
+                tls_socket.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+                return not tls_socket.recv(4096)
+            except (ConnectionError, ssl.SSLError):
+                return True
+
+    assert not any(map(is_refused, ports))
+    lab.run_walwitness("certificates", "revoke", f"--directory={directory}", identity)
+    for name in fields:
+        os.kill(lab.nodes[name]["pid"], signal.SIGHUP)
+    wait_until(lambda: all(map(is_refused, ports)), "every port refuses it")
+    workload.wait_for_commits()
+    assert workload.failed_write_count == failed_write_count
+
+    # A new key gives the identity its access again.
+    files = lab.issue_certificate(identity)
+    context.load_cert_chain(files["certificate"], files["key"])
+    assert not any(map(is_refused, ports))
+    workload.verify_history()
+
+    lab.run_walwitness("status", f"--tls-crl={directory}/ca.crl")
+    lab.run_walwitness("certificates", "revoke", f"--directory={directory}", "etcd:lab")
+    # etcd reads its key for each handshake.
+    (directory / "etcd+lab.key.revoked").rename(directory / "etcd+lab.key")
+    with pytest.raises(CommandError, match="certificate revoked"):
+        lab.run_walwitness("status", f"--tls-crl={directory}/ca.crl")
+
+
 def test_files_are_private_and_secrets_are_not_logged_or_registered(start_lab):
     flags = [f"--{kind}-flags=--log-level=debug" for kind in ("witness", "database", "controller")]
     lab = start_lab("--tls", *flags)

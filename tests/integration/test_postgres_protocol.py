@@ -231,7 +231,7 @@ def test_each_user_opens_only_its_own_stream_over_tls(postgres_stream, tmp_path)
     identities = ("witness:host-0", "operator:test")
     output = run_program("walwitness", "certificates", "create", *flags, *identities)
     witness_flags, operator_flags = [line.split()[1:] for line in output.splitlines()]
-    ca_file, certificate_file, key_file = operator_flags[1::2]
+    ca_file, certificate_file, key_file, _ = operator_flags[1::2]
     tls_context = ssl.create_default_context(cafile=ca_file)
     tls_context.load_cert_chain(certificate_file, key_file)
 

@@ -21,6 +21,8 @@ def build_server_flags(
     overridden_flags = {argument.partition("=")[0] for argument in overrides}
     for name, path in get_tls_files(lab, get_identity(node)).items():
         flags[f"tls-{name}"] = path
+    if lab.options.tls:
+        flags["tls-crl"] = lab.certificate_directory / "ca.crl"
     return [
         f"--{name}={value}"
         for name, value in {**flags, **defaults}.items()
