@@ -13,6 +13,7 @@ by a model that had written none of the code that it read.
 | 2 | The later changes to the commit path, journal recovery, handover and registry recovery, and the manual |
 | 3 | The [PostgreSQL components](#postgresql-components) |
 | 4 | The [last safety changes](#the-last-safety-changes) and their fault tests, and again the io_uring driver, TLS and the etcd client |
+| 5 | The code for [operation and packaging](#operation-and-packaging) |
 
 The first two passes found no way to lose an acknowledged commit or to read another stream. Nearly
 every defect was a stall or an unbounded resource.
@@ -211,3 +212,31 @@ Known and not fixed:
 - During a large catch-up the journal changes from blocking to asynchronous writes. With a counter added,
   `ThreadingTest` made that change, but simulator seeds 1 to 300 did not. The
   [promise check](promise-check.md#results) makes it under faults.
+
+## Operation and packaging
+
+The fifth pass used the product as an operator would, with good and bad input: a lab with TLS, damaged
+journals, and the package installed with `dpkg -i` in an overlay of the root file system. It read
+`src/program`, `src/metrics`, `packaging`, most of `src/cli`, the framing and requests of `src/protocol`, log
+fetching in `src/replication`, and the WAL sender, receiver and client handshake of `src/postgres`. Of
+`src/postgres_control` it read nothing.
+
+| Defect | Fix | Test |
+|---|---|---|
+| With the newest segment file missing, `journal export` wrote 195 KiB of a 7.6 MiB log and a manifest, and exited with 0 | It writes what is left, marks the manifest and fails | `test_export_fails_if_the_end_of_the_log_is_lost` |
+| A renewal without `--host` replaced a certificate's hosts with the loopback names, which no peer dials | It keeps them | `RenewalKeepsHostsUnlessItNamesOthers` |
+| A start or a reload accepted an expired certificate, or one of another CA | The process verifies its own chain first | `ReloadRefusesCertificateThatPeersWouldReject` |
+| A certificate can outlive its CA, and the expiry alert watched only the certificate | The metric covers the chain | `ExpiryTimeIsThatOfTheAuthorityIfItExpiresFirst` |
+| A leaked certificate could not be revoked | A [revocation list](access-control.md#revocation) | `test_revoked_certificate_is_refused_after_a_reload` |
+| A data directory whose name is not UTF-8 made `promtool` reject the whole metrics page | Such bytes are replaced in the label | `test_any_data_directory_is_a_valid_label` |
+| An advertised address without a port, and `--stall-timeout 0s`, were accepted | Refused | `test_invalid_server_flag` |
+| A command exited with 0 although its output could not be written | It fails | `test_command_fails_if_its_output_cannot_be_written` |
+
+`status --watch` and the log line of a failover worked, but had no integration test.
+
+Known and not fixed:
+
+- A server whose certificate names another node starts, and retries its registration with etcd's
+  "permission denied".
+- An export cannot tell erased last writes from a crash, because it has no watermark.
+- `status` and the runner of the other commands each set up the same three-line progress printer.
