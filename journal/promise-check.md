@@ -263,7 +263,7 @@ new term committed what waited, and the primary then accepted `max_uncommitted_b
 
 ### Commits while the replicas are away
 
-The first version required 20 commits whatever the lag, although the documents have always said that
+The first version required 20 commits whatever the lag, although `docs/guarantees.md` already said that
 commits wait at the cap. Its failed run had 5 MB of headroom, which the throttle grants in about 2 s. The
 second version accepted a stall anywhere above 3/4 of the cap. Now the stream must make the 20 commits, or
 a replica must have less headroom than one record. `stall_at_cap` asserts the same at every stall, also
@@ -274,3 +274,16 @@ with a cap of 16 MiB, where 3/4 of the cap and the cap are several records apart
 `damage_host_journal` changes bytes of the segments, or of one or both manifests, of a running, killed or
 stopped log host that holds a backlog for every replica. The replicas must catch up without a resync. The
 host then crashes, so that recovery reads the journal, and the primary is lost.
+
+### Results with the strict faults
+
+The author of the two fixes ran these, at a load average of up to about 250 on 32 cores. No run failed.
+
+| Runs | Minutes | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 16 | 32 | 66 | 173 | 451,990 | 391,929 | 29,162 | 73,322 | 338,438 | 0 |
+
+All 9 kinds of journal damage ran, and the host's metrics showed the damage in each of the 13 faults. Each
+full primary disk caused one failover, and so did three full disks. A build whose throttle grants nothing
+above 3/4 of the cap fails with `stall_below_cap`. In 3,000 simulator seeds without a failure, 73 activated
+a term for `primary_stalled`. With only the default `stall_timeout`, none had.
