@@ -1,4 +1,4 @@
-# Forwarding: gather log before sending it
+# Forwarding: gather log, and send it from other threads
 
 ## Problem
 
@@ -25,4 +25,47 @@ Three alternating runs of 2 s; 40 streams, 80 replicas, 8 shard threads, no poll
 
 Gathering saves 0.5 to 1.3 cores. We expected it to lower the p99 as well, and it does not, beyond
 the noise. Since even removing the replicas hardly moves the p99, we did not build separate
-forwarding threads. `MSG_ZEROCOPY` was not tried: loopback copies such sends anyway.
+forwarding threads at first. `MSG_ZEROCOPY` was not tried: loopback copies such sends anyway.
+
+## Forwarder threads
+
+With TLS the headline fell to 53% of plain TCP, and without replicas the gap nearly vanished. OpenSSL 3.0
+encrypts 2 to 3.7 GB/s per core here. A shard's five streams become ready together, after the same batch, so
+it can encrypt 1.3 MB, about 0.5 ms, while appends and acknowledgements wait.
+
+Each cell has the worst stream's p99 in µs, for three alternating runs of 2 s. Steal time was at most 0.2%,
+except in run 3 of the rows marked `*`, with 0.6 to 1.3%.
+
+| Variant | 500,000 commits/s | 800,000 commits/s | Witness cores at 800,000 |
+|---|---|---|---|
+| Plain TCP | 1,426, 1,475, 1,721 | 2,491, 2,425, 2,360 | 8.4 |
+| Plain TCP, 4 forwarders | 1,393, 1,442, 1,901 | 1,803, 2,032, 2,556 | 9.7-9.9 |
+| TLS | 4,326, 6,620, 2,294 | 2,753, 3,408, 3,802 | 8.3-8.4 |
+| TLS, no replicas | 1,688, 1,344, 2,524 | 2,753, 1,967, 8,651 | 8.4 |
+| TLS, 32 KiB instead of 256 KiB per connection and iteration | 1,934, 1,967, 2,458 | 3,671, 6,554, 9,438 | 8.3-8.4 |
+| TLS with OpenSSL 3.6, which encrypts 8 GB/s | 1,868, 1,704, 2,393 | 7,406, 3,048, 4,326 | 8.4 |
+| **TLS, 4 forwarders** `*` | 2,196, 1,262, 2,884 | 2,032, 2,163, 9,176 | 11.8-12.0 |
+| The same with OpenSSL 3.6 `*` | 1,672, 1,573, 2,130 | 4,031, 2,130, 3,638 | 11.9-12.1 |
+| TLS, 4 polling forwarders | 1,688, 1,311, 1,688 | 1,934, 2,261, 3,474 | 12.2-12.4 |
+| TLS, 8 forwarders | 1,688, 1,606, 1,623 | 2,786, 2,425, 6,095 | 11.9-12.1 |
+
+An earlier attempt at this table lost its output. A second machine gave these five runs, with at most 0.2% steal time
+in the first four and up to 3% in the fifth:
+
+| Variant | 700,000 commits/s | 900,000 commits/s |
+|---|---|---|
+| Plain TCP | 1,590, 2,360, 1,672, 2,130, 1,459 | 2,687, 3,605, 2,458, 2,196, 2,163 |
+| **Plain TCP, 4 forwarders** | 2,098, 3,867, 1,491, 1,754, 1,786 | 2,327, 2,130, 2,393, 2,196, 4,522 |
+| Plain TCP, 4 polling forwarders | 2,048, 2,229, 1,836, 1,885, 1,524 | 2,294, 1,917, 2,229, 2,081, 2,261 |
+| **TLS, 4 forwarders** | 2,491, 1,737, 1,721, 2,556, 2,016 | 4,785, 2,327, 1,999, 2,360, 3,802 |
+| TLS, 4 polling forwarders | 1,983, 3,113, 1,655, 1,885, 2,524 | 2,425, 3,539, 2,261, 2,786, 3,277 |
+| TLS, 6 polling forwarders | 2,524, 2,196, 1,917, 1,803, 3,572 | 2,851, 10,617, 4,457, 2,327, 11,666 |
+
+- **Forwarders** are the default, one for two shards. A session stays on its shard, and only its connection
+  moves, so slots and fencing need no lock. Without TLS they gain nothing beyond the noise and cost 1.3 cores;
+  they are on there too, so that both modes run the same code.
+- **They do not poll.** The second table shows no gain, and polling costs 2 cores without TLS.
+- **A faster cipher was a wrong guess.** The Intel IPsec library encrypts a 16 KiB record in 1.8 µs against
+  OpenSSL 3.0's 4.4 to 8, and we considered an OpenSSL provider around it. But OpenSSL 3.6 has a like gain, and
+  it did not close the gap: the cipher is only 28% of a forwarder's profile, beside three copies and the system calls.
+- **Smaller slices on the shard** made it worse, probably because each slice needs its own send.

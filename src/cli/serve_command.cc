@@ -24,6 +24,7 @@ struct ServeOptions {
   postgres::AdapterOptions postgres;
   std::string metrics_address;
   size_t thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
+  std::optional<size_t> forwarder_count;
 };
 
 /// The watermark file is named after the directory, so every spelling must give the same path.
@@ -46,6 +47,11 @@ Result<WitnessLoops> add_loops(Runtime& runtime, const ServeOptions& options) {
   for (size_t index = 0; index < options.witness.data_directories.size(); ++index) {
     ASSIGN_OR_RETURN(loops.devices.emplace_back(),
                      runtime.add_loop(fmt::format("journal-{}", index)));
+  }
+  const size_t forwarder_count = options.forwarder_count.value_or(options.thread_count / 2);
+  for (size_t index = 0; index < forwarder_count; ++index) {
+    ASSIGN_OR_RETURN(loops.forwarders.emplace_back(),
+                     runtime.add_loop(fmt::format("forwarder-{}", index), /*may_poll=*/false));
   }
   return loops;
 }
@@ -143,6 +149,11 @@ void add_serve_command(CLI::App& program) {
   command.add_option("--threads", options->thread_count, "Threads that serve streams")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
+  command
+      .add_option("--forward-threads", options->forwarder_count,
+                  "Threads that encrypt and send log to replicas (default: half of --threads); "
+                  "with 0, the streams' own threads do")
+      ->check(CLI::Range(0, 256));
   command
       .add_option("--max-streams", witness.max_stream_count,
                   "Streams that controllers may place on this host")

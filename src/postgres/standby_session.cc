@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "base/units.h"
+#include "protocol/offloaded_connection.h"
 
 namespace walwitness::postgres {
 
@@ -11,7 +12,12 @@ StandbySession::StandbySession(ClusterView& cluster, std::unique_ptr<Client> cli
       stream_(cluster.get_stream()),
       client_(std::move(client)),
       receive_time_(stream_.get_loop().get_time()),
-      term_request_index_(cluster.request_term_check()) {}
+      term_request_index_(cluster.request_term_check()) {
+  if (EventLoop* forwarder_loop = stream_.find_forwarder_loop()) {
+    client_->connection =
+        offload_connection(stream_.get_loop(), *forwarder_loop, std::move(client_->connection));
+  }
+}
 
 void StandbySession::handle_state_change() {
   if (is_closed()) return;

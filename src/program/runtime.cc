@@ -84,8 +84,10 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
   return runtime;
 }
 
-Result<EventLoop*> Runtime::add_loop(std::string thread_name) {
-  ASSIGN_OR_RETURN(auto loop, create_system_loop(loop_options_));
+Result<EventLoop*> Runtime::add_loop(std::string thread_name, bool may_poll) {
+  LoopOptions options = loop_options_;
+  if (!may_poll) options.poll_duration = {};
+  ASSIGN_OR_RETURN(auto loop, create_system_loop(options));
   return loops_.emplace_back(NamedLoop{std::move(loop), std::move(thread_name)}).loop.get();
 }
 

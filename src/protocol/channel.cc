@@ -1,5 +1,7 @@
 #include "protocol/channel.h"
 
+#include "protocol/offloaded_connection.h"
+
 namespace walwitness {
 
 Error make_body_size_error(std::string_view subject) {
@@ -38,6 +40,10 @@ void Channel::move_to(EventLoop& target, Task on_moved) {
   handlers_.reset();
   loop_ = &target;
   connection_->move_to(target, std::move(on_moved));
+}
+
+void Channel::offload_to(EventLoop& io_loop) {
+  connection_ = offload_connection(*loop_, io_loop, std::move(connection_));
 }
 
 void Channel::receive_data(Bytes data) {

@@ -66,6 +66,8 @@ class Channel {
   void set_reading_paused(bool is_paused);
   /// See Connection::move_to. Frames that are not yet delivered follow the next set_handlers.
   void move_to(EventLoop& target, Task on_moved);
+  /// See offload_connection. Requires that no handlers are set.
+  void offload_to(EventLoop& io_loop);
 
   Connection& get_connection() { return *connection_; }
 

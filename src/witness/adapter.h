@@ -97,6 +97,8 @@ class AdapterStream {
   virtual ~AdapterStream() = default;
 
   virtual EventLoop& get_loop() = 0;
+  /// Returns the loop that sends to this stream's replicas, or nullptr if get_loop does.
+  virtual EventLoop* find_forwarder_loop() = 0;
   virtual const StreamOptions& get_options() const = 0;
   /// Has term 0 until the first activation.
   virtual const Configuration& get_configuration() const = 0;

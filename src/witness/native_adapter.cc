@@ -102,6 +102,7 @@ class NativeStreamAdapter final : public StreamAdapter {
     const auto entry = sessions_.emplace(sessions_.end());
     const Task on_ended = [this, entry] { sessions_.erase(entry); };
     if (const auto* message = std::get_if<OpenReader>(&request.message)) {
+      if (EventLoop* loop = stream_.find_forwarder_loop()) request.channel->offload_to(*loop);
       *entry = std::make_unique<NativeReaderSession>(
           stream_, std::move(request.channel), request.request_id, on_ended,
           ReaderRequest{message->replica, message->position.lsn});

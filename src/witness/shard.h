@@ -18,9 +18,9 @@ struct StreamKey {
 /// from other threads.
 class Shard {
  public:
-  Shard(EventLoop& loop, const std::string& witness_name, const StreamOptions& options,
-        const AdapterMap& adapters)
-      : context_{loop, witness_name, options, adapters} {}
+  Shard(EventLoop& loop, EventLoop* forwarder_loop, const std::string& witness_name,
+        const StreamOptions& options, const AdapterMap& adapters)
+      : context_{loop, forwarder_loop, witness_name, options, adapters} {}
 
   EventLoop& get_loop() { return context_.loop; }
   /// Returns a task that does nothing once the shard is destroyed.

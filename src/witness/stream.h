@@ -50,6 +50,7 @@ class Stream final : public AdapterStream {
   std::optional<StreamStatus> get_status() const;
 
   EventLoop& get_loop() override { return shard_.loop; }
+  EventLoop* find_forwarder_loop() override { return shard_.forwarder_loop; }
   const StreamOptions& get_options() const override { return shard_.options; }
   const Configuration& get_configuration() const override { return metadata_.configuration; }
   WitnessRole get_role() const override { return role_; }

@@ -14,6 +14,7 @@ using AdapterMap = std::map<DatabaseKind, std::shared_ptr<Adapter>>;
 /// What the streams of one shard share.
 struct ShardContext {
   EventLoop& loop;
+  EventLoop* forwarder_loop;
   const std::string& witness_name;
   const StreamOptions& options;
   const AdapterMap& adapters;

@@ -15,7 +15,10 @@ StreamDirectory::StreamDirectory(const WitnessLoops& loops, const WitnessOptions
       device_stream_counts_(loops.devices.size()) {
   while (devices_.size() < loops.devices.size()) devices_.emplace_back(host_stream_count_);
   for (EventLoop* loop : loops.shards) {
-    shards_.emplace_back(*loop, options.name, options.stream, adapters);
+    const std::vector<EventLoop*>& forwarders = loops.forwarders;
+    EventLoop* forwarder =
+        forwarders.empty() ? nullptr : forwarders[shards_.size() % forwarders.size()];
+    shards_.emplace_back(*loop, forwarder, options.name, options.stream, adapters);
   }
 }
 

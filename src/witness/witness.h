@@ -42,6 +42,8 @@ struct WitnessLoops {
   std::vector<EventLoop*> shards;
   /// One per data directory.
   std::vector<EventLoop*> devices;
+  /// Encrypt and send log to replicas. If there is none, the shards do.
+  std::vector<EventLoop*> forwarders;
 };
 
 struct WitnessMetrics {

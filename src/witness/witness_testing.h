@@ -99,6 +99,7 @@ class WitnessTest : public testing::Test {
     for (size_t index = 0; index < host.options.data_directories.size(); ++index) {
       loops.devices.push_back(&process.add_loop());
     }
+    loops.forwarders = {&process.add_loop()};
     host.start_status.reset();
     host.witness = &process.own(get_value(
         create_witness(loops, has_registry_ ? &process.get_registry() : nullptr, host.options,

@@ -136,6 +136,7 @@ Status Cluster::start_witness(Node& node) {
   };
   std::generate_n(std::back_inserter(loops.shards), scenario_.shard_count, add_loop);
   std::generate_n(std::back_inserter(loops.devices), options.data_directories.size(), add_loop);
+  std::generate_n(std::back_inserter(loops.forwarders), scenario_.shard_count / 2, add_loop);
   ASSIGN_OR_RETURN(node.program->witness,
                    create_witness(loops, &node.process->get_registry(), options,
                                   [this, &node](const Status& status) {
