@@ -1,5 +1,6 @@
 #include "postgres_module/confirmation.h"
 
+#include "postgres_module/output.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shared_memory.h"
 
@@ -77,6 +78,7 @@ bool wait_for_next_poll(TimestampTz start_time) {
 
 /// An error would claim that the transaction aborted, so the client gets a warning and then EOF.
 void end_session_without_reply(XLogRecPtr lsn) {
+  discard_output();
   ereport(WARNING, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
           errmsg("terminating connection because the witness has not confirmed LSN %X/%X",
                  static_cast<uint32>(lsn >> 32), static_cast<uint32>(lsn)),

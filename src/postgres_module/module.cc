@@ -2,6 +2,7 @@
 /// witness has not confirmed. This file holds the server hooks. See docs/postgresql-module.md.
 
 #include "postgres_module/confirmation.h"
+#include "postgres_module/deferral.h"
 #include "postgres_module/interrupts.h"
 #include "postgres_module/output.h"
 #include "postgres_module/replay.h"
@@ -22,6 +23,8 @@ ProcessUtility_hook_type next_process_utility = nullptr;
 
 /// Whether the current transaction ran a statement that can depend on other sessions' commits.
 bool has_accessed_user_data = false;
+/// Whether the current transaction ran a write before it confirmed the term.
+bool has_deferred_write = false;
 /// Whether the process is between `begin_protected_commit` and `end_protected_commit`.
 bool is_commit_protected = false;
 int session_synchronous_commit = SYNCHRONOUS_COMMIT_ON;
@@ -64,7 +67,7 @@ bool has_written_log() {
 
 void handle_pre_commit(bool is_prepare) {
   wait_for_catch_up(/*may_wait=*/is_session_covered());
-  confirm_output();
+  if (!has_deferred_write || !has_written_log()) confirm_output();
   if (!is_enforced()) return;
   if (is_prepare || has_written_log()) {
     begin_protected_commit();
@@ -81,6 +84,10 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       return handle_pre_commit(event == XACT_EVENT_PRE_PREPARE);
     case XACT_EVENT_COMMIT:
       if (is_commit_protected) confirm_commit(XactLastCommitEnd);
+      if (is_commit_protected && has_deferred_write) {
+        release_output();
+        record_confirmation_time();
+      }
       break;
     case XACT_EVENT_PREPARE:
       if (is_commit_protected) confirm_prepare();
@@ -90,6 +97,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   }
   end_protected_commit();
   has_accessed_user_data = false;
+  has_deferred_write = false;
   reset_transaction_term();
   refresh_replay_state();
   set_error_exemption(false);
@@ -116,7 +124,7 @@ void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   }
   if (!is_enforced()) return;
   has_accessed_user_data |= accesses_user_data;
-  if (is_exempt_statement(accesses_user_data)) return;
+  if (is_exempt_statement(accesses_user_data)) return confirm_output();
   require_protection();
   if (settings.confirm_reads) require_current_term(is_silent_write);
   release_output();
@@ -131,20 +139,32 @@ PlannedStmt* plan_query(Query* query, const char* query_text, int options,
   return plan;
 }
 
-/// A call through the fast-path protocol has no query text and passes no other hook.
 void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int column,
                           void* argument) {
   if (access == OAT_FUNCTION_EXECUTE && MyBackendType == B_BACKEND &&
       debug_query_string == nullptr) {
+    // A call through the fast-path protocol has no query text and passes no other hook.
     admit_statement(/*accesses_user_data=*/true);
+  } else if (access == OAT_FUNCTION_EXECUTE && has_deferred_write &&
+             object >= FirstNormalObjectId) {
+    // A user's function can have effects that no abort undoes.
+    confirm_output();
   }
   if (next_object_access != nullptr) next_object_access(access, catalog, object, column, argument);
 }
 
 void start_executor(QueryDesc* query, int flags) {
   const PlannedStmt* statement = query->plannedstmt;
-  admit_statement(is_data_plan(statement), statement->commandType != CMD_SELECT &&
-                                               !statement->hasReturning && has_written_log());
+  const bool returns_no_rows = statement->commandType != CMD_SELECT && !statement->hasReturning;
+  if (returns_no_rows && is_enforced() && can_defer_confirmation(statement)) {
+    deliver_deferred_cancel();
+    require_protection();
+    has_accessed_user_data = true;
+    has_deferred_write = true;
+    hold_output();
+  } else {
+    admit_statement(is_data_plan(statement), returns_no_rows && has_written_log());
+  }
   next_executor_start(query, flags);
 }
 

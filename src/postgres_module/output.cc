@@ -93,8 +93,7 @@ MemoryContextCallback error_callback{.func = [](void*) {
 
 void prepare_error(const char* body) {
   if (is_exempt_error(body)) {
-    send_buffer(/*is_confirmed=*/!is_holding);
-    release_output();
+    discard_output();
     is_error_exempt = false;
     return;
   }
@@ -159,6 +158,11 @@ void confirm_output() {
 }
 
 void release_output() {
+  is_holding = false;
+}
+
+void discard_output() {
+  send_buffer(/*is_confirmed=*/!is_holding);
   is_holding = false;
 }
 

@@ -18,6 +18,9 @@ void confirm_output();
 /// Ends a hold. Requires that the caller has confirmed the request.
 void release_output();
 
+/// Ends a hold that will never be confirmed, and drops its messages.
+void discard_output();
+
 /// While `is_exempt`, errors are sent without confirmation. Any other error starts a hold. Reset it
 /// at each abort of a transaction or subtransaction.
 void set_error_exemption(bool is_exempt);

@@ -9,6 +9,7 @@ extern "C" {
 // clang-format off
 #include <postgres.h>
 // clang-format on
+#include <access/htup_details.h>
 #include <access/parallel.h>
 #include <access/transam.h>
 #include <access/xact.h>
@@ -17,7 +18,7 @@ extern "C" {
 #include <access/xlogrecovery.h>
 #include <catalog/objectaccess.h>
 #include <catalog/pg_authid_d.h>
-#include <catalog/pg_class_d.h>
+#include <catalog/pg_class.h>
 #include <catalog/pg_control.h>
 #include <catalog/pg_database_d.h>
 #include <catalog/pg_db_role_setting_d.h>
@@ -41,6 +42,7 @@ extern "C" {
 #include <storage/lwlock.h>
 #include <storage/proc.h>
 #include <storage/shmem.h>
+#include <tcop/pquery.h>
 #include <tcop/tcopprot.h>
 #include <tcop/utility.h>
 #include <utils/acl.h>
@@ -50,6 +52,7 @@ extern "C" {
 #include <utils/lsyscache.h>
 #include <utils/memutils.h>
 #include <utils/snapmgr.h>
+#include <utils/syscache.h>
 #include <utils/timestamp.h>
 #include <utils/wait_event.h>
 // libpq.h needs only these names from libpq-be.h, which requires the Kerberos and OpenSSL headers.

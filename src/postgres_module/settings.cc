@@ -56,6 +56,12 @@ void define_settings() {
       "The ordinary wait for synchronous replication has no timeout.",
       &settings.confirmation_timeout_ms, kDefaults.confirmation_timeout_ms, 1, INT_MAX, PGC_SUSET,
       GUC_UNIT_MS, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "walwitness.deferral_window",
+      "Sets how long after a confirmation an autocommit write may run before its own.",
+      "Its commit then confirms the term. 0 confirms the term before every write.",
+      &settings.deferral_window_ms, kDefaults.deferral_window_ms, 0, INT_MAX, PGC_SUSET,
+      GUC_UNIT_MS, nullptr, nullptr, nullptr);
   MarkGUCPrefixReserved("walwitness");
 }
 

@@ -15,6 +15,7 @@ struct Settings {
   bool administrative = false;
   bool confirm_reads = true;
   int confirmation_timeout_ms = 10'000;
+  int deferral_window_ms = 20;
   char* version = nullptr;
 };
 

@@ -17,6 +17,8 @@ struct SharedState {
   pg_atomic_uint64 request_count;
   /// The term was current after each request up to this index was made.
   pg_atomic_uint64 confirmed_request_index;
+  /// When a session last received a confirmation. No guarantee depends on it.
+  pg_atomic_uint64 confirmation_time;
   pg_atomic_uint32 witness_session_count;
   ConditionVariable request_condition;
   ConditionVariable confirmation_condition;
@@ -39,6 +41,7 @@ SharedState& get_shared_state() {
   shared_state = attach_shared_memory<SharedState>("walwitness term v1", [](SharedState& state) {
     pg_atomic_init_u64(&state.request_count, 0);
     pg_atomic_init_u64(&state.confirmed_request_index, 0);
+    pg_atomic_init_u64(&state.confirmation_time, 0);
     pg_atomic_init_u32(&state.witness_session_count, 0);
     ConditionVariableInit(&state.request_condition);
     ConditionVariableInit(&state.confirmation_condition);
@@ -134,6 +137,7 @@ bool is_term_confirmed() {
 void confirm_request() {
   if (is_request_confirmed) return;
   wait_for_confirmation();
+  record_confirmation_time();
   is_request_confirmed = true;
   // The server resets MessageContext before it reads a client's next message.
   const bool has_client = MyBackendType == B_BACKEND && MessageContext != nullptr;
@@ -146,6 +150,16 @@ void require_current_term(bool is_silent_write) {
   confirm_request();
   is_transaction_confirmed = true;
   is_transaction_snapshot_confirmed = IsolationUsesXactSnapshot() && FirstSnapshotSet;
+}
+
+bool has_recent_confirmation() {
+  const auto time =
+      static_cast<TimestampTz>(pg_atomic_read_u64(&get_shared_state().confirmation_time));
+  return !TimestampDifferenceExceeds(time, GetCurrentTimestamp(), settings.deferral_window_ms);
+}
+
+void record_confirmation_time() {
+  pg_atomic_write_u64(&shared_state->confirmation_time, static_cast<uint64>(GetCurrentTimestamp()));
 }
 
 void reset_transaction_term() {

@@ -24,6 +24,12 @@ void confirm_request();
 /// transaction, if one has confirmed the term.
 void require_current_term(bool is_silent_write);
 
+/// Whether any session received a confirmation within `walwitness.deferral_window`.
+bool has_recent_confirmation();
+
+/// Raises no error. Requires an earlier `has_recent_confirmation` or `confirm_request`.
+void record_confirmation_time();
+
 /// Call at the end of each transaction.
 void reset_transaction_term();
 

@@ -2,6 +2,7 @@
 what a controller never would, such as promoting a standby too early."""
 
 import contextlib
+import os
 import random
 import shutil
 import signal
@@ -55,6 +56,17 @@ def format_lsn(lsn):
 
 def get_segment_start(lsn):
     return lsn - lsn % SEGMENT_BYTES
+
+
+@contextlib.contextmanager
+def pause_witness(stream):
+    stream.witness.process.send_signal(signal.SIGSTOP)
+    # Other threads keep running until one of them has received the signal.
+    os.waitpid(stream.witness.process.pid, os.WUNTRACED)
+    try:
+        yield
+    finally:
+        stream.witness.process.send_signal(signal.SIGCONT)
 
 
 class Node(StandalonePostgres):

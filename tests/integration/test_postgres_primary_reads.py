@@ -1,7 +1,5 @@
 """A primary answers only while its term is current."""
 
-import contextlib
-import os
 import signal
 from concurrent import futures
 
@@ -9,7 +7,7 @@ import pytest
 from psycopg import errors
 
 from lab import TIMEOUT_SECONDS, wait_until
-from postgres_stream import SEGMENT_BYTES
+from postgres_stream import SEGMENT_BYTES, pause_witness
 from standalone_postgres import query_value
 
 COUNT = "SELECT count(*) FROM payment"
@@ -58,17 +56,6 @@ def depose_primary(stream):
     stream.fail_over(stream.add_standby())
     stream.commit_rows(1)
     return old_primary
-
-
-@contextlib.contextmanager
-def pause_witness(stream):
-    stream.witness.process.send_signal(signal.SIGSTOP)
-    # Other threads keep running until one of them has received the signal.
-    os.waitpid(stream.witness.process.pid, os.WUNTRACED)
-    try:
-        yield
-    finally:
-        stream.witness.process.send_signal(signal.SIGCONT)
 
 
 def test_deposed_primary_returns_no_stale_row(stream):

@@ -1,0 +1,45 @@
+#include "postgres_module/deferral.h"
+
+#include "postgres_module/replay.h"
+#include "postgres_module/settings.h"
+#include "postgres_module/term.h"
+
+namespace walwitness::postgres_module {
+namespace {
+
+/// A trigger or a foreign table can have effects that no abort undoes. A partitioned table can
+/// route a row to either.
+bool is_plain_relation(Oid relation) {
+  HeapTuple tuple = SearchSysCache1(RELOID, ObjectIdGetDatum(relation));
+  if (tuple == nullptr) return false;
+  const auto* row = reinterpret_cast<const FormData_pg_class*>(GETSTRUCT(tuple));
+  const bool is_plain = !row->relhastriggers &&
+                        (row->relkind == RELKIND_RELATION || row->relkind == RELKIND_SEQUENCE);
+  ReleaseSysCache(tuple);
+  return is_plain;
+}
+
+/// In a transaction block the reply precedes the commit, so a deferral would only hold locks
+/// longer.
+bool is_autocommit_statement() {
+  return MyBackendType == B_BACKEND && MessageContext != nullptr && ActivePortal != nullptr &&
+         ActivePortal->strategy == PORTAL_MULTI_QUERY && !IsTransactionBlock();
+}
+
+}  // namespace
+
+bool can_defer_confirmation(const PlannedStmt* plan) {
+  // With exit_on_error, an error cannot be held. Without a recent confirmation the witness may be
+  // gone, and a commit's wait has no timeout and cannot be canceled.
+  if (!settings.confirm_reads || settings.deferral_window_ms == 0 || ExitOnAnyError ||
+      is_term_confirmed() || !is_autocommit_statement() || !has_caught_up() ||
+      !has_recent_confirmation()) {
+    return false;
+  }
+  for (int index = 0; index < list_length(plan->relationOids); ++index) {
+    if (!is_plain_relation(list_nth_oid(plan->relationOids, index))) return false;
+  }
+  return true;
+}
+
+}  // namespace walwitness::postgres_module
