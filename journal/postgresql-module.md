@@ -114,7 +114,7 @@ changes `synchronous_standby_names`, which each process reloads in its own time,
 looks for the term's slot, which the seal drops before it returns.
 
 The first idea was to let writes skip the confirmation, since their commit waits for the witness
-anyway. That is unsound. An `INSERT` that violates a constraint on a stale row, or an `UPDATE` that finds
+anyway. That is unsound unless [replies are buffered](#autocommit-writes). An `INSERT` that violates a constraint on a stale row, or an `UPDATE` that finds
 no row, answers the client without a commit, and no hook runs reliably between an error and its
 delivery. Once per transaction is unsound too: drivers leave a `READ COMMITTED` transaction open
 indefinitely, and each statement takes a new snapshot. What remains is to skip a write without
@@ -152,6 +152,39 @@ new release adds. The check reads the query before planning, because the planner
 function into a constant, and records the result in the plan's dependencies, which a cached plan keeps.
 Four shared catalogs stay readable: Patroni's REST API reads `pg_authid`, the statistics views join it and
 `pg_database`, `pg_rewind` reads `pg_tablespace`, and the witness `pg_db_role_setting`.
+
+## Autocommit writes
+
+An autocommit `INSERT` paid two round trips, and missed every goal against `pg_receivewal`. A confirmation
+after the snapshot proves as much as one before it, if nothing reaches the client first, and the witness's
+flush of the commit record is one. The reply buffer made this safe without a list of the paths to the client:
+an error, a notice, Flush, a row of another statement, a full buffer and a commit without a record all end in
+an ordinary confirmation, and whatever cannot wait drops the buffer.
+
+| Case | Decision |
+|---|---|
+| Transaction blocks | Confirm first. The reply precedes the commit, so a deferral would only hold row locks longer |
+| Triggers, foreign and partitioned tables, user-defined functions | Confirm first. Through `dblink` or a foreign server they could act on stale rows in a way that no abort undoes |
+| `RETURNING` | Confirms first. Not built: the extended protocol starts such a statement at Bind, and its rows would need buffering |
+| An unreachable witness | An unconditional deferral would turn each write's 57P03 into a commit that waits without a timeout. Hence the window after the last confirmation. Its 20 ms were not tuned. The clock affects no guarantee |
+
+The first version tested `is_protected()`, which is false until a process has attached the shared state, so
+no session deferred its first write. The tests noticed because they check that the write ran.
+
+`tools/postgres_bench/compare.py --seconds 1 --rounds 3`, with primaries on tmpfs and 32 vCPUs: 40 primaries at
+40,000 commits/s, and one serial client. Each group of rows alternated within one invocation; for the first, the script's
+second setting was changed to the window.
+
+| Runs 1, 2, 3 | p50 at 40,000 (µs) | p99 (µs) | Steal (%) | Serial commits/s | Steal (%) |
+|---|---|---|---|---|---|
+| `deferral_window = 0`, as before | 1,504 / 4,037 / 4,448 | 8,661 / 19,600 / 19,086 | 0.1 / 5.8 / 9.1 | 1,499 / 1,395 / 568 | 0.0 / 0.0 / 0.5 |
+| Default | 1,008 / 1,109 / 3,958 | 2,445 / 2,832 / 18,657 | 0.1 / 0.1 / 11.0 | 2,142 / 1,771 / 1,058 | 0.0 / 0.0 / 0.3 |
+| | | | | | |
+| `pg_receivewal` | 2,178 / 2,008 / 1,612 | 13,109 / 15,579 / 9,938 | 0.1 / 0.0 / 0.0 | 2,211 / 2,295 / 2,053 | 0.0 |
+| Default | 943 / 1,082 / 1,037 | 2,449 / 3,462 / 3,681 | 0.0 | 2,295 / 2,125 / 1,928 | 0.0 |
+| `confirm_reads = off` | 970 / 1,108 / 1,098 | 3,393 / 3,787 / 3,551 | 0.0 | 2,271 / 2,201 / 2,106 | 0.0 |
+
+At 40,000 commits/s the default is now as fast as `confirm_reads = off`. The serial client's p50 was within 14 µs of it.
 
 ## Verification
 
