@@ -151,7 +151,9 @@ statistics views; the controller's sessions are administrative. A denylist would
 new release adds. The check reads the query before planning, because the planner folds an immutable user
 function into a constant, and records the result in the plan's dependencies, which a cached plan keeps.
 Four shared catalogs stay readable: Patroni's REST API reads `pg_authid`, the statistics views join it and
-`pg_database`, `pg_rewind` reads `pg_tablespace`, and the witness `pg_db_role_setting`.
+`pg_database`, `pg_rewind` reads `pg_tablespace`, and the witness `pg_db_role_setting`. The campaign's `cut_record` fault
+had relied on the old exemption to call `pg_logical_emit_message()` while the witness is paused; its session now turns
+`confirm_reads` off.
 
 ## Autocommit writes
 
@@ -169,7 +171,13 @@ an ordinary confirmation, and whatever cannot wait drops the buffer.
 | An unreachable witness | An unconditional deferral would turn each write's 57P03 into a commit that waits without a timeout. Hence the window after the last confirmation. Its 20 ms were not tuned. The clock affects no guarantee |
 
 The first version tested `is_protected()`, which is false until a process has attached the shared state, so
-no session deferred its first write. The tests noticed because they check that the write ran.
+no session deferred its first write. The tests noticed because they check that the write ran. On
+PostgreSQL 18, an `INSERT` into an unlogged table waited in its commit instead of failing with 57P03. `pg_waldump` showed a
+page image for a hint bit in `pg_attribute`, which its default checksums require. That wait is safe; the test now vacuums first.
+
+Five of six mutations failed a test: no hold, no confirmation before a commit without a record, ignoring triggers,
+ignoring user-defined functions, and sending the buffer before a cancel's error. Not dropping the buffer when a commit's
+session ends without a reply passed, because that session sends nothing more; the drop only lets its warning through.
 
 `tools/postgres_bench/compare.py --seconds 1 --rounds 3`, with primaries on tmpfs and 32 vCPUs: 40 primaries at
 40,000 commits/s, and one serial client. Each group of rows alternated within one invocation; for the first, the script's

@@ -134,7 +134,9 @@ class Faults:
             SELECT bool_or(sent_lsn - flush_lsn > 1e6 AND sent_lsn - flush_lsn < {CUT_RECORD_BYTES})
                 IS NOT FALSE AND pg_current_wal_flush_lsn() - '{{}}' > {CUT_RECORD_BYTES}
             FROM pg_stat_replication WHERE starts_with(application_name, 'walwitness_')"""
-        with contextlib.closing(self.lab.connect(self.primary)) as connection:
+        # The statement must run while the paused witness confirms nothing.
+        options = "-c walwitness.confirm_reads=off"
+        with contextlib.closing(self.lab.connect(self.primary, options)) as connection:
             with self.pause_nodes(*CONTROLLERS, self.log_host):
                 (lsn,) = self.lab.query(self.primary, "SELECT pg_current_wal_flush_lsn()")
                 connection.pgconn.send_query(f"SELECT {message}".encode())

@@ -36,6 +36,8 @@ def stream(postgres_stream, request):
     stream.create_primary()
     primary = stream.primary
     primary.admin.execute(SCHEMA)
+    # With checksums, setting a hint bit writes WAL, which makes any write wait in its commit.
+    primary.admin.execute("VACUUM")
     settings = {request.param: primary.module_path, "walwitness.deferral_window": "1h"}
     primary.append_settings(**settings, **{"walwitness.confirmation_timeout": "10min"})
     primary.stop_server(signal.SIGINT)
@@ -91,7 +93,7 @@ def test_write_without_a_commit_record_is_refused(deposed_primary):
         DUPLICATE,
         f"{DUPLICATE} ON CONFLICT DO NOTHING",
         "UPDATE account SET id = 3 WHERE id = 2",
-        "INSERT INTO cache SELECT id FROM account",
+        "INSERT INTO cache VALUES (1)",
     ]:
         with pytest.raises(errors.CannotConnectNow):
             client.execute(statement)
@@ -154,7 +156,7 @@ def test_notice_is_not_sent(deposed_primary):
 
 def test_timeout_drops_earlier_row_counts(deposed_primary):
     client = deposed_primary.connect()
-    client.execute("SET statement_timeout = '2s'")
+    client.execute("SET statement_timeout = '2s'; SET walwitness.confirmation_timeout = '10min'")
     send_pipeline(client, [INSERT, "INSERT INTO cache SELECT 1 FROM pg_sleep(600)"])
     assert read_result(client) == b"57014"
 
