@@ -91,6 +91,12 @@ Some acknowledged log can still be lost with the damaged batch. If that batch he
 run's history or the stream's configuration, the witness keeps nothing of the new term. It is then not
 intact, so only an override can start a term from it.
 
+The stream's metadata also holds the run list, so its loss can make a former head the head again. If a
+backfill had extended that run, it could end inside a record: a test got `flush_lsn` 22,500 from `Seal` for a
+boundary at 22,000. A backfill now extends only a run that the same process created as an archive. That
+costs one more run per restart or new head. A mark in the run's metadata would have avoided it, but has to
+follow every truncation.
+
 A database node has no such case, because its history and its records share one log. `NodeLogTest`
 corrupts each batch of three terms to check that.
 

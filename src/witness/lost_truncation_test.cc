@@ -161,6 +161,31 @@ TEST_F(LostTruncationTest, DoesNotServeLogOfNewerTermUnderOlderHistory) {
   expect_consistent_log_after_damage();
 }
 
+TEST_F(LostTruncationTest, FormerHeadEndsAtARecordBoundaryAfterBackfill) {
+  start_branch(other_host_);
+  const Lsn start_lsn = append_records(5000);
+  const Lsn end_lsn = append_records(2000);
+  const std::string whole_log = stream_.log;
+  mark_disk();
+  // The first copy starts a new head. The second backfills from the end of the former one.
+  get_value(synchronize(host_, make_synchronize(stream_, Term{2}, end_lsn,
+                                                {{"east", SlotState::kActive, start_lsn}})));
+  Synchronize request = make_synchronize(stream_, Term{2}, end_lsn, {{"east", SlotState::kActive}});
+  // With two sources that end inside a record, the backfill copies up to their last byte.
+  request.witness_sources = request.database_sources;
+  stream_.log.resize(branch_lsn_.value + 2500);
+  ASSERT_FALSE(synchronize(host_, request));
+  world_.run_for(10ms);
+
+  corrupt_each_new_block([&] {
+    start_host(host_);
+    const Lsn flush_lsn = get_value(call(host_, Seal{stream_.configuration, Term{3}})).flush_lsn;
+    const std::string_view log = std::string_view(whole_log).substr(0, flush_lsn.value);
+    EXPECT_EQ(get_value(create_native_scanner(Lsn{})->scan(log)), flush_lsn);
+    host_.process->crash();
+  });
+}
+
 TEST_F(LostTruncationTest, IntactJournalKeepsLogThatWasCopiedAtCreation) {
   TestStream& stream = add_stream("attached", {"east"});
   const Synchronize request = make_synchronize(stream, Term{1}, stream.add_records(5000),

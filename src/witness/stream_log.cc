@@ -254,13 +254,16 @@ void StreamLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
 LogStore& StreamLog::select_fetch_target(Lsn begin_lsn) {
   if (head_ && begin_lsn == get_end_lsn()) return *head_;
   for (const RunId run_id : run_list_.archives) {
-    LogStore& store = *runs_.at(run_id).store;
-    const LogPositions& positions = store.get_positions();
-    if (positions.flush_lsn <= begin_lsn && begin_lsn <= positions.write_lsn) return store;
+    const Run& run = runs_.at(run_id);
+    const LogPositions& positions = run.store->get_positions();
+    if (run.is_extendable && positions.flush_lsn <= begin_lsn && begin_lsn <= positions.write_lsn) {
+      return *run.store;
+    }
   }
-  run_list_.archives.push_back(create_run(begin_lsn));
+  Run& run = runs_.at(run_list_.archives.emplace_back(create_run(begin_lsn)));
+  run.is_extendable = true;
   metadata_store_.save();
-  return *runs_.at(run_list_.archives.back()).store;
+  return *run.store;
 }
 
 void StreamLog::fetch(LsnRange gap, SourceFactory create_sources, Callback<void> on_done) {

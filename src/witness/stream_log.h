@@ -79,6 +79,9 @@ class StreamLog {
 
     std::unique_ptr<LogStore> store;
     std::vector<LsnRange> damaged_ranges;
+    /// True for an archive run that is known never to have been the head. A fetch can end inside a
+    /// record, and a lost run list would make a former head the head again.
+    bool is_extendable = false;
   };
   struct PendingRead {
     RunId run_id = 0;
