@@ -47,8 +47,9 @@ class LogWriter {
   virtual Result<Lsn> append(std::string_view payload) = 0;
   /// Returns true if the caller should wait for on_commit before it appends more.
   virtual bool is_full() const = 0;
-  /// Returns true if the log has reached the last usable replica's cap, or the witness has not
-  /// answered yet. A further record would wait, but a new term would commit it past the cap.
+  /// Returns true if the log has reached the last usable replica's cap, if the stream requires a
+  /// replica and none is active, or if the witness has not answered yet. A further record would
+  /// wait, but a new term would commit it.
   virtual bool is_at_cap() const = 0;
   virtual Lsn get_commit_lsn() const = 0;
 

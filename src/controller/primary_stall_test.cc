@@ -130,5 +130,23 @@ TEST_F(PrimaryStallTest, NewTermsAddNothingToAStreamThatWaitsAtALoweredCap) {
   expect_convergence();
 }
 
+TEST_F(PrimaryStallTest, NewTermsCommitNoWritesThatArriveWhileNoReplicaIsActive) {
+  record_bytes_ = 100;
+  for (const char* name : {"s0-east", "s0-west"}) {
+    ASSERT_TRUE(run_command<Configuration>(&Operator::remove_replica,
+                                           ReplicaRequest{"s0", name, /*force=*/true}));
+  }
+  // The first term commits the writes that were accepted while a replica was active.
+  ASSERT_TRUE(move_stream("host-home-1"));
+  world_.run_for(2s);
+  const size_t record_count = get_node("home").records.size();
+  ASSERT_TRUE(move_stream("host-home-0"));
+  world_.run_for(2s);
+  EXPECT_EQ(get_node("home").records.size(), record_count);
+
+  ASSERT_TRUE(run_command<Configuration>(&Operator::add_replica, ReplicaRequest{"s0", "s0-east"}));
+  expect_commits_on("home");
+}
+
 }  // namespace
 }  // namespace walwitness

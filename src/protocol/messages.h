@@ -60,7 +60,7 @@ struct Acknowledge {
   /// Highest Append::confirm_sequence that arrived while the term was current.
   uint64_t confirm_sequence = 0;
   /// Where the last usable replica reaches its cap. The primary should begin no record from here,
-  /// because a new term would commit it. Can fall.
+  /// because a new term would commit it. Can fall, and is 0 while a required replica is not active.
   Lsn cap_lsn = kMaxLsn;
   WALWITNESS_FIELDS(flush_lsn, limit_lsn, confirm_sequence, cap_lsn)
 };

@@ -110,13 +110,13 @@ bool StreamService::may_acknowledge() const {
 
 Lsn StreamService::get_cap_lsn() const {
   if (!context_.metadata.configuration.require_replica) return kMaxLsn;
-  std::optional<Lsn> cap_lsn;
+  Lsn cap_lsn;
   for (const Slot& slot : slot_table_.slots) {
     if (slot.state != SlotState::kActive) continue;
     const uint64_t cap_bytes = RetentionPolicy::get_slot_cap(slot_table_, slot, limits_);
-    cap_lsn = std::max(cap_lsn.value_or(Lsn{}), slot.flush_lsn + cap_bytes);
+    cap_lsn = std::max(cap_lsn, slot.flush_lsn + cap_bytes);
   }
-  return cap_lsn.value_or(kMaxLsn);
+  return cap_lsn;
 }
 
 RetentionPolicyInput StreamService::make_policy_input() const {

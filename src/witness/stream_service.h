@@ -42,7 +42,7 @@ class StreamService {
   Lsn get_commit_lsn() const {
     return std::min(context_.metadata.commit_lsn, context_.log.get_end_lsn());
   }
-  /// See Acknowledge::cap_lsn. kMaxLsn if no replica is required or active.
+  /// See Acknowledge::cap_lsn. kMaxLsn if no replica is required, otherwise 0 if none is active.
   Lsn get_cap_lsn() const;
   const LogQueue& get_tail() const { return tail_; }
   void schedule_update();
