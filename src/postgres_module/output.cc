@@ -109,6 +109,8 @@ int put_message(char type, const char* body, size_t body_bytes) {
   } else if (is_holding && can_raise_error() &&
              (strchr(kReplaceableMessageTypes, type) == nullptr || buffer.len > kMaxBufferBytes)) {
     confirm_output();
+    // The wait resets the latch. A lock wait that logs a notice would then miss its wakeup.
+    SetLatch(MyLatch);
   }
   if (is_holding) {
     buffer_message(type, body, body_bytes);

@@ -82,9 +82,9 @@ def read_result(client):
     return result.error_field(pq.DiagnosticField.SQLSTATE) or result.command_status
 
 
-def wait_for_commit(node, client):
-    statement = "SELECT wait_event = 'SyncRep' FROM pg_stat_activity WHERE pid = %s"
-    wait_until(lambda: node.query(statement, client.info.backend_pid), "the commit waits")
+def wait_for_event(node, client, event):
+    statement = "SELECT wait_event = %s FROM pg_stat_activity WHERE pid = %s"
+    wait_until(lambda: node.query(statement, event, client.info.backend_pid), f"the {event} wait")
 
 
 def test_write_without_a_commit_record_is_refused(deposed_primary):
@@ -165,7 +165,7 @@ def test_timeout_drops_earlier_row_counts(deposed_primary):
 def test_unconfirmed_commit_sends_no_row_count(deposed_primary, ending):
     client = deposed_primary.connect()
     send_pipeline(client, ["DELETE FROM account"])
-    wait_for_commit(deposed_primary, client)
+    wait_for_event(deposed_primary, client, "SyncRep")
     assert not has_result(client)
     if ending == "shutdown":
         deposed_primary.stop_server(signal.SIGINT)
@@ -179,7 +179,7 @@ def test_current_primary_sends_every_reply_in_order(stream):
     client = stream.primary.connect()
     with pause_witness(stream):
         send_pipeline(client, [INSERT])
-        wait_for_commit(stream.primary, client)
+        wait_for_event(stream.primary, client, "SyncRep")
         assert not has_result(client)
     assert read_result(client) == b"INSERT 0 1"
 
@@ -191,3 +191,17 @@ def test_current_primary_sends_every_reply_in_order(stream):
     send_pipeline(client, [*inserts, DUPLICATE])
     assert [read_result(client) for _ in range(501)] == [b"INSERT 0 1"] * 500 + [b"23505"]
     assert query_value(stream.primary.connect(), "SELECT count(*) FROM account") == 2
+
+
+def test_lock_that_is_granted_while_a_notice_is_held_is_not_missed(stream):
+    node, client = stream.primary, stream.primary.connect()
+    # The server sends "still waiting" after it has read the lock's state and before it sleeps.
+    client.execute("SET log_lock_waits = on; SET deadlock_timeout = 1")
+    client.execute("SET client_min_messages = log")
+    lock_holder = node.connect()
+    lock_holder.execute(f"BEGIN; {INSERT}")
+    with pause_witness(stream):
+        send_pipeline(client, [INSERT])
+        wait_for_event(node, client, "Extension")
+        lock_holder.execute("ROLLBACK")
+    assert read_result(client) == b"INSERT 0 1"
