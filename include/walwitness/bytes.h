@@ -55,8 +55,9 @@ class Buffer {
   /// Returns a view that shares ownership. The caller must not modify that range afterwards.
   Bytes share(size_t offset, size_t size) const;
 
-  /// Returns true if no Bytes or other Buffer refers to the memory.
-  bool is_unique() const { return data_.use_count() == 1; }
+  /// Returns true if no Bytes or other Buffer refers to the memory. The caller may then overwrite
+  /// it, also if another thread released the last Bytes.
+  bool is_unique() const;
 
  private:
   std::shared_ptr<char> data_;

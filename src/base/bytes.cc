@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 
 #include "base/check.h"
@@ -56,6 +57,18 @@ Bytes Buffer::share(size_t offset, size_t size) const {
   CHECK(offset + size <= size_, "offset={} + size={} exceeds the buffer size={}", offset, size,
         size_);
   return {std::shared_ptr<const char>(data_, data() + offset), size};
+}
+
+bool Buffer::is_unique() const {
+  // use_count is a relaxed load, so it does not order the caller's writes after the last reads.
+  if (data_.use_count() != 1) return false;
+#ifdef __SANITIZE_THREAD__
+  // ThreadSanitizer does not model fences. Releasing a reference is an acquire operation too.
+  std::shared_ptr<char>(data_).reset();
+#else
+  std::atomic_thread_fence(std::memory_order_acquire);
+#endif
+  return true;
 }
 
 }  // namespace walwitness

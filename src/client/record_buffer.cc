@@ -1,7 +1,6 @@
 #include "client/record_buffer.h"
 
 #include <algorithm>
-#include <atomic>
 #include <bit>
 
 #include "replication/record_format.h"
@@ -52,8 +51,6 @@ void RecordBuffer::start_slab(size_t min_size) {
       std::clamp(std::max(2 * slab_.size(), std::bit_ceil(min_size)), kMinSlabBytes, kMaxSlabBytes);
   if (slab_.size() == kMaxSlabBytes) full_slabs_.push_back(std::move(slab_));
   const bool is_reusable = !full_slabs_.empty() && full_slabs_.front().is_unique();
-  // Orders the reuse after the reads of a thread that released the last slice.
-  std::atomic_thread_fence(std::memory_order_acquire);
   slab_ = is_reusable ? std::move(full_slabs_.front()) : Buffer(size);
   if (is_reusable || full_slabs_.size() > kMaxFullSlabCount) full_slabs_.pop_front();
   slab_offset_ = 0;

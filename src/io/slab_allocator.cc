@@ -1,7 +1,6 @@
 #include "io/slab_allocator.h"
 
 #include <algorithm>
-#include <atomic>
 
 namespace walwitness {
 namespace {
@@ -26,11 +25,7 @@ std::span<char> SlabAllocator::reserve(size_t min_size) {
     }
     start_period();
   }
-  if (slab_.is_unique()) {
-    // Orders the reuse after the reads of a thread that released the last slice.
-    std::atomic_thread_fence(std::memory_order_acquire);
-    offset_ = slab_.size() < target_size_ ? slab_.size() : 0;
-  }
+  if (slab_.is_unique()) offset_ = slab_.size() < target_size_ ? slab_.size() : 0;
   if (slab_.size() - offset_ < min_size) {
     slab_ = Buffer(std::max(target_size_, min_size));
     offset_ = 0;
