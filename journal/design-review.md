@@ -14,6 +14,7 @@ by a model that had written none of the code that it read.
 | 3 | The [PostgreSQL components](#postgresql-components) |
 | 4 | The [last safety changes](#the-last-safety-changes) and their fault tests, and again the io_uring driver, TLS and the etcd client |
 | 5 | The code for [operation and packaging](#operation-and-packaging) |
+| 6 | The changes for [stalls, caps and run histories](#stalls-caps-and-run-histories) |
 
 The first two passes found no way to lose an acknowledged commit or to read another stream. Nearly
 every defect was a stall or an unbounded resource.
@@ -240,3 +241,43 @@ Known and not fixed:
   "permission denied".
 - An export cannot tell erased last writes from a crash, because it has no watermark.
 - `status` and the runner of the other commands each set up the same three-line progress printer.
+
+## Stalls, caps and run histories
+
+The sixth pass read the changes to `src/{witness,journal,client,controller,registry,kv,replication}` from
+f894f41 to f2e0797, the code around them, and the offloaded connection. It found no way to lose a commit
+after one failure. `duplicates` showed no logic that these changes repeat in those components.
+
+| Defect | Fix | Test |
+|---|---|---|
+| With no active slot, `cap_lsn` was unlimited. Writes waited, but each new term that kept the primary committed them: 424 records in one move, with no replica to take over. So the log that a primary keeps for resyncing slots was bounded only per term | `cap_lsn` is 0 until a slot is active. Writes resume with the next acknowledgement, at most one keepalive interval later | `NewTermsCommitNoWritesThatArriveWhileNoReplicaIsActive` |
+| A lost run list made a former head the head again. A backfill had extended it, so `Seal` reported an end inside a record. The end of the next term can come from a damaged witness too | A backfill [never extends a former head](recovery.md#a-lost-truncation) | `FormerHeadEndsAtARecordBoundaryAfterBackfill` |
+
+With both fixes, seeds 1 to 2,000 and 10 slot faults of the promise check passed. The simulator still detects the
+mutations `last_replica_retention`, `prepared_removal` and `witness_history_truncation`; the others were not run.
+
+These suspicions were wrong, by reading:
+
+| Suspicion | Why |
+|---|---|
+| A slow disk, a checkpoint or overload causes a stall failover | Any advance of `flush_lsn`, or of the checkpoint that the log waits for, restarts the count. A log that replicas pin is reported as retention |
+| A stall failover is unsafe, or repeats without end | It is an ordinary promotion, behind the backoff for timeouts, and a replica with a disk problem is refused |
+| A large or compressed record deadlocks at `cap_lsn` | The test applies to a record's start, in stored bytes. The witness admits a begun record once the replicas have the log before it, and the cap is at least 1 KiB |
+| `cap_lsn` breaks users of the library | `LogWriter::is_full` is unchanged. `DatabaseNode::is_full` has more causes, and `handle_space_available` follows each. A database that ignores it can still append |
+| Dropped uncommitted log is acknowledged when its positions are reused | `abandon_records` precedes the new term's writer |
+| An expired etcd token fails a reconfiguration | The guarded write fails with `kUnavailable`, and `StreamUpdate` reads and writes again |
+
+### Changed checks
+
+| Change | As strict as before |
+|---|---|
+| The simulator cancels drains again after the longest registry delay | Yes. Since b72e7c5, no oracle or deadline of the simulator changed |
+| Commits while the replicas are away: 20 commits, or an active replica with less headroom than one record | As strict as the promises, which let commits wait at the cap. The first version required more than they do. With no substitute every slot is protected, so any replica's cap counts. A stall on the primary's full log, which the promises permit, fails the check. It trusts the reported headroom, and does not check the rate below 3/4 of the cap |
+
+Known and not fixed:
+
+- A new term acknowledges waiting commits although no replica can take over: the writes that a native primary had
+  already accepted, and, by reading, all that the witness has stored for PostgreSQL. They have both copies.
+- A failed checkpoint counts as a disk problem until a retry completes. If the log is full and that retry takes
+  longer than `stall_timeout`, a primary that was about to recover is replaced. Clearing the error earlier would
+  hide a full disk, on which every retry advances for a while.
