@@ -15,6 +15,7 @@ by a model that had written none of the code that it read.
 | 4 | The [last safety changes](#the-last-safety-changes) and their fault tests, and again the io_uring driver, TLS and the etcd client |
 | 5 | The code for [operation and packaging](#operation-and-packaging) |
 | 6 | The changes for [stalls, caps and run histories](#stalls-caps-and-run-histories) |
+| 7 | [Forwarder threads, held replies and revocation](#forwarders-held-replies-and-revocation) |
 
 The first two passes found no way to lose an acknowledged commit or to read another stream. Nearly
 every defect was a stall or an unbounded resource.
@@ -64,8 +65,8 @@ I/O backend, and with TLS and two writes in flight.
   sockets on the machine, and etcd dials again after 5 s. A queue that never drained is the probable
   cause; it was not reproduced. One read now serves all waiting connections.
 
-ThreadSanitizer does not model the fences before a slab is reused (hence `-Wno-tsan`), or the kernel's
-accesses through io_uring. The PostgreSQL tests did not run under it, and CI does not repeat it.
+ThreadSanitizer does not model the kernel's accesses through io_uring, and CI does not repeat these runs.
+The [seventh pass](#forwarders-held-replies-and-revocation) added forwarder threads and PostgreSQL standbys.
 
 ## Suspicions that were wrong
 
@@ -281,3 +282,37 @@ Known and not fixed:
 - A failed checkpoint counts as a disk problem until a retry completes. If the log is full and that retry takes
   longer than `stall_timeout`, a primary that was about to recover is replaced. Clearing the error earlier would
   hide a full disk, on which every retry advances for a while.
+
+## Forwarders, held replies and revocation
+
+The seventh pass read, up to commit `bc5f817`, the offloaded connection with the connections, loop and sessions
+around it, the logic of `src/postgres_module`, certificates and TLS contexts, and the recent changes to `src/{cli,program,metrics}`.
+Of `src/postgres` it read the sessions, the sender, the receiver and the scanner, and of `src/postgres_control` the
+node operations, `rejoin` and Patroni's keys. It found no way to lose a commit, and no stale reply beyond the documented ones.
+
+| Defect | Fix | Test |
+|---|---|---|
+| With `log_lock_waits` and `client_min_messages = log`, a deferred write waited for its confirmation inside the "still waiting" message, and that wait reset the latch. If the lock was granted meanwhile, the statement held it and slept with no timeout | The latch is set after a confirmation inside a message | `test_lock_that_is_granted_while_a_notice_is_held_is_not_missed` |
+| ThreadSanitizer reported the reuse of a forwarder's receive buffer in every run. The reuse is ordered by a fence, which it does not model, but such reports would hide real races | `Buffer::is_unique` holds the fence that two callers had repeated, and under ThreadSanitizer an acquire operation | The runs below: four reports each before, none after |
+
+A log host under ThreadSanitizer, with TLS, four shards and two forwarders, served 12 streams at 10,000 commits/s
+while six streams had a replica offline for 3 s. On each I/O backend, one run completed and verified the replicas' log,
+and one received SIGHUP and then SIGTERM under load. All four exited with 0. The 77 tests of TLS and of PostgreSQL's protocol,
+replication, timelines and standby reads also passed without a report.
+
+These were checked, and found correct:
+
+- No buffer is overwritten while a forwarder refers to it: each reuse requires the only reference.
+- A forwarder's queues are bounded. Output counts as queued until the forwarder reports it sent, and input pauses at 64 KiB.
+- An offloaded connection is destroyed on its forwarder, also if the session ends during the move, or after the threads have stopped.
+- The module waits or raises an error inside a message only while interrupts are allowed, and so never under a lightweight
+  lock, in a critical section or after the commit record.
+- A deferred write either has a commit record that the witness must flush, or confirms before it commits.
+- The controller's and `rejoin`'s sessions are administrative. Patroni 3.0.2 calls functions outside the status list only for
+  logical slots, Citus, bootstrap and `synchronous_mode`.
+
+Known and not fixed:
+
+- The check of a process's own certificate ignores its extended key usage, so one that allows only one role fails at the first
+  handshake in the other.
+- The expiry metric does not cover another CA's revocation list.
