@@ -77,7 +77,7 @@ TEST_F(ControllerTest, KeepsTheReplicasIfNoHostHasSpaceForTheirBacklog) {
 
 TEST_F(ControllerTest, DropsUncommittedLogIfNoHostHasSpaceForIt) {
   host_capacity_bytes_ = 4 * kMiB;
-  for (const char* name : {"host-home-0", "host-home-1", "host-east-0", "host-west-0"}) {
+  for (const char* name : {"host-home-1", "host-east-0", "host-west-0"}) {
     replace_disk(name);
     start_host(name);
   }
@@ -86,10 +86,13 @@ TEST_F(ControllerTest, DropsUncommittedLogIfNoHostHasSpaceForIt) {
   record_bytes_ = 32 * kKiB;
   world_.run_for(1s);
   record_bytes_ = 100;
+  ASSERT_GT(get_node("home").node->get_status().flush_lsn, Lsn{host_capacity_bytes_});
+  // The host restarts with less capacity than it had when it set the primary's cap.
   start_host("host-home-0");
   start_leader();
   ASSERT_TRUE(wait_until([&] { return get_active().term > Term{1}; }));
   EXPECT_EQ(get_active().primary.name, "s0-home");
+  EXPECT_LT(get_active().history.back().start_lsn, Lsn{kMiB});
   expect_convergence();
   EXPECT_EQ(get_node("east").clear_count + get_node("west").clear_count, 0);
 }
