@@ -167,6 +167,19 @@ that replica's position. Its new slot is `resyncing`, although the replica is in
 
 We applied the fixes to each seed's own commit. Every trace is identical up to the changed decision, and then passes.
 
+The last attempt's rule for uncommitted log runs rarely, so we also forced it in every reconfiguration that keeps the primary: seeds 1 to 20,000
+passed on 442746e with the fixes.
+
+## The ninth run
+
+| Commit | Seeds | Count | Failed |
+|---|---|---|---|
+| dfd26b9 | 24 ranges that start at 40,000,000, 40,100,000 and so on | 1,059,500 | 0 |
+| c8cc594 | 12 ranges from 43,000,000, spaced alike | 250,000 | 0 |
+
+c8cc594 adds changes to backfill and to the primary's admission of writes, which only the second row covers. The four runs before
+failed 1 to 4 seeds each, so one clean million does not show that no such defect is left.
+
 ## Mutations
 
 Two of the 19 mutations passed 6,000 seeds at first: the witness's incarnation check and the watermark.
