@@ -246,7 +246,7 @@ Known and not fixed:
 ## Stalls, caps and run histories
 
 The sixth pass read the changes to `src/{witness,journal,client,controller,registry,kv,replication}` from
-f894f41 to f2e0797, the code around them, and the offloaded connection. It found no way to lose a commit
+f894f41 to 3d99310, the code around them, and the offloaded connection. It found no way to lose a commit
 after one failure. `duplicates` showed no logic that these changes repeat in those components.
 
 | Defect | Fix | Test |
