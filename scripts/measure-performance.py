@@ -46,6 +46,7 @@ LATENCY_SERIES = {
     "Baseline": (BASELINE, (100, 400, 600)),
     "Witness": (WITNESS, (100, 400, 600, 800, 1000)),
     "Witness: ledger records with LZ4": (f"{WITNESS} {LEDGER}", (800, 1200, 1600)),
+    "Witness with TLS": (f"{WITNESS} --tls", (400, 600, 800)),
 }
 LATENCY_CASES = {
     f"{name},{rate}000": f"{command} --duration 2s --rate {rate}000"
@@ -182,6 +183,10 @@ SECTIONS = {
         "half-load": f"{RETENTION} --rate 380000 --scenarios undisturbed bulk outage",
         "probe": "scripts/measure-read-interference.sh $DIR 4 380000 1m:0",
         "low-load": f"{RETENTION} --rate 150000 --scenarios undisturbed outage",
+    }),
+    "lagging-replica": Section({
+        "40GB": f"{RETENTION} --rate 380000 --scenarios undisturbed lagging"
+        " --witness-flags=--capacity=76GiB",
     }),
     "restart": Section({
         flags: f"journal-benchmark restart --retained {flags}"

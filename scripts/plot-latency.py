@@ -13,7 +13,7 @@ LEFT, RIGHT, TOP, BOTTOM = 64, 696, 40, 348
 MAX_RATE, RATE_STEP = 2_000_000, 200_000
 LATENCY_TICKS_MS = (0.5, 1, 2, 4, 8, 16)
 TARGET_MS = 2
-COLORS = ("#777777", "#c2410c", "#1d4ed8", "#15803d")
+COLORS = ("#777777", "#c2410c", "#1d4ed8", "#15803d", "#7e22ce")
 
 # The worst stream's p99 of each run in milliseconds, by offered rate.
 Series = dict[int, list[float]]
@@ -61,7 +61,7 @@ def draw_axes() -> list[str]:
 
 def draw_series(index: int, name: str, series: Series) -> list[str]:
     color = COLORS[index]
-    elements = [draw_text(RIGHT, BOTTOM - 62 + 17 * index, name, "end", color)]
+    elements = [draw_text(RIGHT, BOTTOM - 79 + 17 * index, name, "end", color)]
     points = []
     for rate, runs in sorted(series.items()):
         x, y = scale_rate(rate), scale_latency(statistics.median(runs))
