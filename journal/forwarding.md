@@ -69,3 +69,35 @@ in the first four and up to 3% in the fifth:
   OpenSSL 3.0's 4.4 to 8, and we considered an OpenSSL provider around it. But OpenSSL 3.6 has a like gain, and
   it did not close the gap: the cipher is only 28% of a forwarder's profile, beside three copies and the system calls.
 - **Smaller slices on the shard** made it worse, probably because each slice needs its own send.
+
+### The headline, before and after
+
+Three alternating searches, in which the majority of three trials decides a rate. Steal time was below 0.1%.
+
+| Commit | Plain TCP | TLS | Ratio |
+|---|---|---|---|
+| b72e7c5, no forwarders | 800,000, 835,419, 872,406 | 565,685, 383,042, 565,685 | 71%, 46%, 65% |
+| 88d21b6 | 872,406, 872,406, 800,000 | 766,083, 616,884, 644,196 | 88%, 71%, 81% |
+
+### What is left: the machine is nearly full
+
+The 80 synthetic replicas decrypt on the same 32 vCPUs, so about 29 threads are busy. `/proc/PID/task/*/schedstat`
+showed how long the most delayed shard waited for a CPU during 1.4 s. Each row has nine runs, of which the
+table counts the ones with at most 0.2% steal time. The policies were applied from outside the processes.
+
+| Variant | Commits/s | Such runs | Worst stream's p99 (ms) | The shard's wait (ms) |
+|---|---|---|---|---|
+| Plain TCP | 780,000 | 7 | 1.9 to 2.8 | 0 to 1 |
+| TLS | 780,000 | 3 | 2.4 to 5.7 | 5 to 62 |
+| TLS, each thread pinned to a CPU | 780,000 | 4 | 2.1 to 3.1 | 0 |
+| TLS, forwarders in `SCHED_IDLE` | 780,000 | 5 | 2.9 to 20.7 | 0 to 21 |
+| TLS, 6 shards | 780,000 | 5 | 2.6 to 7.7 | 0 to 22 |
+| Plain TCP | 750,000 | 7 | 1.3 to 4.8 | 0 |
+| TLS | 750,000 | 5 | 1.7 to 3.4 | 0 to 39 |
+| TLS, each thread pinned to a CPU | 750,000 | 6 | 1.8 to 2.9 | 0 |
+| TLS, the witness and the load on 16 CPUs each | 750,000 | 6 | 1.8 to 3.3 | 0 to 19 |
+| TLS, the replicas confined to 6 CPUs | 750,000 | 6 | 1.7 to 4.5 | 0 to 11 |
+
+The other runs had 0.3 to 12% steal time, and a p99 of 2.0 to 344 ms. They were more frequent with TLS.
+Pinning removes the waits, but its gain in the p99 is within the noise, and with steal time it was worse, up to
+315 ms. It was not built, and the benchmark sets no affinity.

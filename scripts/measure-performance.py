@@ -25,7 +25,8 @@ WITNESS = "walwitness-bench witness --json --directory $DIR"
 PROBE = "walwitness-bench probe --json --directory $DIR"
 BASELINE = f"$BASELINE/build/release/bin/{WITNESS}"
 RUN = "walwitness-bench run --json --directory $DIR --output-directory $DIR/output"
-SEARCH = "--duration 2s --search --trials 1"
+SEARCH = "--duration 2s --search --trials 3"
+QUICK_SEARCH = "--duration 2s --search --trials 1"
 SERIAL = "--streams 1 --arrival closed --concurrency 1"
 PER_STREAM = "--witness-flags='--flush-mode per-stream'"
 LEDGER = "--compression lz4 --payload ledger --threads 12 --replica-threads 8"
@@ -37,8 +38,8 @@ HEADLINE_CASES = {
     "witness": f"{WITNESS} {SEARCH} --rate 800000",
     "probe": f"{PROBE} {SEARCH} --rate 800000",
     "tls": f"{WITNESS} {SEARCH} --rate 800000 --tls",
-    "baseline": f"{BASELINE} {SEARCH} --rate 400000",
-    "per-stream": f"{WITNESS} {SEARCH} --rate 400 {PER_STREAM}",
+    "baseline": f"{BASELINE} {QUICK_SEARCH} --rate 400000",
+    "per-stream": f"{WITNESS} {QUICK_SEARCH} --rate 400 {PER_STREAM}",
 }
 # The command of each series of the plot, and its rates in thousands of commits per second.
 LATENCY_SERIES = {
