@@ -91,8 +91,11 @@ table counts the ones with at most 0.2% steal time. The policies were applied fr
 | TLS | 780,000 | 3 | 2.4 to 5.7 | 5 to 62 |
 | TLS, each thread pinned to a CPU | 780,000 | 4 | 2.1 to 3.1 | 0 |
 | TLS, forwarders in `SCHED_IDLE` | 780,000 | 5 | 2.9 to 20.7 | 0 to 21 |
+| TLS, forwarders and replicas in `SCHED_IDLE` | 780,000 | 6 | 7.9 to 29.4 | 5 to 31 |
 | TLS, 6 shards | 780,000 | 5 | 2.6 to 7.7 | 0 to 22 |
 | Plain TCP | 750,000 | 7 | 1.3 to 4.8 | 0 |
+| Plain TCP, load threads pinned, the witness on the other 16 CPUs | 750,000 | 6 | 1.5 to 2.8 | 0 to 12 |
+| The same with TLS | 750,000 | 6 | 1.9 to 3.9 | 0 to 36 |
 | TLS | 750,000 | 5 | 1.7 to 3.4 | 0 to 39 |
 | TLS, each thread pinned to a CPU | 750,000 | 6 | 1.8 to 2.9 | 0 |
 | TLS, the witness and the load on 16 CPUs each | 750,000 | 6 | 1.8 to 3.3 | 0 to 19 |
