@@ -220,6 +220,51 @@ guide, with the package, two Debian clusters of version 15 and `verify-full`, bu
 attach, failover, rejoin, switchover, rejoin and detach. No insert failed during an attach or a detach, and both nodes had all 262
 acknowledged rows.
 
+### Third walk-through
+
+The package of `8f9d68a` was installed as before, on three machines of 2 vCPUs with machine3 30 ms away. Every command
+block of the guide's steps 1 to 6 succeeded; power losses replaced its `systemctl stop` variant. Eight closed-loop clients on a fourth
+machine wrote unique keys over TLS, and tried the next node after an error or a timeout of 250 to 460 ms. The pause is the
+longest time without any acknowledgement, so it includes their search for the primary.
+
+The primary's machine lost power 16 times. Each time it booted, rejoined and became the primary again, and the leaderships
+were moved for the next case. A machine that is back at once resets its peers' connections. In the silent cases it was
+cut off 0.1 s before the power loss, and for 11 s or more, as a machine that stays off would be.
+
+| Also on the primary's machine | Failure | Pause (s) | Claim of the new term (s) |
+|---|---|---|---|
+| No leader | Reset | 1.52 | 0.11 |
+| No leader | Silent | 1.58 / 1.56 / 1.46 | 0.07 / 0.08 / 0.07 |
+| etcd's leader | Reset | 1.58 / 1.62 / 4.19 | 0.14 / 0.09 / 2.4 |
+| etcd's leader | Silent | 3.80 / 4.70 / 3.62 | 2.4 / 3.3 / 2.2 |
+| The leading controller | Silent | 2.57 / 2.92 / 2.94 | 0.04 / 0.04 / 0.04 |
+| Both leaders | Silent | 5.13 / 5.13 / 6.52 | 0.07 / 0.07 / 0.07 |
+
+Steal time over the whole run was 1.3, 0.7 and 1.7% on the three machines. Switchovers paused commits for at most 0.34 s.
+All 143,374 acknowledged keys were read from all three nodes, and the key that was never written was reported each time.
+
+The earlier figure of 4.15 s was not the worst case. With both
+leaders lost, the next controller took over 4.6 to 6.1 s after the failure. In two of those runs a controller's watch was refused with
+`user name is empty`, and retried. Whether that delayed the election was not examined.
+
+| Step, with writes running | Result |
+|---|---|
+| Renewal of the ten certificates of the servers and etcd, and reload | All 21 listeners presented the new certificate. No write failed, and no pause reached 0.1 s |
+| Revocation of the primary's identity, and reload | A client with that certificate was refused. No write failed |
+| `promote` away from the revoked primary | Paused for 0.34 s. That node could not reconnect, nor start again |
+| A new key for it, `access grant` and a restart | It rejoined and became the primary. The old certificate was still refused |
+| A new key for a controller, with only a reload | It then won an election |
+
+| Stumble | Fix in the documents |
+|---|---|
+| `systemctl reload etcd` fails, since its unit has no reload | etcd needs none, and presented the new certificate at once |
+| A new key that was moved into `/etc/walwitness` belonged to root, and the node did not start | The renewal has commands, with `install -o walwitness` |
+| The revoked primary refused the reload, while `systemctl reload` succeeded, and it continued to commit | Check the log after a reload, and `promote` after revoking a primary |
+| The first `status` showed the distant replica as `resyncing` | The guide says so |
+
+A node with a revoked certificate or an unreadable key exits with status 1, so systemd restarts it until the files are repaired.
+On one machine, both demos and the README's failover by hand worked in a fresh clone of `3d99310`.
+
 ## Catch-up over one connection
 
 At `74c51bb`, a replica caught up at 69 to 85 MB/s over 30 ms and at 27 MB/s over 100 ms. One `iperf3`
