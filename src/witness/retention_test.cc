@@ -90,6 +90,19 @@ TEST_F(RetentionTest, PreparedRemovalLastsUntilTheNextConfiguration) {
   EXPECT_TRUE(open_reader(stream_, "east")->is_open);
 }
 
+TEST_F(RetentionTest, BrokenSlotIsRemovedWithoutASubstitute) {
+  auto west = open_reader(stream_, "west");
+  commit_records(stream_, *writer_, 2 * kCapBytes);
+  poll_until([&] { return get_state("east") == SlotState::kBroken; });
+  west.reset();
+  restart_host(host_);
+
+  EXPECT_EQ(get_error_code(call(host_, PrepareRemoval{stream_.configuration, "west"})),
+            ErrorCode::kUnavailable);
+  EXPECT_EQ(get_error_code(call(host_, PrepareRemoval{stream_.configuration, "east"})),
+            std::nullopt);
+}
+
 TEST_F(RetentionTest, AppliesNewCapAndOptOutWhileRunning) {
   stream_.add_records(2 * kCapBytes);
   world_.run_for(20s);
