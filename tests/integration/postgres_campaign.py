@@ -137,6 +137,10 @@ class Campaign:
         for transaction in history.transactions:
             report.counts[f"transactions {transaction.outcome.name.lower()}"] += 1
             report.counts["transactions with a cancel"] += transaction.was_cancel_sent
+        report.counts["transactions acknowledged without RETURNING"] = sum(
+            transaction.is_deferrable for transaction in history.list_acknowledged()
+        )
+        report.counts["write replies checked for staleness"] = len(history.probes)
         report.counts["transactions of pgbench"] = self.clients.pgbench_commit_count
         report.counts["reads"] = len(history.reads)
         report.counts["reads checked for staleness"] = sum(

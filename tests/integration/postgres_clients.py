@@ -14,12 +14,14 @@ import psycopg
 from psycopg import pq
 
 from lab import wait_until
-from postgres_history import REGISTER_COUNT, History, Outcome, Read, Transaction
+from postgres_history import REGISTER_COUNT, History, Outcome, Probe, Read, Transaction
 from standalone_postgres import POSTGRES_DIRECTORY
 
 # walwitness.confirm_reads of each writer on a node. Only with False does a transaction reach its
 # commit while the witness is away.
 WRITER_CONFIRM_READS = (False, False, True)
+# With the long window, a deposed primary still defers the confirmation.
+DEFERRAL_OPTIONS = ("", "-c walwitness.deferral_window=1h")
 CANCEL_DELAYS_SECONDS = (0.001, 0.05, 0.2, 0.2)
 REPLY_TIMEOUT_SECONDS = 0.7
 PGBENCH_FLAGS = ("--no-vacuum", "--client=3", "--rate=200", "--time=3")
@@ -30,12 +32,18 @@ SCHEMA = f"""
     CREATE TABLE register (key int PRIMARY KEY, version int, writer_id bigint);
     INSERT INTO register SELECT generate_series(0, {REGISTER_COUNT - 1}), 0, 0;
     CREATE TABLE written (id bigint PRIMARY KEY, key int, version int, UNIQUE (key, version))"""
-WRITE_STATEMENT = """
+TIMELINE_EXPRESSION = "left(pg_walfile_name(pg_current_wal_insert_lsn()), 8)"
+DEFERRABLE_STATEMENT = """
     WITH updated AS (
         UPDATE register SET version = version + 1, writer_id = {id} WHERE key = {key} RETURNING *)
-    INSERT INTO written SELECT writer_id, key, version FROM updated
-    RETURNING left(pg_walfile_name(pg_current_wal_insert_lsn()), 8),
-        pg_logical_emit_message(true, 'padding', repeat('x', {padding_bytes}))"""
+    INSERT INTO written SELECT writer_id, key, version FROM updated"""
+WRITE_STATEMENT = f"""{DEFERRABLE_STATEMENT}
+    RETURNING {TIMELINE_EXPRESSION},
+        pg_logical_emit_message(true, 'padding', repeat('x', {{padding_bytes}}))"""
+# Divides by zero if `row_count` rows have the ID, and otherwise inserts no row.
+PROBE_STATEMENT = """
+    INSERT INTO written SELECT 0 FROM written WHERE id = {id}
+    HAVING 1 / (count(*) - {row_count}) = 2"""
 READ_STATEMENT = """
     SELECT array_agg(version ORDER BY key), array_agg(writer_id ORDER BY key),
         (SELECT sum(tbalance) FROM pgbench_tellers) = (SELECT sum(bbalance) FROM pgbench_branches)
@@ -56,12 +64,15 @@ def wait_for_result(pgconn, timeout_seconds):
 def run_transaction(connection, transaction, generator):
     """Cancels a slow transaction as a driver's timeout would, and abandons it if that fails."""
     pgconn = connection.pgconn
-    statement = WRITE_STATEMENT.format(
+    statement = (DEFERRABLE_STATEMENT if transaction.is_deferrable else WRITE_STATEMENT).format(
         id=transaction.id,
         key=generator.randrange(REGISTER_COUNT),
         padding_bytes=generator.choices((10, 10_000, 300_000), (200, 10, 1))[0],
     )
-    pgconn.send_query(statement.encode())
+    if transaction.is_deferrable and generator.random() < 0.5:
+        pgconn.send_query_params(statement.encode(), [])
+    else:
+        pgconn.send_query(statement.encode())
     if not wait_for_result(pgconn, generator.choice(CANCEL_DELAYS_SECONDS)):
         transaction.was_cancel_sent = True
         connection.cancel()
@@ -72,10 +83,24 @@ def run_transaction(connection, transaction, generator):
     if result.status == pq.ExecStatus.TUPLES_OK:
         transaction.timeline = int(result.get_value(0, 0), 16)
         transaction.outcome = Outcome.ACKNOWLEDGED
+    elif result.status == pq.ExecStatus.COMMAND_OK:
+        transaction.outcome = Outcome.ACKNOWLEDGED
     elif result.error_field(pq.DiagnosticField.SEVERITY_NONLOCALIZED) == b"ERROR":
         transaction.outcome = Outcome.ABORTED
     if not wait_for_result(pgconn, REPLY_TIMEOUT_SECONDS) or pgconn.get_result():
         raise psycopg.OperationalError("the connection is not idle")
+
+
+def run_probe(connection, transaction_id, generator):
+    """Returns whether the node has the transaction. An error or a row count carries the answer."""
+    row_count = generator.randrange(2)
+    statement = PROBE_STATEMENT.format(id=transaction_id, row_count=row_count)
+    try:
+        # With binary=True, psycopg uses the extended protocol.
+        connection.execute(statement, binary=generator.random() < 0.5)
+    except psycopg.errors.DivisionByZero:
+        return row_count == 1
+    return row_count == 0
 
 
 class RecordingClients:
@@ -86,6 +111,7 @@ class RecordingClients:
         self.last_commit_start_time = 0
         self.last_read_start_times = collections.defaultdict(float)
         """By node. Both times count only sessions with the default walwitness.confirm_reads."""
+        self._last_acknowledged_id = None
         self._transaction_ids = itertools.count(1)
         self._stop_event = threading.Event()
         names = lab.list_database_nodes()
@@ -103,6 +129,8 @@ class RecordingClients:
             for index, confirm_reads in enumerate(WRITER_CONFIRM_READS):
                 generator = random.Random(f"{seed} {name} {index}")
                 tasks.append((self._write_registers, name, confirm_reads, generator))
+            tasks.append((self._write_without_returning, name, random.Random(f"{seed} {name} w")))
+            tasks.append((self._send_probes, name, random.Random(f"{seed} {name} p")))
         self._threads = [
             threading.Thread(target=function, args=arguments, daemon=True)
             for function, *arguments in tasks
@@ -129,12 +157,38 @@ class RecordingClients:
             with contextlib.suppress(psycopg.Error):
                 with contextlib.closing(self.lab.connect(name, options)) as connection:
                     while not self._stop_event.wait(0.015):
-                        transaction_id = next(self._transaction_ids)
-                        transaction = Transaction(transaction_id, name, time.monotonic())
-                        self.history.transactions.append(transaction)
-                        run_transaction(connection, transaction, generator)
+                        transaction = self._record_transaction(connection, name, generator)
                         if confirm_reads and transaction.outcome is Outcome.ACKNOWLEDGED:
                             self.last_commit_start_time = transaction.start_time
+
+    def _record_transaction(self, connection, name, generator, **fields):
+        transaction = Transaction(next(self._transaction_ids), name, time.monotonic(), **fields)
+        self.history.transactions.append(transaction)
+        run_transaction(connection, transaction, generator)
+        if transaction.outcome is Outcome.ACKNOWLEDGED:
+            self._last_acknowledged_id = transaction.id
+        return transaction
+
+    def _write_without_returning(self, name, generator):
+        while not self._stop_event.wait(0.05):
+            options = f"-c synchronous_commit={generator.choice(('on', 'on', 'local', 'off'))}"
+            options += f" {generator.choice(DEFERRAL_OPTIONS)}"
+            with contextlib.suppress(psycopg.Error):
+                with contextlib.closing(self.lab.connect(name, options)) as connection:
+                    # This status query fails on a standby. A primary keeps its timeline.
+                    (timeline,) = connection.execute(f"SELECT {TIMELINE_EXPRESSION}").fetchone()
+                    fields = {"timeline": int(timeline, 16), "is_deferrable": True}
+                    while not self._stop_event.wait(0.015):
+                        self._record_transaction(connection, name, generator, **fields)
+
+    def _send_probes(self, name, generator):
+        while not self._stop_event.wait(0.05):
+            options = f"-c walwitness.confirmation_timeout=200ms {DEFERRAL_OPTIONS[1]}"
+            with contextlib.suppress(psycopg.Error), self.lab.connect(name, options) as connection:
+                while not self._stop_event.wait(0.03):
+                    if transaction_id := self._last_acknowledged_id:
+                        is_visible = run_probe(connection, transaction_id, generator)
+                        self.history.probes.append(Probe(name, transaction_id, is_visible))
 
     def _read_registers(self, name, confirm_reads):
         options = f"-c walwitness.confirm_reads={confirm_reads}"

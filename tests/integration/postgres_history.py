@@ -27,8 +27,10 @@ class Transaction:
     end_time: float = float("inf")
     outcome: Outcome = Outcome.UNKNOWN
     timeline: int = 0
-    """Known only if acknowledged."""
+    """Valid if acknowledged."""
     was_cancel_sent: bool = False
+    is_deferrable: bool = False
+    """The statement has no RETURNING, so it can run before the term is confirmed."""
 
 
 @dataclass
@@ -47,12 +49,23 @@ class Read:
 
 
 @dataclass
+class Probe:
+    """An autocommit write that changes nothing. Its reply shows whether the node has a transaction
+    that was acknowledged before the probe was sent."""
+
+    node: str
+    transaction_id: int
+    is_visible: bool
+
+
+@dataclass
 class History:
     transactions: list[Transaction] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     """In order for each node and value of `confirm_reads`, which have one reader."""
     witness_outages: list[tuple[float, float]] = field(default_factory=list)
     """Intervals in which the witness was paused and could not be replaced."""
+    probes: list[Probe] = field(default_factory=list)
 
     def list_acknowledged(self):
         acknowledged = (t for t in self.transactions.copy() if t.outcome is Outcome.ACKNOWLEDGED)
@@ -128,6 +141,7 @@ def check_history(history, final_rows):
     yield from check_witness_outages(history)
     yield from check_reads(history, final_rows)
     yield from check_primary_reads(history, final_rows)
+    yield from (("stale_write_reply", probe) for probe in history.probes if not probe.is_visible)
 
 
 def list_failover_gaps(history):

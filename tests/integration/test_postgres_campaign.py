@@ -7,7 +7,7 @@ import pytest
 
 from lab import HOME_NODE
 from postgres_campaign import LAB_FLAGS, Campaign
-from postgres_history import History, Outcome, Read, Transaction, check_history
+from postgres_history import History, Outcome, Probe, Read, Transaction, check_history
 from postgres_lab import PostgresLab, retry_sql
 from postgres_node_checks import (
     SEGMENT_BYTES,
@@ -41,6 +41,8 @@ def test_campaign_finds_no_violation(campaign, fault_names):
     report = campaign.finish()
     assert report.violations == []
     assert report.counts["reads checked for staleness"] > 0
+    assert report.counts["write replies checked for staleness"] > 0
+    assert report.counts["transactions acknowledged without RETURNING"] > 0
     for name in ("failovers", "reads", "transactions acknowledged", "WAL bytes compared"):
         assert report.counts[name] > 0, name
 
@@ -88,6 +90,7 @@ def test_campaign_fails_when_commits_do_not_wait(campaign):
         (History([Transaction(1, "a", 0, 1, Outcome.ABORTED)]), "aborted_transaction_applied"),
         (History(reads=[Read("a", 0, [1], [1]), Read("a", 1, [0], [0])]), "backward_read"),
         (History(reads=[Read("a", 0, [1], [1], is_balanced=False)]), "non_atomic_read"),
+        (History(probes=[Probe("a", 1, is_visible=False)]), "stale_write_reply"),
         (
             History(
                 [Transaction(1, "b", 0, 1, Outcome.ACKNOWLEDGED)],
