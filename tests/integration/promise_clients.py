@@ -1,6 +1,7 @@
 """Clients that write to and read from every node of a stream, and fill a TimedHistory."""
 
 import base64
+import contextlib
 import itertools
 import json
 import random
@@ -44,6 +45,8 @@ class RecordingClients:
         self._load = load
         self._etcd = EtcdGateway(lab, timeout_seconds=1)
         self._stop_event = threading.Event()
+        self._write_event = threading.Event()
+        self._write_event.set()
         lab.create_client(lab.get_stream(stream)["primary"]).mset(FIXED_KEYS)
         lab.wait_for_replicas(stream)
         tasks = [(self._observe_registry,)]
@@ -57,6 +60,23 @@ class RecordingClients:
     def wait_for_commits(self, commit_count=200):
         expected_count = self.commit_count + commit_count
         wait_until(lambda: self.commit_count >= expected_count, f"{self.stream} commits")
+
+    def wait_for_read(self, node):
+        start_time, start_index = time.monotonic(), len(self.history.reads)
+
+        def has_new_read():
+            reads = self.history.reads[start_index:]
+            return any(read.node == node and read.send_time > start_time for read in reads)
+
+        wait_until(has_new_read, f"{node} answers a read")
+
+    @contextlib.contextmanager
+    def suspend_writes(self):
+        self._write_event.clear()
+        try:
+            yield
+        finally:
+            self._write_event.set()
 
     def stop_threads(self):
         self._stop_event.set()
@@ -83,6 +103,7 @@ class RecordingClients:
         generator = random.Random(f"{self._seed} {node} {writer_index}")
         weights = self._load.weight_by_payload_bytes
         for row_index in itertools.count():
+            self._write_event.wait()
             size = generator.choices(list(weights), weights.values())[0]
             row = f"row:{node}:{writer_index}:{row_index}".encode()
             transaction = client.pipeline(transaction=True)

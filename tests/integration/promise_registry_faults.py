@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import time
 
 import pytest
@@ -22,6 +23,8 @@ REGISTRY_FAULTS = [
     ("restore_under_load",),
     ("restore_with_old_members",),
     ("restore_behind_isolated_nodes",),
+    ("restore_with_restarted_replica", "old"),
+    ("restore_with_restarted_replica", "empty"),
 ]
 ROLLBACK_MESSAGE = "etcd has lost writes"
 MEMBER_STEP_COUNT = 14
@@ -32,6 +35,8 @@ REFUSAL_SECONDS = 6
 LOST_REVISION_COUNT = 40
 # Long enough for an idle watch to learn the current revision.
 WATCH_PROBE_SECONDS = 3
+# Long enough for the log host of an idle stream to store its commit_lsn.
+COMMIT_SAVE_SECONDS = 2
 
 
 class RegistryFaultInjector(FaultInjector):
@@ -39,9 +44,9 @@ class RegistryFaultInjector(FaultInjector):
         super().__init__(lab, *arguments)
         self.etcd = EtcdGateway(lab, timeout_seconds=10)
 
-    def inject_fault(self, name):
+    def inject_fault(self, name, *arguments):
         report_count = self.count_rollback_reports()
-        getattr(self, name)()
+        getattr(self, name)(*arguments)
         self.require_failover(self.generator.choice(["primary", "log_host"]))
         assert self.read_rollback_reason() is None, "false_rollback"
         if not name.startswith("restore"):
@@ -178,6 +183,32 @@ class RegistryFaultInjector(FaultInjector):
             first_nodes.add(self.log_host)
         self.restore_last_snapshot()
         self.lab.start_nodes(*first_nodes)
+        time.sleep(REFUSAL_SECONDS)
+        self.lab.start_nodes(*informed_nodes)
+        self.lab.retry_walwitness("registry", "recover")
+
+    def restore_with_restarted_replica(self, disk):
+        """The restored record names a log host that lacks log which the replica has shown."""
+        save_snapshot(self.lab)
+        self.lab.copy_data_directory(self.replica)
+        outdated_nodes = (self.log_host, self.replicas[1])
+        # A host with uncommitted log would give a read floor that no replica can reach.
+        with self.clients.suspend_writes():
+            time.sleep(COMMIT_SAVE_SECONDS)
+            self.lab.kill_nodes(*outdated_nodes)
+        self.wait_for_status("a new host", lambda entry: entry["log_host"] != self.log_host)
+        self.clients.wait_for_commits()
+        entry = self.wait_for_status("the log host reports", lambda entry: entry["is_known"])
+        self.lab.wait_for_position(self.replica, entry["term"], entry["commit_lsn"])
+        self.clients.wait_for_read(self.replica)
+        informed_nodes = (*CONTROLLERS, self.primary, entry["log_host"])
+        self.lab.kill_nodes(*informed_nodes)
+        self.lab.kill_nodes(self.replica, wipe=True)
+        if disk == "old":
+            self.lab.restore_data_directory(self.replica)
+        shutil.rmtree(self.lab.directory / "copies")
+        self.restore_last_snapshot()
+        self.lab.start_nodes(*outdated_nodes, self.replica)
         time.sleep(REFUSAL_SECONDS)
         self.lab.start_nodes(*informed_nodes)
         self.lab.retry_walwitness("registry", "recover")

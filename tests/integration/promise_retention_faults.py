@@ -1,14 +1,13 @@
-"""Faults around slots, catch-up and disk space. An assertion's message names the violation."""
+"""Faults around slots, catch-up and damaged logs. An assertion's message names the violation."""
 
 import contextlib
 import os
 import re
 import shutil
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab import CONTROLLERS, CommandError, get_replica_states, wait_until
+from lab import CommandError, get_replica_states, wait_until
 from promise_faults import FaultInjector
 
 MIB = 1 << 20
@@ -21,12 +20,9 @@ BACKLOG_BYTES = 32 * MIB
 BACKLOG_SECONDS = 6
 # Longer than the time after which a silent replica counts as disconnected.
 SILENCE_SECONDS = 4
-# Several times a database node's stall timeout.
-STALL_SECONDS = 15
 DAMAGE_INTERVAL_BYTES = 100_003
 SPARSE_DAMAGE_INTERVAL_BYTES = 3_000_017
 MANIFEST_DAMAGE_INTERVAL_BYTES = 1009
-ALERT_METRICS = ("walwitness_stream_primary_stalled", "walwitness_stream_throttled")
 HOST_FAULTS = ("crash", "reboot", "wipe", "pause", "isolate")
 SLOT_FAULTS = [("catch_up_after", name) for name in (*HOST_FAULTS, "move_stream")]
 SLOT_FAULTS += [
@@ -41,13 +37,7 @@ SLOT_FAULTS += [
     ("race_slot_commands", "resync", "resync"),
     ("give_up_last_replica", "remove"),
     ("give_up_last_replica", "resync"),
-]
-FULL_DISK_FAULTS = [
-    ("fill_host_disk",),
-    ("fill_replica_disk",),
-    ("fill_primary_disk", "running"),
-    ("fill_primary_disk", "restarted"),
-    ("fill_database_disks",),
+    ("deactivate_all_slots",),
 ]
 JOURNAL_FAULTS = [
     ("damage_host_journal", state, extent)
@@ -105,6 +95,11 @@ class RetentionFaultInjector(FaultInjector):
         wait_until(lambda: sum_commit_lsns() >= expected_sum, "the backlog has grown")
         metrics = self.lab.read_metrics(self.read_status()["log_host"])
         print("compacted_bytes", sum(metrics[name] for name in metrics if "compacted" in name))
+
+    def wait_for_all_streams(self):
+        for stream in self.list_streams():
+            self.lab.set_on_primary("payload:0", "after a change of disks", stream)
+            self.lab.wait_for_replicas(stream)
 
     def count_resyncs(self):
         return [self.lab.count_resyncs(name) for name in self.replicas]
@@ -301,106 +296,23 @@ class RetentionFaultInjector(FaultInjector):
             self.clients.wait_for_commits()
             self.replace_primary(contextlib.ExitStack())
 
-    @contextlib.contextmanager
-    def mount_empty_disk(self, node):
-        """Needs the right to mount. The node loses its disk on entry and on exit."""
-        directory = self.lab.get_data_directory(node)
-        self.lab.kill_nodes(node, wipe=True)
-        directory.mkdir()
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1G", "tmpfs", directory], check=True)
-        try:
-            self.lab.start_nodes(node)
-            self.wait_for_all_streams()
-            yield
-            self.wait_for_all_streams()
-            self.lab.kill_nodes(node)
-        finally:
-            subprocess.run(["umount", "--lazy", directory], check=True)
-        self.lab.start_nodes(node)
+    def deactivate_all_slots(self):
+        """Only the first new term may commit, and only writes that the primary had accepted."""
 
-    def wait_for_all_streams(self):
-        for stream in self.list_streams():
-            self.lab.set_on_primary("payload:0", "after a change of disks", stream)
-            self.lab.wait_for_replicas(stream)
+        def move_and_read_commit_lsn():
+            self.log_host = self.read_status()["log_host"]
+            self.move_stream()
+            time.sleep(SILENCE_SECONDS)
+            entry = self.wait_for_status("the log host reports", lambda entry: entry["is_known"])
+            assert "active" not in get_replica_states(entry).values()
+            return entry["commit_lsn"]
 
-    @contextlib.contextmanager
-    def fill_disk(self, node):
-        directory = self.lab.get_data_directory(node)
-
-        def resize_disk(size):
-            command = ["mount", "-o", f"remount,size={size}", directory]
-            return subprocess.run(command, capture_output=True).returncode == 0
-
-        wait_until(lambda: resize_disk(shutil.disk_usage(directory).used), "the disk is full")
-        yield
-        assert resize_disk("1G")
-        if self.lab.refresh_nodes()[node]["state"] == "dead":
-            print("exited on a full disk:", self.lab.read_log(node).splitlines()[-1])
-            self.lab.start_nodes(node)
-
-    def restart_on_full_disk(self, node, probability=0.5):
-        if self.generator.random() < probability:
-            try:
-                self.crash(node)
-            except CommandError as error:
-                print("did not start on a full disk:", error)
-
-    def fill_host_disk(self):
-        with self.mount_empty_disk(self.log_host):
-            self.colocate_streams()
-            self.wait_for_all_streams()
-            with self.fill_disk(self.log_host), contextlib.ExitStack() as disconnection:
-                disconnection.enter_context(self.disconnect_nodes(*self.replicas))
-                time.sleep(BACKLOG_SECONDS)
-                self.restart_on_full_disk(self.log_host)
-                if self.lab.refresh_nodes()[self.log_host]["state"] == "running":
-                    self.replace_primary(disconnection)
-
-    def fill_replica_disk(self):
-        with self.mount_empty_disk(self.replica), self.fill_disk(self.replica):
-            time.sleep(BACKLOG_SECONDS)
-            self.restart_on_full_disk(self.replica)
-            self.clients.wait_for_commits()
-
-    def count_stall_failovers(self):
-        pattern = rf"{self.stream}: activated .* cause=primary_stalled"
-        return sum(len(re.findall(pattern, self.lab.read_log(name))) for name in CONTROLLERS)
-
-    def fill_primary_disk(self, state):
-        """The disk stays full, and no operator acts."""
-        with self.mount_empty_disk(self.replica):
-            self.switch_over()
-            failover_count = self.count_stall_failovers()
-            with self.fill_disk(self.replica):
-                if state == "restarted":
-                    time.sleep(BACKLOG_SECONDS)
-                    self.restart_on_full_disk(self.replica, probability=1)
-                self.wait_for_status("a failover", lambda entry: entry["primary"] != self.replica)
-                self.clients.wait_for_commits()
-                time.sleep(STALL_SECONDS)
-                self.clients.wait_for_commits()
-                print("stall_failovers", self.count_stall_failovers() - failover_count)
-                assert self.count_stall_failovers() <= failover_count + 1, "repeated_failover"
-
-    def fill_database_disks(self):
-        """No replica is better off, so an alert fires and commits wait for free space."""
-
-        def has_alert():
-            metrics = self.lab.read_metrics(self.read_status()["log_host"])
-            return any(metrics.get(f'{name}{{stream="{self.stream}"}}') for name in ALERT_METRICS)
-
-        with contextlib.ExitStack() as mounts:
-            for node in self.clients.nodes:
-                mounts.enter_context(self.mount_empty_disk(node))
-            failover_count = self.count_stall_failovers()
-            with contextlib.ExitStack() as full_disks:
-                for node in self.clients.nodes:
-                    full_disks.enter_context(self.fill_disk(node))
-                wait_until(has_alert, "an alert's metric is 1")
-                time.sleep(2 * STALL_SECONDS)
-                wait_until(has_alert, "an alert's metric is still 1")
-                # A replica can be promoted before its first write has failed, but only once.
-                added_count = self.count_stall_failovers() - failover_count
-                print("stall_failovers", added_count, self.read_status()["state"])
-                assert added_count <= len(self.replicas), "repeated_failover"
-            self.clients.wait_for_commits()
+        self.lab.kill_nodes(*self.replicas)
+        for replica in self.replicas:
+            self.lab.retry_walwitness("replica", "remove", self.stream, replica, "--force")
+        # A new replica's slot stays `resyncing` while its node is down.
+        self.lab.retry_walwitness("replica", "add", self.stream, self.replica)
+        commit_lsns = [move_and_read_commit_lsn() for _ in range(3)]
+        assert len(set(commit_lsns)) == 1, "commit_without_replica"
+        self.lab.start_nodes(*self.replicas)
+        self.restore_replicas()

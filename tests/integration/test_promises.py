@@ -10,6 +10,7 @@ from dataclasses import replace
 
 import pytest
 from promise_clients import BULK_LOAD, LARGE_RECORD_LOAD, SMALL_LOAD, RecordingClients
+from promise_disk_faults import DISK_FAULTS, DiskFaultInjector
 from promise_faults import FAULTS, FaultInjector
 from promise_history import (
     Observation,
@@ -22,7 +23,6 @@ from promise_history import (
 )
 from promise_registry_faults import REGISTRY_FAULTS, RegistryFaultInjector
 from promise_retention_faults import (
-    FULL_DISK_FAULTS,
     JOURNAL_FAULTS,
     SLOT_FAULTS,
     STREAM_CAP_BYTES,
@@ -118,11 +118,15 @@ def test_promises_hold_during_registry_faults(start_lab):
 
 @long_campaign
 @pytest.mark.parametrize(
-    "faults",
-    [SLOT_FAULTS, FULL_DISK_FAULTS, JOURNAL_FAULTS],
-    ids=["slot_faults", "full_disk_faults", "journal_faults"],
+    "injector_type, faults",
+    [
+        (RetentionFaultInjector, SLOT_FAULTS),
+        (RetentionFaultInjector, JOURNAL_FAULTS),
+        (DiskFaultInjector, DISK_FAULTS),
+    ],
+    ids=["slot_faults", "journal_faults", "disk_faults"],
 )
-def test_promises_hold_during_retention_faults(start_lab, faults):
+def test_promises_hold_during_retention_faults(start_lab, injector_type, faults):
     lab = start_lab(
         f"--streams={len(STREAMS)}",
         f"--capacity={BULK_CAPACITY_BYTES}B",
@@ -133,7 +137,7 @@ def test_promises_hold_during_retention_faults(start_lab, faults):
     # The second stream leaves the segments that it shares with the first mostly dead.
     loads = (SMALL_LOAD, BULK_LOAD if SEED % 2 else LARGE_RECORD_LOAD)
     all_clients = [RecordingClients(lab, name, SEED, load) for name, load in zip(STREAMS, loads)]
-    run_campaign(lab, all_clients, RetentionFaultInjector, faults, BULK_CAPACITY_BYTES)
+    run_campaign(lab, all_clients, injector_type, faults, BULK_CAPACITY_BYTES)
 
 
 COMMITS = [
