@@ -245,7 +245,18 @@ class RetentionFaultInjector(FaultInjector):
             first_time = first_time_by_lsn.setdefault(entry["commit_lsn"], time.monotonic())
             return entry["is_throttled"] and time.monotonic() - first_time > SILENCE_SECONDS
 
-        assert is_at_cap(self.wait_for_status("the stream stalls", is_stalled)), "stall_below_cap"
+        # The time to reach the cap depends on the clients' rate, so each MiB has its own timeout.
+        expected_lsn = 0
+
+        def has_advanced_or_stalled(entry):
+            return is_stalled(entry) or (entry["is_known"] and entry["commit_lsn"] >= expected_lsn)
+
+        while True:
+            entry = self.wait_for_status("the stream advances or stalls", has_advanced_or_stalled)
+            if is_stalled(entry):
+                break
+            expected_lsn = entry["commit_lsn"] + MIB
+        assert is_at_cap(entry), "stall_below_cap"
 
     def stall_at_cap(self, cap_mib):
         cap_bytes = int(cap_mib) * MIB
