@@ -193,3 +193,35 @@ Not checked:
   only their own tests.
 - A primary whose clients use up `max_connections`. By the code, a new witness then cannot confirm its
   term to a restarted standby, which refuses reads until a connection is free.
+
+## Check of deferred confirmation, on 676e3fe
+
+Another model that had written none of the product repeated the campaign. Every recorded write had `RETURNING`,
+and pgbench uses transaction blocks, so no statement of the campaign had run before its confirmation. Each node
+now has two more clients, which use the simple and the extended protocol.
+
+| Client | Check |
+|---|---|
+| A writer without `RETURNING`. Half of its sessions have a `deferral_window` of 1 h, so that a deposed primary still defers | All checks of the other writers |
+| A probe with that window: an `INSERT` of no row, whose row count or division by zero shows whether the node has the last acknowledged transaction | `stale_write_reply` |
+
+| Change to the module | Violations, with `freeze_primary`, `isolate_primary` and `freeze_log_host` |
+|---|---|
+| A deferred write without WAL sends its row count unconfirmed | `stale_write_reply` |
+| A deferred write's error is not held | `stale_write_reply` |
+| A deferred write's commit is not protected | `lost_transaction`, `fenced_acknowledgement`, `commit_without_witness`, `unconfirmed_read`, `abandoned_read`, `stale_write_reply` |
+
+Since f910f1f, the session of `cut_record` turns `confirm_reads` off. That is as strict: the session only produces
+the record, its commit still waits, and the fault still requires that only the record's start was sent.
+
+Each run drew all 33 kinds of fault, at a load average of up to about 180 on 32 cores. No run failed.
+
+| Seed and options | Faults | Failovers | Transactions | Without `RETURNING` | Reads | Checked for staleness | Probes | WAL compared | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 2101 | 42 | 25 | 173,526 | 19,154 | 88,867 | 15,072 | 15,642 | 1.8 GB | 0 |
+| 2102, `--tls` | 33 | 22 | 125,416 | 14,084 | 57,250 | 9,922 | 10,351 | 1.5 GB | 0 |
+| 2103, PostgreSQL 18.6 | 40 | 26 | 140,405 | 15,636 | 69,453 | 12,266 | 12,772 | 1.6 GB | 0 |
+| 2104 | 35 | 22 | 128,078 | 14,303 | 63,408 | 10,497 | 10,770 | 1.5 GB | 0 |
+
+Not checked under random faults: pipelines of several statements, fast-path calls, and a full or hanging disk
+under PostgreSQL. The first two have their own tests.

@@ -287,3 +287,64 @@ All 9 kinds of journal damage ran, and the host's metrics showed the damage in e
 full primary disk caused one failover, and so did three full disks. A build whose throttle grants nothing
 above 3/4 of the cap fails with `stall_below_cap`. In 3,000 simulator seeds without a failure, 73 activated
 a term for `primary_stalled`. With only the default `stall_timeout`, none had.
+
+## Fifth check, on 676e3fe
+
+A fifth model that had written none of the product compared the documents with the faults, and added five
+kinds for promises that only unit tests or tests without load had reached.
+
+| Promise | Fault | Evidence |
+|---|---|---|
+| A node whose writes hang is replaced | `freeze_disk`: `fsfreeze` on a loop device under a primary or a log host | A new term while the disk is frozen, and `late_failover` |
+| A replica that starts after a rollback of etcd does not go backward | `restore_with_restarted_replica`, on an old and an empty disk | `backward_read` |
+| A primary accepts no writes while no slot is active | `deactivate_all_slots`: three new terms in that state | `commit_without_replica` |
+
+### Results
+
+The seeds were between 21001 and 21403, at a load average of up to about 180 on 32 cores. The runs took 32
+minutes and drew all 82 kinds. Where io_uring ran, the log hosts used it.
+
+| Group | Runs (TLS, io_uring) | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| `random_faults` | 3 (2, 1) | 105 | 102 | 293,010 | 282,340 | 7,824 | 45,408 | 217,297 | 0 |
+| `registry_faults` | 3 (2, 1) | 39 | 97 | 289,032 | 286,149 | 22,297 | 45,409 | 215,583 | 0 |
+| `slot_faults` | 3 (2, 1) | 54 | 149 | 333,420 | 299,426 | 80,839 | 67,713 | 300,057 | 0 |
+| `journal_faults` | 2 (1, 0) | 18 | 72 | 115,279 | 143,663 | 21,981 | 29,467 | 143,044 | 0 |
+| `disk_faults` | 3 (2, 1) | 21 | 66 | 146,337 | 196,323 | 5,622 | 35,121 | 164,755 | 0 |
+| All | 14 (9, 4) | 237 | 486 | 1,177,078 | 1,207,901 | 138,563 | 223,118 | 1,040,736 | 0 |
+
+Of 33 compared promotions, 32 started exactly at `flush_lsn`. In the other, the status was read after the
+failover; the log host's log shows the same equality. The host's metrics showed the damage in 15 of the 18
+journal faults. The other three were sparse, and presumably changed no byte that was read.
+
+**Two more runs failed**, with seeds 21201 and 21202, and did not reach the history check. In `stall_at_cap`
+with 16 MiB, the slow stream's clients wrote 10 and 5 MB within the 90 s timeout, at about the rate that they had
+before the fault. The stream was committing and not yet throttled, so the test had depended on the machine's speed.
+Now each MiB has its own timeout, and the assertions are unchanged. That tolerates a slower approach to the
+cap, but no stall. Both seeds then passed, and are in the table.
+
+### Broken builds
+
+| Change | Fault | Result |
+|---|---|---|
+| The journal's reads skip the checksum | `damage_host_journal running dense` | A replica never caught up |
+| A gap above the start of the stored log is not fetched | The same | Commits never resumed |
+| A primary reports no stall | `fill_primary_disk running` | No failover |
+| The same | `freeze_disk primary` | `late_failover`. The journal's own 30 s timeout stops the node, so a first version saw a failover and failed only afterwards |
+| No `cap_lsn` | `stall_at_cap 2` | `cap_exceeded` |
+| No `cap_lsn` while no slot is active | `deactivate_all_slots` | `commit_without_replica` |
+| A replica follows a record that has not passed the rollback check | `restore_with_restarted_replica` | `backward_read`, in 3 of 3 runs. A first version **missed** 1 of 2, presumably because the old host had uncommitted log, so that the replica never reached its read floor. The clients now pause before that host is killed |
+
+### Review of the changed tests
+
+| Change | Judgement |
+|---|---|
+| 8064ee0, a primary with a full disk | Stricter. Recovery by freeing space moved to `fill_database_disks` |
+| 8064ee0, the lag past the cap | Stricter: no exception for a new term, and the cap is lowered within a term |
+| 8064ee0, commits while the replicas are away | Stricter. At a cap of 2 MiB the slack exceeds a quarter of the cap, so only the 16 MiB case detects a stall at 3/4 |
+| 9c316fd, `PreparedRemovalLastsUntilTheNextConfiguration` | Keeps every assertion, and adds the refusal. **Narrower:** it had been the test of a removal without a substitute, and no witness or controller unit test failed when a broken slot needed one too. `BrokenSlotIsRemovedWithoutASubstitute` now does |
+| 0dd2ac7, `FaultInjector::heal` | As strict, by reading. It repeats the deletion of drain keys, writes nothing if there is none, and moves no deadline |
+| fae405e, the two cases of `tls_test.cc` | As strict, by reading. Only the set-up changed, because the loader now refuses those files. The peer must still reject the handshake for the same reason |
+
+Not checked here: the flushes, I/O errors, backlogs above about 200 MB, restores of etcd's files, and latency.
+Access control, renewal and revocation have only their own tests, without random faults.
