@@ -71,10 +71,6 @@ class LogStore {
   /// unless start_lsn <= begin_lsn < flush_lsn, with kCorruption if the bytes are damaged, and with
   /// kUnavailable if a truncate or reset overtook the read.
   virtual void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) = 0;
-  /// Like read, for bytes that commits wait for. It does not yield to other logs' appends.
-  virtual void read_urgently(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
-    read(begin_lsn, max_bytes, std::move(on_done));
-  }
 };
 
 /// Returns a store that keeps its bytes in memory and reports them as durable. For benchmarks and

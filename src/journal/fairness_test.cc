@@ -151,13 +151,6 @@ TEST_F(IoBudgetTest, YieldsToAppendLatencyDownToTheMinimumRatio) {
   EXPECT_LE(ratio, kMinRatio + 0.3);
 }
 
-TEST_F(IoBudgetTest, DoesNotYieldToAppendsDuringAnUrgentRead) {
-  budget_.begin_urgent_read();
-  EXPECT_GT(run_appends(kLatency), 100 * kMinRatio);
-  budget_.finish_urgent_read();
-  EXPECT_LT(run_appends(kLatency), 2 * kMinRatio);
-}
-
 TEST_F(IoBudgetTest, KeepsTwiceTheIngestRateIfAppendsAreSlowedLittle) {
   EXPECT_GE(run_appends(60us), 2);
 }

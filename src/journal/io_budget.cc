@@ -55,11 +55,6 @@ void IoBudget::record_activity(Consumer consumer) {
   activity_times_[consumer] = loop_.get_time();
 }
 
-void IoBudget::begin_urgent_read() {
-  ++urgent_read_count_;
-  start_operations();
-}
-
 bool IoBudget::has_recent_batch(Duration duration) const {
   return batches_in_flight_ > 0 ||
          (last_batch_time_ != TimePoint() && loop_.get_time() - last_batch_time_ < duration);
@@ -83,11 +78,11 @@ double IoBudget::get_surplus_bytes_per_batch() const {
 }
 
 bool IoBudget::needs_continuous_reads() const {
-  return urgent_read_count_ > 0 || mean_floor_tokens_ > kMaxReadBytes / 2;
+  return mean_floor_tokens_ > kMaxReadBytes / 2;
 }
 
 uint64_t IoBudget::get_read_bytes() const {
-  if (urgent_read_count_ > 0 || !has_recent_append()) return static_cast<uint64_t>(kMaxReadBytes);
+  if (!has_recent_append()) return static_cast<uint64_t>(kMaxReadBytes);
   const double bytes_per_batch = mean_floor_tokens_ + get_surplus_bytes_per_batch();
   return std::bit_floor(
       static_cast<uint64_t>(std::clamp(bytes_per_batch, kMinReadBytes, kMaxReadBytes)));
@@ -103,7 +98,7 @@ void IoBudget::refill_surplus() {
 void IoBudget::start_operations() {
   if (queues_.empty()) return;
   refill_surplus();
-  const bool is_idle = urgent_read_count_ > 0 || !has_recent_append();
+  const bool is_idle = !has_recent_append();
   while (!queues_.empty() && has_free_depth(is_idle)) {
     if (!is_idle && floor_tokens_ <= 0 && surplus_tokens_ <= 0) {
       if (!timer_->is_started()) timer_->start(milliseconds(1));

@@ -39,10 +39,6 @@ class IoBudget {
   void submit(Consumer consumer, uint64_t size, uint64_t cost_bytes, Operation operation);
   /// Gives `consumer` its share of the floor for a while.
   void record_activity(Consumer consumer);
-  /// Between the two, only the queue depth is limited. That holds for every consumer, because an
-  /// urgent read can wait for blocks that another consumer has queued.
-  void begin_urgent_read();
-  void finish_urgent_read() { --urgent_read_count_; }
   /// Returns the size of the reads to submit, a power of two.
   uint64_t get_read_bytes() const;
   /// Returns true if one read per batch is too little for the floor, so the loop must be able to
@@ -81,7 +77,6 @@ class IoBudget {
   uint64_t running_count_ = 0;
   uint64_t running_bytes_ = 0;
   uint64_t finished_count_ = 0;
-  uint64_t urgent_read_count_ = 0;
 
   const double min_catch_up_ratio_;
   double catch_up_ratio_ = min_catch_up_ratio_;

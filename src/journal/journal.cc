@@ -98,10 +98,7 @@ class SegmentJournal final : public Journal, private JournalPort {
 
   void submit_read(Shard& shard, const ReadRequest& request, Callback<RawRead> on_done) override {
     run_on_journal_loop(shard, [this, &shard, request, on_done = std::move(on_done)]() mutable {
-      if (request.is_urgent) budget_.begin_urgent_read();
-      reader_.read_range(request, [this, &shard, is_urgent = request.is_urgent,
-                                   on_done = std::move(on_done)](Result<RawRead> read) {
-        if (is_urgent) budget_.finish_urgent_read();
+      reader_.read_range(request, [&shard, on_done = std::move(on_done)](Result<RawRead> read) {
         shard.post([on_done, read = std::move(read)]() mutable { on_done(std::move(read)); });
       });
     });

@@ -183,15 +183,6 @@ void JournalLog::run_callbacks() {
 }
 
 void JournalLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
-  start_read(begin_lsn, max_bytes, false, std::move(on_done));
-}
-
-void JournalLog::read_urgently(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
-  start_read(begin_lsn, max_bytes, true, std::move(on_done));
-}
-
-void JournalLog::start_read(Lsn begin_lsn, size_t max_bytes, bool is_urgent,
-                            Callback<Bytes> on_done) {
   if (begin_lsn < positions_.start_lsn || begin_lsn >= positions_.flush_lsn) {
     const auto error = make_error(ErrorCode::kLogNotRetained, "lsn={} is outside [{}, {})",
                                   begin_lsn, positions_.start_lsn, positions_.flush_lsn);
@@ -205,10 +196,9 @@ void JournalLog::start_read(Lsn begin_lsn, size_t max_bytes, bool is_urgent,
 
   const uint64_t size =
       std::min(std::clamp<uint64_t>(max_bytes, 1, kMaxReadBytes), positions_.flush_lsn - begin_lsn);
-  const ReadRequest request{.range = {get_id(), begin_lsn, begin_lsn + size},
-                            .cursor = static_cast<uint32_t>(cursor - cursors_.begin()),
-                            .is_sequential = is_sequential,
-                            .is_urgent = is_urgent};
+  const ReadRequest request{{get_id(), begin_lsn, begin_lsn + size},
+                            static_cast<uint32_t>(cursor - cursors_.begin()),
+                            is_sequential};
   shard_.get_port().submit_read(
       shard_, request,
       lifetime_.guard([this, request, cut_ticket = cut_ticket_,

@@ -38,7 +38,6 @@ class JournalLog final : public LogStore {
   const std::string& get_metadata() const override { return metadata_; }
   void flush(Callback<void> on_done) override;
   void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) override;
-  void read_urgently(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) override;
 
   /// Queues the log's last mutation.
   void remove();
@@ -66,7 +65,6 @@ class JournalLog final : public LogStore {
   void schedule_callbacks();
   void run_callbacks();
   void record_damage(LogRange range);
-  void start_read(Lsn begin_lsn, size_t max_bytes, bool is_urgent, Callback<Bytes> on_done);
   Result<Bytes> finish_read(const ReadRequest& request, uint64_t cut_ticket, Result<RawRead> read);
 
   SharedLogPointer shared_;

@@ -12,8 +12,6 @@ struct ReadRequest {
   /// The cursor's last read ended here, so the following bytes are read ahead.
   bool is_sequential = false;
   bool is_read_ahead = false;
-  /// See LogStore::read_urgently.
-  bool is_urgent = false;
 };
 
 /// Reads ranges of logs.

@@ -241,12 +241,7 @@ void StreamLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
   const uint64_t read_id = ++last_read_id_;
   pending_reads_[read_id] = {extent->run_id, std::move(on_done)};
   LogStore& store = *runs_.at(extent->run_id).store;
-  const StreamMetadata& metadata = metadata_store_.get_metadata();
-  const auto read_store = metadata.promised_term > metadata.configuration.term
-                              ? &LogStore::read_urgently
-                              : &LogStore::read;
-  (store.*
-   read_store)(begin_lsn, range.end_lsn - begin_lsn, [this, read_id, range](Result<Bytes> data) {
+  store.read(begin_lsn, range.end_lsn - begin_lsn, [this, read_id, range](Result<Bytes> data) {
     const PendingRead read = std::move(pending_reads_.extract(read_id).mapped());
     if (!data &&
         (data.error().code == ErrorCode::kCorruption || data.error().code == ErrorCode::kIoError)) {

@@ -63,8 +63,7 @@ class StreamLog {
   /// Completes when all earlier changes to the remaining runs are durable.
   void flush(Callback<void> on_done);
 
-  /// As LogStore::read, or read_urgently while the stream is sealed for a later term, whose commits
-  /// wait for the copy. A corrupt range becomes a gap.
+  /// As LogStore::read. A corrupt range becomes a gap.
   void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done);
 
   /// Copies a prefix of `gap`, normally all of it, as LogFetcher does. If the gap starts at the end
