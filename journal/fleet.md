@@ -108,7 +108,16 @@ needed for this size.
 
 The layout and workloads were unchanged, on new machines. Creating the streams took 27 s. This time each of
 three rounds ran every host alone, with a run of 12, 2, 4 or 8 hosts after every third, so each ratio has its
-own round's baseline. `docs/performance.md` has the rates. No commit of the 93,649,254 failed, and every history was clean.
+own round's baseline. No commit of the 93,649,254 failed, and every history was clean.
+
+| Log hosts | Peak commits/s, closed loop | Ratio to the same hosts, each alone (target 0.9: met) | Highest steal time on a client (%) |
+|---|---|---|---|
+| 1, the slowest host | 79,283 / 82,343 / 84,902 | | 4 / 26 / 7, of all 12 hosts' runs |
+| 1, the fastest host | 162,571 / 136,080 / 147,606 | | The same |
+| 2 | 217,920 / 207,088 / 202,892 | 1.04 / 1.00 / 1.04 | 1 / 7 / 3 |
+| 4 | 421,690 / 421,384 / 400,750 | 0.97 / 1.05 / 0.98 | 3 / 12 / 2 |
+| 8 | 817,315 / 853,398 / 792,117 | 0.90 / 1.04 / 0.93 | 10 / 10 / 4 |
+| 12 | 1,205,982 / 1,199,602 / 1,196,848 | 0.95 / 1.00 / 0.95 | 8 / 25 / 7 |
 
 The failover run had 32,607,582 acknowledged writes, 551,919 reads and 1,200 final states, with no violation.
 176,883 commits failed. All 12 clients could send their load, and the cut-off primaries were not wiped.
@@ -132,3 +141,32 @@ The failover run had 32,607,582 acknowledged writes, 551,919 reads and 1,200 fin
   of a site's log hosts, so each replica zone must be sized for every stream that may be promoted there.
 - One client's p99 was 1.5 s in the interval before the first fault. That interval ends 1 s before its own
   log host was destroyed; the value was not examined.
+
+## The same machine types at `676e3fe`
+
+New machines again, and the same layout. Creating the streams took 18 s. The warm-up was 2 s instead of 3 s, and a host's run alone
+could begin its warm-up while the previous host's client read the final states. `docs/performance.md` has the rates. No commit of
+the 74,800,705 failed, and every history was clean. One host was much slower than the rest: 40,000 to 55,000 commits/s alone, against at least 73,000.
+
+The failover run had 32,567,851 acknowledged writes, 551,419 reads and 1,200 final states, with no violation. 207,719 commits failed.
+No stream was reconfigured without a fault. 118 promotions chose `east`, and two `west`.
+
+| Fault | Streams | Pause, median and longest (ms) | Claim to commit, longest (ms) | Other streams' p99, median over clients (ms) |
+|---|---|---|---|---|
+| None | | | | 73 |
+| Log host destroyed | 34 | 1,698, 2,267 | 876 | 87 |
+| 40 primaries cut off | 40 | 1,526, 2,133 | 767 | 71 |
+| Log host destroyed | 33 | 1,790, 2,399 | 995 | 66 |
+| 40 primaries lose power at once | 40 | 1,553, **14,519** | 13,178 | 68 |
+| Log host loses power | 33 | 1,539, 1,784 | 621 | 71 |
+| 40 primaries cut off | 40 | 1,621, **15,097** | 13,743 | 156 |
+
+- **Four streams of the slow host paused for 14.5, 15.1, 10.1 and 4.9 s.** That host could not serve its replicas at 30,000 commits/s: their lag
+  reached 24 s at p99. The first stream's new primary copied 76 MiB at about 6 MiB/s. The other three waited for 0.2 to 20 MiB, and one of
+  those copies made no progress for 10 s and started again on another host. That fits [the pacing of reads](retention.md#a-failover-behind-the-budget),
+  but the fleet did not run with the experimental change, so the pacing is not separated from that host's disk and link.
+- One client's p99 before the first fault was again high, 1.6 s. Its four windows of 2 s before that fault had 57 to 73 ms, so the
+  interval probably includes commits that the loss of its own log host delayed.
+- One client reported an infinite `longest_commit_gap_us`, which the benchmark does when a stream has an unanswered or failed commit after its last
+  acknowledgement. No commit that it scheduled in the last 12 s failed, and its history shows no pause over 1.7 s during a fault. The suspected
+  cause is an earlier write to a deposed primary that ended only with the run; this was not confirmed.

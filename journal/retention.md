@@ -164,6 +164,31 @@ A stall of all streams like that of run 2 recurred in one of the three
 The first 5 s of a lag pin every segment, so the head moves into unwritten blocks. Writing more spare
 segments in advance (`--spare-size`) would test that explanation; it was not tried.
 
+## A failover behind the budget
+
+[On separate machines](separate-machines.md#after-the-fix-of-the-stall-timeout), three promotions took 7 to 10 s to copy a few MiB. A partition had
+just left a replica of each stream behind. The copy reads the old witness through the budget, like any catch-up. A sealed log has no appends and so adds nothing to the
+floor, and the surplus can fall to 8 MiB/s for the whole device, with 48 KiB charged for each read.
+
+To reproduce it on one machine, 36 streams shared one log host under the load of those rounds. Both replicas of ten streams were stopped for 10 s.
+They were then resumed, and the ten primaries were killed at once. `94c6268` lifts the pacing of the whole device while a read of a sealed stream is pending. It cannot
+lift it only for that stream, whose read may wait for blocks that another reader has queued. The runs alternate, and each history passed the checker.
+
+| Databases | Build | Longest pause (s) | Steal time (%) |
+|---|---|---|---|
+| On the journal's disk | `676e3fe` | 3.7 / 13.4 / 4.3 | 6.4 / 2.5 / 0.4 |
+| | No token limit during such a read | 5.5 / 3.0 / 4.8, and 3.2 alone | 4.5 / 0.6 / 0.2, and 0.4 |
+| **On tmpfs** | `676e3fe` | 10.4 / 9.8 / 9.8 / 10.1 | 0.5 / 0.1 / 0.1 / 0.1 |
+| | No token limit during such a read | 2.8 / 2.0 / 2.3 / 2.3 | 0.6 / 0.1 / 0.0 / 0.0 |
+| | `94c6268`: also the largest reads, and reads during batch writes | 2.0 / 1.2 / 2.1 | 0.6 / 0.1 / 0.1 |
+
+The first two rows seemed to refute the explanation. But 108 databases made about 40,000 writes/s on that disk, which probably limited the reads by itself.
+An earlier single pair of runs there had paused for 16.0 s (5.6% steal), and for 1.2 s with a surplus of at least 8 GiB/s (0.2%). That pair
+does not isolate the copy, because unpaced replicas can catch up before the failure is detected.
+
+`94c6268` is reverted. It lifts the pacing for every reader and for compaction, its cost to the other streams' p99 was not measured, and
+the simulator did not run with it. The target of 2.5 s therefore remains missed when replicas lag.
+
 ## Superseded figures
 
 The bulk load is from 9010852 and the other rows from 6cf5481, with steal time of at most 1.4% and an

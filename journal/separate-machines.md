@@ -127,7 +127,31 @@ and every stream and replica recovered. 611 of 621 concurrent commands succeeded
 - **One power loss of a database machine paused three of its nine streams for 10.4 to 11.1 s,** and a fourth for 5.8 s. It came
   2 s after the end of such a partition of another machine. One of the three had a `move`, and two had no command. In all three, the term was sealed
   within 0.2 s of the decision, and the new primary or log host then took 7 to 10 s to copy a few MiB at most, with
-  the old witness on the same host. The cause of the slow copy is not known.
+  the old witness on the same host. The partition had left a replica of each of the four behind. Such a pause was later
+  reproduced, and traced to [the pacing of reads](retention.md#a-failover-behind-the-budget).
+
+### With a revocation list
+
+Round 13 ran `676e3fe` with mutual TLS, a revocation list on every node, and the fault weights of round 12. Its seeds were 134513 (faults)
+and 33492734 (load). It had 33 faults, 10 of them power losses, 2,778,241 acknowledged writes, 1,117,475 reads and 1.4% steal. The checker
+found no violation, with a margin of 0.1 s (535 stream-seconds of outage) or with none (557). Every server ran at the end, and every stream
+and replica recovered. 462 of 466 concurrent commands succeeded, and the other four reported an error. The draw had only one
+power loss of a database machine outside a whole site's, and none that emptied a database's disk.
+
+| Fault | Count | Longest pause of each (s) | Target of 2.5 s |
+|---|---|---|---|
+| Database machine cut off from every log host for 10 s | 16 | 8.6, 9.1, 6.8, 10.2, 6.9, 7.0, 10.7, 7.0, 10.2, 8.9, 10.1, 7.1, 6.6, 5.0, 8.2, 5.5 | **Missed** |
+| Power loss or pause of one database machine or log host | 8 | 1.48 to 1.89 in seven; one had no primary | Met |
+| Pause or power loss of one machine with etcd and a controller | 5 | No stream's member was affected | |
+| Power loss of a site, restarted after 2 s | 3 | 6.5, 4.5, 7.9 | None |
+| One-way partition of a database machine for 3 s | 1 | The same 7.9: it began 2 s after that site's restart, and its streams had not resumed | |
+
+The 16 partitions affected 72 streams. The four that paused for over 10 s each had a concurrent `move` (three) or `promote` (one).
+**Round 12's bound of 7.0 s without a command did not hold.** Seven streams without one paused for 7.8 to 9.1 s, in two ways:
+
+- In three, the failed attempt to copy the primary's log lasted 6.8 to 7.3 s. The promotion then took 0.4 s.
+- In four, three changes of the log host succeeded in turn, at the same `start_lsn`, and the primary reached none of the hosts.
+  The delay between reconfigurations doubles, so the promotion came 8 s after the first change.
 
 ## Findings
 
@@ -297,11 +321,24 @@ alternated, and the replicas restarted after each change, so that no connection 
 | | 30 ms | Package | 168 / 184 / 207 | 252 / 231 / 254 | 406 / 413 / 418 | 6.1 / 2.0 / 0.4 |
 | | 100 ms | Kernel | 27 / 28 / 27 | 31 / 31 / 31 | 240 / 230 / 204 | 0.6 / 1.6 / 1.4 |
 | | 100 ms | Package | 123 / 105 / 120 | 4 / 122 / 180 | 306 / 245 / 296 | 1.9 / 12.1 / 2.2 |
+| `524aa5d` | 30 ms | Kernel | 79 / 72 / 69 | 76 / 101 / 100 | 211 / 195 / 208 | 17.3 / 4.4 / 3.4 |
+| | 30 ms | Package | 90 / 105 / 120 | 113 / 112 / 132 | 244 / 227 / 231 | 2.7 / 1.5 / 2.5 |
+| | 100 ms | Kernel | 27 / 28 / 27 | 35 / 31 / 31 | 163 / 156 / 168 | 1.8 / 0.9 / 1.5 |
+| | 100 ms | Package | 84 / 80 / 89 | 54 / 108 / 116 | 182 / 109 / 210 | 2.7 / 4.6 / 1.0 |
 
-`docs/performance.md` has the same measurement at `524aa5d`, on other machines and while a fleet ran beside them.
+The runs at `524aa5d` were on other machines, while a fleet ran beside them.
 The replica reached only 90 to 120 MB/s at 30 ms there, but one `iperf3` connection fell as much, to 112 to 132, and
 eight to 227 to 244. So the link was slower, and these two runs cannot show the effect of `23240db`, which
 changed the throttling of a catch-up between them. The `iperf3` run of 4 MB/s was not examined.
+
+`docs/performance.md` has the measurement at `676e3fe`, again on other machines, beside round 13. Its primary wrote only 29,000 to 37,000
+commits/s, against 103,000 to 129,000 at `524aa5d`. That looked like a regression, so both commits then wrote 200,000 commits in turn on those
+machines. The earlier one was no faster, so the machines explain the difference.
+
+| Commit | Primary's commits/s | Steal on the primary (%) |
+|---|---|---|
+| `524aa5d` | 15,384 / 26,186 / 17,461 | 8.8 / 3.1 / 5.9 |
+| `676e3fe` | 19,959 / 25,848 / 23,001 | 5.0 / 3.9 / 5.9 |
 
 ## Limits
 
