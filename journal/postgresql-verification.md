@@ -225,3 +225,6 @@ Each run drew all 33 kinds of fault, at a load average of up to about 180 on 32 
 
 Not checked under random faults: pipelines of several statements, fast-path calls, and a full or hanging disk
 under PostgreSQL. The first two have their own tests.
+
+All 327 PostgreSQL tests passed at the first attempt on 16.14, 17.10 and 18.6, with the product code of 676e3fe
+and these clients.
