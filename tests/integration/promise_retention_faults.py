@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import re
 import shutil
 import time
@@ -12,8 +13,11 @@ from promise_faults import FaultInjector
 
 MIB = 1 << 20
 STREAM_CAP_BYTES = 192 * MIB
+MAX_PAYLOAD_BYTES = 1_000_000
 # A record of the largest payload may be admitted at the cap.
 CAP_SLACK_BYTES = 1_100_000
+# The last part of a cap, which the recording clients fill alone.
+CLIENT_HEADROOM_BYTES = 2 * MIB
 # Several times the recent log that a witness keeps in memory.
 BACKLOG_BYTES = 32 * MIB
 # Longer than the age at which a segment is compacted.
@@ -245,18 +249,23 @@ class RetentionFaultInjector(FaultInjector):
             first_time = first_time_by_lsn.setdefault(entry["commit_lsn"], time.monotonic())
             return entry["is_throttled"] and time.monotonic() - first_time > SILENCE_SECONDS
 
-        # The time to reach the cap depends on the clients' rate, so each MiB has its own timeout.
-        expected_lsn = 0
-
-        def has_advanced_or_stalled(entry):
-            return is_stalled(entry) or (entry["is_known"] and entry["commit_lsn"] >= expected_lsn)
-
-        while True:
-            entry = self.wait_for_status("the stream advances or stalls", has_advanced_or_stalled)
+        # At the rate of the recording clients alone, the time to the cap depends on the machine.
+        def consume_headroom_and_check_stall(entry):
             if is_stalled(entry):
-                break
-            expected_lsn = entry["commit_lsn"] + MIB
+                return True
+            if entry["is_known"]:
+                self.consume_headroom(entry, cap_bytes)
+            return False
+
+        entry = self.wait_for_status("the stream stalls", consume_headroom_and_check_stall)
         assert is_at_cap(entry), "stall_below_cap"
+
+    def consume_headroom(self, entry, cap_bytes):
+        """Writes one large record, and leaves CLIENT_HEADROOM_BYTES to the recording clients."""
+        size = min(cap_bytes - CLIENT_HEADROOM_BYTES - get_lowest_lag(entry), MAX_PAYLOAD_BYTES)
+        if size > 0:
+            client = self.lab.create_client(entry["primary"])
+            client.set("payload:0", random.Random(entry["commit_lsn"]).randbytes(size))
 
     def stall_at_cap(self, cap_mib):
         cap_bytes = int(cap_mib) * MIB
