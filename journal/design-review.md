@@ -169,8 +169,8 @@ refusals.
 
 | Defect | Fix | Test |
 |---|---|---|
-| etcd 3.6.0 and 3.5.28 give a member's status only to the root role, until a change of May 2026 (etcd issues 21466 and 21663). Each write of a stream record waits for a status, so no controller could have failed over, and no log host could have started after a reboot | After a refusal, the header of a read supplies the cluster ID and the revision. The Raft index is then not checked | `DeniedStatusStopsNeitherWritesNorDetection` |
-| etcd 3.6 omits `error` from an error response (etcd issue 21100). Every error would have looked like a proxy's page, so an expired token was never renewed | `code` also marks an error | `DecodesTheErrorsOfEveryGatewayVersion` |
+| etcd 3.6.0 and 3.5.28 give a member's status only to the root role, until a change of May 2026. Each write of a stream record waits for a status, so no controller could have failed over, and no log host could have started after a reboot | After a refusal, the header of a read supplies the cluster ID and the revision. The Raft index is then not checked | `DeniedStatusStopsNeitherWritesNorDetection` |
+| etcd 3.6 omits `error` from an error response. Every error would have looked like a proxy's page, so an expired token was never renewed | `code` also marks an error | `DecodesTheErrorsOfEveryGatewayVersion` |
 | The lowest bit of the end of log tells a standby that the term is confirmed, because PostgreSQL's positions are even. But a batch can end at any byte, so a replaced witness could set it, and a restarted standby could read backward | The bit is cleared unless the term is confirmed | `OnlyAConfirmedEndHasTheFlag`, of the encoding alone |
 | A handshake that the witness abandons in a network outage stays open on the primary, since `wal_sender_timeout` applies only to streaming. It counted as a second client with the witness's name, which forbids promotions | An idle session of the witness's role is not counted | `test_abandoned_handshake_of_the_witness_is_no_second_standby` |
 
