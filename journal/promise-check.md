@@ -320,8 +320,8 @@ journal faults. The other three were sparse, and presumably changed no byte that
 **Two more runs failed**, with seeds 21201 and 21202, and did not reach the history check. In `stall_at_cap`
 with 16 MiB, the slow stream's clients wrote 10 and 5 MB within the 90 s timeout, at about the rate that they had
 before the fault. The stream was committing and not yet throttled, so the test had depended on the machine's speed.
-Now each MiB has its own timeout, and the assertions are unchanged. That tolerates a slower approach to the
-cap, but no stall. Both seeds then passed, and are in the table.
+With a timeout for each MiB, both seeds passed, and are in the table. That change was
+[weaker, and has been replaced](#review-of-the-fifth-checks-changes).
 
 ### Broken builds
 
@@ -348,3 +348,19 @@ cap, but no stall. Both seeds then passed, and are in the table.
 
 Not checked here: the flushes, I/O errors, backlogs above about 200 MB, restores of etcd's files, and latency.
 Access control, renewal and revocation have only their own tests, without random faults.
+
+### Review of the fifth check's changes
+
+A model that had written none of them read every change to `tests/` after 676e3fe.
+
+| Change | Judgement |
+|---|---|
+| 8866562, deferrable writes | Stricter. It adds two clients and three checks, and the old writers draw the same random numbers |
+| 16574ca, five new faults | Stricter. The full-disk faults moved unchanged, and only a new fault suspends the writers |
+| 8482455, a timeout for each MiB | **Weaker.** The assertions stayed, but a stream had 90 s for each MiB instead of 90 s for the whole cap, so a much slower throttle could pass |
+
+`wait_for_stall` has its single timeout again, and writes records of up to 1 MB until 2 MiB of the cap remain.
+The case with a cap of 2 MiB is thus the original one, and the case with 16 MiB needs no more from the
+recording clients than that one. Seed 21202 passed both cases in one run, on a lightly loaded machine. A build whose
+throttle grants 32 KiB/s failed with `stall_below_cap`, after 34 s. It also failed with 8482455, after 87 s,
+presumably when a client drew a rare large record, so that build does not separate the two versions.
