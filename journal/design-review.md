@@ -16,6 +16,7 @@ by a model that had written none of the code that it read.
 | 5 | The code for [operation and packaging](#operation-and-packaging) |
 | 6 | The changes for [stalls, caps and run histories](#stalls-caps-and-run-histories) |
 | 7 | [Forwarder threads, held replies and revocation](#forwarders-held-replies-and-revocation) |
+| 8 | [Attach, detach and the use of libraries](#attach-detach-and-the-use-of-libraries), with their documentation |
 
 The first two passes found no way to lose an acknowledged commit or to read another stream. Nearly
 every defect was a stall or an unbounded resource.
@@ -316,3 +317,43 @@ Known and not fixed:
 - The check of a process's own certificate ignores its extended key usage, so one that allows only one role fails at the first
   handshake in the other.
 - The expiry metric does not cover another CA's revocation list.
+
+## Attach, detach and the use of libraries
+
+The eighth pass read commit `c70a076`. It found no way to lose a commit or to disclose a secret, and changed no code.
+
+| Component | Read |
+|---|---|
+| `src/postgres_control` | Attach, detach, the node and setting checks, node state, plans, sessions, statements, the driver, and the file and process helpers. Not the node operations, Patroni's keys or most of `rejoin` |
+| `src/postgres` | The libpq connection, SCRAM, the users file, the handshake, and the parsers of messages, commands, settings and timeline history |
+| `src/io` | Files, both drivers, the loop, the worker pool, TLS and certificates |
+| `src/cli` | Every command |
+
+It consulted the manual pages `io_uring_enter(2)`, `io_uring_setup(2)`, `io_uring_submit_and_wait_timeout(3)` and
+`io_uring_prep_poll_multishot(3)` of liburing 2.3, and `fcntl(2)`. It read only excerpts of the rest: libpq's service file,
+PostgreSQL's mailing list on `PQconsumeInput`, older versions of OpenSSL's `SSL_CTX_set_verify` and `SSL_write`, etcd's guide to
+access control and its pull request 10366, and the issues below. The calls for X.509 and revocation lists were not compared
+with their manual pages.
+
+These were checked, and found correct:
+
+- The io_uring driver renews a poll that lacks `IORING_CQE_F_MORE`, and enters the kernel in every iteration, which
+  `IORING_SETUP_COOP_TASKRUN` needs. Setting `O_DIRECT` with `F_SETFL` keeps `O_DSYNC`.
+- A repeated `SSL_write` has the same leading bytes, and `PQconsumeInput` precedes an asynchronous `PQgetCopyData`.
+- A second `stream delete` of a deleted stream leaves its successor on the same nodes attached. This was run.
+
+The lookup of an etcd prefix is written twice in `ClusterClient`. `certificates.cc` both issues and revokes, but the two share
+the CA and the file layout.
+
+Known and not fixed:
+
+| Defect | Evidence | Possible fix |
+|---|---|---|
+| `add-standby` accepts a second name for an existing standby, which `attach` refuses. `status` then lists two active replicas for one server | Reproduced. A failover still succeeded | Compare with the incarnations of the other standbys |
+| `read_file` of `src/postgres_control` returns a read error as the end of the file. On a failing disk, `rejoin` can truncate a configuration file or a key that it keeps | The stream insertion, run alone, returns an empty string for `EISDIR` | Check the result of `read` |
+| A `PGSERVICE` with `hostaddr` replaces the host of every node, like the refused `PGHOSTADDR` | `attach --check` passed with an address at which no node listened | Look for `hostaddr` in `PQconndefaults` |
+| Any role that can connect to the stream's `database` can hold the advisory lock, and so block a failover | No promotion in the 20 s for which an unprivileged role held it on the standby, and one after the release | [Revoke `CONNECT`](../docs/postgresql.md#limits). The same lock in another database blocked nothing |
+| The witness refuses a standby that presents a client certificate of another CA, although it uses none. `attach` keeps the standby's `sslcert` | libpq fails with `tlsv1 alert unknown ca` | Request no certificate on that port |
+| `add-standby` replaces a standby's `sslmode=verify-full` with the stream's default `prefer`. Only `attach` refuses that | By reading | The same check |
+| With `--io-backend io_uring`, `EAGAIN` from a file read or write fails the journal. It can occur on a blocking descriptor: liburing issues 766 and 838, and on XFS TigerBeetle's pull request 2474 | By reading. The default, epoll, uses blocking calls | Resubmit a bounded number of times |
+| If etcd is unreachable while a failed `attach` is undone, the stream is taken for absent. The settings are restored, but the stream remains and the command does not say so | By reading | Treat only `kNotFound` as absent |
