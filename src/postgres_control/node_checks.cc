@@ -42,6 +42,12 @@ class NodeChecker {
     return {};
   }
 
+  /// Lets check_node detect a second name for `standby`, unless `standby` is unreachable.
+  void record_standby(const Member& standby) {
+    const Result<NodeState> state = client_.read_state(configuration_, standby);
+    if (state) incarnations_.insert(state->incarnation);
+  }
+
   void add_problem(const Member& node, std::string_view problem) {
     problems_.push_back(fmt::format("{}: {}", node.name, problem));
   }
@@ -148,6 +154,9 @@ Status check_nodes(ClusterClient& client, const Configuration& configuration,
   }
   NodeChecker checker(client, configuration, options);
   std::vector<std::string>& problems = checker.get_problems();
+  for (const Member& standby : configuration.replicas) {
+    if (!find_member(nodes, standby.name)) checker.record_standby(standby);
+  }
   for (const Member& node : nodes) {
     if (const Status status = checker.check_node(node, *primary); !status) {
       problems.push_back(status.error().message);

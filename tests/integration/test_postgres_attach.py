@@ -323,6 +323,15 @@ def test_attach_refuses_wrong_nodes(cluster):
         cluster.attach(stream="second")
 
 
+def test_add_standby_refuses_a_second_name_for_a_standby(cluster):
+    cluster.attach()
+    command = ("postgres", "add-standby", STREAM, f"--module={cluster.primary.module_path}")
+    specification = cluster.standby.specification
+    with pytest.raises(CommandError, match="db-3: its address leads to the same server"):
+        cluster.lab.run_walwitness(*command, specification.replace("db-2", "db-3"))
+    assert "replicas=db-2\n" in cluster.lab.run_walwitness(*command, specification)
+
+
 @pytest.mark.parametrize("refused_party", ["witness", "standby"])
 def test_failed_attach_is_undone_and_blocks_no_commit(cluster, refused_party):
     primary = cluster.primary
