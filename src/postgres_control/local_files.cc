@@ -2,8 +2,7 @@
 
 #include <fcntl.h>
 
-#include <fstream>
-#include <sstream>
+#include <array>
 
 #include "io/file_descriptor.h"
 
@@ -12,13 +11,16 @@ namespace walwitness::postgres {
 namespace filesystem = std::filesystem;
 
 Result<std::string> read_file(const filesystem::path& path) {
-  const std::ifstream file(path, std::ios::binary);
-  if (!file) {
-    return make_error(ErrorCode::kIoError, "cannot read {}: {}", path.string(), describe_errno());
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string content;
+  std::array<char, 65536> buffer{};
+  while (file.is_open()) {
+    const ssize_t byte_count = ::read(file.get(), buffer.data(), buffer.size());
+    if (byte_count == 0) return content;
+    if (byte_count < 0) break;
+    content.append(buffer.data(), byte_count);
   }
-  std::ostringstream content;
-  content << file.rdbuf();
-  return std::move(content).str();
+  return make_error(ErrorCode::kIoError, "cannot read {}: {}", path.string(), describe_errno());
 }
 
 Status sync_path(const filesystem::path& path) {
