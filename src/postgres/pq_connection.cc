@@ -5,7 +5,6 @@
 #include <poll.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 #include "base/logging.h"
@@ -36,6 +35,16 @@ ErrorCode get_error_code(std::string_view sqlstate) {
   if (sqlstate == "42710") return ErrorCode::kAlreadyExists;
   if (sqlstate.starts_with("42") || sqlstate.starts_with("22")) return ErrorCode::kInvalidArgument;
   return ErrorCode::kUnavailable;
+}
+
+/// libpq prefers `hostaddr` from PGHOSTADDR or PGSERVICE to `host`, and no parameter can reset it.
+bool has_default_host_address() {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(PQconndefaults(),
+                                                                             PQconninfoFree);
+  for (const PQconninfoOption* option = options.get(); option && option->keyword; ++option) {
+    if (std::string_view(option->keyword) == "hostaddr") return option->val != nullptr;
+  }
+  return false;
 }
 
 PGconn* start_connection(const std::map<std::string, std::string>& parameters) {
@@ -83,12 +92,6 @@ PqConnection::PqConnection(EventLoop& loop, PqOptions options)
     fail(address.error());
     return;
   }
-  // libpq would prefer it to `host`, and no parameter can reset it.
-  if (std::getenv("PGHOSTADDR") != nullptr) {  // NOLINT(concurrency-mt-unsafe)
-    fail({ErrorCode::kInvalidArgument,
-          fmt::format("unset PGHOSTADDR, which would replace the address {}", options_.address)});
-    return;
-  }
   // GSSAPI would take precedence over `sslmode`, and buffers input that has_unread_input misses.
   handle_->parameters["gssencmode"] = "disable";
   handle_->parameters["target_session_attrs"] = "any";
@@ -114,7 +117,7 @@ void PqConnection::run_handshake_step() {
         if (!handle) return;
         if (handle->connection) {
           handle->polling_status = PQconnectPoll(handle->connection.get());
-        } else {
+        } else if (!has_default_host_address()) {
           handle->connection.reset(start_connection(handle->parameters));
         }
       },
@@ -123,6 +126,12 @@ void PqConnection::run_handshake_step() {
 
 void PqConnection::finish_handshake_step() {
   if (failure_) return;
+  if (get_connection() == nullptr) {
+    return fail({ErrorCode::kInvalidArgument,
+                 fmt::format("unset PGHOSTADDR, or a PGSERVICE with hostaddr, which would replace "
+                             "the address {}",
+                             options_.address)});
+  }
   if (PQstatus(get_connection()) == CONNECTION_BAD) return fail_with_libpq_error();
   if (handle_->polling_status != PGRES_POLLING_OK) {
     // Each step can replace the socket.

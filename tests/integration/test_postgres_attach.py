@@ -240,6 +240,17 @@ def test_libpq_environment_selects_no_other_server(cluster, monkeypatch):
         cluster.attach("--check")
 
 
+def test_libpq_service_selects_no_other_server(cluster, monkeypatch, tmp_path):
+    service_file = tmp_path / "pg_service.conf"
+    service_file.write_text("[timeout]\nconnect_timeout=9\n[address]\nhostaddr=127.0.0.1\n")
+    monkeypatch.setenv("PGSERVICEFILE", str(service_file))
+    monkeypatch.setenv("PGSERVICE", "timeout")
+    assert "every check passed" in cluster.attach("--check")
+    monkeypatch.setenv("PGSERVICE", "address")
+    with pytest.raises(CommandError, match="PGSERVICE with hostaddr"):
+        cluster.attach("--check")
+
+
 def test_rejoin_leaves_a_server_whose_state_is_unknown(cluster):
     standby = cluster.standby
     cluster.attach()
