@@ -345,15 +345,19 @@ These were checked, and found correct:
 The lookup of an etcd prefix is written twice in `ClusterClient`. `certificates.cc` both issues and revokes, but the two share
 the CA and the file layout.
 
+Four defects were fixed afterwards, each with a test:
+
+- `add-standby` accepted a second name for an existing standby, so one server counted as two active replicas.
+- `add-standby` replaced a standby's `sslmode=verify-full` with the stream's default `prefer`.
+- `read_file` of `src/postgres_control` returned a read error as the end of the file. On a failing disk, `rejoin` could
+  truncate a configuration file or a key that it keeps.
+- A `PGSERVICE` with `hostaddr` replaced the host of every node, like the refused `PGHOSTADDR`.
+
 Known and not fixed:
 
 | Defect | Evidence | Possible fix |
 |---|---|---|
-| `add-standby` accepts a second name for an existing standby, which `attach` refuses. `status` then lists two active replicas for one server | Reproduced. A failover still succeeded | Compare with the incarnations of the other standbys |
-| `read_file` of `src/postgres_control` returns a read error as the end of the file. On a failing disk, `rejoin` can truncate a configuration file or a key that it keeps | The stream insertion, run alone, returns an empty string for `EISDIR` | Check the result of `read` |
-| A `PGSERVICE` with `hostaddr` replaces the host of every node, like the refused `PGHOSTADDR` | `attach --check` passed with an address at which no node listened | Look for `hostaddr` in `PQconndefaults` |
 | Any role that can connect to the stream's `database` can hold the advisory lock, and so block a failover | No promotion in the 20 s for which an unprivileged role held it on the standby, and one after the release | [Revoke `CONNECT`](../docs/postgresql.md#limits). The same lock in another database blocked nothing |
 | The witness refuses a standby that presents a client certificate of another CA, although it uses none. `attach` keeps the standby's `sslcert` | libpq fails with `tlsv1 alert unknown ca` | Request no certificate on that port |
-| `add-standby` replaces a standby's `sslmode=verify-full` with the stream's default `prefer`. Only `attach` refuses that | By reading | The same check |
 | With `--io-backend io_uring`, `EAGAIN` from a file read or write fails the journal. It can occur on a blocking descriptor: liburing issues 766 and 838, and on XFS TigerBeetle's pull request 2474 | By reading. The default, epoll, uses blocking calls | Resubmit a bounded number of times |
 | If etcd is unreachable while a failed `attach` is undone, the stream is taken for absent. The settings are restored, but the stream remains and the command does not say so | By reading | Treat only `kNotFound` as absent |

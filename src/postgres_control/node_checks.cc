@@ -99,13 +99,17 @@ class NodeChecker {
   /// The stream's sslmode replaces the standby's, so its default must not weaken that silently.
   void check_ssl_mode(const Member& node, const NodeState& state) {
     const bool is_chosen = configuration_.settings.contains(std::string(kSslModeSetting.key));
-    if (configuration_.term != Term{} || is_chosen || !state.is_in_recovery) return;
+    if (is_chosen || !state.is_in_recovery) return;
     const std::string mode = parse_conninfo(state.primary_conninfo)["sslmode"];
     if (mode != "require" && !mode.starts_with("verify-")) return;
-    add_problem(node,
-                fmt::format("its primary_conninfo has sslmode={0}, which the default {1} "
-                            "would replace; pass --sslmode {0}, or --sslmode {1} to accept it",
-                            mode, kSslModeSetting.default_value));
+    const std::string_view remedy =
+        configuration_.term == Term{}
+            ? "pass that as --sslmode, or pass the default to accept it"
+            : "delete the stream and attach again with --sslmode, or remove sslmode to accept it";
+    add_problem(
+        node,
+        fmt::format("its primary_conninfo has sslmode={}, which the default {} would replace; {}",
+                    mode, kSslModeSetting.default_value, remedy));
   }
 
   void check_module(const Member& node) {

@@ -225,6 +225,17 @@ def test_attach_does_not_weaken_the_sslmode_of_a_standby_by_default(cluster):
     assert "every check passed" in cluster.attach("--check", "--sslmode=prefer")
 
 
+def test_add_standby_does_not_weaken_the_sslmode_of_a_standby(cluster):
+    cluster.attach()
+    cluster.lab.run_walwitness("replica", "remove", STREAM, "db-2", "--force")
+    conninfo = f"host=127.0.0.1 port={cluster.primary.port} sslmode=verify-full"
+    cluster.standby.alter_system("primary_conninfo", conninfo)
+    command = ("postgres", "add-standby", STREAM, f"--module={cluster.primary.module_path}")
+    with pytest.raises(CommandError, match="db-2: its primary_conninfo has sslmode=verify-full"):
+        cluster.lab.run_walwitness(*command, cluster.standby.specification)
+    assert cluster.standby.get_setting("primary_conninfo") == conninfo
+
+
 def test_repeated_attach_refuses_other_settings(cluster):
     cluster.attach()
     with pytest.raises(CommandError, match="has sslmode='prefer', not 'disable'"):
