@@ -332,7 +332,7 @@ The eighth pass read commit `c70a076`. It found no way to lose a commit or to di
 It consulted the manual pages `io_uring_enter(2)`, `io_uring_setup(2)`, `io_uring_submit_and_wait_timeout(3)` and
 `io_uring_prep_poll_multishot(3)` of liburing 2.3, and `fcntl(2)`. It read only excerpts of the rest: libpq's service file,
 PostgreSQL's mailing list on `PQconsumeInput`, older versions of OpenSSL's `SSL_CTX_set_verify` and `SSL_write`, etcd's guide to
-access control and its pull request 10366, and the issues below. The calls for X.509 and revocation lists were not compared
+access control, and reports in the trackers of etcd, liburing and TigerBeetle. The calls for X.509 and revocation lists were not compared
 with their manual pages.
 
 These were checked, and found correct:
@@ -359,5 +359,5 @@ Known and not fixed:
 |---|---|---|
 | Any role that can connect to the stream's `database` can hold the advisory lock, and so block a failover | No promotion in the 20 s for which an unprivileged role held it on the standby, and one after the release | [Revoke `CONNECT`](../docs/postgresql.md#limits). The same lock in another database blocked nothing |
 | The witness refuses a standby that presents a client certificate of another CA, although it uses none. `attach` keeps the standby's `sslcert` | libpq fails with `tlsv1 alert unknown ca` | Request no certificate on that port |
-| With `--io-backend io_uring`, `EAGAIN` from a file read or write fails the journal. It can occur on a blocking descriptor: liburing issues 766 and 838, and on XFS TigerBeetle's pull request 2474 | By reading. The default, epoll, uses blocking calls | Resubmit a bounded number of times |
+| With `--io-backend io_uring`, `EAGAIN` from a file read or write fails the journal. It can occur on a blocking descriptor, as reported for liburing and, on XFS, by TigerBeetle | By reading. The default, epoll, uses blocking calls | Resubmit a bounded number of times |
 | If etcd is unreachable while a failed `attach` is undone, the stream is taken for absent. The settings are restored, but the stream remains and the command does not say so | By reading | Treat only `kNotFound` as absent |

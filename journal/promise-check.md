@@ -351,13 +351,14 @@ Access control, renewal and revocation have only their own tests, without random
 
 ### Review of the fifth check's changes
 
-A model that had written none of them read every change to `tests/` after 676e3fe.
+A model that had written none of them read every change to `tests/` from 676e3fe to e345f0e.
 
 | Change | Judgement |
 |---|---|
 | 8866562, deferrable writes | Stricter. It adds two clients and three checks, and the old writers draw the same random numbers |
 | 16574ca, five new faults | Stricter. The full-disk faults moved unchanged, and only a new fault suspends the writers |
 | 8482455, a timeout for each MiB | **Weaker.** The assertions stayed, but a stream had 90 s for each MiB instead of 90 s for the whole cap, so a much slower throttle could pass |
+| 13b6359, e00f632 and e345f0e | Each adds a test to `test_postgres_attach.py`, and changes none |
 
 `wait_for_stall` has its single timeout again, and writes records of up to 1 MB until 2 MiB of the cap remain.
 The case with a cap of 2 MiB is thus the original one, and the case with 16 MiB needs no more from the
