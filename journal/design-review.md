@@ -361,3 +361,22 @@ Known and not fixed:
 | The witness refuses a standby that presents a client certificate of another CA, although it uses none. `attach` keeps the standby's `sslcert` | libpq fails with `tlsv1 alert unknown ca` | Request no certificate on that port |
 | With `--io-backend io_uring`, `EAGAIN` from a file read or write fails the journal. It can occur on a blocking descriptor, as reported for liburing and, on XFS, by TigerBeetle | By reading. The default, epoll, uses blocking calls | Resubmit a bounded number of times |
 | If etcd is unreachable while a failed `attach` is undone, the stream is taken for absent. The settings are restored, but the stream remains and the command does not say so | By reading | Treat only `kNotFound` as absent |
+
+### Review of the four fixes
+
+A model that had written none of the product read the changes from 676e3fe to e345f0e, and the description of `PQconndefaults`
+in libpq's manual. It found nothing that needs a change. The three new integration tests fail with the programs of 676e3fe,
+and pass on e345f0e.
+
+The fixes change no commit or forwarding path. `walkv`, `walwitness-bench` and `walwitness.so` are byte-identical in builds of the
+two commits. In `walwitness`, the node checks run only in `attach` and `add-standby`, and `read_file` only in `rejoin`.
+
+**Each new connection to PostgreSQL now calls `PQconndefaults`**, on a worker thread, and so also during a PostgreSQL failover.
+With libpq 15.20, a call took 10 to 12 µs of CPU time, and the first about 0.2 ms. It looks up the operating system's user,
+so a slow directory service in `nsswitch.conf` could delay a connection. Only `/etc/passwd` was measured.
+
+Minor, by reading, and not changed:
+
+- If `PQconnectStartParams` cannot allocate memory, the error names `PGHOSTADDR`.
+- `add-standby` waits up to 10 s for each silent standby, and then cannot detect a second name for it.
+- The `sslmode` error of `attach` says "pass that as --sslmode", where it used to spell out both flags.

@@ -228,3 +228,15 @@ under PostgreSQL. The first two have their own tests.
 
 All 327 PostgreSQL tests passed at the first attempt on 16.14, 17.10 and 18.6, with the product code of 676e3fe
 and these clients.
+
+## Check of the last fixes, on e345f0e
+
+Another model that had written none of the product repeated the campaign after the
+[last four fixes](design-review.md#review-of-the-four-fixes). Each run drew all 33 kinds of fault, at a load average of up
+to about 115 on 32 cores. No run failed.
+
+| Seed and options | Faults | Failovers | Transactions | Without `RETURNING` | Reads | Checked for staleness | Probes | WAL compared | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 3101 | 36 | 24 | 147,431 | 17,249 | 71,137 | 12,380 | 12,584 | 1.7 GB | 0 |
+| 3102, `--tls` | 40 | 24 | 163,849 | 19,057 | 85,657 | 13,557 | 13,848 | 1.7 GB | 0 |
+| 3103, PostgreSQL 18.6 | 37 | 24 | 146,176 | 16,952 | 70,837 | 12,109 | 12,308 | 1.6 GB | 0 |

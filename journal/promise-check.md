@@ -365,3 +365,19 @@ The case with a cap of 2 MiB is thus the original one, and the case with 16 MiB 
 recording clients than that one. Seed 21202 passed both cases in one run, on a lightly loaded machine. A build whose
 throttle grants 32 KiB/s failed with `stall_below_cap`, after 34 s. It also failed with 8482455, after 87 s,
 presumably when a client drew a rare large record, so that build does not separate the two versions.
+
+## Sixth check, on e345f0e
+
+A sixth model that had written none of the product repeated the check after the
+[last four fixes](design-review.md#review-of-the-four-fixes). The seeds were between 31001 and 31401, at a load average
+of up to about 115 on 32 cores. The runs took 13 minutes and drew all 82 kinds of the five groups. No run failed.
+
+| Runs (TLS, io_uring) | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 7 (5, 1) | 130 | 245 | 792,408 | 668,173 | 67,293 | 111,787 | 558,380 | 0 |
+
+All 11 compared promotions started exactly at `flush_lsn`.
+
+`wait_for_stall` of bb0a1b9 is **as strict** as before 8482455, by reading: the same three assertions, and the same 90 s
+for the whole cap. The case with 2 MiB writes no added record. With 16 MiB, the throttle's range from 12 to 14 MiB now
+gets mostly large records, so small records alone exercise only the last 2 MiB. Both cases passed under this load, with TLS.
