@@ -112,6 +112,79 @@ at 156,000, 151,000 and 148,000.
 On c2c24f7, before a catch-up on a host without appends stopped throttling itself, the replica reached
 130,000, 144,000 and 149,000 against the primary's 190,000, 212,000 and 208,000.
 
-The figures in `docs/performance.md` are from c2c24f7 and, for failover, PostgreSQL, the restart, the replica's
-rate on tmpfs and the runs on the second machine, from a2ac676.
-Those from separate machines, in "Replica catch-up" and "Fleet", are from 524aa5d.
+## Figures before the forwarder threads
+
+The one-machine figures in `docs/performance.md` are from 676e3fe. Its runs of the sections `variants` and `retention` had up to 41%
+steal time, and there was no time to repeat them. The figures below are the ones they replaced, from c2c24f7 and a2ac676; the
+40 GB case is from 175d4e4. Commit 9ab38d6 has that whole page.
+
+The headline, with one trial per rate, in commits/s and with the highest steal time:
+
+| Run | **Witness** | Probe | With TLS | The tag `baseline` | A flush per stream |
+|---|---|---|---|---|---|
+| 1 | 565,685 (0.3%) | 835,419 (0.0%) | 417,709 (0.2%) | 248,372 (0.2%) | 104 (0.0%) |
+| 2 | 800,000 (1.2%) | 644,196 (0.0%) | 17,678 (3.9%) | No rate passed (15%) | 62 (0.0%) |
+| 3 | No rate passed (16%) | 590,730 (1.4%) | 175,625 (2.5%) | 208,855 (0.3%) | 68 (0.0%) |
+| 4 | 733,603 (0.1%) | 766,083 (0.1%) | 351,251 (0.1%) | | |
+| 5 | 590,730 (0.0%) | 951,366 (0.0%) | 400,000 (0.1%) | | |
+| 6 | 800,000 (0.1%) | | | | |
+
+Variants:
+
+| Flags | p50 (ms) | Worst stream's p99 (ms) | Steal time (%) | |
+|---|---|---|---|---|
+| `--rate 600000 --compression lz4` (incompressible) | 0.80 / 2.36 / 0.93 | 2.1 / 25.4 / 2.7 | 0.2 / 8.1 / 0.9 | |
+| `--rate 600000 --directory /var/tmp` (two journals) | 0.91 / 1.10 / 0.94 | 2.3 / 3.5 / 2.4 | 0.0 / 1.1 / 0.3 | |
+| `--rate 100000 --witness-flags='--flush-mode per-stream'` | 4.6 / 4.7 / 5.2 | 11.3 / 14.0 / 14.7 | 0.1 / 0.2 / 0.8 | |
+
+| Case | Million commits/s | Worst stream's p99 (ms) | Witness cores | Steal time (%) | Target of 3.2 million |
+|---|---|---|---|---|---|
+| No replicas, 10 load threads | 3.2 / 3.2 / 3.2 | 8.0 / 10.4 / 0.7 | 15.7 to 16.0 | 1.9 / 1.3 / 0.0 | Met |
+| 80 replicas, 8 + 10 load threads, no polling | 2.1 / 2.1 / 2.3 | Saturated | 12.2 to 14.9 | 12.5 / 13.4 / 0.4 | **Missed** |
+
+| Flags | p99 of all commits (ms) | p99.9 over p99 (target 3) | Worst stream's p99 (ms) | Steal time (%) |
+|---|---|---|---|---|
+| `--stream-skew 1.0` | 1.3 / 4.1 / 1.4 | 1.6 / 1.3 / 1.3 | 1.4 / 4.4 / 1.5 | 0.0 / 4.7 / 0.0 |
+| `--arrival bursty` | 3.1 / 2.3 / 2.0 | **3.4** / 1.9 / **4.1** | 10.9 / 3.9 / 8.9 | 0.0 / 0.2 / 0.0 |
+| `--record-size 100:50,1500:49.99,4MB:0.01` | 5.6 / 11.5 / 5.3 | 2.7 / 2.0 / 2.8 | 12.3 / 18.6 / 13.6 | 0.1 / 2.7 / 0.0 |
+| `--idle-streams 1000` | 4.6 / 6.2 / 4.6 | 1.5 / 2.0 / 2.3 | 7.9 / 11.5 / 10.5 | 0.2 / 0.9 / 0.0 |
+| `--rate 600000 --duration 20s --witness-flags='--capacity 4GiB'` | 2.2 / 3.2 / 1.6 | 1.5 / 1.7 / 2.0 | 2.3 / 3.3 / 1.6 | 0.2 / 0.8 / 0.0 |
+
+PostgreSQL, when the default confirmed the term before each `INSERT`. One of those runs had an unexplained p99 of 355 ms at 40,000 commits/s.
+
+| Goal against `pg_receivewal` | Default | `confirm_reads = off` |
+|---|---|---|
+| Three times the commits/s at a p50 of 2 ms | **Missed**: 1.4 / 1.5 / 1.6 | **Missed** in two runs: 2.9 / 3.1 / 2.9 |
+| At most half the added p50 at 40,000 commits/s | **Missed**: 0.58 / 0.67 / 0.61 | Met: 0.31 / 0.41 / 0.47 |
+| No slower for one serial client | **Missed**: 24 to 46% fewer commits/s | Met in runs 1 and 2; **missed** by 16% in run 3 |
+
+Retention at 380,000 commits/s:
+
+| Figure | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| Undisturbed p99, ms | 1.23 | 1.18 | 1.54 | |
+| p99 ratio beside a bulk load of 338 to 355 MB/s | 1.95 | 1.62 | 1.55 | 1.25: **missed** |
+| Region outage: catch-up as a multiple of the ingest | 1.31 | 1.35 | 1.34 | 2: **missed** |
+| Region outage: p99 ratio during the catch-up | 2.11 | 2.00 | 1.89 | 1.5: **missed** |
+| Region outage: bytes read per byte of catch-up | 1.018 | 1.019 | 1.016 | Read once: met |
+| Bytes written per byte of log, current replicas | 1.030 | 1.032 | 1.028 | 1.1: met |
+| Region outage at 150,000 commits/s: catch-up multiple | 1.52 | 1.62 | 1.55 | |
+| Region outage at 150,000 commits/s: p99 ratio | 2.27 | 2.37 | 2.34 | |
+| Highest steal time, % | 0.1 | 0.7 | 0.2 | |
+
+One replica 40 GB behind:
+
+| Figure | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| Undisturbed p99, ms | 1.33 | 1.25 | 1.90 | |
+| Other streams' p99 ratio while it is offline | 1.37 | **875** | 1.52 | 1.25: **missed** |
+| The same while it catches up | 1.10 | 3.13 | 1.21 | 1.25: **missed** in run 2 |
+| Catch-up under load, MB/s (its stream writes 14) | 60 | 45 | 52 | |
+| Time for the rest, s | 24 | 26 | 25 | |
+| Bytes written per byte of log | 1.055 | 1.038 | 1.051 | 1.2: met |
+| Witness memory, MB | 521 | 506 | 510 | 2 GiB: met |
+| Steal time, % | 0.1 | 1.4 | 0.5 | |
+
+**In run 2 all streams queued for 1.1 s.** For 5 s the disk wrote only 290 to 470 MB/s although it was
+80 to 95% busy. The journal was then growing into blocks that had never been written, which is the
+suspected cause. The smaller misses are probably from compaction's reads and writes.

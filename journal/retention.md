@@ -160,7 +160,7 @@ and the rest of the backlog takes 25 s, at 1.3 to 1.8 GB/s.
 | 2 | 1.7 | 2,147 | 6.3 | 0.1, then 1.0 |
 
 A stall of all streams like that of run 2 recurred in one of the three
-[later runs](../docs/performance.md#one-lagging-replica), where the disk's counters showed slow writes.
+[later runs](baseline.md#figures-before-the-forwarder-threads), where the disk's counters showed slow writes.
 The first 5 s of a lag pin every segment, so the head moves into unwritten blocks. Writing more spare
 segments in advance (`--spare-size`) would test that explanation; it was not tried.
 
