@@ -250,6 +250,14 @@ class PostgresStream:
         self.configuration.system_id = system_id % 2**64
         self.configuration.primary = self.get_member(self.primary, self.primary.get_incarnation())
 
+    def attach_with_module(self, preload_setting, **settings):
+        """Restarts the primary with the module in `preload_setting`, and attaches a witness."""
+        self.primary.append_settings(**{preload_setting: self.primary.module_path}, **settings)
+        self.primary.stop_server(signal.SIGINT)
+        self.primary.start_server()
+        self.configuration.primary = self.get_member(self.primary, self.primary.get_incarnation())
+        self.attach(self.start_witness())
+
     def start_default(self, replicas=("standby",), **settings):
         self.create_primary(**settings)
         self.attach(self.start_witness(), replicas)

@@ -108,29 +108,34 @@ class RetentionFaultInjector(FaultInjector):
     def count_resyncs(self):
         return [self.lab.count_resyncs(name) for name in self.replicas]
 
-    def catch_up_after(self, host_fault):
-        """All replicas are away during one fault, and catch up during another."""
-        self.colocate_streams()
+    @contextlib.contextmanager
+    def forbid_resync_within_cap(self):
         self.lab.wait_for_replicas(self.stream)
         resync_counts = self.count_resyncs()
         start_lsn = min(replica["flush_lsn"] for replica in self.read_status()["replicas"])
-        with self.disconnect_nodes(*self.replicas):
-            self.wait_for_backlog()
-            getattr(self, host_fault)(*([self.log_host] if host_fault in HOST_FAULTS else []))
-            expected_count = self.clients.commit_count + 20
-            self.wait_for_status(
-                "the stream commits, or has reached its cap",
-                lambda entry: self.clients.commit_count >= expected_count or is_at_cap(entry),
-            )
-        time.sleep(self.generator.uniform(0, 0.3))
-        action = self.generator.choice(["none", "promote", "primary", "log_host"])
-        if action == "promote":
-            self.switch_over()
-        elif action != "none":
-            self.crash(self.read_status()[action])
-        self.lab.wait_for_replicas(self.stream)
+        yield
         if self.read_status()["commit_lsn"] - start_lsn < STREAM_CAP_BYTES:
             assert self.count_resyncs() == resync_counts, "resync_within_cap"
+
+    def catch_up_after(self, host_fault):
+        """All replicas are away during one fault, and catch up during another."""
+        self.colocate_streams()
+        with self.forbid_resync_within_cap():
+            with self.disconnect_nodes(*self.replicas):
+                self.wait_for_backlog()
+                getattr(self, host_fault)(*([self.log_host] if host_fault in HOST_FAULTS else []))
+                expected_count = self.clients.commit_count + 20
+                self.wait_for_status(
+                    "the stream commits, or has reached its cap",
+                    lambda entry: self.clients.commit_count >= expected_count or is_at_cap(entry),
+                )
+            time.sleep(self.generator.uniform(0, 0.3))
+            action = self.generator.choice(["none", "promote", "primary", "log_host"])
+            if action == "promote":
+                self.switch_over()
+            elif action != "none":
+                self.crash(self.read_status()[action])
+            self.lab.wait_for_replicas(self.stream)
 
     def return_below_slot(self):
         """The other replica pins the log, so the one on an old disk needs no resync."""
@@ -211,19 +216,16 @@ class RetentionFaultInjector(FaultInjector):
     def damage_host_journal(self, state, extent):
         """The host holds a backlog that every replica needs, and the primary has it intact."""
         self.colocate_streams()
-        self.lab.wait_for_replicas(self.stream)
-        resync_counts = self.count_resyncs()
-        start_lsn = min(replica["flush_lsn"] for replica in self.read_status()["replicas"])
-        with self.disconnect_nodes(*self.replicas):
-            self.wait_for_backlog()
-            if state != "running":
-                (self.lab.kill_nodes if state == "killed" else self.lab.stop_nodes)(self.log_host)
-            self.damage_journal(self.log_host, extent)
-            if state != "running":
-                self.lab.start_nodes(self.log_host)
-        self.wait_for_all_streams()
-        if self.read_status()["commit_lsn"] - start_lsn < STREAM_CAP_BYTES:
-            assert self.count_resyncs() == resync_counts, "resync_within_cap"
+        with self.forbid_resync_within_cap():
+            with self.disconnect_nodes(*self.replicas):
+                self.wait_for_backlog()
+                if state != "running":
+                    stop_nodes = self.lab.kill_nodes if state == "killed" else self.lab.stop_nodes
+                    stop_nodes(self.log_host)
+                self.damage_journal(self.log_host, extent)
+                if state != "running":
+                    self.lab.start_nodes(self.log_host)
+            self.wait_for_all_streams()
         detected_count = self.count_detected_damage(self.log_host)
         # Recovery reads the parts of the journal that a running host does not.
         self.crash(self.log_host)

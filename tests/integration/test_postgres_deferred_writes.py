@@ -38,12 +38,8 @@ def stream(postgres_stream, request):
     primary.admin.execute(SCHEMA)
     # With checksums, setting a hint bit writes WAL, which makes any write wait in its commit.
     primary.admin.execute("VACUUM")
-    settings = {request.param: primary.module_path, "walwitness.deferral_window": "1h"}
-    primary.append_settings(**settings, **{"walwitness.confirmation_timeout": "10min"})
-    primary.stop_server(signal.SIGINT)
-    primary.start_server()
-    stream.configuration.primary = stream.get_member(primary, primary.get_incarnation())
-    stream.attach(stream.start_witness())
+    settings = {"walwitness.deferral_window": "1h", "walwitness.confirmation_timeout": "10min"}
+    stream.attach_with_module(request.param, **settings)
     primary.connect().execute("TABLE account")
     return stream
 

@@ -22,11 +22,7 @@ def stream(postgres_stream, request):
     stream.create_primary(max_connections=20, max_prepared_transactions=1)
     primary = stream.primary
     primary.admin.execute("CREATE ROLE application LOGIN; GRANT ALL ON payment TO application")
-    primary.append_settings(**{request.param: primary.module_path})
-    primary.stop_server(signal.SIGINT)
-    primary.start_server()
-    stream.configuration.primary = stream.get_member(primary, primary.get_incarnation())
-    stream.attach(stream.start_witness())
+    stream.attach_with_module(request.param)
     wait_for_exchange(primary)
     query_value(primary.connect(), COUNT)
     return stream

@@ -83,11 +83,7 @@ def stream(postgres_stream, request):
     stream.create_primary()
     primary = stream.primary
     primary.admin.execute(SCHEMA)
-    primary.append_settings(**{request.param: primary.module_path})
-    primary.stop_server(signal.SIGINT)
-    primary.start_server()
-    stream.configuration.primary = stream.get_member(primary, primary.get_incarnation())
-    stream.attach(stream.start_witness())
+    stream.attach_with_module(request.param)
     return stream
 
 
