@@ -98,7 +98,8 @@ Status Node::answer(const Identity& peer, GetDatabaseStatus request,
       .start_lsn = positions.start_lsn,
       .flush_position = get_log_position(metadata.history, positions.record_end_lsn),
       .commit_position = get_log_position(metadata.history, get_commit_lsn()),
-      .disk_problem = stall_detector_.get_disk_problem()});
+      .disk_problem = stall_detector_.get_disk_problem(),
+      .replay_lsn = state_->get_applier().get_applied_lsn()});
   return {};
 }
 

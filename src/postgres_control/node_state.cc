@@ -119,6 +119,7 @@ Result<NodeState> parse_state(const PqResult& result) {
   const auto take_column = [&] { return result.get_text(0, column_index++); };
   NodeState state{.is_in_recovery = take_column() == "t"};
   ASSIGN_OR_RETURN(state.end_lsn, parse_lsn(take_column()));
+  state.replay_lsn = state.end_lsn;
   const std::string timeline = take_column();
   const std::string history = take_column();
   const std::string newest_timeline = take_column();
@@ -228,9 +229,10 @@ DatabaseStatus make_database_status(const Configuration& configuration, const st
       .unusable_reason = describe_unusable_state(configuration, name, state),
       .start_lsn = state.start_lsn,
       .flush_position = get_log_position(history, state.end_lsn),
-      .is_primary_asynchronous = !state.is_in_recovery &&
-                                 (!state.is_attached() ||
-                                  (state.is_module_disabled && is_module_required(configuration)))};
+      .is_primary_asynchronous =
+          !state.is_in_recovery &&
+          (!state.is_attached() || (state.is_module_disabled && is_module_required(configuration))),
+      .replay_lsn = state.replay_lsn};
   if (status.unusable_reason.empty()) {
     status.commit_position = get_log_position(history, std::min(commit_lsn, state.end_lsn));
   }

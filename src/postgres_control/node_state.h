@@ -18,6 +18,8 @@ struct NodeState {
   Lsn start_lsn;
   /// A primary's flush position, which can lie inside a record, or a standby's replay position.
   Lsn end_lsn;
+  /// End of the log that the node has applied. Equals end_lsn on a primary.
+  Lsn replay_lsn;
   /// The term in the effective synchronous_standby_names. 0 if that names no witness.
   Term required_term;
   /// The same, but it includes a value in the configuration files that is not loaded yet.

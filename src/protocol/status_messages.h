@@ -102,9 +102,11 @@ struct DatabaseStatus {
   bool is_primary_asynchronous = false;
   /// Empty unless the node's writes fail or hang, so that it would stall as a primary.
   std::string disk_problem;
+  /// End of the log that the node has applied. 0 from a node of release 0.1.0.
+  Lsn replay_lsn;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
-                    is_primary_asynchronous, disk_problem)
+                    is_primary_asynchronous, disk_problem, replay_lsn)
 };
 
 struct GetDatabaseStatus {
