@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(counter LANGUAGES CXX)
 
 if(PROJECT_IS_TOP_LEVEL)
-  find_package(walwitness 0.1 REQUIRED)
+  find_package(walwitness 0.2 REQUIRED)
 endif()
 
 add_executable(counter counter.cc)

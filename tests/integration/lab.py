@@ -64,6 +64,7 @@ def wait_until(get_value, description):
 class Lab:
     def __init__(self, directory):
         self.directory = directory
+        self.program_directory = PROGRAM_DIRECTORY
         self.nodes = {}
         self.etcd_url = None
         self.tls_files = {}
@@ -71,7 +72,8 @@ class Lab:
 
     def run_lab(self, subcommand, *arguments):
         print(f"{time.strftime('%T')} walwitness-lab {subcommand}", *arguments)
-        return run_program("walwitness-lab", subcommand, "--directory", self.directory, *arguments)
+        program = self.program_directory / "walwitness-lab"
+        return run_program(program, subcommand, "--directory", self.directory, *arguments)
 
     def run_walwitness(self, *arguments):
         if arguments[0] != "status":
@@ -79,7 +81,7 @@ class Lab:
         environment = os.environ | {"WALWITNESS_ETCD": self.etcd_url}
         for name, path in self.tls_files.items():
             environment[f"WALWITNESS_TLS_{name.upper()}"] = path
-        return run_program("walwitness", *arguments, env=environment)
+        return run_program(self.program_directory / "walwitness", *arguments, env=environment)
 
     def retry_walwitness(self, *arguments):
         """Repeats a command that is refused until a restarted or healed node is ready."""
@@ -108,7 +110,7 @@ class Lab:
 
     def refresh_nodes(self):
         arguments = ("status", "--directory", self.directory, "--json")
-        status = json.loads(run_program("walwitness-lab", *arguments))
+        status = json.loads(run_program(self.program_directory / "walwitness-lab", *arguments))
         self.etcd_url = status["etcd"]
         self.tls_files = status["tls"] or {}
         self.nodes = {node["name"]: node for node in status["nodes"]}
