@@ -4,7 +4,9 @@
 #include <map>
 #include <memory>
 
+#include "protocol/readiness_messages.h"
 #include "protocol/status_messages.h"
+#include "registry/schema.h"
 #include "walwitness/event_loop.h"
 
 namespace walwitness {
@@ -69,12 +71,11 @@ class DatabaseDriver {
                               bool requires_substitute, Duration timeout,
                               Callback<void> on_done) = 0;
 
-  /// Returns false, without a callback, if replicas of this kind have no settings to check.
-  /// Otherwise lists why the replica would not keep the promises after a promotion.
-  virtual bool check_replica(const Configuration&, const Member&, Duration /*timeout*/,
-                             const Callback<std::vector<std::string>>&) {
-    return false;
-  }
+  /// Tries, over a fresh connection, what `node` must do to become the primary, and has it log in
+  /// to each of the log hosts in `hosts`. Leaves no change behind. Call it through CandidateCheck.
+  virtual void check_readiness(const Configuration& configuration, const Member& node,
+                               const std::vector<NodeRecord>& hosts, Duration timeout,
+                               Callback<NodeReadiness> on_done) = 0;
 };
 
 /// Drivers for database kinds other than kNative, whose driver is built in.

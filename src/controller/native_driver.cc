@@ -43,6 +43,20 @@ class NativeDriver final : public DatabaseDriver {
                 timeout, discard_value<EmptyResponse>(std::move(on_done)));
   }
 
+  void check_readiness(const Configuration& configuration, const Member& node,
+                       const std::vector<NodeRecord>&, Duration timeout,
+                       Callback<NodeReadiness> on_done) override {
+    auto on_status = [on_done](const Result<DatabaseStatus>& status) {
+      if (!status) return on_done(make_error(status.error()));
+      NodeReadiness readiness{.replay_lsn = status->replay_lsn};
+      for (const std::string& problem : {status->unusable_reason, status->disk_problem}) {
+        if (!problem.empty()) readiness.problems.push_back(problem);
+      }
+      on_done(std::move(readiness));
+    };
+    nodes_.get_database_status(configuration, node, timeout, std::move(on_status));
+  }
+
  private:
   /// A new stream has an empty history, against which the node would discard any log that it has.
   Result<StreamOrigin> derive_origin(const Configuration& configuration,

@@ -112,6 +112,10 @@ class FakeDriver final : public DatabaseDriver {
                       Callback<void>) override {
     FAIL();
   }
+  void check_readiness(const Configuration&, const Member& node, const std::vector<NodeRecord>&,
+                       Duration timeout, Callback<NodeReadiness> on_done) override {
+    answer(node, timeout, on_done, NodeReadiness{});
+  }
 
  private:
   template <typename T, typename Value>

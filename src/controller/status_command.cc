@@ -81,19 +81,21 @@ class StatusCommand final : public Command {
   }
 
   void check_replicas(const Configuration& active, const StreamStatus& report) {
+    if (active.database == DatabaseKind::kNative) return;
     for (const SlotStatus& slot : report.slots) {
       const Member* replica = find_member(active.replicas, slot.slot.replica);
       if (!replica || !slot.is_connected) continue;
       auto on_checked = [this, stream = active.stream, name = replica->name](const auto& problems) {
         if (!problems) report_progress(fmt::format("cannot check {}: {}", name, problems.error()));
-        for (const std::string& problem : problems.value_or(std::vector<std::string>{})) {
+        for (const std::string& problem : problems.value_or(NodeReadiness{}).problems) {
           replica_problems_[stream].insert(fmt::format("{}: {}", name, problem));
         }
         count_answer();
       };
-      outstanding_count_ += context_.nodes.get_driver(active.database)
-                                .check_replica(active, *replica, options_.status_timeout,
-                                               lifetime_.guard(on_checked));
+      ++outstanding_count_;
+      context_.nodes.get_driver(active.database)
+          .check_readiness(active, *replica, {}, options_.status_timeout,
+                           lifetime_.guard(on_checked));
     }
   }
 

@@ -60,23 +60,23 @@ class PostgresDriver final : public DatabaseDriver {
     loop_.defer(lifetime_.guard([refusal, on_done] { on_done(refusal); }));
   }
 
-  bool check_replica(const Configuration& configuration, const Member& node, Duration timeout,
-                     const Callback<std::vector<std::string>>& on_done) override {
+  void check_readiness(const Configuration& configuration, const Member& node,
+                       const std::vector<NodeRecord>&, Duration timeout,
+                       Callback<NodeReadiness> on_done) override {
     NodeSession& session = open_session(configuration, node, timeout, on_done).session;
     session.read_state([=, &session](const NodeState& state) {
       const std::string reason =
           make_database_status(configuration, node.name, state).unusable_reason;
-      if (!reason.empty()) return session.finish(on_done, std::vector{reason});
+      if (!reason.empty()) return session.finish(on_done, NodeReadiness{{reason}});
       session.run_query(get_node_settings_query(), [=, &session](const PqResult& rows) {
         const NodeSettings settings = parse_node_settings(rows);
         std::vector<std::string> problems = check_settings(settings).problems;
         if (!settings.contains("walwitness.version")) {
           problems.emplace_back("it does not load the walwitness module");
         }
-        session.finish(on_done, std::move(problems));
+        session.finish(on_done, NodeReadiness{problems, {}, state.replay_lsn});
       });
     });
-    return true;
   }
 
  private:

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+
+#include "controller/cluster_state.h"
+#include "controller/control_context.h"
+
+namespace walwitness {
+
+/// What stands in the way of making one node the primary, with one log host as its witness. Each
+/// text names the cause and its fix, and is empty if there is no problem.
+struct CandidateReadiness {
+  /// Applies with any log host.
+  std::string node_problem;
+  /// Another log host may work with the same node.
+  std::string host_problem;
+  /// What the node has applied, or 0 if it did not answer.
+  Lsn replay_lsn;
+
+  bool is_ready() const { return node_problem.empty() && host_problem.empty(); }
+};
+
+/// Tries what a term with the given primary and witness would need, over fresh connections: from
+/// this process to both, and from each to the other. It fences nothing, and leaves no change
+/// behind. A problem predicts a failure, but does not prove it: if commits already wait and no
+/// candidate is ready, an attempt is still worth making.
+class CandidateCheck {
+ public:
+  /// `node` is a replica or the primary of `active`, and `host` is a registered log host.
+  /// `on_done` runs within `timeout`, never inside the constructor, and may destroy the check.
+  CandidateCheck(const ControlContext& context, const ClusterState& cluster,
+                 const Configuration& active, const Member& node, const std::string& host,
+                 Duration timeout, std::function<void(CandidateReadiness)> on_done);
+
+ private:
+  CandidateReadiness result_;
+  std::function<void(CandidateReadiness)> on_done_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness
