@@ -13,11 +13,21 @@ Checkpointer::Checkpointer(Context& context, SegmentPool& pool, std::shared_ptr<
 }
 
 void Checkpointer::run_maintenance() {
-  if (!is_running_ && pool_.needs_checkpoint()) start_checkpoint();
+  if (is_running_) return;
+  if (covered_sequence_ < requested_sequence_) return start_checkpoint();
+  for (Task& waiter : std::exchange(waiters_, {})) context_.loop.post(std::move(waiter));
+  if (pool_.needs_checkpoint()) start_checkpoint();
+}
+
+void Checkpointer::request_checkpoint(Task on_done) {
+  requested_sequence_ = context_.catalog.journal.batch_sequence;
+  if (on_done) waiters_.push_back(std::move(on_done));
+  context_.schedule_maintenance();
 }
 
 void Checkpointer::start_checkpoint() {
   is_running_ = true;
+  covered_sequence_ = context_.catalog.journal.batch_sequence;
   pool_.begin_checkpoint();
   const auto changes = std::make_shared<const ManifestRecord>(context_.catalog.take_changes());
   if (!manifest_->can_append(*changes)) {

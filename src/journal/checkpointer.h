@@ -10,8 +10,11 @@ class Checkpointer {
  public:
   Checkpointer(Context& context, SegmentPool& pool, std::shared_ptr<Manifest> manifest);
 
-  /// Starts a checkpoint if the pool needs one.
+  /// Starts a checkpoint if the pool or a request needs one.
   void run_maintenance();
+  /// Makes the manifest cover the batches that are durable now, so that their loss is detectable
+  /// without a later batch or a watermark. Then runs `on_done` if it is set.
+  void request_checkpoint(Task on_done = {});
   /// Requires that none is running.
   void start_checkpoint();
 
@@ -29,6 +32,10 @@ class Checkpointer {
   std::shared_ptr<Manifest> manifest_;
   uint64_t counted_bytes_ = 0;
   bool is_running_ = false;
+  /// The last batch that a started checkpoint covers, and the last that a request asked for.
+  uint64_t covered_sequence_ = 0;
+  uint64_t requested_sequence_ = 0;
+  std::vector<Task> waiters_;
 };
 
 }  // namespace walwitness::journal

@@ -139,6 +139,49 @@ TEST_F(FileDamageTest, DetectsEachFileCutShort) {
   }
 }
 
+TEST_F(FileDamageTest, OfflineJournalIsCompleteOrShortAfterAnyTruncationOrErasure) {
+  start();
+  for (int index = 0; index < 40; ++index) append_durably(1, 5000);
+  const Lsn end_lsn = get_log(1).get_positions().flush_lsn;
+  lose_power();
+  const DiskImage crashed_image = get_disk().copy_image();
+  start();
+  append_durably(1, 1);
+  world.run_for(1100ms);
+  lose_power();
+  const DiskImage idle_image = get_disk().copy_image();
+
+  // Erasing the last writes before a crash restores an earlier state, which nothing can detect.
+  for (const auto& [intact_image, is_erased] :
+       {std::pair(&crashed_image, false), {&idle_image, false}, {&idle_image, true}}) {
+    int short_count = 0;
+    for (const auto& [path, inode] : intact_image->files) {
+      for (uint64_t size = 0; size < inode.get_size(); size += kBlockBytes) {
+        SCOPED_TRACE(fmt::format("{} size={} is_erased={}", path, size, is_erased));
+        DiskImage image = *intact_image;
+        for (auto& [other_path, file] : image.files) {
+          if (other_path != path && !(is_manifest(path) && is_manifest(other_path))) continue;
+          std::string content(size, '\0');
+          file.read(0, content);
+          if (is_erased) content.resize(file.get_size());
+          file = {};
+          file.write(0, content);
+          file.sync();
+        }
+        lose_power();
+        get_disk().restore_image(image);
+        const auto offline = open_offline();
+        if (!offline || (*offline)->get_summary().is_short) {
+          ++short_count;
+        } else {
+          ASSERT_GE((*offline)->list_logs().at(1).positions.flush_lsn, end_lsn);
+        }
+      }
+    }
+    EXPECT_GT(short_count, 0);
+  }
+}
+
 TEST_F(FileDamageTest, StartsEmptyWithoutBothManifestCopies) {
   options.trusted_watermark.reset();
   get_disk().delete_file(Manifest::get_path(options.directory, 0));

@@ -47,12 +47,12 @@ Bytes finish_batch(const Buffer& buffer, BatchHeader header, std::span<const Ent
   return buffer.share(0, batch_bytes);
 }
 
-std::optional<BatchHeader> parse_batch_header(std::string_view block, uint64_t generation,
-                                              uint64_t offset) {
+std::optional<BatchHeader> parse_batch_header(std::string_view block,
+                                              std::optional<uint64_t> generation, uint64_t offset) {
   if (block.size() < sizeof(BatchHeader)) return std::nullopt;
   const auto header = load_unaligned<BatchHeader>(block.data());
   if (header.magic != BatchHeader::kMagic || header.version != kFormatVersion ||
-      header.generation != generation || header.offset != offset ||
+      header.generation != generation.value_or(header.generation) || header.offset != offset ||
       header.checksum != compute_header_checksum(view_as_bytes(header)) ||
       header.get_batch_bytes() > kMaxBatchBytes) {
     return std::nullopt;

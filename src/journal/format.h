@@ -123,8 +123,9 @@ uint32_t compute_header_checksum(std::string_view header);
 Bytes finish_batch(const Buffer& buffer, BatchHeader header, std::span<const Entry> entries);
 
 /// Returns the header at the start of `block` if it is intact and belongs at this location.
-std::optional<BatchHeader> parse_batch_header(std::string_view block, uint64_t generation,
-                                              uint64_t offset);
+/// Without `generation`, it may be from any use of the segment.
+std::optional<BatchHeader> parse_batch_header(std::string_view block,
+                                              std::optional<uint64_t> generation, uint64_t offset);
 /// Returns the entries of `batch` if they are intact. Does not verify the payloads.
 std::optional<std::vector<Entry>> parse_entries(const BatchHeader& header, std::string_view batch);
 

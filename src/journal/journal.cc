@@ -62,6 +62,10 @@ class SegmentJournal final : public Journal, private JournalPort {
   }
   void remove_log(std::unique_ptr<LogStore> log) override { logs_.remove_log(std::move(log)); }
 
+  void write_checkpoint(Task on_done) override {
+    checkpointer_.request_checkpoint(context_.guard(std::move(on_done)));
+  }
+
   JournalSpace get_space() const override {
     JournalSpace space = get_published(&PublishedState::space);
     space.live_bytes = logs_.get_live_bytes();
@@ -128,6 +132,7 @@ class SegmentJournal final : public Journal, private JournalPort {
     block_cache_.expire(expiry_time);
     context_.lagging_log_cache.expire(expiry_time);
     reader_.age_demand();
+    checkpointer_.request_checkpoint();
     if (tick_count_ > 1) scrubber_.start_if_due();
     context_.run_maintenance();
     tick_timer_->start(kTickInterval);
@@ -171,8 +176,9 @@ void begin_run(EventLoop& loop, const Limits& limits, const std::optional<Waterm
   journal.segment_bytes = limits.segment_bytes;
   journal.capacity_bytes = limits.capacity_bytes;
   journal.is_recovered_short = recovered.is_short;
-  journal.batch_sequence =
-      std::max(journal.batch_sequence, watermark ? watermark->batch_sequence : 0) + kSequenceGap;
+  journal.batch_sequence = std::max({journal.batch_sequence, recovered.unlisted_sequence,
+                                     watermark ? watermark->batch_sequence : 0}) +
+                           kSequenceGap;
   if (!recovered.reaches_watermark) journal.incarnation = Incarnation{loop.generate_random() | 1};
 }
 

@@ -121,6 +121,10 @@ class Journal {
   /// Deletes a log and its metadata, in order with its other mutations. Call it on the log's loop.
   virtual void remove_log(std::unique_ptr<LogStore> log) = 0;
 
+  /// Records in the manifest that the batches so far are durable, which also happens every second.
+  /// Called on the journal's loop. `on_done` is not called if the device fails.
+  virtual void write_checkpoint(Task on_done) = 0;
+
   /// These four are thread-safe, and get_space is cheap.
   virtual JournalSpace get_space() const = 0;
   virtual JournalStatistics get_statistics() const = 0;

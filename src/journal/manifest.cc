@@ -119,6 +119,10 @@ std::optional<size_t> Manifest::find_stale_copy() const {
   return 1 - get_newer_copy();
 }
 
+bool Manifest::is_truncated(uint64_t recorded_bytes) const {
+  return (find_stale_copy() ? file_sizes_[get_newer_copy()] : get_file_bytes()) < recorded_bytes;
+}
+
 uint64_t Manifest::get_required_bytes(const ManifestRecord& record) {
   return align_up(sizeof(ManifestHeader) + estimate_encoded_bytes(record));
 }
@@ -129,12 +133,11 @@ bool Manifest::can_append(const ManifestRecord& record) const {
              std::min(file_sizes_[0], file_sizes_[1]);
 }
 
-Status Manifest::append(const ManifestRecord& record) {
+Status Manifest::append(ManifestRecord record) {
   return write_record(record, positions_[0].generation, positions_[0].end_offset);
 }
 
-Status Manifest::rewrite(const ManifestRecord& snapshot, uint64_t generation,
-                         uint64_t preferred_bytes) {
+Status Manifest::rewrite(ManifestRecord snapshot, uint64_t generation, uint64_t preferred_bytes) {
   RETURN_IF_ERROR(extend_files(get_required_bytes(snapshot)));
   Status extension = extend_files(preferred_bytes);
   if (!extension && extension.error().code != ErrorCode::kNoSpace) return extension;
@@ -151,7 +154,8 @@ Status Manifest::extend_files(uint64_t size) {
   return {};
 }
 
-Status Manifest::write_record(const ManifestRecord& record, uint64_t generation, uint64_t offset) {
+Status Manifest::write_record(ManifestRecord& record, uint64_t generation, uint64_t offset) {
+  record.journal.manifest_bytes = std::min(file_sizes_[0], file_sizes_[1]);
   ManifestHeader header{.generation = generation,
                         .sequence = positions_[get_newer_copy()].sequence + 1};
   std::string content(sizeof header, '\0');

@@ -52,23 +52,27 @@ class Manifest {
   bool is_empty() const { return positions_[0].sequence == 0 && positions_[1].sequence == 0; }
   /// Returns the copy that is damaged or behind the other.
   std::optional<size_t> find_stale_copy() const;
+  /// Returns true if no copy with the newest record still has `recorded_bytes`, so that later
+  /// records may be lost.
+  bool is_truncated(uint64_t recorded_bytes) const;
   /// Returns the size of the larger file.
   uint64_t get_file_bytes() const { return std::max(file_sizes_[0], file_sizes_[1]); }
 
   static uint64_t get_required_bytes(const ManifestRecord& record);
   bool can_append(const ManifestRecord& record) const;
   /// Requires can_append.
-  Status append(const ManifestRecord& record);
+  Status append(ManifestRecord record);
   /// Replaces the content with `snapshot`, extending the files to `preferred_bytes` if there is
   /// space. After kNoSpace the content is unchanged.
-  Status rewrite(const ManifestRecord& snapshot, uint64_t generation, uint64_t preferred_bytes);
+  Status rewrite(ManifestRecord snapshot, uint64_t generation, uint64_t preferred_bytes);
 
   uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
   size_t get_newer_copy() const { return positions_[1].sequence > positions_[0].sequence ? 1 : 0; }
   Status extend_files(uint64_t size);
-  Status write_record(const ManifestRecord& record, uint64_t generation, uint64_t offset);
+  /// Sets JournalRecord::manifest_bytes.
+  Status write_record(ManifestRecord& record, uint64_t generation, uint64_t offset);
 
   std::array<std::shared_ptr<File>, kCopyCount> files_;
   std::array<uint64_t, kCopyCount> file_sizes_{};

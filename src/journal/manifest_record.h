@@ -35,8 +35,10 @@ struct JournalRecord {
   bool is_recovered_short = false;
   /// In the order in which they are written.
   std::vector<SegmentId> active_segment_ids;
+  /// The size of both manifest files when the record was written. They never shrink.
+  uint64_t manifest_bytes = 0;
   WALWITNESS_FIELDS(segment_bytes, capacity_bytes, incarnation, batch_sequence, is_recovered_short,
-                    active_segment_ids)
+                    active_segment_ids, manifest_bytes)
 };
 
 struct LogMetadata {

@@ -122,6 +122,7 @@ Result<OfflineJournal::Verification> OfflineJournal::verify() {
   }
   Verification verification{.problems = recovered_.problems,
                             .damaged_ranges = recovered_.damaged_ranges};
+  if (recovered_.is_short) verification.problems.emplace_back("durable writes may be lost");
   for (const Segment& segment : catalog.get_segments()) {
     if (segment.state != SegmentState::kActive && segment.state != SegmentState::kClosed) continue;
     RETURN_IF_ERROR(verify_segment(segment, extents[segment.id], verification));

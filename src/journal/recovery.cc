@@ -23,6 +23,7 @@ class Recovery {
     replay_batches();
     find_damaged_ranges();
     evaluate_completeness();
+    if (is_read_only || result_.is_short) RETURN_IF_ERROR(find_unlisted_batches());
     return std::move(result_);
   }
 
@@ -66,6 +67,11 @@ class Recovery {
       add_problem("{} is missing, damaged or behind the other copy",
                   Manifest::get_path(directory_, *copy_index));
     }
+    if (manifest.is_truncated(catalog_.journal.manifest_bytes)) {
+      add_problem("the manifest in {} is shorter than its recorded size of {} bytes", directory_,
+                  catalog_.journal.manifest_bytes);
+      may_lack_end_ = true;
+    }
     // The first manifest record precedes the first segment file.
     if (manifest.is_empty() && !result_.unlisted_segment_ids.empty()) {
       add_problem("both copies of the manifest in {} are missing or damaged", directory_);
@@ -80,7 +86,15 @@ class Recovery {
       ASSIGN_OR_RETURN(
           segment.file,
           open_existing_file(file_system_, get_segment_path(directory_, segment_id), is_read_only));
+      may_lack_end_ |= !segment.file;
       if (!segment.file) continue;
+      // A segment has its full size before the manifest lists it as active.
+      ASSIGN_OR_RETURN(const uint64_t file_bytes, segment.file->get_size());
+      if (file_bytes < catalog_.journal.segment_bytes) {
+        add_problem("{} is truncated to {} bytes", get_segment_path(directory_, segment_id),
+                    file_bytes);
+        may_lack_end_ = true;
+      }
       // A write that a process crash interrupted can be readable without being durable.
       if (!is_read_only) RETURN_IF_ERROR(segment.file->sync());
       RETURN_IF_ERROR(scan_segment(
@@ -195,6 +209,35 @@ class Recovery {
     }
   }
 
+  /// If both copies of the manifest have lost their last records, then a segment that they do not
+  /// list as active starts with a later batch. Reads every such segment, so a start skips it unless
+  /// the journal is known to be short.
+  Status find_unlisted_batches() {
+    std::vector<SegmentId> segment_ids = result_.unlisted_segment_ids;
+    for (const Segment& segment : catalog_.get_segments()) {
+      if (segment.state != SegmentState::kAbsent) segment_ids.push_back(segment.id);
+    }
+    for (const SegmentId segment_id : segment_ids) {
+      ASSIGN_OR_RETURN(
+          const auto file,
+          open_existing_file(file_system_, get_segment_path(directory_, segment_id), true));
+      if (!file) continue;
+      BlockReader reader(*file, 0);
+      ASSIGN_OR_RETURN(const std::string_view block, reader.read(0, kBlockBytes));
+      const std::optional<BatchHeader> header = parse_batch_header(block, std::nullopt, 0);
+      if (header && header->generation != catalog_.get_segment(segment_id).generation) {
+        result_.unlisted_sequence = std::max(result_.unlisted_sequence, header->sequence);
+      }
+    }
+    if (result_.unlisted_sequence > catalog_.journal.batch_sequence) {
+      add_problem("{} holds batch {}, but its manifest leads only to batch {}", directory_,
+                  result_.unlisted_sequence, catalog_.journal.batch_sequence);
+      result_.is_short = true;
+      result_.reaches_watermark = false;
+    }
+    return {};
+  }
+
   void evaluate_completeness() {
     const JournalRecord& journal = catalog_.journal;
     const bool is_behind = watermark_ && watermark_->batch_sequence > journal.batch_sequence;
@@ -204,9 +247,7 @@ class Recovery {
                   journal.batch_sequence, watermark_->batch_sequence);
       result_.is_short = true;
     }
-    for (const SegmentId segment_id : journal.active_segment_ids) {
-      result_.is_short |= !is_end_known && missing_segment_ids_.contains(segment_id);
-    }
+    result_.is_short |= may_lack_end_ && !is_end_known;
     for (const LogRange& range : result_.damaged_ranges) {
       result_.is_short |= range.end_lsn == catalog_.find_log(range.log_id)->flush_lsn;
     }
@@ -222,6 +263,8 @@ class Recovery {
   std::vector<ActiveBatch> batches_;
   std::set<SegmentId> missing_segment_ids_;
   std::set<LogId> stopped_log_ids_;
+  /// A file that could hold the last writes is missing or truncated.
+  bool may_lack_end_ = false;
   const LogState empty_log_;
 };
 

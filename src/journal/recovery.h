@@ -14,6 +14,8 @@ struct RecoveredJournal {
   std::vector<std::string> problems;
   /// Segment files that the manifest does not list.
   std::vector<SegmentId> unlisted_segment_ids;
+  /// The highest batch that starts a segment whose use the manifest does not know.
+  uint64_t unlisted_sequence = 0;
   /// Replay stopped at a batch that is incomplete, or follows one, and not known to be durable.
   bool has_torn_write = false;
   /// Durable mutations, or the last bytes of a log, are lost.

@@ -6,6 +6,11 @@
 #include "base/logging.h"
 
 namespace walwitness {
+namespace {
+
+constexpr Duration kCheckpointTimeout = std::chrono::seconds(1);
+
+}  // namespace
 
 StreamDirectory::StreamDirectory(const WitnessLoops& loops, const WitnessOptions& options,
                                  const AdapterMap& adapters)
@@ -142,11 +147,29 @@ void StreamDirectory::close(std::function<void(std::vector<Watermark>)> on_done)
         return Status();
       },
       [this, on_done](const std::vector<Status>&) {
-        std::vector<Watermark> watermarks;
-        watermarks.reserve(devices_.size());
-        for (const Device& device : devices_) watermarks.push_back(device.journal->get_watermark());
-        on_done(std::move(watermarks));
+        close_devices([this, on_done] {
+          std::vector<Watermark> watermarks;
+          watermarks.reserve(devices_.size());
+          for (const Device& device : devices_)
+            watermarks.push_back(device.journal->get_watermark());
+          on_done(std::move(watermarks));
+        });
       });
+}
+
+void StreamDirectory::close_devices(Task on_done) {
+  close_timer_ = loops_.control->create_timer(std::move(on_done));
+  close_timer_->start(kCheckpointTimeout);
+  open_device_count_ = devices_.size();
+  const Task count_device = lifetime_.guard([this] {
+    if (--open_device_count_ == 0 && close_timer_->is_started()) close_timer_->start({});
+  });
+  for (size_t index = 0; index < devices_.size(); ++index) {
+    loops_.devices[index]->post(lifetime_.guard([this, index, count_device] {
+      devices_[index].journal->write_checkpoint(
+          [control = loops_.control, count_device] { control->post(count_device); });
+    }));
+  }
 }
 
 const StreamDirectory::Location* StreamDirectory::find_location(const std::string& name) const {

@@ -24,7 +24,8 @@ class StreamDirectory {
 
   /// Opens the journals, one options struct per device, and then starts the streams in them.
   void recover(const std::vector<JournalOptions>& journal_options, Callback<void> on_done);
-  /// Stops every stream, and passes on the final watermarks.
+  /// Stops every stream, gives the journals a bounded time for a checkpoint, and passes on the
+  /// final watermarks.
   void close(std::function<void(std::vector<Watermark>)> on_done);
 
   /// Returns nullptr if the witness has no such stream.
@@ -54,6 +55,7 @@ class StreamDirectory {
               std::function<void(std::vector<Value>)> on_done);
   void recover_streams(Callback<void> on_done);
   void start_streams(std::vector<RecoveredStream> streams);
+  void close_devices(Task on_done);
   void add_location(const std::string& name, const Location& location);
 
   WitnessLoops loops_;
@@ -65,6 +67,8 @@ class StreamDirectory {
   std::set<StreamKey> used_keys_;
   std::vector<size_t> shard_stream_counts_;
   std::vector<size_t> device_stream_counts_;
+  std::unique_ptr<Timer> close_timer_;
+  size_t open_device_count_ = 0;
   Lifetime lifetime_;
 };
 
