@@ -60,6 +60,22 @@ Otherwise it was never acknowledged, and is dropped. After a power loss the wate
 damaged last batch passes for a torn one; the new incarnation then keeps this witness from sealing
 alone. The tests cut the last writes at every sector, and flip a bit in every byte of the last batch.
 
+## A truncated journal
+
+`journal export` succeeded without up to 8 MB of acknowledged log if the newest segment was emptied, or
+if both manifests were cut after 8 KiB. Both states looked like an earlier crash, and even a clean
+shutdown left no record of the end.
+
+| Evidence | Covers | Cost |
+|---|---|---|
+| An active segment has its full size, and each manifest record states the files' size | Any truncation | One `fstat` per active segment |
+| The first batch of each segment, compared with the manifest | Manifests that are erased or old, also from 0.1.0 | One read per segment, so only offline and after a known loss |
+| A manifest record every second and at a clean shutdown | An erased end of a segment | Two writes per second while batches are written |
+| A record with every batch | The last second too | Not built: it doubles the writes of the commit path |
+
+Erasing every trace of the last second before a crash gives the files of an earlier crash, so no
+reader of the directory can detect it.
+
 ## A lost truncation
 
 After a corrupt batch, each log is a prefix of its own mutations, but two logs can end at different

@@ -95,6 +95,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The journals on {{ $labels.instance }} are more than 70% full"
+      - alert: WalwitnessFileSystemFull
+        expr: walwitness_host_missing_bytes > walwitness_host_usable_bytes / 4
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Other files have taken the space of the journals on {{ $labels.instance }}"
       - alert: WalwitnessDeviceFailed
         expr: walwitness_host_failed_devices > 0
         labels: {severity: critical}

@@ -85,8 +85,8 @@ void ClusterState::record_host_status(const std::string& host, const Result<Host
   state.health =
       status && status->failure.empty() ? HostState::Health::kUsable : HostState::Health::kUnusable;
   if (!status) return;
-  state.usable_bytes = status->usable_bytes;
-  state.live_bytes = status->live_bytes;
+  state.usable_bytes = status->usable_bytes + status->missing_bytes;
+  state.live_bytes = status->live_bytes + status->missing_bytes;
 }
 
 void ClusterState::reserve_host(const std::string& stream, const std::string& host) {

@@ -27,6 +27,7 @@ struct HostState {
   std::string failure;
   /// The host failed a short while ago, and may do so again.
   bool is_unstable = false;
+  /// Both include the space that other files have taken from the journals.
   uint64_t usable_bytes = 0;
   uint64_t live_bytes = 0;
   /// Streams whose active, pending or reserved witness is this host.

@@ -8,7 +8,6 @@
 namespace walwitness::journal {
 namespace {
 
-constexpr uint64_t kMinSegmentCount = kOverheadSegmentCount + 2;
 /// Each spare segment holds a file descriptor.
 constexpr uint64_t kMaxSpareSegmentCount = 128;
 constexpr size_t kMaxWritesInFlight = 256;

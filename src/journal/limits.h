@@ -10,6 +10,8 @@ inline constexpr uint64_t kReservedSegmentCount = 2;
 inline constexpr uint64_t kAppendThresholdCount = kReservedSegmentCount + 1;
 /// The reserves, the head and compaction's output.
 inline constexpr uint64_t kOverheadSegmentCount = kAppendThresholdCount + 2;
+/// A journal allocates these when it opens, so that it can store log on a file system that fills.
+inline constexpr uint64_t kMinSegmentCount = kOverheadSegmentCount + 2;
 
 /// Sizes derived from JournalOptions.
 struct Limits {

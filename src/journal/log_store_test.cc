@@ -1,4 +1,5 @@
 #include "journal/journal_testing.h"
+#include "journal/limits.h"
 
 namespace walwitness::journal {
 namespace {
@@ -165,7 +166,7 @@ TEST_F(LogStoreTest, PerformsNoWriteWhileIdle) {
   const uint64_t write_count = get_disk().counters.write_count;
   world.run_for(1h);
   EXPECT_EQ(get_disk().counters.write_count, write_count);
-  EXPECT_LE(journal->get_space().disk_bytes, 6 * kMiB);
+  EXPECT_LE(journal->get_space().disk_bytes, (kMinSegmentCount + 1) * kMiB);
   EXPECT_EQ(journal->get_space().disk_bytes, get_disk().get_used_bytes());
 }
 

@@ -95,7 +95,9 @@ SegmentId SegmentPool::choose_segment_to_prepare() {
   for (size_t index = 0; index < std::min(free_segment_ids_.size(), target_count); ++index) {
     if (!catalog.get_segment(free_segment_ids_[index]).file) return free_segment_ids_[index];
   }
-  if (count_available_segments() >= target_count || !can_grow()) return kNoSegment;
+  const bool is_sufficient =
+      count_available_segments() >= target_count && segment_count_ >= kMinSegmentCount;
+  if (is_sufficient || !can_grow()) return kNoSegment;
   while (catalog.get_segment(lowest_unused_id_).state != SegmentState::kAbsent) ++lowest_unused_id_;
   ++segment_count_;
   publish_space();

@@ -178,6 +178,20 @@ TEST_F(SpaceTest, FullFileSystemOnlyLowersUsableBytes) {
   EXPECT_TRUE(has_appended_bytes(1));
 }
 
+TEST_F(SpaceTest, HasUsableBytesIfTheFileSystemFillsBeforeTheFirstAppend) {
+  options.spare_bytes = 0;
+  start();
+  get_disk().options.capacity_bytes = get_disk().get_used_bytes();
+  world.run_for(11s);
+  const JournalSpace space = journal->get_space();
+  EXPECT_LT(space.usable_bytes, space.max_usable_bytes);
+  ASSERT_GE(space.usable_bytes, options.segment_bytes);
+  for (int index = 0; index < 30; ++index) {
+    append_durably(1, space.usable_bytes / 2);
+    release_all(1);
+  }
+}
+
 TEST_F(SpaceTest, ShrinksToALoweredCapacity) {
   options.capacity_bytes = 4 * kMiB;
   start();

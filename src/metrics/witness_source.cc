@@ -99,6 +99,8 @@ MetricWriter convert_metrics(const WitnessMetrics& metrics,
                        metrics.acknowledge_latency_ns, kNanosecondsPerSecond, kLatencyBounds);
   writer.add_gauge("host_usable_bytes", "Log that the devices can hold.", host.usable_bytes);
   writer.add_gauge("host_live_bytes", "Log that the devices hold.", host.live_bytes);
+  writer.add_gauge("host_missing_bytes", "Usable space that full file systems withhold.",
+                   host.missing_bytes);
   writer.add_gauge("host_disk_bytes", "Size of the journal files.", host.disk_bytes);
   writer.add_gauge("host_failed_devices", "Devices that had an I/O error.",
                    metrics.failed_device_count);

@@ -68,7 +68,9 @@ struct HostStatus {
   /// Empty unless the host can accept no stream, because its devices failed or are stalled.
   std::string failure;
   std::vector<StreamStatus> streams;
-  WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams)
+  /// How much higher usable_bytes would be if the file systems had space for the capacity.
+  uint64_t missing_bytes = 0;
+  WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams, missing_bytes)
 };
 
 struct GetHostStatus {

@@ -18,9 +18,12 @@ struct Device {
     return {space.usable_bytes, space.live_bytes, retired_bytes, stream_count, host_stream_count};
   }
 
-  /// Fails if the device has failed or is stalled.
+  /// Fails if the device has failed, is stalled, or can store no log.
   Status check_health() const {
     if (const std::optional<Error> failure = journal->get_failure()) return make_error(*failure);
+    if (journal->get_space().usable_bytes == 0) {
+      return make_error(ErrorCode::kNoSpace, "the file system has no space for a journal");
+    }
     return journal->check_progress();
   }
 

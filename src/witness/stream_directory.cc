@@ -186,7 +186,8 @@ Result<const StreamDirectory::Location*> StreamDirectory::create_stream(const st
     }
   }
   if (!device_index) {
-    return make_error(ErrorCode::kIoError, "every device of witness {} has failed or is stalled",
+    return make_error(ErrorCode::kIoError,
+                      "every device of witness {} has failed, is stalled or is full",
                       options_.name);
   }
   Location location{.shard_index =
@@ -246,6 +247,7 @@ void StreamDirectory::collect_status(const std::string& stream,
           has_working_device = true;
           host.usable_bytes += space.usable_bytes;
           host.live_bytes += space.live_bytes;
+          host.missing_bytes += space.max_usable_bytes - space.usable_bytes;
         }
         if (has_working_device) host.failure.clear();
         on_done(std::move(metrics));
