@@ -33,12 +33,25 @@ Reply& Reply::add_string(std::string_view value) {
   return *this;
 }
 
+Reply& Reply::add_verbatim_text(std::string_view text) {
+  if (protocol_ == Protocol::kResp2) return add_string(text);
+  const std::string content = fmt::format("txt:{}", text);
+  add_line('=', std::to_string(content.size()));
+  text_.append(content).append("\r\n");
+  return *this;
+}
+
 Reply& Reply::add_null() {
-  return add_line('$', "-1");
+  return protocol_ == Protocol::kResp2 ? add_line('$', "-1") : add_line('_', "");
 }
 
 Reply& Reply::add_array(size_t element_count) {
   return add_line('*', std::to_string(element_count));
+}
+
+Reply& Reply::add_map(size_t entry_count) {
+  if (protocol_ == Protocol::kResp2) return add_array(2 * entry_count);
+  return add_line('%', std::to_string(entry_count));
 }
 
 }  // namespace walwitness::kv

@@ -7,9 +7,14 @@
 
 namespace walwitness::kv {
 
-/// Builds a reply in the Redis protocol, version 2.
+/// The version of the Redis protocol, which a client selects with HELLO.
+enum class Protocol : uint8_t { kResp2 = 2, kResp3 = 3 };
+
+/// Builds a reply in the Redis protocol. Statuses and errors are the same in both versions.
 class Reply {
  public:
+  explicit Reply(Protocol protocol = Protocol::kResp2) : protocol_(protocol) {}
+
   /// A value that would make the reply exceed this size is replaced by an error.
   static constexpr size_t kMaxBytes = 512 * kMiB;
 
@@ -18,15 +23,21 @@ class Reply {
   Reply& add_error(std::string_view message);
   Reply& add_integer(int64_t value);
   Reply& add_string(std::string_view value);
+  /// A string that clients display without escaping it.
+  Reply& add_verbatim_text(std::string_view text);
   Reply& add_null();
   /// The next `element_count` values are the array's elements.
   Reply& add_array(size_t element_count);
+  /// The next 2 * `entry_count` values are the map's keys and values, in turn.
+  Reply& add_map(size_t entry_count);
 
+  Protocol get_protocol() const { return protocol_; }
   std::string_view get_text() const { return text_; }
 
  private:
   Reply& add_line(char prefix, std::string_view content);
 
+  Protocol protocol_;
   std::string text_;
 };
 

@@ -38,13 +38,14 @@ void Server::accept_connection(std::unique_ptr<Connection> connection) {
 
 void Server::apply_record(Lsn end_lsn, std::string_view payload) {
   if (has_failed_) return;
-  Reply reply;
+  const bool is_awaited = !appended_writes_.empty() && appended_writes_.front().end_lsn == end_lsn;
+  Reply reply(is_awaited ? appended_writes_.front().protocol : Protocol::kResp2);
   if (const Status status = execute_commands(store_, payload, reply); !status) {
     return handle_failure(
         {status.error().code, fmt::format("cannot apply the record that ends at lsn={}: {}",
                                           end_lsn, status.error().message)});
   }
-  if (appended_writes_.empty() || appended_writes_.front().end_lsn != end_lsn) return;
+  if (!is_awaited) return;
   complete_write(appended_writes_.front(), reply, true);
   appended_writes_.pop_front();
 }

@@ -11,6 +11,10 @@ namespace walwitness::kv {
 
 class Session;
 
+inline bool is_primary(NodeRole role) {
+  return role == NodeRole::kPrimary || role == NodeRole::kSealed;
+}
+
 struct ServerOptions {
   /// node.client_address defaults to the listener's address.
   DatabaseNodeOptions node;
@@ -44,6 +48,7 @@ class Server final : private StateMachine {
     Lsn end_lsn;
     uint64_t session_id = 0;
     uint64_t write_index = 0;
+    Protocol protocol = Protocol::kResp2;
   };
 
   Server(EventLoop& loop, ServerOptions options, std::function<void(const Error&)> on_failed);

@@ -37,7 +37,7 @@ Session::Session(Server& server, uint64_t session_id, std::unique_ptr<Connection
 }
 
 void Session::schedule_processing() {
-  has_seen_primary_ |= server_.role_ == NodeRole::kPrimary || server_.role_ == NodeRole::kSealed;
+  has_seen_primary_ |= is_primary(server_.role_);
   if (std::exchange(is_processing_scheduled_, true)) return;
   server_.loop_.defer(lifetime_.guard([this] {
     is_processing_scheduled_ = false;
@@ -91,8 +91,9 @@ bool Session::try_append_write(Request& request) {
                    : Reply().add_error(fmt::format("ERR {}", end_lsn.error())));
     return true;
   }
-  server_.appended_writes_.push_back(
-      {*end_lsn, session_id_, first_write_index_ + pending_writes_.size()});
+  server_.appended_writes_.push_back({*end_lsn, session_id_,
+                                      first_write_index_ + pending_writes_.size(),
+                                      request.reply.get_protocol()});
   pending_writes_.push_back({request.deadline, request.command_count});
   return true;
 }

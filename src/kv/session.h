@@ -25,6 +25,7 @@ class Session {
     Access access = Access::kNone;
     /// Logged commands. With Access::kNone, an empty value means that `reply` is the answer.
     std::string commands;
+    /// Has the protocol that the connection had when the request arrived.
     Reply reply;
     /// Set for a transaction, whose replies form an array.
     std::optional<size_t> command_count;
@@ -44,6 +45,7 @@ class Session {
   Status authorize_client();
   void receive_command(std::string command);
   bool receive_session_command();
+  Reply negotiate_protocol();
   void receive_exec();
   void enqueue_request(Request request);
   void enqueue_reply(Reply reply);
@@ -71,6 +73,7 @@ class Session {
 
   /// Set between MULTI and EXEC.
   std::optional<Request> transaction_;
+  Protocol protocol_ = Protocol::kResp2;
   bool is_transaction_aborted_ = false;
   bool allows_stale_read_ = false;
   /// Once true, reads without READONLY are never answered by a replica.

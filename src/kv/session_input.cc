@@ -44,7 +44,8 @@ void Session::receive_command(std::string command) {
     is_transaction_aborted_ = transaction_.has_value();
     return enqueue_reply(Reply().add_error(found.error().message));
   }
-  if (!transaction_) return enqueue_request({(*found)->access, std::move(command)});
+  if (!transaction_)
+    return enqueue_request({(*found)->access, std::move(command), Reply(protocol_)});
   transaction_->access = std::max(transaction_->access, (*found)->access);
   transaction_->commands += command;
   ++*transaction_->command_count;
@@ -61,7 +62,7 @@ bool Session::receive_session_command() {
   }
   if (is_keyword(name, "multi")) {
     transaction_ ? reply.add_error("ERR MULTI calls can not be nested") : reply.add_status("OK");
-    if (!transaction_) transaction_ = Request{.command_count = 0};
+    if (!transaction_) transaction_ = Request{.reply = Reply(protocol_), .command_count = 0};
   } else if (is_keyword(name, "exec") || is_keyword(name, "discard")) {
     transaction_ ? reply.add_status("OK")
                  : reply.add_error(fmt::format("ERR {} without MULTI", name));
@@ -72,12 +73,17 @@ bool Session::receive_session_command() {
     is_closing_ = true;
   } else {
     const bool is_info = is_keyword(name, "info");
-    if (!is_info && !is_keyword(name, "readonly") && !is_keyword(name, "readwrite")) return false;
+    const bool is_hello = is_keyword(name, "hello");
+    if (!is_info && !is_hello && !is_keyword(name, "readonly") && !is_keyword(name, "readwrite")) {
+      return false;
+    }
     if (transaction_) {
       is_transaction_aborted_ = true;
       reply.add_error(fmt::format("ERR {} is not allowed inside MULTI", name));
     } else if (is_info) {
       reply = describe_replication();
+    } else if (is_hello) {
+      reply = negotiate_protocol();
     } else {
       allows_stale_read_ = is_keyword(name, "readonly");
       reply.add_status("OK");
@@ -85,6 +91,31 @@ bool Session::receive_session_command() {
   }
   enqueue_reply(std::move(reply));
   return true;
+}
+
+/// SETNAME is accepted, but no command shows the name.
+Reply Session::negotiate_protocol() {
+  if (arguments_.size() > 1) {
+    if (arguments_[1] != "2" && arguments_[1] != "3") {
+      return Reply().add_error("NOPROTO the protocol version must be 2 or 3");
+    }
+    if (arguments_.size() > 2 &&
+        (arguments_.size() != 4 || !is_keyword(arguments_[2], "setname"))) {
+      return Reply().add_error(
+          "ERR syntax error: expected HELLO [2|3 [SETNAME name]]; clients authenticate with TLS");
+    }
+    protocol_ = arguments_[1] == "2" ? Protocol::kResp2 : Protocol::kResp3;
+  }
+  Reply reply(protocol_);
+  reply.add_map(7);
+  reply.add_string("server").add_string("walkv");
+  reply.add_string("version").add_string(WALWITNESS_VERSION);
+  reply.add_string("proto").add_integer(static_cast<int64_t>(protocol_));
+  reply.add_string("id").add_integer(static_cast<int64_t>(session_id_));
+  reply.add_string("mode").add_string("standalone");
+  reply.add_string("role").add_string(is_primary(server_.role_) ? "master" : "replica");
+  reply.add_string("modules").add_array(0);
+  return reply;
 }
 
 void Session::receive_exec() {
@@ -106,12 +137,11 @@ void Session::enqueue_reply(Reply reply) {
 
 Reply Session::describe_replication() const {
   const DatabaseNodeStatus status = server_.get_status();
-  return Reply().add_string(fmt::format(
+  return Reply(protocol_).add_verbatim_text(fmt::format(
       "# Replication\r\nrole:{}\r\nloading:{:d}\r\nsealed:{:d}\r\nterm:{}\r\nflush_lsn:{}\r\n"
       "applied_lsn:{}\r\n",
-      status.role == NodeRole::kPrimary || status.role == NodeRole::kSealed ? "primary" : "replica",
-      status.role == NodeRole::kLoading, status.role == NodeRole::kSealed, status.term,
-      status.flush_lsn, status.applied_lsn));
+      is_primary(status.role) ? "primary" : "replica", status.role == NodeRole::kLoading,
+      status.role == NodeRole::kSealed, status.term, status.flush_lsn, status.applied_lsn));
 }
 
 }  // namespace walwitness::kv

@@ -1,6 +1,8 @@
 """walkv's Redis commands, with redis-py, redis-cli and redis-benchmark."""
 
+import json
 import random
+import re
 import socket
 import subprocess
 import threading
@@ -164,6 +166,41 @@ def test_redis_cli(lab, primary):
     assert output.split() == ["OK", "OK", "QUEUED", "QUEUED", "2", "value", "2"]
     assert "role:primary" in run_redis_tool(lab, "redis-cli", HOME_NODE, "INFO", "replication")
     assert run_redis_tool(lab, "redis-cli", EAST_NODE, "SET", "key", "1").startswith("READONLY")
+
+
+def exchange_commands(lab, name, *commands):
+    """Sends the commands in one pipeline, and returns the replies' bytes."""
+    with socket.create_connection(("127.0.0.1", lab.get_port(name)), TIMEOUT_SECONDS) as connection:
+        connection.sendall("".join(f"{command}\r\n" for command in (*commands, "QUIT")).encode())
+        with connection.makefile("rb") as replies:
+            return replies.read().removesuffix(b"+OK\r\n")
+
+
+def test_each_reply_has_the_protocol_version_of_its_request(lab, primary):
+    # The writes commit after the next HELLO has arrived.
+    null_commands = ("GET key", "SET key 1 XX", "MULTI", "SET key 1 XX", "MGET key", "EXEC")
+    commands = (*null_commands, "HELLO 3", *null_commands, "HELLO 2", *null_commands)
+    replies = exchange_commands(lab, HOME_NODE, *commands)
+    first, second, third = re.split(rb"(?s)(?:%7|\*14)\r\n.*?modules\r\n\*0\r\n", replies)
+    expected = b"NULL\r\nNULL\r\n+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\nNULL\r\n*1\r\nNULL\r\n"
+    assert first == third == expected.replace(b"NULL", b"$-1")
+    assert second == expected.replace(b"NULL", b"_")
+
+
+@pytest.mark.parametrize(
+    "command, error",
+    [("HELLO 4", b"-NOPROTO"), ("HELLO 3 AUTH a b", b"-ERR"), ("HELLO 3 SETNAME", b"-ERR")],
+)
+def test_refused_hello_keeps_the_protocol_version(lab, primary, command, error):
+    refusal, reply = exchange_commands(lab, HOME_NODE, command, "GET key").splitlines()
+    assert (refusal.split()[0], reply) == (error, b"$-1")
+
+
+def test_redis_cli_with_resp3(lab):
+    for name, role in ((HOME_NODE, "master"), (EAST_NODE, "replica")):
+        hello = json.loads(run_redis_tool(lab, "redis-cli", name, "-3", "--json", "HELLO"))
+        assert (hello["proto"], hello["role"]) == (3, role)
+    assert "role:primary" in run_redis_tool(lab, "redis-cli", HOME_NODE, "-3", "INFO").split()
 
 
 def test_redis_benchmark(lab, primary):
