@@ -128,11 +128,15 @@ Status check_primary_is_free(const ClusterState& cluster, const Configuration& c
 void undo_attachment(ClusterClient& client, const Configuration& configuration,
                      Attachment& attachment) {
   client.report_progress("undoing the changes");
-  Status status = client.read_stream(configuration.stream)
-                      ? delete_stream(client, configuration.stream, /*force=*/true)
-                      : client.change_node(configuration, configuration.primary, plan_slot_removal);
+  const Result<StreamRecord> record = client.read_stream(configuration.stream);
+  const bool is_absent = !record && record.error().code == ErrorCode::kNotFound;
+  const Status status =
+      is_absent ? client.change_node(configuration, configuration.primary, plan_slot_removal)
+                : delete_stream(client, configuration.stream, /*force=*/true);
   attachment.restore_settings();
-  if (!status) client.report_progress("cannot undo them: " + status.error().message);
+  if (status) return;
+  client.report_progress(fmt::format("cannot undo them: {}; run 'walwitness stream delete {}'",
+                                     status.error().message, configuration.stream));
 }
 
 }  // namespace
