@@ -25,7 +25,7 @@ class NativeLogReader final : public LogReader {
     applier_->advance_commit_lsn(
         std::max(log.get_positions().commit_lsn, configuration.history.back().start_lsn));
     receiver_.emplace(
-        loop, configuration, replica_name, log_, *applier_,
+        loop, configuration, replica_name, Incarnation{}, log_, *applier_,
         LogReceiver::Handlers{
             .on_connected = [this](Lsn lsn) { defer_handler(handlers_.on_connected, lsn); },
             .on_slots = [this](const auto& slots) { defer_handler(handlers_.on_slots, slots); },

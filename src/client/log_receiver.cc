@@ -10,10 +10,14 @@ constexpr Duration kProgressInterval = std::chrono::milliseconds(10);
 }  // namespace
 
 LogReceiver::LogReceiver(EventLoop& loop, const Configuration& configuration,
-                         const std::string& replica_name, LogStore& log, LogApplier& applier,
-                         Handlers handlers)
-    : open_request_{configuration.stream, configuration.system_id, configuration.term,
-                    replica_name},
+                         const std::string& replica_name, Incarnation incarnation, LogStore& log,
+                         LogApplier& applier, Handlers handlers)
+    : open_request_{configuration.stream,
+                    configuration.system_id,
+                    configuration.term,
+                    replica_name,
+                    {},
+                    incarnation},
       history_(configuration.history),
       log_(log),
       applier_(applier),

@@ -22,8 +22,9 @@ class LogReceiver {
   };
 
   /// `log` is a prefix of configuration.history. `log` and `applier` must outlive the receiver.
+  /// For `incarnation`, see OpenReader.
   LogReceiver(EventLoop& loop, const Configuration& configuration, const std::string& replica_name,
-              LogStore& log, LogApplier& applier, Handlers handlers);
+              Incarnation incarnation, LogStore& log, LogApplier& applier, Handlers handlers);
 
   /// Must be called when the log's durable position or the applied position has advanced.
   void handle_progress();

@@ -70,9 +70,10 @@ Status Node::open(Registry& registry) {
   RETURN_IF_ERROR(server_.listen(options_.listen_address));
   const std::string address =
       options_.advertise_address.empty() ? server_.get_address() : options_.advertise_address;
-  registration_.emplace(loop_, registry,
+  registration_.emplace(loop_, registry, server_,
                         NodeRecord{options_.name, NodeKind::kDatabase, options_.zone, address,
-                                   options_.client_address, options_.stream});
+                                   options_.client_address, options_.stream},
+                        std::bind_front(&Node::fail, this));
   record_verifier_.emplace(loop_, registry, options_.name, options_.stream,
                            std::bind_front(&Node::receive_verified_record, this));
   watch_ = registry.watch(kStreamKeyPrefix + options_.stream, Registry::Match::kKey,

@@ -11,7 +11,7 @@
 #include "client/synchronization.h"
 #include "protocol/rpc_server.h"
 #include "protocol/status_messages.h"
-#include "registry/schema.h"
+#include "registry/node_registration.h"
 
 namespace walwitness {
 

@@ -16,7 +16,8 @@ class RecordingRegistry final : public Registry {
   void write(RegistryWrite request, Callback<int64_t>) override {
     node_record = get_value(decode_record<NodeRecord>(*request.value));
   }
-  std::unique_ptr<RegistryWatch> watch(const std::string&, Match, WatchHandler) override {
+  std::unique_ptr<RegistryWatch> watch(const std::string&, Match, WatchHandler on_change) override {
+    on_change({});
     return nullptr;
   }
   void grant_lease(Duration, Callback<int64_t>) override {}

@@ -235,7 +235,7 @@ void Node::request_resync_permission(const RequestResync& request, Callback<Empt
   resync_permission_client_.emplace(loop_, configuration_->witness.address);
   resync_permission_client_->call(
       BeginResync{request.stream, configuration_->system_id, request.term, options_.name,
-                  /*requires_substitute=*/true},
+                  /*requires_substitute=*/true, incarnation_},
       Resync::kPinTimeout,
       [this, request, reply = std::move(reply)](const Result<BeginResyncResponse>& response) {
         resync_permission_client_.reset();

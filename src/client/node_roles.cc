@@ -211,7 +211,7 @@ void Node::reconcile_replica() {
   stop_appenders({ErrorCode::kResyncRequired, resync_reason});
   const Lsn min_lsn = state_->get_invalid_reason().empty() ? state_->get_applied_lsn() : Lsn{};
   resync_.emplace(loop_, state_->get_checkpoint_directory(), *configuration_, options_.name,
-                  min_lsn, std::bind_front(&Node::install_snapshot, this));
+                  incarnation_, min_lsn, std::bind_front(&Node::install_snapshot, this));
 }
 
 void Node::start_receiver() {
@@ -221,7 +221,7 @@ void Node::start_receiver() {
     loop_.defer(lifetime_.guard([this] { update_role(); }));
   };
   receiver_.emplace(
-      loop_, *configuration_, options_.name, log_->get_store(), state_->get_applier(),
+      loop_, *configuration_, options_.name, incarnation_, log_->get_store(), state_->get_applier(),
       LogReceiver::Handlers{.on_connected = on_connected,
                             .on_slots = std::bind_front(&Node::receive_slots, this),
                             .on_stopped = std::bind_front(&Node::handle_receiver_stop, this)});

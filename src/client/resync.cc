@@ -13,12 +13,13 @@ constexpr Duration kWarningInterval = std::chrono::seconds(10);
 }  // namespace
 
 Resync::Resync(EventLoop& loop, CheckpointDirectory& directory, const Configuration& configuration,
-               std::string replica_name, Lsn min_lsn,
+               std::string replica_name, Incarnation incarnation, Lsn min_lsn,
                std::function<void(DownloadedSnapshot snapshot)> on_downloaded)
     : loop_(loop),
       directory_(directory),
       configuration_(configuration),
       replica_name_(std::move(replica_name)),
+      incarnation_(incarnation),
       min_lsn_(min_lsn),
       on_downloaded_(std::move(on_downloaded)),
       retry_timer_(loop.create_timer([this] { pin_log(); })) {
@@ -35,7 +36,7 @@ void Resync::pin_log() {
   witness_client_.emplace(loop_, configuration_.witness.address);
   witness_client_->call(
       BeginResync{configuration_.stream, configuration_.system_id, configuration_.term,
-                  replica_name_},
+                  replica_name_, /*requires_substitute=*/false, incarnation_},
       kPinTimeout, [this](const Result<BeginResyncResponse>& response) {
         witness_client_.reset();
         if (!response) {

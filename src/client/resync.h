@@ -14,7 +14,7 @@ class Resync {
   /// `configuration` is read again at each attempt, and must outlive the object. `on_downloaded`
   /// may destroy it.
   Resync(EventLoop& loop, CheckpointDirectory& directory, const Configuration& configuration,
-         std::string replica_name, Lsn min_lsn,
+         std::string replica_name, Incarnation incarnation, Lsn min_lsn,
          std::function<void(DownloadedSnapshot snapshot)> on_downloaded);
 
   /// Returns the size of the download so far, or the last failures, as "; ...". Can be empty.
@@ -29,6 +29,7 @@ class Resync {
   CheckpointDirectory& directory_;
   const Configuration& configuration_;
   const std::string replica_name_;
+  const Incarnation incarnation_;
   const Lsn min_lsn_;
   std::function<void(DownloadedSnapshot snapshot)> on_downloaded_;
   Lsn pinned_lsn_;

@@ -72,6 +72,20 @@ std::string_view get_machine_name(std::string_view address) {
   return name.starts_with("127.") || name == "localhost" || name == "[::1]" ? "" : name;
 }
 
+/// After a rollback of the registry, a node can lack its record and still be a member.
+std::string_view find_address(const ClusterState& cluster, const std::string& node) {
+  if (const NodeRecord* record = cluster.find_node(node)) return record->address;
+  for (const auto& [name, stream] : cluster.get_streams()) {
+    const Configuration& active = stream.record.active;
+    if (stream.record.is_deleted) continue;
+    for (const Member* member :
+         {&active.primary, &active.witness, find_member(active.replicas, node)}) {
+      if (member && member->name == node) return member->address;
+    }
+  }
+  return {};
+}
+
 /// Until the first claim, the record is still the one that created the stream.
 uint64_t get_creation_revision(const StoredStream& stream) {
   const bool is_unclaimed =
@@ -92,11 +106,10 @@ Status check_host(const ClusterState& cluster, const std::string& host, const st
 }
 
 std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node) {
-  const NodeRecord* record = cluster.find_node(node);
-  const std::string_view machine = record ? get_machine_name(record->address) : "";
+  const std::string_view machine = get_machine_name(find_address(cluster, node));
   std::set<std::string> names;
   for (const auto& [name, host] : cluster.get_hosts()) {
-    if (!machine.empty() && host.node && get_machine_name(host.node->address) == machine)
+    if (!machine.empty() && get_machine_name(find_address(cluster, name)) == machine)
       names.insert(name);
   }
   return names;

@@ -37,6 +37,17 @@ TEST_F(PlacementTest, FindsHostsOnThePrimarysMachineExceptOnLoopback) {
   }
 }
 
+TEST_F(PlacementTest, FindsTheMachineOfAMemberWithoutANodeRecord) {
+  Configuration active = make_base();
+  active.primary = {"primary", "10.0.0.1:7380"};
+  active.replicas = {{"replica", "10.0.0.2:7380"}};
+  active.witness = {"unregistered", "10.0.0.2:7400"};
+  cluster_.store_stream({{.active = active}, 5});
+  cluster_.store_node({"near", NodeKind::kWitness, "home", "10.0.0.1:7400"});
+  EXPECT_EQ(list_colocated_hosts(cluster_, "primary"), std::set<std::string>{"near"});
+  EXPECT_EQ(list_colocated_hosts(cluster_, "replica"), std::set<std::string>{"unregistered"});
+}
+
 TEST_F(PlacementTest, CountsAMovingStreamOnBothHosts) {
   StoredStream stream{{.active = make_base()}, 5};
   stream.record.pending = {"home", "host-home-1"};

@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "postgres/node_source.h"
 #include "postgres/primary_link.h"
-#include "postgres/standby_session.h"
+#include "postgres/slot_ownership.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -59,6 +59,7 @@ class PostgresStreamAdapter final : public StreamAdapter {
       feedback = merge_feedback(feedback, session.get_feedback());
     }
     sessions_.remove_if([](const StandbySession& session) { return session.is_closed(); });
+    slot_ownership_.handle_tick(now);
     if (link_) link_->handle_tick(now, feedback);
   }
 
@@ -76,6 +77,7 @@ class PostgresStreamAdapter final : public StreamAdapter {
   ClusterView cluster_;
   std::unique_ptr<PrimaryLink> link_;
   std::list<StandbySession> sessions_;
+  SlotOwnership slot_ownership_{cluster_, sessions_, options_.password_file};
 };
 
 class PostgresAdapter final : public Adapter {

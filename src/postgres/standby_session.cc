@@ -40,13 +40,29 @@ void StandbySession::handle_tick(TimePoint now) {
                   fmt::format("the client was silent for {}", format_duration(kSilenceTimeout))});
   }
   // The session stays open, because a standby that was only slow needs seconds to reconnect.
-  if (sender_) sender_->set_silent(now - receive_time_ >= kSessionTimeout);
+  if (now - receive_time_ >= kSessionTimeout) set_slot_limit(std::nullopt);
   if (now - std::max(receive_time_, keepalive_time_) >= kReaderKeepaliveInterval) {
     keepalive_time_ = now;
     send_keepalive(/*is_reply_requested=*/true);
   } else if (!has_sent_confirmed_end_ && cluster_.is_term_confirmed(term_request_index_)) {
     send_keepalive(/*is_reply_requested=*/false);
   }
+}
+
+std::optional<Lsn> StandbySession::get_claimed_lsn() const {
+  const bool is_silent = stream_.get_loop().get_time() - receive_time_ >= kSessionTimeout;
+  return sender_ && !is_silent ? std::optional(sender_->get_client_lsn()) : std::nullopt;
+}
+
+void StandbySession::begin_position_check() {
+  checked_lsn_ = get_claimed_lsn();
+}
+
+void StandbySession::set_slot_limit(std::optional<Lsn> limit_lsn) {
+  if (limit_lsn && !owns_slot() && has_sent_feedback_)
+    cluster_.set_replica_feedback(replica_, feedback_);
+  slot_limit_lsn_ = limit_lsn;
+  if (sender_) sender_->set_slot_limit(limit_lsn);
 }
 
 void StandbySession::send_greeting() {
@@ -126,11 +142,9 @@ Status StandbySession::handle_copy_data(std::string_view body) {
     if (status->is_reply_requested) send_keepalive(/*is_reply_requested=*/false);
     return sender_ ? sender_->handle_status(*status) : Status();
   }
-  if (replica_.empty()) {
-    feedback_ = std::get<Feedback>(message);
-  } else {
-    cluster_.set_replica_feedback(replica_, std::get<Feedback>(message));
-  }
+  feedback_ = std::get<Feedback>(message);
+  has_sent_feedback_ = true;
+  if (owns_slot()) cluster_.set_replica_feedback(replica_, feedback_);
   return {};
 }
 

@@ -22,8 +22,23 @@ class StandbySession {
 
   /// A closed session waits only for its destruction.
   bool is_closed() const { return state_ == State::kClosed; }
-  /// Returns the feedback of a client that is not a configured replica.
-  Feedback get_feedback() const { return is_closed() ? Feedback() : feedback_; }
+  /// The feedback of a slot's owner also stays with the slot.
+  Feedback get_feedback() const {
+    return sender_ || (replica_.empty() && !is_closed()) ? feedback_ : Feedback();
+  }
+
+  // For SlotOwnership.
+
+  bool is_claiming_slot(const std::string& replica) const {
+    return !is_closed() && replica_ == replica;
+  }
+  bool owns_slot() const { return slot_limit_lsn_.has_value(); }
+  /// Records the end of the log that the client claims to have, unless it is silent.
+  void begin_position_check();
+  std::optional<Lsn> get_checked_lsn() const { return checked_lsn_; }
+  bool has_unchecked_position() const { return checked_lsn_ != get_claimed_lsn(); }
+  /// Lets the session advance the slot up to `limit_lsn`. nullopt takes the slot away.
+  void set_slot_limit(std::optional<Lsn> limit_lsn);
 
  private:
   enum class State : uint8_t {
@@ -36,6 +51,7 @@ class StandbySession {
   };
   using CommandResult = tl::expected<void, SqlError>;
 
+  std::optional<Lsn> get_claimed_lsn() const;
   void send_greeting();
   void process_input();
   Status handle_message(const ClientMessage& message);
@@ -72,11 +88,14 @@ class StandbySession {
   bool has_sent_confirmed_end_ = false;
   /// Temporary slots exist only as names, and retain no log.
   std::set<std::string> temporary_slots_;
-  /// The replica that the last START_REPLICATION identified, if any.
+  /// The replica that the last START_REPLICATION named, if any.
   std::string replica_;
+  std::optional<Lsn> checked_lsn_;
+  std::optional<Lsn> slot_limit_lsn_;
   std::unique_ptr<WalSender> sender_;
   std::optional<TimelineRange> ended_timeline_;
   Feedback feedback_;
+  bool has_sent_feedback_ = false;
 };
 
 }  // namespace walwitness::postgres

@@ -168,15 +168,20 @@ StandbySession::CommandResult StandbySession::start_replication(const Replicatio
     finish_replication(timeline);
     return {};
   }
-  replica_ = replica ? replica->name : "";
+  const std::string replica_name = replica ? replica->name : "";
+  if (std::exchange(replica_, replica_name) != replica_name) {
+    checked_lsn_ = slot_limit_lsn_ = std::nullopt;
+  }
   if (replica) {
-    log_info("stream {}: replica {} streams from {} on timeline {}", cluster_.get_name(), replica_,
-             format_lsn(command.start_lsn), timeline_id);
+    log_info("stream {}: replica {} at {} streams from {} on timeline {}", cluster_.get_name(),
+             replica_, client_->connection->get_peer_address(), format_lsn(command.start_lsn),
+             timeline_id);
   }
   send(encode_message('W', std::string(3, '\0')));
   state_ = State::kStreaming;
   sender_ = std::make_unique<WalSender>(
-      cluster_, *client_->connection, replica_, command.start_lsn, timeline_id, term_request_index_,
+      cluster_, *client_->connection, replica_, slot_limit_lsn_, command.start_lsn, timeline_id,
+      term_request_index_,
       WalSender::Handlers{.on_timeline_end =
                               [this](TimelineRange ended_timeline) {
                                 send(encode_message('c', ""));

@@ -12,7 +12,6 @@ class StoredLogReader final : public StreamReader {
   void set_handlers(Handlers handlers) override { handlers_ = std::move(handlers); }
   Lsn get_next_lsn() const override { return next_lsn_; }
   void report_flush_lsn(Lsn) override {}
-  void set_silent(bool) override {}
 
   size_t take_log(size_t max_bytes, std::vector<Bytes>& parts) override {
     const uint64_t remaining_bytes = stream_.get_flush_lsn() - next_lsn_;

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "postgres/naming.h"
 #include "postgres/stored_log_reader.h"
+#include "witness/slot_table.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -13,12 +14,14 @@ constexpr size_t kMaxRecordEndCount = 4096;
 }  // namespace
 
 WalSender::WalSender(ClusterView& cluster, Connection& connection, std::string replica,
-                     Lsn start_lsn, TimelineId timeline, uint64_t term_request_index,
-                     Handlers handlers)
+                     std::optional<Lsn> slot_limit_lsn, Lsn start_lsn, TimelineId timeline,
+                     uint64_t term_request_index, Handlers handlers)
     : cluster_(cluster),
       stream_(cluster.get_stream()),
       connection_(connection),
       replica_(std::move(replica)),
+      slot_limit_lsn_(slot_limit_lsn),
+      start_lsn_(start_lsn),
       term_request_index_(term_request_index),
       handlers_(std::move(handlers)),
       timeline_{.timeline = timeline, .end_lsn = kMaxLsn},
@@ -32,16 +35,23 @@ WalSender::WalSender(ClusterView& cluster, Connection& connection, std::string r
 
 void WalSender::open_reader() {
   is_opening_ = true;
+  is_slot_reader_ = slot_limit_lsn_.has_value();
   is_reading_stale_log_ = cluster_.is_stale_and_sealed();
   if (is_reading_stale_log_) {
     return stream_.get_loop().defer(lifetime_.guard(
         [this] { handle_reader(create_stored_log_reader(stream_, unsent_.get_end_lsn())); }));
   }
+  const Slot* slot = find_slot(stream_.get_durable_slots(), replica_);
+  if (slot && slot->state == SlotState::kBroken) {
+    const Error error = make_broken_slot_error(cluster_.get_name(), *slot);
+    return stream_.get_loop().defer(lifetime_.guard([this, error] { fail(error); }));
+  }
   // A standby asks for the start of a segment, which says nothing about the end of its log.
-  stream_.open_reader({replica_, unsent_.get_end_lsn(), /*is_replica_position=*/false},
-                      lifetime_.guard([this](Result<std::unique_ptr<StreamReader>> reader) {
-                        handle_reader(std::move(reader));
-                      }));
+  stream_.open_reader(
+      {is_slot_reader_ ? replica_ : "", unsent_.get_end_lsn(), /*is_replica_position=*/false},
+      lifetime_.guard([this](Result<std::unique_ptr<StreamReader>> reader) {
+        handle_reader(std::move(reader));
+      }));
 }
 
 void WalSender::handle_reader(Result<std::unique_ptr<StreamReader>> reader) {
@@ -58,7 +68,6 @@ void WalSender::handle_reader(Result<std::unique_ptr<StreamReader>> reader) {
   }
   history_ = configuration.history;
   reader_ = std::move(*reader);
-  reader_->set_silent(is_silent_);
   reader_->set_handlers({.on_readable = [this] { advance(); },
                          .on_closed =
                              [this](const Error& error) {
@@ -71,7 +80,11 @@ void WalSender::handle_reader(Result<std::unique_ptr<StreamReader>> reader) {
 
 /// After a transient error, the next call of `advance` tries again.
 void WalSender::handle_reader_error(const Error& error) {
-  const bool is_transient = error.code == ErrorCode::kLogGap || cluster_.is_transient(error);
+  // The slot's owner will wait for log that is being backfilled.
+  const bool is_backfilling = error.code == ErrorCode::kLogNotRetained && !replica_.empty() &&
+                              unsent_.get_end_lsn() >= cluster_.get_standby_floor_lsn();
+  const bool is_transient =
+      error.code == ErrorCode::kLogGap || is_backfilling || cluster_.is_transient(error);
   if (!is_transient || stream_.get_loop().get_time() >= open_deadline_) fail(error);
 }
 
@@ -91,6 +104,10 @@ Status WalSender::check_history() {
 
 void WalSender::advance() {
   if (is_reading_stale_log_ && !cluster_.is_stale_and_sealed()) reader_.reset();
+  if (reader_ && is_slot_reader_ != slot_limit_lsn_.has_value()) {
+    reader_.reset();
+    open_deadline_ = stream_.get_loop().get_time() + kMaxWait;
+  }
   if (!reader_) {
     if (!is_opening_) open_reader();
     return;
@@ -155,14 +172,15 @@ Status WalSender::handle_status(const StandbyStatus& status) {
   return {};
 }
 
-void WalSender::set_silent(bool is_silent) {
-  is_silent_ = is_silent;
-  if (reader_) reader_->set_silent(is_silent);
+void WalSender::set_slot_limit(std::optional<Lsn> limit_lsn) {
+  if (std::exchange(slot_limit_lsn_, limit_lsn) != limit_lsn) advance();
 }
 
 void WalSender::report_flush_lsn() {
+  if (!reader_ || !slot_limit_lsn_) return;
+  const Lsn durable_lsn = std::min(client_flush_lsn_, *slot_limit_lsn_);
   std::optional<Lsn> flush_lsn;
-  while (reader_ && !record_end_lsns_.empty() && record_end_lsns_.front() <= client_flush_lsn_) {
+  while (!record_end_lsns_.empty() && record_end_lsns_.front() <= durable_lsn) {
     flush_lsn = record_end_lsns_.front();
     record_end_lsns_.pop_front();
   }

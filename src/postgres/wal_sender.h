@@ -28,17 +28,21 @@ class WalSender {
     std::function<void(SqlError error)> on_failed;
   };
 
-  /// `replica` is empty for a client without a slot. `timeline` is in the stream's history.
+  /// `replica` is empty for a client that names no slot. `timeline` is in the stream's history.
   /// `term_request_index` is the session's result of ClusterView::request_term_check.
-  WalSender(ClusterView& cluster, Connection& connection, std::string replica, Lsn start_lsn,
-            TimelineId timeline, uint64_t term_request_index, Handlers handlers);
+  WalSender(ClusterView& cluster, Connection& connection, std::string replica,
+            std::optional<Lsn> slot_limit_lsn, Lsn start_lsn, TimelineId timeline,
+            uint64_t term_request_index, Handlers handlers);
 
   /// Sends what is committed and fits the connection's queue. Can invoke a handler.
   void advance();
   /// Fails if the client has replayed log that is not in the stream's history.
   Status handle_status(const StandbyStatus& status);
-  /// See StreamReader::set_silent.
-  void set_silent(bool is_silent);
+  /// Returns the end of the log that the client claims to have.
+  Lsn get_client_lsn() const { return std::max(start_lsn_, client_flush_lsn_); }
+  /// With a limit, the sender holds the replica's slot and advances it at most to the limit.
+  /// Without one, it reads as any other client does. Can invoke a handler.
+  void set_slot_limit(std::optional<Lsn> limit_lsn);
 
  private:
   void open_reader();
@@ -55,6 +59,8 @@ class WalSender {
   AdapterStream& stream_;
   Connection& connection_;
   const std::string replica_;
+  std::optional<Lsn> slot_limit_lsn_;
+  const Lsn start_lsn_;
   const uint64_t term_request_index_;
   Handlers handlers_;
   TimelineRange timeline_;
@@ -66,7 +72,8 @@ class WalSender {
   /// reader_ is from create_stored_log_reader.
   bool is_reading_stale_log_ = false;
   bool is_opening_ = false;
-  bool is_silent_ = false;
+  /// Whether slot_limit_lsn_ was set when reader_ was requested.
+  bool is_slot_reader_ = false;
   TimePoint open_deadline_;
   /// Read but not sent.
   LogQueue unsent_;

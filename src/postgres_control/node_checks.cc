@@ -27,6 +27,7 @@ class NodeChecker {
     RETURN_IF_ERROR(check_privileges(node));
     ASSIGN_OR_RETURN(const NodeState state, client_.read_state(configuration_, node));
     check_role(node, state, primary);
+    check_second_name(node, state);
     check_ssl_mode(node, state);
     ASSIGN_OR_RETURN(const PqResult result,
                      client_.run_query(configuration_, node, get_node_settings_query()));
@@ -42,10 +43,11 @@ class NodeChecker {
     return {};
   }
 
-  /// Lets check_node detect a second name for `standby`, unless `standby` is unreachable.
+  /// Lets check_node detect a second name for `standby`.
   void record_standby(const Member& standby) {
     const Result<NodeState> state = client_.read_state(configuration_, standby);
-    if (state) incarnations_.insert(state->incarnation);
+    if (!state) return unreachable_standbys_.push_back(standby.name);
+    incarnations_.insert(state->incarnation);
   }
 
   void add_problem(const Member& node, std::string_view problem) {
@@ -96,6 +98,21 @@ class NodeChecker {
     }
   }
 
+  /// Only its settings can show that the node is a standby whose registered address is unreachable.
+  void check_second_name(const Member& node, const NodeState& state) {
+    for (const std::string& standby : unreachable_standbys_) {
+      if (state.primary_slot_name != get_slot_name(standby) &&
+          parse_conninfo(state.primary_conninfo)["application_name"] != standby) {
+        continue;
+      }
+      add_problem(node,
+                  fmt::format("it streams as {0}, which is unreachable, so it may be the same "
+                              "server; start {0}, or if this is a copy, clear its "
+                              "primary_slot_name and its application_name",
+                              standby));
+    }
+  }
+
   /// The stream's sslmode replaces the standby's, so its default must not weaken that silently.
   void check_ssl_mode(const Member& node, const NodeState& state) {
     const bool is_chosen = configuration_.settings.contains(std::string(kSslModeSetting.key));
@@ -127,6 +144,7 @@ class NodeChecker {
   const Configuration& configuration_;
   const AttachOptions& options_;
   std::set<Incarnation> incarnations_;
+  std::vector<std::string> unreachable_standbys_;
   std::vector<std::string> problems_;
 };
 

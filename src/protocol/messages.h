@@ -33,6 +33,7 @@ enum class MessageType : uint8_t {
   kPrepareRemoval = 37,
   kOpenSnapshot = 40,
   kReadSnapshot = 41,
+  kGetProcessIdentity = 50,
 };
 
 /// Each side of a writer session sends at least this often. Failure detection depends on it.
@@ -122,7 +123,9 @@ struct OpenReader {
   std::string replica;
   /// End of the replica's durable log, a record boundary. Forwarding starts here.
   LogPosition position;
-  WALWITNESS_FIELDS(stream, system_id, term, replica, position)
+  /// Unless it is 0, the process at the replica's configured address must report this incarnation.
+  Incarnation incarnation;
+  WALWITNESS_FIELDS(stream, system_id, term, replica, position, incarnation)
 };
 
 /// The frame's payload is committed log from begin_lsn, cut anywhere. It may be empty.
@@ -155,10 +158,27 @@ struct BeginResync {
   std::string replica;
   /// If true, the request fails with kUnavailable for the last usable replica.
   bool requires_substitute = false;
-  WALWITNESS_FIELDS(stream, system_id, term, replica, requires_substitute)
+  /// As in OpenReader.
+  Incarnation incarnation;
+  WALWITNESS_FIELDS(stream, system_id, term, replica, requires_substitute, incarnation)
 };
 
 // Requests that witnesses and database nodes both answer.
+
+struct ProcessIdentity {
+  std::string name;
+  /// Random for each start.
+  uint64_t process_id = 0;
+  WALWITNESS_FIELDS(name, process_id)
+};
+
+/// Tells a starting node whether its name is in use. Every identity may ask.
+struct GetProcessIdentity {
+  static constexpr MessageType kType = MessageType::kGetProcessIdentity;
+  using Response = ProcessIdentity;
+  bool is_unused = false;
+  WALWITNESS_FIELDS(is_unused)
+};
 
 struct ReadLogResponse {
   std::string data;

@@ -22,6 +22,9 @@ class RpcServer {
   /// A connection is closed if no complete request arrives for this long.
   static constexpr Duration kFirstRequestTimeout = std::chrono::seconds(10);
   static constexpr Duration kIdleTimeout = std::chrono::seconds(60);
+  /// Ends the error message for a request without a handler.
+  static constexpr std::string_view kUnknownRequestMessage =
+      "is not a request that this node answers";
 
   explicit RpcServer(EventLoop& loop, size_t max_connection_count = kMaxConnectionCount)
       : loop_(loop), max_connection_count_(max_connection_count) {}

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "base/logging.h"
 #include "registry/json_parser.h"
 
 namespace walwitness {
@@ -141,22 +140,6 @@ std::string describe_rollback(const std::string& reason) {
       "etcd has lost writes ({}); no stream is reconfigured until 'walwitness registry recover' "
       "has recovered every stream",
       reason);
-}
-
-NodeRegistration::NodeRegistration(EventLoop& loop, Registry& registry, const NodeRecord& record)
-    : registry_(registry),
-      request_{.key = kNodeKeyPrefix + record.name, .value = encode_record(record)},
-      retry_timer_(loop.create_timer([this] { write_record(); })) {
-  write_record();
-}
-
-void NodeRegistration::write_record() {
-  registry_.write(request_, lifetime_.guard([this](const Result<int64_t>& revision) {
-    is_registered_ = revision.has_value();
-    if (is_registered_) return;
-    log_warning("cannot register {}, retrying: {}", request_.key, revision.error());
-    retry_timer_->start(std::chrono::milliseconds(500));
-  }));
 }
 
 }  // namespace walwitness

@@ -127,20 +127,4 @@ std::string encode_record(const Record& record);
 template <typename Record>
 Result<Record> decode_record(std::string_view value);
 
-/// Publishes a node's record, retrying until the registry has accepted it.
-class NodeRegistration {
- public:
-  NodeRegistration(EventLoop& loop, Registry& registry, const NodeRecord& record);
-  bool is_registered() const { return is_registered_; }
-
- private:
-  void write_record();
-
-  Registry& registry_;
-  RegistryWrite request_;
-  std::unique_ptr<Timer> retry_timer_;
-  bool is_registered_ = false;
-  Lifetime lifetime_;
-};
-
 }  // namespace walwitness

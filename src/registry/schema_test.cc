@@ -80,17 +80,6 @@ TEST(SchemaTest, RejectsInvalidConfigurations) {
   }
 }
 
-TEST(SchemaTest, RegistrationRetriesUntilTheRegistryIsAvailable) {
-  simulation::World world;
-  simulation::Process& process = world.add_machine("host").start_process();
-  world.get_registry_server().set_available(false);
-  const NodeRegistration registration(process.get_loop(), process.get_registry(), {.name = "node"});
-  world.run_for(5s);
-  EXPECT_FALSE(registration.is_registered());
-  world.get_registry_server().set_available(true);
-  EXPECT_TRUE(world.run_until([&] { return registration.is_registered(); }));
-}
-
 TEST(SchemaTest, RefusesOversizedNodeRecordBeforeParsingIt) {
   std::string value = R"({"version":1,"unknown":[{})";
   while (value.size() < kMiB) value += ",{}";

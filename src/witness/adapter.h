@@ -75,8 +75,6 @@ class StreamReader {
   virtual size_t take_log(size_t max_bytes, std::vector<Bytes>& parts) = 0;
   /// Advances the slot to the replica's durable position, at most to commit_lsn and next_lsn.
   virtual void report_flush_lsn(Lsn flush_lsn) = 0;
-  /// For a session that outlasts kSessionTimeout: a silent replica does not count as connected.
-  virtual void set_silent(bool is_silent) = 0;
 };
 
 struct ReaderRequest {

@@ -19,11 +19,9 @@ class LogCursor final : public StreamReader {
   Lsn get_next_lsn() const override { return next_lsn_; }
   size_t take_log(size_t max_bytes, std::vector<Bytes>& parts) override;
   void report_flush_lsn(Lsn flush_lsn) override;
-  void set_silent(bool is_silent) override { is_silent_ = is_silent; }
 
   /// Empty for a reader without a slot.
   const std::string& get_replica() const { return replica_; }
-  bool is_silent() const { return is_silent_; }
   /// Both may destroy this object.
   void notify_if_readable();
   void close(const Error& error);
@@ -42,7 +40,6 @@ class LogCursor final : public StreamReader {
   /// Bytes from next_lsn_ that were read from disk.
   Bytes prefetched_;
   bool is_reading_ = false;
-  bool is_silent_ = false;
   Lifetime lifetime_;
 };
 

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "replication/record_format.h"
 #include "witness/native_sessions.h"
+#include "witness/replica_verifier.h"
 
 namespace walwitness {
 namespace {
@@ -69,7 +70,11 @@ class NativeStreamAdapter final : public StreamAdapter {
     try_request(std::move(request));
   }
 
-  void handle_state_change() override { retry_requests(); }
+  void handle_state_change() override {
+    for (auto session = sessions_.begin(); session != sessions_.end();)
+      (*session++)->handle_state_change();
+    retry_requests();
+  }
 
   void handle_slots_change() override {
     for (const auto& session : sessions_) session->handle_slots_change();
@@ -89,13 +94,25 @@ class NativeStreamAdapter final : public StreamAdapter {
   void try_request(std::unique_ptr<SessionRequest> request) {
     const Status status = std::visit(
         [&](const auto& message) { return check_request(stream_, message); }, request->message);
-    if (status) return start_session(*request);
+    if (status) return verify_request(std::move(request));
     if (status.error().code != ErrorCode::kUnavailable ||
         stream_.get_loop().get_time() >= request->deadline ||
         waiting_requests_.size() >= kMaxWaitingRequestCount) {
       return request->send_refusal(status.error());
     }
     waiting_requests_.push_back(std::move(request));
+  }
+
+  void verify_request(std::shared_ptr<SessionRequest> request) {
+    const auto* message = std::get_if<OpenReader>(&request->message);
+    if (!message) return start_session(*request);
+    // A refusal for the term or the history tells the replica what to do, so it takes precedence.
+    verifier_.verify_replica(
+        message->replica, message->incarnation, [this, request, message](const Status& verified) {
+          Status status = check_request(stream_, *message);
+          if (status) status = verified;
+          status ? start_session(*request) : request->send_refusal(status.error());
+        });
   }
 
   void start_session(SessionRequest& request) {
@@ -114,6 +131,7 @@ class NativeStreamAdapter final : public StreamAdapter {
   }
 
   AdapterStream& stream_;
+  ReplicaVerifier verifier_{stream_};
   std::vector<std::unique_ptr<SessionRequest>> waiting_requests_;
   std::list<std::unique_ptr<NativeSession>> sessions_;
 };

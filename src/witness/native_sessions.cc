@@ -141,6 +141,13 @@ void NativeReaderSession::open() {
       }));
 }
 
+void NativeReaderSession::handle_state_change() {
+  const std::string address = get_replica_address(stream_.get_configuration(), request_.replica);
+  if (address.empty() || address == address_) return;
+  end({ErrorCode::kUnavailable,
+       fmt::format("replica {} has moved to {}", request_.replica, address)});
+}
+
 Status NativeReaderSession::handle_frame(const Frame& frame) {
   ASSIGN_OR_RETURN(const ReaderProgress progress, decode_session_message<ReaderProgress>(frame));
   if (progress.flush_lsn > reader_->get_next_lsn() || !frame.payload.empty()) {

@@ -6,6 +6,7 @@
 #include "protocol/channel.h"
 #include "witness/adapter.h"
 #include "witness/payload_packer.h"
+#include "witness/replica_verifier.h"
 
 namespace walwitness {
 
@@ -21,6 +22,7 @@ class NativeSession {
   virtual void open() = 0;
   void handle_tick(TimePoint now);
   void handle_slots_change();
+  virtual void handle_state_change() {}
 
  protected:
   /// Answers the request, and starts to receive.
@@ -77,8 +79,10 @@ class NativeReaderSession final : public NativeSession {
   NativeReaderSession(AdapterStream& stream, std::unique_ptr<Channel> channel, uint32_t request_id,
                       Task on_ended, ReaderRequest request)
       : NativeSession(stream, std::move(channel), request_id, std::move(on_ended)),
-        request_(std::move(request)) {}
+        request_(std::move(request)),
+        address_(get_replica_address(stream.get_configuration(), request_.replica)) {}
   void open() override;
+  void handle_state_change() override;
 
  private:
   Status handle_frame(const Frame& frame) override;
@@ -88,6 +92,8 @@ class NativeReaderSession final : public NativeSession {
   void send_log_data(Lsn begin_lsn);
 
   ReaderRequest request_;
+  /// The replica's address when the session was opened.
+  const std::string address_;
   std::unique_ptr<StreamReader> reader_;
   std::vector<Bytes> parts_;
   Lsn sent_commit_lsn_;

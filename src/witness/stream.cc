@@ -126,9 +126,13 @@ void Stream::open_reader(ReaderRequest request, Callback<std::unique_ptr<StreamR
 }
 
 void Stream::begin_resync(BeginResync request, Callback<BeginResyncResponse> reply) {
-  const Status status = check_session(SessionKind::kReader, request.system_id, request.term);
-  if (!status) return reply(make_error(status.error()));
-  service_->begin_resync(request, std::move(reply));
+  replica_verifier_.verify_replica(
+      request.replica, request.incarnation, [this, request, reply](const Status& verified) {
+        Status status = check_session(SessionKind::kReader, request.system_id, request.term);
+        if (status) status = verified;
+        if (!status) return reply(make_error(status.error()));
+        service_->begin_resync(request, reply);
+      });
 }
 
 void Stream::put_adapter_metadata(std::string metadata, Callback<void> on_durable) {

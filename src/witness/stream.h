@@ -6,6 +6,7 @@
 
 #include "registry/schema.h"
 #include "witness/fencing.h"
+#include "witness/replica_verifier.h"
 #include "witness/stream_service.h"
 #include "witness/synchronizer.h"
 
@@ -122,6 +123,7 @@ class Stream final : public AdapterStream {
   TimePoint last_use_time_;
   uint64_t retired_bytes_ = 0;
   size_t pending_read_count_ = 0;
+  ReplicaVerifier replica_verifier_{*this};
   Lifetime lifetime_;
 };
 

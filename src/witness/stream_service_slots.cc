@@ -24,8 +24,7 @@ LogCursor* StreamService::find_reader(const std::string& replica) const {
 }
 
 bool StreamService::is_connected(const Slot& slot) const {
-  const LogCursor* reader = find_reader(slot.replica);
-  return reader && !reader->is_silent();
+  return find_reader(slot.replica) != nullptr;
 }
 
 Lsn StreamService::get_needed_lsn(const Slot& slot) const {

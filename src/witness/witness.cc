@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "registry/node_registration.h"
 #include "witness/native_adapter.h"
 #include "witness/registry_follower.h"
 #include "witness/stream_directory.h"
@@ -146,14 +147,15 @@ void LogHost::finish_start(const Status& status, const Callback<void>& on_starte
   log_info("witness {} is listening on {}", options_.name, address_);
   if (registry_) {
     registration_ = std::make_unique<NodeRegistration>(
-        loop_, *registry_,
+        loop_, *registry_, *server_,
         NodeRecord{
             .name = options_.name,
             .kind = NodeKind::kWitness,
             .zone = options_.zone,
             .address = options_.advertise_address.empty() ? address_ : options_.advertise_address,
             .client_address = client_address_,
-            .max_stream_count = options_.max_stream_count});
+            .max_stream_count = options_.max_stream_count},
+        [on_started](const Error& error) { on_started(make_error(error)); });
     registry_follower_.start_watching(*registry_);
   }
   on_started({});

@@ -76,7 +76,8 @@ class Witness {
 /// Listens at once, and recovers the journals on their loops. `on_started` then runs on the control
 /// loop; until it has succeeded, requests fail with kUnavailable. A start without watermark files
 /// first waits for the registry. `registry` uses the control loop and outlives the witness; if it
-/// is null, the witness is configured only by requests.
+/// is null, the witness is configured only by requests. If the name turns out to belong to another
+/// node, `on_started` runs again with kAlreadyExists, and the process should exit.
 Result<std::unique_ptr<Witness>> create_witness(const WitnessLoops& loops, Registry* registry,
                                                 const WitnessOptions& options,
                                                 Callback<void> on_started);

@@ -315,7 +315,9 @@ class PostgresStream:
     def attach(self, witness, replicas=("standby",), segment_bytes=SEGMENT_BYTES):
         """Starts term 1 at the start of the primary's current segment."""
         self.origin_lsn = self.primary.get_flush_lsn() // segment_bytes * segment_bytes
-        self.configuration.replicas = [native.Member(name, "127.0.0.1:0", 0) for name in replicas]
+        # Until add_standby, the primary confirms any position that a test's own client reports.
+        address = format_address(self.primary.address)
+        self.configuration.replicas = [native.Member(name, address, 0) for name in replicas]
         slots = [native.Slot(name, native.ACTIVE, self.origin_lsn) for name in replicas]
         self.prepare_primary(self.primary, 1)
         origin = native.SealResponse(flush_lsn=self.origin_lsn, slots=slots)
@@ -408,6 +410,10 @@ class PostgresStream:
         (node.data_directory / "standby.signal").touch()
         node.append_settings(primary_conninfo=self.get_standby_conninfo(), primary_slot_name=name)
         node.append_settings(**settings)
+        for replica in self.configuration.replicas:
+            if replica.name == name:
+                replica.address = format_address(node.address)
+                self.apply_configuration()
         node.start_server()
         return node
 

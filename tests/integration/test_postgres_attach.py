@@ -1,5 +1,6 @@
 """Attaches and detaches a cluster that was set up by hand, as docs/postgresql.md describes."""
 
+import shutil
 import signal
 import socket
 import subprocess
@@ -352,6 +353,15 @@ def test_add_standby_refuses_a_second_name_for_a_standby(cluster):
     with pytest.raises(CommandError, match="db-3: its address leads to the same server"):
         cluster.lab.run_walwitness(*command, specification.replace("db-2", "db-3"))
     assert "replicas=db-2\n" in cluster.lab.run_walwitness(*command, specification)
+
+    standby = cluster.standby
+    standby.stop_server(signal.SIGINT)
+    moved = Server("db-3")
+    standby.port = moved.port
+    standby.listen_on_port()
+    with pytest.raises(CommandError, match="db-3: it streams as db-2, which is unreachable"):
+        cluster.lab.run_walwitness(*command, moved.specification)
+    shutil.rmtree(moved.directory)
 
 
 @pytest.mark.parametrize("refused_party", ["witness", "standby"])

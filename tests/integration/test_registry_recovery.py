@@ -77,14 +77,7 @@ def test_recovery_keeps_every_later_change(start_lab, start_workload):
     # The controllers keep running, with records whose revisions etcd has not reached again.
     restore_snapshot(lab)
 
-    def is_registration_requested():
-        with pytest.raises(CommandError) as failure:
-            lab.run_walwitness("registry", "recover")
-        return f"{added_node} has no node record" in str(failure.value)
-
-    wait_until(is_registration_requested, "the recovery names the unregistered node")
-    lab.stop_nodes(added_node)
-    lab.start_nodes(added_node)
+    # The recovery is complete only once added_node has registered again.
     recover_registry(lab)
 
     entry = lab.get_stream()
