@@ -351,6 +351,9 @@ class PostgresStream:
         configuration.previous_witnesses = [self.get_member(source) for source in witness_sources]
         replicas = configuration.replicas
         configuration.replicas = [replica for replica in replicas if replica.name != primary.name]
+        for replica in configuration.replicas:
+            if replica.address == format_address(self.primary.address):
+                replica.address = configuration.primary.address
         self.primary, self.witness, self.client = primary, witness, None
         self.apply_configuration()
 
