@@ -1,2 +1,3 @@
-add_component(registry DEPENDS walwitness_protocol nlohmann_json::nlohmann_json CURL::libcurl
-              OpenSSL::Crypto TEST_DEPENDS walwitness_io walwitness_environment)
+add_component(registry DEPENDS walwitness_io walwitness_journal walwitness_protocol
+              nlohmann_json::nlohmann_json CURL::libcurl OpenSSL::Crypto
+              TEST_DEPENDS walwitness_environment)
