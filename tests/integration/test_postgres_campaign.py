@@ -6,7 +6,7 @@ import time
 import pytest
 
 from lab import HOME_NODE
-from postgres_campaign import LAB_FLAGS, Campaign
+from postgres_campaign import FAULTS, LAB_FLAGS, Campaign
 from postgres_history import History, Outcome, Probe, Read, Transaction, check_history
 from postgres_lab import PostgresLab, retry_sql
 from postgres_node_checks import (
@@ -17,6 +17,8 @@ from postgres_node_checks import (
     check_pages,
     get_segment_suffix,
 )
+
+LAB_COUNT = 3
 
 
 @pytest.fixture
@@ -45,6 +47,16 @@ def test_campaign_finds_no_violation(campaign, fault_names):
     assert report.counts["transactions acknowledged without RETURNING"] > 0
     for name in ("failovers", "reads", "transactions acknowledged", "WAL bytes compared"):
         assert report.counts[name] > 0, name
+
+
+@pytest.mark.fault_campaign
+@pytest.mark.parametrize("lab_index", range(LAB_COUNT))
+def test_every_fault_causes_no_violation(campaign, lab_index):
+    for name in list(FAULTS)[lab_index::LAB_COUNT]:
+        campaign.run_fault(name)
+    report = campaign.finish()
+    assert report.violations == []
+    assert report.counts["failovers"] > 0
 
 
 def test_campaign_fails_when_commits_do_not_wait(campaign):

@@ -30,24 +30,26 @@ from promise_retention_faults import (
 )
 
 SEED = int(os.environ.get("WALWITNESS_SEED", 1))
-FAULT_COUNT = int(os.environ.get("WALWITNESS_FAULT_COUNT", 6))
+FAULT_COUNT = int(os.environ.get("WALWITNESS_FAULT_COUNT", 0))
 FAULT_PATTERN = os.environ.get("WALWITNESS_FAULT_PATTERN", "")
 LAB_FLAGS = os.environ.get("WALWITNESS_LAB_FLAGS", "").split()
 STREAMS = ("stream-0", "stream-1")
 CAPACITY_BYTES = 128 << 20
 BULK_CAPACITY_BYTES = 512 << 20
-
-long_campaign = pytest.mark.skipif(
-    "WALWITNESS_FAULT_COUNT" not in os.environ, reason="runs only with WALWITNESS_FAULT_COUNT"
-)
+SAMPLE_FAULT_COUNT = 6
 
 
-def draw_faults(generator, faults):
-    """Yields every fault once, in a random order, before it repeats one."""
+def select_faults(faults):
     faults = [fault for fault in faults if re.search(FAULT_PATTERN, " ".join(fault))]
     assert faults, f"no fault matches WALWITNESS_FAULT_PATTERN={FAULT_PATTERN}"
-    while True:
-        yield from generator.sample(faults, k=len(faults))
+    return faults
+
+
+def draw_faults(faults, fault_count):
+    """Returns every fault once, in a random order, before it repeats one."""
+    generator = random.Random(SEED)
+    rounds = (generator.sample(faults, k=len(faults)) for _ in itertools.count())
+    return list(itertools.islice(itertools.chain.from_iterable(rounds), fault_count))
 
 
 def wait_for_repair(lab, all_clients):
@@ -65,12 +67,11 @@ def check_disk_usage(lab, capacity_bytes):
             assert int(output.split()[0]) <= capacity_bytes
 
 
-def run_campaign(lab, all_clients, injector_type, faults, capacity_bytes):
+def run_campaign(lab, all_clients, injector_type, numbered_faults, capacity_bytes):
     outages = []
     try:
         wait_for_repair(lab, all_clients)
-        drawn_faults = itertools.islice(draw_faults(random.Random(SEED), faults), FAULT_COUNT)
-        for index, fault in enumerate(drawn_faults):
+        for index, fault in numbered_faults:
             generator = random.Random(f"{SEED} {index}")
             clients = generator.choice(all_clients)
             print(f"fault {index} of {clients.stream}:", *fault)
@@ -93,40 +94,19 @@ def run_campaign(lab, all_clients, injector_type, faults, capacity_bytes):
         assert counts["LINEARIZABLE_READ"] and counts["READ"] and counts["TERM"]
 
 
-def start_small_lab(start_lab):
-    return start_lab(
+def run_small_campaign(start_lab, injector_type, numbered_faults):
+    lab = start_lab(
         f"--streams={len(STREAMS)}",
         f"--capacity={CAPACITY_BYTES}B",
         "--stream-cap=4MiB",
         "--database-flags=--checkpoint-interval=4MiB",
         *LAB_FLAGS,
     )
-
-
-def test_promises_hold_during_random_faults(start_lab):
-    lab = start_small_lab(start_lab)
     all_clients = [RecordingClients(lab, stream, SEED) for stream in STREAMS]
-    run_campaign(lab, all_clients, FaultInjector, FAULTS, CAPACITY_BYTES)
+    run_campaign(lab, all_clients, injector_type, numbered_faults, CAPACITY_BYTES)
 
 
-@long_campaign
-def test_promises_hold_during_registry_faults(start_lab):
-    lab = start_small_lab(start_lab)
-    all_clients = [RecordingClients(lab, stream, SEED) for stream in STREAMS]
-    run_campaign(lab, all_clients, RegistryFaultInjector, REGISTRY_FAULTS, CAPACITY_BYTES)
-
-
-@long_campaign
-@pytest.mark.parametrize(
-    "injector_type, faults",
-    [
-        (RetentionFaultInjector, SLOT_FAULTS),
-        (RetentionFaultInjector, JOURNAL_FAULTS),
-        (DiskFaultInjector, DISK_FAULTS),
-    ],
-    ids=["slot_faults", "journal_faults", "disk_faults"],
-)
-def test_promises_hold_during_retention_faults(start_lab, injector_type, faults):
+def run_bulk_campaign(start_lab, injector_type, numbered_faults):
     lab = start_lab(
         f"--streams={len(STREAMS)}",
         f"--capacity={BULK_CAPACITY_BYTES}B",
@@ -137,7 +117,38 @@ def test_promises_hold_during_retention_faults(start_lab, injector_type, faults)
     # The second stream leaves the segments that it shares with the first mostly dead.
     loads = (SMALL_LOAD, BULK_LOAD if SEED % 2 else LARGE_RECORD_LOAD)
     all_clients = [RecordingClients(lab, name, SEED, load) for name, load in zip(STREAMS, loads)]
-    run_campaign(lab, all_clients, injector_type, faults, BULK_CAPACITY_BYTES)
+    run_campaign(lab, all_clients, injector_type, numbered_faults, BULK_CAPACITY_BYTES)
+
+
+# The last value is the number of labs among which one round of the group's faults is divided.
+GROUPS = {
+    "disk_faults": (run_bulk_campaign, DiskFaultInjector, DISK_FAULTS, 2),
+    "slot_faults": (run_bulk_campaign, RetentionFaultInjector, SLOT_FAULTS, 3),
+    "journal_faults": (run_bulk_campaign, RetentionFaultInjector, JOURNAL_FAULTS, 2),
+    "registry_faults": (run_small_campaign, RegistryFaultInjector, REGISTRY_FAULTS, 2),
+    "random_faults": (run_small_campaign, FaultInjector, FAULTS, 2),
+}
+
+
+def list_campaigns():
+    """With WALWITNESS_FAULT_COUNT, each group has one lab."""
+    for name, (*_, lab_count) in GROUPS.items():
+        lab_count = 1 if FAULT_COUNT else lab_count
+        for index in range(lab_count):
+            yield pytest.param(name, slice(index, None, lab_count), id=f"{name}-{index}")
+
+
+def test_promises_hold_during_a_sample_of_faults(start_lab):
+    run_small_campaign(start_lab, FaultInjector, enumerate(draw_faults(FAULTS, SAMPLE_FAULT_COUNT)))
+
+
+@pytest.mark.fault_campaign
+@pytest.mark.parametrize("group, fault_slice", list_campaigns())
+def test_promises_hold_during_every_fault(start_lab, group, fault_slice):
+    run_group, injector_type, all_faults, _ = GROUPS[group]
+    faults = select_faults(all_faults)
+    numbered_faults = list(enumerate(draw_faults(faults, FAULT_COUNT or len(faults))))
+    run_group(start_lab, injector_type, numbered_faults[fault_slice])
 
 
 COMMITS = [

@@ -1,19 +1,23 @@
 #!/usr/bin/env python3
-"""Removes each safeguard in mutations.toml from a scratch copy, and expects a seed to fail."""
+"""Removes each safeguard in mutations.toml from the simulator, and expects a seed to fail."""
 
 import argparse
 import dataclasses
+import json
 import os
 import pathlib
 import re
-import shutil
+import shlex
 import subprocess
 import sys
 import tempfile
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = REPOSITORY / "build/release"
 TARGET = "walwitness-simulator"
+SIMULATOR = BUILD_DIRECTORY / "bin" / TARGET
 
 
 @dataclasses.dataclass(frozen=True)
@@ -40,44 +44,63 @@ def load_mutations(names: list[str]) -> dict[str, list[Replacement]]:
 
 def mutate_sources(replacements: list[Replacement]) -> dict[str, str]:
     """Returns the mutated content by path."""
+    if headers := [item.path for item in replacements if not item.path.endswith(".cc")]:
+        raise SystemExit(f"a mutation can change only .cc files, not {headers}")
     sources = {item.path: (REPOSITORY / item.path).read_text() for item in replacements}
     for item in replacements:
         sources[item.path] = item.apply_to(sources[item.path])
     return sources
 
 
-def run_build_step(directory: pathlib.Path, command: list[str]) -> None:
-    # With CCACHE_BASEDIR, every scratch copy shares the cached objects of unchanged files.
-    environment = os.environ | {"CCACHE_BASEDIR": str(directory), "CCACHE_NOHASHDIR": "1"}
-    result = subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True)
+def run_build_step(command: list[str], directory: pathlib.Path = BUILD_DIRECTORY) -> str:
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
     if result.returncode != 0:
-        raise SystemExit(f"{' '.join(command)} failed:\n{result.stdout}{result.stderr}")
+        raise SystemExit(f"{shlex.join(command)} failed:\n{result.stdout}{result.stderr}")
+    return result.stdout
 
 
-def find_failure(directory: pathlib.Path, seeds: str, job_count: int) -> tuple[int, str] | None:
-    """Builds the simulator, and returns the lowest failing seed with its violation."""
-    run_build_step(directory, ["ninja", "-C", "build/release", f"-j{job_count}", TARGET])
-    command = [str(directory / "build/release/bin" / TARGET), "--seeds", seeds,
-               "--jobs", str(job_count), "--max-failures", "1"]
-    output = subprocess.run(command, capture_output=True, text=True, errors="replace").stdout
-    failures = re.findall(r"^seed (\d+) failed: (.*)$", output, re.MULTILINE)
+def replace_output(command: list[str], output_path: pathlib.Path) -> list[str]:
+    index = command.index("-o") + 1
+    return [*command[:index], str(output_path), *command[index + 1:]]
+
+
+def build_mutant(directory: pathlib.Path, replacements: list[Replacement]) -> pathlib.Path:
+    """Links the mutated objects ahead of the build's libraries, whose own objects stay unused."""
+    entries = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
+    compile_commands = {entry["file"]: shlex.split(entry["command"]) for entry in entries}
+    object_paths = []
+    for path, content in mutate_sources(replacements).items():
+        source_path = directory / path
+        source_path.parent.mkdir(parents=True, exist_ok=True)
+        source_path.write_text(content)
+        object_paths.append(source_path.with_suffix(".o"))
+        *command, _ = compile_commands[str(REPOSITORY / path)]
+        run_build_step([*replace_output(command, object_paths[-1]), str(source_path)])
+    link_line = run_build_step(["ninja", "-t", "commands", "-s", f"bin/{TARGET}"])
+    linker, *flags = shlex.split(link_line.strip().removeprefix(": &&").removesuffix("&& :"))
+    run_build_step([linker, *map(str, object_paths), *replace_output(flags, directory / TARGET)])
+    return directory / TARGET
+
+
+def find_failure(simulator: pathlib.Path, seeds: str, job_count: int) -> tuple[int, str] | None:
+    """Returns the lowest failing seed with its violation."""
+    command = [str(simulator), "--seeds", seeds, "--jobs", str(job_count), "--max-failures", "1"]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    failures = re.findall(r"^seed (\d+) failed: (.*)$", result.stdout, re.MULTILINE)
+    if result.returncode != 0 and not failures:
+        raise SystemExit(f"{shlex.join(command)} failed:\n{result.stderr}")
     return min(((int(seed), violation) for seed, violation in failures), default=None)
 
 
-def check_mutation(directory: pathlib.Path, name: str, replacements: list[Replacement],
-                   arguments: argparse.Namespace) -> bool:
-    sources = mutate_sources(replacements)
-    for path, content in sources.items():
-        (directory / path).write_text(content)
-    failure = find_failure(directory, arguments.seeds, arguments.jobs)
-    for path in sources:
-        shutil.copyfile(REPOSITORY / path, directory / path)
+def check_mutant(name: str, mutant: pathlib.Path, arguments: argparse.Namespace) -> bool:
+    failure = find_failure(mutant, arguments.seeds, arguments.jobs)
     if failure is None:
         print(f"{name}: NOT DETECTED in seeds {arguments.seeds}", flush=True)
         return False
     seed, violation = failure
-    if find_failure(directory, f"{seed}..{seed}", arguments.jobs) is not None:
-        raise SystemExit(f"seed {seed} also fails without the mutation {name}")
+    if find_failure(SIMULATOR, f"{seed}..{seed}", 1) is not None:
+        print(f"{name}: seed {seed} ALSO FAILS without the mutation: {violation}", flush=True)
+        return False
     print(f"{name}: detected by seed {seed}: {violation}", flush=True)
     return True
 
@@ -86,7 +109,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutations to check (default: all)")
     parser.add_argument("--seeds", default="1..20000", help="FIRST..LAST (default: %(default)s)")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--dry-run", action="store_true",
                         help="only check that every replacement applies")
     arguments = parser.parse_args()
@@ -95,13 +118,13 @@ def main() -> int:
         mutate_sources(replacements)
     if arguments.dry_run:
         return 0
+    run_build_step(["cmake", "--preset", "release"], REPOSITORY)
+    run_build_step(["ninja", f"-j{arguments.jobs}", TARGET])
     with tempfile.TemporaryDirectory(prefix="walwitness-mutations-") as scratch_path:
-        directory = pathlib.Path(scratch_path)
-        shutil.copytree(REPOSITORY, directory, dirs_exist_ok=True,
-                        ignore=shutil.ignore_patterns("build", ".git"))
-        run_build_step(directory, ["cmake", "--preset", "release"])
-        results = [check_mutation(directory, name, replacements, arguments)
-                   for name, replacements in mutations.items()]
+        directories = [pathlib.Path(scratch_path, name) for name in mutations]
+        with ThreadPoolExecutor(arguments.jobs) as executor:
+            mutants = list(executor.map(build_mutant, directories, mutations.values()))
+        results = [check_mutant(name, path, arguments) for name, path in zip(mutations, mutants)]
     return 0 if all(results) else 1
 
 
