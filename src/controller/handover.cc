@@ -21,6 +21,17 @@ const SealResponse* find_newest_report(const SealedLog& log, Field SealResponse:
   return nullptr;
 }
 
+/// Without both members, the sealed replica with the longest log defines the history.
+std::string choose_adapter_metadata(const SealedLog& log) {
+  const SealResponse* report = find_newest_report(log, &SealResponse::adapter_metadata);
+  if (report) return report->adapter_metadata;
+  for (const auto& [name, response] : log.responses) {
+    if (response.adapter_metadata.empty()) continue;
+    if (!report || response.flush_lsn > report->flush_lsn) report = &response;
+  }
+  return report ? report->adapter_metadata : "";
+}
+
 /// Returns nullopt if no member knows the node's position.
 std::optional<Slot> find_reported_slot(const SealedLog& log, const std::string& name) {
   if (name == log.base.primary.name) {
@@ -140,9 +151,7 @@ Synchronize plan_synchronization(const SealedLog& log, const std::string& primar
     request.slots.push_back(
         {replica, SlotState::kResyncing, has_answered ? request.start_lsn : retained_lsn});
   }
-  if (const SealResponse* report = find_newest_report(log, &SealResponse::adapter_metadata)) {
-    request.adapter_metadata = report->adapter_metadata;
-  }
+  request.adapter_metadata = choose_adapter_metadata(log);
   return request;
 }
 

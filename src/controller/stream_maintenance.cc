@@ -14,6 +14,8 @@ StreamMaintenance::StreamMaintenance(Supervision& supervision)
 void StreamMaintenance::restart() {
   may_addresses_differ_ = true;
   removal_time_.reset();
+  configured_nodes_.clear();
+  configuration_lifetime_.reset();
   // Whoever changed the configuration is sending it right now.
   resend_backoff_.reset();
   resend_backoff_.record_event(supervision_.context.loop.get_time());
@@ -35,8 +37,11 @@ void StreamMaintenance::review_report(const StoredStream& stream, const StreamSt
   std::vector<Member> disconnected_nodes;
   if (!status->is_primary_connected) disconnected_nodes.push_back(active.primary);
   for (const SlotStatus& slot : status->slots) {
-    // A cluster manager connects a former primary that has not received the configuration.
-    const bool is_configured = slot.is_connected && !has_external_leader(active);
+    // A cluster manager connects a former primary that has not received the configuration. After a
+    // data loss, a replica is usable only once the driver has verified its log.
+    const bool is_configured = slot.is_connected && !has_external_leader(active) &&
+                               (!active.settings.contains(kDataLossSetting) ||
+                                configured_nodes_.contains(slot.slot.replica));
     const Member* replica =
         is_configured ? nullptr : find_member(active.replicas, slot.slot.replica);
     if (replica) disconnected_nodes.push_back(*replica);
@@ -68,12 +73,12 @@ void StreamMaintenance::resend_configuration(const Configuration& configuration,
   if (!permit) return;
   resend_backoff_.record_event(context.loop.get_time());
   for (const Member& node : nodes) {
+    auto on_applied = [this, permit, name = node.name](const Status& status) {
+      if (!status) return log_debug("cannot send a configuration to {}: {}", name, status.error());
+      configured_nodes_.insert(name);
+    };
     context.nodes.apply_configuration(node, configuration, context.options.request_timeout,
-                                      [permit, name = node.name](const Status& status) {
-                                        if (!status)
-                                          log_debug("cannot send a configuration to {}: {}", name,
-                                                    status.error());
-                                      });
+                                      configuration_lifetime_.guard(on_applied));
   }
 }
 

@@ -33,11 +33,14 @@ class StreamMaintenance {
   bool may_addresses_differ_ = true;
   /// When the witness first reported a prepared removal for the active configuration.
   std::optional<TimePoint> removal_time_;
+  /// The nodes that have acknowledged a resend of the active configuration.
+  std::set<std::string> configured_nodes_;
   Backoff edit_backoff_;
   Backoff resend_backoff_;
   ConcurrencyLimit::Permit edit_permit_;
   std::unique_ptr<StreamUpdate> update_;
   std::unique_ptr<Notification> notification_;
+  Lifetime configuration_lifetime_;
 };
 
 }  // namespace walwitness

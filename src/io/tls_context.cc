@@ -99,6 +99,19 @@ time_t TlsContext::get_expiry_time() const {
   return expiry_time_;
 }
 
+std::string TlsContext::get_channel_binding() const {
+  const std::lock_guard lock(mutex_);
+  X509* certificate = SSL_CTX_get0_certificate(context_.get());
+  int digest_id = NID_undef;
+  X509_get_signature_info(certificate, &digest_id, nullptr, nullptr, nullptr);
+  if (digest_id == NID_md5 || digest_id == NID_sha1) digest_id = NID_sha256;
+  const EVP_MD* algorithm = EVP_get_digestbynid(digest_id);
+  unsigned char digest[EVP_MAX_MD_SIZE];
+  unsigned int digest_bytes = 0;
+  if (!algorithm || X509_digest(certificate, algorithm, digest, &digest_bytes) != 1) return "";
+  return {digest, digest + digest_bytes};
+}
+
 Result<std::shared_ptr<TlsContext>> load_tls_context(const TlsFiles& files) {
   auto context = std::make_shared<TlsContext>(files);
   RETURN_IF_ERROR(context->load_files());

@@ -23,6 +23,9 @@ class TlsContext {
   SslPointer create_session() const;
   /// Returns the Unix time at which the loaded certificate or one of its issuers expires.
   time_t get_expiry_time() const;
+  /// Returns the tls-server-end-point channel binding (RFC 5929) of the loaded certificate, or an
+  /// empty string if its signature algorithm defines none.
+  std::string get_channel_binding() const;
 
  private:
   const TlsFiles files_;

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "io/base64.h"
 #include "io/tls.h"
+#include "io/tls_context.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -92,9 +93,12 @@ Status ClientHandshake::handle_startup_packet(std::string_view body) {
   }
   User user = policy_.users->get_user(user_);
   client_->stream = std::move(user.stream);
-  exchange_.emplace(std::move(user.verifier), encode_base64(generate_secret(kNonceBytes)));
+  const std::string binding = is_encrypted_ ? policy_.tls->get_channel_binding() : "";
+  exchange_.emplace(std::move(user.verifier), encode_base64(generate_secret(kNonceBytes)), binding);
+  FieldWriter mechanisms;
+  if (!binding.empty()) mechanisms.write_string(kScramBindingMechanism);
   send_authentication(kAuthenticationSasl,
-                      FieldWriter().write_string(kScramMechanism).write_string("").take_output());
+                      mechanisms.write_string(kScramMechanism).write_string("").take_output());
   state_ = State::kScramFirst;
   return {};
 }
@@ -144,11 +148,12 @@ Status ClientHandshake::handle_sasl_message(const ClientMessage& message) {
   FieldReader reader(message.body);
   const std::string_view mechanism = reader.read_string();
   const std::string_view client_first = reader.read_bytes(reader.read_integer<uint32_t>());
-  if (mechanism != kScramMechanism || !reader.is_complete()) {
+  if (!reader.is_complete()) {
     return make_error(ErrorCode::kProtocolError, "expected a SASL response for {}",
                       kScramMechanism);
   }
-  ASSIGN_OR_RETURN(const std::string server_first, exchange_->answer_first(client_first));
+  ASSIGN_OR_RETURN(const std::string server_first,
+                   exchange_->answer_first(client_first, mechanism));
   send_authentication(kAuthenticationSaslContinue, server_first);
   state_ = State::kScramFinal;
   return {};

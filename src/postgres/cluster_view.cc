@@ -39,8 +39,10 @@ TimelineId ClusterView::get_served_timeline() const {
   return get_timeline_at(*metadata_, Lsn{get_end_lsn() - Lsn{1}}).timeline;
 }
 
-Lsn ClusterView::get_reported_end_lsn(uint64_t request_index) const {
-  return Lsn{encode_end_lsn(get_end_lsn().value, is_term_confirmed(request_index))};
+Lsn ClusterView::get_reported_end_lsn(uint64_t request_index, TimelineId timeline) const {
+  const bool is_confirmed =
+      is_term_confirmed(request_index) && metadata_ && timeline == metadata_->timeline;
+  return Lsn{encode_end_lsn(get_end_lsn().value, is_confirmed)};
 }
 
 Status ClusterView::check_serving() const {

@@ -52,8 +52,9 @@ class ClusterView {
     return confirmed_request_index_ >= request_index;
   }
   /// Returns the end of log for a message to a standby: get_end_lsn(), with kConfirmedEndFlag once
-  /// the term is confirmed for that request.
-  Lsn get_reported_end_lsn(uint64_t request_index) const;
+  /// the term is confirmed for that request. A standby that streams an ended `timeline` gets no
+  /// flag, because it may have passed the end of that timeline.
+  Lsn get_reported_end_lsn(uint64_t request_index, TimelineId timeline) const;
 
   /// See StreamAdapter::get_retained_lsn.
   Lsn get_retained_lsn(Lsn slot_lsn) const;

@@ -84,12 +84,17 @@ ScramVerifier derive_scram_verifier(std::string_view password, std::string salt)
           .server_key = compute_hmac(salted_password, "Server Key")};
 }
 
-Result<std::string> ScramExchange::answer_first(std::string_view client_first) {
-  // "y" means that the client supports channel binding, but saw no mechanism that offers it.
-  if (!client_first.starts_with("n,,") && !client_first.starts_with("y,,")) {
-    return make_format_error("channel binding and authorization identities are not supported");
+Result<std::string> ScramExchange::answer_first(std::string_view client_first,
+                                                std::string_view mechanism) {
+  const bool is_bound = mechanism == kScramBindingMechanism && !channel_binding_.empty();
+  std::string_view header = is_bound ? "p=tls-server-end-point,," : "n,,";
+  // "y" means that the client saw no mechanism with channel binding, so it reveals a downgrade.
+  if (channel_binding_.empty() && client_first.starts_with('y')) header = "y,,";
+  if ((!is_bound && mechanism != kScramMechanism) || !client_first.starts_with(header)) {
+    return make_format_error(
+        "expected an offered mechanism, its channel binding and no authorization identity");
   }
-  const std::string_view bare = client_first.substr(3);
+  const std::string_view bare = client_first.substr(header.size());
   std::string_view attributes = bare;
   const std::string_view user = take_field(attributes, ',');
   const std::string_view nonce = take_field(attributes, ',');
@@ -100,8 +105,8 @@ Result<std::string> ScramExchange::answer_first(std::string_view client_first) {
   }
   std::string server_first = fmt::format("{}{},s={},i={}", nonce, nonce_,
                                          encode_base64(verifier_.salt), verifier_.iteration_count);
-  expected_prefix_ =
-      fmt::format("c={},{}{},", encode_base64(client_first.substr(0, 3)), nonce, nonce_);
+  const std::string binding = std::string(header) + (is_bound ? channel_binding_ : "");
+  expected_prefix_ = fmt::format("c={},{}{},", encode_base64(binding), nonce, nonce_);
   transcript_ = fmt::format("{},{},", bare, server_first);
   return server_first;
 }

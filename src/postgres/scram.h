@@ -5,10 +5,11 @@
 
 #include "walwitness/result.h"
 
-/// The server side of SCRAM-SHA-256 (RFC 5802 and RFC 7677), without channel binding.
+/// The server side of SCRAM-SHA-256 (RFC 5802 and RFC 7677).
 namespace walwitness::postgres {
 
 inline constexpr std::string_view kScramMechanism = "SCRAM-SHA-256";
+inline constexpr std::string_view kScramBindingMechanism = "SCRAM-SHA-256-PLUS";
 
 /// Verifies a password, but is not sufficient to log in. The strings are binary.
 struct ScramVerifier {
@@ -32,18 +33,23 @@ std::string generate_secret(size_t size);
 class ScramExchange {
  public:
   /// A verifier without keys completes the exchange and rejects every password. `server_nonce` is
-  /// printable, unpredictable and has no comma.
-  ScramExchange(ScramVerifier verifier, std::string server_nonce)
-      : verifier_(std::move(verifier)), nonce_(std::move(server_nonce)) {}
+  /// printable, unpredictable and has no comma. `channel_binding` is the tls-server-end-point data,
+  /// or empty if the server does not offer kScramBindingMechanism.
+  ScramExchange(ScramVerifier verifier, std::string server_nonce, std::string channel_binding = "")
+      : verifier_(std::move(verifier)),
+        nonce_(std::move(server_nonce)),
+        channel_binding_(std::move(channel_binding)) {}
 
-  /// Returns the server-first message.
-  Result<std::string> answer_first(std::string_view client_first);
+  /// Returns the server-first message. `mechanism` is the client's choice.
+  Result<std::string> answer_first(std::string_view client_first,
+                                   std::string_view mechanism = kScramMechanism);
   /// Returns the server-final message. Fails with kPermissionDenied on a wrong password.
   Result<std::string> answer_final(std::string_view client_final) const;
 
  private:
   ScramVerifier verifier_;
   std::string nonce_;
+  std::string channel_binding_;
   /// What the client-final message must begin with.
   std::string expected_prefix_;
   /// client-first-bare and server-first, each followed by a comma.

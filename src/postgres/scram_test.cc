@@ -43,6 +43,19 @@ TEST(ScramTest, RejectsAProofOfAnotherExchange) {
   }
 }
 
+TEST(ScramTest, RejectsADowngradeAndTheBindingOfAnotherCertificate) {
+  ScramExchange exchange(derive_scram_verifier("pencil", kSalt), kServerNonce, "certificate");
+  EXPECT_FALSE(exchange.answer_first("y" + kClientFirst.substr(1)));
+  EXPECT_FALSE(exchange.answer_first(kClientFirst, kScramBindingMechanism));
+  const std::string header = "p=tls-server-end-point,,";
+  ASSERT_TRUE(exchange.answer_first(header + kClientFirst.substr(3), kScramBindingMechanism));
+  const auto answer_final = [&](const std::string& binding) {
+    return exchange.answer_final("c=" + encode_base64(header + binding) + kClientFinal.substr(6));
+  };
+  EXPECT_EQ(get_error_code(answer_final("other")), ErrorCode::kProtocolError);
+  EXPECT_EQ(get_error_code(answer_final("certificate")), ErrorCode::kPermissionDenied);
+}
+
 TEST(UserFileTest, ReadsVerifiersAndPasswordsWithCrlfAndAByteOrderMark) {
   const ScramVerifier verifier = derive_scram_verifier("pencil", kSalt);
   const UserMap users =

@@ -176,7 +176,7 @@ void StandbySession::send_result(std::string_view tag, const std::vector<Column>
 void StandbySession::send_keepalive(bool is_reply_requested) {
   if (state_ != State::kStreaming || client_->connection->get_queued_bytes() > 0) return;
   has_sent_confirmed_end_ = cluster_.is_term_confirmed(term_request_index_);
-  const Lsn end_lsn = cluster_.get_reported_end_lsn(term_request_index_);
+  const Lsn end_lsn = cluster_.get_reported_end_lsn(term_request_index_, sender_->get_timeline());
   send(encode_message('d', encode_keepalive({end_lsn, is_reply_requested})));
 }
 

@@ -136,7 +136,8 @@ bool WalSender::send_next_message() {
   const Lsn page_lsn{end_lsn.value - end_lsn.value % layout_.page_bytes};
   const Lsn message_end_lsn = std::max(record_end_lsn_, page_lsn);
   if (message_end_lsn <= begin_lsn) return true;
-  const Lsn reported_end_lsn = cluster_.get_reported_end_lsn(term_request_index_);
+  const Lsn reported_end_lsn =
+      cluster_.get_reported_end_lsn(term_request_index_, timeline_.timeline);
   connection_.send_copy(encode_message('d', encode_wal_header(begin_lsn, reported_end_lsn),
                                        message_end_lsn - begin_lsn));
   unsent_.collect_slices(begin_lsn, message_end_lsn, parts_);

@@ -36,6 +36,7 @@ class WalSender {
 
   /// Sends what is committed and fits the connection's queue. Can invoke a handler.
   void advance();
+  TimelineId get_timeline() const { return timeline_.timeline; }
   /// Fails if the client has replayed log that is not in the stream's history.
   Status handle_status(const StandbyStatus& status);
   /// Returns the end of the log that the client claims to have.

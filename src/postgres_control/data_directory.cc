@@ -92,6 +92,15 @@ Result<ControlData> DataDirectory::read_control_data() const {
   return data;
 }
 
+Result<std::string> DataDirectory::read_setting(const std::string& name) const {
+  std::vector<std::string> arguments = {"-C", name, "-D", path_, "--log_min_messages=fatal"};
+  const char* local_file = has_file("postgresql.conf") ? "postgresql.conf" : "postgresql.auto.conf";
+  arguments.push_back("--config-file=" +
+                      (config_file_.empty() ? (path_ / local_file).string() : config_file_));
+  ASSIGN_OR_RETURN(const std::string output, run_program("postgres", arguments));
+  return output.substr(0, output.rfind('\n'));
+}
+
 Status DataDirectory::stop_server() const {
   if (!has_file("postmaster.pid")) return {};
   ASSIGN_OR_RETURN(const ProcessResult status, try_program("pg_ctl", {"status", "-D", path_}));

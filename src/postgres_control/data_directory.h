@@ -13,7 +13,7 @@ struct ControlData {
   ClusterMetadata metadata;
   bool was_standby = false;
   bool is_shut_down = false;
-  /// For a standby: its data files reflect no log beyond this position.
+  /// For a standby: it has replayed at least up to this position.
   Lsn min_recovery_lsn;
 };
 
@@ -31,6 +31,8 @@ class DataDirectory {
   /// Returns the names of the replication slots.
   std::vector<std::string> list_slots() const;
   Result<ControlData> read_control_data() const;
+  /// Returns the value that the configuration files give to a setting.
+  Result<std::string> read_setting(const std::string& name) const;
 
   /// Does nothing if no server runs.
   Status stop_server() const;

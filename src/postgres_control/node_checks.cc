@@ -113,7 +113,8 @@ class NodeChecker {
     }
   }
 
-  /// The stream's sslmode replaces the standby's, so its default must not weaken that silently.
+  /// The stream's other connections carry the same WAL, so a weaker default must not apply
+  /// silently.
   void check_ssl_mode(const Member& node, const NodeState& state) {
     const bool is_chosen = configuration_.settings.contains(std::string(kSslModeSetting.key));
     if (is_chosen || !state.is_in_recovery) return;
@@ -125,8 +126,9 @@ class NodeChecker {
             : "delete the stream and attach again with --sslmode, or remove sslmode to accept it";
     add_problem(
         node,
-        fmt::format("its primary_conninfo has sslmode={}, which the default {} would replace; {}",
-                    mode, kSslModeSetting.default_value, remedy));
+        fmt::format(
+            "its primary_conninfo has sslmode={}, but the stream would use the default {}; {}",
+            mode, kSslModeSetting.default_value, remedy));
   }
 
   void check_module(const Member& node) {

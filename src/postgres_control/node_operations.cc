@@ -11,8 +11,8 @@ namespace walwitness::postgres {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(3);
-/// A standby whose replay does not advance for this long has replayed what it holds.
-constexpr Duration kReplaySettleInterval = std::chrono::milliseconds(50);
+/// A standby whose log does not grow for this long has received what its source has.
+constexpr Duration kSettleInterval = std::chrono::milliseconds(50);
 
 /// The session's callbacks own the operation.
 template <typename Request, typename Response>
@@ -55,6 +55,22 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
                            on_done();
                          }));
                        }));
+  }
+  /// Like refresh_state, but first removes what keeps a standby from replaying.
+  void advance_replay(Duration delay, const Task& on_done) {
+    run_statements(plan_replay_unblock(state_), [=, this] { refresh_state(delay, on_done); });
+  }
+  /// Reports whether the node's last bytes below `end_lsn` equal the witness's.
+  void compare_log(const Configuration& configuration, const Member& witness, Lsn end_lsn,
+                   const Callback<bool>& on_done) {
+    const WalSample sample = locate_wal_sample(configuration, state_.metadata, end_lsn);
+    auto on_log = [this, sample, on_done](const Result<ReadLogResponse>& log) {
+      if (!log) return on_done(make_error(log.error()));
+      run_query(make_comparison_query(sample, log->data),
+                [on_done](const PqResult& result) { on_done(result.get_text(0, 0) == "t"); });
+    };
+    context_.witnesses.call(witness, sample.request, context_.timeout,
+                            session_.guard(keep_alive(on_log)));
   }
   /// Only the attach command makes commits start to wait, once the witness has caught up.
   void promise_term(const Task& on_done) {
@@ -149,11 +165,12 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
                  .start_lsn = state_.start_lsn,
                  .commit_lsn = node.commit_position.lsn,
                  .is_primary_asynchronous = node.is_primary_asynchronous};
+    first_replay_lsn_ = state_.replay_lsn;
     promise_term([this] {
       // The slot of its term shows describe_divergence whether the node needs a rewind.
-      if (state_.is_in_recovery && has_external_leader(request_.base)) return wait_for_replay();
+      if (state_.is_in_recovery && has_external_leader(request_.base)) return wait_for_log_end();
       run_statements(plan_handover(state_),
-                     [this] { state_.is_in_recovery ? wait_for_replay() : write_end_record(); });
+                     [this] { state_.is_in_recovery ? wait_for_log_end() : write_end_record(); });
     });
   }
 
@@ -165,11 +182,21 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
               });
   }
 
-  void wait_for_replay() {
-    refresh_state(kReplaySettleInterval, [this, previous_lsn = state_.end_lsn] {
+  /// Only replay finds the last complete record after a restart, or before a page boundary.
+  void wait_for_log_end() {
+    const Task on_state = [this, previous = std::pair(state_.end_lsn, state_.flush_lsn)] {
       if (!state_.is_in_recovery) return write_end_record();
-      state_.end_lsn == previous_lsn ? respond(state_.end_lsn) : wait_for_replay();
-    });
+      if (state_.is_end_exact && previous == std::pair(state_.end_lsn, state_.flush_lsn)) {
+        return respond(state_.end_lsn);
+      }
+      if (session_.get_remaining_time() > context_.timeout / 3) return wait_for_log_end();
+      if (state_.replay_lsn == first_replay_lsn_) return respond(state_.end_lsn);
+      finish(make_error(ErrorCode::kDataLoss,
+                        "{} has replayed up to {} and holds more log; retry when it has finished",
+                        context_.node.name, format_lsn(state_.replay_lsn)));
+    };
+    state_.is_end_exact ? refresh_state(kSettleInterval, on_state)
+                        : advance_replay(kPollInterval, on_state);
   }
 
   void respond(Lsn end_lsn) {
@@ -181,6 +208,7 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
   }
 
   SealResponse response_;
+  Lsn first_replay_lsn_;
 };
 
 class NodeSynchronization final : public Operation<Synchronize, SynchronizeResponse> {
@@ -225,26 +253,23 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
   void compare_with_witness() {
     const Member* witness = find_member(request_.witness_sources, request_.base.witness.name);
     if (!witness || request_.commit_lsn <= state_.start_lsn) return respond(true);
-    const WalSample sample = locate_wal_sample(request_.base, state_.metadata, request_.commit_lsn);
-    auto on_log = [this, sample](const Result<ReadLogResponse>& log) {
-      if (!log) {
-        const bool has_no_sample = log.error().code == ErrorCode::kLogNotRetained;
-        return has_no_sample ? respond(true) : session_.fail(log.error());
+    compare_log(request_.base, *witness, request_.commit_lsn, [this](const Result<bool>& is_equal) {
+      if (!is_equal.has_value()) {
+        const bool has_no_sample = is_equal.error().code == ErrorCode::kLogNotRetained;
+        return has_no_sample ? respond(true) : session_.fail(is_equal.error());
       }
-      run_query(make_comparison_query(sample, log->data), [this](const PqResult& result) {
-        if (result.get_text(0, 0) == "t") return respond(true);
-        session_.fail({ErrorCode::kHistoryDiverged,
-                       fmt::format("its log below {} differs from the witness's, so it has "
-                                   "restarted from an old disk",
-                                   format_lsn(request_.commit_lsn))});
-      });
-    };
-    context_.witnesses.call(*witness, sample.request, context_.timeout,
-                            session_.guard(keep_alive(on_log)));
+      if (*is_equal) return respond(true);
+      session_.fail({ErrorCode::kHistoryDiverged,
+                     fmt::format("its log below {} differs from the witness's, so it has "
+                                 "restarted from an old disk",
+                                 format_lsn(request_.commit_lsn))});
+    });
   }
 
   void respond(bool is_complete) {
-    finish(SynchronizeResponse{state_.incarnation, is_complete, state_.end_lsn});
+    run_statements(is_complete ? Statements{} : plan_replay_unblock(state_), [=, this] {
+      finish(SynchronizeResponse{state_.incarnation, is_complete, state_.replay_lsn});
+    });
   }
 };
 
@@ -269,8 +294,8 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     } else if (state_.required_term != request_.term) {
       return promise_term([this] { refresh_state(kPollInterval, [this] { handle_state(); }); });
     }
-    if (state_.is_in_recovery && state_.end_lsn < request_.history.back().start_lsn) {
-      return refresh_state(kPollInterval, [this] { handle_state(); });
+    if (state_.is_in_recovery && !has_replayed(state_, request_.history.back().start_lsn)) {
+      return advance_replay(kPollInterval, [this] { handle_state(); });
     }
     Statements statements = plan_primary_slots(request_.term, state_);
     // Patroni promotes the node once its pre_promote hook has returned.
@@ -284,7 +309,7 @@ class ConfigurationChange final : public Operation<Configuration, void> {
 
   void wait_for_promotion() {
     if (!state_.is_in_recovery) return finish({});
-    refresh_state(kPollInterval, [this] { wait_for_promotion(); });
+    advance_replay(kPollInterval, [this] { wait_for_promotion(); });
   }
 
   void configure_standby() {
@@ -295,34 +320,52 @@ class ConfigurationChange final : public Operation<Configuration, void> {
       return finish({});
     }
     if (has_external_leader(request_)) return publish_witness();
-    if (const std::string cause = describe_divergence(state_); !cause.empty()) {
-      return stop_server(cause);
+    verify_history([this] { repoint_to_witness(request_, [this] { accept_standby(); }); });
+  }
+
+  /// A standby's promised term records that it was verified.
+  void accept_standby() {
+    promise_term([this] { run_statements(plan_slot_removal(state_), [this] { finish({}); }); });
+  }
+
+  /// Calls `on_verified` only if the node's log is a prefix of the stream's.
+  void verify_history(const Task& on_verified) {
+    if (const std::string cause = describe_divergence(request_, state_); !cause.empty()) {
+      return reject_standby(cause);
     }
-    repoint_to_witness(request_, [this] {
-      promise_term([this] { run_statements(plan_slot_removal(state_), [this] { finish({}); }); });
-    });
+    if (!may_hold_dropped_log(request_, state_)) return on_verified();
+    const Callback<bool> on_compared = [this, on_verified](const Result<bool>& is_equal) {
+      if (!is_equal.has_value()) return session_.fail(is_equal.error());
+      *is_equal ? on_verified() : reject_standby("it holds log that a promotion has dropped");
+    };
+    auto on_status = [this, on_compared](const Result<HostStatus>& host) {
+      if (!host) return session_.fail(host.error());
+      const bool is_beyond_end = !host->streams.empty() &&
+                                 host->streams.front().term == request_.term &&
+                                 host->streams.front().flush_lsn < state_.end_lsn;
+      if (is_beyond_end) return on_compared(false);
+      compare_log(request_, request_.witness, state_.end_lsn, on_compared);
+    };
+    context_.witnesses.get_host_status(request_.witness, request_.stream, context_.timeout,
+                                       session_.guard(keep_alive(on_status)));
   }
 
   void publish_witness() {
     auto on_published = session_.guard(keep_alive([this](const Status& status) {
-      status ? configure_patroni_standby() : session_.fail(status.error());
+      status ? verify_history([this] { accept_standby(); }) : session_.fail(status.error());
     }));
     read_witness_address(request_, [this, on_published](const std::string& address) {
       publish_witness_member(context_.registry, request_, address, on_published);
     });
   }
 
-  /// A node that may have diverged keeps the slots that show it, until Patroni rewinds it.
-  void configure_patroni_standby() {
-    if (!describe_divergence(request_, state_).empty()) return finish({});
-    promise_term([this] { run_statements(plan_slot_removal(state_), [this] { finish({}); }); });
-  }
-
   /// Its commits would wait forever, and its reads would show a history that the stream has left.
-  void stop_server(const std::string& cause) {
+  void reject_standby(const std::string& cause) {
+    // The node keeps the slots that show its divergence, until Patroni rewinds it.
+    if (has_external_leader(request_)) return finish({});
     log_warning("stream {}: stopping {}: {}; run 'walwitness postgres rejoin' on its machine",
                 request_.stream, context_.node.name, cause);
-    run_statements(plan_shutdown(), [this] { finish({}); });
+    run_statements(plan_shutdown(state_), [this] { finish({}); });
   }
 };
 

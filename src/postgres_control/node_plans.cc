@@ -12,10 +12,6 @@
 namespace walwitness::postgres {
 namespace {
 
-/// These name files on the standby's machine, or hold the secret for one.
-constexpr std::string_view kLocalKeywords[] = {"passfile", "sslcert",     "sslcrl",     "sslcrldir",
-                                               "sslkey",   "sslpassword", "sslrootcert"};
-
 /// Joins statements into one query, to save round trips.
 Statements join_statements(const Statements& statements) {
   if (statements.empty()) return {};
@@ -102,12 +98,10 @@ Statements plan_slot_removal(const NodeState& state) {
 Result<std::map<std::string, std::string>> make_standby_settings(
     const Configuration& configuration, const std::string& name, const WalSource& source,
     const std::string& current_conninfo) {
-  ASSIGN_OR_RETURN(ConnectionParameters parameters,
+  ASSIGN_OR_RETURN(const ConnectionParameters login,
                    make_login(configuration, source.address, source.user));
+  ConnectionParameters parameters = replace_login(parse_conninfo(current_conninfo), login);
   parameters["application_name"] = name;
-  for (const auto& [keyword, value] : parse_conninfo(current_conninfo)) {
-    if (std::ranges::count(kLocalKeywords, keyword) > 0) parameters[keyword] = value;
-  }
   // Patroni's password file matches only the server that Patroni chose.
   if (has_external_leader(configuration)) parameters.erase("passfile");
   return std::map<std::string, std::string>{{"primary_conninfo", format_conninfo(parameters)},
@@ -133,11 +127,26 @@ Result<Statements> plan_repoint(const Configuration& configuration, const std::s
   return statements;
 }
 
-// The setting makes clients that ask for target_session_attrs=read-write skip the node, in case
-// something restarts it. The program runs in the data directory.
-Statements plan_shutdown() {
+// PostgreSQL does not tell which query holds a buffer pin or an old snapshot, so every open
+// transaction is ended.
+Statements plan_replay_unblock(const NodeState& state) {
+  if (!state.is_in_recovery || !state.is_replay_blocked) return {};
+  return {R"(SELECT pg_wal_replay_resume() WHERE pg_is_in_recovery()
+      AND pg_is_wal_replay_paused();
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE pg_is_in_recovery() AND backend_type IN ('client backend', 'walsender')
+      AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'virtualxid' AND granted)
+      AND (usename, application_name) <> (session_user, current_setting('application_name')))"};
+}
+
+// The settings apply if something restarts the node. The first makes clients that ask for
+// target_session_attrs=read-write skip it. The program runs in the data directory.
+Statements plan_shutdown(const NodeState& state) {
   return {make_set_statement("default_transaction_read_only", "on"),
-          "COPY (SELECT WHERE false) TO PROGRAM 'kill -QUIT \"$(head -n 1 postmaster.pid)\"'"};
+          make_set_statement("primary_slot_name", kDivergedSlotName),
+          fmt::format("COPY (SELECT WHERE false) TO PROGRAM 'kill -{} \"$(head -n 1 "
+                      "postmaster.pid)\"'",
+                      state.is_in_recovery ? "INT" : "QUIT")};
 }
 
 Result<bool> has_complete_log(const Synchronize& request, const NodeState& state) {
@@ -154,12 +163,12 @@ Result<bool> has_complete_log(const Synchronize& request, const NodeState& state
                         state.metadata.timeline, stream.timeline, format_lsn(divergence_lsn));
     }
   }
-  if (has_timeline && state.end_lsn >= request.end_lsn) return true;
-  if (state.is_in_recovery && !state.is_replay_delayed) return false;
-  return make_error(ErrorCode::kLogGap, "its log ends at {}, below {}, and {}",
-                    format_lsn(state.end_lsn), format_lsn(request.end_lsn),
-                    state.is_in_recovery ? "its replay is paused or has recovery_min_apply_delay"
-                                         : "it is not a standby");
+  if (has_timeline && has_replayed(state, request.end_lsn)) return true;
+  if (state.is_in_recovery && !state.has_apply_delay) return false;
+  return make_error(
+      ErrorCode::kLogGap, "it has applied the log up to {}, below {}, and {}",
+      format_lsn(state.replay_lsn), format_lsn(request.end_lsn),
+      state.is_in_recovery ? "it has recovery_min_apply_delay" : "it is not a standby");
 }
 
 }  // namespace walwitness::postgres

@@ -34,19 +34,23 @@ Statements plan_primary_slots(Term term, const NodeState& state);
 /// Drops every slot that has kNamePrefix.
 Statements plan_slot_removal(const NodeState& state);
 
-/// Returns the standby's settings for `source`, with the file names in `current_conninfo` kept.
+/// Returns the standby's settings for `source`, which are no weaker than `current_conninfo`.
 Result<std::map<std::string, std::string>> make_standby_settings(
     const Configuration& configuration, const std::string& name, const WalSource& source,
     const std::string& current_conninfo);
 Result<Statements> plan_repoint(const Configuration& configuration, const std::string& name,
                                 const WalSource& source, const NodeState& state);
 
-/// Stops the server without a checkpoint, which could remove WAL that pg_rewind needs. The last
-/// statement loses its connection.
-Statements plan_shutdown();
+/// Resumes paused replay, and ends the sessions that replay may be waiting for.
+Statements plan_replay_unblock(const NodeState& state);
 
-/// Returns true if the node holds the stream's log through request.end_lsn, and false if it can
-/// still replay that log. Fails if it never will.
+/// Stops a node that has left the stream's history, in the way that pg_rewind needs: a primary
+/// without a checkpoint, which could remove WAL, and a standby cleanly, which records how far it
+/// has replayed. The last statement can lose its connection.
+Statements plan_shutdown(const NodeState& state);
+
+/// Returns true if the node has replayed the stream's log through request.end_lsn, and false if it
+/// can still replay that log. Fails if it never will.
 Result<bool> has_complete_log(const Synchronize& request, const NodeState& state);
 
 }  // namespace walwitness::postgres

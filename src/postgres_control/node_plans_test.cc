@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/database_driver.h"
+#include "postgres/naming.h"
 #include "postgres_control/commands.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/wal_sample.h"
@@ -30,7 +32,10 @@ NodeState make_standby(Lsn end_lsn, const ClusterMetadata& metadata = make_metad
   return {.metadata = metadata,
           .newest_metadata = metadata,
           .is_in_recovery = true,
+          .flush_lsn = end_lsn,
           .end_lsn = end_lsn,
+          .replay_lsn = end_lsn,
+          .replay_timeline = metadata.timeline,
           .required_term = Term{3},
           .promised_term = Term{3},
           .primary_slot_name = "db_2"};
@@ -85,10 +90,19 @@ TEST(CompleteLogTest, RefusesLogBeyondTheForkAndCollidingTimelineIds) {
 
 TEST(CompleteLogTest, RefusesNodesThatWillNotReplayTheRest) {
   NodeState delayed = make_standby(Lsn{0x2000000});
-  delayed.is_replay_delayed = true;
+  delayed.has_apply_delay = true;
   for (const NodeState& state : {delayed, make_primary(Lsn{0x2000000})}) {
     EXPECT_EQ(check_log(state, make_metadata(), kForkLsn).error().code, ErrorCode::kLogGap);
   }
+}
+
+TEST(CompleteLogTest, NeedsNoReplayOfAFinalRecordWithoutData) {
+  NodeState state = make_standby(kForkLsn);
+  EXPECT_FALSE(*check_log(state, make_metadata(), kForkLsn + 24));
+  state.flush_lsn = state.end_lsn = kForkLsn + 24;
+  EXPECT_TRUE(*check_log(state, make_metadata(), kForkLsn + 24));
+  state.flush_lsn = state.end_lsn = kForkLsn + 32;
+  EXPECT_FALSE(*check_log(state, make_metadata(), kForkLsn + 32));
 }
 
 TEST(ClaimTest, RefusesAnotherDatabaseAndATermBelowASettingOrASlot) {
@@ -135,6 +149,31 @@ TEST(DatabaseStatusTest, DetectsAStandbyThatHasPassedTheFork) {
   EXPECT_EQ(status.commit_position.lsn, Lsn{});
 }
 
+TEST(DatabaseStatusTest, DetectsAStandbyThatStreamsANewerTimelineThanItReplays) {
+  NodeState state = make_standby(kForkLsn, make_second_timeline());
+  state.replay_timeline = 1;
+  state.flush_lsn = state.end_lsn = kForkLsn + 800;
+  EXPECT_EQ(describe_divergence(state), "");
+  state.replay_lsn += 8;
+  EXPECT_THAT(describe_divergence(state), HasSubstr("timeline 2 forked at 0/3000100"));
+}
+
+TEST(DatabaseStatusTest, TrustsNoLogThatAMissedPromotionMayHaveDropped) {
+  Configuration configuration = make_configuration();
+  configuration.history.push_back({Term{4}, kForkLsn});
+  const auto get_commit_lsn = [&](const NodeState& state) {
+    return make_database_status(configuration, "db-2", state).commit_position.lsn;
+  };
+  NodeState state = make_standby(kForkLsn + 8);
+  EXPECT_EQ(get_commit_lsn(state), kForkLsn + 8);
+  configuration.settings[kDataLossSetting] = std::to_string(kForkLsn.value);
+  EXPECT_EQ(get_commit_lsn(state), Lsn{});
+  EXPECT_EQ(get_commit_lsn(make_standby(kForkLsn)), kForkLsn);
+  EXPECT_EQ(get_commit_lsn(make_standby(kForkLsn + 8, make_second_timeline())), kForkLsn + 8);
+  state.promised_term = Term{4};
+  EXPECT_EQ(get_commit_lsn(state), kForkLsn + 8);
+}
+
 TEST(DatabaseStatusTest, AcceptsAFormerPatroniLeaderOnlyOnItsSuccessorsTimeline) {
   Configuration configuration = make_configuration();
   configuration.history = {{Term{3}, Lsn{0x1000000}}, {Term{4}, kForkLsn}};
@@ -161,14 +200,34 @@ TEST(StatementsTest, KeepsTextLiteral) {
   EXPECT_THAT(parse_conninfo("password"), IsEmpty());
 }
 
-TEST(StatementsTest, RepointingKeepsFileNamesAndDropsThePassword) {
-  const Configuration configuration = make_configuration();
-  const auto settings = make_standby_settings(
-      configuration, "db-2", make_witness_source(configuration, "w:1", "db-2"),
-      "host=old hostaddr=10.0.0.1 password=secret passfile=/etc/pgpass");
-  EXPECT_EQ(settings->at("primary_conninfo"),
-            "application_name=db-2 host=w passfile=/etc/pgpass port=1 sslmode=prefer user=ledger");
+std::string repoint_conninfo(const std::string& conninfo, const std::string& ssl_mode = "prefer") {
+  Configuration configuration = make_configuration();
+  configuration.settings[std::string(kSslModeSetting.key)] = ssl_mode;
+  const WalSource source = make_witness_source(configuration, "w:1", "db-2");
+  const auto settings = make_standby_settings(configuration, "db-2", source, conninfo);
   EXPECT_EQ(settings->at("primary_slot_name"), "db_2");
+  return settings->at("primary_conninfo");
+}
+
+TEST(RepointTest, ReplacesOnlyTheServerAndTheLogin) {
+  for (const char* conninfo :
+       {"host=old hostaddr=10.0.0.1 password='a \\' b' passfile = /etc/pg\\ pass dbname=ledger "
+        "channel_binding=require require_auth=scram-sha-256 future_keyword=1 sslmode=verify-full",
+        "postgresql://name:a?b@old:5432/ledger?passfile=/etc/pg%20pass&channel_binding=require&"
+        "require_auth=scram-sha-256&future_keyword=1&sslmode=verify-full"}) {
+    EXPECT_EQ(repoint_conninfo(conninfo),
+              "application_name=db-2 channel_binding=require dbname=ledger future_keyword=1 host=w "
+              "passfile='/etc/pg pass' port=1 require_auth=scram-sha-256 sslmode=verify-full "
+              "user=ledger");
+  }
+}
+
+TEST(RepointTest, KeepsTheStricterSslMode) {
+  EXPECT_THAT(repoint_conninfo("sslmode=require", "verify-ca"), HasSubstr("sslmode=verify-ca"));
+  EXPECT_THAT(repoint_conninfo("", "require"), HasSubstr("sslmode=require"));
+  EXPECT_THAT(repoint_conninfo("requiressl=1", "disable"), HasSubstr("sslmode=require"));
+  EXPECT_EQ(repoint_conninfo("service=strict"),
+            "application_name=db-2 host=w hostaddr='' port=1 service=strict user=ledger");
 }
 
 TEST(WalSampleTest, StaysInsideOneFileOfTheNodesNewestTimeline) {

@@ -8,6 +8,8 @@ namespace walwitness::postgres {
 namespace {
 
 constexpr Duration kIdleTimeout = std::chrono::seconds(20);
+/// A standby cancels a statement whose snapshot delays replay.
+constexpr std::string_view kRecoveryConflictState = "40001";
 
 // The key is "walwitns" in ASCII. The server ends the session of a holder that is paused or cut
 // off, so the lock is free again within a request's timeout.
@@ -22,6 +24,7 @@ NodeSession::NodeSession(SessionPool& pool, PqOptions options, Duration timeout,
                          FailureHandler on_failed)
     : pool_(pool),
       options_(std::move(options)),
+      deadline_(pool.loop_.get_time() + timeout),
       on_failed_(std::move(on_failed)),
       connection_(pool.take_connection(options_)),
       may_reconnect_(connection_ != nullptr),
@@ -38,6 +41,9 @@ void NodeSession::run_query(std::string text, std::function<void(const PqResult&
   auto on_done = [this, text, on_result = std::move(on_result)](const Result<PqResult>& result) {
     if (std::exchange(may_reconnect_, false) && connection_->has_failed()) {
       connection_ = std::make_unique<PqConnection>(pool_.loop_, options_);
+      return run_query(text, on_result);
+    }
+    if (!connection_->has_failed() && connection_->get_sqlstate() == kRecoveryConflictState) {
       return run_query(text, on_result);
     }
     result ? on_result(*result) : fail(result.error());
@@ -66,13 +72,40 @@ void NodeSession::query_state(const std::string& prefix,
   run_query(prefix + std::string(get_state_query()),
             [this, on_state = std::move(on_state)](const PqResult& result) {
               const Result<NodeState> state = parse_state(result);
-              state ? on_state(*state) : fail(state.error());
+              state ? read_replay_timeline(*state, on_state) : fail(state.error());
             });
+}
+
+void NodeSession::read_replay_timeline(NodeState state,
+                                       std::function<void(const NodeState&)> on_state) {
+  if (!has_passed_replay_timeline(state)) return on_state(state);
+  const auto& [incarnation, known_timeline] = pool_.replay_timelines_[options_.address];
+  if (incarnation == state.incarnation && known_timeline == state.metadata.timeline) {
+    state.replay_timeline = known_timeline;
+    return on_state(state);
+  }
+  PqOptions options = options_;
+  options.parameters["replication"] = "database";
+  replication_connection_ = std::make_unique<PqConnection>(pool_.loop_, std::move(options));
+  auto on_system = [=, this](const Result<PqResult>& result) mutable {
+    if (!result) return fail(result.error());
+    const Result<TimelineId> timeline = parse_timeline_id(result->get_text(0, 1));
+    if (!timeline) return fail(timeline.error());
+    replication_connection_.reset();
+    state.replay_timeline = *timeline;
+    pool_.replay_timelines_[options_.address] = {state.incarnation, *timeline};
+    on_state(state);
+  };
+  replication_connection_->execute("IDENTIFY_SYSTEM", std::move(on_system));
 }
 
 void NodeSession::run_after(Duration delay, Task task) {
   delay_timer_ = pool_.loop_.create_timer(std::move(task));
   delay_timer_->start(delay);
+}
+
+Duration NodeSession::get_remaining_time() const {
+  return deadline_ - pool_.loop_.get_time();
 }
 
 void NodeSession::fail(Error error) {

@@ -23,6 +23,7 @@ class NodeSession {
   /// ends. No other controller or command can then change the node between a check and an action.
   void lock_and_read_state(std::function<void(const NodeState&)> on_state);
   void run_after(Duration delay, Task task);
+  Duration get_remaining_time() const;
 
   /// Returns a callable that forwards to `function` while the session lasts.
   template <typename Function>
@@ -40,12 +41,16 @@ class NodeSession {
 
  private:
   void query_state(const std::string& prefix, std::function<void(const NodeState&)> on_state);
+  /// Corrects state.replay_timeline, which no SQL function returns.
+  void read_replay_timeline(NodeState state, std::function<void(const NodeState&)> on_state);
   void release();
 
   SessionPool& pool_;
   const PqOptions options_;
+  const TimePoint deadline_;
   FailureHandler on_failed_;
   std::unique_ptr<PqConnection> connection_;
+  std::unique_ptr<PqConnection> replication_connection_;
   /// True until a pooled connection has answered. Its server may have restarted.
   bool may_reconnect_ = false;
   bool holds_lock_ = false;
@@ -78,6 +83,8 @@ class SessionPool {
   EventLoop& loop_;
   /// By address.
   std::multimap<std::string, IdleConnection> idle_connections_;
+  /// By address: the last timeline that a standby was seen to replay.
+  std::map<std::string, std::pair<Incarnation, TimelineId>> replay_timelines_;
   std::unique_ptr<Timer> idle_timer_;
   std::list<NodeSession> sessions_;
 };

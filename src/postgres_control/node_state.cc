@@ -13,6 +13,9 @@
 namespace walwitness::postgres {
 namespace {
 
+/// The size of a record without data, such as a segment switch.
+constexpr uint64_t kEmptyRecordBytes = 24;
+
 // Columns are evaluated in order. The position precedes the listing of pg_wal, so that a standby
 // which is switching timelines never appears to have passed the end of the old one.
 constexpr std::string_view kStateQuery = R"(
@@ -23,9 +26,14 @@ WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby),
     SELECT CASE WHEN is_standby THEN greatest((SELECT max(left(name, 8)) FROM segments),
         (SELECT lpad(upper(to_hex(received_tli)), 8, '0') FROM pg_stat_wal_receiver))
       ELSE left(pg_walfile_name(pg_current_wal_flush_lsn()), 8) END AS own FROM node),
+  startup AS (SELECT wait_event_type, wait_event FROM pg_stat_activity
+    WHERE backend_type = 'startup'),
   newest AS (SELECT max(name) AS name FROM files WHERE name ~ '^[0-9A-F]{8}[.]history$')
 SELECT is_standby,
   CASE WHEN is_standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END,
+  coalesce(CASE WHEN is_standby THEN pg_last_wal_receive_lsn() END, '0/0'),
+  greatest((pg_control_checkpoint()).timeline_id,
+    (pg_control_recovery()).min_recovery_end_timeline),
   (SELECT own FROM timeline),
   (SELECT pg_read_file('pg_wal/' || own || '.history', 0, 1048576, true) FROM timeline),
   (SELECT left(name, 8) FROM newest),
@@ -44,8 +52,8 @@ SELECT is_standby,
   (SELECT max(coalesce(reply_time, backend_start)) FROM pg_stat_replication
      WHERE application_name = current_setting('synchronous_standby_names')),
   current_setting('primary_conninfo'), current_setting('primary_slot_name'),
-  is_standby AND (current_setting('recovery_min_apply_delay') <> '0' OR
-    EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'RecoveryPause')),
+  is_standby AND current_setting('recovery_min_apply_delay') <> '0',
+  (SELECT wait_event_type FROM startup), (SELECT wait_event FROM startup),
   lower(current_setting('walwitness.enforce', true)) IN ('detached', 'allow_data_loss')
 FROM node)";
 
@@ -93,13 +101,17 @@ bool has_followed_successor(const Configuration& configuration, const NodeState&
   // A term that stored no log is not listed, and its successor can have reused its timeline ID.
   const auto entry = std::ranges::find(history, parse_witness_name(slots.front()), &Timeline::term);
   if (entry == history.end() || std::next(entry) == history.end()) return false;
-  return get_timeline_at(state.metadata, state.end_lsn).begin_lsn >= std::next(entry)->start_lsn;
+  return get_timeline_at(state.metadata, state.replay_lsn).begin_lsn >= std::next(entry)->start_lsn;
 }
 
 std::string describe_unusable_state(const Configuration& configuration, const std::string& name,
                                     const NodeState& state) {
   if (name == configuration.primary.name) return "";
-  if (const std::string cause = describe_divergence(configuration, state); !cause.empty()) {
+  std::string cause = describe_divergence(configuration, state);
+  if (cause.empty() && state.is_attached() && may_hold_dropped_log(configuration, state)) {
+    cause = "it missed a promotion that dropped commits, and no controller has verified its log";
+  }
+  if (!cause.empty()) {
     return cause + (has_external_leader(configuration)
                         ? "; if Patroni does not rewind it, run 'patronictl reinit'"
                         : "; run 'walwitness postgres rejoin' on its machine");
@@ -118,8 +130,9 @@ Result<NodeState> parse_state(const PqResult& result) {
   size_t column_index = 0;
   const auto take_column = [&] { return result.get_text(0, column_index++); };
   NodeState state{.is_in_recovery = take_column() == "t"};
-  ASSIGN_OR_RETURN(state.end_lsn, parse_lsn(take_column()));
-  state.replay_lsn = state.end_lsn;
+  ASSIGN_OR_RETURN(state.replay_lsn, parse_lsn(take_column()));
+  ASSIGN_OR_RETURN(const Lsn receive_lsn, parse_lsn(take_column()));
+  ASSIGN_OR_RETURN(state.replay_timeline, parse_timeline_id(take_column()));
   const std::string timeline = take_column();
   const std::string history = take_column();
   const std::string newest_timeline = take_column();
@@ -137,6 +150,10 @@ Result<NodeState> parse_state(const PqResult& result) {
   if (newest_timeline > timeline) {
     ASSIGN_OR_RETURN(state.newest_metadata, set_timeline(common, newest_timeline, newest_history));
   }
+  state.flush_lsn = std::max(state.replay_lsn, receive_lsn);
+  // A WAL sender splits a record only at a page boundary.
+  const bool may_split_record = state.flush_lsn.value % common.page_bytes == 0;
+  state.end_lsn = may_split_record ? state.replay_lsn : state.flush_lsn;
   state.start_lsn = state.end_lsn;
   if (oldest_segment.size() == 16) {
     ASSIGN_OR_RETURN(const Lsn lsn, parse_segment_start(oldest_segment, common.segment_bytes));
@@ -148,7 +165,17 @@ Result<NodeState> parse_state(const PqResult& result) {
   state.witness_reply_time = take_column();
   state.primary_conninfo = take_column();
   state.primary_slot_name = take_column();
-  state.is_replay_delayed = take_column() == "t";
+  state.has_apply_delay = take_column() == "t";
+  const std::string wait_type = take_column();
+  const std::string wait_event = take_column();
+  const bool is_paused = wait_event == "RecoveryPause";
+  state.is_replay_delayed = state.has_apply_delay || is_paused;
+  state.is_replay_blocked = is_paused || wait_type == "Lock" || wait_type == "BufferPin" ||
+                            wait_event.starts_with("RecoveryConflict");
+  // The WAL receiver first starts when replay has reached the end of the local WAL.
+  state.is_end_exact = (receive_lsn != Lsn{} && state.end_lsn == state.flush_lsn) ||
+                       wait_event == "RecoveryWalStream" ||
+                       wait_event == "RecoveryRetrieveRetryInterval";
   state.is_module_disabled = take_column() == "t";
   return state;
 }
@@ -165,6 +192,31 @@ Result<ClusterMetadata> add_history_files(ClusterMetadata metadata, const PqResu
     }
   }
   return metadata;
+}
+
+bool has_passed_replay_timeline(const NodeState& state) {
+  if (!state.is_in_recovery) return false;
+  const std::optional<TimelineRange> range = find_timeline(state.metadata, state.replay_timeline);
+  return range && state.replay_lsn > range->end_lsn;
+}
+
+// While it streams, a standby reads a record only after it has received more than the record's
+// header (WaitForWALToBecomeAvailable in xlogrecovery.c). A promotion reads pg_wal to its end.
+bool has_replayed(const NodeState& state, Lsn record_end_lsn) {
+  return state.replay_lsn >= record_end_lsn ||
+         (state.replay_lsn + kEmptyRecordBytes == record_end_lsn &&
+          state.flush_lsn >= record_end_lsn);
+}
+
+bool may_hold_dropped_log(const Configuration& configuration, const NodeState& state) {
+  const auto setting = configuration.settings.find(kDataLossSetting);
+  if (!state.is_in_recovery || setting == configuration.settings.end()) return false;
+  const Lsn loss_lsn{parse_unsigned(setting->first, setting->second).value_or(kMaxLsn.value)};
+  const History& history = configuration.history;
+  const auto missed = std::ranges::upper_bound(history, state.promised_term, {}, &Timeline::term);
+  return missed != history.end() && missed->start_lsn <= loss_lsn &&
+         state.end_lsn > missed->start_lsn &&
+         get_timeline_at(state.metadata, state.end_lsn).begin_lsn < loss_lsn;
 }
 
 Term parse_witness_name(std::string_view name) {
@@ -195,11 +247,19 @@ std::string describe_divergence(const NodeState& state) {
   if (!state.is_in_recovery) return "it runs as a primary, but is not the stream's primary";
   // pg_rewind and pg_basebackup copy no slots.
   if (!list_primary_slots(state).empty()) return "it was a primary and has not been rewound";
-  const Lsn divergence_lsn = find_timeline_divergence(state.metadata, state.newest_metadata);
-  if (state.end_lsn <= divergence_lsn) return "";
-  return fmt::format("it has replayed timeline {} to {}, but timeline {} forked at {}",
-                     state.metadata.timeline, format_lsn(state.end_lsn),
-                     state.newest_metadata.timeline, format_lsn(divergence_lsn));
+  if (state.primary_slot_name == kDivergedSlotName) return "it has left the stream's history";
+  const auto describe_fork = [&](TimelineId timeline, Lsn fork_lsn) {
+    return fmt::format("it has timeline {} up to {}, but timeline {} forked at {}", timeline,
+                       format_lsn(state.end_lsn), state.newest_metadata.timeline,
+                       format_lsn(fork_lsn));
+  };
+  // After a restart, it replays its old timeline to the end and then streams the new one.
+  if (has_passed_replay_timeline(state)) {
+    return describe_fork(state.replay_timeline,
+                         find_timeline(state.metadata, state.replay_timeline)->end_lsn);
+  }
+  const Lsn fork_lsn = find_timeline_divergence(state.metadata, state.newest_metadata);
+  return state.end_lsn <= fork_lsn ? "" : describe_fork(state.metadata.timeline, fork_lsn);
 }
 
 std::string describe_divergence(const Configuration& configuration, NodeState state) {
@@ -228,7 +288,7 @@ DatabaseStatus make_database_status(const Configuration& configuration, const st
       .is_serving_primary = has_applied_term && state.promised_term <= configuration.term,
       .unusable_reason = describe_unusable_state(configuration, name, state),
       .start_lsn = state.start_lsn,
-      .flush_position = get_log_position(history, state.end_lsn),
+      .flush_position = get_log_position(history, state.flush_lsn),
       .is_primary_asynchronous =
           !state.is_in_recovery &&
           (!state.is_attached() || (state.is_module_disabled && is_module_required(configuration))),

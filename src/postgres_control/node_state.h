@@ -8,7 +8,7 @@ namespace walwitness::postgres {
 
 /// What one query reports about a database node.
 struct NodeState {
-  /// Has only the history file of its own timeline, which a standby has reached in replay.
+  /// Has only the history file of its own timeline: the newest one of which a standby has WAL.
   ClusterMetadata metadata;
   /// A standby fetches a history file before it follows that timeline. Can equal `metadata`.
   ClusterMetadata newest_metadata;
@@ -16,10 +16,16 @@ struct NodeState {
   Incarnation incarnation;
   bool is_in_recovery = false;
   Lsn start_lsn;
-  /// A primary's flush position, which can lie inside a record, or a standby's replay position.
+  /// End of the durable log, which can lie inside a record. A standby that has restarted knows it
+  /// only after it has replayed its local WAL, and reports replay_lsn until then.
+  Lsn flush_lsn;
+  /// On a standby, the highest known record end up to flush_lsn. Equals flush_lsn on a primary.
   Lsn end_lsn;
   /// End of the log that the node has applied. Equals end_lsn on a primary.
   Lsn replay_lsn;
+  /// A timeline that replay has reached. If that ends below replay_lsn in `metadata`, NodeSession
+  /// replaces it by the timeline that is being replayed.
+  TimelineId replay_timeline = 0;
   /// The term in the effective synchronous_standby_names. 0 if that names no witness.
   Term required_term;
   /// The same, but it includes a value in the configuration files that is not loaded yet.
@@ -33,6 +39,11 @@ struct NodeState {
   std::string primary_slot_name;
   /// True if replay is paused or recovery_min_apply_delay is set.
   bool is_replay_delayed = false;
+  bool has_apply_delay = false;
+  /// True if replay is paused or waits for a query.
+  bool is_replay_blocked = false;
+  /// True if the standby holds no complete record after end_lsn.
+  bool is_end_exact = false;
   /// False also if the session has not loaded the module, since it can predate the attachment.
   bool is_module_disabled = false;
 
@@ -46,6 +57,15 @@ Result<NodeState> parse_state(const PqResult& result);
 std::string_view get_history_query();
 /// Adds the files in the result of the history query that are not above metadata.timeline.
 Result<ClusterMetadata> add_history_files(ClusterMetadata metadata, const PqResult& result);
+
+/// Returns true if a standby's replay_lsn lies beyond the end of its replay_timeline.
+bool has_passed_replay_timeline(const NodeState& state);
+/// Returns true if the node has applied every change below `record_end_lsn`, and a promotion would
+/// keep the log up to there.
+bool has_replayed(const NodeState& state, Lsn record_end_lsn);
+/// Returns true if a promotion that the standby has missed may have dropped the end of its log. Its
+/// timeline cannot show that until it has fetched the new history file.
+bool may_hold_dropped_log(const Configuration& configuration, const NodeState& state);
 
 /// Returns the term in a name from get_witness_name, or 0 for any other text.
 Term parse_witness_name(std::string_view name);

@@ -10,6 +10,7 @@
 #include "postgres_control/commands.h"
 #include "postgres_control/data_directory.h"
 #include "postgres_control/local_files.h"
+#include "postgres_control/local_wal.h"
 #include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/wal_sample.h"
@@ -154,10 +155,9 @@ class Rejoin {
     if (setting == active_.settings.end() || request_.may_discard_commits) return {};
     ASSIGN_OR_RETURN(const uint64_t loss_lsn, parse_unsigned(setting->first, setting->second));
     const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
-    if (fork_lsn > get_timeline_at(primary_.metadata, Lsn{loss_lsn - 1}).end_lsn ||
-        is_standby_on_history(data)) {
-      return {};
-    }
+    const Lsn loss_end_lsn = get_timeline_at(primary_.metadata, Lsn{loss_lsn - 1}).end_lsn;
+    ASSIGN_OR_RETURN(const bool is_on_history, is_standby_on_history(data));
+    if (fork_lsn > loss_end_lsn || is_on_history) return {};
     return make_error(ErrorCode::kDataLoss,
                       "{} may hold the only copy of commits after {}, which 'promote "
                       "--allow-data-loss' dropped; save what you need, then pass "
@@ -165,11 +165,17 @@ class Rejoin {
                       directory_.get_path().string(), format_lsn(Lsn{loss_lsn}));
   }
 
-  bool is_standby_on_history(const ControlData& data) const {
+  Result<bool> is_standby_on_history(const ControlData& data) const {
     const auto is_own_slot = [](const std::string& name) { return name.starts_with(kNamePrefix); };
-    return data.was_standby && std::ranges::none_of(directory_.list_slots(), is_own_slot) &&
-           find_timeline(primary_.metadata, data.metadata.timeline) &&
-           data.min_recovery_lsn <= find_timeline_divergence(data.metadata, primary_.metadata);
+    if (!data.was_standby || std::ranges::any_of(directory_.list_slots(), is_own_slot) ||
+        !find_timeline(primary_.metadata, data.metadata.timeline) ||
+        data.min_recovery_lsn > find_timeline_divergence(data.metadata, primary_.metadata)) {
+      return false;
+    }
+    ASSIGN_OR_RETURN(const std::string slot_name, directory_.read_setting("primary_slot_name"));
+    ASSIGN_OR_RETURN(const bool has_diverged, has_diverged_wal(directory_.get_path() / "pg_wal",
+                                                               data.metadata, primary_.metadata));
+    return slot_name != kDivergedSlotName && !has_diverged;
   }
 
   Status restore_data() {
@@ -261,7 +267,8 @@ class Rejoin {
       RETURN_IF_ERROR(directory_.run_crash_recovery());
       ASSIGN_OR_RETURN(data, directory_.read_control_data());
     }
-    if (is_standby_on_history(data)) {
+    ASSIGN_OR_RETURN(const bool is_on_history, is_standby_on_history(data));
+    if (is_on_history) {
       client_.report_progress("the node is already a standby on the stream's history");
       return {};
     }
@@ -358,8 +365,9 @@ class Rejoin {
     const filesystem::path path = directory_.get_path() / kAutoConfigurationFile;
     ASSIGN_OR_RETURN(const std::string old_content, read_file(path));
     ASSIGN_OR_RETURN(const std::string address, client_.read_witness_address(active_));
+    ASSIGN_OR_RETURN(const std::string conninfo, directory_.read_setting("primary_conninfo"));
     ASSIGN_OR_RETURN(const std::string content,
-                     make_standby_file(active_, request_.node, address, old_content));
+                     make_standby_file(active_, request_.node, address, old_content, conninfo));
     RETURN_IF_ERROR(write_file(path, content));
     return write_file(directory_.get_path() / "standby.signal", "");
   }

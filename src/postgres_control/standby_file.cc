@@ -15,31 +15,20 @@ constexpr std::string_view kOwnedSettings[] = {"default_transaction_read_only", 
                                                "primary_slot_name", "synchronous_standby_names",
                                                "walwitness.enforce"};
 
-/// Reverses the quoting with which ALTER SYSTEM writes a value.
-std::string parse_setting_value(std::string_view line) {
-  std::string value;
-  for (size_t index = line.find('\'') + 1; index > 0 && index + 1 < line.size(); ++index) {
-    if (line[index] == '\'' || line[index] == '\\') ++index;
-    value += line[index];
-  }
-  return value;
-}
-
 }  // namespace
 
 Result<std::string> make_standby_file(const Configuration& configuration, const std::string& node,
                                       const std::string& witness_address,
-                                      const std::string& old_content) {
+                                      const std::string& old_content,
+                                      const std::string& old_conninfo) {
   std::string content;
-  std::string conninfo;
   std::istringstream lines(old_content);
   for (std::string line; std::getline(lines, line);) {
     const std::string name = line.substr(0, line.find_first_of(" ="));
-    if (name == "primary_conninfo") conninfo = parse_setting_value(line);
     if (std::ranges::count(kOwnedSettings, name) == 0) content += line + "\n";
   }
   const WalSource source = make_witness_source(configuration, witness_address, node);
-  ASSIGN_OR_RETURN(auto settings, make_standby_settings(configuration, node, source, conninfo));
+  ASSIGN_OR_RETURN(auto settings, make_standby_settings(configuration, node, source, old_conninfo));
   settings["synchronous_standby_names"] = get_witness_name(configuration.term);
   for (const auto& [name, value] : settings) {
     // A configuration file has the escapes of an E'' literal.

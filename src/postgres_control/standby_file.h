@@ -10,6 +10,7 @@ namespace walwitness::postgres {
 /// lines of `old_content` that set nothing which walwitness owns.
 Result<std::string> make_standby_file(const Configuration& configuration, const std::string& node,
                                       const std::string& witness_address,
-                                      const std::string& old_content);
+                                      const std::string& old_content,
+                                      const std::string& old_conninfo);
 
 }  // namespace walwitness::postgres

@@ -1,7 +1,5 @@
 #include "postgres_control/statements.h"
 
-#include <libpq-fe.h>
-
 #include "base/check.h"
 #include "io/socket_address.h"
 #include "postgres/naming.h"
@@ -17,41 +15,10 @@ constexpr std::string_view kSessionOptions =
     "-c default_transaction_isolation=read\\ committed -c jit=off "
     "-c client_connection_check_interval=1s";
 
-/// Puts `text` in single quotes, with `quote_escape` before a quote and each backslash doubled.
-std::string quote_text(std::string_view text, char quote_escape) {
-  std::string quoted = "'";
-  for (const char character : text) {
-    if (character == '\'') quoted += quote_escape;
-    if (character == '\\') quoted += '\\';
-    quoted += character;
-  }
-  return quoted + "'";
-}
-
 }  // namespace
 
 std::string quote_literal(std::string_view text) {
   return "E" + quote_text(text, '\'');
-}
-
-std::string format_conninfo(const ConnectionParameters& parameters) {
-  std::string text;
-  for (const auto& [keyword, value] : parameters) {
-    const bool is_plain = !value.empty() && value.find_first_of(" \t\n\v\f\r'\\") == value.npos;
-    text += fmt::format("{}{}={}", text.empty() ? "" : " ", keyword,
-                        is_plain ? value : quote_text(value, '\\'));
-  }
-  return text;
-}
-
-ConnectionParameters parse_conninfo(const std::string& text) {
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
-      PQconninfoParse(text.c_str(), nullptr), PQconninfoFree);
-  ConnectionParameters parameters;
-  for (const PQconninfoOption* option = options.get(); option && option->keyword; ++option) {
-    if (option->val != nullptr) parameters[option->keyword] = option->val;
-  }
-  return parameters;
 }
 
 PqOptions make_admin_options(const Configuration& configuration, const std::string& address) {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <map>
 #include <string>
 #include <string_view>
 
 #include "postgres/pq_connection.h"
+#include "postgres_control/conninfo.h"
 #include "walwitness/configuration.h"
 
 /// Builds the SQL and the connection strings with which database nodes are controlled.
@@ -12,14 +12,12 @@ namespace walwitness::postgres {
 
 /// Keeps the primary's WAL from the end of one term's slot to the creation of the next one's.
 inline constexpr std::string_view kHandoverSlotName = "walwitness_handover";
+/// The primary_slot_name of a node that was stopped because it left the stream's history. No
+/// witness has this slot, so the node neither streams nor catches up if it is started again.
+inline constexpr std::string_view kDivergedSlotName = "walwitness_diverged";
 inline constexpr std::string_view kReloadStatement = "SELECT pg_reload_conf()";
 
-using ConnectionParameters = std::map<std::string, std::string>;
-
 std::string quote_literal(std::string_view text);
-std::string format_conninfo(const ConnectionParameters& parameters);
-/// Returns no parameters for text that libpq cannot parse. libpq's error could quote a password.
-ConnectionParameters parse_conninfo(const std::string& text);
 
 /// Returns the options of a superuser's SQL connection to the node at `address`.
 PqOptions make_admin_options(const Configuration& configuration, const std::string& address);
