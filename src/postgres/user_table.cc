@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 #include <sstream>
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "io/local_files.h"
 #include "walwitness/configuration.h"
 
 namespace walwitness::postgres {
@@ -49,18 +49,15 @@ Status add_user(UserMap& users, const std::string& line, std::string_view salt_k
 Result<std::string> read_private_file(const std::string& path) {
   using std::filesystem::perms;
   std::error_code error;
-  const uint64_t size = std::filesystem::file_size(path, error);
+  const std::filesystem::file_status status = std::filesystem::status(path, error);
   if (error) return make_error(ErrorCode::kInvalidArgument, "{}", error.message());
-  const perms permissions = std::filesystem::status(path, error).permissions();
-  if ((permissions & (perms::others_all | perms::group_write)) != perms::none) {
+  if (!is_regular_file(status)) {
+    return make_error(ErrorCode::kInvalidArgument, "it is not a regular file");
+  }
+  if ((status.permissions() & (perms::others_all | perms::group_write)) != perms::none) {
     return make_error(ErrorCode::kPermissionDenied, "its mode must be 0640 or stricter");
   }
-  if (size > kMaxFileBytes) {
-    return make_error(ErrorCode::kLimitExceeded, "size={} exceeds {} bytes", size, kMaxFileBytes);
-  }
-  std::string content(size, '\0');
-  if (std::ifstream(path).read(content.data(), size)) return content;
-  return make_error(ErrorCode::kIoError, "the file is not readable");
+  return read_file(path, kMaxFileBytes);
 }
 
 }  // namespace

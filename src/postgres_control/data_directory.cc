@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "postgres_control/local_files.h"
+#include "io/local_files.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -13,6 +13,10 @@ namespace filesystem = std::filesystem;
 constexpr size_t kMaxReportedOutputBytes = 2000;
 /// The exit status of `pg_ctl status` if no server runs.
 constexpr int kNotRunningExitStatus = 3;
+
+std::string join_outputs(const ProcessResult& result) {
+  return result.standard_output + result.standard_error;
+}
 
 Error describe_failure(const std::string& name, std::string output) {
   output.erase(0, output.size() - std::min(output.size(), kMaxReportedOutputBytes));
@@ -105,7 +109,7 @@ Status DataDirectory::stop_server() const {
   if (!has_file("postmaster.pid")) return {};
   ASSIGN_OR_RETURN(const ProcessResult status, try_program("pg_ctl", {"status", "-D", path_}));
   if (status.exit_status == kNotRunningExitStatus) return {};
-  if (status.exit_status != 0) return make_error(describe_failure("pg_ctl", status.output));
+  if (status.exit_status != 0) return make_error(describe_failure("pg_ctl", join_outputs(status)));
   // A primary's shutdown checkpoint could remove WAL that pg_rewind needs.
   const std::string mode = has_file("standby.signal") ? "fast" : "immediate";
   RETURN_IF_ERROR(run_program("pg_ctl", {"stop", "--wait", "-m", mode, "-D", path_}));
@@ -156,9 +160,9 @@ Status DataDirectory::run_base_backup(const std::string& conninfo,
 
 Result<std::string> DataDirectory::run_program(const std::string& name,
                                                std::vector<std::string> arguments) const {
-  ASSIGN_OR_RETURN(ProcessResult result, try_program(name, std::move(arguments)));
-  if (result.exit_status == 0) return std::move(result.output);
-  return make_error(describe_failure(name, std::move(result.output)));
+  ASSIGN_OR_RETURN(const ProcessResult result, try_program(name, std::move(arguments)));
+  if (result.exit_status == 0) return join_outputs(result);
+  return make_error(describe_failure(name, join_outputs(result)));
 }
 
 Result<ProcessResult> DataDirectory::try_program(const std::string& name,

@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <vector>
 
+#include "io/process.h"
 #include "postgres/cluster_metadata.h"
-#include "postgres_control/process.h"
 
 namespace walwitness::postgres {
 

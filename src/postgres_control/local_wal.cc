@@ -4,8 +4,8 @@
 #include <set>
 
 #include "base/check.h"
+#include "io/local_files.h"
 #include "postgres/wal_scanner.h"
-#include "postgres_control/local_files.h"
 
 namespace walwitness::postgres {
 namespace {

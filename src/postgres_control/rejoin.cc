@@ -6,10 +6,10 @@
 
 #include "base/check.h"
 #include "io/file_descriptor.h"
+#include "io/local_files.h"
 #include "postgres/naming.h"
 #include "postgres_control/commands.h"
 #include "postgres_control/data_directory.h"
-#include "postgres_control/local_files.h"
 #include "postgres_control/local_wal.h"
 #include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"

@@ -1,6 +1,6 @@
 #include <algorithm>
-#include <fstream>
 
+#include "io/local_files.h"
 #include "program/command_line.h"
 #include "program/toml_document.h"
 
@@ -39,11 +39,9 @@ void apply_entry(CLI::App& command, std::string key, const toml::node& value) {
 }
 
 void apply_config_file(CLI::App& command, const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string text(kMaxTomlBytes + 1, '\0');
-  text.resize(file.read(text.data(), std::ssize(text)).gcount());
-  if (!file.is_open() || file.bad()) throw CLI::ValidationError(path + ": cannot read the file");
-  const Result<toml::table> table = parse_toml(text);
+  const Result<std::string> text = read_file(path, kMaxTomlBytes);
+  if (!text) throw CLI::ValidationError(text.error().message);
+  const Result<toml::table> table = parse_toml(*text);
   if (!table) throw CLI::ValidationError(fmt::format("{}: {}", path, table.error().message));
   for (const auto& [key, value] : *table) {
     try {

@@ -1,7 +1,7 @@
 #include "base/check.h"
+#include "io/local_files.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/fault_log.h"
-#include "tools/bench/process.h"
 #include "tools/bench/verification.h"
 #include "tools/checker/history_file.h"
 

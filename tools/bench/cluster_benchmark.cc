@@ -171,8 +171,8 @@ class ClusterBenchmark {
       statuses.push_back(inspector.delete_keys(recorder.get_key_space(), history));
     }
     if (!output_directory_.empty()) {
-      statuses.push_back(write_file(fmt::format("{}/{}.history", output_directory_, stream),
-                                    encode_history(history)));
+      statuses.push_back(write_output_file(fmt::format("{}/{}.history", output_directory_, stream),
+                                           encode_history(history)));
     }
     if (const auto& reply = recorder.get_unexpected_reply()) {
       statuses.emplace_back(make_error(ErrorCode::kProtocolError, "unexpected reply: {}", *reply));

@@ -66,7 +66,7 @@ Status LogHost::start_process(const LogHostOptions& options) {
   command_.insert(command_.end(), options.arguments.begin(), options.arguments.end());
   // The witness must run standalone, whatever the environment names.
   command_.insert(command_.begin(), {"env", "--unset=WALWITNESS_ETCD"});
-  ASSIGN_OR_RETURN(process_, ChildProcess::start(command_));
+  ASSIGN_OR_RETURN(process_, start_server(command_));
   return {};
 }
 
@@ -140,7 +140,7 @@ Status LogHost::wait_for_sessions(std::span<Configuration* const> configurations
 Status LogHost::restart_process() {
   earlier_usage_ = *read_usage();
   process_.reset();
-  ASSIGN_OR_RETURN(process_, ChildProcess::start(command_));
+  ASSIGN_OR_RETURN(process_, start_server(command_));
   return {};
 }
 

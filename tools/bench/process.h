@@ -1,12 +1,10 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "walwitness/result.h"
+#include "io/process.h"
 
 namespace walwitness::bench {
 
@@ -15,21 +13,8 @@ using Arguments = std::vector<std::string>;
 /// Returns the path of the program `name` in the directory of this executable.
 std::string get_sibling_program(const std::string& name);
 
-/// A process in its own process group. It is killed on destruction, or when the thread that
-/// started it ends.
-class ChildProcess {
- public:
-  static Result<std::unique_ptr<ChildProcess>> start(Arguments arguments);
-  explicit ChildProcess(pid_t pid) : pid_(pid) {}
-  ChildProcess(const ChildProcess&) = delete;
-  ~ChildProcess();
-
-  pid_t get_pid() const { return pid_; }
-  bool has_exited() const;
-
- private:
-  pid_t pid_;
-};
+/// The process is also killed when the thread that started it ends.
+Result<std::unique_ptr<ChildProcess>> start_server(Arguments arguments);
 
 /// Runs a command to its end, in its own process group so that Ctrl-C cannot cut it short. Returns
 /// its standard output, or an error with its standard error.
@@ -50,8 +35,8 @@ class TemporaryDirectory {
   std::string path_;
 };
 
-Result<std::string> read_file(const std::string& path, size_t max_bytes = SIZE_MAX);
-Status write_file(const std::string& path, std::string_view content);
+/// Unlike write_file, creates a file that other users can read, and does not sync it.
+Status write_output_file(const std::string& path, std::string_view content);
 
 /// Returns an error that describes errno.
 tl::unexpected<Error> make_system_error(std::string_view operation);

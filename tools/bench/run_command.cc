@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "io/local_files.h"
 #include "program/runtime.h"
 #include "tools/bench/cluster_benchmark.h"
 #include "tools/bench/commands.h"

@@ -1,4 +1,4 @@
-#include "postgres_control/local_files.h"
+#include "io/local_files.h"
 
 #include <fcntl.h>
 
@@ -6,11 +6,11 @@
 
 #include "io/file_descriptor.h"
 
-namespace walwitness::postgres {
+namespace walwitness {
 
 namespace filesystem = std::filesystem;
 
-Result<std::string> read_file(const filesystem::path& path) {
+Result<std::string> read_file(const filesystem::path& path, size_t max_bytes) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::string content;
   std::array<char, 65536> buffer{};
@@ -19,6 +19,10 @@ Result<std::string> read_file(const filesystem::path& path) {
     if (byte_count == 0) return content;
     if (byte_count < 0) break;
     content.append(buffer.data(), byte_count);
+    if (content.size() > max_bytes) {
+      return make_error(ErrorCode::kLimitExceeded, "{} exceeds the limit of {} bytes",
+                        path.string(), max_bytes);
+    }
   }
   return make_error(ErrorCode::kIoError, "cannot read {}: {}", path.string(), describe_errno());
 }
@@ -41,4 +45,4 @@ Status write_file(const filesystem::path& path, std::string_view content) {
   return sync_path(path.parent_path());
 }
 
-}  // namespace walwitness::postgres
+}  // namespace walwitness
