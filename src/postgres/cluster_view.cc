@@ -65,8 +65,9 @@ Lsn ClusterView::get_retained_lsn(Lsn slot_lsn) const {
   if (!metadata_ || history.empty()) return slot_lsn;
   const uint64_t segment_bytes = metadata_->segment_bytes;
   const Lsn overlap_lsn = get_segment_start(Lsn{slot_lsn - Lsn{1}}, segment_bytes);
-  return std::min(get_segment_start(slot_lsn, segment_bytes),
-                  std::max(overlap_lsn, history.back().start_lsn));
+  return std::min(
+      get_segment_start(slot_lsn, segment_bytes),
+      std::max(overlap_lsn, get_segment_start(history.back().start_lsn, segment_bytes)));
 }
 
 Lsn ClusterView::get_standby_floor_lsn() const {

@@ -230,6 +230,17 @@ TEST(RepointTest, KeepsTheStricterSslMode) {
             "application_name=db-2 host=w hostaddr='' port=1 service=strict user=ledger");
 }
 
+TEST(DatabaseStatusTest, RefusesAPrimaryThatRestartsFromADiskOfAnEarlierTerm) {
+  Configuration configuration = make_configuration();
+  const std::string name = configuration.primary.name;
+  NodeState state = make_primary(kForkLsn);
+  state.incarnation = Incarnation{configuration.primary.incarnation.value + 1};
+  EXPECT_EQ(make_database_status(configuration, name, state).unusable_reason, "");
+  configuration.term = Term{4};
+  EXPECT_THAT(make_database_status(configuration, name, state).unusable_reason,
+              HasSubstr("a disk of term=3"));
+}
+
 TEST(WalSampleTest, StaysInsideOneFileOfTheNodesNewestTimeline) {
   const WalSample sample = locate_wal_sample({}, make_second_timeline(), kForkLsn);
   EXPECT_EQ(sample.path, "pg_wal/000000020000000000000003");

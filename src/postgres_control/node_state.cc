@@ -106,7 +106,14 @@ bool has_followed_successor(const Configuration& configuration, const NodeState&
 
 std::string describe_unusable_state(const Configuration& configuration, const std::string& name,
                                     const NodeState& state) {
-  if (name == configuration.primary.name) return "";
+  if (name == configuration.primary.name) {
+    // A term that has stored no log has no bytes that could show this.
+    const bool predates_term = state.incarnation != configuration.primary.incarnation &&
+                               state.is_attached() && state.promised_term < configuration.term;
+    if (!predates_term) return "";
+    return fmt::format("it has restarted from a disk of term={}, which precedes term={}",
+                       state.promised_term, configuration.term);
+  }
   std::string cause = describe_divergence(configuration, state);
   if (cause.empty() && state.is_attached() && may_hold_dropped_log(configuration, state)) {
     cause = "it missed a promotion that dropped commits, and no controller has verified its log";

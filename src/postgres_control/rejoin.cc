@@ -320,10 +320,12 @@ class Rejoin {
       return make_error(ErrorCode::kHistoryDiverged,
                         "it wrote its own log under the primary's timeline ID");
     }
-    const WalSample sample = locate_wal_sample(active_, metadata, fork_lsn);
-    ASSIGN_OR_RETURN(const std::string file, read_file(directory_.get_path() / sample.path));
+    const std::string path = locate_wal_sample(active_, metadata, fork_lsn).path;
+    ASSIGN_OR_RETURN(const std::string file, read_file(directory_.get_path() / path));
+    const Lsn end_lsn = find_sample_end(metadata, fork_lsn, file);
+    const WalSample sample = locate_wal_sample(active_, metadata, end_lsn);
     const std::string own_bytes = file.substr(std::min(sample.offset, file.size()), sample.size);
-    const WalSample primary_sample = locate_wal_sample(active_, primary_.metadata, fork_lsn);
+    const WalSample primary_sample = locate_wal_sample(active_, primary_.metadata, end_lsn);
     ASSIGN_OR_RETURN(const PqResult comparison,
                      client_.run_query(active_, active_.primary,
                                        make_comparison_query(primary_sample, own_bytes)));

@@ -28,6 +28,24 @@ WalSample locate_wal_sample(const Configuration& configuration, const ClusterMet
       size};
 }
 
+Lsn find_sample_end(const ClusterMetadata& node, Lsn end_lsn, std::string_view segment) {
+  const Lsn segment_lsn = get_segment_start(Lsn{end_lsn.value - 1}, node.segment_bytes);
+  const size_t offset = segment.substr(0, end_lsn - segment_lsn).find_last_not_of('\0');
+  return offset == std::string_view::npos ? end_lsn : segment_lsn + (offset + 1);
+}
+
+// Reads backward by page, because a segment can exceed the size limit of a bytea.
+std::string make_sample_end_query(const ClusterMetadata& node, Lsn end_lsn) {
+  const WalSample sample = locate_wal_sample({}, node, end_lsn);
+  const uint64_t end_offset = sample.offset + sample.size;
+  return fmt::format(R"(
+SELECT '{0}'::pg_lsn - coalesce((SELECT {1} - start - length(page)
+  FROM generate_series(({1} - 1) / {2} * {2}, 0, -{2}) AS start,
+    rtrim(pg_read_binary_file({3}, start, least({2}, {1} - start), true), decode('00', 'hex')) page
+  WHERE length(page) > 0 LIMIT 1), 0))",
+                     format_lsn(end_lsn), end_offset, node.page_bytes, quote_literal(sample.path));
+}
+
 std::string make_comparison_query(const WalSample& sample, std::string_view expected_bytes) {
   const std::span bytes(reinterpret_cast<const uint8_t*>(expected_bytes.data()),
                         expected_bytes.size());

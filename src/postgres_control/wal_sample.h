@@ -21,6 +21,12 @@ struct WalSample {
 WalSample locate_wal_sample(const Configuration& configuration, const ClusterMetadata& node,
                             Lsn end_lsn);
 
+/// The zeros that follow a segment switch are equal in every log, so a sample must end before them.
+/// Both functions give the position after the last nonzero byte of a node's file below `end_lsn`,
+/// or `end_lsn` if it has none. `segment` is that file's content.
+Lsn find_sample_end(const ClusterMetadata& node, Lsn end_lsn, std::string_view segment);
+std::string make_sample_end_query(const ClusterMetadata& node, Lsn end_lsn);
+
 /// Returns a query whose result is 't' if the node's file holds `expected_bytes`.
 std::string make_comparison_query(const WalSample& sample, std::string_view expected_bytes);
 
