@@ -63,6 +63,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Commits of stream {{ $labels.stream }} are slowed or waiting"
+      - alert: WalwitnessArchiveIncomplete
+        expr: max by (stream) (walwitness_stream_archive_problem) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The WAL archive of stream {{ $labels.stream }} has a gap, or a promotion would leave one"
       - alert: WalwitnessReplicaDisconnected
         expr: max by (stream, replica) (walwitness_replica_connected) == 0
         for: 5m

@@ -21,6 +21,8 @@ tests:
         values: 0x29 1x30
       - series: walwitness_stream_throttled{instance="h",stream="s"}
         values: 0x29 1x30
+      - series: walwitness_stream_archive_problem{instance="h",stream="s"}
+        values: 0x29 1x30
       - series: walwitness_replica_connected{instance="h",stream="s",replica="r"}
         values: 1x29 0x30
       - series: walwitness_replica_lag_bytes{instance="h",stream="s",replica="r"}
@@ -79,6 +81,7 @@ tests:
           - {labels: '{alertname="WalwitnessPrimaryStalled"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamUnprotected"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamThrottled"}', value: 1}
+          - {labels: '{alertname="WalwitnessArchiveIncomplete"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaDisconnected"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNearCap"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNotActive"}', value: 1}

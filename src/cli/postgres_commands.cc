@@ -4,6 +4,7 @@
 #include "postgres/naming.h"
 #include "postgres_control/commands.h"
 #include "postgres_control/patroni.h"
+#include "protocol/archive_messages.h"
 #include "protocol/asynchronous_primary.h"
 
 namespace walwitness {
@@ -144,6 +145,22 @@ void add_rejoin_command(CLI::App& group) {
   });
 }
 
+void add_reset_archive_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand(
+      "reset-archive", "Stop reporting a gap in the WAL archive, after a new base backup");
+  auto stream = std::make_shared<std::string>();
+  command.add_option("STREAM", *stream, "Name of the stream")->required();
+  set_blocking_action(command, [stream](ClusterClient& client) -> Status {
+    ASSIGN_OR_RETURN(const StreamRecord record, client.read_stream(*stream));
+    const Configuration& active = record.active;
+    RETURN_IF_ERROR(
+        client.call_witness(active, UpdateArchive{active.stream, active.system_id, active.term,
+                                                  UpdateArchive::Action::kReset}));
+    fmt::print("stream {} no longer reports a gap in its archive\n", *stream);
+    return {};
+  });
+}
+
 }  // namespace
 
 void add_postgres_commands(CLI::App& program) {
@@ -152,6 +169,7 @@ void add_postgres_commands(CLI::App& program) {
   add_attach_command(group);
   add_standby_command(group);
   add_rejoin_command(group);
+  add_reset_archive_command(group);
 }
 
 }  // namespace walwitness

@@ -1,6 +1,7 @@
 #include "controller/attempt.h"
 
 #include "base/units.h"
+#include "controller/timeline_reservation.h"
 #include "protocol/asynchronous_primary.h"
 
 namespace walwitness {
@@ -291,6 +292,7 @@ void Attempt::activate_term() {
   if (is_data_lost_ && next.database != DatabaseKind::kNative) {
     next.settings[kDataLossSetting] = std::to_string(end_lsn_.value);
   }
+  reserve_timeline(next, base_, seal_responses_, snapshot_);
   if (next.primary.name != base_.primary.name) {
     next.settings.erase(kAsynchronousSetting);
   } else if (is_primary_asynchronous(base_, seal_responses_, snapshot_)) {

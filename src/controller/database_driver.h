@@ -76,6 +76,15 @@ class DatabaseDriver {
   virtual void check_readiness(const Configuration& configuration, const Member& node,
                                const std::vector<NodeRecord>& hosts, Duration timeout,
                                Callback<NodeReadiness> on_done) = 0;
+
+  /// Makes the primary archive the log that its predecessors did not, and reports its progress to
+  /// the witness, whose status is `witness`. The result is the delay until the next call, or
+  /// nullopt if this configuration needs none. Has its own timeout. Returns false, without a
+  /// callback, if databases of this kind have no archive.
+  virtual bool maintain_archive(const Configuration&, const StreamStatus& /*witness*/,
+                                const Callback<std::optional<Duration>>&) {
+    return false;
+  }
 };
 
 /// Drivers for database kinds other than kNative, whose driver is built in.

@@ -152,6 +152,11 @@ Synchronize plan_synchronization(const SealedLog& log, const std::string& primar
         {replica, SlotState::kResyncing, has_answered ? request.start_lsn : retained_lsn});
   }
   request.adapter_metadata = choose_adapter_metadata(log);
+  if (const auto witness = log.responses.find(log.base.witness.name);
+      witness != log.responses.end()) {
+    request.archive = witness->second.archive;
+    request.archive.truncate(log.outcome.end_lsn);
+  }
   return request;
 }
 

@@ -62,6 +62,9 @@ Json convert_stream(const StreamSummary& stream) {
           {"is_protected", status.unprotected_reason.empty()},
           {"unprotected_reason", status.unprotected_reason},
           {"is_backfilling", status.is_backfilling},
+          {"archived_lsn",
+           status.archive.archived_lsn ? Json(status.archive.archived_lsn->value) : Json()},
+          {"archive_problem", status.archive.describe_problem()},
           {"previous_log_hosts", previous_hosts},
           {"activation_summary", stream.record.activation_summary},
           {"pending", convert_pending(stream.record)}};

@@ -101,6 +101,7 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
     }
     add_note("is throttled", stream.status.throttle_reason);
     add_note("is unprotected", stream.status.unprotected_reason);
+    add_note("has an archive problem", stream.status.archive.describe_problem());
     if (const auto& pending = stream.record.pending) {
       add_note("is being reconfigured",
                fmt::format("term={} primary={} log_host={} cause={}", stream.record.claimed_term,

@@ -14,6 +14,8 @@ StreamMaintenance::StreamMaintenance(Supervision& supervision)
 void StreamMaintenance::restart() {
   may_addresses_differ_ = true;
   removal_time_.reset();
+  archive_lifetime_.reset();
+  archive_time_ = TimePoint{};
   configured_nodes_.clear();
   configuration_lifetime_.reset();
   // Whoever changed the configuration is sending it right now.
@@ -33,6 +35,7 @@ void StreamMaintenance::review_report(const StoredStream& stream, const StreamSt
     edited.previous_witnesses.clear();
     start_edit(stream, std::move(edited), "released the previous witnesses");
   }
+  if (status->is_primary_connected) maintain_archive(active, *status);
   if (status->has_prepared_removal) cancel_abandoned_removal(stream);
   std::vector<Member> disconnected_nodes;
   if (!status->is_primary_connected) disconnected_nodes.push_back(active.primary);
@@ -47,6 +50,23 @@ void StreamMaintenance::review_report(const StoredStream& stream, const StreamSt
     if (replica) disconnected_nodes.push_back(*replica);
   }
   if (!disconnected_nodes.empty()) resend_configuration(active, disconnected_nodes);
+}
+
+void StreamMaintenance::maintain_archive(const Configuration& active, const StreamStatus& status) {
+  const ControlContext& context = supervision_.context;
+  if (!archive_time_ || context.loop.get_time() < *archive_time_) return;
+  archive_time_.reset();
+  auto on_done = [this, name = active.stream](const Result<std::optional<Duration>>& delay) {
+    const std::string error = delay ? "" : delay.error().message;
+    if (std::exchange(archive_error_, error) != error && !delay) {
+      log_warning("stream {}: cannot maintain the archive: {}", name, error);
+    }
+    if (const auto interval = delay.value_or(supervision_.times.failure_timeout)) {
+      archive_time_ = supervision_.context.loop.get_time() + *interval;
+    }
+  };
+  context.nodes.get_driver(active.database)
+      .maintain_archive(active, status, archive_lifetime_.guard(on_done));
 }
 
 /// Any new revision ends the preparation, and makes a delayed edit of the command fail.

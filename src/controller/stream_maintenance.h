@@ -8,8 +8,8 @@
 namespace walwitness {
 
 /// The work on one stream that needs no new term: it updates addresses, prunes previous witnesses,
-/// cancels abandoned replica removals, and sends the configuration again to members that seem to
-/// lack it.
+/// cancels abandoned replica removals, keeps the database's archive complete, and sends the
+/// configuration again to members that seem to lack it.
 class StreamMaintenance {
  public:
   explicit StreamMaintenance(Supervision& supervision);
@@ -26,6 +26,7 @@ class StreamMaintenance {
   void resend_configuration(const Configuration& configuration, const std::vector<Member>& nodes);
 
  private:
+  void maintain_archive(const Configuration& active, const StreamStatus& status);
   void cancel_abandoned_removal(const StoredStream& stream);
   void start_edit(const StoredStream& stream, Configuration edited, std::string description);
 
@@ -40,6 +41,10 @@ class StreamMaintenance {
   ConcurrencyLimit::Permit edit_permit_;
   std::unique_ptr<StreamUpdate> update_;
   std::unique_ptr<Notification> notification_;
+  /// When maintain_archive is due. nullopt while it runs, and if the stream has no archive.
+  std::optional<TimePoint> archive_time_ = TimePoint{};
+  std::string archive_error_;
+  Lifetime archive_lifetime_;
   Lifetime configuration_lifetime_;
 };
 

@@ -83,6 +83,11 @@ void add_stream_metrics(MetricWriter& writer, const StreamStatus& stream) {
                    !stream.throttle_reason.empty(), labels);
   writer.add_gauge("stream_backfilling", "1 while a replica needs log from another node.",
                    stream.is_backfilling, labels);
+  writer.add_gauge("stream_unarchived_bytes", "Log that the database has yet to archive.",
+                   stream.commit_lsn - stream.archive.archived_lsn.value_or(kMaxLsn), labels);
+  writer.add_gauge("stream_archive_problem",
+                   "1 if the archive has a gap, or a promotion would leave one.",
+                   !stream.archive.describe_problem().empty(), labels);
   writer.add_gauge("stream_cap_bytes", "The lower of the stream cap and the host cap.",
                    stream.effective_cap_bytes, labels);
   writer.add_gauge("stream_host_cap_bytes", "Log that the host has room to keep for the stream.",

@@ -50,6 +50,11 @@ bool is_module_required(const Configuration& configuration) {
   return value != "warn" && value != "off";
 }
 
+uint64_t get_primary_retention(const Configuration& configuration) {
+  return parse_size(get_setting(configuration, kPrimaryRetentionSetting))
+      .value_or(*parse_size(kPrimaryRetentionSetting.default_value));
+}
+
 std::string get_standby_user(const Configuration& configuration) {
   const std::string user = get_setting(configuration, kStandbyUserSetting);
   return user.empty() ? configuration.stream : user;

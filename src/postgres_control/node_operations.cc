@@ -5,7 +5,9 @@
 #include "postgres_control/patroni.h"
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/timeline_plan.h"
 #include "postgres_control/wal_sample.h"
+#include "protocol/archive_messages.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -297,6 +299,10 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     if (state_.is_in_recovery && !has_replayed(state_, request_.history.back().start_lsn)) {
       return advance_replay(kPollInterval, [this] { handle_state(); });
     }
+    run_statements(plan_timeline_skip(request_, state_), [this] { start_term(); });
+  }
+
+  void start_term() {
     Statements statements = plan_primary_slots(request_.term, state_);
     // Patroni promotes the node once its pre_promote hook has returned.
     if (has_external_leader(request_)) return run_statements(statements, [this] { finish({}); });
@@ -365,6 +371,14 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     if (has_external_leader(request_)) return finish({});
     log_warning("stream {}: stopping {}: {}; run 'walwitness postgres rejoin' on its machine",
                 request_.stream, context_.node.name, cause);
+    // It can have archived the history file of a timeline that no other node knows.
+    context_.witnesses.call(request_.witness,
+                            UpdateArchive{request_.stream,
+                                          request_.system_id,
+                                          request_.term,
+                                          UpdateArchive::Action::kReportTimeline,
+                                          {.foreign_timeline = state_.newest_metadata.timeline}},
+                            context_.timeout, [](const Result<EmptyResponse>&) {});
     run_statements(plan_shutdown(state_), [this] { finish({}); });
   }
 };

@@ -1,5 +1,6 @@
 #include "postgres_control/postgres_driver.h"
 
+#include "postgres_control/archive_keeper.h"
 #include "postgres_control/node_operations.h"
 #include "postgres_control/setting_checks.h"
 #include "postgres_control/statements.h"
@@ -27,6 +28,7 @@ class PostgresDriver final : public DatabaseDriver {
     NodeSession& session = open_session(configuration, node, timeout, on_done).session;
     session.read_state([=, this, &session](const NodeState& state) {
       DatabaseStatus status = make_database_status(configuration, node.name, state);
+      status.newest_timeline = state.newest_metadata.timeline;
       if (status.is_serving_primary) {
         status.witness_silence = measure_silence(configuration.stream, state.witness_reply_time);
       }
@@ -79,6 +81,12 @@ class PostgresDriver final : public DatabaseDriver {
     });
   }
 
+  bool maintain_archive(const Configuration& configuration, const StreamStatus& witness,
+                        const Callback<std::optional<Duration>>& on_done) override {
+    archive_keeper_.start_round(configuration, witness, on_done);
+    return true;
+  }
+
  private:
   struct WitnessReply {
     std::string reply_time;
@@ -106,6 +114,7 @@ class PostgresDriver final : public DatabaseDriver {
   Registry& registry_;
   NodeClient witnesses_;
   SessionPool sessions_;
+  ArchiveKeeper archive_keeper_{sessions_, witnesses_};
   /// By stream.
   std::map<std::string, WitnessReply> witness_replies_;
   Lifetime lifetime_;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/archive_state.h"
 #include "walwitness/configuration.h"
 
 /// Messages of the native protocol. A request names its Response; a failed request is answered by
@@ -23,6 +24,7 @@ enum class MessageType : uint8_t {
   kSlotReport = 16,
   kBeginResync = 17,
   kReadLog = 18,
+  kUpdateArchive = 19,
   kGetHostStatus = 30,
   kGetDatabaseStatus = 31,
   kSeal = 32,
@@ -215,8 +217,9 @@ struct SealResponse {
   std::string adapter_metadata;
   /// As in the node's status.
   bool is_primary_asynchronous = false;
+  ArchiveState archive;
   WALWITNESS_FIELDS(incarnation, is_log_intact, start_lsn, flush_lsn, commit_lsn, slots,
-                    adapter_metadata, is_primary_asynchronous)
+                    adapter_metadata, is_primary_asynchronous, archive)
 };
 
 /// On receipt the node stops acknowledging and confirming terms below `term`. It truncates against
@@ -262,8 +265,9 @@ struct Synchronize {
   /// A lower bound of the committed log. A database node applies that part while it copies, so its
   /// local log need not hold the whole range.
   Lsn commit_lsn;
+  ArchiveState archive;
   WALWITNESS_FIELDS(base, term, start_lsn, end_lsn, witness_sources, database_sources, slots,
-                    adapter_metadata, commit_lsn)
+                    adapter_metadata, commit_lsn, archive)
 };
 
 /// Announces a configuration that is or was active, as the registry also does. Older ones are

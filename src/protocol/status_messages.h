@@ -53,11 +53,12 @@ struct StreamStatus {
   bool is_primary_asynchronous = false;
   /// The connected primary reports PrimaryStall::kDisk.
   bool is_primary_stalled = false;
+  ArchiveState archive;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
                     unprotected_reason, host_cap_bytes, has_prepared_removal,
-                    is_primary_asynchronous, is_primary_stalled)
+                    is_primary_asynchronous, is_primary_stalled, archive)
 };
 
 struct HostStatus {
@@ -106,9 +107,11 @@ struct DatabaseStatus {
   std::string disk_problem;
   /// End of the log that the node has applied. 0 from a node of release 0.1.0.
   Lsn replay_lsn;
+  /// The highest timeline ID that the node knows, if its database numbers its own timelines.
+  uint32_t newest_timeline = 0;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
-                    is_primary_asynchronous, disk_problem, replay_lsn)
+                    is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline)
 };
 
 struct GetDatabaseStatus {

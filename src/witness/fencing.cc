@@ -195,6 +195,7 @@ void install_configuration(StreamMetadata& metadata, Configuration next,
     if (metadata.is_synchronized) {
       metadata.slot_table.take_over(std::move(metadata.pending->slots), start_lsn);
       metadata.adapter_metadata = std::move(metadata.pending->adapter_metadata);
+      metadata.archive = metadata.pending->archive;
     } else {
       metadata.slot_table = {};
       metadata.is_log_complete = false;

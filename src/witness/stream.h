@@ -41,6 +41,7 @@ class Stream final : public AdapterStream {
   void report_configuration(GetConfiguration request, Callback<GetConfigurationResponse> reply);
   void apply_record(std::shared_ptr<const StreamRecord> record);
   void serve_log(ReadLog request, Callback<ReadLogResponse> reply);
+  void update_archive(UpdateArchive request, Callback<EmptyResponse> reply);
   void begin_resync(BeginResync request, Callback<BeginResyncResponse> reply);
   void prepare_removal(PrepareRemoval request, Callback<EmptyResponse> reply);
   void accept_session(DatabaseKind database, std::unique_ptr<IncomingSession> session);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "journal/journal.h"
+#include "protocol/archive_state.h"
 #include "witness/slot_table.h"
 
 namespace walwitness {
@@ -30,7 +31,8 @@ struct SynchronizedTerm {
   Lsn end_lsn;
   std::vector<Slot> slots;
   std::string adapter_metadata;
-  WALWITNESS_FIELDS(term, end_lsn, slots, adapter_metadata)
+  ArchiveState archive;
+  WALWITNESS_FIELDS(term, end_lsn, slots, adapter_metadata, archive)
 };
 
 /// Bounds the metadata of a stream with many repaired ranges.
@@ -70,9 +72,10 @@ struct StreamMetadata {
   std::vector<std::string> prepared_removals;
   /// See StreamStatus::is_primary_asynchronous.
   bool is_primary_asynchronous = false;
+  ArchiveState archive;
   WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
                     is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
-                    adapter_metadata, runs, prepared_removals, is_primary_asynchronous)
+                    adapter_metadata, runs, prepared_removals, is_primary_asynchronous, archive)
 };
 
 /// Fails with kUnsupportedVersion or kCorruption.

@@ -10,10 +10,18 @@ StreamService::StreamService(StreamContext context)
     : context_(context),
       slot_table_(context.metadata.slot_table),
       policy_(context.shard.options),
-      backfill_(context,
-                {.list_needed_lsns = [this] { return list_needed_lsns(); },
-                 .on_unavailable = [this](Lsn lsn,
-                                          const Error& error) { break_slots_below(lsn, error); }}),
+      archive_(context),
+      backfill_(context, {.list_needed_lsns =
+                              [this] {
+                                std::vector<Lsn> needed_lsns = list_needed_lsns();
+                                needed_lsns.push_back(archive_.get_needed_lsn());
+                                return needed_lsns;
+                              },
+                          .on_unavailable =
+                              [this](Lsn lsn, const Error& error) {
+                                break_slots_below(lsn, error);
+                                archive_.skip_missing_log(lsn);
+                              }}),
       tail_(context.log.get_end_lsn()),
       acknowledged_lsn_(context.adapter.is_durable_log_committed()
                             ? context.metadata.configuration.history.back().start_lsn
@@ -239,7 +247,9 @@ void StreamService::release_log() {
   for (const Slot& slot : context_.store.get_durable_slots()) {
     if (slot.state != SlotState::kBroken) durable_lsn = std::min(durable_lsn, slot.flush_lsn);
   }
-  context_.log.release(std::min(get_floor_lsn(), context_.adapter.get_retained_lsn(durable_lsn)));
+  archive_.enforce_cap(get_commit_lsn(), limits_.cap_bytes);
+  context_.log.release(std::min({get_floor_lsn(), context_.adapter.get_retained_lsn(durable_lsn),
+                                 archive_.get_needed_lsn()}));
 }
 
 void StreamService::handle_tick(TimePoint now) {

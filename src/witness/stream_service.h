@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "replication/log_queue.h"
+#include "witness/archive_retention.h"
 #include "witness/backfill.h"
 #include "witness/log_appender.h"
 #include "witness/log_cursor.h"
@@ -30,6 +31,7 @@ class StreamService {
   void open_reader(const ReaderRequest& request, Callback<std::unique_ptr<StreamReader>> on_done);
   void begin_resync(const BeginResync& request, Callback<BeginResyncResponse> on_done);
   void prepare_removal(const std::string& replica, Callback<EmptyResponse> on_done);
+  ArchiveRetention& get_archive() { return archive_; }
 
   /// Acts on new positions: breaks slots, and notifies the writer and the readers.
   void update();
@@ -100,6 +102,7 @@ class StreamService {
   SlotTable& slot_table_;
   RetentionPolicy policy_;
   StreamLimits limits_;
+  ArchiveRetention archive_;
   Backfill backfill_;
   /// The newest log, from the slowest reader, bounded by twice the credit window.
   LogQueue tail_;

@@ -80,7 +80,9 @@ void StreamService::fill_status(StreamStatus& status) const {
   status.is_primary_connected = writer_ != nullptr;
   status.is_primary_stalled = writer_ && writer_->get_stall() == PrimaryStall::kDisk;
   status.primary_silence = context_.shard.loop.get_time() - primary_message_time_;
-  status.is_backfilling = context_.log.find_gap({get_floor_lsn(), get_commit_lsn()}).has_value();
+  const Lsn needed_lsn = std::min(get_floor_lsn(), archive_.get_needed_lsn());
+  status.is_backfilling = context_.log.find_gap({needed_lsn, get_commit_lsn()}).has_value();
+  status.archive = context_.metadata.archive;
   status.effective_cap_bytes = limits_.cap_bytes;
   status.host_cap_bytes = limits_.host_cap_bytes;
   status.ingest_bytes_per_second = rates_.ingest_bytes_per_second;

@@ -36,7 +36,8 @@ void Stream::seal(Seal request, Callback<SealResponse> reply) {
                        .commit_lsn = metadata_.commit_lsn,
                        .slots = metadata_.slot_table.slots,
                        .adapter_metadata = metadata_.adapter_metadata,
-                       .is_primary_asynchronous = is_primary_asynchronous()});
+                       .is_primary_asynchronous = is_primary_asynchronous(),
+                       .archive = metadata_.archive});
   });
 }
 
@@ -106,6 +107,13 @@ void Stream::prepare_removal(PrepareRemoval request, Callback<EmptyResponse> rep
     if (!status) return reply(make_error(status.error()));
     service_->prepare_removal(request.replica, reply);
   });
+}
+
+void Stream::update_archive(UpdateArchive request, Callback<EmptyResponse> reply) {
+  Status status = check_session(SessionKind::kWriter, request.system_id, request.term);
+  if (status) status = check_current_term(SessionKind::kWriter);
+  if (!status) return reply(make_error(status.error()));
+  service_->get_archive().apply_update(request, std::move(reply));
 }
 
 void Stream::report_configuration(GetConfiguration, Callback<GetConfigurationResponse> reply) {

@@ -83,6 +83,7 @@ class LogHost final : public Witness, private AdapterHost {
   Result<const Location*> route_request(const Identity& identity, const ReadLog& request);
   Result<const Location*> route_request(const Identity& identity, const BeginResync& request);
   Result<const Location*> route_request(const Identity& identity, const PrepareRemoval& request);
+  Result<const Location*> route_request(const Identity& identity, const UpdateArchive& request);
   template <typename Request>
   Result<const Location*> route_claim(const Identity& identity, const Request& request);
   Status check_running() const;
@@ -169,6 +170,7 @@ void LogHost::add_request_handlers() {
   add_stream_handler(&Stream::serve_log);
   add_stream_handler(&Stream::begin_resync);
   add_stream_handler(&Stream::prepare_removal);
+  add_stream_handler(&Stream::update_archive);
   server_->add_request_handler<GetHostStatus>(
       [this](const Identity& identity, const GetHostStatus& request, Callback<HostStatus> reply) {
         if (const Status status = authorize_control(identity); !status) {
@@ -261,6 +263,13 @@ Result<const Location*> LogHost::route_request(const Identity& identity,
   RETURN_IF_ERROR(validate_request(request));
   RETURN_IF_ERROR(check_adapter(request.base));
   return locate_stream(request.base.stream);
+}
+
+Result<const Location*> LogHost::route_request(const Identity& identity,
+                                               const UpdateArchive& request) {
+  RETURN_IF_ERROR(authorize_control(identity));
+  RETURN_IF_ERROR(validate_name("stream", request.stream));
+  return locate_stream(request.stream);
 }
 
 Status LogHost::check_running() const {

@@ -1,0 +1,31 @@
+#include "controller/timeline_reservation.h"
+
+#include <charconv>
+
+namespace walwitness {
+
+uint32_t get_reserved_timeline(const Configuration& configuration) {
+  const auto setting = configuration.settings.find(kTimelineSetting);
+  if (setting == configuration.settings.end()) return 0;
+  const std::string_view text = setting->second;
+  uint32_t timeline = 0;
+  std::from_chars(text.begin(), text.end(), timeline);
+  return timeline;
+}
+
+void reserve_timeline(Configuration& next, const Configuration& base,
+                      const SealResponses& responses, const StatusSnapshot& snapshot) {
+  if (next.database == DatabaseKind::kNative || next.primary.name == base.primary.name) return;
+  uint32_t used_timeline = get_reserved_timeline(base);
+  for (const auto& [name, status] : snapshot.databases) {
+    if (status && status->system_id == base.system_id) {
+      used_timeline = std::max(used_timeline, status->newest_timeline);
+    }
+  }
+  for (const auto& [name, response] : responses) {
+    used_timeline = std::max(used_timeline, response.archive.foreign_timeline);
+  }
+  next.settings[kTimelineSetting] = std::to_string(used_timeline + 1);
+}
+
+}  // namespace walwitness

@@ -1,0 +1,250 @@
+#include "postgres_control/archive_keeper.h"
+
+#include <sstream>
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "io/base64.h"
+#include "postgres_control/server_program.h"
+#include "postgres_control/statements.h"
+#include "protocol/archive_messages.h"
+
+namespace walwitness::postgres {
+namespace {
+
+constexpr Duration kReportInterval = std::chrono::seconds(2);
+/// While the primary has inherited files.
+constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
+constexpr Duration kRequestTimeout = std::chrono::seconds(10);
+/// Allows for the copy of one segment of the largest size.
+constexpr Duration kRoundTimeout = std::chrono::minutes(3);
+constexpr uint64_t kMaxRoundCopyBytes = 128 * kMiB;
+/// Copies stop at this backlog, because the same one may have filled the old primary's disk.
+constexpr uint64_t kMaxQueuedBytes = 8 * kGiB;
+/// As many as the archiver makes before it sleeps.
+constexpr uint64_t kPersistentFailureCount = 3;
+
+/// Statements carry WAL, which does not belong in the server's log or statistics.
+constexpr std::string_view kSessionOptions =
+    " -c log_statement=none -c log_min_duration_statement=-1 -c log_min_duration_sample=-1 "
+    "-c log_transaction_sample_rate=0 -c log_min_error_statement=panic "
+    "-c pg_stat_statements.track=none";
+
+// Files are listed after their status, so one that a checkpoint removes never seems unarchived.
+constexpr std::string_view kListingQuery = R"(
+SELECT archived_count, failed_count,
+  CASE WHEN last_failed_time > coalesce(last_archived_time, '-infinity') THEN last_failed_wal END,
+  (SELECT min(pid) FROM pg_stat_activity WHERE backend_type = 'archiver'),
+  (SELECT string_agg(name, '/') FROM pg_ls_dir('pg_wal/archive_status') AS name),
+  (SELECT string_agg(name, '/') FROM pg_ls_dir('pg_wal') AS name)
+FROM pg_stat_archiver)";
+
+/// PostgreSQL removes files with this prefix after a crash.
+constexpr std::string_view kTemporaryPrefix = "pg_wal/xlogtemp.walwitness.";
+
+std::set<std::string> split_names(const std::string& text) {
+  std::set<std::string> names;
+  std::istringstream input(text);
+  for (std::string name; std::getline(input, name, '/');) names.insert(name);
+  return names;
+}
+
+Result<ArchiveListing> parse_listing(const PqResult& result) {
+  ArchiveListing listing{.wal_files = split_names(result.get_text(0, 5)),
+                         .status_files = split_names(result.get_text(0, 4))};
+  ArchiverCounters& counters = listing.counters;
+  ASSIGN_OR_RETURN(counters.success_count, parse_unsigned("archived_count", result.get_text(0, 0)));
+  ASSIGN_OR_RETURN(counters.failure_count, parse_unsigned("failed_count", result.get_text(0, 1)));
+  counters.failed_file = result.get_text(0, 2);
+  return listing;
+}
+
+/// The session's callbacks own the round.
+class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
+ public:
+  ArchiveRound(NodeSession& session, NodeClient& witnesses, ArchiverCounters& first_failure,
+               Configuration configuration, const StreamStatus& witness,
+               Callback<std::optional<Duration>> on_done)
+      : session_(session),
+        witnesses_(witnesses),
+        first_failure_(first_failure),
+        configuration_(std::move(configuration)),
+        archive_(witness.archive),
+        commit_lsn_(witness.commit_lsn),
+        on_done_(std::move(on_done)) {}
+
+  void start() {
+    session_.run_query(
+        "SHOW archive_mode", keep_alive([this](const PqResult& result) {
+          is_archiving_ = result.get_text(0, 0) != "off";
+          if (!is_archiving_ && !archive_.archived_lsn) return finish(std::nullopt);
+          session_.read_state(keep_alive([this](const NodeState& state) { handle_state(state); }));
+        }));
+  }
+
+ private:
+  template <typename Function>
+  struct Continuation {
+    std::shared_ptr<ArchiveRound> round;
+    Function function;
+    void operator()(const auto&... arguments) const { function(arguments...); }
+  };
+  template <typename Function>
+  Continuation<Function> keep_alive(Function function) {
+    return {shared_from_this(), std::move(function)};
+  }
+
+  void handle_state(const NodeState& state) {
+    state_ = state;
+    if (state.is_in_recovery || state.incarnation != configuration_.primary.incarnation) {
+      return session_.fail({ErrorCode::kUnavailable, "the node is not the term's primary"});
+    }
+    if (is_archiving_) {
+      return session_.run_query(std::string(kListingQuery),
+                                keep_alive([this](const PqResult& rows) { handle_listing(rows); }));
+    }
+    // archive_mode changes only with a restart, which starts a new term.
+    const bool is_inherited =
+        state.metadata.timeline > 1 &&
+        get_segment_start(*archive_.archived_lsn, state.metadata.segment_bytes) <=
+            get_fork_segment_start(state.metadata);
+    if (is_inherited) plan_.report = {.archived_lsn = archive_.archived_lsn, .is_disabled = true};
+    send_report([this] { finish(std::nullopt); });
+  }
+
+  void handle_listing(const PqResult& rows) {
+    Result<ArchiveListing> listing = parse_listing(rows);
+    if (!listing) return session_.fail(listing.error());
+    const ArchiverCounters& counters = listing->counters;
+    if (counters.failed_file != first_failure_.failed_file ||
+        counters.success_count != first_failure_.success_count ||
+        counters.failure_count < first_failure_.failure_count) {
+      first_failure_ = counters;
+    }
+    listing->is_failure_persistent =
+        counters.failure_count + 1 >= first_failure_.failure_count + kPersistentFailureCount;
+    plan_ = plan_archiving(state_, *listing, archive_, kMaxQueuedBytes);
+    // The primary can archive log that it has not sent, and that a promotion then drops.
+    plan_.report.archived_lsn = std::min(
+        *plan_.report.archived_lsn, get_segment_start(commit_lsn_, state_.metadata.segment_bytes));
+    // The archiver otherwise sleeps for up to a minute.
+    const Result<uint64_t> archiver_pid = parse_unsigned("pid", rows.get_text(0, 3));
+    const bool is_probing = plan_.has_inherited_files && !counters.failed_file.empty() &&
+                            !listing->is_failure_persistent;
+    if (archiver_pid && (!plan_.commands.empty() || is_probing)) {
+      plan_.commands.push_back(fmt::format("kill -USR1 {}", *archiver_pid));
+    }
+    Statements statements;
+    if (!plan_.commands.empty()) {
+      statements.push_back(
+          make_program_statement("cd pg_wal/archive_status && sh -e", plan_.commands));
+    }
+    session_.run_statements(std::move(statements), keep_alive([this] {
+                              log_findings();
+                              send_report([this] { copy_segment(0); });
+                            }));
+  }
+
+  void log_findings() const {
+    for (const std::string& file : plan_.duplicate_files) {
+      log_warning(
+          "stream {}: the archive keeps refusing {} and takes other files, so it counts as "
+          "archived by an earlier primary",
+          configuration_.stream, file);
+    }
+    const ArchiveState& report = plan_.report;
+    if (report.has_gap() && (report.gap_begin_lsn < archive_.gap_begin_lsn ||
+                             report.gap_end_lsn > archive_.gap_end_lsn)) {
+      log_error("stream {}: neither {} nor the witness has the unarchived log from {} to {}",
+                configuration_.stream, configuration_.primary.name,
+                format_lsn(report.gap_begin_lsn), format_lsn(report.gap_end_lsn));
+    }
+  }
+
+  void send_report(const Task& on_done) {
+    const ArchiveState& report = plan_.report;
+    if (report.archived_lsn == archive_.archived_lsn && !report.has_gap() &&
+        report.is_disabled == archive_.is_disabled) {
+      return on_done();
+    }
+    call_witness(UpdateArchive{configuration_.stream, configuration_.system_id, configuration_.term,
+                               UpdateArchive::Action::kReportProgress, report},
+                 [on_done](const EmptyResponse&) { on_done(); });
+  }
+
+  template <typename Request>
+  void call_witness(const Request& request,
+                    const std::function<void(const typename Request::Response&)>& on_response) {
+    auto on_result = [this, on_response](const Result<typename Request::Response>& response) {
+      response ? on_response(*response) : session_.fail(response.error());
+    };
+    witnesses_.call(configuration_.witness, request, kRequestTimeout,
+                    session_.guard(keep_alive(on_result)));
+  }
+
+  void copy_segment(size_t index) {
+    if (index == plan_.copies.size() ||
+        index * state_.metadata.segment_bytes >= kMaxRoundCopyBytes) {
+      return finish(plan_.has_inherited_files ? kBusyInterval : kReportInterval);
+    }
+    copy_part(index, 0);
+  }
+
+  /// Parts are written at their offsets, and a segment has one content, so rounds may overlap.
+  void copy_part(size_t index, uint64_t offset) {
+    const SegmentCopy& copy = plan_.copies[index];
+    const std::string path = std::string(kTemporaryPrefix) + copy.name;
+    const uint64_t segment_bytes = state_.metadata.segment_bytes;
+    const Lsn lsn = copy.begin_lsn + offset;
+    const bool is_last = offset + ReadLog::kMaxBytes == segment_bytes;
+    // The size shows that no other round has renamed the file since the previous part.
+    std::string program = fmt::format(
+        ": >> {0} && test $(wc -c < {0}) -ge {1} && base64 -d | dd of={0} bs={2} seek={3} "
+        "conv=notrunc status=none && test $(wc -c < {0}) -ge {4}",
+        path, offset, ReadLog::kMaxBytes, offset / ReadLog::kMaxBytes, offset + ReadLog::kMaxBytes);
+    if (is_last) {
+      // Without a status file, a checkpoint queues the segment instead of removing it.
+      program +=
+          fmt::format(" && sync {0} && rm -f pg_wal/archive_status/{1}.done && mv {0} pg_wal/{1}",
+                      path, copy.name);
+    }
+    call_witness(ReadLog{configuration_.stream, configuration_.system_id, configuration_.history,
+                         lsn, lsn + ReadLog::kMaxBytes},
+                 [=, this](const ReadLogResponse& log) {
+                   session_.run_query(make_program_statement(program, {encode_base64(log.data)}),
+                                      keep_alive([=, this](const PqResult&) {
+                                        is_last ? copy_segment(index + 1)
+                                                : copy_part(index, offset + ReadLog::kMaxBytes);
+                                      }));
+                 });
+  }
+
+  void finish(std::optional<Duration> interval) { session_.finish(on_done_, interval); }
+
+  NodeSession& session_;
+  NodeClient& witnesses_;
+  ArchiverCounters& first_failure_;
+  const Configuration configuration_;
+  const ArchiveState archive_;
+  const Lsn commit_lsn_;
+  const Callback<std::optional<Duration>> on_done_;
+  bool is_archiving_ = false;
+  NodeState state_;
+  ArchivePlan plan_;
+};
+
+}  // namespace
+
+void ArchiveKeeper::start_round(const Configuration& configuration, const StreamStatus& witness,
+                                Callback<std::optional<Duration>> on_done) {
+  PqOptions options = make_admin_options(configuration, configuration.primary.address);
+  options.parameters["options"] += kSessionOptions;
+  NodeSession& session =
+      sessions_.open_session(std::move(options), kRoundTimeout,
+                             [on_done](Error error) { on_done(make_error(std::move(error))); });
+  std::make_shared<ArchiveRound>(session, witnesses_, first_failures_[configuration.stream],
+                                 configuration, witness, std::move(on_done))
+      ->start();
+}
+
+}  // namespace walwitness::postgres

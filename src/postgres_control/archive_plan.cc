@@ -1,0 +1,237 @@
+#include "postgres_control/archive_plan.h"
+
+#include <algorithm>
+#include <regex>
+
+namespace walwitness::postgres {
+namespace {
+
+/// A predecessor can have archived a file after the last report, and many archive commands refuse a
+/// file that exists. That looks like an outage, except that other files succeed. So a file that
+/// fails is deferred until another one has succeeded, and is a duplicate after this many rounds.
+constexpr int kDuplicateRoundCount = 3;
+
+constexpr std::string_view kQueued = "queued";
+constexpr std::string_view kDeferred = "deferred";
+constexpr std::string_view kArchived = "archived";
+
+struct Marker {
+  std::string state;
+  int round_count = 0;
+};
+
+class ArchivePlanner {
+ public:
+  ArchivePlanner(const NodeState& primary, const ArchiveListing& listing,
+                 const ArchiveState& archive)
+      : primary_(primary),
+        metadata_(primary.metadata),
+        listing_(listing),
+        archive_(archive),
+        own_prefix_(fmt::format("{:08X}", metadata_.timeline)),
+        fork_lsn_(get_fork_segment_start(metadata_)) {}
+
+  ArchivePlan make_plan(uint64_t max_queued_bytes) {
+    read_status_files();
+    const Lsn start_lsn = find_start_lsn();
+    unarchived_lsn_ = find_own_unarchived_lsn(std::max(start_lsn, fork_lsn_));
+    plan_history_files(start_lsn);
+    plan_segments(start_lsn, max_queued_bytes);
+    plan_other_files();
+    plan_.report.archived_lsn = unarchived_lsn_;
+    return std::move(plan_);
+  }
+
+ private:
+  bool has_status(const std::string& file, std::string_view suffix) const {
+    return listing_.status_files.contains(fmt::format("{}.{}", file, suffix));
+  }
+  std::string get_segment_name(Lsn begin_lsn) const {
+    const uint64_t segment_bytes = metadata_.segment_bytes;
+    const TimelineId timeline =
+        get_timeline_at(metadata_, begin_lsn + (segment_bytes - 1)).timeline;
+    return get_segment_file_name(timeline, begin_lsn, segment_bytes);
+  }
+  std::string get_marker_name(const std::string& file, const Marker& marker) const {
+    return fmt::format("{}.walwitness_{}_{}{}", file, own_prefix_, marker.state,
+                       marker.round_count);
+  }
+
+  /// Only names that match these patterns reach a shell command.
+  void read_status_files() {
+    static const std::regex kPattern(
+        R"(([0-9A-F]{8}(?:[0-9A-F]{16}(?:\.partial|\.[0-9A-F]{8}\.backup)?|\.history)))"
+        R"(\.(?:ready|walwitness_([0-9A-F]{8})_([a-z]+)(\d)))");
+    for (const std::string& name : listing_.status_files) {
+      std::smatch match;
+      if (name.ends_with(".done") || !std::regex_match(name, match, kPattern)) continue;
+      if (!match[2].matched) {
+        ready_files_.insert(match[1]);
+      } else if (match[2] != own_prefix_ ||
+                 !markers_.try_emplace(match[1], match[3], std::stoi(match[4])).second) {
+        plan_.commands.push_back("rm -f " + name);
+      }
+    }
+  }
+
+  /// Without a reported position, every inherited segment that the node has may be unarchived.
+  Lsn find_start_lsn() const {
+    const uint64_t segment_bytes = metadata_.segment_bytes;
+    if (archive_.archived_lsn) return get_segment_start(*archive_.archived_lsn, segment_bytes);
+    const Lsn oldest_lsn = get_segment_start(primary_.start_lsn, segment_bytes);
+    Lsn lsn = get_segment_start(primary_.end_lsn, segment_bytes);
+    for (Lsn own_lsn = std::max(oldest_lsn, fork_lsn_); own_lsn < lsn; own_lsn += segment_bytes) {
+      if (ready_files_.contains(get_segment_name(own_lsn))) lsn = own_lsn;
+    }
+    if (oldest_lsn > fork_lsn_ || metadata_.timeline == 1) return lsn;
+    for (lsn = fork_lsn_; lsn > oldest_lsn; lsn.value -= segment_bytes) {
+      if (!listing_.wal_files.contains(get_segment_name(Lsn{lsn.value - segment_bytes}))) break;
+    }
+    return lsn;
+  }
+
+  /// A primary removes a segment of its own only after it has archived it.
+  Lsn find_own_unarchived_lsn(Lsn start_lsn) const {
+    const uint64_t segment_bytes = metadata_.segment_bytes;
+    const Lsn end_lsn = get_segment_start(primary_.end_lsn, segment_bytes);
+    for (Lsn lsn = std::max(start_lsn, get_segment_start(primary_.start_lsn, segment_bytes));
+         lsn < end_lsn; lsn += segment_bytes) {
+      const std::string name = get_segment_name(lsn);
+      if (listing_.wal_files.contains(name) && !has_status(name, "done")) return lsn;
+    }
+    return end_lsn;
+  }
+
+  /// Includes timelines that are no ancestors: a recovery stops its search at a missing ID.
+  void plan_history_files(Lsn start_lsn) {
+    const std::vector<TimelineEnd> ancestors = get_ancestors(metadata_);
+    for (size_t index = 0; index < ancestors.size(); ++index) {
+      const Lsn lsn = get_segment_start(ancestors[index].end_lsn, metadata_.segment_bytes);
+      if (lsn < start_lsn) continue;
+      const TimelineId last_timeline =
+          index + 1 < ancestors.size() ? ancestors[index + 1].timeline : metadata_.timeline - 1;
+      for (TimelineId id = ancestors[index].timeline + 1; id <= last_timeline; ++id) {
+        const std::string name = get_history_file_name(id);
+        if (listing_.wal_files.contains(name) && !plan_inherited_file(name)) {
+          unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
+        }
+      }
+    }
+  }
+
+  void plan_segments(Lsn start_lsn, uint64_t max_queued_bytes) {
+    const uint64_t segment_bytes = metadata_.segment_bytes;
+    uint64_t queued_bytes = 0;
+    for (Lsn lsn = start_lsn; lsn < fork_lsn_; lsn += segment_bytes) {
+      const std::string name = get_segment_name(lsn);
+      if (plan_inherited_file(name)) continue;
+      if (!listing_.wal_files.contains(name)) {
+        if (lsn < archive_.retained_lsn) {
+          plan_.report.add_gap(lsn, lsn + segment_bytes);
+          continue;
+        }
+        if (queued_bytes <= max_queued_bytes) plan_.copies.push_back({name, lsn});
+      }
+      queued_bytes += segment_bytes;
+      unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
+    }
+  }
+
+  /// Returns true if the file is archived.
+  bool plan_inherited_file(const std::string& file) {
+    plan_.has_inherited_files = true;
+    planned_files_.insert(file);
+    if (markers_.contains(file)) return advance_file(file);
+    if (listing_.wal_files.contains(file)) {
+      plan_.commands.push_back(fmt::format("rm -f {0}.done; : > {0}.ready", file));
+      set_marker(file, {std::string(kQueued)});
+    }
+    return false;
+  }
+
+  /// A former standby can queue files itself, such as a partial segment, that block the archiver.
+  void plan_other_files() {
+    const std::string& failed_file = listing_.counters.failed_file;
+    if (ready_files_.contains(failed_file) && !failed_file.starts_with(own_prefix_) &&
+        !markers_.contains(failed_file) && !planned_files_.contains(failed_file)) {
+      set_marker(failed_file, {std::string(kQueued)});
+    }
+    for (const auto& [file, marker] : markers_) {
+      if (planned_files_.contains(file)) continue;
+      if (marker.state == kArchived || !listing_.wal_files.contains(file)) {
+        plan_.commands.push_back("rm -f " + get_marker_name(file, marker));
+      } else {
+        plan_.has_inherited_files = true;
+        advance_file(file);
+      }
+    }
+  }
+
+  /// A checkpoint can remove a file just as it is queued, so only FILE.done shows success.
+  bool advance_file(const std::string& file) {
+    const Marker& marker = markers_.at(file);
+    if (marker.state == kArchived) return true;
+    const bool is_ready = ready_files_.contains(file);
+    if (!is_ready && has_status(file, "done")) {
+      set_marker(file, {std::string(kArchived)});
+      return true;
+    }
+    if (!listing_.wal_files.contains(file)) return false;
+    const ArchiverCounters& counters = listing_.counters;
+    if (marker.state == kDeferred && counters.failed_file.empty() && counters.success_count > 0) {
+      if (marker.round_count + 1 >= kDuplicateRoundCount) return skip_duplicate(file);
+      set_marker(file, {std::string(kQueued), marker.round_count + 1});
+      plan_.commands.push_back(fmt::format(": > {}.ready", file));
+    } else if (!is_ready && (marker.state == kQueued || ready_files_.empty())) {
+      plan_.commands.push_back(fmt::format(": > {}.ready", file));
+    } else if (is_ready && file == counters.failed_file && listing_.is_failure_persistent &&
+               ready_files_.size() > 1) {
+      if (marker.state == kQueued) set_marker(file, {std::string(kDeferred), marker.round_count});
+      plan_.commands.push_back(fmt::format("rm -f {}.ready", file));
+    }
+    return false;
+  }
+
+  bool skip_duplicate(const std::string& file) {
+    plan_.duplicate_files.push_back(file);
+    plan_.commands.push_back(fmt::format(": > {0}.done; rm -f {0}.ready", file));
+    set_marker(file, {std::string(kArchived)});
+    return true;
+  }
+
+  void set_marker(const std::string& file, const Marker& marker) {
+    const auto current = markers_.find(file);
+    const std::string name = get_marker_name(file, marker);
+    plan_.commands.push_back(
+        current == markers_.end()
+            ? ": > " + name
+            : fmt::format("mv {} {}", get_marker_name(file, current->second), name));
+  }
+
+  const NodeState& primary_;
+  const ClusterMetadata& metadata_;
+  const ArchiveListing& listing_;
+  const ArchiveState& archive_;
+  /// Begins the name of each file of the primary's timeline.
+  const std::string own_prefix_;
+  const Lsn fork_lsn_;
+  std::set<std::string> ready_files_;
+  std::map<std::string, Marker> markers_;
+  std::set<std::string> planned_files_;
+  Lsn unarchived_lsn_;
+  ArchivePlan plan_;
+};
+
+}  // namespace
+
+ArchivePlan plan_archiving(const NodeState& primary, const ArchiveListing& listing,
+                           const ArchiveState& archive, uint64_t max_queued_bytes) {
+  return ArchivePlanner(primary, listing, archive).make_plan(max_queued_bytes);
+}
+
+Lsn get_fork_segment_start(const ClusterMetadata& metadata) {
+  return get_segment_start(find_timeline(metadata, metadata.timeline)->begin_lsn,
+                           metadata.segment_bytes);
+}
+
+}  // namespace walwitness::postgres

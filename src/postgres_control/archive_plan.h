@@ -1,0 +1,58 @@
+#pragma once
+
+#include <set>
+
+#include "postgres_control/node_state.h"
+#include "protocol/archive_state.h"
+
+/// Decides how a primary archives the files that it inherited: the segments and history files of
+/// earlier timelines that its predecessors may not have archived. A standby marks each file that it
+/// streams as archived, so PostgreSQL itself never does. Performs no I/O.
+///
+/// The progress of each file is a marker, FILE.walwitness_TIMELINE_STATE in pg_wal/archive_status,
+/// so any controller can continue after any interruption.
+namespace walwitness::postgres {
+
+/// From pg_stat_archiver.
+struct ArchiverCounters {
+  uint64_t success_count = 0;
+  uint64_t failure_count = 0;
+  /// Empty unless the latest attempt failed.
+  std::string failed_file;
+};
+
+struct ArchiveListing {
+  std::set<std::string> wal_files;
+  /// The entries of pg_wal/archive_status.
+  std::set<std::string> status_files;
+  ArchiverCounters counters;
+  /// The archiver has failed on counters.failed_file several times in a row.
+  bool is_failure_persistent = false;
+};
+
+struct SegmentCopy {
+  std::string name;
+  Lsn begin_lsn;
+};
+
+struct ArchivePlan {
+  /// Shell commands for pg_wal/archive_status.
+  std::vector<std::string> commands;
+  /// Segments that the witness must supply. A later plan queues them.
+  std::vector<SegmentCopy> copies;
+  /// Files that count as archived from now on, because the archive refuses them and takes others.
+  std::vector<std::string> duplicate_files;
+  bool has_inherited_files = false;
+  /// The position, and the log that this plan found to be lost.
+  ArchiveState report;
+};
+
+/// `primary` must be read before `listing`. The inherited segments that wait for the archiver grow
+/// by copies only up to `max_queued_bytes`.
+ArchivePlan plan_archiving(const NodeState& primary, const ArchiveListing& listing,
+                           const ArchiveState& archive, uint64_t max_queued_bytes);
+
+/// Returns the start of the first segment of metadata.timeline.
+Lsn get_fork_segment_start(const ClusterMetadata& metadata);
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,161 @@
+#include "postgres_control/archive_plan.h"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+namespace walwitness::postgres {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint64_t kSegmentBytes = 16 * kMiB;
+
+Lsn get_lsn(uint64_t segment_index) {
+  return Lsn{segment_index * kSegmentBytes};
+}
+
+std::string get_name(TimelineId timeline, uint64_t segment_index) {
+  return get_segment_file_name(timeline, get_lsn(segment_index), kSegmentBytes);
+}
+
+/// A primary on timeline 3, which forked from timeline 1 in segment 5 and writes segment 6.
+class ArchivePlanTest : public testing::Test {
+ protected:
+  ArchivePlanTest() {
+    primary_.metadata = {
+        .segment_bytes = kSegmentBytes, .timeline = 3, .history_files = {{3, "1\t0/5000100\n"}}};
+    primary_.start_lsn = get_lsn(3);
+    primary_.end_lsn = get_lsn(6) + 100;
+    for (const std::string& file : {get_name(1, 3), get_name(1, 4), get_name(3, 5)}) {
+      listing_.wal_files.insert(file);
+      listing_.status_files.insert(file + ".done");
+    }
+    archive_.archived_lsn = archive_.retained_lsn = get_lsn(3);
+  }
+
+  /// Makes a plan, and applies its commands to the listing.
+  ArchivePlan run_round(uint64_t max_queued_bytes = kGiB) {
+    const ArchivePlan plan = plan_archiving(primary_, listing_, archive_, max_queued_bytes);
+    std::istringstream script(fmt::format("{}", fmt::join(plan.commands, ";")));
+    for (std::string command; std::getline(script, command, ';');) {
+      std::string program;
+      std::string first;
+      std::string second;
+      std::istringstream(command) >> program >> first >> second;
+      if (program == "mv") {
+        EXPECT_EQ(listing_.status_files.erase(first), 1) << command;
+      }
+      if (program == "rm") {
+        listing_.status_files.erase(second);
+      } else {
+        listing_.status_files.insert(second);
+      }
+    }
+    return plan;
+  }
+
+  bool is_ready(const std::string& file) const {
+    return listing_.status_files.contains(file + ".ready");
+  }
+  void archive_file(const std::string& file) {
+    listing_.status_files.erase(file + ".ready");
+    listing_.status_files.insert(file + ".done");
+    listing_.counters = {.success_count = 1};
+    listing_.is_failure_persistent = false;
+  }
+  void fail_file(const std::string& file) {
+    listing_.counters.failed_file = file;
+    listing_.is_failure_persistent = true;
+  }
+
+  NodeState primary_;
+  ArchiveListing listing_;
+  ArchiveState archive_;
+};
+
+TEST_F(ArchivePlanTest, AdvancesOnlyOverFilesThatThisPrimaryArchived) {
+  EXPECT_EQ(run_round().report.archived_lsn, get_lsn(3));
+  ASSERT_TRUE(is_ready(get_name(1, 3)) && is_ready(get_name(1, 4)));
+  archive_file(get_name(1, 4));
+  EXPECT_EQ(run_round().report.archived_lsn, get_lsn(3));
+  archive_file(get_name(1, 3));
+  EXPECT_EQ(run_round().report.archived_lsn, get_lsn(6));
+  archive_.archived_lsn = get_lsn(6);
+  run_round();
+  EXPECT_EQ(listing_.status_files.size(), 3);
+}
+
+TEST_F(ArchivePlanTest, ArchivesTheHistoryFileOfASkippedTimeline) {
+  archive_.archived_lsn = get_lsn(5);
+  listing_.wal_files.insert("00000002.history");
+  EXPECT_EQ(run_round().report.archived_lsn, get_lsn(5));
+  EXPECT_TRUE(is_ready("00000002.history"));
+}
+
+TEST_F(ArchivePlanTest, CopiesASegmentThatACheckpointRemovedWhileItWasQueued) {
+  run_round();
+  listing_.wal_files.erase(get_name(1, 3));
+  listing_.status_files.erase(get_name(1, 3) + ".ready");
+  const ArchivePlan plan = run_round();
+  ASSERT_EQ(plan.copies.size(), 1);
+  EXPECT_EQ(plan.copies[0].name, get_name(1, 3));
+  EXPECT_EQ(plan.report.archived_lsn, get_lsn(3));
+}
+
+TEST_F(ArchivePlanTest, ReportsAGapOnlyBelowTheWitnessLogAndBoundsTheCopies) {
+  archive_.archived_lsn = get_lsn(0);
+  archive_.retained_lsn = get_lsn(1);
+  const ArchivePlan plan = run_round(/*max_queued_bytes=*/0);
+  EXPECT_EQ(plan.report.gap_begin_lsn, get_lsn(0));
+  EXPECT_EQ(plan.report.gap_end_lsn, get_lsn(1));
+  EXPECT_EQ(plan.report.archived_lsn, get_lsn(1));
+  EXPECT_EQ(plan.copies.size(), 1);
+}
+
+TEST_F(ArchivePlanTest, QueuesEveryInheritedSegmentIfThePositionIsLost) {
+  archive_ = {};
+  EXPECT_EQ(run_round().report.archived_lsn, get_lsn(3));
+  EXPECT_TRUE(is_ready(get_name(1, 3)));
+}
+
+TEST_F(ArchivePlanTest, NeverSkipsAFileDuringAnOutage) {
+  const std::string file = get_name(1, 3);
+  run_round();
+  for (int round = 0; round < 10; ++round) {
+    // A checkpoint queues a file without a status again.
+    listing_.status_files.insert(file + ".ready");
+    fail_file(file);
+    EXPECT_THAT(run_round().duplicate_files, IsEmpty());
+    EXPECT_FALSE(is_ready(file));
+  }
+  archive_file(get_name(1, 4));
+  EXPECT_THAT(run_round().duplicate_files, IsEmpty());
+  EXPECT_TRUE(is_ready(file));
+}
+
+TEST_F(ArchivePlanTest, SkipsAFileThatFailsBetweenSuccesses) {
+  const std::string file = get_name(1, 3);
+  ArchivePlan plan = run_round();
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_THAT(plan.duplicate_files, IsEmpty());
+    listing_.status_files.insert(get_name(3, 6) + ".ready");
+    fail_file(file);
+    run_round();
+    archive_file(get_name(1, 4));
+    plan = run_round();
+  }
+  EXPECT_THAT(plan.duplicate_files, ElementsAre(file));
+  EXPECT_EQ(plan.report.archived_lsn, get_lsn(6));
+}
+
+TEST_F(ArchivePlanTest, IgnoresNamesThatAreNotWalFiles) {
+  archive_.archived_lsn = get_lsn(6);
+  listing_.status_files.insert({"$(id).ready", "$(id).walwitness_00000001_queued0"});
+  fail_file("$(id)");
+  EXPECT_THAT(run_round().commands, IsEmpty());
+}
+
+}  // namespace
+}  // namespace walwitness::postgres

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "postgres_control/node_plans.h"
+
+namespace walwitness::postgres {
+
+/// Makes the promotion of a standby take the timeline ID that `configuration` has reserved.
+/// PostgreSQL takes the first ID without a history file in pg_wal, so each ID to skip gets one:
+/// that of an empty timeline, which leaves the node able to restart.
+Statements plan_timeline_skip(const Configuration& configuration, const NodeState& state);
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,38 @@
+#include "protocol/archive_state.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace walwitness {
+
+void ArchiveState::add_gap(Lsn begin_lsn, Lsn end_lsn) {
+  if (begin_lsn >= end_lsn) return;
+  gap_begin_lsn = has_gap() ? std::min(gap_begin_lsn, begin_lsn) : begin_lsn;
+  gap_end_lsn = std::max(gap_end_lsn, end_lsn);
+}
+
+void ArchiveState::truncate(Lsn end_lsn) {
+  if (archived_lsn) archived_lsn = std::min(*archived_lsn, end_lsn);
+  retained_lsn = std::min(retained_lsn, end_lsn);
+}
+
+std::string ArchiveState::describe_problem() const {
+  if (has_gap()) {
+    return fmt::format(
+        "the archive lacks log in [{}, {}), so no earlier backup can be recovered past it; take a "
+        "base backup, then run 'walwitness postgres reset-archive'",
+        gap_begin_lsn, gap_end_lsn);
+  }
+  if (is_disabled) {
+    return "the primary has archive_mode=off, but its predecessor archived; set it to 'on' and "
+           "restart, or run 'walwitness postgres reset-archive'";
+  }
+  if (!archived_lsn || retained_lsn <= *archived_lsn) return "";
+  return fmt::format(
+      "the witness no longer keeps the unarchived log in [{}, {}), so a promotion can leave a gap "
+      "in the archive; repair the primary's archiver",
+      *archived_lsn, retained_lsn);
+}
+
+}  // namespace walwitness

@@ -1,0 +1,204 @@
+"""The WAL archive after promotions, checked by point-in-time recovery."""
+
+import pytest
+
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, WEST_NODE, wait_until
+from postgres_lab import PostgresLab, retry_sql
+from standalone_postgres import StandalonePostgres, query_value
+from walwitness_lab.postgres_programs import give_to_server_user
+
+
+class Archive:
+    """An archive directory for every node of a lab, and a base backup that precedes all faults."""
+
+    def __init__(self, lab, server, refuses_duplicates):
+        self.lab = lab
+        self.server = server
+        self.directory = server.directory / "archive"
+        self.directory.mkdir()
+        give_to_server_user(self.directory, is_recursive=False)
+        self.outage_path = server.directory / "outage"
+        self.row_count = 0
+        target = f"{self.directory}/%f"
+        temporary_path = f"{server.directory}/$$"
+        command = f"test ! -e {target} && cp %p {temporary_path} && mv {temporary_path} {target}"
+        if not refuses_duplicates:
+            command = f"cmp -s %p {target} || {{ {command}; }}"
+        for name in lab.list_database_nodes():
+            lab.alter_system(
+                name, "archive_command", f"test ! -e {self.outage_path} && {{ {command}; }}"
+            )
+        lab.commit_on_primary("CREATE TABLE payment (id int PRIMARY KEY)")
+        source = f"--dbname={lab.get_conninfo(HOME_NODE)}"
+        server.run_program(
+            "pg_basebackup", source, "--checkpoint=fast", "--no-sync", "-D", server.data_directory
+        )
+
+    def write_segments(self, segment_count):
+        """Commits a row in each segment, and returns the name of the last one."""
+        for _ in range(segment_count):
+            self.row_count += 1
+            self.lab.commit_on_primary(
+                f"INSERT INTO payment VALUES ({self.row_count}) ON CONFLICT DO NOTHING"
+            )
+            primary = self.lab.get_stream()["primary"]
+            (name,) = self.lab.query(primary, "SELECT pg_walfile_name(pg_switch_wal())")
+        return name
+
+    def remove_from_standby(self, standby, segment):
+        def is_removed():
+            primary = self.lab.get_stream()["primary"]
+            self.lab.commit_marker(primary)
+            self.lab.query(primary, "CHECKPOINT")
+            self.lab.query(standby, "CHECKPOINT")
+            return not (self.lab.get_data_directory(standby) / "pg_wal" / segment).exists()
+
+        retry_sql(is_removed, f"{standby} removes {segment}")
+
+    def wait_until_complete(self):
+        """A file that the archive refuses counts as a duplicate only after later ones succeed."""
+        for _ in range(20):
+            segment = self.write_segments(1)
+            wait_until((self.directory / segment).exists, f"{segment} is archived")
+            end_lsn = (int(segment[8:16], 16) << 32) + (int(segment[16:], 16) + 1 << 24)
+            if wait_until(lambda: self.get_outcome(end_lsn), "the archiver settles") == "complete":
+                return
+        pytest.fail("the archiver keeps failing")
+
+    def get_outcome(self, end_lsn):
+        entry = self.lab.get_stream()
+        if (entry["archived_lsn"] or 0) >= end_lsn:
+            return "complete"
+        failure_query = "SELECT last_failed_time > last_archived_time FROM pg_stat_archiver"
+        return self.lab.query(entry["primary"], failure_query)[0]
+
+    def recover_row_count(self):
+        """Recovers the base backup to the end of the archive."""
+        settings = {
+            "walwitness.enforce": "detached",
+            "synchronous_standby_names": "",
+            "listen_addresses": "",
+            "unix_socket_directories": self.server.directory,
+            "restore_command": f"cp {self.directory}/%f %p",
+        }
+        with (self.server.data_directory / "postgresql.auto.conf").open("a") as file:
+            file.writelines(f"{name} = '{value}'\n" for name, value in settings.items())
+        (self.server.data_directory / "pg_hba.conf").write_text("local all all trust\n")
+        (self.server.data_directory / "recovery.signal").touch()
+        self.server.start_server()
+        admin = self.server.admin
+        wait_until(lambda: not query_value(admin, "SELECT pg_is_in_recovery()"), "recovery ends")
+        return query_value(admin, "SELECT count(*) FROM payment")
+
+    def verify_recovery(self):
+        self.outage_path.unlink(missing_ok=True)
+        self.wait_until_complete()
+        assert self.lab.get_stream()["archive_problem"] == ""
+        assert self.recover_row_count() == self.row_count
+
+
+@pytest.fixture
+def start_archive(start_lab):
+    server = StandalonePostgres()
+
+    def start(*flags, refuses_duplicates=False):
+        lab = start_lab("--database-flags=--archive_mode=on", *flags, lab_type=PostgresLab)
+        return lab, Archive(lab, server, refuses_duplicates)
+
+    yield start
+    server.log_path.touch()
+    server.destroy_cluster()
+
+
+def fail_primary(lab):
+    primary = lab.get_stream()["primary"]
+    lab.kill_nodes(primary, wipe=True)
+    return lab.wait_for_new_primary(primary)
+
+
+def test_switchover_archives_the_backlog(start_archive):
+    lab, archive = start_archive()
+    archive.outage_path.touch()
+    archive.write_segments(3)
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    archive.verify_recovery()
+
+
+def test_two_failovers_archive_segments_that_no_database_node_has(start_archive):
+    lab, archive = start_archive()
+    archive.outage_path.touch()
+    segment = archive.write_segments(2)
+    for standby in (EAST_NODE, WEST_NODE):
+        archive.remove_from_standby(standby, segment)
+    fail_primary(lab)
+    segment = archive.write_segments(2)
+    lab.start_nodes(HOME_NODE)
+    lab.wait_for_replica_state(HOME_NODE, "active")
+    for replica in lab.get_stream()["replicas"]:
+        archive.remove_from_standby(replica["name"], segment)
+    fail_primary(lab)
+    archive.verify_recovery()
+
+
+def test_archive_that_refuses_duplicates_does_not_block_the_new_primary(start_archive):
+    lab, archive = start_archive(refuses_duplicates=True)
+    archive.wait_until_complete()
+    # The witness learns nothing of the next segment, so the new primary archives it again.
+    lab.run_lab("pause", *CONTROLLERS)
+    duplicate = archive.write_segments(1)
+    wait_until((archive.directory / duplicate).exists, f"{duplicate} is archived")
+    archive.outage_path.touch()
+    archive.write_segments(1)
+    lab.kill_nodes(HOME_NODE, wipe=True)
+    archive.outage_path.unlink()
+    lab.run_lab("resume", *CONTROLLERS)
+    lab.wait_for_new_primary(HOME_NODE)
+    archive.verify_recovery()
+    assert f"refusing {duplicate}" in "".join(map(lab.read_log, CONTROLLERS))
+
+
+def test_backlog_past_the_cap_is_reported_and_then_becomes_a_gap(start_archive):
+    lab, archive = start_archive("--stream-cap=64MiB")
+    archive.wait_until_complete()
+    archive.outage_path.touch()
+    segment = archive.write_segments(1)
+    for _ in range(5):
+        archive.write_segments(1)
+        end_lsn = lab.commit_marker(HOME_NODE)
+        for standby in (EAST_NODE, WEST_NODE):
+            wait_until(lambda: lab.has_replayed(standby, end_lsn), f"{standby} replays")
+    entry = lab.wait_for_stream(
+        "the backlog is reported", lambda entry: "no longer keeps" in entry["archive_problem"]
+    )
+    metrics = lab.read_metrics(entry["log_host"])
+    assert metrics[f'walwitness_stream_archive_problem{{stream="{STREAM}"}}'] == 1
+    assert metrics[f'walwitness_stream_unarchived_bytes{{stream="{STREAM}"}}'] > 64 << 20
+    for standby in (EAST_NODE, WEST_NODE):
+        archive.remove_from_standby(standby, segment)
+    fail_primary(lab)
+    archive.outage_path.unlink()
+    archive.wait_until_complete()
+    assert "the archive lacks log" in lab.run_walwitness("status")
+    assert archive.recover_row_count() < archive.row_count
+    lab.run_walwitness("postgres", "reset-archive", STREAM)
+    assert lab.get_stream()["archive_problem"] == ""
+
+
+def test_promotion_skips_the_timeline_of_a_primary_that_never_reached_the_witness(start_archive):
+    lab, archive = start_archive()
+    archive.write_segments(1)
+    # The witness cannot log in to the promoted node, so only the archive learns of timeline 2.
+    hba_path = lab.get_data_directory(EAST_NODE) / "pg_hba.conf"
+    hba_path.write_text("host replication all 127.0.0.0/8 reject\n" + hba_path.read_text())
+    lab.query(EAST_NODE, "SELECT pg_reload_conf()")
+    lab.run_lab("pause", *CONTROLLERS)
+    lab.expected_dead_nodes.add(HOME_NODE)
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    wait_until((archive.directory / "00000002.history").exists, "timeline 2 is archived")
+    lab.kill_nodes(EAST_NODE, wipe=True)
+    lab.run_lab("resume", *CONTROLLERS)
+    assert lab.wait_for_new_primary(EAST_NODE) == WEST_NODE
+    lab.start_nodes(EAST_NODE)
+    assert archive.write_segments(1).startswith("00000003")
+    archive.verify_recovery()
