@@ -190,7 +190,8 @@ def test_move_fails_no_transaction(start_postgres):
     workload.verify_nodes()
 
 
-def test_standby_that_was_promoted_by_hand_is_never_acknowledged(start_postgres):
+@pytest.mark.parametrize("is_frozen", [False, True], ids=["reachable", "frozen"])
+def test_standby_that_was_promoted_by_hand_is_never_acknowledged(start_postgres, is_frozen):
     lab, workload = start_postgres()
     lab.run_lab("pause", *CONTROLLERS)
     lab.query(WEST_NODE, "SELECT pg_promote()")
@@ -199,15 +200,20 @@ def test_standby_that_was_promoted_by_hand_is_never_acknowledged(start_postgres)
         lab.kill_nodes(HOME_NODE)
         with pytest.raises(CommandError, match="runs as a primary"):
             lab.run_walwitness("promote", STREAM, "--to", WEST_NODE, "--retry-timeout=0")
+        if is_frozen:
+            lab.run_lab("pause", WEST_NODE)
         lab.run_lab("resume", *CONTROLLERS)
-        # Both promoted nodes have chosen timeline 2.
         assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+        # Nothing shows that the frozen node has taken timeline 2.
+        (segment,) = lab.query(EAST_NODE, "SELECT pg_walfile_name(pg_current_wal_lsn())")
+        assert int(segment[:8], 16) == (2 if is_frozen else 3)
+        lab.run_lab("resume", WEST_NODE)
         lab.wait_until_stopped(WEST_NODE)
         connection.close()
     assert workload.count_rows(WEST_NODE) == 0
     lab.start_nodes(HOME_NODE, WEST_NODE)
     workload.verify_nodes()
-    assert lab.count_base_backups() == 1
+    assert lab.count_base_backups() == int(is_frozen)
 
 
 def test_old_primary_that_starts_as_a_standby_without_a_rewind_is_stopped(start_postgres):

@@ -1,0 +1,50 @@
+# The WAL archive across promotions
+
+## Problem
+
+With `archive_mode=on`, a WAL receiver marks each streamed segment as archived (`XLogArchiveForceDone`
+in `walreceiver.c`). A promoted standby therefore never archives what the old primary's archiver had not
+reached, and point-in-time recovery ends at the gap. A switchover with three pending segments showed it,
+because the old primary is stopped at once.
+
+A promotion takes the first timeline ID without a history file (`findNewestTimeLine`). Nodes may have no
+`restore_command`, so it sees only its own `pg_wal`. A primary that archived `00000002.history` and died
+before the witness connected made the next one choose 2 as well, and that file blocked its archiver.
+
+## Who keeps the unarchived WAL
+
+Only the last option was built. The others were rejected by reading.
+
+| Option | Fault |
+|---|---|
+| Wait for the archiver before a switchover | Does nothing for a failover |
+| Require `archive_mode=always` | Needs a restart, and an archive that accepts three writers of each file |
+| A slot on each standby | A rebuilt standby lacks the backlog. The slot fills the disk while no controller runs, and after `replica remove` |
+| `wal_keep_size` on standbys | The same first fault, and always uses the full size |
+| The witness | Bounded by the cap, and survives its own loss through the backfill |
+
+The witness's role is no superuser and cannot list `archive_status`. `pg_stat_archiver` is no substitute:
+a new primary archives its own segments before inherited ones. So the controller reports the position.
+While no controller runs, the witness keeps more than it needs, up to the cap.
+
+## Queueing
+
+Renaming `.done` to `.ready` races with the checkpoint that follows each promotion: it can see `.done`,
+and then recycle the file and remove both status files, which looks like success. So a marker records
+that a file was queued, and only a `.done` beside the marker counts. A vanished file comes from the witness.
+
+The reported position is up to 2 s old, so the new primary repeats some files. The manual's example
+command, `test ! -f ... && cp`, fails on those forever and blocks all later ones. An exit status cannot
+tell that from an outage, but the success of other files can. The first design counted a round whenever a
+file was set aside. That was wrong: `XLogArchiveCheckDone` queues a file without a status at each
+checkpoint, so a long outage would have used up the rounds. A round now counts only at a later success.
+
+## Timeline IDs
+
+Deriving the ID from the term needs no state, but every failed claim uses a term, and each skipped ID
+costs a history file on the witness (48 KiB in all). The activation stores the ID instead.
+
+A skipped ID needs a file on the candidate. An empty one would stop a restart ("not a child of this
+server's history"), so it describes an empty timeline that forks at the end of the log. The server does
+switch its target to it, and then promotes from the real timeline. These files are archived too, because a
+recovery to `latest` stops its search at the first missing ID.
