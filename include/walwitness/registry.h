@@ -25,13 +25,9 @@ struct RegistryWrite {
   std::optional<int64_t> expected_revision;
   /// If not 0, the key is deleted when this lease expires.
   int64_t lease_id = 0;
-  /// If true, the write fails with kDataLoss from a rollback of the store until its recovery.
-  bool is_guarded = false;
 };
 
 struct RegistryHealth {
-  /// Why the store is known to have lost acknowledged writes. Empty if it is not.
-  std::string rollback_reason;
   /// The store has reached its quota, and refuses writes.
   bool is_full = false;
   /// Of one member, and known only while a controller monitors the store: the size that counts
@@ -72,25 +68,14 @@ class Registry {
   /// Fails with kNotFound if the lease expired.
   virtual void renew_lease(int64_t lease_id, Callback<void> on_done) = 0;
 
-  // The defaults below are those of a store that is never rolled back. All but read_guarded
-  // complete at once.
+  // The defaults below are those of a store without a quota.
 
-  /// Reads one key, and fails with kDataLoss if the result may be from a rolled-back store. Takes
-  /// several requests, and writes nothing.
-  virtual void read_guarded(const std::string& key,
-                            const Callback<std::vector<RegistryEntry>>& on_done) {
-    read(key, Match::kKey, on_done);
-  }
-
+  /// Reports only is_full.
   virtual void check_health(const Callback<RegistryHealth>& on_done) { on_done(RegistryHealth{}); }
-  /// Returns the result of the last check.
+  /// Checks the health periodically, and compacts the store's history when it grows.
+  virtual void start_monitoring() {}
+  /// Returns the result of the last periodic check.
   virtual RegistryHealth get_health() const { return {}; }
-  /// Checks the health periodically. `log_host` is the caller's name, or empty for a controller,
-  /// which also compacts the store's history when it grows.
-  virtual void start_monitoring(const std::string& /*log_host*/) {}
-  /// Refuses guarded writes, and accepts the store's present state as the base of later checks.
-  /// Returns the revision of the rollback key, whose deletion ends the recovery.
-  virtual void begin_recovery(const Callback<int64_t>& on_done) { on_done(0); }
 };
 
 struct EtcdOptions {

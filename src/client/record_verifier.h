@@ -1,12 +1,13 @@
 #pragma once
 
 #include "base/exponential_delay.h"
+#include "protocol/rpc_client.h"
 #include "registry/schema.h"
 
 namespace walwitness {
 
-/// Reads a stream's record with a check for a rollback of the registry. Retries with a growing
-/// delay while that fails, and otherwise sends no request until the next `request_record`.
+/// Reads a stream's record, and has its log host check that it is not rolled back. Retries with a
+/// growing delay while that fails, and otherwise sends no request until the next `request_record`.
 class RecordVerifier {
  public:
   /// Invoked for a record that exists and is not deleted. May destroy the verifier.
@@ -21,6 +22,7 @@ class RecordVerifier {
  private:
   void start_read();
   void handle_entries(const Result<std::vector<RegistryEntry>>& entries);
+  void accept_record(const StreamRecord& record);
   void schedule_retry(const Error& error);
 
   EventLoop& loop_;
@@ -34,6 +36,7 @@ class RecordVerifier {
   std::optional<ErrorCode> logged_error_code_;
   ExponentialDelay retry_delay_;
   std::unique_ptr<Timer> read_timer_;
+  std::unique_ptr<RpcClient> client_;
   Lifetime lifetime_;
 };
 

@@ -26,11 +26,26 @@ Attempt::Attempt(const ControlContext& context, ClusterState& cluster, StoredStr
       straggler_timer_(
           context.loop.create_timer([this] { claim_ ? end_seal() : end_collection(); })) {
   cluster_.refresh_addresses(base_);
+  check_record();
   start_collection();
 }
 
 Attempt::~Attempt() {
   cluster_.reserve_host(base_.stream, "");
+}
+
+/// A claim from a rolled-back record would hide the rollback, by raising claimed_term again.
+void Attempt::check_record() {
+  auto on_polled = [this](const Status& status) {
+    mark_poll_.reset();
+    if (const Status current = cluster_.check_no_rollback(); !current) return finish(current);
+    const bool is_waived = !status && status.error().code == ErrorCode::kUnavailable &&
+                           request_.policy.allow_data_loss;
+    status || is_waived ? review_snapshot() : finish(status);
+  };
+  mark_poll_ = std::make_unique<MarkPoll>(
+      context_.loop, context_.nodes.get_clients(), cluster_.list_voters(),
+      CheckMark{make_stream_mark(result_.stream.record)}, on_polled);
 }
 
 void Attempt::start_collection() {
@@ -39,6 +54,7 @@ void Attempt::start_collection() {
 }
 
 void Attempt::review_snapshot() {
+  if (mark_poll_) return;
   if (collector_->is_complete()) return end_collection();
   // While commits wait, a good choice is not delayed by nodes that may be dead.
   const StatusSnapshot& snapshot = collector_->get_snapshot();
@@ -165,11 +181,22 @@ void Attempt::claim_term() {
     result_.attempt_id = pending.attempt_id;
     on_progress_(fmt::format("claimed term {} for primary {} and log host {}", claim_->get_term(),
                              pending.primary, pending.witness));
+    guard_claim();
+  };
+  claim_ = std::make_unique<TermClaim>(context_, result_.stream, pending,
+                                       cluster_.get_abandoned_attempt_id(base_.stream), on_claimed,
+                                       [this](Error error) { finish(make_error(error)); });
+}
+
+void Attempt::guard_claim() {
+  auto on_guarded = [this](const Status& status) {
+    if (!status) return finish(status);
+    end_step("mark");
     if (base_.term != Term{}) return start_seal();
     start_synchronization({origin_.start_lsn, origin_.start_lsn});
   };
-  claim_ = std::make_unique<TermClaim>(context_, result_.stream, pending, on_claimed,
-                                       [this](Error error) { finish(make_error(error)); });
+  guard_ = std::make_unique<ClaimGuard>(context_, cluster_, claim_->get_stream().record,
+                                        request_.policy.allow_data_loss, on_guarded);
 }
 
 void Attempt::start_seal() {
@@ -326,6 +353,8 @@ void Attempt::end_step(std::string_view name, TimePoint end_time) {
   step_lifetime_.reset();
   straggler_timer_->cancel();
   collector_.reset();
+  mark_poll_.reset();
+  guard_.reset();
   copies_.clear();
   result_.step_durations +=
       fmt::format("{}{}={}", result_.step_durations.empty() ? "" : " ", name,
@@ -334,9 +363,13 @@ void Attempt::end_step(std::string_view name, TimePoint end_time) {
 
 void Attempt::finish(Status status, std::string failed_node) {
   if (!status) end_step("failed");
+  const int64_t observed_revision = result_.stream.revision;
   if (claim_) result_.stream = claim_->get_stream();
+  if (result_.attempt_id != 0) {
+    cluster_.set_abandoned_attempt_id(base_.stream, claim_->get_abandoned_attempt_id());
+  }
   claim_.reset();
-  cluster_.store_stream(result_.stream);
+  cluster_.store_stream(result_.stream, observed_revision);
   result_.end_time = step_start_time_;
   result_.status = std::move(status);
   result_.failed_node = std::move(failed_node);

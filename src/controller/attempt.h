@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/claim_guard.h"
 #include "controller/handover.h"
 #include "controller/log_copy.h"
 #include "controller/member_choice.h"
@@ -34,6 +35,7 @@ class Attempt {
   ~Attempt();
 
  private:
+  void check_record();
   void start_collection();
   void review_snapshot();
   void end_collection();
@@ -42,6 +44,7 @@ class Attempt {
   void choose_origin();
   void start_precopy();
   void claim_term();
+  void guard_claim();
   void start_seal();
   void send_seal(const Member& node, DatabaseKind kind);
   void review_seal();
@@ -67,12 +70,14 @@ class Attempt {
   TimePoint step_start_time_;
 
   std::unique_ptr<StatusCollector> collector_;
+  std::unique_ptr<MarkPoll> mark_poll_;
   StatusSnapshot snapshot_;
   MemberChoice choice_;
   StreamOrigin origin_;
   int precopy_round_count_ = 0;
   Lsn precopied_lsn_;
   std::unique_ptr<TermClaim> claim_;
+  std::unique_ptr<ClaimGuard> guard_;
   std::set<std::string> unsealed_nodes_;
   SealResponses seal_responses_;
   Lsn end_lsn_;

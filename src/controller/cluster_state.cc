@@ -28,7 +28,10 @@ Result<StoredStream> decode_stream_entry(const RegistryEntry& entry) {
 
 Status ClusterState::apply_entry(const RegistryEntry& entry) {
   const bool is_deleted = entry.revision == 0;
-  if (entry.key.starts_with(kDrainKeyPrefix)) {
+  rollback_reasons_.erase(entry.key);
+  if (std::string reason = decode_rollback_reason(entry); !reason.empty()) {
+    rollback_reasons_[entry.key] = std::move(reason);
+  } else if (entry.key.starts_with(kDrainKeyPrefix)) {
     set_draining(entry.key.substr(kDrainKeyPrefix.size()), !is_deleted);
   } else if (entry.key.starts_with(kNodeKeyPrefix)) {
     if (is_deleted) {
@@ -51,14 +54,14 @@ Status ClusterState::apply_entry(const RegistryEntry& entry) {
   return {};
 }
 
-void ClusterState::store_stream(StoredStream stream) {
+void ClusterState::store_stream(StoredStream stream, int64_t replaced_revision) {
   const std::string name = stream.record.active.stream;
   StoredStream& stored = streams_[name];
   // Revisions start again from a lower value when the registry is restored from a snapshot.
-  if (stream.revision <= stored.revision &&
-      stream.record.claimed_term <= stored.record.claimed_term) {
-    return;
-  }
+  const bool is_newer =
+      stream.revision > stored.revision ||
+      supersedes(make_stream_mark(stream.record), make_stream_mark(stored.record));
+  if (!is_newer && (replaced_revision == 0 || stored.revision != replaced_revision)) return;
   index_stream(name, false);
   stored = std::move(stream);
   index_stream(name, true);
@@ -125,6 +128,31 @@ const NodeRecord* ClusterState::find_node(const std::string& name) const {
 std::string ClusterState::get_zone(const std::string& node) const {
   const NodeRecord* record = find_node(node);
   return record ? record->zone : "";
+}
+
+std::vector<Voter> ClusterState::list_voters() const {
+  std::vector<Voter> voters;
+  for (const auto& [name, host] : hosts_) {
+    if (host.node) voters.push_back({name, host.node->address, host.node->zone, host.is_draining});
+  }
+  return voters;
+}
+
+std::string ClusterState::get_rollback_reason() const {
+  return rollback_reasons_.empty() ? "" : rollback_reasons_.begin()->second;
+}
+
+Status ClusterState::check_no_rollback() const {
+  if (rollback_reasons_.empty()) return {};
+  return make_error(ErrorCode::kDataLoss, "{}", describe_rollback(get_rollback_reason()));
+}
+
+uint64_t ClusterState::get_abandoned_attempt_id(const std::string& stream) const {
+  return abandoned_attempt_ids_.contains(stream) ? abandoned_attempt_ids_.at(stream) : 0;
+}
+
+void ClusterState::set_abandoned_attempt_id(const std::string& stream, uint64_t attempt_id) {
+  abandoned_attempt_ids_[stream] = attempt_id;
 }
 
 bool ClusterState::refresh_addresses(Configuration& configuration) const {

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "protocol/status_messages.h"
-#include "registry/schema.h"
+#include "registry/mark_rules.h"
 
 namespace walwitness {
 
@@ -38,10 +38,10 @@ struct HostState {
 class ClusterState {
  public:
   /// Applies a changed or deleted key. An error leaves the state unchanged. Ignores other keys
-  /// than those of streams, nodes and drains.
+  /// than those of streams, nodes, drains and reports of a rollback.
   Status apply_entry(const RegistryEntry& entry);
-  /// Ignores a record that is older than the stored one.
-  void store_stream(StoredStream stream);
+  /// Ignores a record that is older than the stored one, unless that has `replaced_revision`.
+  void store_stream(StoredStream stream, int64_t replaced_revision = 0);
   void store_node(const NodeRecord& node);
   void set_draining(const std::string& host, bool is_draining);
   void record_host_status(const std::string& host, const Result<HostStatus>& status);
@@ -59,6 +59,16 @@ class ClusterState {
   const std::map<std::string, StoredStream>& get_streams() const { return streams_; }
   const std::map<std::string, HostState>& get_hosts() const { return hosts_; }
 
+  std::vector<Voter> list_voters() const;
+  /// Returns an empty string unless a log host or a recovery reports a rollback of the registry.
+  std::string get_rollback_reason() const;
+  /// Fails with kDataLoss while there is such a report.
+  Status check_no_rollback() const;
+
+  /// The stream's last claim, if it is this process's and has ended without an activation, or 0.
+  uint64_t get_abandoned_attempt_id(const std::string& stream) const;
+  void set_abandoned_attempt_id(const std::string& stream, uint64_t attempt_id);
+
   /// Gives each member the address that it last registered. Returns true if one changed.
   bool refresh_addresses(Configuration& configuration) const;
 
@@ -70,6 +80,9 @@ class ClusterState {
   std::map<std::string, NodeRecord> nodes_;
   std::map<std::string, HostState> hosts_;
   std::map<std::string, std::string> reserved_hosts_;
+  /// By key.
+  std::map<std::string, std::string> rollback_reasons_;
+  std::map<std::string, uint64_t> abandoned_attempt_ids_;
 };
 
 /// Decodes the entry of a stream key, and verifies that the record names that stream.

@@ -49,7 +49,7 @@ struct ClusterStatus {
   std::string leader;
   std::vector<StreamSummary> streams;
   std::vector<HostSummary> hosts;
-  RegistryHealth registry;
+  RegistryStatus registry;
 };
 
 /// `host` is the answer of the stream's witness, or nullptr. `snapshot` holds the answers of the

@@ -29,7 +29,7 @@ class ControllerImpl final : public Controller {
         election_(loop, registry, options.name, options.lease_time_to_live),
         tick_time_(loop.get_time()),
         tick_timer_(loop.create_timer([this] { handle_tick(); })) {
-    registry.start_monitoring(/*log_host=*/"");
+    registry.start_monitoring();
     // One watch, so that a stream is never seen before the nodes that it names.
     watch_ = registry.watch(kRootKeyPrefix, Registry::Match::kPrefix,
                             [this](const auto& entries) { apply_entries(entries); });
@@ -43,7 +43,8 @@ class ControllerImpl final : public Controller {
     statistics.host_count = monitors_.size();
     statistics.unreachable_host_count = count_silent_hosts(supervision_.times.host_timeout);
     statistics.running_reconfiguration_count = supervision_.reconfiguration_limit.get_count();
-    statistics.registry = supervision_.context.registry.get_health();
+    statistics.registry = {supervision_.context.registry.get_health(),
+                           cluster_.get_rollback_reason()};
     return statistics;
   }
 
@@ -68,6 +69,10 @@ class ControllerImpl final : public Controller {
       }
     }
     if (have_nodes_changed) update_monitors();
+    const std::string reason = cluster_.get_rollback_reason();
+    if (std::exchange(is_rolled_back_, !reason.empty()) == !reason.empty()) return;
+    is_rolled_back_ ? log_error("{}", describe_rollback(reason))
+                    : log_info("the registry is recovered");
   }
 
   void update_supervisor(const std::string& name) {
@@ -205,8 +210,7 @@ class ControllerImpl final : public Controller {
     const bool is_finished = stop_deadline_ && supervision_.reconfiguration_limit.get_count() == 0;
     election_.set_eligible(has_registry_view_ && !is_cut_off && !is_finished);
     const bool is_leader = election_.is_leader() && !stop_deadline_;
-    supervision_.may_act =
-        is_leader && supervision_.context.registry.get_health().rollback_reason.empty();
+    supervision_.may_act = is_leader && !is_rolled_back_;
     if (std::exchange(is_leader_, is_leader) == is_leader) return;
     supervision_.statistics.leadership_count += is_leader;
     log_info("controller {} is {}", options_.name, is_leader ? "the leader" : "a standby");
@@ -230,6 +234,7 @@ class ControllerImpl final : public Controller {
   std::set<std::string> unsettled_streams_;
   bool has_registry_view_ = false;
   bool is_leader_ = false;
+  bool is_rolled_back_ = false;
   TimePoint tick_time_;
   std::optional<TimePoint> stop_deadline_;
   Task on_stopped_;

@@ -6,7 +6,7 @@
 
 #include "base/histogram.h"
 #include "controller/reconfiguration_options.h"
-#include "walwitness/registry.h"
+#include "registry/mark_rules.h"
 
 namespace walwitness {
 
@@ -48,7 +48,7 @@ struct ControllerStatistics {
   uint64_t running_reconfiguration_count = 0;
   uint64_t edit_count = 0;
   std::map<Cause, CauseStatistics> reconfigurations;
-  RegistryHealth registry;
+  RegistryStatus registry;
 };
 
 /// Detects failures and reconfigures streams while it holds the leader lease. Keeps no state of its

@@ -3,9 +3,6 @@
 namespace walwitness {
 namespace {
 
-/// Less than half of the servers' idle timeout, so that no request races with their close.
-constexpr Duration kIdleTimeout = std::chrono::seconds(20);
-
 template <typename NodeStatus>
 Callback<NodeStatus> verify_name(const Member& node, Callback<NodeStatus> on_done) {
   return [node, on_done = std::move(on_done)](Result<NodeStatus> status) {
@@ -17,8 +14,7 @@ Callback<NodeStatus> verify_name(const Member& node, Callback<NodeStatus> on_don
 
 }  // namespace
 
-NodeClient::NodeClient(EventLoop& loop, const DriverFactories& driver_factories)
-    : loop_(loop), idle_timer_(loop.create_timer([this] { close_idle_clients(); })) {
+NodeClient::NodeClient(EventLoop& loop, const DriverFactories& driver_factories) : clients_(loop) {
   for (const auto& [kind, create_driver] : driver_factories) drivers_[kind] = create_driver(loop);
   drivers_.try_emplace(DatabaseKind::kNative, create_native_driver(loop, *this));
 }
@@ -40,22 +36,6 @@ void NodeClient::apply_configuration(const Member& node, const Configuration& co
                           find_member(configuration.previous_witnesses, node.name);
   get_driver(is_witness ? DatabaseKind::kNative : configuration.database)
       .apply_configuration(node, configuration, timeout, std::move(on_done));
-}
-
-RpcClient& NodeClient::get_client(const std::string& address) {
-  PooledClient& pooled = clients_[address];
-  if (!pooled.client) pooled.client = std::make_unique<RpcClient>(loop_, address);
-  pooled.last_use_time = loop_.get_time();
-  if (!idle_timer_->is_started()) idle_timer_->start(kIdleTimeout);
-  return *pooled.client;
-}
-
-void NodeClient::close_idle_clients() {
-  std::erase_if(clients_, [&](const auto& entry) {
-    return entry.second.last_use_time + kIdleTimeout <= loop_.get_time() &&
-           !entry.second.client->has_pending_calls();
-  });
-  if (!clients_.empty()) idle_timer_->start(kIdleTimeout);
 }
 
 }  // namespace walwitness

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "controller/database_driver.h"
-#include "protocol/rpc_client.h"
+#include "protocol/rpc_pool.h"
 
 namespace walwitness {
 
@@ -18,7 +18,7 @@ class NodeClient {
   template <typename Request>
   void call(const Member& node, const Request& request, Duration timeout,
             Callback<typename Request::Response> on_done) {
-    get_client(node.address).call(request, timeout, std::move(on_done));
+    clients_.get_client(node.address).call(request, timeout, std::move(on_done));
   }
 
   /// Both fail if another node answers at the address. An empty `stream` selects every stream.
@@ -31,23 +31,14 @@ class NodeClient {
   void apply_configuration(const Member& node, const Configuration& configuration, Duration timeout,
                            Callback<void> on_done);
 
+  RpcPool& get_clients() { return clients_; }
   bool has_driver(DatabaseKind kind) const { return drivers_.contains(kind); }
   /// Requires has_driver(kind).
   DatabaseDriver& get_driver(DatabaseKind kind) { return *drivers_.at(kind); }
 
  private:
-  struct PooledClient {
-    std::unique_ptr<RpcClient> client;
-    TimePoint last_use_time;
-  };
-
-  RpcClient& get_client(const std::string& address);
-  void close_idle_clients();
-
-  EventLoop& loop_;
-  std::map<std::string, PooledClient> clients_;
+  RpcPool clients_;
   std::map<DatabaseKind, std::unique_ptr<DatabaseDriver>> drivers_;
-  std::unique_ptr<Timer> idle_timer_;
 };
 
 /// Returns the driver for databases that embed the client library.

@@ -7,13 +7,14 @@
 namespace walwitness {
 
 RecordRecovery::RecordRecovery(const ControlContext& context, const ClusterState& cluster,
-                               std::string stream, std::set<std::string> ignored_nodes,
-                               Callback<std::string> on_done)
+                               std::string stream, RegistryMark mark,
+                               std::set<std::string> ignored_nodes, Callback<std::string> on_done)
     : context_(context),
       cluster_(cluster),
       name_(std::move(stream)),
       ignored_nodes_(std::move(ignored_nodes)),
-      on_done_(std::move(on_done)) {
+      on_done_(std::move(on_done)),
+      mark_(std::move(mark)) {
   if (cluster.get_streams().contains(name_)) stored_ = cluster.get_streams().at(name_);
   newest_ = stored_.record.active;
   promised_term_ = stored_.record.claimed_term;
@@ -100,18 +101,35 @@ Result<StreamRecord> RecordRecovery::build_record() const {
                       "and pass --ignore {}",
                       node, message, node);
   }
-  if (deleted_term_ != Term{} && newest_.term <= deleted_term_ &&
-      stored_.record.claimed_term <= deleted_term_) {
-    return StreamRecord{.active = newest_, .claimed_term = deleted_term_, .is_deleted = true};
+  // The log hosts report a rollback for as long as their marks supersede the record.
+  const Term next_term{std::max({promised_term_, newest_.term, mark_.claimed_term}).value +
+                       kSkippedTermCount};
+  const bool is_deleted = deleted_term_ != Term{} && newest_.term <= deleted_term_ &&
+                          stored_.record.claimed_term <= deleted_term_;
+  if (is_deleted || newest_.stream.empty()) {
+    if (stored_.record.is_deleted && mark_.claimed_term <= stored_.record.claimed_term)
+      return stored_.record;
+    if (mark_.term > deleted_term_ && !ignored_nodes_.contains(name_)) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "term={} was active, but no node has its configuration; restart the "
+          "stream's log host, so that it registers, or delete the stream with --ignore {}",
+          mark_.term, name_);
+    }
+    StreamRecord tombstone{.active = newest_, .claimed_term = next_term, .is_deleted = true};
+    if (newest_.stream.empty()) tombstone.active = {.stream = name_, .primary = {"unknown"}};
+    return tombstone;
   }
   for (const auto& [node, term] : database_terms_) {
     if (term <= newest_.term) continue;
     return make_error(ErrorCode::kUnavailable,
                       "{} has term={}, but no node has a configuration above term={}; start or "
-                      "restart the log host of that term, so that it registers",
-                      node, term, newest_.term);
+                      "restart the log host of that term, so that it registers; if all log hosts "
+                      "answer, stop {}, empty its data directory and pass --ignore {}",
+                      node, term, newest_.term, node, node);
   }
   StreamRecord record = stored_.record;
+  record.claimed_term = next_term;
   // A creation that has activated no term is left to the controllers.
   if (newest_.term <= deleted_term_) return record;
   if (newest_.term != record.active.term) {
@@ -120,8 +138,8 @@ Result<StreamRecord> RecordRecovery::build_record() const {
     record.activation_summary = "recovered from the nodes";
   }
   record.active = newest_;
-  record.claimed_term = Term{std::max(promised_term_, newest_.term).value + kSkippedTermCount};
   record.pending.reset();
+  record.superseded_claims.clear();
   record.is_deleted = false;
   return record;
 }
@@ -129,7 +147,6 @@ Result<StreamRecord> RecordRecovery::build_record() const {
 void RecordRecovery::write_record() {
   const Result<StreamRecord> record = build_record();
   if (!record) return finish(make_error(record.error()));
-  if (record->active.stream.empty()) return finish("no node has a configuration");
   auto replace_record = [this, record = *record](StoredStream& stream) -> Result<bool> {
     if (encode_record(stream.record) == encode_record(record)) return false;
     if (stream.revision != stored_.revision) {
@@ -139,11 +156,9 @@ void RecordRecovery::write_record() {
     return true;
   };
   update_ = std::make_unique<StreamUpdate>(
-      context_, name_, stored_, replace_record,
-      [this](const Result<StoredStream>& stream) {
+      context_, name_, stored_, replace_record, [this](const Result<StoredStream>& stream) {
         stream ? finish(describe_record(stream->record)) : finish(make_error(stream.error()));
-      },
-      StreamUpdate::Mode::kRecovery);
+      });
 }
 
 std::string RecordRecovery::describe_record(const StreamRecord& record) const {

@@ -15,11 +15,13 @@ class RecordRecovery {
   /// Exceeds the number of terms that can have been claimed without reaching a node that answers.
   static constexpr uint64_t kSkippedTermCount = 1000;
 
-  /// `cluster` must have been read before the call, and outlive the recovery. `on_done` receives a
+  /// `cluster` must have been read before the call, and outlive the recovery. `mark` is the
+  /// stream's newest mark on any log host. `on_done` receives a
   /// description of the result, and may destroy the recovery. It fails with kConflict if the record
   /// changed meanwhile.
   RecordRecovery(const ControlContext& context, const ClusterState& cluster, std::string stream,
-                 std::set<std::string> ignored_nodes, Callback<std::string> on_done);
+                 RegistryMark mark, std::set<std::string> ignored_nodes,
+                 Callback<std::string> on_done);
 
  private:
   void query_nodes();
@@ -41,6 +43,7 @@ class RecordRecovery {
   StoredStream stored_;
   /// Has term 0 if no configuration is known.
   Configuration newest_;
+  RegistryMark mark_;
   Term promised_term_;
   Term deleted_term_;
   /// The active term of each database node that answered.

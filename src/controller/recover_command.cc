@@ -25,23 +25,41 @@ class RecoverCommand final : public Command {
     cluster_ = {};
     outstanding_count_ = 0;
     problem_count_ = 0;
-    context_.registry.begin_recovery(lifetime_.guard([this](const Result<int64_t>& revision) {
-      if (!revision) return retry_or_fail(revision.error(), on_done_);
-      rollback_revision_ = *revision;
-      delete_shutdown_records();
-    }));
+    auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
+      if (!entries) return retry_or_fail(entries.error(), on_done_);
+      recovery_revision_ = entries->empty() ? 0 : entries->front().revision;
+      write_recovery_key("a recovery was started and has not finished", [this] {
+        delete_key(kPositionKey,
+                   [this] { delete_key(kRollbackKey, [this] { delete_shutdown_records(); }); });
+      });
+    };
+    context_.registry.read(kRecoveryKey, Registry::Match::kKey, lifetime_.guard(on_read));
   }
 
  private:
+  void write_recovery_key(const std::string& reason, const Task& on_written) {
+    context_.registry.write(
+        {kRecoveryKey, encode_record(RollbackRecord{reason}), recovery_revision_},
+        lifetime_.guard([=, this](const Result<int64_t>& revision) {
+          if (!revision) return retry_or_fail(revision.error(), on_done_);
+          recovery_revision_ = *revision;
+          on_written();
+        }));
+  }
+
+  void delete_key(const std::string& key, const Task& on_deleted) {
+    context_.registry.write({.key = key},
+                            lifetime_.guard([=, this](const Result<int64_t>& revision) {
+                              revision ? on_deleted() : retry_or_fail(revision.error(), on_done_);
+                            }));
+  }
+
   void delete_shutdown_records() {
     auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
       if (!entries) return retry_or_fail(entries.error(), on_done_);
       if (entries->empty()) return read_registry([this] { poll_hosts(); });
       // A restored watermark would validate a disk that lacks what the host acknowledged later.
-      context_.registry.write(
-          {.key = entries->front().key}, lifetime_.guard([this](const Result<int64_t>& revision) {
-            revision ? delete_shutdown_records() : retry_or_fail(revision.error(), on_done_);
-          }));
+      delete_key(entries->front().key, [this] { delete_shutdown_records(); });
     };
     context_.registry.read(kShutdownKeyPrefix, Registry::Match::kPrefix, lifetime_.guard(on_read));
   }
@@ -53,34 +71,61 @@ class RecoverCommand final : public Command {
   }
 
   void poll_hosts() {
-    for (const auto& [name, stream] : cluster_.get_streams()) waiting_streams_.insert(name);
+    for (const auto& [name, stream] : cluster_.get_streams()) waiting_streams_.try_emplace(name);
     for (const auto& [name, host] : cluster_.get_hosts()) {
       if (!host.node) continue;
       ++outstanding_count_;
-      auto on_status = [this, name = name](const Result<HostStatus>& status) {
-        if (status) {
-          for (const StreamStatus& stream : status->streams) waiting_streams_.insert(stream.stream);
-        } else if (!ignored_nodes_.contains(name)) {
-          return retry_or_fail(
-              {ErrorCode::kUnavailable,
-               fmt::format(
-                   "log host {0} does not answer ({1}); start it, or stop it and pass --ignore {0}",
-                   name, status.error().message)},
-              on_done_);
-        }
-        if (--outstanding_count_ == 0) start_recoveries();
-      };
-      context_.nodes.get_host_status({name, host.node->address}, "",
-                                     context_.options.request_timeout, lifetime_.guard(on_status));
+      list_streams({name, host.node->address});
     }
     if (outstanding_count_ > 0) return;
     report_problem("no log host has registered; restart the log hosts, one at a time");
     finish();
   }
 
+  void list_streams(const Member& host) {
+    auto on_status = [this, host](const Result<HostStatus>& status) {
+      if (!status) return finish_host(host, make_error(status.error()));
+      for (const StreamStatus& stream : status->streams)
+        waiting_streams_.try_emplace(stream.stream);
+      list_marks(host, "");
+    };
+    context_.nodes.get_host_status(host, "", context_.options.request_timeout,
+                                   lifetime_.guard(on_status));
+  }
+
+  void list_marks(const Member& host, const std::string& after_stream) {
+    auto on_listed = [this, host](const Result<ListMarksResponse>& response) {
+      // A log host of release 0.1.0 does not know the request, and has no marks.
+      if (!response && response.error().code != ErrorCode::kProtocolError) {
+        return finish_host(host, make_error(response.error()));
+      }
+      if (!response || response->marks.empty()) return finish_host(host, {});
+      for (const RegistryMark& mark : response->marks) {
+        RegistryMark& newest = waiting_streams_[mark.subject];
+        if (supersedes(mark, newest)) newest = mark;
+      }
+      list_marks(host, response->marks.back().subject);
+    };
+    context_.nodes.call(host, ListMarks{after_stream}, context_.options.request_timeout,
+                        lifetime_.guard(on_listed));
+  }
+
+  void finish_host(const Member& host, const Status& status) {
+    if (!status && !ignored_nodes_.contains(host.name)) {
+      return retry_or_fail(
+          {ErrorCode::kUnavailable,
+           fmt::format(
+               "log host {0} does not answer ({1}); start it, or stop it and pass --ignore {0}",
+               host.name, status.error().message)},
+          on_done_);
+    }
+    if (--outstanding_count_ == 0) start_recoveries();
+  }
+
   void start_recoveries() {
     while (!waiting_streams_.empty() && recoveries_.size() < kMaxRunningRecoveryCount) {
-      const std::string name = waiting_streams_.extract(waiting_streams_.begin()).value();
+      const auto stream = waiting_streams_.extract(waiting_streams_.begin());
+      const std::string& name = stream.key();
       auto on_recovered = [this, name](const Result<std::string>& description) {
         if (description) {
           report_progress(fmt::format("stream {}: {}", name, *description));
@@ -91,8 +136,8 @@ class RecoverCommand final : public Command {
         recoveries_.erase(name);
         start_recoveries();
       };
-      recoveries_[name] =
-          std::make_unique<RecordRecovery>(context_, cluster_, name, ignored_nodes_, on_recovered);
+      recoveries_[name] = std::make_unique<RecordRecovery>(
+          context_, cluster_, name, stream.mapped(), ignored_nodes_, on_recovered);
     }
     if (recoveries_.empty()) permit_reconfigurations();
   }
@@ -101,12 +146,10 @@ class RecoverCommand final : public Command {
   void permit_reconfigurations() {
     const Task continue_recovery = [this] { read_registry([this] { check_registrations(); }); };
     if (problem_count_ > 0) return continue_recovery();
-    context_.registry.write({.key = kRollbackKey, .expected_revision = rollback_revision_},
-                            lifetime_.guard([=, this](const Result<int64_t>& revision) {
-                              if (!revision) return retry_or_fail(revision.error(), on_done_);
-                              report_progress("every stream is recovered and can be reconfigured");
-                              continue_recovery();
-                            }));
+    write_recovery_key("", [=, this] {
+      report_progress("every stream is recovered and can be reconfigured");
+      continue_recovery();
+    });
   }
 
   /// A controller takes a log host without a node record for silent, and needs each node's zone.
@@ -143,10 +186,11 @@ class RecoverCommand final : public Command {
   std::set<std::string> ignored_nodes_;
   Callback<void> on_done_;
   ClusterState cluster_;
-  int64_t rollback_revision_ = 0;
+  int64_t recovery_revision_ = 0;
   size_t outstanding_count_ = 0;
   size_t problem_count_ = 0;
-  std::set<std::string> waiting_streams_;
+  /// With the newest mark of each.
+  std::map<std::string, RegistryMark> waiting_streams_;
   std::map<std::string, std::unique_ptr<RecordRecovery>> recoveries_;
 };
 

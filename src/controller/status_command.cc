@@ -36,7 +36,7 @@ class StatusCommand final : public Command {
     // The second count is released by poll_hosts.
     outstanding_count_ = 2;
     context_.registry.check_health(lifetime_.guard([this](const Result<RegistryHealth>& health) {
-      if (!health) report_progress("cannot check etcd for a rollback: " + health.error().message);
+      if (!health) report_progress("cannot check etcd's quota: " + health.error().message);
       registry_health_ = health.value_or(RegistryHealth{});
       count_answer();
     }));
@@ -101,7 +101,8 @@ class StatusCommand final : public Command {
 
   void count_answer() {
     if (--outstanding_count_ > 0) return;
-    ClusterStatus status{.leader = leader_, .registry = registry_health_};
+    ClusterStatus status{.leader = leader_,
+                         .registry = {registry_health_, cluster_.get_rollback_reason()}};
     for (const auto& [name, stream] : cluster_.get_streams()) {
       if (stream.record.is_deleted) continue;
       const auto host = hosts_.find(stream.record.active.witness.name);

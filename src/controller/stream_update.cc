@@ -11,12 +11,12 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& stream,
                            std::optional<StoredStream> known, Edit edit,
-                           Callback<StoredStream> on_done, Mode mode)
+                           Callback<StoredStream> on_done)
     : context_(context),
       key_(kStreamKeyPrefix + stream),
       edit_(std::move(edit)),
       on_done_(std::move(on_done)),
-      mode_(mode),
+      should_read_reports_(!known),
       deadline_(context.loop.get_time() + context.options.registry_timeout),
       retry_timer_(context.loop.create_timer([this] { read_record(); })) {
   if (!known) {
@@ -27,14 +27,30 @@ StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& str
 }
 
 void StreamUpdate::read_record() {
-  auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
-    if (!entries) return retry_update(entries.error());
-    if (entries->empty()) return edit_record({});
-    Result<StoredStream> stream = decode_stream_entry(entries->front());
-    if (!stream) return finish(std::move(stream));
-    edit_record(std::move(*stream));
+  std::vector keys = {key_};
+  if (should_read_reports_) keys.insert(keys.end(), {kRecoveryKey, kShutdownKeyPrefix});
+  const auto unread_count = std::make_shared<size_t>(keys.size());
+  const auto stream = std::make_shared<Result<StoredStream>>();
+  auto on_read = [=, this](const Result<std::vector<RegistryEntry>>& entries) {
+    if (!entries) {
+      lifetime_.reset();
+      return retry_update(entries.error());
+    }
+    for (const RegistryEntry& entry : *entries) {
+      if (entry.key == key_ && *stream) *stream = decode_stream_entry(entry);
+      if (const std::string reason = decode_rollback_reason(entry); !reason.empty()) {
+        *stream = make_error(ErrorCode::kDataLoss, "{}", describe_rollback(reason));
+      }
+    }
+    if (--*unread_count > 0) return;
+    should_read_reports_ = false;
+    *stream ? edit_record(std::move(**stream)) : finish(std::move(*stream));
   };
-  context_.registry.read(key_, Registry::Match::kKey, lifetime_.guard(on_read));
+  for (const std::string& key : keys) {
+    context_.registry.read(key,
+                           key.ends_with('/') ? Registry::Match::kPrefix : Registry::Match::kKey,
+                           lifetime_.guard(on_read));
+  }
 }
 
 void StreamUpdate::edit_record(StoredStream stream) {
@@ -45,7 +61,6 @@ void StreamUpdate::edit_record(StoredStream stream) {
     return finish(make_error(status.error()));
   }
   RegistryWrite request{key_, encode_record(stream.record), stream.revision};
-  request.is_guarded = mode_ == Mode::kOrdinary;
   auto on_written = [this, record = std::move(stream.record)](const Result<int64_t>& revision) {
     if (!revision) return retry_update(revision.error());
     finish(StoredStream{record, *revision});

@@ -15,14 +15,11 @@ class StreamUpdate {
   /// recognize its own earlier change. A missing key is passed with revision 0.
   using Edit = std::function<Result<bool>(StoredStream& stream)>;
 
-  /// A kOrdinary update fails with kDataLoss from a rollback of the registry until its recovery.
-  enum class Mode : uint8_t { kOrdinary, kRecovery };
-
-  /// `known` saves the first read. `on_done` receives the record as it is stored, and may destroy
-  /// the update. After kTimeout the change may still take effect.
+  /// `known` saves the first read. Without it, the update fails with kDataLoss while a rollback of
+  /// the registry is reported. `on_done` receives the record as it is stored, and may destroy the
+  /// update. After kTimeout the change may still take effect.
   StreamUpdate(const ControlContext& context, const std::string& stream,
-               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done,
-               Mode mode = Mode::kOrdinary);
+               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done);
 
  private:
   void read_record();
@@ -34,7 +31,8 @@ class StreamUpdate {
   std::string key_;
   Edit edit_;
   Callback<StoredStream> on_done_;
-  Mode mode_;
+  /// True until one read has found no report of a rollback.
+  bool should_read_reports_;
   TimePoint deadline_;
   int failure_count_ = 0;
   std::unique_ptr<Timer> retry_timer_;

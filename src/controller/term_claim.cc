@@ -3,17 +3,29 @@
 #include <algorithm>
 
 namespace walwitness {
+namespace {
+
+void keep_superseded_claim(StreamRecord& record) {
+  // Every attempt of a creation synchronizes the same primary.
+  if (record.active.term == Term{}) return;
+  std::erase_if(record.superseded_claims, [&](const PendingConfiguration& claim) {
+    return claim.primary == record.pending->primary && claim.witness == record.pending->witness;
+  });
+  record.superseded_claims.push_back(*record.pending);
+}
+
+}  // namespace
 
 TermClaim::TermClaim(const ControlContext& context, StoredStream observed,
-                     PendingConfiguration pending, Callback<void> on_claimed,
-                     std::function<void(Error)> on_lost)
+                     PendingConfiguration pending, uint64_t abandoned_attempt_id,
+                     Callback<void> on_claimed, std::function<void(Error)> on_lost)
     : context_(context),
       stream_(std::move(observed)),
       pending_(std::move(pending)),
       term_{stream_.record.claimed_term.value + 1},
       on_lost_(std::move(on_lost)),
       heartbeat_timer_(context.loop.create_timer([this] { write_heartbeat(); })) {
-  auto claim_term = [this](StoredStream& stream) -> Result<bool> {
+  auto claim_term = [this, abandoned_attempt_id](StoredStream& stream) -> Result<bool> {
     StreamRecord& record = stream.record;
     if (is_owned(record)) return false;
     const StreamRecord& expected = stream_.record;
@@ -21,10 +33,14 @@ TermClaim::TermClaim(const ControlContext& context, StoredStream observed,
         record.active.system_id != expected.active.system_id ||
         record.active.term != expected.active.term ||
         record.active.revision != expected.active.revision) {
+      if (stream.revision != 0) stream_ = stream;
       return make_error(describe_conflict(record));
     }
     if (record.active.term == Term{} && record.creation_revision == 0) {
       record.creation_revision = stream.revision;
+    }
+    if (record.pending && record.pending->attempt_id != abandoned_attempt_id) {
+      keep_superseded_claim(record);
     }
     record.claimed_term = term_;
     record.pending = pending_;
@@ -40,6 +56,7 @@ void TermClaim::activate(Configuration next, bool is_placement_temporary, std::s
                          Callback<void> on_done) {
   // A heartbeat in flight can still land. That costs a conflict and a read, nothing more.
   heartbeat_timer_->cancel();
+  is_activating_ = true;
   auto activate_term = [this, next = std::move(next), summary = std::move(summary),
                         is_placement_temporary](StoredStream& stream) -> Result<bool> {
     StreamRecord& record = stream.record;
@@ -49,6 +66,7 @@ void TermClaim::activate(Configuration next, bool is_placement_temporary, std::s
     if (!is_owned(record)) return make_error(describe_conflict(record));
     record.active = next;
     record.pending.reset();
+    record.superseded_claims.clear();
     record.is_placement_temporary = is_placement_temporary;
     record.activation_summary = summary;
     return true;

@@ -10,10 +10,14 @@ class TermClaim {
  public:
   /// Claims the term after observed.record.claimed_term. `on_claimed` fails with kConflict if the
   /// stream was changed since `observed`. Afterwards `on_lost` reports that another attempt has
-  /// claimed a higher term, unless `activate` was called.
+  /// claimed a higher term, unless `activate` was called. The replaced claim is kept in
+  /// superseded_claims, unless it is `abandoned_attempt_id`, which never tried to activate.
   TermClaim(const ControlContext& context, StoredStream observed, PendingConfiguration pending,
-            Callback<void> on_claimed, std::function<void(Error)> on_lost);
+            uint64_t abandoned_attempt_id, Callback<void> on_claimed,
+            std::function<void(Error)> on_lost);
 
+  /// Returns 0 if the claim may have been activated, and otherwise its attempt_id.
+  uint64_t get_abandoned_attempt_id() const { return is_activating_ ? 0 : pending_.attempt_id; }
   Term get_term() const { return term_; }
   /// The newest record that this attempt has written or read back.
   const StoredStream& get_stream() const { return stream_; }
@@ -32,6 +36,7 @@ class TermClaim {
   StoredStream stream_;
   PendingConfiguration pending_;
   Term term_;
+  bool is_activating_ = false;
   std::function<void(Error)> on_lost_;
   std::unique_ptr<StreamUpdate> update_;
   std::unique_ptr<Timer> heartbeat_timer_;

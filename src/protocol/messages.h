@@ -35,6 +35,9 @@ enum class MessageType : uint8_t {
   kPrepareRemoval = 37,
   kOpenSnapshot = 40,
   kReadSnapshot = 41,
+  kCheckMark = 45,
+  kListMarks = 46,
+  kVerifyRecord = 47,
   kGetProcessIdentity = 50,
 };
 

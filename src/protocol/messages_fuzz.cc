@@ -1,6 +1,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "protocol/identity.h"
+#include "protocol/mark_messages.h"
 #include "protocol/status_messages.h"
 
 namespace walwitness {
@@ -32,7 +33,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string input(reinterpret_cast<const char*>(data), size);
   check_messages<Error, OpenWriter, OpenWriterResponse, Append, SlotReport, OpenReader, ReadLog,
                  Seal, SealResponse, Synchronize, HostStatus, DatabaseStatus, PrepareRemoval,
-                 GetConfigurationResponse>(input);
+                 GetConfigurationResponse, CheckMark, CheckMarkResponse, ListMarksResponse,
+                 VerifyRecord>(input);
   if (const Result<Identity> identity = parse_identity(input)) {
     CHECK(input.find('/') == std::string::npos, "identity '{}' contains a slash", input);
   }

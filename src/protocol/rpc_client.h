@@ -40,7 +40,8 @@ class RpcClient {
 
   template <typename Request>
   static std::optional<std::string> find_stream(const Request& request) {
-    if constexpr (Request::kType == MessageType::kGetHostStatus) {
+    if constexpr (Request::kType == MessageType::kGetHostStatus ||
+                  Request::kType == MessageType::kListMarks || requires { request.mark; }) {
       return "";
     } else if constexpr (requires { request.stream; }) {
       return request.stream;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/identity.h"
-#include "registry/rollback_guard.h"
 #include "registry/schema.h"
 
 namespace walwitness::etcd {
@@ -23,8 +22,10 @@ std::vector<Permission> list_permissions(const Identity& identity) {
     return {{all_keys, false}, registration, {{kShutdownKeyPrefix + identity.name}, true}};
   }
   if (identity.role != Role::kDatabase) return {};
-  return {
-      {{kStreamKeyPrefix + identity.stream}, false}, {get_evidence_range(), false}, registration};
+  // Only a database node of release 0.1.0 reads this range, and cannot start without it.
+  const KeyRange evidence{kPositionKey,
+                          make_key_range(kShutdownKeyPrefix, Match::kPrefix).range_end};
+  return {{{kStreamKeyPrefix + identity.stream}, false}, {evidence, false}, registration};
 }
 
 std::deque<Request> plan_grant(const Credentials& credentials, const Identity& identity) {

@@ -60,12 +60,12 @@ void Client::start_queued_calls() {
 }
 
 void Client::start_attempt(const std::shared_ptr<Call>& call, size_t member_index) {
-  if (!token_ && !call->is_authentication && !call->request.required_token) {
+  if (!token_ && !call->is_authentication) {
     calls_awaiting_token_.push_back(call);
     if (calls_awaiting_token_.size() == 1) loop_.defer(lifetime_.guard([this] { authenticate(); }));
     return;
   }
-  call->token = select_token(call->request);
+  call->token = token_.value_or("");
   http_.start_request(make_http_request(member_index, call->request),
                       {.on_done = [this, call, member_index](const HttpResponse& response) {
                         finish_attempt(call, member_index, response);
@@ -75,12 +75,12 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, size_t member_inde
 void Client::finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
                             const HttpResponse& http_response) {
   discard_token_after_timeout(call->token, http_response);
-  Result<Response> response = decode_http_response(member_index, http_response);
+  Result<Response> response =
+      decode_http_response(member_index, http_response, call->request.decode);
   if (!response && is_token_refused(response.error()) && options_.tls &&
       are_all_https(options_.urls) && ++call->refused_token_count <= kMaxRefusedTokenCount) {
     if (token_ == call->token) token_.reset();
-    if (!call->request.required_token) return start_attempt(call, member_index);
-    return call->on_done(make_error(ErrorCode::kUnavailable, "{}", response.error().message));
+    return start_attempt(call, member_index);
   }
   if (response || (response.error().code != ErrorCode::kUnavailable &&
                    response.error().code != ErrorCode::kTimeout)) {
@@ -160,7 +160,7 @@ void Client::list_next_page(RangeQuery query, std::shared_ptr<Response> listing,
 
 HttpClient::RequestId Client::send_to_member(size_t member_index, const Request& request,
                                              Callback<Response> on_done) {
-  const auto on_response = [=, this, token = select_token(request)](const HttpResponse& response) {
+  const auto on_response = [=, this, token = token_.value_or("")](const HttpResponse& response) {
     discard_token_after_timeout(token, response);
     on_done(decode_http_response(member_index, response));
   };
@@ -184,26 +184,19 @@ HttpClient::RequestId Client::open_stream(size_t member_index, const Request& re
   return http_.start_request(std::move(http_request), {on_line, on_done});
 }
 
-std::string Client::select_token(const Request& request) const {
-  return request.required_token.value_or(token_.value_or(""));
-}
-
 HttpRequest Client::make_http_request(size_t member_index, const Request& request) const {
   return {.url = options_.urls[member_index] + std::string(request.path),
           .body = request.body,
           .connect_timeout = options_.request_timeout / 2,
           .timeout = options_.request_timeout,
           .is_idempotent = request.is_idempotent,
-          .token = select_token(request)};
+          .token = token_.value_or("")};
 }
 
-Result<Response> Client::decode_http_response(size_t member_index, const HttpResponse& response) {
-  Result<Response> result =
-      response.error ? make_error(*response.error) : decode_response(response.body);
-  if (result) {
-    observed_revision_ = std::max(observed_revision_, result->revision);
-    return result;
-  }
+Result<Response> Client::decode_http_response(size_t member_index, const HttpResponse& response,
+                                              ResponseDecoder decode) const {
+  Result<Response> result = response.error ? make_error(*response.error) : decode(response.body);
+  if (result) return result;
   return make_error(result.error().code, "etcd at {}: {}", options_.urls[member_index],
                     result.error().message);
 }

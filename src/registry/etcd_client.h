@@ -32,15 +32,10 @@ class Client {
                                     Callback<Response> on_response);
   void cancel_request(HttpClient::RequestId request_id) { http_.cancel_request(request_id); }
 
-  /// Returns nullopt if the next request needs a login.
-  const std::optional<std::string>& get_token() const { return token_; }
   size_t get_member_index() const { return member_index_; }
   /// Selects the next member, unless an earlier report already did.
   void report_failure(size_t member_index);
   Duration get_request_timeout() const { return options_.request_timeout; }
-  /// Returns the highest revision of any response since the last reset.
-  int64_t get_observed_revision() const { return observed_revision_; }
-  void reset_observed_revision(int64_t revision) { observed_revision_ = revision; }
 
  private:
   struct Call {
@@ -57,9 +52,9 @@ class Client {
     size_t refused_token_count = 0;
   };
 
-  std::string select_token(const Request& request) const;
   HttpRequest make_http_request(size_t member_index, const Request& request) const;
-  Result<Response> decode_http_response(size_t member_index, const HttpResponse& response);
+  Result<Response> decode_http_response(size_t member_index, const HttpResponse& response,
+                                        ResponseDecoder decode = decode_response) const;
   void start_attempt(const std::shared_ptr<Call>& call, size_t member_index);
   void finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
                       const HttpResponse& http_response);
@@ -76,7 +71,6 @@ class Client {
   EtcdOptions options_;
   HttpClient http_;
   size_t member_index_ = 0;
-  int64_t observed_revision_ = 0;
   std::deque<Call> queued_calls_;
   size_t running_call_count_ = 0;
   std::vector<std::shared_ptr<Call>> calls_awaiting_leader_;

@@ -5,6 +5,7 @@
 
 #include "io/base64.h"
 #include "registry/json_parser.h"
+#include "registry/schema.h"
 
 namespace walwitness::etcd {
 namespace {
@@ -21,13 +22,12 @@ std::string get_bytes(const Json& object, const char* name) {
 }
 
 /// The gateway encodes 64-bit integers as strings. The upper bound leaves room for `revision + 1`.
-template <typename Integer = int64_t>
-Integer get_integer(const Json& object, const char* name) {
+int64_t get_integer(const Json& object, const char* name) {
   const std::string text = object.value(name, "0");
-  Integer value = 0;
+  int64_t value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   if (error == std::errc() && end == text.data() + text.size() &&
-      value < std::numeric_limits<Integer>::max()) {
+      value < std::numeric_limits<int64_t>::max()) {
     return value;
   }
   throw std::invalid_argument(fmt::format("{} is not an integer", name));
@@ -71,10 +71,6 @@ Error decode_error(const Json& document) {
 
 Response decode_fields(const Json& object) {
   Response response{.revision = get_integer(object.at("header"), "revision"),
-                    .cluster_id = get_integer<uint64_t>(object.at("header"), "cluster_id"),
-                    .raft_index = get_integer<uint64_t>(object, "raftIndex"),
-                    .database_bytes = get_integer<uint64_t>(object, "dbSize"),
-                    .used_bytes = get_integer<uint64_t>(object, "dbSizeInUse"),
                     .has_more = object.value("more", false),
                     .key_count = get_integer(object, "count"),
                     .has_succeeded = object.value("succeeded", false),
@@ -82,9 +78,6 @@ Response decode_fields(const Json& object) {
                     .lease_seconds = get_integer(object, "TTL"),
                     .is_canceled = object.value("canceled", false),
                     .token = object.value("token", "")};
-  for (const Json& alarm : object.value("errors", Json::array())) {
-    response.is_full |= alarm.get<std::string>().find("NOSPACE") != std::string::npos;
-  }
   for (const Json& entry : object.value("kvs", Json::array())) {
     response.entries.push_back(decode_entry(entry));
   }
@@ -116,7 +109,7 @@ Request encode_range(const RangeQuery& query) {
   return {"/v3/kv/range", body.dump()};
 }
 
-Request encode_writes(const std::vector<RegistryWrite>& writes, std::vector<Condition> conditions) {
+Request encode_writes(const std::vector<RegistryWrite>& writes) {
   Json body;
   for (const RegistryWrite& write : writes) {
     const std::string key = encode_base64(write.key);
@@ -130,21 +123,23 @@ Request encode_writes(const std::vector<RegistryWrite>& writes, std::vector<Cond
     }
     body["success"].push_back(std::move(operation));
     if (write.expected_revision) {
-      conditions.push_back({{write.key}, "EQUAL", *write.expected_revision});
+      body["compare"].push_back({{"key", key},
+                                 {"target", "MOD"},
+                                 {"result", "EQUAL"},
+                                 {"mod_revision", std::to_string(*write.expected_revision)}});
     }
-  }
-  for (const Condition& condition : conditions) {
-    Json comparison = encode_key_range(condition.range);
-    comparison["target"] = "MOD";
-    comparison["result"] = condition.relation;
-    comparison["mod_revision"] = std::to_string(condition.revision);
-    body["compare"].push_back(std::move(comparison));
   }
   return {"/v3/kv/txn", body.dump(), /*is_idempotent=*/false};
 }
 
-Request encode_status() {
-  return {"/v3/maintenance/status", "{}"};
+Request encode_quota_probe() {
+  Request request = encode_writes({{kLeaderKey, "", std::numeric_limits<int64_t>::max()}});
+  request.is_idempotent = true;
+  return request;
+}
+
+Request encode_metrics_query() {
+  return {.path = "/metrics", .decode = decode_metrics};
 }
 
 Request encode_compaction(int64_t revision) {
@@ -220,6 +215,25 @@ Result<Response> decode_response(std::string_view body) {
     return make_error(ErrorCode::kUnavailable, "'{}' is not a response of etcd's v3 API",
                       body.substr(0, std::min(body.find('\n'), kMaxQuotedBytes)));
   }
+}
+
+Result<Response> decode_metrics(std::string_view body) {
+  Response response;
+  for (const auto& [name, bytes] :
+       {std::pair{"etcd_mvcc_db_total_size_in_bytes", &response.database_bytes},
+        std::pair{"etcd_mvcc_db_total_size_in_use_in_bytes", &response.used_bytes}}) {
+    const std::string prefix = fmt::format("\n{} ", name);
+    const size_t offset = body.find(prefix);
+    double value = -1;
+    if (offset != std::string_view::npos) {
+      std::from_chars(body.data() + offset + prefix.size(), body.data() + body.size(), value);
+    }
+    if (!(value >= 0 && value < 0x1p63)) {
+      return make_error(ErrorCode::kNotFound, "the metrics have no valid {}", name);
+    }
+    *bytes = static_cast<uint64_t>(value);
+  }
+  return response;
 }
 
 bool is_leader_missing(const Error& error) {

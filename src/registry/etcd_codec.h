@@ -5,12 +5,20 @@
 /// Requests and responses of etcd's JSON gateway. Performs no I/O.
 namespace walwitness::etcd {
 
+struct Response;
+
+/// Decodes a response body, or one line of a watch. An error is kUnavailable or kTimeout if another
+/// attempt can succeed.
+Result<Response> decode_response(std::string_view body);
+/// Decodes the sizes in a member's Prometheus metrics.
+Result<Response> decode_metrics(std::string_view body);
+using ResponseDecoder = Result<Response> (*)(std::string_view body);
+
 struct Request {
   std::string_view path;
   std::string body;
   bool is_idempotent = true;
-  /// If set, the request is sent with no other token, and fails with kUnavailable if it is refused.
-  std::optional<std::string> required_token;
+  ResponseDecoder decode = decode_response;
 };
 
 /// The keys in [key, range_end), or only `key` if range_end is empty.
@@ -29,21 +37,13 @@ struct RangeQuery {
   bool keys_only = false;
 };
 
-/// Holds if the mod_revision of every key in `range`, or 0 if it has none, is in `relation` to
-/// `revision`.
-struct Condition {
-  KeyRange range;
-  /// EQUAL, LESS or GREATER.
-  std::string_view relation;
-  int64_t revision = 0;
-};
-
 Request encode_range(const RangeQuery& query);
-/// Applies all writes if every condition and expected_revision holds, and otherwise none.
-Request encode_writes(const std::vector<RegistryWrite>& writes,
-                      std::vector<Condition> conditions = {});
-/// The member answers from its own state, which can lag.
-Request encode_status();
+/// Applies all writes if every expected_revision holds, and otherwise none.
+Request encode_writes(const std::vector<RegistryWrite>& writes);
+/// A write whose condition never holds. It fails with kNoSpace while the quota alarm is raised.
+Request encode_quota_probe();
+/// Every client may read a member's metrics, whereas some releases give its status only to root.
+Request encode_metrics_query();
 /// Discards the values that were replaced at or before `revision`.
 Request encode_compaction(int64_t revision);
 Request encode_watch(const KeyRange& range, int64_t start_revision);
@@ -68,13 +68,9 @@ Request encode_permission_grant(const std::string& role, const Permission& permi
 /// The fields of all responses. The gateway omits those that are zero or false.
 struct Response {
   int64_t revision = 0;
-  uint64_t cluster_id = 0;
-  /// For a status: the member's committed index, which etcd reads after `revision`. Otherwise 0.
-  uint64_t raft_index = 0;
-  /// For a status: see RegistryHealth.
+  /// For the metrics: see RegistryHealth.
   uint64_t database_bytes = 0;
   uint64_t used_bytes = 0;
-  bool is_full = false;
   /// The keys of the range, or the events of a watch, in which a deleted key has revision 0.
   std::vector<RegistryEntry> entries;
   /// For a watch: the revision of each entry's event.
@@ -88,10 +84,6 @@ struct Response {
   bool is_canceled = false;
   std::string token;
 };
-
-/// Decodes a response body, or one line of a watch. An error is kUnavailable or kTimeout if another
-/// attempt can succeed.
-Result<Response> decode_response(std::string_view body);
 
 /// Returns true for the error with which a member refuses a request without executing it.
 bool is_leader_missing(const Error& error);

@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "registry/etcd_watch.h"
-#include "registry/rollback_monitor.h"
 #include "registry/space_monitor.h"
 
 namespace walwitness {
@@ -21,11 +20,7 @@ class WatchHandle final : public RegistryWatch {
 
 class EtcdRegistry final : public Registry {
  public:
-  EtcdRegistry(EventLoop& loop, const EtcdOptions& options)
-      : loop_(loop),
-        client_(loop, options),
-        guard_(loop, client_, RollbackGuard::Access::kReadWrite),
-        read_guard_(loop, client_, RollbackGuard::Access::kReadOnly) {}
+  EtcdRegistry(EventLoop& loop, const EtcdOptions& options) : loop_(loop), client_(loop, options) {}
 
   void read(const std::string& key, Match match,
             Callback<std::vector<RegistryEntry>> on_done) override {
@@ -36,13 +31,11 @@ class EtcdRegistry final : public Registry {
   }
 
   void write(RegistryWrite request, Callback<int64_t> on_done) override {
-    if (!request.is_guarded) return send_write(request, {}, std::nullopt, on_done);
-    // A snapshot can hold everything that a condition compares, but holds no token. An etcd that
-    // accepts a token from before the check has therefore not been restored since the check.
-    const std::optional<std::string> token = client_.get_token();
-    guard_.authorize_write([=, this](const Result<std::vector<Condition>>& conditions) {
-      if (!conditions) return on_done(make_error(conditions.error()));
-      token ? send_write(request, *conditions, token, on_done) : write(request, on_done);
+    client_.queue_request(encode_writes({request}), [=](Result<Response> response) {
+      if (!response) return on_done(make_error(response.error()));
+      if (response->has_succeeded) return on_done(response->revision);
+      on_done(make_error(ErrorCode::kConflict, "key {} does not have expected_revision={}",
+                         request.key, request.expected_revision.value_or(0)));
     });
   }
 
@@ -70,60 +63,26 @@ class EtcdRegistry final : public Registry {
     });
   }
 
-  void read_guarded(const std::string& key,
-                    const Callback<std::vector<RegistryEntry>>& on_done) override {
-    read_guard_.read_key(key, on_done);
+  void check_health(const Callback<RegistryHealth>& on_done) override {
+    client_.send_request(encode_quota_probe(), [on_done](const Result<Response>& response) {
+      if (!response && response.error().code != ErrorCode::kNoSpace) {
+        return on_done(make_error(response.error()));
+      }
+      on_done(RegistryHealth{.is_full = !response});
+    });
   }
 
-  void check_health(const Callback<RegistryHealth>& on_done) override {
-    guard_.check_registry([this, on_done](const Result<Response>& status) {
-      if (!status && status.error().code != ErrorCode::kNoSpace) {
-        return on_done(make_error(status.error()));
-      }
-      // A full etcd refuses the first write of kPositionKey.
-      RegistryHealth health = get_health();
-      health.is_full = !status || status->is_full;
-      on_done(health);
-    });
+  void start_monitoring() override {
+    if (!space_monitor_) space_monitor_.emplace(loop_, client_);
   }
 
   RegistryHealth get_health() const override {
-    if (!space_monitor_) return {guard_.get_reason()};
-    const Response& status = space_monitor_->get_status();
-    return {guard_.get_reason(), status.is_full, status.database_bytes, status.used_bytes};
+    return space_monitor_ ? space_monitor_->get_health() : RegistryHealth{};
   }
-
-  void start_monitoring(const std::string& log_host) override {
-    guard_.set_log_host(log_host);
-    if (!space_monitor_ && log_host.empty()) space_monitor_.emplace(client_);
-    if (rollback_monitor_) return;
-    rollback_monitor_.emplace(loop_, guard_, [this](const Response& status) {
-      if (space_monitor_) space_monitor_->handle_status(status);
-    });
-  }
-
-  void begin_recovery(const Callback<int64_t>& on_done) override { guard_.begin_recovery(on_done); }
 
  private:
-  void send_write(const RegistryWrite& request, const std::vector<Condition>& conditions,
-                  std::optional<std::string> required_token, const Callback<int64_t>& on_done) {
-    auto on_response = [=, this](Result<Response> response) {
-      if (!response) return on_done(make_error(response.error()));
-      if (response->has_succeeded) return on_done(response->revision);
-      if (request.is_guarded) guard_.handle_conflict();
-      on_done(make_error(ErrorCode::kConflict, "key {} does not have expected_revision={}",
-                         request.key, request.expected_revision.value_or(0)));
-    };
-    Request transaction = encode_writes({request}, conditions);
-    transaction.required_token = std::move(required_token);
-    client_.queue_request(std::move(transaction), std::move(on_response));
-  }
-
   EventLoop& loop_;
   Client client_;
-  RollbackGuard guard_;
-  RollbackGuard read_guard_;
-  std::optional<RollbackMonitor> rollback_monitor_;
   std::optional<SpaceMonitor> space_monitor_;
   std::list<Watch> watches_;
   Lifetime lifetime_;

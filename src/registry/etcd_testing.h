@@ -42,13 +42,6 @@ class ChildProcess {
     send_signal(SIGSTOP);
     ::waitpid(process_id_, nullptr, WUNTRACED);
   }
-  /// Returns the exit status or the signal number. The destructor reaps the process.
-  int wait_for_exit() const {
-    siginfo_t information{};
-    const int result = ::waitid(P_PID, process_id_, &information, WEXITED | WNOWAIT);
-    CHECK(result == 0, "cannot wait for process_id={}", process_id_);
-    return information.si_status;
-  }
 
  private:
   pid_t process_id_;
@@ -102,32 +95,9 @@ class TestCluster {
     std::filesystem::remove_all(directory_.get_path(fmt::format("m{}", index)));
   }
 
-  /// Restarts the only member from a snapshot of its present data, with a new cluster_id.
-  /// Requires TLS, and the files and credentials of an operator.
-  void restore_current_snapshot(const TlsFiles& files, const Credentials& credentials) {
-    const std::string path = directory_.get_path("snapshot.db");
-    run_etcdctl({"snapshot", "save", path, "--endpoints=" + urls_[0], "--cacert=" + files.ca_file,
-                 "--cert=" + files.certificate_file, "--key=" + files.key_file,
-                 "--user=" + credentials.user, "--password=" + credentials.password,
-                 "--dial-timeout=60s"});
-    kill_member(0);
-    delete_member_data(0);
-    run_etcdctl({"snapshot", "restore", path, "--name=m0",
-                 "--data-dir=" + directory_.get_path("m0"), "--initial-cluster=" + initial_cluster_,
-                 "--initial-advertise-peer-urls=" + peer_urls_[0],
-                 "--initial-cluster-token=restored"});
-    start_member(0);
-  }
-
   const std::vector<std::string>& get_urls() const { return urls_; }
 
  private:
-  void run_etcdctl(std::vector<std::string> arguments) {
-    arguments.insert(arguments.begin(), "etcdctl");
-    const int status = ChildProcess(arguments, directory_.get_path("etcdctl.log")).wait_for_exit();
-    CHECK(status == 0, "etcdctl {} {} exited with status={}", arguments[1], arguments[2], status);
-  }
-
   TemporaryDirectory directory_;
   std::optional<TlsFiles> tls_;
   std::vector<std::string> urls_;
@@ -147,18 +117,13 @@ class FaultyProxy {
           Link& link =
               links_.emplace_back(std::move(client), loop.get_plain_network().connect(target));
           const auto close_link = [&link](const Error&) { link = {}; };
-          link.client->set_handlers(
-              {.on_data =
-                   [this, &link](Bytes data) {
-                     if (is_status_denied &&
-                         data.view().starts_with("POST /v3/maintenance/status")) {
-                       return deny_request(*link.client);
-                     }
-                     if (on_request && data.view().starts_with("POST ")) on_request();
-                     link.is_watch |= data.view().starts_with("POST /v3/watch");
-                     link.server->send(std::move(data));
-                   },
-               .on_closed = close_link});
+          link.client->set_handlers({.on_data =
+                                         [this, &link](Bytes data) {
+                                           link.is_watch |=
+                                               data.view().starts_with("POST /v3/watch");
+                                           link.server->send(std::move(data));
+                                         },
+                                     .on_closed = close_link});
           link.server->set_handlers({.on_data =
                                          [this, &link](Bytes data) {
                                            if (std::exchange(should_drop_next_response, false)) {
@@ -181,21 +146,11 @@ class FaultyProxy {
     return std::ranges::count_if(links_, [](Link& link) { return link.is_silent = link.is_watch; });
   }
 
-  /// Invoked before each request is forwarded.
-  Task on_request;
   bool is_refusing = false;
   /// Closes the connection on which etcd answers next.
   bool should_drop_next_response = false;
-  /// Answers a status request as etcd 3.6.5 does for a user without the root role.
-  bool is_status_denied = false;
 
  private:
-  static void deny_request(Connection& client) {
-    const std::string_view body = R"({"code":7,"message":"etcdserver: permission denied"})";
-    client.send_copy(
-        fmt::format("HTTP/1.1 403 Forbidden\r\nContent-Length: {}\r\n\r\n{}", body.size(), body));
-  }
-
   struct Link {
     std::unique_ptr<Connection> client;
     std::unique_ptr<Connection> server;

@@ -25,9 +25,11 @@ inline const std::string kShutdownKeyPrefix = "/walwitness/shutdown/";
 inline const std::string kDrainKeyPrefix = "/walwitness/drain/";
 /// The value is a LeaderRecord, bound to the acting controller's lease.
 inline const std::string kLeaderKey = "/walwitness/leader";
-/// The value is a PositionRecord. Written by controllers and operators.
+/// The value is a RollbackRecord, whose reason is empty unless a recovery is unfinished. The key is
+/// never deleted, so that a delayed write of its first value cannot succeed after the recovery.
+inline const std::string kRecoveryKey = "/walwitness/recovery";
+/// Only release 0.1.0 writes these two, to detect and report a rollback. A recovery deletes them.
 inline const std::string kPositionKey = "/walwitness/position";
-/// The value is a RollbackRecord. While the key exists, only a recovery changes stream records.
 inline const std::string kRollbackKey = "/walwitness/rollback";
 
 struct PendingConfiguration {
@@ -54,8 +56,10 @@ struct StreamRecord {
   bool is_placement_temporary = false;
   /// For people: the cause of the active term, and the duration of each step before its activation.
   std::string activation_summary;
+  /// Earlier claims on `active` that a rolled-back registry may once have activated.
+  std::vector<PendingConfiguration> superseded_claims;
   WALWITNESS_FIELDS(active, claimed_term, pending, is_deleted, creation_revision,
-                    is_placement_temporary, activation_summary)
+                    is_placement_temporary, activation_summary, superseded_claims)
 };
 
 enum class NodeKind : uint8_t { kWitness, kDatabase };
@@ -80,7 +84,7 @@ struct NodeRecord {
 struct ShutdownRecord {
   /// One per device.
   std::vector<Watermark> watermarks;
-  /// If not empty, the record has the effect of a RollbackRecord, which a witness may not write.
+  /// If not empty, only a recovery changes stream records.
   std::string rollback_reason;
   WALWITNESS_FIELDS(watermarks, rollback_reason)
 };
@@ -96,16 +100,6 @@ struct LeaderRecord {
   /// Tells a controller whether a write with an unknown outcome was its own.
   uint64_t lease_id = 0;
   WALWITNESS_FIELDS(controller, lease_id)
-};
-
-/// Ties the data to the etcd cluster that wrote it. A restore keeps the data, but not the Raft log.
-struct PositionRecord {
-  uint64_t cluster_id = 0;
-  /// An index that was committed before this record was written.
-  uint64_t raft_index = 0;
-  /// Random for each recovery, and 0 before the first.
-  uint64_t recovery_id = 0;
-  WALWITNESS_FIELDS(cluster_id, raft_index, recovery_id)
 };
 
 struct RollbackRecord {

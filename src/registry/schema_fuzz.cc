@@ -28,7 +28,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   check_record<NodeRecord>(R"({"version":1,"kind":)" + input + "}");
   check_record<ShutdownRecord>(R"({"version":1,"watermarks":)" + input + "}");
-  check_record<PositionRecord>(input);
   check_record<RollbackRecord>(input);
   return 0;
 }

@@ -35,7 +35,6 @@ void expect_round_trip(const Record& record) {
 TEST(SchemaTest, RoundTripsEveryRecordType) {
   expect_round_trip(make_stream_record());
   expect_round_trip(NodeRecord{"node", NodeKind::kDatabase, "zone", "a:1", "a:2", "stream", 7});
-  expect_round_trip(PositionRecord{UINT64_MAX, 2, 3});
   expect_round_trip(RollbackRecord{"reason"});
   expect_round_trip(ShutdownRecord{{{Incarnation{UINT64_MAX}, 2}, {Incarnation{3}, 0}}});
   expect_round_trip(DrainRecord{"host"});

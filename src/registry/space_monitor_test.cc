@@ -44,7 +44,7 @@ class SpaceMonitorTest : public testing::Test {
 };
 
 TEST_F(SpaceMonitorTest, RewritesOfOneKeyDoNotFillTheQuota) {
-  registry_->start_monitoring("");
+  registry_->start_monitoring();
   for (uint64_t total_bytes = 0; total_bytes < kQuotaBytes; total_bytes += kRoundBytes) {
     const int64_t revision = get_value(rewrite_key()).revision;
     for (uint64_t bytes = 0; bytes < kRoundBytes; bytes += kMiB) ASSERT_TRUE(rewrite_key());
@@ -66,11 +66,10 @@ TEST_F(SpaceMonitorTest, ReportsQuotaThatWasFilledWithoutAController) {
   ASSERT_EQ(get_error_code(response), ErrorCode::kNoSpace);
   const auto check_health = [&](auto done) { registry_->check_health(done); };
   EXPECT_TRUE(get_value(wait_for_result<RegistryHealth>(*loop_, check_health)).is_full);
-  const auto read_key = [&](auto done) { registry_->read_guarded("other", done); };
-  EXPECT_TRUE(wait_for_result<std::vector<RegistryEntry>>(*loop_, read_key));
 
-  registry_->start_monitoring("");
-  ASSERT_TRUE(run_until(*loop_, [&] { return registry_->get_health().is_full; }));
+  registry_->start_monitoring();
+  ASSERT_TRUE(run_until(*loop_, [&] { return registry_->get_health().database_bytes > 0; }));
+  EXPECT_TRUE(registry_->get_health().is_full);
   EXPECT_GT(registry_->get_health().database_bytes, kQuotaBytes / 2);
 }
 

@@ -4,17 +4,25 @@
 
 namespace walwitness {
 
-void RegistryFollower::start_watching(Registry& registry) {
+void RegistryFollower::start_watching(EventLoop& loop, Registry& registry, MarkStore& marks) {
+  rollback_detector_.emplace(loop, registry, marks, witness_name_);
   watch_ = registry.watch(kStreamKeyPrefix, Registry::Match::kPrefix,
                           [this](const std::vector<RegistryEntry>& entries) {
                             for (const RegistryEntry& entry : entries) apply_entry(entry);
+                            rollback_detector_->schedule_review();
                           });
+}
+
+void RegistryFollower::stop_watching() {
+  watch_.reset();
+  rollback_detector_.reset();
 }
 
 void RegistryFollower::apply_entry(const RegistryEntry& entry) {
   const std::string name = entry.key.substr(kStreamKeyPrefix.size());
   if (entry.revision == 0) {
     records_.erase(name);
+    rollback_detector_->observe_record(name, nullptr);
     return forward_record(name);
   }
   Result<StreamRecord> record = decode_record<StreamRecord>(entry.value);
@@ -24,6 +32,7 @@ void RegistryFollower::apply_entry(const RegistryEntry& entry) {
     status = make_error(ErrorCode::kCorruption, "the value names stream {}", record->active.stream);
   }
   if (!status) return log_warning("ignoring registry key {}: {}", entry.key, status.error());
+  rollback_detector_->observe_record(name, &*record);
   records_[name] = std::make_shared<const StreamRecord>(std::move(*record));
   forward_record(name);
 }

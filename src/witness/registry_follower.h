@@ -1,6 +1,7 @@
 #pragma once
 
 #include "registry/schema.h"
+#include "witness/rollback_detector.h"
 #include "witness/stream_directory.h"
 
 namespace walwitness {
@@ -12,8 +13,9 @@ class RegistryFollower {
   RegistryFollower(std::string witness_name, StreamDirectory& directory)
       : witness_name_(std::move(witness_name)), directory_(directory) {}
 
-  void start_watching(Registry& registry);
-  void stop_watching() { watch_.reset(); }
+  /// Also raises `marks` to the records, and reports those that are rolled back.
+  void start_watching(EventLoop& loop, Registry& registry, MarkStore& marks);
+  void stop_watching();
 
   /// Passes the latest record of stream `name`, or its absence, to the stream.
   void forward_record(const std::string& name);
@@ -28,6 +30,7 @@ class RegistryFollower {
   StreamDirectory& directory_;
   std::map<std::string, std::shared_ptr<const StreamRecord>> records_;
   std::set<std::string> missing_streams_;
+  std::optional<RollbackDetector> rollback_detector_;
   std::unique_ptr<RegistryWatch> watch_;
 };
 

@@ -11,10 +11,19 @@
 #include "registry/schema.h"
 
 namespace walwitness {
+namespace {
 
-WatermarkKeeper::WatermarkKeeper(EventLoop& loop, Registry* registry, const WitnessOptions& options)
+/// How long a start waits for the other log hosts, which may be starting too.
+constexpr Duration kQuorumTimeout = std::chrono::seconds(3);
+constexpr Duration kPollDelay = std::chrono::milliseconds(50);
+
+}  // namespace
+
+WatermarkKeeper::WatermarkKeeper(EventLoop& loop, Registry* registry, MarkService& marks,
+                                 const WitnessOptions& options)
     : loop_(loop),
       registry_(registry),
+      marks_(marks),
       options_(options),
       key_(kShutdownKeyPrefix + options.name),
       retry_timer_(loop.create_timer([this] { read_record(); })) {}
@@ -48,7 +57,6 @@ Status WatermarkKeeper::remove_files() const {
 
 void WatermarkKeeper::take_watermarks(std::function<void(std::vector<Watermark>)> on_done) {
   on_taken_ = std::move(on_done);
-  if (registry_) registry_->start_monitoring(options_.name);
   if (registry_ && !has_all_files()) return read_record();
   loop_.post(lifetime_.guard([this] { on_taken_({}); }));
 }
@@ -58,31 +66,40 @@ void WatermarkKeeper::read_record() {
                   lifetime_.guard([this](const Result<std::vector<RegistryEntry>>& entries) {
                     if (!entries) return retry_read(entries.error());
                     if (entries->empty()) return on_taken_({});
-                    check_record(entries->front());
+                    delete_record(entries->front());
                   }));
 }
 
-/// A rollback of the registry can bring back a record that an earlier start has deleted.
-void WatermarkKeeper::check_record(const RegistryEntry& entry) {
+/// Only a deletion that is known to be this process's own makes the watermarks trustworthy.
+void WatermarkKeeper::delete_record(const RegistryEntry& entry) {
+  if (!decode_rollback_reason(entry).empty()) return on_taken_({});
   const Result<ShutdownRecord> record = decode_record<ShutdownRecord>(entry.value);
   if (!record) log_warning("ignoring {}: {}", key_, record.error());
-  if (record && !record->rollback_reason.empty()) return on_taken_({});
-  registry_->check_health(lifetime_.guard([=, this](const Result<RegistryHealth>& health) {
-    if (!health) return retry_read(health.error());
-    // A full registry may not have been checked for a rollback, and would refuse the deletion.
-    if (health->is_full)
-      return retry_read({ErrorCode::kNoSpace, std::string(kRegistryFullMessage)});
-    const bool is_trusted = record && health->rollback_reason.empty();
-    delete_record(entry.revision, is_trusted ? record->watermarks : std::vector<Watermark>{});
-  }));
+  const RegistryMark mark{.subject = get_shutdown_subject(options_.name),
+                          .claimed_term = Term{static_cast<uint64_t>(entry.revision)},
+                          .attempt_id = loop_.generate_random() | 1};
+  registry_->write({.key = key_, .expected_revision = entry.revision},
+                   lifetime_.guard([=, this](const Result<int64_t>& deletion) {
+                     if (!deletion) return retry_read(deletion.error());
+                     if (!record) return on_taken_({});
+                     mark_record_used(mark, record->watermarks, loop_.get_time() + kQuorumTimeout);
+                   }));
 }
 
-/// Only a deletion that is known to be this process's own makes the watermarks trustworthy.
-void WatermarkKeeper::delete_record(int64_t revision, const std::vector<Watermark>& watermarks) {
-  registry_->write({.key = key_, .expected_revision = revision},
-                   lifetime_.guard([this, watermarks](const Result<int64_t>& deletion) {
-                     deletion ? on_taken_(watermarks) : retry_read(deletion.error());
-                   }));
+void WatermarkKeeper::mark_record_used(const RegistryMark& mark,
+                                       const std::vector<Watermark>& watermarks,
+                                       TimePoint deadline) {
+  auto on_polled = [=, this](const Status& status) {
+    if (status) return on_taken_(watermarks);
+    if (status.error().code == ErrorCode::kUnavailable && loop_.get_time() < deadline) {
+      poll_timer_ = loop_.create_timer([=, this] { mark_record_used(mark, watermarks, deadline); });
+      return poll_timer_->start(kPollDelay);
+    }
+    log_warning("starting with a new incarnation, because {} may have been used before: {}", key_,
+                status.error());
+    on_taken_({});
+  };
+  marks_.poll_hosts({mark, /*should_store=*/true}, "", lifetime_.guard(on_polled));
 }
 
 void WatermarkKeeper::retry_read(const Error& error) {
@@ -96,8 +113,8 @@ void WatermarkKeeper::save_watermarks(std::vector<Watermark> watermarks, Callbac
   registry_->read(
       key_, Registry::Match::kKey, lifetime_.guard([this, request, on_done](const auto& entries) {
         if (!entries) return on_done(make_error(entries.error()));
-        // The key may hold this host's report of the rollback.
-        if (const std::string reason = registry_->get_health().rollback_reason; !reason.empty()) {
+        const std::string reason = entries->empty() ? "" : decode_rollback_reason(entries->front());
+        if (!reason.empty()) {
           log_warning("not saving the watermarks: {}", describe_rollback(reason));
           return on_done({});
         }

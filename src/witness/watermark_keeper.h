@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "walwitness/lifetime.h"
+#include "witness/mark_service.h"
 #include "witness/witness.h"
 
 namespace walwitness {
@@ -13,16 +14,18 @@ namespace walwitness {
 /// A ShutdownRecord must not outlive the first acknowledgement of the next start, or it could
 /// validate an older copy of the disk. So the watermark files are deleted before the record is
 /// written: a start that finds its files knows that there is no record, and needs no registry.
+/// A rollback of the registry can bring a record back, so its use is marked on the log hosts.
 class WatermarkKeeper {
  public:
   /// `registry` may be null.
-  WatermarkKeeper(EventLoop& loop, Registry* registry, const WitnessOptions& options);
+  WatermarkKeeper(EventLoop& loop, Registry* registry, MarkService& marks,
+                  const WitnessOptions& options);
 
   /// Returns an empty path without a runtime directory.
   std::string get_watermark_path(size_t device_index) const;
 
   /// Deletes the ShutdownRecord if one can exist, and passes on its watermarks. Retries for as long
-  /// as the registry is unavailable. Also starts the registry's monitoring, which shares the key.
+  /// as the registry is unavailable.
   void take_watermarks(std::function<void(std::vector<Watermark>)> on_done);
   /// Nothing may be acknowledged afterwards. Keeps the files if the registry is unavailable.
   void save_watermarks(std::vector<Watermark> watermarks, Callback<void> on_done);
@@ -31,16 +34,19 @@ class WatermarkKeeper {
   bool has_all_files() const;
   Status remove_files() const;
   void read_record();
-  void check_record(const RegistryEntry& entry);
-  void delete_record(int64_t revision, const std::vector<Watermark>& watermarks);
+  void delete_record(const RegistryEntry& entry);
+  void mark_record_used(const RegistryMark& mark, const std::vector<Watermark>& watermarks,
+                        TimePoint deadline);
   void retry_read(const Error& error);
 
   EventLoop& loop_;
   Registry* registry_;
+  MarkService& marks_;
   const WitnessOptions& options_;
   std::string key_;
   std::function<void(std::vector<Watermark>)> on_taken_;
   std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> poll_timer_;
   Lifetime lifetime_;
 };
 

@@ -49,7 +49,9 @@ class LogHost final : public Witness, private AdapterHost {
         registry_(registry),
         options_(std::move(options)),
         directory_(loops, options_, adapters_),
-        watermark_keeper_(loop_, registry, options_),
+        mark_store_(loop_, options_.data_directories.front()),
+        mark_service_(loop_, registry, mark_store_),
+        watermark_keeper_(loop_, registry, mark_service_, options_),
         registry_follower_(options_.name, directory_) {}
 
   ~LogHost() override {
@@ -99,6 +101,8 @@ class LogHost final : public Witness, private AdapterHost {
   WitnessOptions options_;
   AdapterMap adapters_;
   StreamDirectory directory_;
+  MarkStore mark_store_;
+  MarkService mark_service_;
   WatermarkKeeper watermark_keeper_;
   State state_ = State::kStarting;
   std::unique_ptr<RpcServer> server_;
@@ -117,6 +121,8 @@ Status LogHost::start(Callback<void> on_started) {
   }
   server_ = std::make_unique<RpcServer>(
       loop_, std::min(options_.max_connection_count, RpcServer::kMaxConnectionCount));
+  RETURN_IF_ERROR(mark_store_.load_marks());
+  mark_service_.add_request_handlers(*server_);
   add_request_handlers();
   RETURN_IF_ERROR(server_->listen(options_.listen_address));
   address_ = server_->get_address();
@@ -157,7 +163,7 @@ void LogHost::finish_start(const Status& status, const Callback<void>& on_starte
             .client_address = client_address_,
             .max_stream_count = options_.max_stream_count},
         [on_started](const Error& error) { on_started(make_error(error)); });
-    registry_follower_.start_watching(*registry_);
+    registry_follower_.start_watching(loop_, *registry_, mark_store_);
   }
   on_started({});
 }

@@ -31,8 +31,11 @@ class Watch final : public RegistryWatch {
       return schedule_poll({kWatchRetryInterval, 2 * kWatchRetryInterval});
     }
     const bool is_first = revision_ == 0;
+    const bool is_restored =
+        std::exchange(restore_count_, server_.get_restore_count()) != server_.get_restore_count();
     std::vector<RegistryEntry> entries =
-        is_first ? server_.read(key_, match_) : server_.list_changes(key_, match_, revision_);
+        is_first || is_restored ? list_keys() : server_.list_changes(key_, match_, revision_);
+    for (const RegistryEntry& entry : entries) reported_keys_.insert(entry.key);
     revision_ = server_.get_revision();
     if (!is_first && entries.empty()) {
       return server_.wait_for_change(lifetime_.guard([this] { schedule_poll({}); }));
@@ -47,6 +50,15 @@ class Watch final : public RegistryWatch {
     }));
   }
 
+  /// Lists the keys that have vanished as deleted.
+  std::vector<RegistryEntry> list_keys() const {
+    std::vector<RegistryEntry> entries = server_.read(key_, match_);
+    for (const std::string& key : reported_keys_) {
+      if (server_.read(key, Registry::Match::kKey).empty()) entries.push_back({key});
+    }
+    return entries;
+  }
+
   Loop& loop_;
   World& world_;
   RegistryServer& server_;
@@ -54,6 +66,8 @@ class Watch final : public RegistryWatch {
   Registry::Match match_;
   Registry::WatchHandler on_change_;
   int64_t revision_ = 0;
+  uint64_t restore_count_ = 0;
+  std::set<std::string> reported_keys_;
   Lifetime lifetime_;
 };
 

@@ -61,6 +61,15 @@ void RegistryServer::change_key(const std::string& key, std::optional<std::strin
   if (on_change) on_change({key, entry.value.value_or(""), entry.value ? entry.revision : 0});
 }
 
+void RegistryServer::restore_image(const Image& image) {
+  entries_ = image.entries;
+  revision_ = image.revision;
+  leases_ = image.leases;
+  ++restore_count_;
+  for (const auto& [lease_id, lease] : leases_) std::ignore = renew_lease(lease_id);
+  for (const Task& waiter : std::exchange(change_waiters_, {})) waiter();
+}
+
 void RegistryServer::set_partitioned(const Machine& machine, bool is_partitioned) {
   if (is_partitioned) {
     partitioned_machines_.insert(&machine);

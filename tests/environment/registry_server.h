@@ -29,6 +29,22 @@ struct RegistryOptions {
 /// A linearizable store with the semantics of etcd.
 class RegistryServer {
  public:
+  struct Entry {
+    /// nullopt for a deleted key.
+    std::optional<std::string> value;
+    int64_t revision = 0;
+    int64_t lease_id = 0;
+  };
+  struct Lease {
+    Duration time_to_live;
+    TimePoint deadline;
+  };
+  struct Image {
+    std::map<std::string, Entry> entries;
+    int64_t revision = 0;
+    std::map<int64_t, Lease> leases;
+  };
+
   explicit RegistryServer(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   RegistryOptions options;
@@ -44,11 +60,16 @@ class RegistryServer {
   /// Ends the outage and all partitions.
   void heal_all();
   void expire_leases();
+  Image copy_image() const { return {entries_, revision_, leases_}; }
+  /// Rolls back as a copy of the files does. Requests in flight are executed afterwards, and
+  /// on_change is not invoked.
+  void restore_image(const Image& image);
 
   // The remaining members serve Process and the Registry implementation.
 
   std::unique_ptr<Registry> create_client(Loop& loop);
   bool is_reachable(const Machine& machine) const;
+  uint64_t get_restore_count() const { return restore_count_; }
   int64_t get_revision() const { return revision_; }
   /// Returns the matching keys that changed after `revision`, in revision order.
   std::vector<RegistryEntry> list_changes(const std::string& key, Registry::Match match,
@@ -59,17 +80,6 @@ class RegistryServer {
   Status renew_lease(int64_t lease_id);
 
  private:
-  struct Entry {
-    /// nullopt for a deleted key.
-    std::optional<std::string> value;
-    int64_t revision = 0;
-    int64_t lease_id = 0;
-  };
-  struct Lease {
-    Duration time_to_live;
-    TimePoint deadline;
-  };
-
   void change_key(const std::string& key, std::optional<std::string> value, int64_t lease_id);
   void expire_lease(int64_t lease_id);
 
@@ -78,6 +88,7 @@ class RegistryServer {
   int64_t revision_ = 1;
   std::map<int64_t, Lease> leases_;
   int64_t last_lease_id_ = 0;
+  uint64_t restore_count_ = 0;
   std::vector<Task> change_waiters_;
   bool is_available_ = true;
   std::set<const Machine*> partitioned_machines_;

@@ -28,7 +28,7 @@ REGISTRY_FAULTS = [
 ]
 ROLLBACK_MESSAGE = "etcd has lost writes"
 MEMBER_STEP_COUNT = 14
-# Longer than the interval at which the controllers rewrite /walwitness/position.
+# Longer than the interval at which etcd compacts its history.
 LAG_SECONDS = 11
 # Long enough for a leader election, a failure timeout and an activation.
 REFUSAL_SECONDS = 6
@@ -154,7 +154,7 @@ class RegistryFaultInjector(FaultInjector):
         self.lab.start_nodes(*CONTROLLERS)
 
     def restore_last_snapshot(self):
-        """The lab's own token can repeat the cluster ID, which leaves only the Raft index."""
+        """The lab's own token repeats the cluster ID."""
         lab_token = json.loads((self.lab.directory / "lab.json").read_text())["identifier"]
         new_token = f"token-{self.generator.getrandbits(32)}"
         restore_snapshot(self.lab, self.generator.choice([lab_token, new_token]))

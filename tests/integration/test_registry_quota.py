@@ -33,7 +33,7 @@ def test_controllers_compact_the_history_of_a_rewritten_node_record(start_lab):
 
     request = key | {"revision": revisions[0], "keys_only": True}
     wait_until(
-        lambda: "compacted" in tenant.send_request("kv/range", request).get("error", ""),
+        lambda: "compacted" in tenant.send_request("kv/range", request).get("message", ""),
         "the first value is compacted",
     )
     assert lab.read_metrics(CONTROLLERS[0])["walwitness_registry_database_bytes"] > 1_000_000

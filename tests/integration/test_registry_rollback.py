@@ -64,7 +64,7 @@ def fail_over_and_stop_servers(lab, workload, running_nodes=()):
     return servers
 
 
-def verify_refusal_and_recovery(lab, workload, stopped_nodes, expected_reason):
+def verify_refusal_and_recovery(lab, workload, stopped_nodes):
     """Starts the members of term 1 and the controllers, and the other nodes only afterwards."""
     first_nodes = stopped_nodes & {HOME_NODE, LOG_HOST, SPARE_HOST, *CONTROLLERS}
     lab.start_nodes(*first_nodes)
@@ -85,7 +85,7 @@ def verify_refusal_and_recovery(lab, workload, stopped_nodes, expected_reason):
         return "etcd has lost writes" in str(failure.value)
 
     wait_until(is_promotion_refused, "promote names the rollback")
-    assert expected_reason in read_status(lab)["registry_rollback"]
+    assert f"has seen {STREAM} with term=" in read_status(lab)["registry_rollback"]
     assert "registry recover" in lab.run_walwitness("status")
     assert all("etcd has lost writes" in lab.read_log(name) for name in CONTROLLERS)
 
@@ -104,41 +104,50 @@ def verify_refusal_and_recovery(lab, workload, stopped_nodes, expected_reason):
     assert [lab.read_metrics(name)[ROLLBACK_METRIC] for name in CONTROLLERS] == [0, 0, 0]
 
 
-@pytest.mark.parametrize("flags", [(), ("--tls",)], ids=["plain", "tls"])
 @pytest.mark.parametrize(
-    ("restore", "expected_reason"),
-    [(restore_snapshot, "cluster_id"), (restore_with_same_cluster_id, "raft_index")],
+    ("flags", "save", "restore"),
+    [
+        ((), save_snapshot, restore_snapshot),
+        (("--tls",), save_snapshot, restore_with_same_cluster_id),
+        (("--tls",), copy_etcd_directories, restore_etcd_directories),
+    ],
+    ids=["new_cluster_id", "same_cluster_id", "files"],
 )
 def test_restored_snapshot_is_detected_by_new_processes(
-    start_lab, start_workload, flags, restore, expected_reason
+    start_lab, start_workload, flags, save, restore
 ):
     lab = start_lab(*flags)
     workload = start_workload(lab)
-    save_snapshot(lab)
+    save(lab)
     stopped_nodes = fail_over_and_stop_servers(lab, workload)
     restore(lab)
-    verify_refusal_and_recovery(lab, workload, stopped_nodes, expected_reason)
+    verify_refusal_and_recovery(lab, workload, stopped_nodes)
 
 
-@pytest.mark.parametrize("running_node", [CONTROLLERS[0], SPARE_HOST])
-def test_restored_data_directories_are_detected_by_a_running_process(
-    start_lab, start_workload, running_node
-):
+def test_restored_data_directories_are_detected_by_a_running_log_host(start_lab, start_workload):
     lab = start_lab("--tls")
     workload = start_workload(lab)
     copy_etcd_directories(lab)
-    stopped_nodes = fail_over_and_stop_servers(lab, workload, [running_node])
+    stopped_nodes = fail_over_and_stop_servers(lab, workload, [SPARE_HOST])
     restore_etcd_directories(lab)
-    wait_until(lambda: "etcd has lost writes" in lab.read_log(running_node), "the detection")
-    verify_refusal_and_recovery(lab, workload, stopped_nodes, "observed_revision")
+    wait_until(lambda: "etcd has lost writes" in lab.read_log(SPARE_HOST), "the detection")
+    verify_refusal_and_recovery(lab, workload, stopped_nodes)
 
 
-def test_command_detects_a_restored_snapshot_without_a_controller(start_lab, start_workload):
+def test_commands_refuse_a_restored_record_without_a_controller(start_lab, start_workload):
     lab = start_lab()
-    save_snapshot(lab)
+    copy_etcd_directories(lab)
     fail_over_and_stop_servers(lab, start_workload(lab))
-    restore_with_same_cluster_id(lab)
+    restore_etcd_directories(lab)
 
+    # No running process has a trace of the later term.
+    lab.start_nodes(HOME_NODE, LOG_HOST)
+    with pytest.raises(CommandError, match="more than half of the votes do not answer"):
+        lab.run_walwitness("promote", STREAM, "--to", HOME_NODE, "--retry-timeout=3s")
+    assert lab.get_stream()["term"] == 1
+
+    lab.start_nodes(SPARE_HOST)
+    wait_until(lambda: read_status(lab)["registry_rollback"], "the log host reports the rollback")
     for arguments in (("set", STREAM, "--cap=8MiB"), ("delete", STREAM)):
         with pytest.raises(CommandError, match="etcd has lost writes.*registry recover"):
             lab.run_walwitness("stream", *arguments)
@@ -210,7 +219,7 @@ def test_restarted_replica_takes_no_read_floor_from_a_restored_record(start_lab,
     lab.start_nodes(LOG_HOST, EAST_NODE, WEST_NODE)
 
     def is_decided():
-        is_refused = "etcd has lost writes" in lab.read_log(WEST_NODE)
+        is_refused = "registry recover" in lab.read_log(WEST_NODE)
         return is_refused or not lab.get_info(WEST_NODE)["loading"]
 
     wait_until(is_decided, "the replica refuses the record, or serves reads")

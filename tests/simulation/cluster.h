@@ -54,8 +54,10 @@ struct Stream {
   bool require_replica = true;
   /// The members and spare nodes. history.node_names has the same order.
   std::vector<Node*> nodes;
-  /// The registry's current value, or the tombstone.
+  /// The registry's newest value, or the tombstone.
   StreamRecord record;
+  /// True from a rollback of the registry until the recovery of the record.
+  bool is_rolled_back = false;
   /// True once the operator began to delete the stream.
   bool is_retired = false;
   checker::StreamHistory history;

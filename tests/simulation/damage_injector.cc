@@ -16,7 +16,7 @@ DamageInjector::DamageInjector(Cluster& cluster, OperatorConsole& console)
 }
 
 bool DamageInjector::begin_damage(Node& node, const std::string& fault) {
-  if (damaged_node_ != nullptr) return false;
+  if (damaged_node_ != nullptr || is_registry_rolled_back_) return false;
   if (node.type == NodeType::kDatabase) {
     // Before the first commit no replica has a copy, and the opt-out waives the second copy.
     if (!node.stream->last_commit_time || !node.stream->require_replica) return false;
@@ -130,8 +130,47 @@ void DamageInjector::resync_replica(Node& node, Duration) {
   console_.resync_replica(node, [this] { exposure_time_ = world_.get_time(); });
 }
 
+bool DamageInjector::are_streams_active() const {
+  const std::vector<Stream*> streams = cluster_.list_live_streams();
+  return streams.size() == cluster_.get_scenario().stream_count &&
+         std::ranges::all_of(streams, &Stream::is_active);
+}
+
+void DamageInjector::copy_registry() {
+  if (is_registry_rolled_back_ || !are_streams_active()) return;
+  const size_t stream_count = cluster_.get_streams().size();
+  if (std::exchange(imaged_stream_count_, stream_count) != stream_count) registry_images_.clear();
+  registry_images_.push_back(world_.get_registry_server().copy_image());
+}
+
+void DamageInjector::roll_back_registry(Duration duration) {
+  if (damaged_node_ != nullptr || registry_images_.empty() || !are_streams_active() ||
+      imaged_stream_count_ != cluster_.get_streams().size()) {
+    return;
+  }
+  // A term that a database node has adopted, but no log host has stored, needs the runbook's
+  // repair.
+  for (const Stream* stream : cluster_.list_live_streams()) {
+    if (stream->last_commit_time <= stream->history.promotions.back().completion_time) return;
+  }
+  const RegistryServer::Image image = world_.get_random().draw_element(registry_images_);
+  registry_images_.clear();
+  cluster_.get_report().add_trace("damage: registry rollback to revision={}", image.revision);
+  cluster_.get_report().add_count("damage: registry rollback");
+  is_registry_rolled_back_ = true;
+  for (Stream* stream : cluster_.list_live_streams()) stream->is_rolled_back = true;
+  world_.get_registry_server().restore_image(image);
+  world_.schedule(2 * duration, [this] {
+    console_.recover_registry([this] {
+      is_registry_rolled_back_ = false;
+      console_.cancel_drains();
+    });
+  });
+}
+
 void DamageInjector::poll_cluster() {
   world_.schedule(kPollInterval, [this] { poll_cluster(); });
+  if (world_.get_random().draw_bool(4 * kImageProbability)) copy_registry();
   for (const Node& node : cluster_.get_nodes()) {
     const bool is_due = world_.get_random().draw_bool(
         old_images_.contains(node.get_name()) ? kImageProbability : 4 * kImageProbability);

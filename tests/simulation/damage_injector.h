@@ -22,6 +22,11 @@ class DamageInjector {
   /// The machine stays off until replace_lost_machine.
   void destroy_machine(Node& node, Duration duration);
   void resync_replica(Node& node, Duration duration);
+  /// Restores an earlier image of the registry. The operator recovers it after twice `duration`.
+  void roll_back_registry(Duration duration);
+  /// Keeps an image for roll_back_registry, if every stream is active.
+  void copy_registry();
+  bool is_registry_rolled_back() const { return is_registry_rolled_back_; }
 
   /// Returns the destroyed machine, or nullptr.
   const Node* get_lost_node() const { return is_machine_lost_ ? damaged_node_ : nullptr; }
@@ -36,6 +41,7 @@ class DamageInjector {
   void replace_disk(Node& node, DiskImage image, Duration downtime);
   void poll_cluster();
   bool is_repaired();
+  bool are_streams_active() const;
 
   Cluster& cluster_;
   World& world_;
@@ -47,6 +53,10 @@ class DamageInjector {
   /// Per stream name: the position that every member must pass.
   std::map<std::string, Lsn> repair_lsns_;
   std::map<std::string, DiskImage> old_images_;
+  /// Taken since the last recovery, and while the cluster had imaged_stream_count_ streams.
+  std::vector<RegistryServer::Image> registry_images_;
+  size_t imaged_stream_count_ = 0;
+  bool is_registry_rolled_back_ = false;
 };
 
 }  // namespace walwitness::simulation

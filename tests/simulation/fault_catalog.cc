@@ -143,6 +143,22 @@ std::vector<FaultInjector::Fault> FaultInjector::list_damage_faults() {
       {"old disk", 3, std::bind_front(&DamageInjector::restore_old_disk, &damage_)},
       {"empty disk", 2, std::bind_front(&DamageInjector::erase_disk, &damage_)},
       {"machine loss", 1, std::bind_front(&DamageInjector::destroy_machine, &damage_)},
+      {"registry rollback", 2,
+       [this](Node& node, Duration duration) {
+         // The nodes that know a stream's newest term would expose the rollback.
+         if (const Stream* stream = draw_stream(node); stream && random_.draw_bool(0.7)) {
+           const Configuration& active = stream->record.active;
+           for (Node* member : cluster_.list_members(*stream)) {
+             const bool is_primary = member->get_name() == active.primary.name;
+             if (is_primary || random_.draw_bool()) kill_node(*member, 2 * duration, true);
+           }
+           kill_node(*cluster_.find_node(active.witness.name), 2 * duration, true);
+           for (Node* controller : cluster_.list_nodes(NodeType::kController)) {
+             kill_node(*controller, {}, false);
+           }
+         }
+         damage_.roll_back_registry(duration);
+       }},
       {"resync", 1, std::bind_front(&DamageInjector::resync_replica, &damage_)},
   };
 }
@@ -195,7 +211,8 @@ std::vector<FaultInjector::Fault> FaultInjector::list_operator_commands() {
          console_.set_retention_cap(stream, draw_retention_cap(random_));
        })},
       {"stream re-creation", 1, for_stream([this](Stream& stream) {
-         if (cluster_.get_streams().size() <= cluster_.get_scenario().stream_count) {
+         if (cluster_.get_streams().size() <= cluster_.get_scenario().stream_count &&
+             !damage_.is_registry_rolled_back()) {
            console_.recreate_stream(stream);
          }
        })},

@@ -50,6 +50,7 @@ void FaultInjector::inject_periodically() {
 }
 
 void FaultInjector::handle_step(Node& source, Node& target) {
+  if (is_active_ && random_.draw_bool(0.03)) damage_.copy_registry();
   if (on_command_step_ && source.type == NodeType::kOperator) {
     world_.schedule({}, std::exchange(on_command_step_, {}));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "controller/record_recovery.h"
 #include "tests/simulation/durable_log.h"
 
 namespace walwitness::simulation {
@@ -43,7 +44,13 @@ void LogOracle::observe_registry_change(const RegistryEntry& entry) {
     stream.record.is_deleted = true;
     return;
   }
-  if (record->claimed_term < previous.claimed_term || is_newer(previous.active, record->active)) {
+  if (stream.is_rolled_back) {
+    // The stream keeps its newest configuration, so that the next activation is compared with it.
+    stream.is_rolled_back = record->claimed_term < Term{previous.claimed_term.value +
+                                                        RecordRecovery::kSkippedTermCount / 2};
+    if (stream.is_rolled_back && record->active.term <= previous.active.term) return;
+  } else if (record->claimed_term < previous.claimed_term ||
+             is_newer(previous.active, record->active)) {
     report_.add_violation("registry_rollback", "{} went from term={} to {}, claimed_term={} to {}",
                           stream.name, previous.active.term, record->active.term,
                           previous.claimed_term, record->claimed_term);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/mark_messages.h"
 #include "protocol/status_messages.h"
 
 namespace walwitness::simulation {
@@ -84,6 +85,9 @@ MessageFormat get_message_format(MessageType type) {
       {kGetConfiguration, {"GetConfiguration", describe_body<GetConfiguration>}},
       {kPrepareRemoval, {"PrepareRemoval", describe_body<PrepareRemoval>}},
       {kRequestResync, {"RequestResync", describe_body<RequestResync>}},
+      {kCheckMark, {"CheckMark", describe_body<CheckMark>}},
+      {kListMarks, {"ListMarks", describe_body<ListMarks>}},
+      {kVerifyRecord, {"VerifyRecord", describe_body<VerifyRecord>}},
       {kOpenSnapshot, {"OpenSnapshot", describe_size}},
       {kReadSnapshot, {"ReadSnapshot", describe_size}},
   };

@@ -123,6 +123,17 @@ void OperatorConsole::resync_replica(const Node& node, Task on_accepted) {
       create_callback<void>("resync " + node.get_name(), std::move(on_accepted)));
 }
 
+void OperatorConsole::recover_registry(Task on_recovered) {
+  const auto is_recovered = std::make_shared<bool>();
+  repeat_command(
+      [this, is_recovered] {
+        Operator& commands = start_command();
+        commands.recover_registry({},
+                                  create_callback<void>("recover", [=] { *is_recovered = true; }));
+      },
+      [is_recovered] { return *is_recovered; }, std::move(on_recovered));
+}
+
 void OperatorConsole::pause_commands(Duration duration) {
   for (Process* process : processes_) {
     if (!process->is_alive()) continue;

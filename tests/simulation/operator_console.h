@@ -17,6 +17,8 @@ class OperatorConsole {
 
   void promote(PromoteRequest request);
   void move_stream(const Stream& stream, const Node& host);
+  /// Repeats the command until it succeeds.
+  void recover_registry(Task on_recovered);
   void drain_host(const Node& host);
   /// Adds the node if it is not a member, and removes it otherwise.
   void toggle_replica(const Node& node);

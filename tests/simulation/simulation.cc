@@ -147,6 +147,7 @@ class Simulation {
     for (uint64_t poll_count = 1; !report_.has_violation(); ++poll_count) {
       const std::vector<Stream*> streams = cluster_.list_live_streams();
       std::string reason = streams.size() < scenario_.stream_count ? "a deletion is pending" : "";
+      if (damage_.is_registry_rolled_back()) reason = "the registry is not recovered";
       for (const Stream* stream : streams) {
         const std::string stream_reason = check(*stream);
         if (stream_reason.empty()) continue;
@@ -181,7 +182,9 @@ class Simulation {
     const uint64_t capacity_bytes =
         scenario_.witness.journal.capacity_bytes * scenario_.witness.data_directories.size();
     for (const Node* node : cluster_.list_nodes(NodeType::kWitness)) {
-      const uint64_t used_bytes = node->machine.get_disk().counters.peak_used_bytes;
+      // The capacity is the journals'. The two mark files take one block each.
+      const uint64_t used_bytes =
+          std::max(node->machine.get_disk().counters.peak_used_bytes, 8 * kKiB) - 8 * kKiB;
       if (used_bytes <= capacity_bytes) continue;
       report_.add_violation("capacity_exceeded", "{} used {} bytes, above capacity_bytes={}",
                             node->get_name(), used_bytes, capacity_bytes);

@@ -53,7 +53,7 @@ def build_etcd_command(lab: Lab, member: Node, is_joining: bool) -> Command:
         "heartbeat-interval": heartbeat_ms,
         "election-timeout": min(10 * heartbeat_ms, 50000),
         "pre-vote": "true",
-        "auto-compaction-retention": "1h",
+        "auto-compaction-retention": "10s",
         "logger": "zap",
     }
     if files := get_tls_files(lab, get_identity(member)):

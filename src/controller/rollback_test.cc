@@ -1,0 +1,188 @@
+#include <gmock/gmock.h>
+
+#include "controller/cluster_testing.h"
+
+namespace walwitness {
+namespace {
+
+using testing::HasSubstr;
+
+class RollbackTest : public ClusterTest {
+ protected:
+  RollbackTest() {
+    operator_options_.retry_timeout = 5s;
+    start_operator();
+    create_streams();
+  }
+
+  void stop_machines(const std::vector<std::string>& names) {
+    for (const std::string& name : names) get_machine(name).lose_power();
+  }
+  /// Promotes s0-east with host-east-0, while the primary of term 1 is off, and commits there.
+  void promote_unnoticed() {
+    stop_machines({"s0-home"});
+    ASSERT_TRUE(promote({"s0", "s0-east"}));
+    expect_convergence();
+  }
+  /// Copies the registry just after the next claim.
+  void copy_registry_at_claim() {
+    registry_.on_change = [this](const RegistryEntry&) {
+      if (!image_ && get_record().pending) image_ = registry_.copy_image();
+    };
+  }
+  bool is_rollback_reported() {
+    return !run_command<ClusterStatus>(&Operator::get_status)->registry.rollback_reason.empty();
+  }
+  void expect_refusal(const PromoteRequest& request, const std::string& message) {
+    const Term term = get_active().term;
+    const Result<Configuration> result = promote(request);
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, HasSubstr(message));
+    EXPECT_EQ(get_active().term, term);
+  }
+
+  simulation::RegistryServer& registry_ = world_.get_registry_server();
+  std::optional<simulation::RegistryServer::Image> image_;
+};
+
+TEST_F(RollbackTest, HostThatCannotReachTheRegistryRefusesAnOldRecordAfterAPowerLoss) {
+  image_ = registry_.copy_image();
+  for (const char* name : {"host-home-1", "host-west-0"}) {
+    registry_.set_partitioned(get_machine(name), true);
+  }
+  promote_unnoticed();
+  stop_machines({"s0-east", "s0-west", "host-east-0", "host-home-1", "host-west-0"});
+  replace_disk("host-home-0");
+  registry_.restore_image(*image_);
+  start_database("s0", "home");
+  start_host("host-home-0");
+  expect_refusal({"s0", "s0-home"}, "more than half of the votes do not answer");
+
+  for (const char* name : {"host-home-1", "host-west-0"}) start_host(name);
+  expect_refusal({"s0", "s0-home"}, "registry recover");
+  expect_refusal({.stream = "s0", .primary = "s0-home", .allow_data_loss = true},
+                 "registry recover");
+  EXPECT_EQ(get_record().claimed_term, Term{1});
+  EXPECT_FALSE(is_rollback_reported());
+
+  registry_.heal_all();
+  world_.run_for(5s);
+  EXPECT_TRUE(is_rollback_reported());
+  start_host("host-east-0");
+  for (const char* zone : {"east", "west"}) start_database("s0", zone);
+  world_.run_for(1s);
+  ASSERT_TRUE(run_command<void>(&Operator::recover_registry, std::set<std::string>{}));
+  start_leader();
+  expect_convergence();
+  EXPECT_EQ(get_active().primary.name, "s0-east");
+  EXPECT_FALSE(is_rollback_reported());
+}
+
+TEST_F(RollbackTest, RecordFromBeforeAnActivationNeedsAMemberOfThatClaim) {
+  for (const char* name : {"host-home-0", "host-home-1", "host-west-0"}) {
+    registry_.set_partitioned(get_machine(name), true);
+  }
+  copy_registry_at_claim();
+  promote_unnoticed();
+  stop_machines({"s0-east", "s0-west", "host-east-0"});
+  replace_disk("host-home-0");
+  registry_.restore_image(*image_);
+  registry_.heal_all();
+  start_host("host-home-0");
+  start_database("s0", "home");
+  world_.run_for(1s);
+  for (int command_count = 0; command_count < 2; ++command_count) {
+    expect_refusal({"s0", "s0-home"}, "chose primary s0-east and log host host-east-0");
+  }
+
+  start_host("host-east-0");
+  expect_refusal({"s0", "s0-home"}, "");
+}
+
+TEST_F(RollbackTest, ActivationThatWasSuspendedAcrossARollbackIsNeverServed) {
+  operator_->promote({"s0", "s0-east"}, [](const Result<Configuration>&) {});
+  ASSERT_TRUE(world_.run_until([&] { return progress_.find("sealed") != std::string::npos; }));
+  // The command's activation fails to reach the registry, and is repeated after the pause.
+  simulation::Process& command = *processes_.at("operator-home");
+  registry_.set_partitioned(get_machine("operator-home"), true);
+  world_.run_for(400ms);
+  command.pause();
+  image_ = registry_.copy_image();
+  registry_.set_partitioned(get_machine("host-east-0"), true);
+  registry_.set_partitioned(get_machine("s0-east"), true);
+  get_machine("controller-west");
+  partition("controller-west", "s0-east");
+  start_leader();
+  ASSERT_TRUE(wait_until([&] { return get_active().term > Term{2}; }));
+  ASSERT_EQ(get_active().primary.name, "s0-home");
+  stop_machines({"controller-west"});
+
+  registry_.restore_image(*image_);
+  registry_.heal_all();
+  command.resume();
+  ASSERT_TRUE(wait_until([&] { return get_active().term == Term{2}; }));
+  // The fixture fails if s0-east commits records of its own.
+  world_.run_for(5s);
+  EXPECT_TRUE(is_rollback_reported());
+}
+
+TEST_F(RollbackTest, LostZoneAndLostHostBlockNoClaim) {
+  isolate("host-west-0");
+  isolate("s0-west");
+  start_leader("controller-east");
+  stop_machines({"host-home-0"});
+  ASSERT_TRUE(wait_until([&] { return get_active().witness.name == "host-home-1"; }, 10s));
+}
+
+TEST_F(RollbackTest, DrainOfLostHostsRestoresTheQuorum) {
+  stop_machines({"host-east-0", "host-west-0"});
+  const Result<Configuration> result = move_stream("host-home-1");
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("drain those that are lost"));
+  EXPECT_FALSE(get_record().pending);
+
+  ASSERT_TRUE(run_command<void>(&Operator::drain_host, "host-west-0"));
+  EXPECT_TRUE(move_stream("host-home-1"));
+}
+
+TEST_F(RollbackTest, RestartedReplicaTakesNoReadFloorFromAnOldRecord) {
+  image_ = registry_.copy_image();
+  const simulation::DiskImage disk = get_machine("s0-west").get_disk().copy_image();
+  // A crash keeps the incarnation, with which the host serves term 1 again.
+  processes_.at("host-home-0")->crash();
+  ASSERT_TRUE(move_stream("host-home-1"));
+  expect_convergence();
+  stop_machines({"s0-home", "s0-east", "host-home-1"});
+  replace_disk("s0-west", disk);
+  for (const char* name : {"host-east-0", "host-west-0"}) {
+    registry_.set_partitioned(get_machine(name), true);
+  }
+  registry_.restore_image(*image_);
+  start_host("host-home-0");
+  start_database("s0", "west");
+  world_.run_for(10s);
+  EXPECT_EQ(get_node("west").role, NodeRole::kLoading);
+}
+
+TEST_F(RollbackTest, RecoveryDeletesAStreamWithoutAConfigurationOnlyOnRequest) {
+  image_ = registry_.copy_image();
+  CreateStreamRequest request = start_databases("s1");
+  request.log_host = "host-home-1";
+  ASSERT_TRUE(run_command<Configuration>(&Operator::create_stream, request));
+  world_.run_for(1s);
+  stop_machines({"host-home-1"});
+  registry_.restore_image(*image_);
+  EXPECT_FALSE(
+      run_command<void>(&Operator::recover_registry, std::set<std::string>{"host-home-1"}));
+  EXPECT_THAT(progress_, HasSubstr("delete the stream with --ignore s1"));
+  EXPECT_FALSE(get_record("s1").is_deleted);
+
+  EXPECT_TRUE(
+      run_command<void>(&Operator::recover_registry, std::set<std::string>{"host-home-1", "s1"}));
+  world_.run_for(2s);
+  EXPECT_TRUE(get_record("s1").is_deleted);
+  EXPECT_FALSE(is_rollback_reported());
+}
+
+}  // namespace
+}  // namespace walwitness

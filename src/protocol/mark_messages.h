@@ -1,0 +1,67 @@
+#pragma once
+
+#include "protocol/messages.h"
+
+/// Requests about the marks by which log hosts detect a rollback of the registry. See
+/// docs/registry-format.md.
+namespace walwitness {
+
+/// The version of one registry record. (claimed_term, term, revision) never falls in a registry
+/// that loses no write.
+struct RegistryMark {
+  /// A stream's name, or "shutdown/" and a log host's name.
+  std::string subject;
+  Term claimed_term;
+  /// Of the active configuration.
+  Term term;
+  uint64_t revision = 0;
+  /// The owner of claimed_term, or 0 if it is not known. A rolled-back registry grants a term
+  /// twice.
+  uint64_t attempt_id = 0;
+  WALWITNESS_FIELDS(subject, claimed_term, term, revision, attempt_id)
+  bool operator==(const RegistryMark&) const = default;
+};
+
+struct CheckMarkResponse {
+  /// The host's mark, if it supersedes the request's.
+  std::optional<RegistryMark> conflict;
+  WALWITNESS_FIELDS(conflict)
+};
+
+/// Compares `mark` with the host's own.
+struct CheckMark {
+  static constexpr MessageType kType = MessageType::kCheckMark;
+  using Response = CheckMarkResponse;
+  RegistryMark mark;
+  /// If true, a response without a conflict means that `mark` is durable on the host.
+  bool should_store = false;
+  WALWITNESS_FIELDS(mark, should_store)
+};
+
+struct ListMarksResponse {
+  std::vector<RegistryMark> marks;
+  WALWITNESS_FIELDS(marks)
+};
+
+/// Returns the marks of streams whose names sort after `after_stream`, in order. An empty response
+/// ends the listing.
+struct ListMarks {
+  static constexpr MessageType kType = MessageType::kListMarks;
+  static constexpr size_t kMaxMarkCount = 1000;
+  using Response = ListMarksResponse;
+  std::string after_stream;
+  WALWITNESS_FIELDS(after_stream)
+};
+
+/// Asks a log host to check a stream's mark with a quorum of log hosts, for a database node that
+/// cannot list them. Fails with kConflict if the mark is superseded.
+struct VerifyRecord {
+  static constexpr MessageType kType = MessageType::kVerifyRecord;
+  using Response = EmptyResponse;
+  RegistryMark mark;
+  /// If not empty, this log host must be among those that answer.
+  std::string required_host;
+  WALWITNESS_FIELDS(mark, required_host)
+};
+
+}  // namespace walwitness

@@ -1,0 +1,64 @@
+#include "registry/mark_poll.h"
+
+#include <fmt/format.h>
+
+namespace walwitness {
+
+MarkPoll::MarkPoll(EventLoop& loop, RpcPool& clients, std::vector<Voter> voters, CheckMark request,
+                   Callback<void> on_done, std::string required_host)
+    : voters_(std::move(voters)),
+      request_(std::move(request)),
+      required_host_(std::move(required_host)),
+      on_done_(std::move(on_done)),
+      tie_timer_(loop.create_timer([this] { finish({}); })) {
+  for (const Voter& voter : voters_) {
+    possible_hosts_.insert(voter.name);
+    clients.get_client(voter.address)
+        .call(request_, kRequestTimeout,
+              lifetime_.guard(std::bind_front(&MarkPoll::handle_response, this, voter.name)));
+  }
+  loop.defer(lifetime_.guard([this] { review_votes(); }));
+}
+
+void MarkPoll::handle_response(const std::string& host, const Result<CheckMarkResponse>& response) {
+  if (response && response->conflict) {
+    return finish(make_error(ErrorCode::kConflict,
+                             "{}; if etcd was restored, run 'walwitness registry recover'",
+                             describe_conflict(host, *response->conflict, request_.mark)));
+  }
+  // A host of release 0.1.0 does not know the request, and must not block a rolling upgrade.
+  if (response || response.error().code == ErrorCode::kProtocolError) {
+    agreeing_hosts_.insert(host);
+  } else {
+    possible_hosts_.erase(host);
+    failures_.push_back(fmt::format("{} ({})", host, response.error().message));
+  }
+  review_votes();
+}
+
+void MarkPoll::review_votes() {
+  if (count_votes(voters_, possible_hosts_) == VoteShare::kMinority) {
+    return finish(make_error(ErrorCode::kUnavailable,
+                             "log hosts with more than half of the votes do not answer, so a "
+                             "rollback of etcd could go unnoticed: {}; start them, or drain those "
+                             "that are lost",
+                             fmt::join(failures_, ", ")));
+  }
+  if (!required_host_.empty() && !agreeing_hosts_.contains(required_host_)) {
+    if (possible_hosts_.contains(required_host_)) return;
+    return finish(
+        make_error(ErrorCode::kUnavailable, "log host {} does not answer", required_host_));
+  }
+  const VoteShare share = count_votes(voters_, agreeing_hosts_);
+  if (share == VoteShare::kMinority) return;
+  if (share == VoteShare::kMajority || agreeing_hosts_ == possible_hosts_) return finish({});
+  if (!tie_timer_->is_started()) tie_timer_->start(kTieTimeout);
+}
+
+void MarkPoll::finish(const Status& status) {
+  lifetime_.reset();
+  tie_timer_->cancel();
+  std::exchange(on_done_, {})(status);
+}
+
+}  // namespace walwitness

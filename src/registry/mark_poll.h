@@ -1,0 +1,40 @@
+#pragma once
+
+#include "protocol/rpc_pool.h"
+#include "registry/mark_rules.h"
+
+namespace walwitness {
+
+/// Sends one CheckMark to every log host. It succeeds as soon as more than half of the votes agree.
+/// Exactly half suffices after a short wait, so that either of two hosts or zones can be lost.
+/// Destruction abandons the poll.
+class MarkPoll {
+ public:
+  static constexpr Duration kRequestTimeout = std::chrono::seconds(3);
+  static constexpr Duration kTieTimeout = std::chrono::milliseconds(100);
+
+  /// `on_done` fails with kConflict if a host's mark supersedes the request's, and with
+  /// kUnavailable without enough answers, or without that of `required_host` if that is not empty.
+  /// It may destroy the poll.
+  MarkPoll(EventLoop& loop, RpcPool& clients, std::vector<Voter> voters, CheckMark request,
+           Callback<void> on_done, std::string required_host = "");
+
+ private:
+  void handle_response(const std::string& host, const Result<CheckMarkResponse>& response);
+  void review_votes();
+  void finish(const Status& status);
+
+  const std::vector<Voter> voters_;
+  const CheckMark request_;
+  const std::string required_host_;
+  Callback<void> on_done_;
+  std::set<std::string> agreeing_hosts_;
+  /// The hosts that agree, or whose answer is outstanding.
+  std::set<std::string> possible_hosts_;
+  /// "HOST (error)" for each host whose request failed.
+  std::vector<std::string> failures_;
+  std::unique_ptr<Timer> tie_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace walwitness

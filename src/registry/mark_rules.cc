@@ -1,0 +1,63 @@
+#include "registry/mark_rules.h"
+
+#include <cmath>
+
+namespace walwitness {
+
+RegistryMark make_stream_mark(const StreamRecord& record) {
+  RegistryMark mark{record.active.stream, record.claimed_term};
+  // A stream that is created over a tombstone keeps its claimed_term, and starts at term 0.
+  if (!record.is_deleted && record.active.term != Term{}) {
+    mark.term = record.active.term;
+    mark.revision = record.active.revision;
+  }
+  // A new record is pending before its first claim.
+  const bool is_claimed = record.active.term != Term{} || record.creation_revision != 0;
+  if (record.pending && is_claimed) mark.attempt_id = record.pending->attempt_id;
+  return mark;
+}
+
+bool supersedes(const RegistryMark& known, const RegistryMark& offered) {
+  const bool is_granted_twice = known.claimed_term == offered.claimed_term &&
+                                known.attempt_id != 0 && offered.attempt_id != 0 &&
+                                known.attempt_id != offered.attempt_id;
+  return is_granted_twice || std::tie(known.claimed_term, known.term, known.revision) >
+                                 std::tie(offered.claimed_term, offered.term, offered.revision);
+}
+
+std::string describe_conflict(const std::string& host, const RegistryMark& known,
+                              const RegistryMark& offered) {
+  const auto describe_mark = [](const RegistryMark& mark) {
+    return fmt::format("term={} revision={} claimed_term={} attempt_id={}", mark.term,
+                       mark.revision, mark.claimed_term, mark.attempt_id);
+  };
+  return fmt::format("log host {} has seen {} with {}, but the registry has {}", host,
+                     known.subject, describe_mark(known), describe_mark(offered));
+}
+
+VoteShare count_votes(const std::vector<Voter>& voters, const std::set<std::string>& hosts) {
+  std::map<std::string_view, int> zone_sizes;
+  for (const Voter& voter : voters) {
+    if (!voter.is_draining) ++zone_sizes[voter.zone];
+  }
+  double margin = 0;
+  for (const Voter& voter : voters) {
+    if (voter.is_draining) continue;
+    margin += (hosts.contains(voter.name) ? 1.0 : -1.0) / zone_sizes.at(voter.zone);
+  }
+  constexpr double kRoundingError = 1e-12;
+  if (std::abs(margin) < kRoundingError) return VoteShare::kHalf;
+  return margin > 0 ? VoteShare::kMajority : VoteShare::kMinority;
+}
+
+std::string decode_rollback_reason(const RegistryEntry& entry) {
+  if (entry.revision == 0) return "";
+  if (entry.key.starts_with(kShutdownKeyPrefix)) {
+    return decode_record<ShutdownRecord>(entry.value).value_or(ShutdownRecord{}).rollback_reason;
+  }
+  if (entry.key != kRecoveryKey && entry.key != kRollbackKey) return "";
+  const Result<RollbackRecord> record = decode_record<RollbackRecord>(entry.value);
+  return record ? record->reason : fmt::format("key {}: {}", entry.key, record.error());
+}
+
+}  // namespace walwitness

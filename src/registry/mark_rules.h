@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+
+#include "protocol/mark_messages.h"
+#include "registry/schema.h"
+
+/// Orders marks, and counts the votes of the log hosts that store them. Performs no I/O.
+namespace walwitness {
+
+RegistryMark make_stream_mark(const StreamRecord& record);
+
+/// Returns true if a registry that has held `known` can hold `offered` later only after a rollback.
+bool supersedes(const RegistryMark& known, const RegistryMark& offered);
+
+std::string describe_conflict(const std::string& host, const RegistryMark& known,
+                              const RegistryMark& offered);
+
+/// A registered log host.
+struct Voter {
+  std::string name;
+  std::string address;
+  std::string zone;
+  /// A drained host has no vote, so that a retired one does not count as unreachable.
+  bool is_draining = false;
+};
+
+/// Each zone has one vote, which its hosts share equally, so that no zone outweighs another.
+enum class VoteShare : uint8_t { kMinority, kHalf, kMajority };
+
+/// Returns the share of the votes that `hosts` hold. Without any vote it is kHalf.
+VoteShare count_votes(const std::vector<Voter>& voters, const std::set<std::string>& hosts);
+
+struct RegistryStatus : RegistryHealth {
+  /// Why the registry is known to have lost writes. Empty if it is not.
+  std::string rollback_reason;
+};
+
+/// Returns the report of a rollback in `entry`, or an empty string.
+std::string decode_rollback_reason(const RegistryEntry& entry);
+
+}  // namespace walwitness

@@ -1,0 +1,116 @@
+#include "witness/mark_service.h"
+
+#include "base/check.h"
+
+namespace walwitness {
+namespace {
+
+constexpr std::string_view kShutdownSubjectPrefix = "shutdown/";
+
+Status authorize_check(const Identity& identity, const CheckMark& request) {
+  std::string_view name = request.mark.subject;
+  if (name.starts_with(kShutdownSubjectPrefix)) name.remove_prefix(kShutdownSubjectPrefix.size());
+  RETURN_IF_ERROR(validate_name("subject", name));
+  const bool is_own_subject = request.mark.subject == get_shutdown_subject(identity.name);
+  if (identity.role == Identity::Role::kWitness && (!request.should_store || is_own_subject)) {
+    return {};
+  }
+  return authorize_control(identity);
+}
+
+}  // namespace
+
+std::string get_shutdown_subject(const std::string& host) {
+  return std::string(kShutdownSubjectPrefix) + host;
+}
+
+MarkService::MarkService(EventLoop& loop, Registry* registry, MarkStore& store)
+    : loop_(loop), store_(store), clients_(loop) {
+  if (!registry) return;
+  for (const std::string& prefix : {kNodeKeyPrefix, kDrainKeyPrefix}) {
+    unlisted_prefixes_.insert(prefix);
+    watches_.push_back(registry->watch(prefix, Registry::Match::kPrefix,
+                                       std::bind_front(&MarkService::apply_entries, this, prefix)));
+  }
+}
+
+void MarkService::apply_entries(const std::string& prefix,
+                                const std::vector<RegistryEntry>& entries) {
+  unlisted_prefixes_.erase(prefix);
+  for (const RegistryEntry& entry : entries) {
+    const std::string name = entry.key.substr(prefix.size());
+    if (prefix == kDrainKeyPrefix) {
+      draining_hosts_.erase(name);
+      if (entry.revision != 0) draining_hosts_.insert(name);
+      continue;
+    }
+    hosts_.erase(name);
+    if (entry.revision == 0) continue;
+    const Result<NodeRecord> node = decode_record<NodeRecord>(entry.value);
+    if (node && node->kind == NodeKind::kWitness) hosts_[name] = *node;
+  }
+}
+
+void MarkService::add_request_handlers(RpcServer& server) {
+  server.add_request_handler<CheckMark>(std::bind_front(&MarkService::check_mark, this));
+  server.add_request_handler<ListMarks>([this](const Identity& identity, const ListMarks& request,
+                                               const Callback<ListMarksResponse>& reply) {
+    const Status status = authorize_control(identity);
+    status ? reply(list_marks(request)) : reply(make_error(status.error()));
+  });
+  server.add_request_handler<VerifyRecord>([this](const Identity& identity,
+                                                  const VerifyRecord& request,
+                                                  const Callback<EmptyResponse>& reply) {
+    const Callback<void> reply_status = [reply](const Status& status) {
+      status ? reply(EmptyResponse{}) : reply(make_error(status.error()));
+    };
+    Status status = validate_name("stream", request.mark.subject);
+    if (status) status = authorize_read(identity, request.mark.subject);
+    status ? poll_hosts({request.mark}, request.required_host, reply_status) : reply_status(status);
+  });
+}
+
+void MarkService::check_mark(const Identity& identity, const CheckMark& request,
+                             const Callback<CheckMarkResponse>& reply) {
+  if (const Status status = authorize_check(identity, request); !status) {
+    return reply(make_error(status.error()));
+  }
+  const CheckMarkResponse response{store_.find_conflict(request.mark)};
+  if (response.conflict || !request.should_store) return reply(response);
+  store_.raise_mark(request.mark);
+  store_.wait_until_durable([reply, response](const Status& status) {
+    status ? reply(response) : reply(make_error(status.error()));
+  });
+}
+
+ListMarksResponse MarkService::list_marks(const ListMarks& request) const {
+  ListMarksResponse response;
+  for (const auto& [subject, mark] : store_.get_marks()) {
+    if (subject <= request.after_stream || subject.starts_with(kShutdownSubjectPrefix)) continue;
+    response.marks.push_back(mark);
+    if (response.marks.size() == ListMarks::kMaxMarkCount) break;
+  }
+  return response;
+}
+
+void MarkService::poll_hosts(CheckMark request, std::string required_host, Callback<void> on_done) {
+  if (!unlisted_prefixes_.empty()) {
+    return on_done(make_error(ErrorCode::kUnavailable, "the log host has not yet read {}",
+                              *unlisted_prefixes_.begin()));
+  }
+  std::vector<Voter> voters;
+  voters.reserve(hosts_.size());
+  for (const auto& [name, node] : hosts_) {
+    voters.push_back({name, node.address, node.zone, draining_hosts_.contains(name)});
+  }
+  const auto poll = polls_.emplace(polls_.end());
+  poll->emplace(
+      loop_, clients_, std::move(voters), std::move(request),
+      [this, poll, on_done = std::move(on_done)](const Status& status) {
+        polls_.erase(poll);
+        on_done(status);
+      },
+      std::move(required_host));
+}
+
+}  // namespace walwitness

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <list>
+
+#include "protocol/rpc_server.h"
+#include "registry/mark_poll.h"
+#include "witness/mark_store.h"
+
+namespace walwitness {
+
+/// Returns the subject of the mark that shows which ShutdownRecord of `host` was used last.
+std::string get_shutdown_subject(const std::string& host);
+
+/// Answers requests about a log host's marks, also while its journals recover, and polls the other
+/// log hosts. Used only on the control loop.
+class MarkService {
+ public:
+  /// `registry` may be null, and then every poll succeeds.
+  MarkService(EventLoop& loop, Registry* registry, MarkStore& store);
+
+  /// The service must outlive `server`.
+  void add_request_handlers(RpcServer& server);
+  /// See MarkPoll. Also fails with kUnavailable until the registry has listed the log hosts,
+  /// and then completes at once.
+  void poll_hosts(CheckMark request, std::string required_host, Callback<void> on_done);
+
+ private:
+  void check_mark(const Identity& identity, const CheckMark& request,
+                  const Callback<CheckMarkResponse>& reply);
+  ListMarksResponse list_marks(const ListMarks& request) const;
+  void apply_entries(const std::string& prefix, const std::vector<RegistryEntry>& entries);
+
+  EventLoop& loop_;
+  MarkStore& store_;
+  RpcPool clients_;
+  /// The watched prefixes whose first listing has not arrived.
+  std::set<std::string> unlisted_prefixes_;
+  std::map<std::string, NodeRecord> hosts_;
+  std::set<std::string> draining_hosts_;
+  std::vector<std::unique_ptr<RegistryWatch>> watches_;
+  std::list<std::optional<MarkPoll>> polls_;
+};
+
+}  // namespace walwitness

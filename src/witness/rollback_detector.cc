@@ -1,0 +1,102 @@
+#include "witness/rollback_detector.h"
+
+#include "base/logging.h"
+
+namespace walwitness {
+namespace {
+
+/// Lets the watch deliver a claim that has arrived as a request first.
+constexpr Duration kReviewDelay = std::chrono::milliseconds(100);
+constexpr Duration kRepeatDelay = std::chrono::milliseconds(500);
+
+}  // namespace
+
+RollbackDetector::RollbackDetector(EventLoop& loop, Registry& registry, MarkStore& store,
+                                   std::string host)
+    : registry_(registry),
+      store_(store),
+      host_(std::move(host)),
+      review_timer_(loop.create_timer([this] { review_marks(); })) {}
+
+void RollbackDetector::observe_record(const std::string& stream, const StreamRecord* record) {
+  observed_marks_.erase(stream);
+  if (record) store_.raise_mark(observed_marks_[stream] = make_stream_mark(*record));
+}
+
+void RollbackDetector::schedule_review() {
+  if (!is_reviewing_ && !review_timer_->is_started()) review_timer_->start(kReviewDelay);
+}
+
+void RollbackDetector::review_marks() {
+  for (const auto& [subject, known] : store_.get_marks()) {
+    const auto observed = observed_marks_.find(subject);
+    if (observed == observed_marks_.end() ? !validate_name("stream", subject)
+                                          : !supersedes(known, observed->second)) {
+      continue;
+    }
+    is_reviewing_ = true;
+    // A recovery that has begun deletes every report, and replaces the records.
+    return read_key(kRecoveryKey, [this, known = known](const RegistryEntry& entry) {
+      decode_rollback_reason(entry).empty() ? read_record(known) : finish_review(kRepeatDelay);
+    });
+  }
+  if (has_reported_) withdraw_report();
+}
+
+/// The read starts after `known` was in the registry, so only a rollback can return an older
+/// record.
+void RollbackDetector::read_record(const RegistryMark& known) {
+  read_key(kStreamKeyPrefix + known.subject, [this, known](const RegistryEntry& entry) {
+    if (entry.revision == 0) {
+      return report_rollback(
+          fmt::format("log host {} has seen stream {}, of which the registry has no record", host_,
+                      known.subject));
+    }
+    const Result<StreamRecord> record = decode_record<StreamRecord>(entry.value);
+    // A record of a later release or a malformed one permits no claim, and shows no rollback.
+    const RegistryMark current = record ? make_stream_mark(*record) : known;
+    if (supersedes(known, current))
+      return report_rollback(describe_conflict(host_, known, current));
+    observed_marks_[known.subject] = current;
+    finish_review({});
+  });
+}
+
+void RollbackDetector::report_rollback(const std::string& reason) {
+  if (!std::exchange(has_reported_, true)) log_error("{}", describe_rollback(reason));
+  read_key(kShutdownKeyPrefix + host_, [this, reason](const RegistryEntry& entry) {
+    if (!decode_rollback_reason(entry).empty()) return finish_review(kRepeatDelay);
+    registry_.write(
+        {entry.key, encode_record(ShutdownRecord{.rollback_reason = reason}), entry.revision},
+        lifetime_.guard([this](const Result<int64_t>&) { finish_review(kRepeatDelay); }));
+  });
+}
+
+/// A report that was delayed past the start of a recovery would otherwise outlast it.
+void RollbackDetector::withdraw_report() {
+  is_reviewing_ = true;
+  read_key(kShutdownKeyPrefix + host_, [this](const RegistryEntry& entry) {
+    has_reported_ = !decode_rollback_reason(entry).empty();
+    if (!has_reported_) return finish_review({});
+    registry_.write(
+        {.key = entry.key, .expected_revision = entry.revision},
+        lifetime_.guard([this](const Result<int64_t>&) { finish_review(kRepeatDelay); }));
+  });
+}
+
+void RollbackDetector::read_key(const std::string& key,
+                                std::function<void(const RegistryEntry&)> on_read) {
+  auto on_entries =
+      [this, key, on_read = std::move(on_read)](const Result<std::vector<RegistryEntry>>& entries) {
+        if (!entries) return finish_review(kRepeatDelay);
+        on_read(entries->empty() ? RegistryEntry{key} : entries->front());
+      };
+  registry_.read(key, Registry::Match::kKey, lifetime_.guard(std::move(on_entries)));
+}
+
+void RollbackDetector::finish_review(Duration delay) {
+  is_reviewing_ = false;
+  review_timer_->start(delay);
+}
+
+}  // namespace walwitness
