@@ -68,6 +68,20 @@ other bytes. `pg_last_wal_replay_lsn()` gives the end of its crash recovery, but
 witness passes that position too. The driver compares the last 8 KiB with the witness's instead.
 `rejoin` makes the same comparison, because `pg_rewind` trusts timeline IDs.
 
+That sample lost commits when the log ended with a segment switch, as an idle log does with
+`archive_timeout`. Its last 8 KiB are then zeros in every copy that reaches the boundary. In
+`test_postgres_old_disk.py` an old disk stayed the primary without an acknowledged row. The witness's own
+comparison reads the whole segment, but the new term began at the boundary, below which it kept no log.
+
+| Option | Result |
+|---|---|
+| Compare the whole segment | Not built. It has up to 1 GiB, and a response at most 4 MiB |
+| Require that crash recovery reached the witness's end | Not built. An old disk that restarts twice passes |
+| End the sample at the node's last nonzero byte | Chosen. It then holds the node's switch record and the records before it |
+
+A term that has stored no log can have no sample, so a disk whose `synchronous_standby_names` names an
+earlier term is refused too. That case was found by reading.
+
 ## The deposed primary
 
 | Option | Result |

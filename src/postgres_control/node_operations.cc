@@ -65,7 +65,15 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
   /// Reports whether the node's last bytes below `end_lsn` equal the witness's.
   void compare_log(const Configuration& configuration, const Member& witness, Lsn end_lsn,
                    const Callback<bool>& on_done) {
-    const WalSample sample = locate_wal_sample(configuration, state_.metadata, end_lsn);
+    run_query(make_sample_end_query(state_.metadata, end_lsn), [=, this](const PqResult& result) {
+      const Result<Lsn> sample_end_lsn = parse_lsn(result.get_text(0, 0));
+      if (!sample_end_lsn) return on_done(make_error(sample_end_lsn.error()));
+      compare_sample(witness, locate_wal_sample(configuration, state_.metadata, *sample_end_lsn),
+                     on_done);
+    });
+  }
+  void compare_sample(const Member& witness, const WalSample& sample,
+                      const Callback<bool>& on_done) {
     auto on_log = [this, sample, on_done](const Result<ReadLogResponse>& log) {
       if (!log) return on_done(make_error(log.error()));
       run_query(make_comparison_query(sample, log->data),
