@@ -1,51 +1,19 @@
 #pragma once
 
 #include <fcntl.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 #include <deque>
 
+#include "io/file_descriptor.h"
 #include "io/loop_testing.h"
+#include "io/process.h"
 #include "registry/etcd_credentials.h"
 
 /// Real etcd members for tests.
 namespace walwitness::etcd {
-
-/// Runs a program until destruction, or until the test process dies.
-class ChildProcess {
- public:
-  ChildProcess(std::vector<std::string> arguments, const std::string& log_path) {
-    std::vector<char*> pointers(arguments.size() + 1);
-    std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
-    process_id_ = ::fork();
-    CHECK(process_id_ >= 0, "cannot start {}", arguments.front());
-    if (process_id_ != 0) return;
-    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-    const int log = ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
-    ::dup2(log, STDOUT_FILENO);
-    ::dup2(log, STDERR_FILENO);
-    ::execvp(pointers.front(), pointers.data());
-    ::_exit(127);
-  }
-  ChildProcess(const ChildProcess&) = delete;
-  ~ChildProcess() {
-    send_signal(SIGKILL);
-    ::waitpid(process_id_, nullptr, 0);
-  }
-
-  void send_signal(int signal_number) const { ::kill(process_id_, signal_number); }
-  /// Returns once every thread has stopped. Until then, the process can still answer a request.
-  void pause_process() const {
-    send_signal(SIGSTOP);
-    ::waitpid(process_id_, nullptr, WUNTRACED);
-  }
-
- private:
-  pid_t process_id_;
-};
 
 class TestCluster {
  public:
@@ -87,10 +55,18 @@ class TestCluster {
                                          prefix + "cert-file=" + tls_->certificate_file,
                                          prefix + "key-file=" + tls_->key_file});
     }
-    members_[index].emplace(std::move(arguments), directory_.get_path(name + ".log"));
+    arguments.insert(arguments.begin(), {"setpriv", "--pdeathsig", "KILL"});
+    const FileDescriptor log(::open(directory_.get_path(name + ".log").c_str(),
+                                    O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+    members_[index] =
+        get_value(ChildProcess::start(arguments, ProcessSession::kShared, log.get(), log.get()));
   }
   void kill_member(size_t index) { members_[index].reset(); }
-  void pause_member(size_t index) { members_[index]->pause_process(); }
+  /// Returns once every thread has stopped. Until then, the member can still answer a request.
+  void pause_member(size_t index) {
+    ::kill(members_[index]->get_pid(), SIGSTOP);
+    ::waitpid(members_[index]->get_pid(), nullptr, WUNTRACED);
+  }
   void delete_member_data(size_t index) {
     std::filesystem::remove_all(directory_.get_path(fmt::format("m{}", index)));
   }
@@ -103,7 +79,7 @@ class TestCluster {
   std::vector<std::string> urls_;
   std::vector<std::string> peer_urls_;
   std::string initial_cluster_;
-  std::vector<std::optional<ChildProcess>> members_;
+  std::vector<std::unique_ptr<ChildProcess>> members_;
 };
 
 /// Forwards TCP connections to an http:// URL, with faults.
