@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstring>
 
 namespace walwitness::postgres {
 
@@ -14,6 +15,18 @@ inline constexpr uint64_t kConfirmedEndFlag = 1;
 constexpr uint64_t encode_end_lsn(uint64_t end_lsn, bool is_confirmed) {
   return is_confirmed ? end_lsn | kConfirmedEndFlag : end_lsn & ~kConfirmedEndFlag;
 }
+
+/// Whether `application_name` is that of a connection which this system opens itself. The module
+/// sends such a connection all WAL, confirmed or not.
+inline bool is_internal_connection(const char* application_name) {
+  constexpr char kPrefix[] = "walwitness_";
+  return std::strncmp(application_name, kPrefix, sizeof(kPrefix) - 1) == 0;
+}
+
+/// The application_name of a standby that fetches the end of a sealed primary's log, to replace it.
+inline constexpr char kHandoverApplicationName[] = "walwitness_handover";
+/// A base backup also gets all WAL: commits can be waiting for the standby that it creates.
+inline constexpr char kBaseBackupApplicationName[] = "pg_basebackup";
 
 /// `SET <this> = '<witness name>'` tells the module that the witness was unsealed after it received
 /// the result of the session's previous such statement. It returns when a client needs that again.

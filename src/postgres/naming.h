@@ -12,6 +12,9 @@ namespace walwitness::postgres {
 inline constexpr std::string_view kNamePrefix = "walwitness_";
 /// The slot on the primary that follows the slowest active standby.
 inline constexpr std::string_view kRetentionSlotName = "walwitness_retention";
+/// The slot on the primary that follows the confirmed position, while synchronized_standby_slots
+/// lists it. Unlike the slot of a term, it keeps its name.
+inline constexpr std::string_view kConfirmedSlotName = "walwitness_confirmed";
 /// The application_name of a witness's connections that acknowledge nothing.
 inline constexpr std::string_view kAuxiliaryApplicationName = "walwitness_auxiliary";
 

@@ -19,6 +19,22 @@ uint64_t get_retention_limit(const Configuration& configuration) {
       .value_or(*parse_size(kPrimaryRetentionSetting.default_value));
 }
 
+/// Keeps `slot` at `lsn` while the SQL condition `is_needed` holds. The slot is created only beside
+/// the acknowledging slot of `term`, so that a witness does not undo the cleanup of a node that was
+/// detached or demoted.
+std::string build_slot_commands(std::string_view slot, std::string_view is_needed, Term term,
+                                Lsn lsn) {
+  return fmt::format(
+      R"(SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+           WHERE slot_name = '{0}' AND (restart_lsn IS NULL OR wal_status = 'lost' OR NOT ({3}));
+         SELECT pg_create_physical_replication_slot('{0}', true) FROM pg_replication_slots
+           WHERE slot_name = '{1}' AND ({3})
+             AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{0}');
+         SELECT pg_replication_slot_advance(slot_name, '{2}') FROM pg_replication_slots
+           WHERE slot_name = '{0}' AND restart_lsn < '{2}';)",
+      slot, get_witness_name(term), format_lsn(lsn), is_needed);
+}
+
 }  // namespace
 
 PrimaryMonitor::PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_answered)
@@ -52,22 +68,17 @@ void PrimaryMonitor::start_check() {
                        [this](const Result<PqResult>& result) { finish_check(result); });
 }
 
-/// The slot is created only beside this term's acknowledging slot, so that a witness does not undo
-/// the cleanup of a node that was detached or demoted.
 std::string PrimaryMonitor::build_retention_commands() const {
   const AdapterStream& stream = cluster_.get_stream();
   const Lsn limit_lsn{stream.get_commit_lsn() -
                       Lsn{get_retention_limit(stream.get_configuration())}};
-  return fmt::format(
-      R"(SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-           WHERE slot_name = '{0}' AND (restart_lsn IS NULL OR wal_status = 'lost');
-         SELECT pg_create_physical_replication_slot('{0}', true) FROM pg_replication_slots
-           WHERE slot_name = '{1}'
-             AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{0}');
-         SELECT pg_replication_slot_advance(slot_name, '{2}') FROM pg_replication_slots
-           WHERE slot_name = '{0}' AND restart_lsn < '{2}')",
-      kRetentionSlotName, get_witness_name(stream.get_configuration().term),
-      format_lsn(std::max(cluster_.get_standby_floor_lsn(), limit_lsn)));
+  const Term term = stream.get_configuration().term;
+  const std::string is_listed =
+      fmt::format("coalesce(current_setting('synchronized_standby_slots', true), '') ~ '{}'",
+                  kConfirmedSlotName);
+  return build_slot_commands(kRetentionSlotName, "true", term,
+                             std::max(cluster_.get_standby_floor_lsn(), limit_lsn)) +
+         build_slot_commands(kConfirmedSlotName, is_listed, term, stream.get_commit_lsn());
 }
 
 void PrimaryMonitor::finish_check(const Result<PqResult>& result) {

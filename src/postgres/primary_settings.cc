@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "postgres/cluster_metadata.h"
+#include "postgres/module_protocol.h"
 #include "postgres/naming.h"
 
 namespace walwitness::postgres {
@@ -41,8 +42,15 @@ std::string get_settings_query() {
       ({}),
       (SELECT backend_start < pg_conf_load_time() FROM pg_stat_get_activity(pg_backend_pid())),
       EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1) AND NOT pg_is_in_recovery(),
-      {}, pg_current_wal_flush_lsn())";
-  return fmt::format(kFormat, kCommitOverrideQuery, kIncarnationExpression);
+      {}, pg_current_wal_flush_lsn(),
+      (SELECT left(string_agg(DISTINCT name, ', '), 200) FROM (
+         SELECT format('slot %I', slot_name) FROM pg_replication_slots WHERE slot_type = 'logical'
+         UNION ALL SELECT 'subscription with OID ' || subid FROM pg_stat_get_subscription(NULL)
+         UNION ALL SELECT format('replication client %L', application_name) FROM pg_stat_replication
+           WHERE NOT starts_with(application_name, '{}') AND application_name <> '{}') AS consumer(name)
+       WHERE current_setting('walwitness.covers_replication', true) IS DISTINCT FROM 'on'))";
+  return fmt::format(kFormat, kCommitOverrideQuery, kIncarnationExpression, kNamePrefix,
+                     kBaseBackupApplicationName);
 }
 
 Result<PrimarySettings> parse_settings(const PqResult& result) {
@@ -52,7 +60,8 @@ Result<PrimarySettings> parse_settings(const PqResult& result) {
                            .full_page_writes = result.get_text(0, 4),
                            .module_enforce = result.get_text(0, 5),
                            .is_session_outdated = result.get_text(0, 8) == "t",
-                           .has_term_slot = result.get_text(0, 9) == "t"};
+                           .has_term_slot = result.get_text(0, 9) == "t",
+                           .uncovered_consumers = result.get_text(0, 12)};
   ASSIGN_OR_RETURN(settings.incarnation.value,
                    parse_unsigned("incarnation", result.get_text(0, 10)));
   ASSIGN_OR_RETURN(settings.server_version_number,
@@ -133,6 +142,11 @@ std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
                                    settings.module_enforce.empty()
                                        ? "load the walwitness module"
                                        : "set walwitness.enforce to 'on'"));
+  } else if (require_module && !settings.uncovered_consumers.empty()) {
+    problems.push_back(
+        fmt::format("the module does not cover {}, which can deliver or acknowledge commits that a "
+                    "failover loses; {}",
+                    settings.uncovered_consumers, kSharedPreloadFix));
   }
   return problems;
 }

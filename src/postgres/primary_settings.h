@@ -29,12 +29,19 @@ struct PrimarySettings {
   /// The postmaster's start time.
   Incarnation incarnation;
   Lsn flush_lsn;
+  /// Logical slots, replication clients and subscriptions whose processes lack the module. Empty if
+  /// there are none.
+  std::string uncovered_consumers;
 };
 
 /// Returns PrimarySettings::commit_override_count.
 inline constexpr std::string_view kCommitOverrideQuery = R"(
     SELECT count(*) FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
     WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)')";
+
+/// Ends the problem that list_setting_problems reports for uncovered_consumers.
+inline constexpr std::string_view kSharedPreloadFix =
+    "add walwitness to shared_preload_libraries and restart";
 
 /// Returns a node's incarnation.
 inline constexpr std::string_view kIncarnationExpression =

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "postgres/naming.h"
+#include "postgres/primary_settings.h"
 #include "postgres_control/node_checks.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/statements.h"
@@ -31,6 +32,26 @@ Status check_replay(ClusterClient& client, const Configuration& configuration,
   if (state.end_lsn >= lsn) return {};
   return make_error(ErrorCode::kTimeout, "{} must stream from the primary until {}, and is at {}",
                     standby.name, format_lsn(lsn), format_lsn(state.end_lsn));
+}
+
+Status replace_synchronized_slot(ClusterClient& client, const Configuration& configuration,
+                                 const Member& node, std::string_view slot,
+                                 std::string_view replacement) {
+  constexpr std::string_view kQuery = R"(
+    SELECT string_agg(DISTINCT CASE WHEN name = {0} THEN nullif({1}, '') ELSE name END, ', ')
+    FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots', true)), '[ ,"]+')
+      AS name
+    WHERE name <> '' HAVING bool_or(name = {0}))";
+  ASSIGN_OR_RETURN(const PqResult names, client.run_query(configuration, node,
+                                                          fmt::format(kQuery, quote_literal(slot),
+                                                                      quote_literal(replacement))));
+  if (names.rows.empty()) return {};
+  client.report_progress(fmt::format("setting synchronized_standby_slots of {} to '{}'", node.name,
+                                     names.get_text(0, 0)));
+  return client.change_node(configuration, node, [&](const NodeState&) {
+    return Statements{make_set_statement("synchronized_standby_slots", names.get_text(0, 0)),
+                      std::string(kReloadStatement)};
+  });
 }
 
 Status Attachment::protect_commits(const std::vector<Member>& standbys) {
@@ -211,6 +232,8 @@ Status Attachment::finish_node(const Member& node) {
 
 /// The slot through which a standby streamed from the primary would keep WAL forever.
 Status Attachment::drop_former_slot(const std::string& slot) {
+  RETURN_IF_ERROR(
+      replace_synchronized_slot(client_, active_, active_.primary, slot, kConfirmedSlotName));
   ASSIGN_OR_RETURN(const PqResult result,
                    client_.run_query(active_, active_.primary,
                                      "SELECT pg_drop_replication_slot(slot_name) FROM "
@@ -240,6 +263,8 @@ Status Attachment::remove_asynchronous_mark() {
 Status Attachment::check_protection() {
   ASSIGN_OR_RETURN(const StreamStatus status, client_.get_stream_status(active_));
   if (status.unprotected_reason.empty()) return {};
+  // No retry helps, since the fix is a restart.
+  if (status.unprotected_reason.ends_with(kSharedPreloadFix)) return {};
   return make_error(ErrorCode::kUnavailable, "stream {} is attached but not protected: {}", stream_,
                     status.unprotected_reason);
 }

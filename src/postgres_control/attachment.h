@@ -10,6 +10,12 @@ namespace walwitness::postgres {
 Status check_replay(ClusterClient& client, const Configuration& configuration,
                     const Member& standby, Lsn lsn);
 
+/// In `node`'s synchronized_standby_slots, replaces `slot` by `replacement`, which can be empty.
+/// Logical decoding waits forever for a listed slot that is missing or does not advance.
+Status replace_synchronized_slot(ClusterClient& client, const Configuration& configuration,
+                                 const Member& node, std::string_view slot,
+                                 std::string_view replacement);
+
 /// Changes the nodes of an existing stream so that they use its witness.
 /// The steps follow an order in which commits never wait for a witness that cannot acknowledge,
 /// and no standby can be promoted before every commit is on the witness.

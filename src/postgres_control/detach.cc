@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "postgres/naming.h"
+#include "postgres_control/attachment.h"
 #include "postgres_control/commands.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/statements.h"
@@ -91,6 +92,9 @@ Status detach_nodes(ClusterClient& client, const Configuration& configuration) {
   }
   for (const Member& standby : configuration.replicas) {
     record_failure(detach_standby(client, configuration, standby));
+  }
+  for (const Member& node : list_database_nodes(configuration)) {
+    record_failure(replace_synchronized_slot(client, configuration, node, kConfirmedSlotName, ""));
   }
   // Last, because the slots keep the WAL that the standbys have not received.
   if (released) {

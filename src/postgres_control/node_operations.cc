@@ -1,6 +1,7 @@
 #include "postgres_control/node_operations.h"
 
 #include "base/logging.h"
+#include "postgres/module_protocol.h"
 #include "postgres/naming.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/postgres_driver.h"
@@ -93,9 +94,10 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
       metadata ? on_encoded(encode_metadata(*metadata)) : session_.fail(metadata.error());
     });
   }
-  void repoint(const Configuration& configuration, const WalSource& source, const Task& on_done) {
+  void repoint(const Configuration& configuration, const std::string& application_name,
+               const WalSource& source, const Task& on_done) {
     const Result<Statements> statements =
-        plan_repoint(configuration, context_.node.name, source, state_);
+        plan_repoint(configuration, application_name, source, state_);
     statements ? run_statements(*statements, on_done) : session_.fail(statements.error());
   }
   void read_witness_address(const Configuration& configuration,
@@ -108,8 +110,8 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
   }
   void repoint_to_witness(const Configuration& configuration, const Task& on_done) {
     read_witness_address(configuration, [=, this](const std::string& address) {
-      repoint(configuration, make_witness_source(configuration, address, context_.node.name),
-              on_done);
+      repoint(configuration, context_.node.name,
+              make_witness_source(configuration, address, context_.node.name), on_done);
     });
   }
   void finish(Result<Response> result) { session_.finish(on_done_, std::move(result)); }
@@ -254,7 +256,7 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
         (has_witness && (!primary || request_.commit_lsn == request_.end_lsn))) {
       return repoint_to_witness(base, on_repointed);
     }
-    repoint(base,
+    repoint(base, kHandoverApplicationName,
             make_database_source(base, primary ? *primary : request_.database_sources.front()),
             on_repointed);
   }

@@ -17,16 +17,29 @@ constexpr uint64 kEndOfLog = PG_UINT64_MAX;
 /// In shared memory: the witness must reach this LSN before every visible commit is confirmed.
 pg_atomic_uint64* unconfirmed_lsn = nullptr;
 
+struct WitnessProgress {
+  pg_atomic_uint64 confirmed_lsn;
+  ConditionVariable condition;
+};
+
+WitnessProgress* witness_progress = nullptr;
+
+/// Raises no error after `require_protection`.
+WitnessProgress& get_witness_progress() {
+  if (witness_progress != nullptr) return *witness_progress;
+  witness_progress =
+      attach_shared_memory<WitnessProgress>("walwitness progress v1", [](WitnessProgress& state) {
+        pg_atomic_init_u64(&state.confirmed_lsn, InvalidXLogRecPtr);
+        ConditionVariableInit(&state.condition);
+      });
+  return *witness_progress;
+}
+
 bool is_witness_name(const char* name) {
   constexpr size_t kPrefixLength = sizeof(kWitnessNamePrefix) - 1;
   if (strncmp(name, kWitnessNamePrefix, kPrefixLength) != 0) return false;
   const char* term = name + kPrefixLength;
   return term[0] != '\0' && term[strspn(term, "0123456789")] == '\0';
-}
-
-bool is_witness_configured() {
-  return SyncRepConfig != nullptr && SyncRepConfig->nmembers == 1 &&
-         is_witness_name(SyncRepConfig->member_names);
 }
 
 /// Commits skip the server's wait until the checkpointer has reloaded and set this flag.
@@ -61,7 +74,7 @@ void refresh_unconfirmed_lsn() {
   uint64 current_lsn = pg_atomic_read_u64(unconfirmed_lsn);
   if (current_lsn == kEndOfLog) {
     pg_atomic_compare_exchange_u64(unconfirmed_lsn, &current_lsn, write_marker_record());
-  } else if (has_witness_flushed(current_lsn)) {
+  } else if (is_lsn_confirmed(current_lsn)) {
     pg_atomic_compare_exchange_u64(unconfirmed_lsn, &current_lsn, kAllConfirmed);
   }
 }
@@ -90,16 +103,44 @@ void end_session_without_reply(XLogRecPtr lsn) {
 
 }  // namespace
 
-bool has_witness_flushed(XLogRecPtr lsn) {
+bool is_witness_configured() {
+  return SyncRepConfig != nullptr && SyncRepConfig->nmembers == 1 &&
+         is_witness_name(SyncRepConfig->member_names);
+}
+
+XLogRecPtr get_confirmed_lsn() {
+  pg_atomic_uint64* confirmed_lsn = &get_witness_progress().confirmed_lsn;
   for (int index = 0; index < max_wal_senders; ++index) {
     WalSnd* sender = &WalSndCtl->walsnds[index];
     SpinLockAcquire(&sender->mutex);
-    const pid_t pid = sender->pid;
-    const bool has_flushed = sender->sync_standby_priority > 0 && sender->flush >= lsn;
+    const pid_t pid = sender->sync_standby_priority > 0 ? sender->pid : 0;
+    const XLogRecPtr flush_lsn = sender->flush;
     SpinLockRelease(&sender->mutex);
-    if (pid != 0 && has_flushed && is_witness_process(pid)) return true;
+    if (pid != 0 && flush_lsn > pg_atomic_read_u64(confirmed_lsn) && is_witness_process(pid)) {
+      raise_atomic_value(confirmed_lsn, flush_lsn);
+    }
   }
-  return false;
+  return pg_atomic_read_u64(confirmed_lsn);
+}
+
+bool is_lsn_confirmed(XLogRecPtr lsn) {
+  return pg_atomic_read_u64(&get_witness_progress().confirmed_lsn) >= lsn ||
+         get_confirmed_lsn() >= lsn;
+}
+
+void publish_confirmed_lsn(XLogRecPtr lsn) {
+  WitnessProgress& progress = get_witness_progress();
+  if (lsn <= pg_atomic_read_u64(&progress.confirmed_lsn)) return;
+  raise_atomic_value(&progress.confirmed_lsn, lsn);
+  ConditionVariableBroadcast(&progress.condition);
+}
+
+void wait_for_witness_progress() {
+  ConditionVariable* condition = &get_witness_progress().condition;
+  ConditionVariablePrepareToSleep(condition);
+  ConditionVariableTimedSleep(condition, kPollIntervalMs, PG_WAIT_EXTENSION);
+  ConditionVariableCancelSleep();
+  CHECK_FOR_INTERRUPTS();
 }
 
 XLogRecPtr write_marker_record() {
@@ -130,6 +171,7 @@ void require_protection() {
             errhint("Restore the setting. %s", kDetachHint));
   }
   if (unconfirmed_lsn == nullptr) {
+    get_witness_progress();
     unconfirmed_lsn = attach_shared_memory<pg_atomic_uint64>(
         "walwitness unconfirmed_lsn v1",
         [](pg_atomic_uint64& lsn) { pg_atomic_init_u64(&lsn, kEndOfLog); });
@@ -148,10 +190,13 @@ void require_protection() {
 }
 
 void confirm_commit(XLogRecPtr lsn) {
-  if (is_server_wait_confirmed(lsn) || has_witness_flushed(lsn)) return;
+  if (is_server_wait_confirmed(lsn)) {
+    return raise_atomic_value(&get_witness_progress().confirmed_lsn, lsn);
+  }
+  if (is_lsn_confirmed(lsn)) return;
   raise_atomic_value(unconfirmed_lsn, lsn);
   const TimestampTz start_time = GetCurrentTimestamp();
-  while (!has_witness_flushed(lsn)) {
+  while (!is_lsn_confirmed(lsn)) {
     if (ProcDiePending || !wait_for_next_poll(start_time)) return end_session_without_reply(lsn);
   }
   refresh_unconfirmed_lsn();

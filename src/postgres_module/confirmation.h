@@ -9,11 +9,24 @@ namespace walwitness::postgres_module {
 /// How often a session that waits for the witness reads its position.
 inline constexpr long kPollIntervalMs = 2;
 
+/// Whether `synchronous_standby_names` is exactly the name of a witness.
+bool is_witness_configured();
+
 /// Whether `synchronous_standby_names` is exactly the witness `name`.
 bool is_configured_witness(const char* name);
 
-/// Whether a connected witness that `synchronous_standby_names` lists has flushed through `lsn`.
-bool has_witness_flushed(XLogRecPtr lsn);
+/// Returns the highest position that a witness is known to have flushed while
+/// `synchronous_standby_names` listed it, or 0. That is the end of a record.
+XLogRecPtr get_confirmed_lsn();
+bool is_lsn_confirmed(XLogRecPtr lsn);
+
+/// In the witness's WAL sender: records the witness's position, and ends the calls of
+/// `wait_for_witness_progress`.
+void publish_confirmed_lsn(XLogRecPtr lsn);
+
+/// Sleeps until `get_confirmed_lsn` may have advanced, at most for one poll interval. Raises the
+/// error of a pending interrupt.
+void wait_for_witness_progress();
 
 /// Returns a flushed LSN above every existing record. The witness confirms only record ends, which
 /// the server's flush and insert positions need not be, so this writes an empty record.

@@ -2,10 +2,12 @@
 /// witness has not confirmed. This file holds the server hooks. See docs/postgresql-module.md.
 
 #include "postgres_module/confirmation.h"
+#include "postgres_module/decoding.h"
 #include "postgres_module/deferral.h"
 #include "postgres_module/interrupts.h"
 #include "postgres_module/output.h"
 #include "postgres_module/replay.h"
+#include "postgres_module/sender.h"
 #include "postgres_module/server_headers.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/status_query.h"
@@ -14,6 +16,7 @@
 namespace walwitness::postgres_module {
 namespace {
 
+ClientAuthentication_hook_type next_client_authentication = nullptr;
 post_parse_analyze_hook_type next_post_parse_analyze = nullptr;
 planner_hook_type next_planner = nullptr;
 object_access_hook_type next_object_access = nullptr;
@@ -150,6 +153,7 @@ void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int 
     // A user's function can have effects that no abort undoes.
     confirm_output();
   }
+  if (access == OAT_FUNCTION_EXECUTE) count_decoding_call(object);
   if (next_object_access != nullptr) next_object_access(access, catalog, object, column, argument);
 }
 
@@ -165,7 +169,7 @@ void start_executor(QueryDesc* query, int flags) {
   } else {
     admit_statement(is_data_plan(statement), returns_no_rows && has_written_log());
   }
-  next_executor_start(query, flags);
+  start_with_decoding_limit(next_executor_start, query, flags);
 }
 
 /// The other parameters depend on the server's version.
@@ -252,7 +256,14 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
   }
 }
 
+void handle_authentication(Port* port, int status) {
+  if (next_client_authentication != nullptr) next_client_authentication(port, status);
+  if (am_walsender) install_sender_hooks();
+}
+
 void install_hooks() {
+  next_client_authentication = ClientAuthentication_hook;
+  ClientAuthentication_hook = handle_authentication;
   RegisterXactCallback(handle_transaction_event, nullptr);
   RegisterSubXactCallback(handle_subtransaction_event, nullptr);
   install_output_hooks();

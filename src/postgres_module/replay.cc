@@ -25,6 +25,12 @@ bool has_restore_command() {
   return recoveryRestoreCommand[0] != '\0';
 }
 
+/// Such a standby replays the unconfirmed end of a sealed primary's log. The server keeps
+/// `conninfo` terminated during an update.
+bool is_in_handover() {
+  return strstr(WalRcv->conninfo, postgres::kHandoverApplicationName) != nullptr;
+}
+
 /// The LSN is invalid until the WAL receiver, which starts after the local WAL is replayed, has
 /// received a confirmed end. Any other end can be that of a replaced witness or a deposed primary.
 ReplayTarget sample_target() {
@@ -42,8 +48,11 @@ ReplayTarget sample_target() {
   return target;
 }
 
+/// A standby that has passed a fork streams the new timeline, but never replays it.
 bool has_replayed(const ReplayTarget& target) {
-  return target.lsn != InvalidXLogRecPtr && GetXLogReplayRecPtr(nullptr) >= target.lsn;
+  TimeLineID timeline = 0;
+  const XLogRecPtr lsn = GetXLogReplayRecPtr(&timeline);
+  return target.lsn != InvalidXLogRecPtr && lsn >= target.lsn && timeline >= WalRcv->receivedTLI;
 }
 
 }  // namespace
@@ -67,7 +76,7 @@ void refresh_replay_state() {
 }
 
 bool has_caught_up() {
-  return is_caught_up && !(has_restore_command() && RecoveryInProgress());
+  return is_caught_up && !(RecoveryInProgress() && (has_restore_command() || is_in_handover()));
 }
 
 void refuse_during_replay() {
@@ -79,6 +88,11 @@ void refuse_during_replay() {
         errdetail("An archive can hold commits that a failover loses."),
         errhint("Reset restore_command, or set walwitness.enforce to detached on a server that is "
                 "not a node of a stream."));
+  }
+  if (is_in_handover()) {
+    ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+            errmsg("the standby is fetching unconfirmed WAL from the primary that it replaces"),
+            errhint("Retry the transaction after the switchover."));
   }
   ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
           errmsg("the standby has not caught up with its witness since it started"),

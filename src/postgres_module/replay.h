@@ -16,7 +16,8 @@ void wait_for_catch_up(bool may_wait);
 void refresh_replay_state();
 
 /// Whether, before the current transaction began, the server had replayed up to an end of log that
-/// the current witness reported after the server's start. False with a `restore_command`.
+/// the current witness reported after the server's start. False with a `restore_command`, and
+/// during a handover.
 bool has_caught_up();
 
 /// Raises the error for a statement that cannot run until `has_caught_up`.

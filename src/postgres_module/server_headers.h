@@ -14,6 +14,7 @@ extern "C" {
 #include <access/transam.h>
 #include <access/xact.h>
 #include <access/xlog.h>
+#include <access/xlog_internal.h>
 #include <access/xloginsert.h>
 #include <access/xlogrecovery.h>
 #include <catalog/objectaccess.h>
@@ -26,6 +27,7 @@ extern "C" {
 #include <catalog/pg_tablespace_d.h>
 #include <executor/executor.h>
 #include <fmgr.h>
+#include <libpq/pqformat.h>
 #include <miscadmin.h>
 #include <nodes/nodeFuncs.h>
 #include <optimizer/planner.h>
@@ -37,6 +39,7 @@ extern "C" {
 #include <replication/walsender.h>
 #include <replication/walsender_private.h>
 #include <storage/condition_variable.h>
+#include <storage/fd.h>
 #include <storage/ipc.h>
 #include <storage/latch.h>
 #include <storage/lwlock.h>
@@ -48,17 +51,22 @@ extern "C" {
 #include <utils/acl.h>
 #include <utils/backend_status.h>
 #include <utils/builtins.h>
+#include <utils/fmgroids.h>
 #include <utils/guc.h>
 #include <utils/lsyscache.h>
 #include <utils/memutils.h>
+#include <utils/pg_lsn.h>
+#include <utils/pidfile.h>
 #include <utils/snapmgr.h>
 #include <utils/syscache.h>
 #include <utils/timestamp.h>
 #include <utils/wait_event.h>
-// libpq.h needs only these names from libpq-be.h, which requires the Kerberos and OpenSSL headers.
+// auth.h and libpq.h need only these names from libpq-be.h, which requires the Kerberos and
+// OpenSSL headers.
 #define LIBPQ_BE_H
 struct ClientSocket;
 struct Port;
+#include <libpq/auth.h>
 #include <libpq/libpq.h>
 #if PG_VERSION_NUM >= 160000
 #include <utils/guc_hooks.h>
@@ -71,3 +79,17 @@ void _PG_init();  // NOLINT(bugprone-reserved-identifier, readability-identifier
 #if PG_VERSION_NUM < 150000 || PG_VERSION_NUM >= 190000 || !defined(SYNC_STANDBY_DEFINED)
 #error "walwitness.so requires PostgreSQL 15.13, 16.9, 17.5, 18.0 or a later minor release"
 #endif
+
+namespace walwitness::postgres_module {
+
+/// Before version 16, the server's tree walkers take a function without a prototype.
+template <typename Function>
+auto adapt_walker(Function* walker) {
+#if PG_VERSION_NUM >= 160000
+  return walker;
+#else
+  return reinterpret_cast<bool (*)()>(reinterpret_cast<void (*)()>(walker));
+#endif
+}
+
+}  // namespace walwitness::postgres_module

@@ -29,8 +29,8 @@ constinit Settings settings;
 /// parallel worker is covered by its leader.
 bool is_session_covered() {
   return settings.enforce == kOn && !settings.administrative &&
-         (MyBackendType == B_BACKEND || MyBackendType == B_BG_WORKER) && !IsParallelWorker() &&
-         !proc_exit_inprogress;
+         (MyBackendType == B_BACKEND || MyBackendType == B_BG_WORKER || am_db_walsender) &&
+         !IsParallelWorker() && !proc_exit_inprogress;
 }
 
 void define_settings() {
@@ -38,6 +38,11 @@ void define_settings() {
   DefineCustomStringVariable("walwitness.version", "Shows the version of the walwitness module.",
                              nullptr, &settings.version, WALWITNESS_VERSION, PGC_INTERNAL,
                              GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("walwitness.covers_replication",
+                           "Shows whether WAL senders and background workers have the module.",
+                           "They load only shared_preload_libraries.", &settings.covers_replication,
+                           process_shared_preload_libraries_in_progress, PGC_INTERNAL,
+                           GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
   DefineCustomEnumVariable("walwitness.enforce", "Requires the witness to confirm every commit.",
                            kDetachHint, &settings.enforce, kDefaults.enforce, kEnforcementOptions,
                            PGC_SIGHUP, 0, check_enforcement, nullptr, nullptr);

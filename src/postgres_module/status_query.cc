@@ -87,11 +87,7 @@ bool names_data_object(const Node* node) {
 
 bool accesses_data(Node* node, void* context) {
   if (node == nullptr) return false;
-#if PG_VERSION_NUM >= 160000
-  const auto walker = accesses_data;
-#else
-  const auto walker = reinterpret_cast<bool (*)()>(reinterpret_cast<void (*)()>(accesses_data));
-#endif
+  const auto walker = adapt_walker(accesses_data);
   if (!IsA(node, Query)) {
     return names_data_object(node) || check_functions_in_node(node, is_data_function, context) ||
            expression_tree_walker(node, walker, context);

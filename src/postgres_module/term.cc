@@ -70,7 +70,7 @@ void wait_for_confirmation() {
   XLogRecPtr marker_lsn = InvalidXLogRecPtr;
   ConditionVariablePrepareToSleep(&state.confirmation_condition);
   while (pg_atomic_read_u64(&state.confirmed_request_index) < request_index &&
-         (marker_lsn == InvalidXLogRecPtr || !has_witness_flushed(marker_lsn))) {
+         (marker_lsn == InvalidXLogRecPtr || !is_lsn_confirmed(marker_lsn))) {
     const auto elapsed_ms = TimestampDifferenceMilliseconds(start_time, GetCurrentTimestamp());
     if (elapsed_ms > settings.confirmation_timeout_ms) raise_timeout_error();
     if (marker_lsn == InvalidXLogRecPtr &&
@@ -140,7 +140,8 @@ void confirm_request() {
   record_confirmation_time();
   is_request_confirmed = true;
   // The server resets MessageContext before it reads a client's next message.
-  const bool has_client = MyBackendType == B_BACKEND && MessageContext != nullptr;
+  const bool has_client =
+      (MyBackendType == B_BACKEND || am_db_walsender) && MessageContext != nullptr;
   MemoryContextRegisterResetCallback(has_client ? MessageContext : TopTransactionContext,
                                      &request_end_callback);
 }

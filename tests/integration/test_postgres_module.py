@@ -29,6 +29,8 @@ SCHEMA = """
       FOR id IN 1..row_count LOOP INSERT INTO payment VALUES (id); COMMIT; END LOOP;
     END $$"""
 PRELOAD_SETTINGS = ["session_preload_libraries", "shared_preload_libraries"]
+# A receiver that is no witness, and that the module lets flush unconfirmed WAL.
+STANDBY = "pg_basebackup"
 
 with_module = pytest.mark.parametrize("server", PRELOAD_SETTINGS, indirect=True)
 without_module = pytest.mark.parametrize("server", [None], indirect=True)
@@ -154,7 +156,7 @@ def test_restart_does_not_expose_an_unconfirmed_commit(server, stop_signal):
 def test_restarted_primary_admits_only_administration(server):
     server.stop_server(signal.SIGINT)
     server.start_server()
-    server.start_receiver("standby")
+    server.start_receiver(STANDBY)
 
     superuser = server.connect_with_short_timeout("postgres")
     superuser.execute("SELECT pg_create_physical_replication_slot('witness', true)")
@@ -235,9 +237,9 @@ def test_remote_apply_is_refused(server):
     assert server.count_visible_rows() == 0
 
 
-@pytest.mark.parametrize("names", ["", "standby", "*", f"standby, {WITNESS}"])
+@pytest.mark.parametrize("names", ["", STANDBY, "*", f"{STANDBY}, {WITNESS}"])
 def test_commit_fails_unless_only_the_witness_is_synchronous(server, names):
-    server.start_receiver("standby")
+    server.start_receiver(STANDBY)
     client = server.connect_client()
     client.execute(f"BEGIN; {INSERT}")
     server.alter_system(NAMES, names)
@@ -250,12 +252,12 @@ def test_commit_fails_unless_only_the_witness_is_synchronous(server, names):
         client.execute("COMMIT")
 
 
-@pytest.mark.parametrize("names", ["", "standby"])
+@pytest.mark.parametrize("names", ["", STANDBY])
 @pytest.mark.parametrize(
     "statement", [INSERT, f"BEGIN; {INSERT}; PREPARE TRANSACTION 'new'"], ids=["commit", "prepare"]
 )
 def test_changed_names_do_not_release_a_waiting_commit(server, names, statement):
-    server.start_receiver("standby")
+    server.start_receiver(STANDBY)
     client = server.connect_client()
     pid = client.info.backend_pid
     commit = server.start_waiting(client, statement)

@@ -1,0 +1,162 @@
+#include "postgres_module/sender.h"
+
+#include "postgres/module_protocol.h"
+#include "postgres_module/confirmation.h"
+#include "postgres_module/settings.h"
+
+namespace walwitness::postgres_module {
+namespace {
+
+/// Keeps the timeouts of both ends from expiring while a message is held.
+constexpr int kKeepaliveIntervalMs = 200;
+/// XLogData ('w') is followed by its start LSN, the end of the log and a time; a keepalive ('k') by
+/// the end of the log, a time and whether it requests a reply.
+constexpr size_t kLsnOffset = 1;
+constexpr size_t kWalHeaderBytes = 25;
+
+const PQcommMethods* next_methods = nullptr;
+PQcommMethods methods;
+/// The position in the last keepalive that the server sent. A consumer may resume there.
+XLogRecPtr keepalive_lsn = InvalidXLogRecPtr;
+
+XLogRecPtr read_lsn(const char* body) {
+  uint64 lsn = 0;
+  memcpy(&lsn, body + kLsnOffset, sizeof(lsn));
+  return pg_ntoh64(lsn);
+}
+
+bool has_logical_slot() {
+  return MyReplicationSlot != nullptr && SlotIsLogical(MyReplicationSlot);
+}
+
+/// A standby's log was confirmed before it arrived. Until a witness is configured, standbys have no
+/// other source.
+bool is_sender_held() {
+  if (settings.enforce != kOn || settings.administrative || RecoveryInProgress()) return false;
+  return has_logical_slot() ||
+         (is_witness_configured() && !postgres::is_internal_connection(application_name) &&
+          strcmp(application_name, postgres::kBaseBackupApplicationName) != 0);
+}
+
+/// A shutdown waits for the WAL senders, and tells them so through a private variable.
+bool is_server_stopping() {
+  FILE* file = AllocateFile("postmaster.pid", "r");
+  if (file == nullptr) return false;
+  char line[MAXPGPATH] = "";
+  for (int number = 1; number <= LOCK_FILE_LINE_PM_STATUS; ++number) {
+    if (fgets(line, sizeof(line), file) == nullptr) break;
+  }
+  FreeFile(file);
+  return strncmp(line, PM_STATUS_STOPPING, strlen(PM_STATUS_STOPPING)) == 0;
+}
+
+void send_keepalive(bool is_reply_requested) {
+  StringInfoData message;
+  initStringInfo(&message);
+  pq_sendbyte(&message, 'k');
+  pq_sendint64(&message, keepalive_lsn);
+  pq_sendint64(&message, static_cast<uint64>(GetCurrentTimestamp()));
+  pq_sendbyte(&message, is_reply_requested ? 1 : 0);
+  next_methods->putmessage_noblock('d', message.data, static_cast<size_t>(message.len));
+  pfree(message.data);
+}
+
+/// Returns once the witness has confirmed `lsn`, with no timeout. Ends the process if the client
+/// disconnects or the server shuts down.
+void wait_for_witness(XLogRecPtr lsn, bool is_streaming) {
+  if (is_lsn_confirmed(lsn)) return;
+  TimestampTz check_time = GetCurrentTimestamp();
+  // The server reads no reply meanwhile, and one is enough to reset wal_sender_timeout afterwards.
+  bool is_reply_requested = true;
+  while (is_sender_held() && !is_lsn_confirmed(lsn)) {
+    next_methods->flush_if_writable();
+    wait_for_witness_progress();
+    if (ConfigReloadPending) {
+      ConfigReloadPending = false;
+      ProcessConfigFile(PGC_SIGHUP);
+      SyncRepInitConfig();
+    }
+    const TimestampTz now = GetCurrentTimestamp();
+    if (!TimestampDifferenceExceeds(check_time, now, kKeepaliveIntervalMs)) continue;
+    check_time = now;
+    if (!pq_check_connection() || is_server_stopping()) {
+      whereToSendOutput = DestNone;
+      proc_exit(0);
+    }
+    if (is_streaming && !next_methods->is_send_pending()) {
+      send_keepalive(is_reply_requested);
+      is_reply_requested = false;
+    }
+  }
+  // The server's loop may have missed a wakeup.
+  SetLatch(MyLatch);
+}
+
+/// Splits the message at each confirmed position, which is the end of a record.
+void send_physical_wal(const char* body, size_t body_bytes) {
+  XLogRecPtr begin_lsn = read_lsn(body);
+  const XLogRecPtr end_lsn = begin_lsn + (body_bytes - kWalHeaderBytes);
+  StringInfoData part;
+  initStringInfo(&part);
+  for (const char* data = body + kWalHeaderBytes; begin_lsn < end_lsn;) {
+    wait_for_witness(begin_lsn + 1, /*is_streaming=*/true);
+    const XLogRecPtr part_end_lsn = is_sender_held() ? Min(get_confirmed_lsn(), end_lsn) : end_lsn;
+    resetStringInfo(&part);
+    pq_sendbyte(&part, 'w');
+    pq_sendint64(&part, begin_lsn);
+    pq_sendint64(&part, part_end_lsn);
+    pq_sendint64(&part, static_cast<uint64>(GetCurrentTimestamp()));
+    appendBinaryStringInfo(&part, data, static_cast<int>(part_end_lsn - begin_lsn));
+    next_methods->putmessage_noblock('d', part.data, static_cast<size_t>(part.len));
+    data += part_end_lsn - begin_lsn;
+    begin_lsn = part_end_lsn;
+  }
+  pfree(part.data);
+}
+
+void put_stream_message(char type, const char* body, size_t body_bytes) {
+  if (type == 'd' && is_sender_held()) {
+    if (body[0] == 'k') {
+      wait_for_witness(read_lsn(body), /*is_streaming=*/true);
+      keepalive_lsn = read_lsn(body);
+    } else if (has_logical_slot()) {
+      // A change has its own LSN, not that of its commit. The record being decoded begins at
+      // `sentPtr`, and the witness confirms only whole records.
+      wait_for_witness(MyWalSnd->sentPtr + 1, /*is_streaming=*/true);
+    } else {
+      return send_physical_wal(body, body_bytes);
+    }
+  }
+  next_methods->putmessage_noblock(type, body, body_bytes);
+}
+
+int put_message(char type, const char* body, size_t body_bytes) {
+  // Only CREATE_REPLICATION_SLOT describes a result while it has a logical slot. The snapshot has
+  // every commit below the slot's first position.
+  if (type == 'T' && has_logical_slot()) {
+    wait_for_witness(MyReplicationSlot->data.confirmed_flush, /*is_streaming=*/false);
+  }
+  return next_methods->putmessage(type, body, body_bytes);
+}
+
+/// The server calls this after it has read the client's replies.
+int flush_stream() {
+  if (MyWalSnd != nullptr && MyWalSnd->sync_standby_priority > 0 &&
+      is_configured_witness(application_name)) {
+    publish_confirmed_lsn(MyWalSnd->flush);
+  }
+  return next_methods->flush_if_writable();
+}
+
+}  // namespace
+
+void install_sender_hooks() {
+  next_methods = PqCommMethods;
+  methods = *next_methods;
+  methods.putmessage = put_message;
+  methods.putmessage_noblock = put_stream_message;
+  methods.flush_if_writable = flush_stream;
+  PqCommMethods = &methods;
+}
+
+}  // namespace walwitness::postgres_module
