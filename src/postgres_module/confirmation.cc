@@ -143,10 +143,14 @@ void wait_for_witness_progress() {
   CHECK_FOR_INTERRUPTS();
 }
 
+XLogRecPtr insert_empty_record() {
+  XLogBeginInsert();
+  return XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+}
+
 XLogRecPtr write_marker_record() {
   const XLogRecPtr transaction_end_lsn = XactLastRecEnd;
-  XLogBeginInsert();
-  const XLogRecPtr marker_lsn = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+  const XLogRecPtr marker_lsn = insert_empty_record();
   XLogFlush(marker_lsn);
   XactLastRecEnd = transaction_end_lsn;
   return marker_lsn;

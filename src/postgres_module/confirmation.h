@@ -28,6 +28,9 @@ void publish_confirmed_lsn(XLogRecPtr lsn);
 /// error of a pending interrupt.
 void wait_for_witness_progress();
 
+/// Returns the record's end. The record counts as WAL of the current transaction.
+XLogRecPtr insert_empty_record();
+
 /// Returns a flushed LSN above every existing record. The witness confirms only record ends, which
 /// the server's flush and insert positions need not be, so this writes an empty record.
 XLogRecPtr write_marker_record();

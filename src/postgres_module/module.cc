@@ -7,6 +7,7 @@
 #include "postgres_module/interrupts.h"
 #include "postgres_module/output.h"
 #include "postgres_module/replay.h"
+#include "postgres_module/routing.h"
 #include "postgres_module/sender.h"
 #include "postgres_module/server_headers.h"
 #include "postgres_module/settings.h"
@@ -28,6 +29,8 @@ ProcessUtility_hook_type next_process_utility = nullptr;
 bool has_accessed_user_data = false;
 /// Whether the current transaction ran a write before it confirmed the term.
 bool has_deferred_write = false;
+/// Whether the current transaction prepared a call for which `has_effect_without_transaction`.
+bool has_nontransactional_effect = false;
 /// Whether the process is between `begin_protected_commit` and `end_protected_commit`.
 bool is_commit_protected = false;
 int session_synchronous_commit = SYNCHRONOUS_COMMIT_ON;
@@ -68,10 +71,23 @@ bool has_written_log() {
   return TransactionIdIsValid(GetTopTransactionIdIfAny()) && XactLastRecEnd != InvalidXLogRecPtr;
 }
 
+/// `nextval` can return a value from a range that an uncommitted transaction has logged, and a
+/// non-transactional message needs no transaction ID. The server waits for neither at commit.
+bool has_effect_without_transaction(Oid function) {
+  // The names of these OIDs depend on the server's version.
+  constexpr Oid kEmitTextMessage = 3577;
+  constexpr Oid kEmitBinaryMessage = 3578;
+  return function == F_NEXTVAL || function == kEmitTextMessage || function == kEmitBinaryMessage;
+}
+
 void handle_pre_commit(bool is_prepare) {
   wait_for_catch_up(/*may_wait=*/is_session_covered());
   if (!has_deferred_write || !has_written_log()) confirm_output();
   if (!is_enforced()) return;
+  if (has_nontransactional_effect && !TransactionIdIsValid(GetTopTransactionIdIfAny())) {
+    GetTopTransactionId();
+    insert_empty_record();
+  }
   if (is_prepare || has_written_log()) {
     begin_protected_commit();
   } else if (has_accessed_user_data) {
@@ -101,6 +117,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   end_protected_commit();
   has_accessed_user_data = false;
   has_deferred_write = false;
+  has_nontransactional_effect = false;
   reset_transaction_term();
   refresh_replay_state();
   set_error_exemption(false);
@@ -153,7 +170,10 @@ void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int 
     // A user's function can have effects that no abort undoes.
     confirm_output();
   }
-  if (access == OAT_FUNCTION_EXECUTE) count_decoding_call(object);
+  if (access == OAT_FUNCTION_EXECUTE) {
+    count_decoding_call(object);
+    has_nontransactional_effect |= has_effect_without_transaction(object);
+  }
   if (next_object_access != nullptr) next_object_access(access, catalog, object, column, argument);
 }
 
@@ -194,19 +214,32 @@ bool has_only_literal_parameters(const ExecuteStmt* statement) {
   return true;
 }
 
+/// Whether such a statement succeeds depends on the catalogs.
+bool names_catalog_object(const VariableSetStmt* statement) {
+  constexpr const char* kNames[] = {"default_table_access_method", "default_tablespace",
+                                    "default_text_search_config",  "role",
+                                    "session_authorization",       "temp_tablespaces"};
+  if (statement->kind != VAR_SET_VALUE) return false;
+  for (const char* name : kNames) {
+    if (pg_strcasecmp(statement->name, name) == 0) return true;
+  }
+  return false;
+}
+
 /// Whether the statement itself neither reads nor changes data. Any query that it runs passes
 /// through the hooks.
 bool is_control_statement(const Node* statement) {
   switch (nodeTag(statement)) {
     case T_ExecuteStmt:
       return has_only_literal_parameters(reinterpret_cast<const ExecuteStmt*>(statement));
+    case T_VariableSetStmt:
+      return !names_catalog_object(reinterpret_cast<const VariableSetStmt*>(statement));
     case T_AlterSystemStmt:
     case T_CheckPointStmt:
     case T_ClosePortalStmt:
     case T_DeallocateStmt:
     case T_DiscardStmt:
     case T_TransactionStmt:
-    case T_VariableSetStmt:
     case T_VariableShowStmt:
       return true;
     default:
@@ -245,8 +278,12 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
     set_error_exemption(!IsA(statement->utilityStmt, ExecuteStmt));
   }
   if (is_second_phase) begin_protected_commit();
+  // The abort after an error restores the variable.
+  const bool is_shown_read_only = !XactReadOnly && must_show_read_only(statement->utilityStmt);
+  if (is_shown_read_only) XactReadOnly = true;
   next_process_utility(statement, query_text, is_tree_read_only, context, parameters, environment,
                        receiver, completion);
+  if (is_shown_read_only) XactReadOnly = false;
   set_error_exemption(false);
   if (is_second_phase) {
     HOLD_INTERRUPTS();
@@ -266,6 +303,7 @@ void install_hooks() {
   ClientAuthentication_hook = handle_authentication;
   RegisterXactCallback(handle_transaction_event, nullptr);
   RegisterSubXactCallback(handle_subtransaction_event, nullptr);
+  install_routing_hooks();
   install_output_hooks();
   next_post_parse_analyze = post_parse_analyze_hook;
   post_parse_analyze_hook = handle_parsed_query;

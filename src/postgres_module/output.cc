@@ -70,9 +70,9 @@ const char* get_error_field(const char* body, char code) {
   return *body == '\0' ? body : body + 1;
 }
 
-/// An error that ends the session cannot wait. Connection exceptions (class 08), invalid
-/// transaction states (25), insufficient resources (53) and operator interventions (57) describe
-/// the session or the server.
+/// Connection exceptions (class 08), invalid transaction states (25), insufficient resources (53),
+/// operator interventions (57) and fatal errors describe the session or the server. With
+/// exit_on_error every error is fatal, and waits in the flush that follows it.
 bool is_exempt_error(const char* body) {
   const char* sqlstate = get_error_field(body, PG_DIAG_SQLSTATE);
   constexpr const char* kExemptClasses[] = {"08", "25", "53", "57"};
@@ -80,7 +80,8 @@ bool is_exempt_error(const char* body) {
     if (strncmp(sqlstate, error_class, 2) == 0) return true;
   }
   return is_error_exempt ||
-         strcmp(get_error_field(body, PG_DIAG_SEVERITY_NONLOCALIZED), "ERROR") != 0;
+         (!ExitOnAnyError &&
+          strcmp(get_error_field(body, PG_DIAG_SEVERITY_NONLOCALIZED), "ERROR") != 0);
 }
 
 /// The server reports an error before it aborts, while it can still hold any lock. It resets

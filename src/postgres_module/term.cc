@@ -60,31 +60,6 @@ void raise_timeout_error() {
               "set walwitness.confirm_reads to off."));
 }
 
-/// The witness's session needs a free connection slot, which waiting clients can use up. The flush
-/// of a new record is an equal proof that needs none, but costs a write on both disks.
-void wait_for_confirmation() {
-  SharedState& state = get_shared_state();
-  const uint64 request_index = pg_atomic_add_fetch_u64(&state.request_count, 1);
-  ConditionVariableBroadcast(&state.request_condition);
-  const TimestampTz start_time = GetCurrentTimestamp();
-  XLogRecPtr marker_lsn = InvalidXLogRecPtr;
-  ConditionVariablePrepareToSleep(&state.confirmation_condition);
-  while (pg_atomic_read_u64(&state.confirmed_request_index) < request_index &&
-         (marker_lsn == InvalidXLogRecPtr || !is_lsn_confirmed(marker_lsn))) {
-    const auto elapsed_ms = TimestampDifferenceMilliseconds(start_time, GetCurrentTimestamp());
-    if (elapsed_ms > settings.confirmation_timeout_ms) raise_timeout_error();
-    if (marker_lsn == InvalidXLogRecPtr &&
-        (elapsed_ms >= kMarkerDelayMs || pg_atomic_read_u32(&state.witness_session_count) == 0)) {
-      marker_lsn = write_marker_record();
-      continue;
-    }
-    ConditionVariableTimedSleep(&state.confirmation_condition,
-                                marker_lsn == InvalidXLogRecPtr ? kMarkerDelayMs : kPollIntervalMs,
-                                PG_WAIT_EXTENSION);
-  }
-  ConditionVariableCancelSleep();
-}
-
 void unregister_witness_session(int /*exit_code*/, Datum /*argument*/) {
   pg_atomic_sub_fetch_u32(&shared_state->witness_session_count, 1);
 }
@@ -130,13 +105,48 @@ void wait_for_request(SharedState& state) {
 
 }  // namespace
 
+TermRequest send_term_request() {
+  SharedState& state = get_shared_state();
+  const TermRequest request{.index = pg_atomic_add_fetch_u64(&state.request_count, 1)};
+  ConditionVariableBroadcast(&state.request_condition);
+  return request;
+}
+
+bool has_term_response(const TermRequest& request) {
+  return pg_atomic_read_u64(&shared_state->confirmed_request_index) >= request.index ||
+         (request.marker_lsn != InvalidXLogRecPtr && is_lsn_confirmed(request.marker_lsn));
+}
+
+/// The witness's session needs a free connection slot, which waiting clients can use up. The flush
+/// of a new record is an equal proof that needs none, but costs a write on both disks.
+bool wait_for_term_response(TermRequest& request, int timeout_ms) {
+  SharedState& state = *shared_state;
+  const TimestampTz start_time = GetCurrentTimestamp();
+  ConditionVariablePrepareToSleep(&state.confirmation_condition);
+  while (!has_term_response(request)) {
+    const auto elapsed_ms = TimestampDifferenceMilliseconds(start_time, GetCurrentTimestamp());
+    if (elapsed_ms > timeout_ms) break;
+    const bool has_marker = request.marker_lsn != InvalidXLogRecPtr;
+    if (!has_marker &&
+        (elapsed_ms >= kMarkerDelayMs || pg_atomic_read_u32(&state.witness_session_count) == 0)) {
+      request.marker_lsn = write_marker_record();
+      continue;
+    }
+    ConditionVariableTimedSleep(&state.confirmation_condition,
+                                has_marker ? kPollIntervalMs : kMarkerDelayMs, PG_WAIT_EXTENSION);
+  }
+  ConditionVariableCancelSleep();
+  return has_term_response(request);
+}
+
 bool is_term_confirmed() {
   return is_request_confirmed || is_transaction_snapshot_confirmed;
 }
 
 void confirm_request() {
   if (is_request_confirmed) return;
-  wait_for_confirmation();
+  TermRequest request = send_term_request();
+  if (!wait_for_term_response(request, settings.confirmation_timeout_ms)) raise_timeout_error();
   record_confirmation_time();
   is_request_confirmed = true;
   // The server resets MessageContext before it reads a client's next message.

@@ -10,6 +10,21 @@
 
 namespace walwitness::postgres_module {
 
+struct TermRequest {
+  uint64 index = 0;
+  /// A record that was written after the request, or 0. The witness's flush of it is a response
+  /// too.
+  XLogRecPtr marker_lsn = InvalidXLogRecPtr;
+};
+
+TermRequest send_term_request();
+
+/// Whether the term is known to have been current after `request` was sent.
+bool has_term_response(const TermRequest& request);
+
+/// Returns false after `timeout_ms`. Raises the error of an interrupt.
+bool wait_for_term_response(TermRequest& request, int timeout_ms);
+
 /// Whether a confirmation covers the client's request, or the transaction's only snapshot.
 bool is_term_confirmed();
 

@@ -401,3 +401,28 @@ def test_standby_without_the_witness_name_is_not_promoted(cluster):
     with pytest.raises(CommandError, match="names no witness"):
         cluster.lab.run_walwitness("promote", STREAM, "--retry-timeout=0")
     cluster.wait_for_standby()
+
+
+def test_attach_and_detach_keep_failover_slots_decoding(cluster):
+    primary = cluster.primary
+    if int(primary.get_setting("server_version_num")) < 170000:
+        pytest.skip("synchronized_standby_slots needs PostgreSQL 17")
+    primary.alter_system("wal_level", "logical")
+    primary.alter_system("synchronized_standby_slots", "standby")
+    primary.stop_server(signal.SIGINT)
+    primary.start_server()
+    primary.admin.execute(
+        "SELECT pg_create_logical_replication_slot('consumer', 'test_decoding', failover => true)"
+    )
+
+    def count_decoded_rows():
+        client = primary.connect("postgres", options="-c statement_timeout=30s")
+        client.execute("INSERT INTO ledger DEFAULT VALUES")
+        changes = "pg_logical_slot_get_changes('consumer', NULL, NULL)"
+        return query_value(client, f"SELECT count(*) FROM {changes} WHERE data ~ 'INSERT'")
+
+    assert "add walwitness to shared_preload_libraries and restart" in cluster.attach()
+    assert primary.get_setting("synchronized_standby_slots") == "walwitness_confirmed"
+    assert count_decoded_rows() == 1
+    cluster.lab.run_walwitness("stream", "delete", STREAM)
+    assert count_decoded_rows() == 1

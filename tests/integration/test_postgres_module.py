@@ -201,6 +201,20 @@ def test_commit_waits_at_any_synchronous_commit_level(server, level):
     assert query_value(client, "SHOW synchronous_commit") == level
 
 
+@pytest.mark.parametrize(
+    "statement", ["SELECT nextval('number')", "SELECT pg_logical_emit_message(false, 'a', 'b')"]
+)
+def test_commit_without_a_transaction_id_waits(server, statement):
+    # This logs a range of values, so the client's call writes no WAL.
+    server.admin.execute("CREATE SEQUENCE number; GRANT ALL ON number TO application")
+    server.admin.execute("SELECT nextval('number')")
+    client = server.connect_client()
+    if server.has_module:
+        server.complete_with_witness(server.start_waiting(client, statement))
+    else:
+        assert client.execute(statement).rowcount == 1
+
+
 @with_module
 def test_failure_during_commit_restores_the_session(server):
     server.start_receiver(WITNESS)

@@ -66,6 +66,26 @@ def test_deposed_primary_returns_no_stale_row(stream):
     assert query_value(connect_client(stream.primary, user="application"), COUNT) == 1
 
 
+def test_clients_skip_a_primary_until_it_confirms_its_term(stream):
+    def get_reported_state(client):
+        shown_value = query_value(client, "SHOW transaction_read_only")
+        return shown_value, client.info.parameter_status("default_transaction_read_only")
+
+    primary = stream.primary
+    with pause_witness(stream):
+        for user in ("application", "postgres"):
+            with pytest.raises(errors.OperationalError, match="session is read-only"):
+                primary.connect(user, target_session_attrs="read-write")
+        for options in ("-c walwitness.administrative=on", "-c walwitness.confirm_reads=off"):
+            primary.connect(target_session_attrs="read-write", options=options)
+        reader, writer = primary.connect(), primary.connect("application")
+        assert query_value(reader, "SELECT pg_is_in_recovery()") is False
+        assert get_reported_state(reader) == ("on", "on")
+    writer.execute(INSERT)
+    assert get_reported_state(writer) == get_reported_state(reader) == ("off", "off")
+    primary.connect("application", target_session_attrs="read-write").execute(INSERT)
+
+
 def test_deposed_primary_gives_no_stale_error_or_row_count(stream):
     client = connect_client(stream.primary)
     client.execute("CREATE TABLE account (id int PRIMARY KEY); INSERT INTO account VALUES (1)")

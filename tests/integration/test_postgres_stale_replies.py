@@ -175,6 +175,20 @@ def test_errors_from_parsing_and_planning_are_replaced(scenario):
         assert get_sqlstate(read_pipeline_result(client.pgconn)) == b"57P03"
 
 
+def test_error_that_ends_the_session_is_replaced(scenario):
+    client = scenario.connect_client()
+    client.execute("SET exit_on_error = on")
+    with pytest.raises(errors.OperationalError, match="has not (confirmed|caught up)"):
+        client.execute(MISSING_TABLE)
+
+
+def test_set_does_not_show_whether_an_object_exists(scenario):
+    client = scenario.connect_client()
+    for statement in ("SET ROLE application", "SET ROLE missing", "SET default_tablespace = x"):
+        with pytest.raises(errors.CannotConnectNow):
+            client.execute(statement)
+
+
 def test_statement_is_not_prepared_without_confirmation(scenario):
     client = scenario.connect_client()
     assert get_sqlstate(client.pgconn.prepare(b"first", b"TABLE account")) == b"57P03"
@@ -209,6 +223,8 @@ def test_current_primary_sends_the_original_replies(stream):
         with pytest.raises(errors.UndefinedTable, match="refund"):
             client.execute(statement)
     client.execute("ROLLBACK")
+    with pytest.raises(errors.OperationalError, match='"refund" does not exist'):
+        stream.primary.connect("application", options="-c exit_on_error=on").execute(MISSING_TABLE)
     assert get_sqlstate(client.pgconn.prepare(b"query", b"TABLE account")) is None
     assert client.pgconn.describe_prepared(b"query").fname(0) == b"id"
     client.pgconn.enter_pipeline_mode()

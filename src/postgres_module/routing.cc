@@ -1,0 +1,66 @@
+#include "postgres_module/routing.h"
+
+#include "postgres/module_protocol.h"
+#include "postgres_module/settings.h"
+#include "postgres_module/term.h"
+
+namespace walwitness::postgres_module {
+namespace {
+
+/// Below 2 s, the lowest connect_timeout of libpq before version 17.
+constexpr int kProbeTimeoutMs = 1000;
+constexpr char kReadOnlyStatus[] = "default_transaction_read_only\0on";
+constexpr char kReadWriteStatus[] = "default_transaction_read_only\0off";
+
+const PQcommMethods* next_methods = nullptr;
+PQcommMethods methods;
+
+TermRequest probe;
+bool is_reported_read_only = false;
+
+bool has_probe_failed() {
+  if (MyBackendType != B_BACKEND || !is_session_covered() || !settings.confirm_reads ||
+      RecoveryInProgress() || postgres::is_internal_connection(application_name)) {
+    return false;
+  }
+  probe = send_term_request();
+  return !wait_for_term_response(probe, kProbeTimeoutMs);
+}
+
+bool is_still_unconfirmed() {
+  return is_session_covered() && !has_term_response(probe);
+}
+
+int put_message(char type, const char* body, size_t body_bytes) {
+  const bool is_session_starting = MessageContext == nullptr;
+  if (type == 'S' && is_session_starting && !DefaultXactReadOnly &&
+      strcmp(body, kReadWriteStatus) == 0 && has_probe_failed()) {
+    is_reported_read_only = true;
+    return next_methods->putmessage('S', kReadOnlyStatus, sizeof(kReadOnlyStatus));
+  }
+  if (type == 'Z' && is_reported_read_only && !is_still_unconfirmed()) {
+    is_reported_read_only = false;
+    if (!DefaultXactReadOnly) {
+      next_methods->putmessage('S', kReadWriteStatus, sizeof(kReadWriteStatus));
+    }
+  }
+  return next_methods->putmessage(type, body, body_bytes);
+}
+
+}  // namespace
+
+void install_routing_hooks() {
+  next_methods = PqCommMethods;
+  methods = *next_methods;
+  methods.putmessage = put_message;
+  PqCommMethods = &methods;
+}
+
+bool must_show_read_only(const Node* statement) {
+  return is_reported_read_only && IsA(statement, VariableShowStmt) &&
+         strcmp(reinterpret_cast<const VariableShowStmt*>(statement)->name,
+                "transaction_read_only") == 0 &&
+         is_still_unconfirmed();
+}
+
+}  // namespace walwitness::postgres_module
