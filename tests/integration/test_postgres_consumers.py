@@ -133,9 +133,13 @@ def test_query_on_a_replication_connection_needs_the_witness(stream):
         client.execute("TABLE payment")
 
 
-def add_direct_standby(stream, application_name="direct", **settings):
-    conninfo = f"{stream.primary.conninfo} application_name={application_name}"
-    return stream.add_standby(primary_conninfo=conninfo, primary_slot_name="", **settings)
+def add_direct_standby(stream, **settings):
+    conninfo = f"{stream.primary.conninfo} application_name=direct"
+    standby = stream.copy_primary("direct")
+    (standby.data_directory / "standby.signal").touch()
+    standby.append_settings(primary_conninfo=conninfo, **settings)
+    standby.start_server()
+    return standby
 
 
 def test_direct_standby_stops_at_the_confirmed_position(stream):
