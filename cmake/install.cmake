@@ -50,3 +50,9 @@ set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-client, etcd-server, postgresql, prometh
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS packaging/debian/*)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)
+
+# The package of the module alone, for the major version of WALWITNESS_PG_CONFIG.
+execute_process(COMMAND ${WALWITNESS_PG_CONFIG} --version OUTPUT_VARIABLE postgres_version
+                COMMAND_ERROR_IS_FATAL ANY)
+string(REGEX MATCH "[0-9]+" postgres_major_version "${postgres_version}")
+configure_file(cmake/module_package.cmake.in CPackModuleConfig.cmake @ONLY)

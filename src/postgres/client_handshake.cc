@@ -82,9 +82,10 @@ Status ClientHandshake::handle_startup_packet(std::string_view body) {
     return make_error(ErrorCode::kPermissionDenied,
                       "this witness accepts only TLS connections; set sslmode=verify-full");
   }
-  if (!is_physical_replication(packet.parameters["replication"])) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "a witness accepts only physical replication connections (replication=true)");
+  client_->is_sql =
+      !packet.parameters.contains("replication") && !client_->application_name.empty();
+  if (!client_->is_sql && !is_physical_replication(packet.parameters["replication"])) {
+    return make_error(ErrorCode::kUnsupportedVersion, "{}", kOnlyReplicationMessage);
   }
   if (!policy_.users) {
     client_->stream = user_;

@@ -22,7 +22,12 @@ struct Client final : IncomingSession {
   MessageSplitter input;
   std::string stream;
   std::string application_name;
+  /// Not a replication connection. Only a replica may open one, for slot synchronization.
+  bool is_sql = false;
 };
+
+inline constexpr char kOnlyReplicationMessage[] =
+    "a witness accepts only physical replication connections (replication=true)";
 
 struct AccessPolicy {
   /// If null, every client is trusted, and its user is the name of its stream.

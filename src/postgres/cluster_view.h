@@ -5,9 +5,16 @@
 
 #include "postgres/cluster_metadata.h"
 #include "postgres/copy_messages.h"
+#include "postgres/pq_connection.h"
 #include "witness/adapter.h"
 
 namespace walwitness::postgres {
+
+/// The result of get_failover_slot_query on the primary.
+struct FailoverSlots {
+  uint64_t server_version_number = 0;
+  std::vector<PqResult::Row> rows;
+};
 
 /// The state that a stream's connection to the primary and its standby sessions share.
 class ClusterView {
@@ -66,6 +73,12 @@ class ClusterView {
   /// Returns the merged feedback of the replicas whose slots are active, and forgets the others.
   Feedback collect_replica_feedback();
 
+  /// nullopt unless the current primary answered the last query.
+  const std::optional<FailoverSlots>& get_failover_slots() const { return failover_slots_; }
+  void set_failover_slots(std::optional<FailoverSlots> slots) {
+    failover_slots_ = std::move(slots);
+  }
+
  private:
   Status check_session(SessionKind kind) const;
 
@@ -77,6 +90,7 @@ class ClusterView {
   uint64_t term_request_count_ = 0;
   uint64_t confirmed_request_index_ = 0;
   std::map<std::string, Feedback> replica_feedback_;
+  std::optional<FailoverSlots> failover_slots_;
 };
 
 }  // namespace walwitness::postgres

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/units.h"
 #include "postgres/naming.h"
+#include "postgres/slot_synchronization.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -86,6 +87,7 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
       result ? parse_settings(*result) : make_error(result.error());
   if (!settings) {
     synchronous_check_count_ = 0;
+    cluster_.set_failover_slots(std::nullopt);
     set_problems(fmt::format("cannot check the primary's settings: {}", settings.error().message));
     return connection_.reset();
   }
@@ -107,8 +109,18 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   set_problems(problems.empty() ? ""
                                 : fmt::format("on the primary, {}", fmt::join(problems, "; ")));
   track_asynchrony(*settings);
+  refresh_failover_slots(settings->server_version_number);
   if (settings->is_session_outdated) connection_.reset();
   on_answered_();
+}
+
+void PrimaryMonitor::refresh_failover_slots(uint64_t server_version_number) {
+  const std::string query = get_failover_slot_query(server_version_number);
+  if (query.empty()) return;
+  connection_->execute(query, [this, server_version_number](const Result<PqResult>& result) {
+    if (!result) return cluster_.set_failover_slots(std::nullopt);
+    cluster_.set_failover_slots(FailoverSlots{server_version_number, result->rows});
+  });
 }
 
 void PrimaryMonitor::track_asynchrony(const PrimarySettings& settings) {

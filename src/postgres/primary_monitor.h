@@ -17,6 +17,7 @@ class PrimaryMonitor {
 
   /// `on_answered` runs after each answer from the primary.
   PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_answered);
+  ~PrimaryMonitor() { cluster_.set_failover_slots(std::nullopt); }
 
   /// If `is_urgent`, a check starts without waiting for the interval.
   void handle_tick(TimePoint now, bool is_urgent);
@@ -27,6 +28,7 @@ class PrimaryMonitor {
   void start_check();
   std::string build_retention_commands() const;
   void finish_check(const Result<PqResult>& result);
+  void refresh_failover_slots(uint64_t server_version_number);
   void track_asynchrony(const PrimarySettings& settings);
   void review_catch_up();
   void set_problems(std::string problems);

@@ -23,6 +23,10 @@ void StandbySession::handle_state_change() {
   if (is_closed()) return;
   const Status status = cluster_.check_serving();
   if (!status && !cluster_.is_transient(status.error())) return close(status.error());
+  if (client_->is_sql &&
+      !find_member(stream_.get_configuration().replicas, client_->application_name)) {
+    return close({ErrorCode::kUnsupportedVersion, kOnlyReplicationMessage});
+  }
   if (state_ != State::kWaitingForStream) {
     if (sender_ && status) sender_->advance();
   } else if (status) {
@@ -35,9 +39,10 @@ void StandbySession::handle_state_change() {
 void StandbySession::handle_tick(TimePoint now) {
   handle_state_change();
   if (is_closed()) return;
-  if (now - receive_time_ >= kSilenceTimeout) {
+  const Duration timeout = client_->is_sql ? kSqlSilenceTimeout : kSilenceTimeout;
+  if (now - receive_time_ >= timeout) {
     return close({ErrorCode::kTimeout,
-                  fmt::format("the client was silent for {}", format_duration(kSilenceTimeout))});
+                  fmt::format("the client was silent for {}", format_duration(timeout))});
   }
   // The session stays open, because a standby that was only slow needs seconds to reconnect.
   if (now - receive_time_ >= kSessionTimeout) set_slot_limit(std::nullopt);

@@ -13,6 +13,8 @@ class StandbySession {
  public:
   /// A client that sends nothing for this long is disconnected.
   static constexpr Duration kSilenceTimeout = std::chrono::seconds(30);
+  /// Slot synchronization sleeps for up to 30 s between its queries.
+  static constexpr Duration kSqlSilenceTimeout = std::chrono::seconds(90);
 
   StandbySession(ClusterView& cluster, std::unique_ptr<Client> client);
 

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "postgres/naming.h"
+#include "postgres/slot_synchronization.h"
 #include "postgres/standby_session.h"
 #include "witness/slot_table.h"
 
@@ -26,6 +27,9 @@ tl::unexpected<SqlError> make_missing_slot_error(const std::string& name) {
 }  // namespace
 
 void StandbySession::run_query(std::string_view text) {
+  if (client_->is_sql) {
+    return send(answer_synchronization_query(cluster_, text) + encode_ready_for_query());
+  }
   const Result<ReplicationCommand> command = parse_replication_command(text);
   const Result<ClusterMetadata>& metadata = cluster_.get_metadata();
   const CommandResult result =

@@ -101,20 +101,36 @@ std::string encode_error(const SqlError& error, bool is_fatal) {
   return encode_message('E', writer.write_string("").take_output());
 }
 
-std::string encode_row(const std::vector<Column>& columns) {
+std::string encode_row_description(const std::vector<std::string_view>& names) {
   FieldWriter description;
-  FieldWriter row;
-  description.write_integer(static_cast<uint16_t>(columns.size()));
-  row.write_integer(static_cast<uint16_t>(columns.size()));
-  for (const auto& [name, value] : columns) {
+  description.write_integer(static_cast<uint16_t>(names.size()));
+  for (const std::string_view name : names) {
     // No table and attribute; text of variable size, without a modifier, in text format.
     description.write_string(name).write_integer(uint32_t{0}).write_integer(uint16_t{0});
     description.write_integer(kTextTypeOid).write_integer(uint16_t{UINT16_MAX});
     description.write_integer(UINT32_MAX).write_integer(uint16_t{0});
+  }
+  return encode_message('T', description.take_output());
+}
+
+std::string encode_data_row(const std::vector<std::optional<std::string>>& values) {
+  FieldWriter row;
+  row.write_integer(static_cast<uint16_t>(values.size()));
+  for (const std::optional<std::string>& value : values) {
     row.write_integer(value ? static_cast<uint32_t>(value->size()) : UINT32_MAX);
     if (value) row.write_bytes(*value);
   }
-  return encode_message('T', description.take_output()) + encode_message('D', row.take_output());
+  return encode_message('D', row.take_output());
+}
+
+std::string encode_row(const std::vector<Column>& columns) {
+  std::vector<std::string_view> names;
+  std::vector<std::optional<std::string>> values;
+  for (const auto& [name, value] : columns) {
+    names.push_back(name);
+    values.push_back(value);
+  }
+  return encode_row_description(names) + encode_data_row(values);
 }
 
 std::string encode_command_complete(std::string_view tag) {

@@ -126,6 +126,8 @@ struct Column {
 std::string encode_message(char type, std::string_view body, size_t trailing_bytes = 0);
 /// A fatal error precedes closing the connection.
 std::string encode_error(const SqlError& error, bool is_fatal);
+std::string encode_row_description(const std::vector<std::string_view>& names);
+std::string encode_data_row(const std::vector<std::optional<std::string>>& values);
 /// Returns RowDescription and one DataRow.
 std::string encode_row(const std::vector<Column>& columns);
 std::string encode_command_complete(std::string_view tag);

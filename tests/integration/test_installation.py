@@ -43,6 +43,18 @@ def test_package_runs_the_main_job(package_root):
     assert (package_root / module_directory / "walwitness.so").is_file()
 
 
+def test_module_package_holds_only_the_module(tmp_path):
+    configuration = PROGRAM_DIRECTORY.parent / "CPackModuleConfig.cmake"
+    run_command("cpack", "--config", configuration, cwd=tmp_path)
+    server_package = "postgresql-" + run_command("pg_config", "--version").split()[1].split(".")[0]
+    [package] = tmp_path.glob(f"{server_package}-walwitness_*.deb")
+    assert server_package in run_command("dpkg-deb", "--field", package, "Depends")
+    lines = run_command("dpkg-deb", "--contents", package).splitlines()
+    module_directory = run_command("pg_config", "--pkglibdir").strip()
+    paths = [line.split()[-1] for line in lines if not line.endswith("/")]
+    assert paths == [f".{module_directory}/walwitness.so"]
+
+
 @pytest.mark.xdist_group("package")
 def test_package_raises_the_tcp_buffer_limits(package_root):
     lines = (package_root / "usr/lib/sysctl.d/30-walwitness.conf").read_text().splitlines()
