@@ -19,8 +19,8 @@ from lab import (
 
 REQUIRED_FIELDS = set(
     "commits_per_s mb_per_s p50_us p99_us p999_us worst_stream_p99_us failed_commits "
-    "replica_lag_p99_us verification_errors witness_cpu_cores witness_rss_mb "
-    "cpu_steal_percent".split()
+    "worst_window_p99_us replica_lag_p99_us verification_errors witness_cpu_cores "
+    "witness_rss_mb cpu_steal_percent".split()
 )
 LOAD_FLAGS = ("--streams=4", "--rate=2000", "--duration=2s", "--commit-timeout=60s")
 SMALL_WORKLOAD = 'duration = "{}"\ncommit_timeout = "60s"\n[[group]]\nrate = 200\nkeys = 20\n'
@@ -32,7 +32,9 @@ def run_bench(*arguments):
 
 def run_witness(directory, *flags):
     witness_flags = "--witness-flags=--capacity 512MiB --spare-size 32MiB"
-    flags = (*LOAD_FLAGS, "--max-replica-lag=60s", witness_flags, *flags)
+    names = {flag.split("=")[0] for flag in flags}
+    load_flags = [flag for flag in LOAD_FLAGS if flag.split("=")[0] not in names]
+    flags = (*load_flags, "--max-replica-lag=60s", witness_flags, *flags)
     report = run_bench("witness", "--directory", directory, *flags)
     assert report["valid"] and report["verification_errors"] == report["failed_commits"] == 0
     assert not list(directory.iterdir())
@@ -55,6 +57,7 @@ def test_witness_reports_every_field(tmp_path):
     assert all(report[field] >= 0 for field in REQUIRED_FIELDS)
     assert report["commits_per_s"] > 0 and report["witness_rss_mb"] > 0
     assert report["compression_ratio"] < 1
+    assert report["broken_slots"] == 0 and "first_break_s" not in report
     assert "without a local disk" in report["labels"][0]
 
 
@@ -68,6 +71,14 @@ def test_witness_verifies_compressed_mixed_sizes_over_tls(tmp_path):
 def test_offline_replica_catches_up_across_witness_restart(tmp_path):
     report = run_witness(tmp_path, "--offline-streams=1", "--offline-at=0s", "--restart-at=1s")
     assert [group["name"] for group in report["groups"]] == ["offline", "main"]
+
+
+def test_witness_reports_slot_that_breaks_at_its_cap(tmp_path):
+    flags = ("--streams=1", "--rate=1000", "--duration=4s", "--stream-cap=4MB")
+    report = run_witness(tmp_path, *flags, "--offline-streams=1", "--offline-at=0s")
+    assert report["broken_slots"] == 1
+    assert 0 <= report["first_break_live_ratio"] <= report["peak_live_ratio"] < 1
+    assert report["peak_live_ratio"] > 0
 
 
 def test_probe_commits(tmp_path):

@@ -75,7 +75,7 @@ Status LogHost::wait_until_ready() {
   std::pair<uint64_t, uint64_t> progress;
   TimePoint progress_time = get_time();
   RETURN_IF_ERROR(wait_until(kStartTimeout, [&]() -> Status {
-    const Result<HostStatus> status = call(GetHostStatus{});
+    const Result<HostStatus> status = fetch_status();
     failure = status || process_ ? check_running() : make_error(status.error());
     if (!failure) return {};
     const std::pair current(status ? status->disk_bytes : 0,
@@ -120,7 +120,7 @@ Status LogHost::create_streams(std::span<Configuration* const> configurations) {
 
 Status LogHost::wait_for_sessions(std::span<Configuration* const> configurations) {
   return wait_until(kRequestTimeout, [&]() -> Status {
-    ASSIGN_OR_RETURN(const HostStatus status, call(GetHostStatus{}));
+    ASSIGN_OR_RETURN(const HostStatus status, fetch_status());
     std::set<std::string_view> connected_streams;
     for (const StreamStatus& stream : status.streams) {
       if (stream.is_primary_connected &&
@@ -142,6 +142,10 @@ Status LogHost::restart_process() {
   process_.reset();
   ASSIGN_OR_RETURN(process_, start_server(command_));
   return {};
+}
+
+Result<HostStatus> LogHost::fetch_status() {
+  return call(GetHostStatus{});
 }
 
 std::optional<ProcessUsage> LogHost::read_usage() const {

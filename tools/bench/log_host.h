@@ -31,6 +31,8 @@ class LogHost {
   /// Kills the process and starts it again, without waiting for its recovery.
   Status restart_process();
 
+  /// Thread-safe.
+  Result<HostStatus> fetch_status();
   /// Returns the usage summed over restarts, or nullopt for a witness that was already running.
   std::optional<ProcessUsage> read_usage() const;
   Status check_running() const;

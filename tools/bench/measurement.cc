@@ -1,8 +1,15 @@
 #include "tools/bench/measurement.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace walwitness::bench {
+namespace {
+
+/// The p99 of fewer commits is their maximum.
+constexpr uint64_t kMinQuantileCommitCount = 100;
+
+}  // namespace
 
 void CommitStatistics::record_latency(Duration latency) {
   if (latency == Duration::max()) {
@@ -26,6 +33,13 @@ Duration CommitStatistics::get_latency(double quantile) const {
   if (success_count == 0) return {};
   return Duration(latencies_ns.get_quantile((rank - 0.5) / success_count));
 }
+
+StreamMeter::StreamMeter(const Schedule& schedule, std::vector<CommitStatistics>& windows,
+                         bool keeps_samples)
+    : schedule_(schedule),
+      windows_(windows),
+      keeps_samples_(keeps_samples),
+      stream_windows_(std::max<size_t>(schedule.timing.duration / kStreamWindow, 1)) {}
 
 void StreamMeter::record_arrival(TimePoint scheduled_time) {
   ++outstanding_count_;
@@ -68,6 +82,8 @@ void StreamMeter::record_latency(TimePoint scheduled_time, Duration latency) {
   if (!schedule_.is_measured(scheduled_time)) return;
   statistics_.record_latency(latency);
   get_window(scheduled_time).record_latency(latency);
+  const size_t window_index = (scheduled_time - schedule_.measure_time) / kStreamWindow;
+  stream_windows_[std::min(window_index, stream_windows_.size() - 1)].record_latency(latency);
   if (keeps_samples_) samples_.push_back({scheduled_time, latency});
 }
 
@@ -98,6 +114,28 @@ std::vector<CommitStatistics> Measurement::merge_windows(size_t group_index) con
     for (size_t index = 0; index < window_count_; ++index) merged[index].merge(windows[index]);
   }
   return merged;
+}
+
+WorstWindow Measurement::find_worst_window(const Group* group) const {
+  WorstWindow worst;
+  for (size_t index = 0; index < meters_.front()->get_stream_windows().size(); ++index) {
+    const auto consider_window = [&](const CommitStatistics& window) {
+      const Duration p99 = window.get_latency(0.99);
+      if (p99 > worst.p99) worst = {p99, static_cast<int64_t>(index) * kStreamWindow};
+    };
+    std::vector<CommitStatistics> quiet_windows(workload_.groups.size());
+    for (size_t stream_index = 0; stream_index < streams_.size(); ++stream_index) {
+      if (group != nullptr && streams_[stream_index].group != group) continue;
+      const CommitStatistics& window = meters_[stream_index]->get_stream_windows()[index];
+      if (window.latencies_ns.get_count() + window.failed_count >= kMinQuantileCommitCount) {
+        consider_window(window);
+      } else {
+        quiet_windows[streams_[stream_index].group_index].merge(window);
+      }
+    }
+    std::ranges::for_each(quiet_windows, consider_window);
+  }
+  return worst;
 }
 
 }  // namespace walwitness::bench

@@ -40,6 +40,16 @@ struct CommitStatistics {
   uint64_t completed_bytes = 0;
 };
 
+/// The length of the windows in which each stream's p99 is judged. The last one of a run also
+/// takes the remainder of the duration.
+inline constexpr Duration kStreamWindow = std::chrono::seconds(2);
+
+struct WorstWindow {
+  Duration p99{};
+  /// Time after the warm-up.
+  Duration start_offset{};
+};
+
 struct CommitSample {
   TimePoint scheduled_time;
   /// Duration::max() if the commit failed.
@@ -60,8 +70,7 @@ struct CommitGap {
 /// Records the commits of one stream, on that stream's thread.
 class alignas(64) StreamMeter {
  public:
-  StreamMeter(const Schedule& schedule, std::vector<CommitStatistics>& windows, bool keeps_samples)
-      : schedule_(schedule), windows_(windows), keeps_samples_(keeps_samples) {}
+  StreamMeter(const Schedule& schedule, std::vector<CommitStatistics>& windows, bool keeps_samples);
 
   /// Each arrival is followed by one record_commit or record_failure.
   void record_arrival(TimePoint scheduled_time);
@@ -75,6 +84,8 @@ class alignas(64) StreamMeter {
   const Schedule& get_schedule() const { return schedule_; }
   uint64_t get_outstanding_count() const { return outstanding_count_; }
   const CommitStatistics& get_statistics() const { return statistics_; }
+  /// The latencies per kStreamWindow.
+  const std::vector<CommitStatistics>& get_stream_windows() const { return stream_windows_; }
   const Histogram& get_send_delays_ns() const { return send_delays_ns_; }
   Duration get_longest_gap() const { return longest_gap_; }
   /// Both are empty without `keeps_samples`.
@@ -90,6 +101,7 @@ class alignas(64) StreamMeter {
   std::vector<CommitStatistics>& windows_;
   const bool keeps_samples_;
   CommitStatistics statistics_;
+  std::vector<CommitStatistics> stream_windows_;
   Histogram send_delays_ns_;
   uint64_t outstanding_count_ = 0;
   TimePoint last_commit_time_;
@@ -113,6 +125,10 @@ class Measurement {
   StreamMeter& get_meter(size_t stream_index) const { return *meters_[stream_index]; }
   /// Requires that no thread records.
   std::vector<CommitStatistics> merge_windows(size_t group_index) const;
+  /// Returns the highest p99 of any stream in any kStreamWindow, in `group` or with nullptr in all
+  /// groups. Within a window, the streams of a group that have too few commits for a p99 count as
+  /// one stream. Requires that no thread records.
+  WorstWindow find_worst_window(const Group* group) const;
 
  private:
   const Workload& workload_;

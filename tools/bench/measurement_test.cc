@@ -18,6 +18,39 @@ TEST(CommitStatisticsTest, FailedCommitsHaveInfiniteLatency) {
   EXPECT_EQ(statistics.get_latency(0.999), Duration::max());
 }
 
+class WorstWindowTest : public testing::Test {
+ protected:
+  void record_commits(size_t stream_index, Duration offset, int commit_count, Duration latency) {
+    StreamMeter& meter = measurement_.get_meter(stream_index);
+    const TimePoint time = meter.get_schedule().measure_time + offset;
+    for (int index = 0; index < commit_count; ++index) {
+      meter.record_arrival(time);
+      meter.record_commit(time, time + latency, 1);
+    }
+  }
+
+  Workload workload_{.timing = {.duration = 7s}, .groups = {{.stream_count = 4}}};
+  Measurement measurement_{workload_, TimePoint{}, 1, false};
+};
+
+TEST_F(WorstWindowTest, FindsStallThatOtherStreamsAndWindowsHide) {
+  record_commits(0, 1s, 10000, 10ns);
+  record_commits(1, 5s, 10000, 10ns);
+  record_commits(0, 4s, 98, 10ns);
+  record_commits(0, 6500ms, 2, 90ns);
+  EXPECT_EQ(measurement_.get_meter(0).get_statistics().get_latency(0.99), 10ns);
+  EXPECT_EQ(measurement_.find_worst_window(nullptr).p99, 90ns);
+  EXPECT_EQ(measurement_.find_worst_window(nullptr).start_offset, 4s);
+}
+
+TEST_F(WorstWindowTest, QuietStreamsCountAsOne) {
+  record_commits(0, 0s, 10000, 10ns);
+  record_commits(1, 0s, 1, 90ns);
+  EXPECT_EQ(measurement_.find_worst_window(nullptr).p99, 90ns);
+  record_commits(2, 0s, 99, 20ns);
+  EXPECT_EQ(measurement_.find_worst_window(nullptr).p99, 20ns);
+}
+
 /// Runs a generator against a system that commits in 1 ms, but accepts nothing during a stall.
 class LoadGeneratorTest : public testing::Test {
  protected:

@@ -23,8 +23,9 @@ struct RateSearch {
           last_report["valid"] == true && last_report["failed_commits"] == 0 &&
           last_report["worst_stream_p99_us"] <= convert_to_microseconds(options.target_p99);
       Json& row = trials.emplace_back(Json{{"rate", rate}, {"passed", has_passed}});
-      for (const char* name : {"commits_per_s", "p50_us", "worst_stream_p99_us", "failed_commits",
-                               "replica_lag_p99_us", "cpu_steal_percent"}) {
+      for (const char* name :
+           {"commits_per_s", "p50_us", "worst_stream_p99_us", "worst_window_p99_us",
+            "failed_commits", "replica_lag_p99_us", "cpu_steal_percent"}) {
         row[name] = last_report[name];
       }
       if (last_report["verification_errors"] > 0) {

@@ -37,6 +37,9 @@ void add_stream_figures(const Measurement& measurement, const Group* group, Json
   }
   add_commit_figures(total, measurement.get_schedule().timing.duration, output);
   output["worst_stream_p99_us"] = convert_to_microseconds(worst_p99);
+  const WorstWindow worst_window = measurement.find_worst_window(group);
+  output["worst_window_p99_us"] = convert_to_microseconds(worst_window.p99);
+  output["worst_window_start_s"] = convert_to_seconds(worst_window.start_offset);
   output["longest_commit_gap_us"] = convert_to_microseconds(longest_gap);
 }
 

@@ -86,7 +86,13 @@ void SyntheticReplica::handle_record(Lsn end_lsn, std::string_view payload) {
 void SyntheticReplica::handle_stop(const Error& error) {
   is_stopped_ = true;
   offline_timer_->cancel();
-  if (error.code != ErrorCode::kResyncRequired) ++verification_error_count_;
+  is_slot_broken_ = error.code == ErrorCode::kResyncRequired;
+  if (is_slot_broken_ && catch_up_ && !catch_up_->end_time) {
+    catch_up_->end_time = loop_.get_time();
+    if (catch_up_->received_bytes == 0) catch_up_.reset();
+    return;
+  }
+  if (!is_slot_broken_) ++verification_error_count_;
   record_error(fmt::format("{}", error));
 }
 
@@ -112,7 +118,7 @@ void SyntheticReplica::finish() {
   const uint64_t record_count = verifier_.get_record_count();
   const uint64_t committed_count = stream_.committed_count;
   if (record_count > committed_count) ++verification_error_count_;
-  if (record_count != committed_count) {
+  if (record_count > committed_count || (record_count < committed_count && !is_slot_broken_)) {
     record_error(
         fmt::format("received {} records, but {} were committed", record_count, committed_count));
   }

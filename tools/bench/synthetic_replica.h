@@ -50,7 +50,8 @@ class SyntheticReplica {
   void start_run(const Schedule& schedule, const std::optional<OfflinePlan>& offline_plan);
   /// Returns true if the replica has stopped, or holds every committed record.
   bool is_finished() const;
-  /// Disconnects, and reports missing or surplus records as an error.
+  /// Disconnects, and reports surplus records as an error. So are missing ones, unless the slot
+  /// broke after a planned outage.
   void finish();
 
   /// Time from a record's append time to its delivery, except while offline or catching up.
@@ -58,6 +59,7 @@ class SyntheticReplica {
   uint64_t get_verification_error_count() const { return verification_error_count_; }
   /// Returns the first error.
   const std::optional<std::string>& get_error() const { return error_; }
+  bool is_slot_broken() const { return is_slot_broken_; }
   const std::optional<CatchUp>& get_catch_up() const { return catch_up_; }
 
  private:
@@ -77,6 +79,7 @@ class SyntheticReplica {
   Lsn applied_lsn_;
   bool is_release_scheduled_ = false;
   bool is_stopped_ = false;
+  bool is_slot_broken_ = false;
   Histogram lags_ns_;
   uint64_t verification_error_count_ = 0;
   std::optional<std::string> error_;

@@ -1,14 +1,18 @@
 #include "tools/bench/witness_benchmark.h"
 
+#include <thread>
+
 #include "base/check.h"
 #include "base/units.h"
 #include "tools/bench/catch_up_report.h"
+#include "tools/bench/slot_monitor.h"
 
 namespace walwitness::bench {
 namespace {
 
 /// Leaves time to start every generator.
 constexpr Duration kStartDelay = std::chrono::milliseconds(100);
+constexpr Duration kStatusInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxErrorCount = 10;
 
 class WitnessBenchmark {
@@ -18,16 +22,21 @@ class WitnessBenchmark {
         host_(host),
         options_(options),
         payloads_(create_payload_pools(options.workload)),
-        facts_{.labels = options.labels} {}
+        facts_{.labels = options.labels},
+        slot_monitor_(options.stream_prefix) {}
 
   Result<Json> run() {
     RETURN_IF_ERROR(connect_streams());
     RETURN_IF_ERROR(preload_offline_streams());
     start_load();
-    RETURN_IF_ERROR(observe_load());
-    RETURN_IF_ERROR(finish_load());
+    {
+      const std::jthread sampler([this](const std::stop_token& token) { sample_status(token); });
+      RETURN_IF_ERROR(observe_load());
+      RETURN_IF_ERROR(finish_load());
+    }
     Json report = build_report(*measurement_, facts_);
     add_volume_figures(report);
+    slot_monitor_.add_figures(report);
     add_catch_up_figures(*measurement_, collect_catch_up_facts(), report);
     return report;
   }
@@ -134,6 +143,20 @@ class WitnessBenchmark {
     return byte_count;
   }
 
+  /// Takes one sample at the end, and periodic ones if the run builds a backlog.
+  void sample_status(const std::stop_token& stop_token) {
+    for (bool is_last = false; !is_last;) {
+      std::this_thread::sleep_for(kStatusInterval);
+      is_last = stop_token.stop_requested();
+      if (!is_last && options_.offline_stream_count == 0) continue;
+      // The request fails while the witness restarts.
+      if (Result<HostStatus> status = host_.fetch_status()) {
+        slot_monitor_.record_status(std::move(*status),
+                                    get_time() - measurement_->get_schedule().measure_time);
+      }
+    }
+  }
+
   Status observe_load() {
     const Schedule& schedule = measurement_->get_schedule();
     std::optional<ProcessUsage> start_usage;
@@ -173,9 +196,22 @@ class WitnessBenchmark {
       facts_.verification_error_count += replica.get_verification_error_count();
       if (replica.get_error()) facts_.errors.push_back(*replica.get_error());
     });
+    check_usable_replicas();
     facts_.errors.resize(std::min(facts_.errors.size(), kMaxErrorCount));
     check_replica_lag();
     return host_.check_running();
+  }
+
+  void check_usable_replicas() {
+    std::vector<uint64_t> broken_counts(streams_.size());
+    for (size_t index = 0; index < get_replica_count(); ++index) {
+      const size_t stream_index = index / options_.replica_count;
+      if (replicas_->call(index, std::mem_fn(&SyntheticReplica::is_slot_broken)) &&
+          ++broken_counts[stream_index] == options_.replica_count) {
+        facts_.errors.push_back(fmt::format("stream {}: the last usable replica's slot broke",
+                                            streams_[stream_index].configuration.stream));
+      }
+    }
   }
 
   void check_replica_lag() {
@@ -231,6 +267,7 @@ class WitnessBenchmark {
   const WitnessBenchmarkOptions& options_;
   const std::vector<PayloadPool> payloads_;
   RunFacts facts_;
+  SlotMonitor slot_monitor_;
   uint64_t payload_bytes_ = 0;
   uint64_t measured_log_bytes_ = 0;
   uint64_t loaded_catch_up_bytes_ = 0;
