@@ -5,7 +5,6 @@
 #include "postgres_control/commands.h"
 #include "postgres_control/patroni.h"
 #include "protocol/archive_messages.h"
-#include "protocol/asynchronous_primary.h"
 
 namespace walwitness {
 namespace {
@@ -49,12 +48,8 @@ void add_setting_options(CLI::App& command, std::map<std::string, std::string>& 
 
 Status print_protection(ClusterClient& client, const std::string& stream) {
   ASSIGN_OR_RETURN(const StreamRecord record, client.read_stream(stream));
-  ASSIGN_OR_RETURN(const StreamStatus status, client.get_stream_status(record.active));
+  ASSIGN_OR_RETURN(const std::string reason, client.wait_for_readiness(record.active));
   print_configuration([](const Status&) {})(record.active);
-  std::string reason = status.unprotected_reason;
-  if (reason.empty() && (status.is_primary_asynchronous || is_marked_asynchronous(record.active))) {
-    reason = describe_asynchronous_primary(record.active);
-  }
   fmt::print("stream {} is {}{}\n", stream, reason.empty() ? "protected" : "unprotected: ", reason);
   return {};
 }
@@ -139,6 +134,9 @@ void add_rejoin_command(CLI::App& group) {
   add_duration_option(command, "--timeout", request->timeout, "Limit of each wait for the stream");
   set_blocking_action(command, [request](ClusterClient& client) -> Status {
     RETURN_IF_ERROR(postgres::rejoin_node(client, *request));
+    if (const auto record = client.read_stream(request->stream); record && request->should_start) {
+      std::ignore = client.wait_for_readiness(record->active);
+    }
     fmt::print("{} is a standby of stream {}{}\n", request->node, request->stream,
                request->should_start ? "" : "; start its server");
     return {};

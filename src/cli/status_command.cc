@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 
 #include "base/check.h"
@@ -13,17 +14,26 @@ namespace {
 struct StatusOptions {
   RuntimeOptions runtime;
   OperatorOptions commands;
+  std::vector<std::string> streams;
+  bool needs_problem = false;
+  bool is_check = false;
   bool is_json = false;
   bool is_watching = false;
   Duration interval = std::chrono::seconds(1);
 };
 
-Status print_status(const ClusterStatus& status, const StatusOptions& options) {
+Status print_status(const ClusterStatus& full_status, const StatusOptions& options) {
+  ASSIGN_OR_RETURN(const ClusterStatus status,
+                   filter_status(full_status, options.streams, options.needs_problem));
   const bool must_clear_screen = options.is_watching && !options.is_json && isatty(STDOUT_FILENO);
   const std::string text = (must_clear_screen ? "\033[H\033[2J" : "") +
                            (options.is_json ? format_status_json : format_status_table)(status);
-  if (std::fputs(text.c_str(), stdout) >= 0 && std::fflush(stdout) == 0) return {};
-  return make_error(ErrorCode::kIoError, "cannot write to standard output");
+  if (std::fputs(text.c_str(), stdout) < 0 || std::fflush(stdout) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot write to standard output");
+  }
+  const size_t problem_count = std::ranges::count_if(status.streams, has_problem);
+  if (!options.is_check || problem_count == 0) return {};
+  return make_error(ErrorCode::kUnavailable, "streams with a problem: {}", problem_count);
 }
 
 Status run_status(StatusOptions options) {
@@ -53,7 +63,13 @@ void add_status_command(CLI::App& program) {
   auto options = std::make_shared<StatusOptions>();
   add_runtime_options(command, options->runtime);
   command.add_flag("--json", options->is_json, "Print one line of JSON");
-  command.add_flag("--watch", options->is_watching, "Repeat until interrupted");
+  command.add_option("STREAM", options->streams, "Show only these streams");
+  command.add_flag("--problems", options->needs_problem,
+                   "Show only streams that do not serve, are throttled or unprotected, or have a "
+                   "replica that is not promotable");
+  CLI::Option* check = command.add_flag("--check", options->is_check,
+                                        "Exit with status 1 if a stream has such a problem");
+  command.add_flag("--watch", options->is_watching, "Repeat until interrupted")->excludes(check);
   add_duration_option(command, "--interval", options->interval, "Delay between repetitions");
   add_duration_option(command, "--timeout", options->commands.status_timeout,
                       "How long to wait for each node");

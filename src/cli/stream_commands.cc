@@ -35,14 +35,18 @@ void add_set_command(CLI::App& group) {
       add_size_option(command, "--cap", values->retention_cap_bytes, kCapDescription);
   const CLI::Option* require_replica =
       command.add_flag(kRequireReplicaFlags, values->require_replica, kRequireReplicaDescription);
+  const CLI::Option* auto_failover =
+      command.add_flag("--auto-failover,!--no-auto-failover")
+          ->description("Whether controllers promote a replica (default: they do)");
   set_operator_action(command, [=](Operator& commands, Callback<void> on_done) {
-    if (cap->empty() && require_replica->empty()) {
+    if (cap->empty() && require_replica->empty() && auto_failover->empty()) {
       return on_done(make_error(ErrorCode::kInvalidArgument,
-                                "pass --cap, --require-replica or --no-require-replica"));
+                                "pass --cap, --[no-]require-replica or --[no-]auto-failover"));
     }
     SetStreamRequest request{values->stream};
     if (!cap->empty()) request.retention_cap_bytes = values->retention_cap_bytes;
     if (!require_replica->empty()) request.require_replica = values->require_replica;
+    if (!auto_failover->empty()) request.is_auto_failover_enabled = auto_failover->as<bool>();
     commands.set_stream(request, print_configuration(std::move(on_done)));
   });
 }
@@ -67,6 +71,22 @@ std::shared_ptr<ReplicaRequest> add_replica_options(CLI::App& command, bool has_
     command.add_flag("--force", request->force, "Proceed even if no other replica is usable");
   }
   return request;
+}
+
+void add_set_replica_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand("set", "Change how a failover chooses a node");
+  const auto request = add_replica_options(command, false);
+  auto priority = std::make_shared<int64_t>();
+  command
+      .add_option("--priority", *priority,
+                  "Higher is preferred, and 0 is never promoted automatically (default: 1)")
+      ->required()
+      ->check(CLI::Range(int64_t{0}, int64_t{UINT32_MAX}));
+  set_operator_action(command, [request, priority](Operator& commands, Callback<void> on_done) {
+    commands.set_stream({.stream = request->stream,
+                         .priorities = {{request->replica, static_cast<uint32_t>(*priority)}}},
+                        print_configuration(std::move(on_done)));
+  });
 }
 
 void add_resync_command(CLI::App& program) {
@@ -102,7 +122,8 @@ void add_stream_commands(CLI::App& program) {
 }
 
 void add_replica_commands(CLI::App& program) {
-  CLI::App& group = *program.add_subcommand("replica", "Add and remove a stream's replicas");
+  CLI::App& group =
+      *program.add_subcommand("replica", "Add, change and remove a stream's replicas");
   group.require_subcommand(1);
   CLI::App& add = *group.add_subcommand("add", "Add a registered node, which then catches up");
   set_operator_action(
@@ -119,6 +140,7 @@ void add_replica_commands(CLI::App& program) {
                                                                          Callback<void> on_done) {
     commands.wait_for_replica(*request, std::move(on_done));
   });
+  add_set_replica_command(group);
   add_resync_command(program);
 }
 

@@ -98,7 +98,7 @@ void LogReceiver::send_progress() {
   Channel* channel = session_.get_open_channel();
   if (channel == nullptr) return;
   reported_lsn_ = log_.get_positions().record_end_lsn;
-  channel->send(ReaderProgress{reported_lsn_});
+  channel->send(ReaderProgress{reported_lsn_, applier_.get_applied_lsn()});
 }
 
 }  // namespace walwitness

@@ -9,6 +9,7 @@
 #include "client/snapshot_server.h"
 #include "client/stall_detector.h"
 #include "client/synchronization.h"
+#include "protocol/readiness_responder.h"
 #include "protocol/rpc_server.h"
 #include "protocol/status_messages.h"
 #include "registry/node_registration.h"
@@ -81,6 +82,7 @@ class Node final : public DatabaseNode {
   Lsn get_commit_lsn() const;
   /// Each invokes `reply` only if it returns no error.
   Status answer(const Identity& peer, GetDatabaseStatus request, Callback<DatabaseStatus> reply);
+  Status answer(const Identity& peer, CheckReadiness request, Callback<NodeReadiness> reply);
   Status answer(const Identity& peer, Seal request, Callback<SealResponse> reply);
   Status answer(const Identity& peer, Synchronize request, Callback<SynchronizeResponse> reply);
   Status answer(const Identity& peer, ApplyConfiguration request, Callback<EmptyResponse> reply);
@@ -142,6 +144,7 @@ class Node final : public DatabaseNode {
   std::optional<Resync> resync_;
   std::optional<Synchronization> synchronization_;
 
+  ReadinessResponder readiness_responder_{loop_};
   RpcServer server_;
   std::optional<NodeRegistration> registration_;
   std::unique_ptr<RegistryWatch> watch_;

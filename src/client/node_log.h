@@ -47,6 +47,8 @@ class NodeLog {
   void set_metadata(Field NodeMetadata::* field, const Field& value) {
     if (std::exchange(metadata_.*field, value) != value) put_metadata();
   }
+  /// Writes the metadata, whether it has changed or not.
+  void put_metadata();
 
   /// Discards the log that `history` does not contain, and then records it. Returns the first LSN
   /// at which it differs from the previous history.
@@ -55,7 +57,6 @@ class NodeLog {
  private:
   NodeLog() = default;
   Status load_metadata(const DatabaseNodeOptions& options);
-  void put_metadata();
 
   std::unique_ptr<Journal> journal_;
   std::unique_ptr<LogStore> journal_log_;

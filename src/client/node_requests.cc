@@ -14,6 +14,7 @@ void Node::add_request_handler() {
 
 void Node::add_request_handlers() {
   add_request_handler<GetDatabaseStatus>();
+  add_request_handler<CheckReadiness>();
   add_request_handler<Seal>();
   add_request_handler<Synchronize>();
   add_request_handler<ApplyConfiguration>();
@@ -100,6 +101,30 @@ Status Node::answer(const Identity& peer, GetDatabaseStatus request,
       .commit_position = get_log_position(metadata.history, get_commit_lsn()),
       .disk_problem = stall_detector_.get_disk_problem(),
       .replay_lsn = state_->get_applier().get_applied_lsn()});
+  return {};
+}
+
+Status Node::answer(const Identity& peer, CheckReadiness request, Callback<NodeReadiness> reply) {
+  RETURN_IF_ERROR(authorize_control(peer));
+  RETURN_IF_ERROR(check_system_id(request.configuration.stream, request.configuration.system_id));
+  if (request.primary.name != options_.name) {
+    return make_error(ErrorCode::kNotFound, "node {} answers at {}", options_.name,
+                      request.primary.address);
+  }
+  NodeReadiness findings{.problems = {get_unusable_reason(), state_->get_log_damage()},
+                         .replay_lsn = state_->get_applied_lsn()};
+  std::erase(findings.problems, "");
+  if (const std::string& problem = stall_detector_.get_disk_problem(); !problem.empty()) {
+    findings.problems.push_back(problem + "; check its disk");
+  }
+  // A new term begins with this write.
+  const auto write_metadata = [this](const Callback<void>& on_done) {
+    log_->put_metadata();
+    log_->get_store().flush(on_done);
+    return nullptr;
+  };
+  readiness_responder_.answer_request(request, std::move(findings), "write to its disk",
+                                      write_metadata, std::move(reply));
   return {};
 }
 

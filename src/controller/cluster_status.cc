@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "protocol/asynchronous_primary.h"
+#include "protocol/failover_policy.h"
+#include "protocol/protection.h"
 
 namespace walwitness {
 namespace {
@@ -52,6 +54,10 @@ StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStat
   StreamStatus& status = summary.status;
   if (report) {
     status = *report;
+    // The text below says more about an asynchronous primary.
+    status.is_primary_asynchronous = false;
+    status.unprotected_reason = describe_unprotected(status);
+    status.is_primary_asynchronous = report->is_primary_asynchronous;
     status.slots.clear();
     if (report->term > std::max(active.term, record.claimed_term)) {
       status.unprotected_reason = fmt::format(
@@ -71,6 +77,9 @@ StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStat
     if (!status.unprotected_reason.empty()) status.unprotected_reason += "; ";
     status.unprotected_reason += describe_asynchronous_primary(active);
   }
+  summary.is_auto_failover_enabled =
+      is_auto_failover_enabled(active) &&
+      (!status.readiness || status.readiness->is_auto_failover_enabled);
   if (!active.history.empty()) {
     status.commit_lsn = std::max(status.commit_lsn, active.history.back().start_lsn);
   }
@@ -83,8 +92,50 @@ StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStat
     ReplicaSummary& added =
         summary.replicas.emplace_back(summarize_replica(active, replica.name, report, snapshot));
     if (added.is_known) added.lag_bytes = status.commit_lsn - added.status.slot.flush_lsn;
+    added.unpromotable_reason =
+        report ? describe_unpromotable(*report, replica.name) : "the log host does not report it";
+    if (added.status.replay_lsn != Lsn{}) {
+      added.replay_lsn = added.status.replay_lsn;
+    } else if (const ReplicaReadiness* readiness = find_replica_readiness(status, replica.name)) {
+      added.replay_lsn = readiness->replay_lsn;
+    } else if (const DatabaseStatus* node = snapshot.find_database(replica.name)) {
+      added.replay_lsn = node->replay_lsn;
+    }
+    const bool is_replay_known = added.replay_lsn != Lsn{} || status.commit_lsn == Lsn{};
+    if (is_replay_known) added.replay_lag_bytes = status.commit_lsn - added.replay_lsn;
   }
   return summary;
+}
+
+bool has_problem(const StreamSummary& stream) {
+  return stream.state != "serving" || !stream.status.unprotected_reason.empty() ||
+         !stream.status.throttle_reason.empty() ||
+         !stream.status.archive.describe_problem().empty() ||
+         std::ranges::any_of(stream.replicas, [](const ReplicaSummary& replica) {
+           return !replica.unpromotable_reason.empty();
+         });
+}
+
+Result<ClusterStatus> filter_status(ClusterStatus status, const std::vector<std::string>& names,
+                                    bool needs_problem) {
+  if (names.empty() && !needs_problem) return status;
+  const auto get_name = [](const StreamSummary& stream) { return stream.record.active.stream; };
+  for (const std::string& name : names) {
+    if (std::ranges::count(status.streams, name, get_name) > 0) continue;
+    return make_error(ErrorCode::kNotFound, "stream {} does not exist", name);
+  }
+  std::erase_if(status.streams, [&](const StreamSummary& stream) {
+    return (!names.empty() && std::ranges::count(names, get_name(stream)) == 0) ||
+           (needs_problem && !has_problem(stream));
+  });
+  std::erase_if(status.hosts, [&](const HostSummary& host) {
+    const bool is_listed_problem = names.empty() && host.state != "up";
+    return !is_listed_problem && std::ranges::none_of(status.streams, [&](const auto& stream) {
+      return find_member(list_witnesses(stream.record.active), host.node.name) != nullptr;
+    });
+  });
+  status.is_filtered = true;
+  return status;
 }
 
 HostSummary summarize_host(const HostState& state, const Result<HostStatus>& status) {

@@ -17,6 +17,12 @@ struct ReplicaSummary {
   bool is_known = false;
   SlotStatus status;
   uint64_t lag_bytes = 0;
+  /// 0 if it is not known.
+  Lsn replay_lsn;
+  /// Committed log that the replica has not applied. nullopt if it is not known.
+  std::optional<uint64_t> replay_lag_bytes;
+  /// Empty if the replica could take over now.
+  std::string unpromotable_reason;
 };
 
 struct StreamSummary {
@@ -30,6 +36,9 @@ struct StreamSummary {
   /// The witness's report, without its slots.
   StreamStatus status;
   std::vector<ReplicaSummary> replicas;
+  /// Where clients connect. Empty if the primary has not registered.
+  std::string primary_address;
+  bool is_auto_failover_enabled = true;
 };
 
 struct HostSummary {
@@ -49,6 +58,7 @@ struct ClusterStatus {
   std::string leader;
   std::vector<StreamSummary> streams;
   std::vector<HostSummary> hosts;
+  bool is_filtered = false;
   RegistryStatus registry;
 };
 
@@ -57,6 +67,14 @@ struct ClusterStatus {
 StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStatus>* host,
                                const StatusSnapshot& snapshot);
 HostSummary summarize_host(const HostState& state, const Result<HostStatus>& status);
+
+/// Returns true unless the stream serves, is protected and unthrottled, and can promote each
+/// replica.
+bool has_problem(const StreamSummary& stream);
+/// Keeps the streams in `names`, or all if it is empty, and of those only the ones with a problem
+/// if `needs_problem`. Keeps their log hosts. Fails if a name is not that of a stream.
+Result<ClusterStatus> filter_status(ClusterStatus status, const std::vector<std::string>& names,
+                                    bool needs_problem);
 
 /// Returns nullptr unless the host answered and lists the stream.
 const StreamStatus* find_stream_report(const Configuration& active, const Result<HostStatus>* host);

@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "controller/host_monitor.h"
 #include "controller/leader_election.h"
+#include "controller/readiness_monitor.h"
 #include "controller/stream_supervisor.h"
 
 namespace walwitness {
@@ -52,6 +53,7 @@ class ControllerImpl final : public Controller {
     on_stopped_ = std::move(on_stopped);
     stop_deadline_ = loop_.get_time() + options_.reconfiguration.request_timeout;
     supervision_.may_act = is_leader_ = false;
+    readiness_monitor_.reset();
   }
 
  private:
@@ -76,6 +78,7 @@ class ControllerImpl final : public Controller {
   }
 
   void update_supervisor(const std::string& name) {
+    if (readiness_monitor_) readiness_monitor_->follow_record(name);
     const StoredStream* stream = cluster_.find_stream(name);
     if (stream && !nodes_.has_driver(stream->record.active.database)) {
       log_error("stream {} is not supervised: no driver for its kind of database", name);
@@ -135,6 +138,7 @@ class ControllerImpl final : public Controller {
     std::map<std::string_view, const StreamStatus*> reports;
     if (status) {
       for (const StreamStatus& stream : status->streams) reports[stream.stream] = &stream;
+      if (readiness_monitor_) readiness_monitor_->record_host_status(*status);
     }
     const HostContact contact = monitors_.at(host)->get_contact();
     // Reviews change no host's streams before a later event, so the iteration stays valid.
@@ -213,6 +217,8 @@ class ControllerImpl final : public Controller {
     supervision_.may_act = is_leader && !is_rolled_back_;
     if (std::exchange(is_leader_, is_leader) == is_leader) return;
     supervision_.statistics.leadership_count += is_leader;
+    readiness_monitor_.reset();
+    if (is_leader) readiness_monitor_.emplace(supervision_.context, cluster_, options_);
     log_info("controller {} is {}", options_.name, is_leader ? "the leader" : "a standby");
   }
 
@@ -230,6 +236,7 @@ class ControllerImpl final : public Controller {
   LeaderElection election_;
   std::map<std::string, std::unique_ptr<HostMonitor>> monitors_;
   std::map<std::string, std::unique_ptr<StreamSupervisor>> supervisors_;
+  std::optional<ReadinessMonitor> readiness_monitor_;
   /// Reviewed at every tick. The others are reviewed only when their host answers a poll.
   std::set<std::string> unsettled_streams_;
   bool has_registry_view_ = false;

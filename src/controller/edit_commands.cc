@@ -2,6 +2,8 @@
 
 #include "base/check.h"
 #include "controller/commands.h"
+#include "controller/release_check.h"
+#include "protocol/failover_policy.h"
 
 namespace walwitness {
 namespace {
@@ -76,15 +78,42 @@ class SetStreamCommand final : public RequestCommand<SetStreamRequest> {
   using RequestCommand::RequestCommand;
 
   void handle_stream(const StoredStream& stream) override {
-    start_edit(stream, [this](Configuration& active) {
-      const auto limits = std::tie(active.retention_cap_bytes, active.require_replica);
-      const std::tuple<uint64_t, bool> previous_limits = limits;
-      active.retention_cap_bytes =
-          request_.retention_cap_bytes.value_or(active.retention_cap_bytes);
-      active.require_replica = request_.require_replica.value_or(active.require_replica);
-      return limits != previous_limits;
+    const auto edit = [this, stream] {
+      start_edit(stream, [this](Configuration& active) { return apply_request(active); });
+    };
+    Configuration edited = stream.record.active;
+    if (const Result<bool> result = apply_request(edited); !result) return fail(result.error());
+    if (!has_failover_policy(edited) || has_failover_policy(stream.record.active)) return edit();
+    release_check_.emplace(context_, cluster_, edited, [this, edit](const Status& status) {
+      status ? edit() : fail(status.error());
     });
   }
+
+  Result<bool> apply_request(Configuration& active) const {
+    const auto values =
+        std::tie(active.retention_cap_bytes, active.require_replica, active.settings);
+    const std::tuple previous_values(active.retention_cap_bytes, active.require_replica,
+                                     active.settings);
+    active.retention_cap_bytes = request_.retention_cap_bytes.value_or(active.retention_cap_bytes);
+    active.require_replica = request_.require_replica.value_or(active.require_replica);
+    set_auto_failover(active,
+                      request_.is_auto_failover_enabled.value_or(is_auto_failover_enabled(active)));
+    for (const auto& [node, priority] : request_.priorities) {
+      if (!find_member(list_database_nodes(active), node)) {
+        return make_error(describe_non_replica(active, node));
+      }
+      set_priority(active, node, priority);
+    }
+    if (has_failover_policy(active) && has_external_leader(active)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a cluster manager chooses the primary of stream {}; pause failovers and "
+                        "set priorities there",
+                        name_);
+    }
+    return values != previous_values;
+  }
+
+  std::optional<ReleaseCheck> release_check_;
 };
 
 class AddReplicaCommand final : public RequestCommand<ReplicaRequest> {
@@ -127,6 +156,7 @@ class RemoveReplicaCommand final : public RequestCommand<ReplicaRequest> {
         return make_error(ErrorCode::kConflict, "the configuration changed");
       }
       std::erase_if(active.replicas, [&](const Member& member) { return member.name == replica; });
+      set_priority(active, replica, kDefaultPriority);
       return true;
     };
     if (request_.force || !checked.require_replica) return start_edit(stream, remove_replica);

@@ -5,6 +5,8 @@
 
 #include "base/check.h"
 #include "controller/placement.h"
+#include "protocol/failover_policy.h"
+#include "protocol/protection.h"
 
 namespace walwitness {
 namespace {
@@ -52,7 +54,8 @@ class MemberChooser {
       refusals.add(choice.error());
     }
     std::optional<MemberChoice> best;
-    for (const std::string& primary : list_promotion_candidates()) {
+    const std::vector<std::string> candidates = list_promotion_candidates();
+    for (const std::string& primary : candidates) {
       const Result<MemberChoice> choice = choose_with_primary(primary);
       if (!choice) {
         refusals.add(choice.error());
@@ -60,8 +63,15 @@ class MemberChooser {
         best = *choice;
       }
     }
-    if (best) return *best;
-    return make_error(refusals.get_error("the stream has no replica to promote"));
+    if (!best) return make_error(refusals.get_error("the stream has no replica to promote"));
+    for (const std::string& name : candidates) {
+      if (snapshot_.databases.contains(name) ||
+          rank_candidate(name) >= rank_candidate(best->primary.name)) {
+        continue;
+      }
+      return make_error(ErrorCode::kUnavailable, "{} is preferred, and has not answered yet", name);
+    }
+    return *best;
   }
 
  private:
@@ -77,14 +87,32 @@ class MemberChooser {
     return names;
   }
 
+  /// Returns the last finding of the controller's readiness check, which the witness relays.
+  const ReplicaReadiness* find_readiness(const std::string& name) const {
+    const StreamStatus* witness = snapshot_.find_witness(base_.witness.name);
+    return witness ? find_replica_readiness(*witness, name) : nullptr;
+  }
+
+  /// The part of the rank that needs no answer from the node. Lower is better.
+  std::pair<bool, int64_t> rank_candidate(const std::string& name) const {
+    const ReplicaReadiness* readiness = find_readiness(name);
+    const StreamStatus* witness = snapshot_.find_witness(base_.witness.name);
+    // A sealed witness no longer tells which replicas are connected.
+    const bool is_unready = readiness && (witness->role == WitnessRole::kServing
+                                              ? !describe_unpromotable(*witness, name).empty()
+                                              : !readiness->problem.empty());
+    return {is_unready, -int64_t{get_priority(base_, name)}};
+  }
+
   /// Lower is better. Without data loss every candidate reaches the same end of the log.
-  std::tuple<uint64_t, bool, bool, bool, bool, uint64_t> rank_choice(
+  std::tuple<uint64_t, bool, bool, std::pair<bool, int64_t>, bool, bool, uint64_t> rank_choice(
       const MemberChoice& choice) const {
     const std::string& name = choice.primary.name;
     const Lsn own_end_lsn = ranges_.at(name).end_lsn;
     return {end_lsn_ - find_reachable_end(own_end_lsn, ranges_),
             !snapshot_.find_database(name)->disk_problem.empty(),
             name == base_.primary.name,
+            rank_candidate(name),
             choice.is_placement_temporary,
             request_.avoided_nodes.contains(name),
             end_lsn_ - own_end_lsn};
@@ -101,6 +129,11 @@ class MemberChooser {
                         error ? error->message : "no answer yet");
     }
     if (base_.term == Term{}) return {};
+    const bool is_assigned =
+        std::ranges::count(request_.assignments, name, &Assignment::primary) > 0;
+    if (get_priority(base_, name) == 0 && request_.cause != Cause::kPromote && !is_assigned) {
+      return make_error(ErrorCode::kUnavailable, "{} has priority 0", name);
+    }
     if (request_.cause == Cause::kPrimaryStalled && name != base_.primary.name &&
         !status->disk_problem.empty()) {
       return make_error(ErrorCode::kUnavailable, "{} would stall too: {}", name,
@@ -150,6 +183,8 @@ class MemberChooser {
       placement.excluded_hosts.insert(request_.unreachable_nodes.begin(),
                                       request_.unreachable_nodes.end());
       placement.excluded_hosts.merge(list_colocated_hosts(cluster_, name));
+      const ReplicaReadiness* readiness = find_readiness(name);
+      if (readiness) placement.checked_host = readiness->log_host;
       const Result<std::string> host = choose_host(cluster_, placement);
       if (host) return build_choice(*primary, *host, false);
       refusals.add(host.error());

@@ -44,6 +44,9 @@ struct SetStreamRequest {
   std::string stream;
   std::optional<uint64_t> retention_cap_bytes;
   std::optional<bool> require_replica;
+  std::optional<bool> is_auto_failover_enabled;
+  /// By the name of a database node. See protocol/failover_policy.h.
+  std::map<std::string, uint32_t> priorities;
 };
 
 struct PromoteRequest {

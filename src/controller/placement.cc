@@ -41,8 +41,8 @@ auto rank_host(const HostState& host, const PlacementRequest& request) {
   // Breaks ties differently for each stream, which spreads commands that do not see each other. A
   // checksum alone is linear, and would order the hosts alike for many streams.
   const uint64_t hash = compute_checksum(request.stream + node.name) * 0x9E3779B97F4A7C15;
-  return std::tuple(request.avoided_hosts.contains(node.name), node.zone != request.zone,
-                    host.is_unstable, node.name != request.current_host,
+  return std::tuple(request.avoided_hosts.contains(node.name), node.name != request.checked_host,
+                    node.zone != request.zone, host.is_unstable, node.name != request.current_host,
                     used_tenths >= kNearlyFullTenths, load, used_tenths, hash);
 }
 

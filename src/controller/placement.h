@@ -17,6 +17,8 @@ struct PlacementRequest {
   std::set<std::string> excluded_hosts;
   /// Hosts that the stream's primary could not reach a short while ago. Chosen last.
   std::set<std::string> avoided_hosts;
+  /// Has passed the readiness check with the stream's new primary.
+  std::string checked_host;
 };
 
 /// Succeeds if `host` is usable, is not draining and has room for `stream`.
@@ -30,8 +32,8 @@ Status check_separate_machines(const ClusterState& cluster, const std::string& h
                                const std::string& primary);
 
 /// Returns the best host that passes check_host. It prefers, in this order: hosts that are not
-/// avoided, are in the zone, are stable, are the current one, are not nearly full, have the lowest
-/// share of their stream limit, and have the most free space.
+/// avoided, were checked, are in the zone, are stable, are the current one, are not nearly full,
+/// have the lowest share of their stream limit, and have the most free space.
 Result<std::string> choose_host(const ClusterState& cluster, const PlacementRequest& request);
 
 /// Returns the host that `stream` would get if all streams had been created one after another, in

@@ -1,21 +1,72 @@
 #include "controller/readiness.h"
 
-#include <fmt/ranges.h>
+#include <algorithm>
 
 namespace walwitness {
+namespace {
 
-CandidateCheck::CandidateCheck(const ControlContext& context, const ClusterState&,
-                               const Configuration& active, const Member& node, const std::string&,
-                               Duration timeout, std::function<void(CandidateReadiness)> on_done)
-    : on_done_(std::move(on_done)) {
-  auto on_checked = [this](const Result<NodeReadiness>& readiness) {
-    result_.node_problem = readiness ? fmt::format("{}", fmt::join(readiness->problems, "; "))
-                                     : readiness.error().message;
-    if (readiness) result_.replay_lsn = readiness->replay_lsn;
-    std::exchange(on_done_, {})(result_);
-  };
+void append_problem(std::string& problems, const std::string& problem) {
+  problems += (problems.empty() ? "" : "; ") + problem;
+}
+
+}  // namespace
+
+CandidateCheck::CandidateCheck(const ControlContext& context, const ClusterState& cluster,
+                               const Configuration& active, const Member& node,
+                               const std::string& host, Duration timeout,
+                               std::function<void(CandidateReadiness)> on_done)
+    : host_(host), on_done_(std::move(on_done)) {
+  std::vector<NodeRecord> node_peers;
+  std::vector<Member> host_peers;
+  // A promotion copies the end of the log from the active witness.
+  const NodeRecord* source = cluster.find_node(active.witness.name);
+  if (source && source->name != host && node.name != active.primary.name) {
+    node_peers.push_back(*source);
+    host_peers.push_back({source->name, source->address});
+  }
+  if (const NodeRecord* record = cluster.find_node(host)) {
+    node_peers.push_back(*record);
+    ++outstanding_count_;
+    host_client_.emplace(context.loop, record->address)
+        .call(CheckReadiness{active, node, host_peers, get_remote_timeout(timeout)}, timeout,
+              std::bind_front(&CandidateCheck::handle_host_answer, this));
+  } else if (!host.empty()) {
+    result_.host_problem = fmt::format("{} is not a registered log host", host);
+  }
   context.nodes.get_driver(active.database)
-      .check_readiness(active, node, {}, timeout, lifetime_.guard(on_checked));
+      .check_readiness(active, node, node_peers, timeout,
+                       lifetime_.guard(std::bind_front(&CandidateCheck::handle_node_answer, this)));
+}
+
+void CandidateCheck::handle_node_answer(const Result<NodeReadiness>& answer) {
+  if (!answer) {
+    result_.node_problem = fmt::format(
+        "it does not answer: {}; start it, or repair the access to it", answer.error().message);
+    return count_answer();
+  }
+  result_.replay_lsn = answer->replay_lsn;
+  for (const std::string& problem : answer->problems) append_problem(result_.node_problem, problem);
+  for (const auto& [host, problem] : answer->host_problems) {
+    append_problem(host == host_ ? result_.host_problem : result_.node_problem, problem);
+  }
+  count_answer();
+}
+
+void CandidateCheck::handle_host_answer(const Result<NodeReadiness>& answer) {
+  const auto add_problem = [this](const std::string& problem) {
+    append_problem(result_.host_problem, fmt::format("log host {}: {}", host_, problem));
+  };
+  if (answer) {
+    std::ranges::for_each(answer->problems, add_problem);
+    for (const auto& [source, problem] : answer->host_problems) add_problem(problem);
+  } else if (answer.error().code != ErrorCode::kProtocolError) {  // Release 0.1.0 checks nothing.
+    add_problem(fmt::format("it does not answer: {}", answer.error().message));
+  }
+  count_answer();
+}
+
+void CandidateCheck::count_answer() {
+  if (--outstanding_count_ == 0) std::exchange(on_done_, {})(std::move(result_));
 }
 
 }  // namespace walwitness

@@ -21,20 +21,28 @@ struct CandidateReadiness {
 };
 
 /// Tries what a term with the given primary and witness would need, over fresh connections: from
-/// this process to both, and from each to the other. It fences nothing, and leaves no change
-/// behind. A problem predicts a failure, but does not prove it: if commits already wait and no
-/// candidate is ready, an attempt is still worth making.
+/// this process to both, and from each to the other. For a replica, both also connect to the active
+/// witness. It fences nothing, and leaves no change behind. A problem predicts a failure, but does
+/// not prove it: if commits already wait and no candidate is ready, an attempt is still worth
+/// making.
 class CandidateCheck {
  public:
-  /// `node` is a replica or the primary of `active`, and `host` is a registered log host.
+  /// `node` is a replica or the primary of `active`. An empty `host` checks only the node.
   /// `on_done` runs within `timeout`, never inside the constructor, and may destroy the check.
   CandidateCheck(const ControlContext& context, const ClusterState& cluster,
                  const Configuration& active, const Member& node, const std::string& host,
                  Duration timeout, std::function<void(CandidateReadiness)> on_done);
 
  private:
-  CandidateReadiness result_;
+  void handle_node_answer(const Result<NodeReadiness>& answer);
+  void handle_host_answer(const Result<NodeReadiness>& answer);
+  void count_answer();
+
+  const std::string host_;
   std::function<void(CandidateReadiness)> on_done_;
+  CandidateReadiness result_;
+  int outstanding_count_ = 1;
+  std::optional<RpcClient> host_client_;
   Lifetime lifetime_;
 };
 

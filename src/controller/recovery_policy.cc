@@ -1,6 +1,7 @@
 #include "controller/recovery_policy.h"
 
 #include "controller/database_driver.h"
+#include "protocol/failover_policy.h"
 
 namespace walwitness {
 namespace {
@@ -29,7 +30,8 @@ ReconfigurationRequest make_in_place_request(const StreamRecord& record, Cause c
 std::optional<ReconfigurationRequest> make_recovery_request(const StreamRecord& record, Cause cause,
                                                             bool is_auto_failover_enabled) {
   const Configuration& active = record.active;
-  const bool may_promote = is_auto_failover_enabled && !has_external_leader(active);
+  const bool may_promote = is_auto_failover_enabled && !has_external_leader(active) &&
+                           walwitness::is_auto_failover_enabled(active);
   ReconfigurationRequest request{.cause = cause, .may_place = true};
   switch (cause) {
     case Cause::kPrimaryFailed:

@@ -23,6 +23,8 @@ struct Fleet {
   /// When each failed node failed.
   std::map<std::string, TimePoint> failure_times;
   uint64_t database_request_count = 0;
+  /// The requests that were readiness checks.
+  uint64_t check_count = 0;
 
   Duration get_silence(const std::string& node) const {
     return failure_times.contains(node) ? world.get_time() - failure_times.at(node) : Duration{};
@@ -114,6 +116,7 @@ class FakeDriver final : public DatabaseDriver {
   }
   void check_readiness(const Configuration&, const Member& node, const std::vector<NodeRecord>&,
                        Duration timeout, Callback<NodeReadiness> on_done) override {
+    ++fleet_.check_count;
     answer(node, timeout, on_done, NodeReadiness{});
   }
 
@@ -208,7 +211,8 @@ TEST_F(ScaleTest, HoldsTenThousandStreams) {
   const int64_t revision = world_.get_registry_server().get_revision();
   world_.run_for(1s);
   EXPECT_EQ(controller_->get_statistics().stream_count, kStreamCount);
-  EXPECT_EQ(fleet_.database_request_count, 0);
+  EXPECT_EQ(fleet_.database_request_count, fleet_.check_count);
+  EXPECT_LE(fleet_.check_count, 2 * kStreamCount) << "at most one for each replica";
   EXPECT_EQ(world_.get_registry_server().get_revision(), revision);
 
   for (const char* host : {"host-0", "host-1"}) {

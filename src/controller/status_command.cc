@@ -63,10 +63,7 @@ class StatusCommand final : public Command {
       const StreamStatus* report = find_stream_report(active, &hosts_.at(host));
       if (active.witness.name != host || !context_.nodes.has_driver(active.database)) continue;
       cluster_.refresh_addresses(active);
-      if (report && report->role != WitnessRole::kStale) {
-        check_replicas(active, *report);
-        continue;
-      }
+      if (report && report->role != WitnessRole::kStale) continue;
       for (const Member& node : list_database_nodes(active)) {
         if (++probed_node_count_ > kMaxProbedNodeCount) return;
         ++outstanding_count_;
@@ -80,25 +77,6 @@ class StatusCommand final : public Command {
     }
   }
 
-  void check_replicas(const Configuration& active, const StreamStatus& report) {
-    if (active.database == DatabaseKind::kNative) return;
-    for (const SlotStatus& slot : report.slots) {
-      const Member* replica = find_member(active.replicas, slot.slot.replica);
-      if (!replica || !slot.is_connected) continue;
-      auto on_checked = [this, stream = active.stream, name = replica->name](const auto& problems) {
-        if (!problems) report_progress(fmt::format("cannot check {}: {}", name, problems.error()));
-        for (const std::string& problem : problems.value_or(NodeReadiness{}).problems) {
-          replica_problems_[stream].insert(fmt::format("{}: {}", name, problem));
-        }
-        count_answer();
-      };
-      ++outstanding_count_;
-      context_.nodes.get_driver(active.database)
-          .check_readiness(active, *replica, {}, options_.status_timeout,
-                           lifetime_.guard(on_checked));
-    }
-  }
-
   void count_answer() {
     if (--outstanding_count_ > 0) return;
     ClusterStatus status{.leader = leader_,
@@ -108,9 +86,8 @@ class StatusCommand final : public Command {
       const auto host = hosts_.find(stream.record.active.witness.name);
       status.streams.push_back(summarize_stream(
           stream.record, host == hosts_.end() ? nullptr : &host->second, snapshots_[name]));
-      std::string& reason = status.streams.back().status.unprotected_reason;
-      for (const std::string& problem : replica_problems_[name]) {
-        reason += (reason.empty() ? "" : "; ") + problem;
+      if (const NodeRecord* primary = cluster_.find_node(stream.record.active.primary.name)) {
+        status.streams.back().primary_address = primary->client_address;
       }
     }
     for (const auto& [name, host] : hosts_) {
@@ -125,8 +102,6 @@ class StatusCommand final : public Command {
   RegistryHealth registry_health_;
   std::map<std::string, Result<HostStatus>> hosts_;
   std::map<std::string, StatusSnapshot> snapshots_;
-  /// By stream.
-  std::map<std::string, std::set<std::string>> replica_problems_;
   size_t outstanding_count_ = 0;
   size_t probed_node_count_ = 0;
 };

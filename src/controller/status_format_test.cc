@@ -35,7 +35,9 @@ TEST(StatusFormatTest, JsonHasTheDocumentedFields) {
   for (const auto& field : expected.items()) EXPECT_EQ(stream.at(field.key()), field.value());
   EXPECT_EQ(stream["replicas"][0], Json::parse(R"({"name": "east", "state": "active",
       "flush_lsn": 480, "is_known": true, "is_connected": true, "lag_bytes": 20,
-      "headroom_bytes": 1000, "headroom_seconds": 2.0})"));
+      "headroom_bytes": 1000, "headroom_seconds": 2.0, "replay_lsn": 0,
+      "replay_lag_bytes": null, "priority": 1, "is_promotable": true,
+      "unpromotable_reason": ""})"));
   EXPECT_EQ(stream["replicas"][1]["state"], "broken");
 }
 
@@ -60,7 +62,8 @@ TEST(StatusFormatTest, UnreachableHostKeepsTheFieldsAndTheirTypes) {
 TEST(StatusFormatTest, TableMarksTheStreamAndShowsWhatEachReplicaHasLeft) {
   const std::string table = format_status_table(summarize(make_host_status()));
   EXPECT_THAT(table, HasSubstr("serving,throttled "));
-  EXPECT_THAT(table, testing::ContainsRegex("east +active +yes +480 +20 ?B +1000 ?B +2s\n"));
+  EXPECT_THAT(table,
+              testing::ContainsRegex("east +active +yes +480 +20 ?B +1000 ?B +2s +\\? +1 +yes\n"));
 }
 
 TEST(StatusFormatTest, TablePassesNoControlCharacters) {

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/status_format.h"
+#include "protocol/failover_policy.h"
 
 namespace walwitness {
 namespace {
@@ -9,7 +10,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr int kStatusVersion = 1;
 
-Json convert_replica(const ReplicaSummary& replica) {
+Json convert_replica(const Configuration& active, const ReplicaSummary& replica) {
   const SlotStatus& status = replica.status;
   Json headroom_seconds;
   if (status.headroom_duration) {
@@ -22,7 +23,12 @@ Json convert_replica(const ReplicaSummary& replica) {
           {"is_connected", status.is_connected},
           {"lag_bytes", replica.lag_bytes},
           {"headroom_bytes", status.headroom_bytes},
-          {"headroom_seconds", headroom_seconds}};
+          {"headroom_seconds", headroom_seconds},
+          {"replay_lsn", replica.replay_lsn.value},
+          {"replay_lag_bytes", replica.replay_lag_bytes ? Json(*replica.replay_lag_bytes) : Json()},
+          {"priority", get_priority(active, replica.name)},
+          {"is_promotable", replica.unpromotable_reason.empty()},
+          {"unpromotable_reason", replica.unpromotable_reason}};
 }
 
 Json convert_pending(const StreamRecord& record) {
@@ -38,13 +44,19 @@ Json convert_stream(const StreamSummary& stream) {
   const StreamStatus& status = stream.status;
   Json replicas = Json::array();
   for (const ReplicaSummary& replica : stream.replicas)
-    replicas.push_back(convert_replica(replica));
+    replicas.push_back(convert_replica(active, replica));
+  Json witnesses = Json::array();
+  if (!active.witness.name.empty()) {
+    witnesses.push_back({{"name", active.witness.name}, {"flush_lsn", status.flush_lsn.value}});
+  }
   Json previous_hosts = Json::array();
   for (const Member& witness : active.previous_witnesses) previous_hosts.push_back(witness.name);
   return {{"name", active.stream},
           {"term", active.term.value},
           {"primary", active.primary.name},
+          {"primary_address", stream.primary_address},
           {"log_host", active.witness.name},
+          {"witnesses", witnesses},
           {"commit_lsn", status.commit_lsn.value},
           {"replicas", replicas},
           {"state", stream.state},
@@ -61,6 +73,7 @@ Json convert_stream(const StreamSummary& stream) {
           {"throttle_reason", status.throttle_reason},
           {"is_protected", status.unprotected_reason.empty()},
           {"unprotected_reason", status.unprotected_reason},
+          {"is_auto_failover_enabled", stream.is_auto_failover_enabled},
           {"is_backfilling", status.is_backfilling},
           {"archived_lsn",
            status.archive.archived_lsn ? Json(status.archive.archived_lsn->value) : Json()},

@@ -4,6 +4,8 @@
 
 #include "base/units.h"
 #include "controller/status_format.h"
+#include "protocol/failover_policy.h"
+#include "protocol/position_format.h"
 
 namespace walwitness {
 namespace {
@@ -39,11 +41,13 @@ Row format_stream(const StreamSummary& stream) {
   const StreamStatus& status = stream.status;
   return {active.stream,
           stream.state + (status.throttle_reason.empty() ? "" : ",throttled") +
-              (status.unprotected_reason.empty() ? "" : ",unprotected"),
+              (status.unprotected_reason.empty() ? "" : ",unprotected") +
+              (stream.is_auto_failover_enabled ? "" : ",no-auto-failover"),
           std::to_string(active.term.value),
           active.primary.name,
           active.witness.name.empty() ? "-" : active.witness.name,
-          fmt::format("{}{}", stream.is_known ? "" : ">=", status.commit_lsn),
+          fmt::format("{}{}", stream.is_known ? "" : ">=",
+                      format_position(active.database, status.commit_lsn)),
           stream.is_known ? format_size(status.ingest_bytes_per_second) + "/s" : "?",
           format_known_size(stream.is_known, status.flush_lsn - status.start_lsn),
           format_known_size(stream.is_known, status.effective_cap_bytes)};
@@ -62,14 +66,19 @@ Row format_replica(const StreamSummary& stream, const ReplicaSummary& replica) {
   const SlotStatus& status = replica.status;
   const char* unbounded_time = stream.is_known ? "-" : "?";
   const char* connection = status.is_connected ? "yes" : "no";
-  return {stream.record.active.stream,
-          replica.name,
-          format_replica_state(stream, replica),
-          stream.is_known ? connection : "?",
-          replica.is_known ? std::to_string(status.slot.flush_lsn.value) : "?",
-          format_known_size(replica.is_known, replica.lag_bytes),
-          format_known_size(stream.is_known, status.headroom_bytes),
-          status.headroom_duration ? format_duration(*status.headroom_duration) : unbounded_time};
+  return {
+      stream.record.active.stream,
+      replica.name,
+      format_replica_state(stream, replica),
+      stream.is_known ? connection : "?",
+      replica.is_known ? format_position(stream.record.active.database, status.slot.flush_lsn)
+                       : "?",
+      format_known_size(replica.is_known, replica.lag_bytes),
+      format_known_size(stream.is_known, status.headroom_bytes),
+      status.headroom_duration ? format_duration(*status.headroom_duration) : unbounded_time,
+      format_known_size(replica.replay_lag_bytes.has_value(), replica.replay_lag_bytes.value_or(0)),
+      std::to_string(get_priority(stream.record.active, replica.name)),
+      replica.unpromotable_reason.empty() ? "yes" : "no"};
 }
 
 Row format_host(const HostSummary& host) {
@@ -102,6 +111,12 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
     add_note("is throttled", stream.status.throttle_reason);
     add_note("is unprotected", stream.status.unprotected_reason);
     add_note("has an archive problem", stream.status.archive.describe_problem());
+    for (const ReplicaSummary& replica : stream.replicas) {
+      const std::string& reason = replica.unpromotable_reason;
+      if (!stream.is_known || stream.status.unprotected_reason.find(reason) != reason.npos)
+        continue;
+      add_note(fmt::format("cannot promote {}", replica.name), reason);
+    }
     if (const auto& pending = stream.record.pending) {
       add_note("is being reconfigured",
                fmt::format("term={} primary={} log_host={} cause={}", stream.record.claimed_term,
@@ -112,7 +127,8 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
     if (host.failure.empty()) continue;
     notes.push_back(fmt::format("log host {} is {}: {}", host.node.name, host.state, host.failure));
   }
-  if (status.streams.empty()) notes.emplace_back("no streams");
+  if (status.streams.empty())
+    notes.emplace_back(status.is_filtered ? "no stream has a problem" : "no streams");
   notes.push_back(status.leader.empty() ? "no controller is the leader: failures are not repaired"
                                         : "controller " + status.leader + " is the leader");
   if (const std::string& reason = status.registry.rollback_reason; !reason.empty()) {
@@ -133,8 +149,8 @@ std::string replace_control_characters(std::string text) {
 std::string format_status_table(const ClusterStatus& status) {
   std::vector<Row> streams = {
       {"STREAM", "STATE", "TERM", "PRIMARY", "LOG HOST", "COMMIT LSN", "RATE", "RETAINED", "CAP"}};
-  std::vector<Row> replicas = {
-      {"STREAM", "REPLICA", "STATE", "CONNECTED", "FLUSH LSN", "LAG", "BYTES LEFT", "TIME LEFT"}};
+  std::vector<Row> replicas = {{"STREAM", "REPLICA", "STATE", "CONNECTED", "FLUSH LSN", "LAG",
+                                "BYTES LEFT", "TIME LEFT", "REPLAY LAG", "PRIORITY", "PROMOTABLE"}};
   std::vector<Row> hosts = {
       {"LOG HOST", "STATE", "ZONE", "ADDRESS", "STREAMS", "USED", "CAPACITY"}};
   for (const StreamSummary& stream : status.streams) {

@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "controller/commands.h"
+#include "protocol/position_format.h"
 
 namespace walwitness {
 namespace {
@@ -67,8 +68,9 @@ class WaitForReplicaCommand final : public Command {
     if (replica.status.slot.flush_lsn < *target_lsn_) {
       return continue_waiting(fmt::format("lags by {}", format_size(replica.lag_bytes)));
     }
-    report_progress(fmt::format("{} is active at flush_lsn={}", request_.replica,
-                                replica.status.slot.flush_lsn));
+    report_progress(
+        fmt::format("{} is active at flush_lsn={}", request_.replica,
+                    format_position(stream.record.active.database, replica.status.slot.flush_lsn)));
     std::exchange(on_done_, {})({});
   }
 

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "metrics/sources.h"
+#include "protocol/protection.h"
 
 namespace walwitness {
 namespace {
@@ -43,9 +44,15 @@ void add_replica_metrics(MetricWriter& writer, const StreamStatus& stream,
   }
   writer.add_gauge("replica_connected", "1 if the replica is connected.", status.is_connected,
                    labels);
+  writer.add_gauge("replica_promotable", "1 if the replica could take over now.",
+                   describe_unpromotable(stream, slot.replica).empty(), labels);
   if (slot.state == SlotState::kBroken) return;
   writer.add_gauge("replica_lag_bytes", "Committed log that the replica does not hold durably.",
                    stream.commit_lsn - slot.flush_lsn, labels);
+  if (status.replay_lsn != Lsn{}) {
+    writer.add_gauge("replica_replay_lag_bytes", "Committed log that the replica has not applied.",
+                     stream.commit_lsn - status.replay_lsn, labels);
+  }
   writer.add_gauge("replica_headroom_bytes", "Further lag at which the replica passes a cap.",
                    status.headroom_bytes, labels);
   writer.add_gauge("replica_headroom_seconds", "Time until a cap at the present growth of the lag.",
@@ -66,11 +73,11 @@ void add_stream_metrics(MetricWriter& writer, const StreamStatus& stream) {
                      {labels[0], {"role", kRoleNames.at(index)}});
   }
   writer.add_gauge("stream_term", "Term of the newest configuration.", stream.term.value, labels);
-  const bool is_serving = stream.role == WitnessRole::kServing;
-  writer.add_gauge(
-      "stream_protected", "1 if the commits would survive the loss of the primary.",
-      is_serving && stream.unprotected_reason.empty() && !stream.is_primary_asynchronous, labels);
-  if (!is_serving) return;
+  writer.add_gauge("stream_protected", "1 if a promotion would finish with nothing lost.",
+                   describe_unprotected(stream).empty(), labels);
+  if (stream.role != WitnessRole::kServing) return;
+  writer.add_gauge("stream_auto_failover", "0 if only an operator may promote a replica.",
+                   !stream.readiness || stream.readiness->is_auto_failover_enabled, labels);
   writer.add_gauge("stream_commit_lsn", "End of the committed log.", stream.commit_lsn.value,
                    labels);
   writer.add_gauge("stream_ingest_bytes_per_second", "Log committed in the last second.",

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "postgres/node_source.h"
 #include "postgres/primary_link.h"
+#include "postgres/primary_login_check.h"
 #include "postgres/slot_ownership.h"
 
 namespace walwitness::postgres {
@@ -105,6 +106,13 @@ class PostgresAdapter final : public Adapter {
     listener_.reset();
     handshakes_.clear();
     users_.reset();
+  }
+
+  std::shared_ptr<void> check_primary_login(EventLoop& loop, const Configuration& configuration,
+                                            const Member& node,
+                                            const Callback<void>& on_done) const override {
+    return std::make_shared<PrimaryLoginCheck>(loop, configuration, node, options_.password_file,
+                                               on_done);
   }
 
   std::unique_ptr<StreamAdapter> create_stream_adapter(AdapterStream& stream) const override {

@@ -169,6 +169,7 @@ Status WalSender::handle_status(const StandbyStatus& status) {
                       format_lsn(timeline_.end_lsn));
   }
   client_flush_lsn_ = status.flush_lsn;
+  if (reader_) reader_->report_replay_lsn(status.apply_lsn);
   report_flush_lsn();
   return {};
 }

@@ -4,6 +4,7 @@
 #include "io/socket_address.h"
 #include "postgres/naming.h"
 #include "postgres_control/attachment.h"
+#include "postgres_control/failover_checks.h"
 #include "postgres_control/node_checks.h"
 #include "protocol/asynchronous_primary.h"
 
@@ -167,7 +168,12 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
   configuration.system_id = primary.metadata.system_id;
   configuration.primary.incarnation = primary.incarnation;
   RETURN_IF_ERROR(check_primary_is_free(cluster, configuration));
-  if (request.options.is_dry_run) return {};
+  if (request.options.is_dry_run) {
+    if (configuration.term == Term{}) configuration.witness.name = request.stream.log_host;
+    std::vector<NodeSpecification> specifications = request.standbys;
+    specifications.insert(specifications.begin(), request.primary);
+    return check_failover(client, configuration, specifications);
+  }
 
   Attachment attachment(client, configuration.stream, request.options);
   const bool is_new = !cluster.find_stream(configuration.stream);
@@ -194,7 +200,7 @@ Status add_standby(ClusterClient& client, const std::string& stream,
   RETURN_IF_ERROR(validate_postgres_configuration(configuration));
   RETURN_IF_ERROR(check_name_is_free(cluster, stream, node.name));
   RETURN_IF_ERROR(check_nodes(client, configuration, {node}, options));
-  if (options.is_dry_run) return {};
+  if (options.is_dry_run) return check_failover(client, configuration, {standby});
 
   // A copy of an attached node is repointed as soon as it is a member, so it catches up first.
   ASSIGN_OR_RETURN(const StreamStatus witness, client.get_stream_status(configuration));

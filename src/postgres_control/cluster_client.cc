@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "controller/cluster_status.h"
+#include "controller/readiness_monitor.h"
 #include "controller/stream_update.h"
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/statements.h"
@@ -89,6 +90,23 @@ Result<StreamStatus> ClusterClient::get_stream_status(const Configuration& confi
   }
   return make_error(ErrorCode::kUnavailable, "log host {} does not serve term={} of stream {}",
                     configuration.witness.name, configuration.term, configuration.stream);
+}
+
+Result<std::string> ClusterClient::wait_for_readiness(const Configuration& configuration) {
+  Result<std::string> reason;
+  const Duration timeout = ReadinessMonitor::kCheckInterval + ReadinessMonitor::kCheckTimeout;
+  std::ignore = wait_until(timeout, [&]() -> Status {
+    const Result<StreamStatus> status = get_stream_status(configuration);
+    if (!status) {
+      reason = make_error(status.error());
+      return {};
+    }
+    const Result<HostStatus> host = HostStatus{.streams = {*status}};
+    reason = summarize_stream({configuration}, &host, {}).status.unprotected_reason;
+    const bool is_final = reason->empty() || !status->unprotected_reason.empty();
+    return is_final ? Status{} : make_error(ErrorCode::kUnavailable, "{}", *reason);
+  });
+  return reason;
 }
 
 Result<SlotStatus> ClusterClient::get_slot_status(const Configuration& configuration,

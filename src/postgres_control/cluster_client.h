@@ -46,6 +46,9 @@ class ClusterClient {
   }
   /// Fails unless the witness serves configuration.term.
   Result<StreamStatus> get_stream_status(const Configuration& configuration);
+  /// Gives the controller the time to check the stream's replicas after a change. Returns why the
+  /// stream is unprotected, or an empty string.
+  Result<std::string> wait_for_readiness(const Configuration& configuration);
   Result<SlotStatus> get_slot_status(const Configuration& configuration,
                                      const std::string& replica);
 

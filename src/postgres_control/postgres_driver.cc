@@ -2,7 +2,7 @@
 
 #include "postgres_control/archive_keeper.h"
 #include "postgres_control/node_operations.h"
-#include "postgres_control/setting_checks.h"
+#include "postgres_control/readiness_check.h"
 #include "postgres_control/statements.h"
 #include "registry/schema.h"
 
@@ -63,22 +63,14 @@ class PostgresDriver final : public DatabaseDriver {
   }
 
   void check_readiness(const Configuration& configuration, const Member& node,
-                       const std::vector<NodeRecord>&, Duration timeout,
+                       const std::vector<NodeRecord>& hosts, Duration timeout,
                        Callback<NodeReadiness> on_done) override {
-    NodeSession& session = open_session(configuration, node, timeout, on_done).session;
-    session.read_state([=, &session](const NodeState& state) {
-      const std::string reason =
-          make_database_status(configuration, node.name, state).unusable_reason;
-      if (!reason.empty()) return session.finish(on_done, NodeReadiness{{reason}});
-      session.run_query(get_node_settings_query(), [=, &session](const PqResult& rows) {
-        const NodeSettings settings = parse_node_settings(rows);
-        std::vector<std::string> problems = check_settings(settings).problems;
-        if (!settings.contains("walwitness.version")) {
-          problems.emplace_back("it does not load the walwitness module");
-        }
-        session.finish(on_done, NodeReadiness{problems, {}, state.replay_lsn});
-      });
-    });
+    const auto check = checks_.emplace(checks_.end());
+    check->emplace(loop_, configuration, node, hosts, timeout,
+                   [this, check, on_done](Result<NodeReadiness> readiness) {
+                     checks_.erase(check);
+                     on_done(std::move(readiness));
+                   });
   }
 
   bool maintain_archive(const Configuration& configuration, const StreamStatus& witness,
@@ -115,6 +107,7 @@ class PostgresDriver final : public DatabaseDriver {
   NodeClient witnesses_;
   SessionPool sessions_;
   ArchiveKeeper archive_keeper_{sessions_, witnesses_};
+  std::list<std::optional<ReadinessCheck>> checks_;
   /// By stream.
   std::map<std::string, WitnessReply> witness_replies_;
   Lifetime lifetime_;

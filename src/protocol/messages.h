@@ -33,6 +33,8 @@ enum class MessageType : uint8_t {
   kRequestResync = 35,
   kGetConfiguration = 36,
   kPrepareRemoval = 37,
+  kCheckReadiness = 38,
+  kReportReadiness = 39,
   kOpenSnapshot = 40,
   kReadSnapshot = 41,
   kCheckMark = 45,
@@ -145,7 +147,8 @@ struct ReaderProgress {
   static constexpr MessageType kType = MessageType::kReaderProgress;
   /// The replica's durable record boundary.
   Lsn flush_lsn;
-  WALWITNESS_FIELDS(flush_lsn)
+  Lsn replay_lsn;
+  WALWITNESS_FIELDS(flush_lsn, replay_lsn)
 };
 
 struct BeginResyncResponse {

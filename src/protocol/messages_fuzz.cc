@@ -33,8 +33,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string input(reinterpret_cast<const char*>(data), size);
   check_messages<Error, OpenWriter, OpenWriterResponse, Append, SlotReport, OpenReader, ReadLog,
                  Seal, SealResponse, Synchronize, HostStatus, DatabaseStatus, PrepareRemoval,
-                 GetConfigurationResponse, CheckMark, CheckMarkResponse, ListMarksResponse,
-                 VerifyRecord>(input);
+                 CheckReadiness, NodeReadiness, ReportReadiness, GetConfigurationResponse,
+                 CheckMark, CheckMarkResponse, ListMarksResponse, VerifyRecord>(input);
   if (const Result<Identity> identity = parse_identity(input)) {
     CHECK(input.find('/') == std::string::npos, "identity '{}' contains a slash", input);
   }

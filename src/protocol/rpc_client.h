@@ -41,6 +41,7 @@ class RpcClient {
   template <typename Request>
   static std::optional<std::string> find_stream(const Request& request) {
     if constexpr (Request::kType == MessageType::kGetHostStatus ||
+                  Request::kType == MessageType::kReportReadiness ||
                   Request::kType == MessageType::kListMarks || requires { request.mark; }) {
       return "";
     } else if constexpr (requires { request.stream; }) {

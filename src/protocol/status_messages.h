@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/messages.h"
+#include "protocol/readiness_messages.h"
 
 /// The status that controllers poll and that the status command prints.
 namespace walwitness {
@@ -12,7 +12,9 @@ struct SlotStatus {
   uint64_t headroom_bytes = 0;
   /// headroom_bytes at the rate at which the lag grows. nullopt if it does not grow.
   std::optional<Duration> headroom_duration;
-  WALWITNESS_FIELDS(slot, is_connected, headroom_bytes, headroom_duration)
+  /// What the connected replica has applied, or 0 if it does not report that.
+  Lsn replay_lsn;
+  WALWITNESS_FIELDS(slot, is_connected, headroom_bytes, headroom_duration, replay_lsn)
 };
 
 enum class WitnessRole : uint8_t {
@@ -43,7 +45,7 @@ struct StreamStatus {
   uint64_t ingest_bytes_per_second = 0;
   /// Empty unless commits are slowed or waiting.
   std::string throttle_reason;
-  /// Empty unless a promise does not hold now, or would not survive the loss of the primary.
+  /// The witness's own findings. describe_unprotected adds the others.
   std::string unprotected_reason;
   /// effective_cap_bytes is the lower of this and the stream cap.
   uint64_t host_cap_bytes = 0;
@@ -54,11 +56,13 @@ struct StreamStatus {
   /// The connected primary reports PrimaryStall::kDisk.
   bool is_primary_stalled = false;
   ArchiveState archive;
+  /// nullopt if the host or the leading controller is of release 0.1.0.
+  std::optional<StreamReadiness> readiness;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
                     unprotected_reason, host_cap_bytes, has_prepared_removal,
-                    is_primary_asynchronous, is_primary_stalled, archive)
+                    is_primary_asynchronous, is_primary_stalled, archive, readiness)
 };
 
 struct HostStatus {

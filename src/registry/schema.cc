@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "protocol/failover_policy.h"
 #include "registry/json_parser.h"
 
 namespace walwitness {
@@ -94,6 +95,9 @@ template <typename Record>
 std::string encode_record(const Record& record) {
   Json json = convert_to_json(record);
   json["version"] = kRegistryVersion;
+  if constexpr (std::is_same_v<Record, StreamRecord>) {
+    if (has_failover_policy(record.active)) json["version"] = kExtendedStreamVersion;
+  }
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -108,7 +112,9 @@ Result<Record> decode_record(std::string_view value) {
     const Json json = parse_json<Json>(value);
     uint64_t version = 0;
     convert_from_json(json.at("version"), version);
-    if (version != kRegistryVersion) {
+    const bool is_extended =
+        std::is_same_v<Record, StreamRecord> && version == kExtendedStreamVersion;
+    if (version != kRegistryVersion && !is_extended) {
       return make_error(ErrorCode::kUnsupportedVersion,
                         "registry value has version={}, expected {}", version, kRegistryVersion);
     }

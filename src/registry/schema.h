@@ -12,6 +12,8 @@
 namespace walwitness {
 
 inline constexpr int kRegistryVersion = 1;
+/// Of a StreamRecord that release 0.1.0 must refuse, because it would ignore a part of it.
+inline constexpr int kExtendedStreamVersion = 2;
 
 /// Every key of the schema starts with this.
 inline const std::string kRootKeyPrefix = "/walwitness/";
@@ -25,6 +27,8 @@ inline const std::string kShutdownKeyPrefix = "/walwitness/shutdown/";
 inline const std::string kDrainKeyPrefix = "/walwitness/drain/";
 /// The value is a LeaderRecord, bound to the acting controller's lease.
 inline const std::string kLeaderKey = "/walwitness/leader";
+/// The value is the name of the leader, which rewrites it to show that etcd accepts writes.
+inline const std::string kWriteCheckKey = "/walwitness/write_check";
 /// The value is a RollbackRecord, whose reason is empty unless a recovery is unfinished. The key is
 /// never deleted, so that a delayed write of its first value cannot succeed after the recovery.
 inline const std::string kRecoveryKey = "/walwitness/recovery";
@@ -99,7 +103,9 @@ struct LeaderRecord {
   std::string controller;
   /// Tells a controller whether a write with an unknown outcome was its own.
   uint64_t lease_id = 0;
-  WALWITNESS_FIELDS(controller, lease_id)
+  /// False for release 0.1.0, from which log hosts must expect no ReportReadiness.
+  bool checks_readiness = false;
+  WALWITNESS_FIELDS(controller, lease_id, checks_readiness)
 };
 
 struct RollbackRecord {

@@ -75,6 +75,8 @@ class StreamReader {
   virtual size_t take_log(size_t max_bytes, std::vector<Bytes>& parts) = 0;
   /// Advances the slot to the replica's durable position, at most to commit_lsn and next_lsn.
   virtual void report_flush_lsn(Lsn flush_lsn) = 0;
+  /// Stores what the replica has applied, for the stream's status.
+  virtual void report_replay_lsn(Lsn /*replay_lsn*/) {}
 };
 
 struct ReaderRequest {
@@ -199,6 +201,14 @@ class Adapter {
   virtual Result<std::string> start_listening(AdapterHost& host) = 0;
   /// Destroys everything that uses the host or its control loop. May be called more than once.
   virtual void stop_listening() = 0;
+  /// Tries to log in to `node` as if it were the primary, if this adapter dials its primaries.
+  /// Destroying the result cancels the check.
+  virtual std::shared_ptr<void> check_primary_login(EventLoop&, const Configuration&,
+                                                    const Member& /*node*/,
+                                                    const Callback<void>& on_done) const {
+    on_done({});
+    return nullptr;
+  }
   /// Called on any shard's thread. `stream` outlives the result.
   virtual std::unique_ptr<StreamAdapter> create_stream_adapter(AdapterStream& stream) const = 0;
 };

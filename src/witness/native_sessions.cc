@@ -158,6 +158,7 @@ Status NativeReaderSession::handle_frame(const Frame& frame) {
         progress.flush_lsn, frame.payload.size(), reader_->get_next_lsn());
   }
   reader_->report_flush_lsn(progress.flush_lsn);
+  reader_->report_replay_lsn(progress.replay_lsn);
   return {};
 }
 

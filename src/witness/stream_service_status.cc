@@ -97,6 +97,7 @@ void StreamService::fill_status(StreamStatus& status) const {
   for (SlotStatus& entry : status.slots) {
     const Slot& slot = entry.slot;
     entry.is_connected = is_connected(slot);
+    if (entry.is_connected) entry.replay_lsn = find_reader(slot.replica)->get_replay_lsn();
     if (slot.state == SlotState::kBroken) continue;
     entry.headroom_bytes = slot.flush_lsn +
                            RetentionPolicy::get_slot_cap(slot_table_, slot, limits_) -

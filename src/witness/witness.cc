@@ -5,8 +5,10 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "protocol/readiness_responder.h"
 #include "registry/node_registration.h"
 #include "witness/native_adapter.h"
+#include "witness/readiness_store.h"
 #include "witness/registry_follower.h"
 #include "witness/stream_directory.h"
 #include "witness/watermark_keeper.h"
@@ -75,6 +77,7 @@ class LogHost final : public Witness, private AdapterHost {
                         std::unique_ptr<IncomingSession> session) override;
 
   void add_request_handlers();
+  void add_readiness_handlers();
   template <typename Request>
   void add_stream_handler(void (Stream::*method)(Request, Callback<typename Request::Response>));
   Result<const Location*> route_request(const Identity& identity, const Seal& request);
@@ -110,6 +113,8 @@ class LogHost final : public Witness, private AdapterHost {
   std::string client_address_;
   std::unique_ptr<NodeRegistration> registration_;
   RegistryFollower registry_follower_;
+  std::optional<ReadinessResponder> readiness_responder_;
+  std::optional<ReadinessStore> readiness_store_;
   /// Sessions on their way to a shard. Tracked so that none outlives the witness.
   std::deque<std::weak_ptr<std::unique_ptr<IncomingSession>>> transfers_;
   Lifetime lifetime_;
@@ -124,6 +129,7 @@ Status LogHost::start(Callback<void> on_started) {
   RETURN_IF_ERROR(mark_store_.load_marks());
   mark_service_.add_request_handlers(*server_);
   add_request_handlers();
+  add_readiness_handlers();
   RETURN_IF_ERROR(server_->listen(options_.listen_address));
   address_ = server_->get_address();
   adapters_[DatabaseKind::kNative] = create_native_adapter(*server_);
@@ -164,6 +170,7 @@ void LogHost::finish_start(const Status& status, const Callback<void>& on_starte
             .max_stream_count = options_.max_stream_count},
         [on_started](const Error& error) { on_started(make_error(error)); });
     registry_follower_.start_watching(loop_, *registry_, mark_store_);
+    readiness_store_.emplace(loop_, *registry_);
   }
   on_started({});
 }
@@ -187,6 +194,30 @@ void LogHost::add_request_handlers() {
           reply(std::move(metrics->status));
         });
       });
+}
+
+void LogHost::add_readiness_handlers() {
+  readiness_responder_.emplace(loop_);
+  server_->add_request_handler<CheckReadiness>([this](const Identity& identity,
+                                                      const CheckReadiness& request,
+                                                      Callback<NodeReadiness> reply) {
+    Status status = authorize_control(identity);
+    if (status) status = check_running();
+    if (status) status = check_adapter(request.configuration);
+    if (!status) return reply(make_error(status.error()));
+    const auto check_login = [&](const Callback<void>& on_done) {
+      return adapters_.at(request.configuration.database)
+          ->check_primary_login(loop_, request.configuration, request.primary, on_done);
+    };
+    readiness_responder_->answer_request(request, {}, "log in", check_login, std::move(reply));
+  });
+  server_->add_request_handler<ReportReadiness>([this](const Identity& identity,
+                                                       const ReportReadiness& report,
+                                                       const Callback<EmptyResponse>& reply) {
+    const Status status = authorize_control(identity);
+    if (status && readiness_store_) readiness_store_->store_report(report);
+    status ? reply(EmptyResponse{}) : reply(make_error(status.error()));
+  });
 }
 
 /// A null location means that the request needs no action.
@@ -317,12 +348,17 @@ void LogHost::transfer_session(const std::string& stream, DatabaseKind database,
 void LogHost::collect_status(const std::string& stream, Callback<WitnessMetrics> on_done) {
   if (const Status status = check_running(); !status) return on_done(make_error(status.error()));
   const std::vector<StreamStatus> missing = registry_follower_.list_missing_streams(stream);
-  directory_.collect_status(stream, [missing, on_done](WitnessMetrics metrics) {
-    std::vector<StreamStatus>& streams = metrics.status.streams;
-    streams.insert(streams.end(), missing.begin(), missing.end());
-    std::ranges::sort(streams, {}, &StreamStatus::stream);
-    on_done(std::move(metrics));
-  });
+  directory_.collect_status(stream,
+                            lifetime_.guard([this, missing, on_done](WitnessMetrics metrics) {
+                              std::vector<StreamStatus>& streams = metrics.status.streams;
+                              streams.insert(streams.end(), missing.begin(), missing.end());
+                              std::ranges::sort(streams, {}, &StreamStatus::stream);
+                              if (readiness_store_) {
+                                for (StreamStatus& status : streams)
+                                  readiness_store_->fill_status(status);
+                              }
+                              on_done(std::move(metrics));
+                            }));
 }
 
 void LogHost::collect_metrics(Callback<WitnessMetrics> on_done) {
@@ -338,6 +374,8 @@ void LogHost::stop_listening() {
   for (const auto& [kind, adapter] : adapters_) adapter->stop_listening();
   server_.reset();
   registry_follower_.stop_watching();
+  readiness_responder_.reset();
+  readiness_store_.reset();
   registration_.reset();
 }
 

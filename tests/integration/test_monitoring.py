@@ -127,7 +127,8 @@ def test_metrics_follow_commits_lag_and_failover(start_lab):
     assert 1_000_000 < lag_bytes < 1_100_000
     assert lag_bytes + metrics["walwitness_replica_headroom_bytes" + east_labels] == 8 << 20
     assert metrics["walwitness_replica_connected" + east_labels] == 0
-    assert metrics['walwitness_stream_protected{stream="stream-0"}'] == 1
+    assert metrics['walwitness_stream_protected{stream="stream-0"}'] == 0
+    assert before['walwitness_stream_auto_failover{stream="stream-0"}'] == 1
 
     def sum_over_controllers(series):
         return sum(lab.read_metrics(name)[series] for name in CONTROLLERS)

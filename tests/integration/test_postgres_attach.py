@@ -223,7 +223,17 @@ def test_attach_does_not_weaken_the_sslmode_of_a_standby_by_default(cluster):
     cluster.standby.alter_system("primary_conninfo", conninfo)
     with pytest.raises(CommandError, match="db-2: its primary_conninfo has sslmode=verify-full"):
         cluster.attach()
-    assert "every check passed" in cluster.attach("--check", "--sslmode=prefer")
+    with pytest.raises(CommandError, match="(?s)db-2: .* SSL was required.*problem_count=1;"):
+        cluster.attach("--check", "--sslmode=prefer")
+
+
+def test_check_finds_an_unknown_zone_and_a_host_without_a_listener(start_lab, cluster):
+    nodes = (f"--primary={cluster.primary.specification.replace('@home', '@hoem')}",)
+    nodes += (f"--standby={cluster.standby.specification}", "--no-module", "--check")
+    with pytest.raises(CommandError, match="db-1: no log host is in its zone hoem"):
+        cluster.lab.run_walwitness("postgres", "attach", STREAM, *nodes)
+    with pytest.raises(CommandError, match="db-2: log host .* start it with --postgres-listen"):
+        start_lab("--streams=0").run_walwitness("postgres", "attach", STREAM, *nodes)
 
 
 def test_add_standby_does_not_weaken_the_sslmode_of_a_standby(cluster):

@@ -88,6 +88,8 @@ MessageFormat get_message_format(MessageType type) {
       {kCheckMark, {"CheckMark", describe_body<CheckMark>}},
       {kListMarks, {"ListMarks", describe_body<ListMarks>}},
       {kVerifyRecord, {"VerifyRecord", describe_body<VerifyRecord>}},
+      {kCheckReadiness, {"CheckReadiness", describe_body<CheckReadiness>}},
+      {kReportReadiness, {"ReportReadiness", describe_body<ReportReadiness>}},
       {kOpenSnapshot, {"OpenSnapshot", describe_size}},
       {kReadSnapshot, {"ReadSnapshot", describe_size}},
   };

@@ -2,10 +2,12 @@
 
 import contextlib
 import fcntl
+import json
 import os
 import secrets
 import shutil
 import socket
+import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -26,11 +28,12 @@ from .model import (
 from .partitions import can_cut_direct_links
 from .ports import reserve_ports
 from .processes import Command, defer_interrupts, get_process_state, kill_nodes, spawn_process
-from .product import create_certificates, grant_access
+from .product import create_certificates, grant_access, run_operator_command
 from .tls import OPERATOR_IDENTITY, get_identity
-from .waiting import require_alive, wait_until_ready
+from .waiting import POLL_INTERVAL_SECONDS, require_alive, wait_until_ready
 
 SUBDIRECTORY_NAMES = ("certificates", "data", "logs", "pids")
+PROTECTION_TIMEOUT_SECONDS = 10
 SPARE_PORT_COUNT = 32
 CPU_COUNT = len(os.sched_getaffinity(0))
 
@@ -60,6 +63,7 @@ def create_lab(directory: Path, options: Options) -> Lab:
         nodes.get_database(lab).prepare_lab()
         start_servers(lab)
         create_streams(lab)
+        wait_for_protection(lab)
     except BaseException:
         with defer_interrupts():
             destroy_lab(lab)
@@ -175,6 +179,16 @@ def create_streams(lab: Lab) -> None:
         list(executor.map(create_stream, range(lab.options.streams)))
     finally:
         executor.shutdown(wait=False, cancel_futures=True)
+
+
+def wait_for_protection(lab: Lab) -> None:
+    """Waits for the controller's first checks. Some options leave a stream unprotected for good."""
+    deadline = time.monotonic() + PROTECTION_TIMEOUT_SECONDS
+    while lab.options.replicas > 0 and time.monotonic() < deadline:
+        streams = json.loads(run_operator_command(lab, "status", "--json"))["streams"]
+        if all(replica["is_promotable"] for stream in streams for replica in stream["replicas"]):
+            return
+        time.sleep(POLL_INTERVAL_SECONDS)
 
 
 def add_replica(lab: Lab, stream: str, region: str) -> Node:

@@ -1,0 +1,183 @@
+#include "postgres_control/readiness_check.h"
+
+#include "base/units.h"
+#include "controller/database_driver.h"
+#include "postgres/naming.h"
+#include "postgres_control/readiness_queries.h"
+#include "postgres_control/setting_checks.h"
+
+namespace walwitness::postgres {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// As long as a failover's first probe of the node.
+constexpr Duration kConnectTimeout = std::chrono::seconds(1);
+/// The share of a failover's time that replay may take.
+constexpr Duration kReplayTimeout = std::chrono::seconds(2);
+constexpr Duration kReplayPollInterval = milliseconds(50);
+/// A promotion ends the readers that block replay, and this much then replays in time.
+constexpr uint64_t kMaxBlockedBytes = 32 * kMiB;
+
+constexpr std::string_view kReplayQuery = R"(
+SELECT pg_last_wal_replay_lsn(), coalesce(pg_last_wal_receive_lsn(), '0/0'),
+  EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+    AND (starts_with(wait_event, 'RecoveryConflict') OR wait_event_type IN ('Lock', 'BufferPin'))))";
+
+std::vector<std::string> list_setting_problems(const Configuration& configuration,
+                                               const NodeSettings& settings) {
+  std::vector<std::string> problems = check_settings(settings).problems;
+  if (!settings.contains("walwitness.version") &&
+      get_setting(configuration, kRequireModuleSetting) != "off") {
+    problems.emplace_back(
+        "it does not load the walwitness module; run 'walwitness postgres attach' again");
+  }
+  if (const auto entry = settings.find("recovery_end_command");
+      entry != settings.end() && !entry->second.empty()) {
+    problems.emplace_back("recovery_end_command is set, and a promotion waits for it; reset it");
+  }
+  return problems;
+}
+
+}  // namespace
+
+ReadinessCheck::ReadinessCheck(EventLoop& loop, Configuration configuration, Member node,
+                               std::vector<NodeRecord> hosts, Duration timeout,
+                               Callback<NodeReadiness> on_done)
+    : loop_(loop),
+      configuration_(std::move(configuration)),
+      node_(std::move(node)),
+      hosts_(std::move(hosts)),
+      deadline_(loop.get_time() + timeout),
+      on_done_(std::move(on_done)),
+      sessions_(loop) {
+  NodeSession& session = open_session();
+  session.lock_and_read_state([this, &session](const NodeState& state) {
+    // A failover must not wait for the lock, so the steps use a new session on the same connection.
+    session.finish<NodeState>([this](const Result<NodeState>& result) { handle_state(*result); },
+                              state);
+  });
+}
+
+NodeSession& ReadinessCheck::open_session() {
+  PqOptions options = make_admin_options(configuration_, node_.address);
+  options.connect_timeout = kConnectTimeout;
+  return sessions_.open_session(std::move(options), deadline_ - loop_.get_time(),
+                                [this](const Error& error) { handle_failure(error); });
+}
+
+void ReadinessCheck::handle_state(const NodeState& state) {
+  findings_.replay_lsn = state.replay_lsn;
+  const bool is_attached = configuration_.term != Term{};
+  if (is_attached) {
+    const Status identity = check_system_id(configuration_, state);
+    const std::string reason =
+        identity ? make_database_status(configuration_, node_.name, state).unusable_reason
+                 : identity.error().message + "; correct its address, or rejoin it";
+    if (!reason.empty()) {
+      findings_.problems.push_back(reason);
+      return std::exchange(on_done_, {})(std::move(findings_));
+    }
+  }
+  if (is_attached && state.is_in_recovery) standby_state_ = state;
+  replay_deadline_ = loop_.get_time() + kReplayTimeout;
+  plan_steps(state);
+  session_ = &open_session();
+  if (!is_attached) return run_next_step();
+  session_->run_query(get_node_settings_query(), [this](const PqResult& rows) {
+    std::ranges::move(list_setting_problems(configuration_, parse_node_settings(rows)),
+                      std::back_inserter(findings_.problems));
+    run_next_step();
+  });
+}
+
+void ReadinessCheck::plan_steps(const NodeState& state) {
+  steps_ = {{"read its settings", "check its configuration files and its load",
+             make_inspection_query(configuration_)},
+            {"write its configuration", "check postgresql.auto.conf, its directory and the disk",
+             make_configuration_write_query()},
+            {"create a replication slot", "check max_replication_slots, pg_replslot and the disk",
+             make_slot_query()},
+            {"run a shell command", "check the server's process and file limits",
+             make_file_query(state.metadata.segment_bytes)}};
+  // A cluster manager chooses the credentials of its standbys when it repoints them.
+  if (!state.is_in_recovery || has_external_leader(configuration_)) return;
+  for (const NodeRecord& host : hosts_) plan_login(state, host);
+}
+
+void ReadinessCheck::plan_login(const NodeState& state, const NodeRecord& host) {
+  if (host.client_address.empty()) {
+    findings_.host_problems[host.name] =
+        fmt::format("log host {} accepts no standbys; start it with --postgres-listen", host.name);
+    return;
+  }
+  const WalSource source = make_witness_source(configuration_, host.client_address, node_.name);
+  const auto settings =
+      make_standby_settings(configuration_, node_.name, source, state.primary_conninfo);
+  if (!settings) {
+    findings_.host_problems[host.name] = settings.error().message;
+    return;
+  }
+  const bool has_stream = configuration_.term != Term{} && host.name == configuration_.witness.name;
+  steps_.push_back({fmt::format("log in to log host {} as {}", host.name, source.user),
+                    "check the host's --postgres-users, and the standby's password file and root "
+                    "certificate",
+                    make_login_query(parse_conninfo(settings->at("primary_conninfo")),
+                                     has_stream ? "" : configuration_.stream),
+                    host.name});
+}
+
+void ReadinessCheck::run_next_step() {
+  session_->run_query(steps_.front().query, [this](const PqResult& result) {
+    for (size_t row_index = 0; row_index < result.rows.size(); ++row_index) {
+      const std::string text = result.get_text(row_index, 0);
+      steps_.front().host.empty() ? findings_.problems.push_back(text) : add_problem(text);
+    }
+    steps_.pop_front();
+    if (!steps_.empty()) return run_next_step();
+    if (!standby_state_ || !findings_.problems.empty()) {
+      return session_->finish(on_done_, findings_);
+    }
+    steps_.push_back({"report its replay", "check its load"});
+    wait_for_replay();
+  });
+}
+
+/// Polls, because a statement that waited would hold a snapshot, which can itself block replay.
+void ReadinessCheck::wait_for_replay() {
+  session_->run_query(std::string(kReplayQuery), [this](const PqResult& result) {
+    findings_.replay_lsn = parse_lsn(result.get_text(0, 0)).value_or(Lsn{});
+    const uint64_t lag_bytes =
+        parse_lsn(result.get_text(0, 1)).value_or(Lsn{}) - findings_.replay_lsn;
+    const bool is_blocked_by_reader = result.get_text(0, 2) == "t";
+    standby_state_->replay_lsn = findings_.replay_lsn;
+    if (!has_replayed(*standby_state_, standby_state_->end_lsn) &&
+        (!is_blocked_by_reader || lag_bytes > kMaxBlockedBytes)) {
+      if (loop_.get_time() < replay_deadline_) {
+        return session_->run_after(kReplayPollInterval, [this] { wait_for_replay(); });
+      }
+      findings_.problems.push_back(
+          fmt::format("its replay is {} and more than {} behind the log that it has received; {}",
+                      format_size(lag_bytes), format_duration(kReplayTimeout),
+                      is_blocked_by_reader ? "end the queries that conflict with recovery"
+                                           : "check its startup process, its disk and its load"));
+    }
+    session_->finish(on_done_, findings_);
+  });
+}
+
+/// Records that the running step has failed with `problem`.
+void ReadinessCheck::add_problem(std::string problem) {
+  const Step& step = steps_.front();
+  problem = fmt::format("it cannot {}: {}; {}", step.action, problem, step.fix);
+  if (step.host.empty()) return findings_.problems.push_back(std::move(problem));
+  findings_.host_problems[step.host] = std::move(problem);
+}
+
+void ReadinessCheck::handle_failure(const Error& error) {
+  if (steps_.empty()) return std::exchange(on_done_, {})(make_error(error));
+  add_problem(error.message);
+  std::exchange(on_done_, {})(std::move(findings_));
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "postgres_control/node_session.h"
+#include "protocol/readiness_messages.h"
+#include "registry/schema.h"
+
+namespace walwitness::postgres {
+
+/// Runs DatabaseDriver::check_readiness on one node, over a connection of its own. With a
+/// configuration of term 0, the node is about to be attached, and check_nodes checks its settings.
+class ReadinessCheck {
+ public:
+  /// `on_done` may destroy the check.
+  ReadinessCheck(EventLoop& loop, Configuration configuration, Member node,
+                 std::vector<NodeRecord> hosts, Duration timeout, Callback<NodeReadiness> on_done);
+
+ private:
+  /// One thing that a failover would do or rely on.
+  struct Step {
+    /// Completes "it cannot ...", if the query fails.
+    std::string action;
+    std::string fix;
+    /// Returns one row for each problem.
+    std::string query;
+    /// If not empty, the problems concern only this log host.
+    std::string host;
+  };
+
+  NodeSession& open_session();
+  void handle_state(const NodeState& state);
+  void plan_steps(const NodeState& state);
+  void plan_login(const NodeState& state, const NodeRecord& host);
+  void run_next_step();
+  void wait_for_replay();
+  void add_problem(std::string problem);
+  void handle_failure(const Error& error);
+
+  EventLoop& loop_;
+  const Configuration configuration_;
+  const Member node_;
+  const std::vector<NodeRecord> hosts_;
+  const TimePoint deadline_;
+  Callback<NodeReadiness> on_done_;
+  NodeReadiness findings_;
+  /// The first one is running. Empty until the node has answered.
+  std::deque<Step> steps_;
+  /// The first answer of an attached standby, which must replay to its end_lsn by the deadline.
+  std::optional<NodeState> standby_state_;
+  TimePoint replay_deadline_;
+  SessionPool sessions_;
+  NodeSession* session_ = nullptr;
+};
+
+}  // namespace walwitness::postgres
