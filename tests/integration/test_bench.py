@@ -81,8 +81,11 @@ def test_witness_reports_slot_that_breaks_at_its_cap(tmp_path):
     assert report["peak_live_ratio"] > 0
 
 
-def test_probe_commits(tmp_path):
-    report = run_bench("probe", "--directory", tmp_path, "--file-size=16MiB", *LOAD_FLAGS)
+def test_probe_commits_and_forwards(tmp_path):
+    flags = ("--file-size=16MiB", "--max-replica-lag=60s", "--record-size=1500:999,5MB:1")
+    report = run_bench("probe", "--directory", tmp_path, *flags, *LOAD_FLAGS)
+    assert all(report[field] >= 0 for field in REQUIRED_FIELDS)
+    assert report["valid"] and report["replica_lag_p99_us"] > 0
     assert report["commits_per_s"] > 0 and report["failed_commits"] == 0
 
 

@@ -17,6 +17,9 @@ struct LoadOptions {
   Workload workload{.timing = {.duration = std::chrono::seconds(5)}};
   SearchOptions search;
   size_t thread_count = 0;
+  uint64_t replica_count = 2;
+  size_t replica_thread_count = 0;
+  Duration max_replica_lag = std::chrono::milliseconds(250);
   bool is_json = false;
 };
 

@@ -1,4 +1,5 @@
 #include "tools/bench/commands.h"
+#include "walwitness/configuration.h"
 
 namespace walwitness::bench {
 
@@ -36,6 +37,13 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
   command.add_option("--seed", options.workload.seed, "Seed of arrivals and payloads");
   command.add_option("--threads", options.thread_count, "Load threads (0: a quarter of the cores)")
       ->check(CLI::Range(0, 1024));
+  command.add_option("--replicas", options.replica_count, "Replicas per stream")
+      ->check(CLI::Range(size_t{0}, kMaxReplicaCount));
+  command
+      .add_option("--replica-threads", options.replica_thread_count, "0: a quarter of the cores")
+      ->check(CLI::Range(0, 1024));
+  add_duration_option(command, "--max-replica-lag", options.max_replica_lag,
+                      "The run is invalid if the p99 lag exceeds the commits' p99.9 by more");
   command.add_flag("--search", options.search.is_enabled,
                    "Find the highest rate that meets --target-p99, starting from --rate");
   add_duration_option(command, "--target-p99", options.search.target_p99,

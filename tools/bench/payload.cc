@@ -10,8 +10,6 @@
 namespace walwitness::bench {
 namespace {
 
-constexpr uint64_t kOffsetRange = 8 * kMiB;
-
 std::vector<double> list_weights(const std::vector<SizeClass>& sizes) {
   std::vector<double> weights(sizes.size());
   std::ranges::transform(sizes, weights.begin(), &SizeClass::weight);
@@ -63,26 +61,24 @@ void append_posting(Random& random, uint64_t timestamp_us, std::string& output) 
 }  // namespace
 
 PayloadPool::PayloadPool(const Group& group, uint64_t seed)
-    : sizes_(group.sizes),
-      size_choice_(list_weights(group.sizes)),
-      stride_(std::ranges::max(sizes_, {}, &SizeClass::weight).byte_count | 1) {
-  const uint64_t pool_size =
-      kOffsetRange + std::ranges::max(sizes_, {}, &SizeClass::byte_count).byte_count;
+    : sizes_(group.sizes), size_choice_(list_weights(group.sizes)) {
+  std::string pool;
   Random random(seed);
   uint64_t timestamp_us = 1'800'000'000'000'000;
-  while (pool_.size() < pool_size) {
+  while (pool.size() < kPayloadPeriod) {
     if (group.payload == PayloadKind::kRandom) {
-      pool_ += view_as_bytes(random.draw_integer());
+      pool += view_as_bytes(random.draw_integer());
     } else {
-      append_posting(random, timestamp_us += random.draw_below(50), pool_);
+      append_posting(random, timestamp_us += random.draw_below(50), pool);
     }
   }
-}
-
-std::string_view PayloadPool::get_payload(uint64_t stream_seed, uint64_t record_index) const {
-  Random random(stream_seed + record_index);
-  const uint64_t offset = (stream_seed + record_index * stride_) % kOffsetRange;
-  return std::string_view(pool_).substr(offset, sizes_[size_choice_.draw_index(random)].byte_count);
+  // The period is repeated, so that a record at any offset is contiguous.
+  const Buffer buffer = Buffer::allocate_huge_pages(
+      kPayloadPeriod + std::ranges::max(sizes_, {}, &SizeClass::byte_count).byte_count);
+  for (size_t offset = 0; offset < buffer.size(); offset += kPayloadPeriod) {
+    pool.copy(buffer.data() + offset, std::min(kPayloadPeriod, buffer.size() - offset));
+  }
+  pool_ = buffer.share(0, buffer.size());
 }
 
 std::vector<PayloadPool> create_payload_pools(const Workload& workload) {

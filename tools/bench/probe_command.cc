@@ -1,146 +1,153 @@
+#include <algorithm>
+
 #include "base/check.h"
-#include "base/codec.h"
 #include "program/runtime.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/harness.h"
-#include "tools/bench/load_generator.h"
-#include "tools/bench/payload.h"
+#include "tools/bench/probe_clients.h"
 #include "tools/bench/probe_server.h"
 #include "tools/bench/process.h"
 
 namespace walwitness::bench {
 namespace {
 
-constexpr uint64_t kMaxUnacknowledgedBytes = 32 * kMiB;
-constexpr Duration kStartDelay = std::chrono::milliseconds(200);
+constexpr Duration kStartDelay = std::chrono::milliseconds(100);
 
 struct ProbeOptions : LoadOptions {
   std::string directory;
-  uint64_t file_bytes = kGiB;
-  size_t receiver_count = 4;
-  bool is_copying = false;
+  ProbeServerOptions server;
+  Duration send_interval = std::chrono::microseconds(150);
 };
 
-/// Sends bare payloads to a ProbeServer.
-class ProbeClient {
+class ProbeTrial {
  public:
-  ProbeClient(EventLoop& loop, const std::string& address, const StreamLoad& load,
-              const PayloadPool& payloads, StreamMeter& meter)
-      : loop_(loop),
-        seed_(load.seed),
-        payloads_(payloads),
-        meter_(meter),
-        connection_(loop.get_plain_network().connect(address)),
-        generator_(loop, load, meter, [this](TimePoint time) { return try_send(time); }) {
-    connection_->set_handlers({.on_data = [this](const Bytes& data) { receive_data(data.view()); },
-                               .on_closed = [](const Error&) {}});
+  ProbeTrial(Harness& harness, const ProbeOptions& options, ProbeServer& server)
+      : options_(options),
+        server_(server),
+        payloads_(options.workload.groups.front(), options.workload.seed),
+        facts_{.labels = {"probe: no framing, index or fencing",
+                          "primaries and replicas without a local disk"}} {
+    if (is_on_tmpfs(options.directory)) facts_.labels.emplace_back("probe on tmpfs");
+    for (const StreamLoad& load : list_streams(options.workload)) {
+      logs_.emplace_back(static_cast<uint32_t>(logs_.size()), load, &payloads_);
+    }
+    const std::span<EventLoop* const> loops = harness.worker_loops;
+    const size_t replica_count = options.server.replica_count;
+    primaries_.emplace(loops.first(options.thread_count), logs_.size(),
+                       [&](EventLoop& loop, size_t index) {
+                         return std::make_unique<ProbePrimary>(loop, server.get_address(),
+                                                               logs_[index], options.send_interval);
+                       });
+    replicas_.emplace(loops.subspan(options.thread_count), logs_.size() * replica_count,
+                      [&](EventLoop& loop, size_t index) {
+                        return std::make_unique<ProbeReplica>(loop, server.get_address(),
+                                                              logs_[index / replica_count]);
+                      });
   }
 
-  bool is_finished() const { return generator_.is_finished(); }
-
-  void finish() {
-    connection_.reset();
-    for (const PendingCommit& commit : pending_) meter_.record_failure(commit.scheduled_time);
-    generator_.finish();
+  Result<Json> run() {
+    std::vector<double> stream_rates;
+    stream_rates.reserve(logs_.size());
+    // A closed-loop stream may have no rate.
+    for (const ProbeLog& log : logs_) stream_rates.push_back(std::max(log.load.rate, 1.0));
+    RETURN_IF_ERROR(server_.start_serving(stream_rates));
+    measurement_.emplace(options_.workload, get_time() + kStartDelay, options_.thread_count, false);
+    for (size_t index = 0; index < logs_.size(); ++index) {
+      primaries_->post(index, [&meter = measurement_->get_meter(index)](ProbePrimary& primary) {
+        primary.start_load(meter);
+      });
+    }
+    RETURN_IF_ERROR(observe_load());
+    RETURN_IF_ERROR(finish_load());
+    return build_report(*measurement_, facts_);
   }
 
  private:
-  struct PendingCommit {
-    TimePoint scheduled_time;
-    uint64_t byte_count = 0;
-  };
-
-  bool try_send(TimePoint scheduled_time) {
-    if (sent_bytes_ - committed_bytes_ > kMaxUnacknowledgedBytes) return false;
-    const std::string_view payload = payloads_.get_payload(seed_, record_count_++);
-    connection_->send_copy(payload);
-    sent_bytes_ += payload.size();
-    pending_.push_back({scheduled_time, payload.size()});
-    return true;
+  Status observe_load() {
+    ProcessUsage start_usage;
+    const auto on_start = [&] {
+      start_usage = server_.read_usage();
+      return server_.get_status();
+    };
+    const auto on_end = [&] {
+      facts_.witness_usage = server_.read_usage().subtract(start_usage);
+      facts_.bench_cpu_time -= std::min(facts_.bench_cpu_time, facts_.witness_usage->cpu_time);
+      return server_.get_status();
+    };
+    return observe_interval(measurement_->get_schedule(), facts_, on_start, on_end);
   }
 
-  void receive_data(std::string_view data) {
-    input_ += data;
-    const size_t complete_size = input_.size() - input_.size() % sizeof(uint64_t);
-    if (complete_size == 0) return;
-    const auto total = load_unaligned<uint64_t>(&input_[complete_size - sizeof(uint64_t)]);
-    input_.erase(0, complete_size);
-    const TimePoint now = loop_.get_time();
-    while (!pending_.empty() && committed_bytes_ + pending_.front().byte_count <= total) {
-      committed_bytes_ += pending_.front().byte_count;
-      meter_.record_commit(pending_.front().scheduled_time, now, pending_.front().byte_count);
-      generator_.release_slot(now);
-      pending_.pop_front();
+  Status finish_load() {
+    const Duration timeout = options_.workload.timing.commit_timeout;
+    RETURN_IF_ERROR(poll_until(get_time() + timeout, [&] {
+      return primaries_->is_true_for_all(&ProbePrimary::is_finished);
+    }));
+    primaries_->visit(&ProbePrimary::finish);
+    const auto has_all_log = [&] { return replicas_->is_true_for_all(&ProbeReplica::is_finished); };
+    RETURN_IF_ERROR(poll_until(get_time() + timeout, has_all_log));
+    if (!has_all_log()) facts_.errors.emplace_back("a replica lacks committed log");
+    replicas_->visit([&](const ProbeReplica& replica) {
+      facts_.replica_lags_ns.merge(replica.get_lags_ns());
+      facts_.verification_error_count += replica.has_wrong_bytes() ? 1 : 0;
+    });
+    if (facts_.verification_error_count > 0) {
+      facts_.errors.emplace_back("a replica received wrong bytes");
     }
-    generator_.send_due();
+    check_replica_lag(*measurement_, options_.max_replica_lag, facts_);
+    return {};
   }
 
-  EventLoop& loop_;
-  const uint64_t seed_;
-  const PayloadPool& payloads_;
-  StreamMeter& meter_;
-  std::unique_ptr<Connection> connection_;
-  LoadGenerator generator_;
-  std::deque<PendingCommit> pending_;
-  std::string input_;
-  uint64_t record_count_ = 0;
-  uint64_t sent_bytes_ = 0;
-  uint64_t committed_bytes_ = 0;
+  const ProbeOptions& options_;
+  ProbeServer& server_;
+  const PayloadPool payloads_;
+  RunFacts facts_;
+  std::deque<ProbeLog> logs_;
+  std::optional<Measurement> measurement_;
+  std::optional<LoopObjects<ProbeReplica>> replicas_;
+  std::optional<LoopObjects<ProbePrimary>> primaries_;
 };
-
-Result<Json> run_trial(Harness& harness, const ProbeServer& server, const ProbeOptions& options) {
-  const Workload& workload = options.workload;
-  const PayloadPool payloads(workload.groups.front(), workload.seed);
-  const Measurement measurement(workload, get_time() + kStartDelay, harness.worker_loops.size(),
-                                false);
-  const LoopObjects<ProbeClient> clients(
-      harness.worker_loops, measurement.get_streams().size(), [&](EventLoop& loop, size_t index) {
-        return std::make_unique<ProbeClient>(loop, server.get_address(),
-                                             measurement.get_streams()[index], payloads,
-                                             measurement.get_meter(index));
-      });
-  RunFacts facts{.labels = {"probe: no checksums, replicas or primary disk"}};
-  if (is_on_tmpfs(options.directory)) facts.labels.emplace_back("probe on tmpfs");
-  const auto check_server = [&] { return server.get_status(); };
-  RETURN_IF_ERROR(observe_interval(measurement.get_schedule(), facts, check_server, check_server));
-  RETURN_IF_ERROR(poll_until(get_time() + workload.timing.commit_timeout,
-                             [&] { return clients.is_true_for_all(&ProbeClient::is_finished); }));
-  clients.visit(&ProbeClient::finish);
-  return build_report(measurement, facts);
-}
 
 Status run_probe(ProbeOptions& options) {
   options.workload.groups = {options.group};
   RETURN_IF_ERROR(validate_workload(options.workload));
-  const size_t thread_count = choose_thread_count(options.thread_count, options.group.stream_count);
-  return run_harness({}, thread_count, [&](Harness& harness) -> Status {
-    ASSIGN_OR_RETURN(const auto directory, TemporaryDirectory::create(options.directory));
-    ASSIGN_OR_RETURN(const auto server,
-                     start_probe_server(directory->get_path() + "/probe", options.file_bytes,
-                                        options.receiver_count, options.is_copying));
-    ASSIGN_OR_RETURN(const Json report,
-                     search_rate(options.search, options.group.rate, [&](double rate) {
-                       options.workload.groups.front().rate = rate;
-                       return run_trial(harness, *server, options);
-                     }));
-    return print_report(report, options.is_json);
-  });
+  const size_t stream_count = options.group.stream_count;
+  options.server.replica_count = options.replica_count;
+  options.thread_count = choose_thread_count(options.thread_count, stream_count);
+  const size_t replica_thread_count = choose_thread_count(
+      options.replica_thread_count, std::max<size_t>(1, stream_count * options.replica_count));
+  return run_harness(
+      {}, options.thread_count + replica_thread_count, [&](Harness& harness) -> Status {
+        ASSIGN_OR_RETURN(const auto directory, TemporaryDirectory::create(options.directory));
+        ASSIGN_OR_RETURN(const FileDescriptor file,
+                         create_probe_file(directory->get_path() + "/probe", options.server));
+        const auto run_trial = [&](double rate) -> Result<Json> {
+          options.workload.groups.front().rate = rate;
+          ASSIGN_OR_RETURN(const auto server, create_probe_server(file, options.server));
+          return ProbeTrial(harness, options, *server).run();
+        };
+        ASSIGN_OR_RETURN(const Json report,
+                         search_rate(options.search, options.group.rate, run_trial));
+        return print_report(report, options.is_json);
+      });
 }
 
 }  // namespace
 
 void add_probe_command(CLI::App& program) {
   CLI::App& command = *program.add_subcommand(
-      "probe", "Measure the machine's limit: receive, write and acknowledge, and nothing else");
+      "probe", "Measure the machine's limit: receive, write, acknowledge and forward");
   const auto options = std::make_shared<ProbeOptions>();
   add_load_options(command, *options);
   command.add_option("--directory", options->directory, "Directory on the disk to measure")
       ->required();
-  add_size_option(command, "--file-size", options->file_bytes, "Size of the overwritten file");
-  command.add_option("--receivers", options->receiver_count, "Network threads of the server")
+  add_size_option(command, "--file-size", options->server.file_bytes,
+                  "Size of the overwritten file");
+  command.add_option("--lanes", options->server.lane_count, "Threads that receive and write")
       ->check(CLI::Range(1, 64));
-  command.add_flag("--copy", options->is_copying,
-                   "Receive into a separate buffer and copy to the batch, as the witness does");
+  command.add_option("--forwarders", options->server.forwarder_count, "Threads that feed replicas")
+      ->check(CLI::Range(1, 64));
+  add_duration_option(command, "--send-interval", options->send_interval,
+                      "Least time between a primary's sends while it has log in flight");
   set_action(command, [options] { return run_probe(*options); });
 }
 

@@ -5,241 +5,324 @@
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/mman.h>
-#include <sys/uio.h>
-#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
-#include <condition_variable>
+#include <climits>
 #include <cstring>
 #include <deque>
-#include <map>
+#include <mutex>
 #include <thread>
 
 #include "base/check.h"
+#include "base/checksum.h"
+#include "base/units.h"
 #include "tools/bench/process.h"
+#include "walwitness/bytes.h"
 
 namespace walwitness::bench {
 namespace {
 
-constexpr size_t kBlockBytes = 4096;
-/// One huge page, so that a direct write needs few segments.
-constexpr size_t kBufferBytes = 2 * kMiB;
+/// A batch starts with its checksum.
+constexpr size_t kHeaderBytes = sizeof(uint32_t);
+constexpr size_t kMaxReceiveBytes = 512 * kKiB;
+constexpr size_t kMaxBatchBytes = 4 * kMiB;
+constexpr size_t kBufferBytes = 2 * kMaxBatchBytes;
+constexpr size_t kInitialBufferCount = 4;
+/// A lane waits when slow replicas hold this many of its buffers.
+constexpr size_t kMaxBufferCount = 64;
+constexpr Duration kForwardInterval = std::chrono::milliseconds(3);
+constexpr timeval kAcceptTimeout{.tv_sec = 30};
 
-struct Descriptor {
-  explicit Descriptor(int descriptor) : value(descriptor) {}
-  Descriptor(const Descriptor&) = delete;
-  ~Descriptor() { close(value); }
-  int value;
+Buffer allocate_batch_buffer() {
+  Buffer buffer = Buffer::allocate_huge_pages(kBufferBytes);
+  std::memset(buffer.data(), 1, buffer.size());
+  return buffer;
+}
+
+struct alignas(64) ProbeStream {
+  FileDescriptor primary;
+  std::vector<FileDescriptor> replicas;
+  uint64_t received_bytes = 0;
+  /// Guards durable_ranges.
+  std::mutex mutex;
+  /// What the forwarder has not taken yet.
+  std::vector<Bytes> durable_ranges;
 };
 
-/// One receiver's part of a batch.
-struct BatchPart {
-  BatchPart() {
-    madvise(data.get(), kBufferBytes, MADV_HUGEPAGE);
-    std::memset(data.get(), 1, kBufferBytes);
-  }
-
-  std::unique_ptr<char, decltype(&std::free)> data{
-      static_cast<char*>(std::aligned_alloc(kBufferBytes, kBufferBytes)), &std::free};
-  size_t size = 0;
-  /// A socket and its cumulative byte count, per receive call.
-  std::vector<std::pair<int, uint64_t>> receipts;
-};
-
-/// A thread that reads and acknowledges some of the connections.
-class Receiver {
+class ProbeLane {
  public:
-  Receiver(std::atomic<uint32_t>& arrival_count, bool is_copying)
-      : arrival_count_(arrival_count), copy_buffer_(is_copying ? kBufferBytes : 0) {
-    watch_descriptor(wakeup_.value);
-    thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
+  ProbeLane(int file, uint64_t file_begin, uint64_t file_end)
+      : file_(file), file_begin_(file_begin), file_end_(file_end), file_offset_(file_begin) {
+    watch_descriptor(stop_event_.get(), nullptr);
+    while (buffers_.size() < kInitialBufferCount) buffers_.push_back(allocate_batch_buffer());
   }
 
-  void add_socket(int socket) {
-    sockets_.emplace_back(socket);
-    watch_descriptor(socket);
-  }
+  void add_stream(ProbeStream& stream) { watch_descriptor(stream.primary.get(), &stream); }
+  int get_write_error() const { return write_error_; }
+  uint64_t get_buffer_bytes() const { return buffer_count_ * kBufferBytes; }
 
-  /// Takes the received bytes, for the writer thread.
-  BatchPart& take_part() {
-    const std::lock_guard lock(mutex_);
-    std::swap(open_part_, taken_part_);
-    open_part_.size = 0;
-    space_available_.notify_one();
-    return taken_part_;
-  }
-
-  void acknowledge_part() {
-    if (taken_part_.receipts.empty()) return;
-    {
-      const std::lock_guard lock(durable_mutex_);
-      for (const auto& [socket, total] : taken_part_.receipts) durable_totals_[socket] = total;
+  void run(const std::stop_token& stop_token) {
+    const std::stop_callback wake_up(stop_token, [this] { eventfd_write(stop_event_.get(), 1); });
+    while (!stop_token.stop_requested() && write_error_ == 0) {
+      if (!reserve_buffer()) {
+        std::this_thread::sleep_for(kForwardInterval);
+      } else if (const size_t size = receive_batch(); !receipts_.empty() && write_batch(size)) {
+        acknowledge_batch();
+      }
     }
-    taken_part_.receipts.clear();
-    eventfd_write(wakeup_.value, 1);
   }
 
  private:
-  void watch_descriptor(int descriptor) const {
-    epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
-    epoll_ctl(epoll_.value, EPOLL_CTL_ADD, descriptor, &event);
+  struct Receipt {
+    ProbeStream* stream = nullptr;
+    Bytes range;
+  };
+
+  void watch_descriptor(int descriptor, ProbeStream* stream) const {
+    epoll_event event{.events = EPOLLIN, .data = {.ptr = stream}};
+    epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event);
   }
 
-  void run(const std::stop_token& stop_token) {
-    const std::stop_callback wake_up(stop_token, [this] { eventfd_write(wakeup_.value, 1); });
-    std::array<epoll_event, 64> events{};
-    while (!stop_token.stop_requested()) {
-      const int event_count = epoll_wait(epoll_.value, events.data(), events.size(), -1);
-      for (int index = 0; index < event_count; ++index) {
-        const int descriptor = events[index].data.fd;
-        descriptor == wakeup_.value ? send_acknowledgements() : receive(descriptor, stop_token);
+  /// Makes space for the largest batch, in the first buffer that no forwarder uses.
+  bool reserve_buffer() {
+    if (buffer_offset_ + kMaxBatchBytes <= kBufferBytes) return true;
+    const size_t index = std::ranges::find_if(buffers_, &Buffer::is_unique) - buffers_.begin();
+    if (index == kMaxBufferCount) return false;
+    if (index == buffers_.size()) buffers_.push_back(allocate_batch_buffer());
+    buffer_count_ = buffers_.size();
+    buffer_index_ = index;
+    buffer_offset_ = 0;
+    return true;
+  }
+
+  /// Waits for input, reads each ready socket once, and returns the size of the batch.
+  size_t receive_batch() {
+    const int event_count = epoll_wait(epoll_.get(), events_.data(), events_.size(), -1);
+    const Buffer& buffer = buffers_[buffer_index_];
+    size_t size = kHeaderBytes;
+    for (int index = 0; index < event_count; ++index) {
+      auto* stream = static_cast<ProbeStream*>(events_[index].data.ptr);
+      if (stream == nullptr) continue;
+      // Each of the remaining sockets keeps an equal share of the space.
+      const size_t limit =
+          std::min(kMaxReceiveBytes, (kMaxBatchBytes - size) / (event_count - index));
+      const ssize_t byte_count =
+          recv(stream->primary.get(), buffer.data() + buffer_offset_ + size, limit, MSG_DONTWAIT);
+      if (byte_count > 0) {
+        receipts_.push_back({stream, buffer.share(buffer_offset_ + size, byte_count)});
+        stream->received_bytes += byte_count;
+        size += byte_count;
+      } else if (byte_count == 0 || errno != EAGAIN) {
+        epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, stream->primary.get(), nullptr);
       }
     }
+    return size;
   }
 
-  void receive(int socket, const std::stop_token& stop_token) {
-    std::unique_lock lock(mutex_);
-    BatchPart& part = open_part_;
-    if (!space_available_.wait(lock, stop_token, [&] { return part.size < kBufferBytes; })) return;
-    char* target = part.data.get() + part.size;
-    const ssize_t size = recv(socket, copy_buffer_.empty() ? target : copy_buffer_.data(),
-                              kBufferBytes - part.size, 0);
-    if (size <= 0) {
-      epoll_ctl(epoll_.value, EPOLL_CTL_DEL, socket, nullptr);
-      return;
+  bool write_batch(size_t size) {
+    char* batch = buffers_[buffer_index_].data() + buffer_offset_;
+    const uint32_t checksum = compute_checksum({batch + kHeaderBytes, size - kHeaderBytes});
+    std::memcpy(batch, &checksum, sizeof checksum);
+    size = (size + Buffer::kAlignment - 1) & ~(Buffer::kAlignment - 1);
+    if (file_offset_ + size > file_end_) file_offset_ = file_begin_;
+    const ssize_t written_bytes = pwrite(file_, batch, size, static_cast<off_t>(file_offset_));
+    if (std::cmp_not_equal(written_bytes, size)) write_error_ = written_bytes < 0 ? errno : ENOSPC;
+    file_offset_ += size;
+    buffer_offset_ += size;
+    return write_error_ == 0;
+  }
+
+  void acknowledge_batch() {
+    for (const auto& [stream, range] : receipts_) {
+      send(stream->primary.get(), &stream->received_bytes, sizeof(uint64_t), MSG_NOSIGNAL);
     }
-    if (!copy_buffer_.empty()) std::memcpy(target, copy_buffer_.data(), size);
-    part.size += size;
-    part.receipts.emplace_back(socket, received_totals_[socket] += size);
-    lock.unlock();
-    ++arrival_count_;
-    arrival_count_.notify_one();
+    for (auto& [stream, range] : receipts_) {
+      if (stream->replicas.empty()) continue;
+      const std::lock_guard lock(stream->mutex);
+      stream->durable_ranges.push_back(std::move(range));
+    }
+    receipts_.clear();
   }
 
-  void send_acknowledgements() {
-    eventfd_t value = 0;
-    eventfd_read(wakeup_.value, &value);
-    std::unique_lock lock(durable_mutex_);
-    const std::map<int, uint64_t> totals = std::exchange(durable_totals_, {});
-    lock.unlock();
-    for (const auto& [socket, total] : totals) send(socket, &total, sizeof total, MSG_NOSIGNAL);
-  }
-
-  std::atomic<uint32_t>& arrival_count_;
-  /// Empty if bytes are received straight into the batch.
-  std::vector<char> copy_buffer_;
-  Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
-  Descriptor wakeup_{eventfd(0, EFD_CLOEXEC)};
-  std::deque<Descriptor> sockets_;
-  std::map<int, uint64_t> received_totals_;
-  /// Guards open_part_.
-  std::mutex mutex_;
-  std::condition_variable_any space_available_;
-  BatchPart open_part_;
-  BatchPart taken_part_;
-  std::mutex durable_mutex_;
-  std::map<int, uint64_t> durable_totals_;
-  std::jthread thread_;
+  const int file_;
+  const uint64_t file_begin_;
+  const uint64_t file_end_;
+  uint64_t file_offset_;
+  FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
+  std::array<epoll_event, 256> events_{};
+  std::vector<Buffer> buffers_;
+  size_t buffer_index_ = 0;
+  size_t buffer_offset_ = 0;
+  std::vector<Receipt> receipts_;
+  std::atomic<size_t> buffer_count_ = kInitialBufferCount;
+  std::atomic<int> write_error_ = 0;
 };
 
-class ThreadedProbeServer final : public ProbeServer {
- public:
-  ThreadedProbeServer(const std::string& file_path, uint64_t file_bytes)
-      : file_(open(file_path.c_str(), O_WRONLY | O_CREAT | O_DIRECT | O_DSYNC | O_CLOEXEC, 0600)),
-        file_bytes_(file_bytes) {}
-
-  Status start(size_t receiver_count, bool is_copying) {
-    if (file_.value < 0) return make_system_error("create the probe's file with O_DIRECT");
-    // Overwriting written blocks is faster than filling allocated ones.
-    const BatchPart filler;
-    for (uint64_t offset = 0; offset < file_bytes_; offset += kBufferBytes) {
-      if (pwrite(file_.value, filler.data.get(), kBufferBytes, offset) != kBufferBytes) {
-        return make_system_error("fill the probe's file");
-      }
+/// Sends the durable log of `stream` to its replicas, and blocks while one of them is slow.
+void forward_stream(ProbeStream& stream) {
+  thread_local std::vector<Bytes> ranges;
+  thread_local std::vector<iovec> parts;
+  {
+    const std::lock_guard lock(stream.mutex);
+    ranges.swap(stream.durable_ranges);
+  }
+  parts.reserve(ranges.size());
+  for (const Bytes& range : ranges) {
+    parts.push_back({const_cast<char*>(range.data()), range.size()});
+  }
+  for (const FileDescriptor& replica : stream.replicas) {
+    for (size_t index = 0; index < parts.size(); index += IOV_MAX) {
+      const msghdr message{.msg_iov = &parts[index],
+                           .msg_iovlen = std::min<size_t>(parts.size() - index, IOV_MAX)};
+      // The replica reports bytes that it did not receive.
+      sendmsg(replica.get(), &message, MSG_NOSIGNAL);
     }
+  }
+  ranges.clear();
+  parts.clear();
+}
+
+class LaneProbeServer final : public ProbeServer {
+ public:
+  LaneProbeServer(int file, const ProbeServerOptions& options) : options_(options) {
+    const uint64_t lane_bytes = options.file_bytes / options.lane_count / kMiB * kMiB;
+    for (size_t index = 0; index < options.lane_count; ++index) {
+      lanes_.emplace_back(file, index * lane_bytes, (index + 1) * lane_bytes);
+    }
+  }
+
+  /// Ends the blocking sends, so that the threads can stop.
+  ~LaneProbeServer() override {
+    for (const ProbeStream& stream : streams_) {
+      shutdown(stream.primary.get(), SHUT_RDWR);
+      for (const FileDescriptor& replica : stream.replicas) shutdown(replica.get(), SHUT_RDWR);
+    }
+  }
+
+  Status start_listening() {
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     socklen_t address_size = sizeof address;
     auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+    const int listener = listener_.get();
     const int enabled = 1;
-    if (setsockopt(listener_.value, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled) != 0 ||
-        bind(listener_.value, generic_address, address_size) != 0 ||
-        listen(listener_.value, SOMAXCONN) != 0 ||
-        getsockname(listener_.value, generic_address, &address_size) != 0) {
+    // Accepted sockets inherit both options.
+    if (setsockopt(listener, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled) != 0 ||
+        setsockopt(listener, SOL_SOCKET, SO_RCVTIMEO, &kAcceptTimeout, sizeof(timeval)) != 0 ||
+        bind(listener, generic_address, address_size) != 0 || listen(listener, SOMAXCONN) != 0 ||
+        getsockname(listener, generic_address, &address_size) != 0) {
       return make_system_error("listen on 127.0.0.1");
     }
     port_ = ntohs(address.sin_port);
-    while (receivers_.size() < receiver_count) receivers_.emplace_back(arrival_count_, is_copying);
-    acceptor_ = std::jthread([this](const std::stop_token& token) { accept_connections(token); });
-    writer_ = std::jthread([this](const std::stop_token& token) { write_batches(token); });
     return {};
   }
 
   std::string get_address() const override { return fmt::format("127.0.0.1:{}", port_); }
 
+  Status start_serving(std::span<const double> stream_rates) override {
+    streams_.resize(stream_rates.size());
+    for (size_t index = 0; index < streams_.size() * (1 + options_.replica_count); ++index) {
+      RETURN_IF_ERROR(accept_connection());
+    }
+    assign_lanes(stream_rates);
+    for (ProbeLane& lane : lanes_) {
+      threads_.emplace_back([&lane](const std::stop_token& stop_token) { lane.run(stop_token); });
+    }
+    for (size_t index = 0; index < options_.forwarder_count; ++index) {
+      threads_.emplace_back(
+          [this, index](const std::stop_token& stop_token) { run_forwarder(index, stop_token); });
+    }
+    return {};
+  }
+
   Status get_status() const override {
-    errno = write_error_;
-    return errno == 0 ? Status() : make_system_error("write the probe's file");
+    for (const ProbeLane& lane : lanes_) {
+      errno = lane.get_write_error();
+      if (errno != 0) return make_system_error("write the probe's file");
+    }
+    return {};
+  }
+
+  ProcessUsage read_usage() override {
+    ProcessUsage usage;
+    for (std::jthread& thread : threads_) usage.cpu_time += read_cpu_time(thread.native_handle());
+    for (const ProbeLane& lane : lanes_) usage.peak_resident_bytes += lane.get_buffer_bytes();
+    return usage;
   }
 
  private:
-  void accept_connections(const std::stop_token& stop_token) {
-    const std::stop_callback wake_up(stop_token, [this] { shutdown(listener_.value, SHUT_RDWR); });
-    for (size_t index = 0;; ++index) {
-      const int socket = accept4(listener_.value, nullptr, nullptr, SOCK_CLOEXEC);
-      if (socket < 0) return;
-      receivers_[index % receivers_.size()].add_socket(socket);
+  Status accept_connection() {
+    FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    ProbeGreeting greeting;
+    if (!socket.is_open() ||
+        recv(socket.get(), &greeting, sizeof greeting, MSG_WAITALL) != sizeof greeting) {
+      return make_system_error("accept a connection to the probe");
+    }
+    if (greeting.stream_index >= streams_.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "stream_index={} is not below {}",
+                        greeting.stream_index, streams_.size());
+    }
+    ProbeStream& stream = streams_[greeting.stream_index];
+    (greeting.is_replica != 0 ? stream.replicas.emplace_back() : stream.primary) =
+        std::move(socket);
+    return {};
+  }
+
+  /// Gives each stream to the lane with the lowest sum of rates so far.
+  void assign_lanes(std::span<const double> stream_rates) {
+    std::vector<double> lane_rates(lanes_.size());
+    for (size_t index = 0; index < streams_.size(); ++index) {
+      const size_t lane_index = std::ranges::min_element(lane_rates) - lane_rates.begin();
+      lane_rates[lane_index] += stream_rates[index];
+      lanes_[lane_index].add_stream(streams_[index]);
     }
   }
 
-  void write_batches(const std::stop_token& stop_token) {
-    const std::stop_callback wake_up(stop_token, [this] {
-      ++arrival_count_;
-      arrival_count_.notify_one();
-    });
-    std::vector<iovec> parts;
-    uint64_t offset = 0;
-    for (uint32_t seen_count = 0;; parts.clear()) {
-      arrival_count_.wait(seen_count);
-      seen_count = arrival_count_;
-      if (stop_token.stop_requested()) return;
-      ssize_t size = 0;
-      for (Receiver& receiver : receivers_) {
-        const BatchPart& part = receiver.take_part();
-        if (part.size == 0) continue;
-        parts.push_back({part.data.get(), (part.size + kBlockBytes - 1) & ~(kBlockBytes - 1)});
-        size += static_cast<ssize_t>(parts.back().iov_len);
+  void run_forwarder(size_t first_index, const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      for (size_t index = first_index; index < streams_.size(); index += options_.forwarder_count) {
+        forward_stream(streams_[index]);
       }
-      if (offset + size > file_bytes_) offset = 0;
-      errno = ENOSPC;
-      if (size > 0 && pwritev(file_.value, parts.data(), parts.size(), offset) != size) {
-        write_error_ = errno;
-        return;
-      }
-      offset += size;
-      for (Receiver& receiver : receivers_) receiver.acknowledge_part();
+      std::this_thread::sleep_for(kForwardInterval);
     }
   }
 
-  Descriptor file_;
-  const uint64_t file_bytes_;
-  Descriptor listener_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  const ProbeServerOptions options_;
+  FileDescriptor listener_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
   uint16_t port_ = 0;
-  std::atomic<uint32_t> arrival_count_ = 0;
-  std::atomic<int> write_error_ = 0;
-  std::deque<Receiver> receivers_;
-  std::jthread acceptor_;
-  std::jthread writer_;
+  std::deque<ProbeStream> streams_;
+  std::deque<ProbeLane> lanes_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<ProbeServer>> start_probe_server(const std::string& file_path,
-                                                        uint64_t file_bytes, size_t receiver_count,
-                                                        bool is_copying) {
-  auto server = std::make_unique<ThreadedProbeServer>(file_path, file_bytes);
-  RETURN_IF_ERROR(server->start(receiver_count, is_copying));
+Result<FileDescriptor> create_probe_file(const std::string& path,
+                                         const ProbeServerOptions& options) {
+  if (options.file_bytes < options.lane_count * kMaxBatchBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "--file-size must be at least {} per lane",
+                      format_size(kMaxBatchBytes));
+  }
+  FileDescriptor file(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_DIRECT | O_DSYNC | O_CLOEXEC, 0600));
+  if (!file.is_open()) return make_system_error("create the probe's file with O_DIRECT");
+  const Buffer filler = allocate_batch_buffer();
+  for (uint64_t offset = 0; offset < options.file_bytes; offset += kBufferBytes) {
+    errno = ENOSPC;
+    if (pwrite(file.get(), filler.data(), kBufferBytes, static_cast<off_t>(offset)) !=
+        kBufferBytes) {
+      return make_system_error("fill the probe's file");
+    }
+  }
+  return file;
+}
+
+Result<std::unique_ptr<ProbeServer>> create_probe_server(const FileDescriptor& file,
+                                                         const ProbeServerOptions& options) {
+  auto server = std::make_unique<LaneProbeServer>(file.get(), options);
+  RETURN_IF_ERROR(server->start_listening());
   return server;
 }
 

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "tools/bench/harness.h"
 
 namespace walwitness::bench {
@@ -117,6 +118,18 @@ Status observe_interval(const Schedule& schedule, RunFacts& facts,
   facts.steal_percent = compute_steal_percent(machine_usage, read_machine_usage());
   facts.bench_cpu_time = read_process_usage(getpid()).subtract(own_usage).cpu_time;
   return on_end();
+}
+
+void check_replica_lag(const Measurement& measurement, Duration max_lag, RunFacts& facts) {
+  Histogram latencies_ns;
+  for (size_t index = 0; index < measurement.get_streams().size(); ++index) {
+    latencies_ns.merge(measurement.get_meter(index).get_statistics().latencies_ns);
+  }
+  const Duration lag(facts.replica_lags_ns.get_quantile(0.99));
+  const Duration limit = Duration(latencies_ns.get_quantile(0.999)) + max_lag;
+  if (lag <= limit) return;
+  facts.errors.push_back(fmt::format("the replicas did not keep up: p99 lag={} exceeds {}",
+                                     format_duration(lag), format_duration(limit)));
 }
 
 Json build_report(const Measurement& measurement, const RunFacts& facts) {

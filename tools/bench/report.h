@@ -37,6 +37,9 @@ Status observe_interval(const Schedule& schedule, RunFacts& facts,
                         const std::function<Status()>& on_start,
                         const std::function<Status()>& on_end);
 
+/// Adds an error if the replicas' p99 lag exceeds the commits' p99.9 by more than `max_lag`.
+void check_replica_lag(const Measurement& measurement, Duration max_lag, RunFacts& facts);
+
 /// Returns the fields that every report has.
 Json build_report(const Measurement& measurement, const RunFacts& facts);
 

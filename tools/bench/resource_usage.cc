@@ -1,6 +1,7 @@
 #include "tools/bench/resource_usage.h"
 
 #include <linux/magic.h>
+#include <pthread.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -20,6 +21,12 @@ uint64_t read_counter(pid_t pid, std::string_view file_name, std::string_view la
   return value;
 }
 
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace
 
 void ProcessUsage::merge(const ProcessUsage& other) {
@@ -37,11 +44,14 @@ ProcessUsage ProcessUsage::subtract(const ProcessUsage& earlier) const {
 
 ProcessUsage read_process_usage(pid_t pid) {
   clockid_t clock = 0;
-  timespec time{};
-  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return {};
-  return {std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec),
-          read_counter(pid, "io", "write_bytes:"), read_counter(pid, "status", "VmHWM:") * kKiB,
-          read_counter(pid, "io", "read_bytes:")};
+  if (clock_getcpuclockid(pid, &clock) != 0) return {};
+  return {read_clock(clock), read_counter(pid, "io", "write_bytes:"),
+          read_counter(pid, "status", "VmHWM:") * kKiB, read_counter(pid, "io", "read_bytes:")};
+}
+
+Duration read_cpu_time(pthread_t thread) {
+  clockid_t clock = 0;
+  return pthread_getcpuclockid(thread, &clock) == 0 ? read_clock(clock) : Duration{};
 }
 
 MachineUsage read_machine_usage() {

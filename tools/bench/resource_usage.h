@@ -26,6 +26,9 @@ struct ProcessUsage {
 /// Returns zeros if the process does not exist.
 ProcessUsage read_process_usage(pid_t pid);
 
+/// Returns 0 if the thread has ended.
+Duration read_cpu_time(pthread_t thread);
+
 /// The machine's CPU time, in clock ticks.
 struct MachineUsage {
   uint64_t total_ticks = 0;

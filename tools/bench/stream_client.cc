@@ -24,6 +24,7 @@ StreamClient::StreamClient(EventLoop& loop, const Context& context)
       context_(context),
       schedule_(context.meter.get_schedule()),
       random_(~context.load.seed),
+      payloads_(context.payloads, context.load.seed),
       generator_(loop, context.load, context.meter,
                  [this](TimePoint time) { return refused_commits_.empty() && try_send({time}); }),
       primary_reads_(schedule_.start_time, context.load.group->primary_read_rate,
@@ -161,7 +162,7 @@ void StreamClient::send_write(Link& link, const std::optional<Commit>& commit) {
   HistoryRecorder& recorder = context_.recorder;
   const uint32_t key_index = context_.keys.draw_index(random_);
   const checker::WriteId id = recorder.record_write(loop_.get_time(), key_index, link.node_index);
-  const std::string_view value = context_.payloads.get_payload(context_.load.seed, id);
+  const std::string_view value = payloads_.take_payload();
   link.connection->send(
       recorder.get_key_space().build_write(id, key_index,
                                            value.substr(checker::KeySpace::kValueHeaderBytes)),

@@ -80,6 +80,7 @@ class StreamClient {
   const Context context_;
   const Schedule& schedule_;
   Random random_;
+  PayloadSequence payloads_;
   LoadGenerator generator_;
   /// The first is for reads, which would otherwise delay the writes behind them.
   std::list<Link> primary_links_;

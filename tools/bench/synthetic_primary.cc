@@ -8,6 +8,7 @@ SyntheticPrimary::SyntheticPrimary(EventLoop& loop, SyntheticStream& stream,
                                    Compression compression)
     : loop_(loop),
       stream_(stream),
+      payloads_(*stream.payloads, stream.load.seed),
       log_(create_memory_log_store(loop)),
       writer_(create_log_writer(loop, stream.configuration, *log_, {.compression = compression},
                                 {.on_commit = [this](Lsn commit_lsn) { handle_commit(commit_lsn); },
@@ -34,7 +35,7 @@ bool SyntheticPrimary::try_append(TimePoint scheduled_time) {
   if (error_ || writer_->is_full()) return false;
   // One buffer per thread stays in the cache.
   thread_local std::string payload;
-  payload = stream_.payloads->get_payload(stream_.load.seed, appended_count_);
+  payload = payloads_.take_payload();
   const RecordStamp stamp{appended_count_, loop_.get_time()};
   std::memcpy(payload.data(), &stamp, sizeof stamp);
   const Result<Lsn> end_lsn = writer_->append(payload);

@@ -54,6 +54,7 @@ class SyntheticPrimary {
 
   EventLoop& loop_;
   SyntheticStream& stream_;
+  PayloadSequence payloads_;
   std::unique_ptr<LogStore> log_;
   std::unique_ptr<LogWriter> writer_;
   StreamMeter* meter_ = nullptr;

@@ -13,7 +13,7 @@ constexpr Duration kCaughtUpLag = std::chrono::milliseconds(20);
 
 Result<TimePoint> RecordVerifier::verify_record(std::string_view payload) {
   const uint64_t record_index = record_count_++;
-  const std::string_view expected = payloads_.get_payload(seed_, record_index);
+  const std::string_view expected = payloads_.take_payload();
   if (payload.size() != expected.size()) {
     return make_error(ErrorCode::kCorruption, "record_index={} has size={}, expected {}",
                       record_index, payload.size(), expected.size());

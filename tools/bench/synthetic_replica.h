@@ -28,15 +28,14 @@ struct CatchUp {
 /// Checks that a stream's records arrive in order and with the generated content.
 class RecordVerifier {
  public:
-  RecordVerifier(const PayloadPool& payloads, uint64_t seed) : payloads_(payloads), seed_(seed) {}
+  RecordVerifier(const PayloadPool& payloads, uint64_t seed) : payloads_(payloads, seed) {}
 
   /// Returns the record's append time, or kCorruption.
   Result<TimePoint> verify_record(std::string_view payload);
   uint64_t get_record_count() const { return record_count_; }
 
  private:
-  const PayloadPool& payloads_;
-  uint64_t seed_;
+  PayloadSequence payloads_;
   uint64_t record_count_ = 0;
 };
 

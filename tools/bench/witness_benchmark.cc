@@ -198,7 +198,7 @@ class WitnessBenchmark {
     });
     check_usable_replicas();
     facts_.errors.resize(std::min(facts_.errors.size(), kMaxErrorCount));
-    check_replica_lag();
+    check_replica_lag(*measurement_, options_.max_replica_lag, facts_);
     return host_.check_running();
   }
 
@@ -212,18 +212,6 @@ class WitnessBenchmark {
                                             streams_[stream_index].configuration.stream));
       }
     }
-  }
-
-  void check_replica_lag() {
-    Histogram latencies_ns;
-    for (size_t index = 0; index < streams_.size(); ++index) {
-      latencies_ns.merge(measurement_->get_meter(index).get_statistics().latencies_ns);
-    }
-    const Duration lag(facts_.replica_lags_ns.get_quantile(0.99));
-    const Duration limit = Duration(latencies_ns.get_quantile(0.999)) + options_.max_replica_lag;
-    if (lag <= limit) return;
-    facts_.errors.push_back(fmt::format("the replicas did not keep up: p99 lag={} exceeds {}",
-                                        format_duration(lag), format_duration(limit)));
   }
 
   void add_volume_figures(Json& report) const {

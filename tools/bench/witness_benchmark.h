@@ -9,7 +9,7 @@ namespace walwitness::bench {
 struct WitnessBenchmarkOptions {
   Workload workload;
   std::string stream_prefix;
-  uint64_t replica_count = 2;
+  uint64_t replica_count = 0;
   Compression compression = Compression::kNone;
   /// The first offline_replica_count replicas of this many streams follow offline_plan. These
   /// streams come first in the workload.
@@ -19,7 +19,7 @@ struct WitnessBenchmarkOptions {
   /// Time after the warm-up at which the witness is killed and restarted. 0 is never.
   Duration restart_offset{};
   /// How far the replicas' p99 lag may exceed the commits' p99.9 in a valid run.
-  Duration max_replica_lag = std::chrono::milliseconds(250);
+  Duration max_replica_lag{};
   /// How long replicas may take, after the load, to receive the rest of the log.
   Duration catch_up_timeout = std::chrono::seconds(60);
   /// Of the harness's worker loops. The others run the replicas.

@@ -25,7 +25,6 @@ struct WitnessOptions : LoadOptions {
                    .sizes = {{kMiB}}};
   std::string witness_flags;
   bool uses_generated_tls = false;
-  size_t replica_thread_count = 0;
 };
 
 /// Splits the main group into its disturbed and undisturbed streams, and adds the other groups.
@@ -113,6 +112,8 @@ std::vector<std::string> list_labels(const WitnessOptions& options) {
 Status run_witness(WitnessOptions& options) {
   WitnessBenchmarkOptions& benchmark = options.benchmark;
   benchmark.workload = options.workload;
+  benchmark.replica_count = options.replica_count;
+  benchmark.max_replica_lag = options.max_replica_lag;
   benchmark.workload.groups = list_groups(options, options.group.rate);
   benchmark.bulk_stream_count = options.bulk_group.stream_count;
   RETURN_IF_ERROR(validate_options(options));
@@ -171,15 +172,8 @@ void add_host_options(CLI::App& command, WitnessOptions& options) {
                       "How long a load thread polls before it sleeps");
 }
 
-void add_replica_options(CLI::App& command, WitnessOptions& options) {
+void add_offline_options(CLI::App& command, WitnessOptions& options) {
   WitnessBenchmarkOptions& benchmark = options.benchmark;
-  command.add_option("--replicas", benchmark.replica_count, "Replicas per stream")
-      ->check(CLI::Range(size_t{0}, kMaxReplicaCount));
-  command
-      .add_option("--replica-threads", options.replica_thread_count, "0: a quarter of the cores")
-      ->check(CLI::Range(0, 1024));
-  add_duration_option(command, "--max-replica-lag", benchmark.max_replica_lag,
-                      "The run is invalid if the p99 lag exceeds the commits' p99.9 by more");
   command.add_option("--offline-streams", benchmark.offline_stream_count,
                      "How many of the streams have replicas that go offline");
   command.add_option("--offline-replicas", benchmark.offline_replica_count, "Per such stream");
@@ -205,7 +199,7 @@ void add_witness_command(CLI::App& program) {
   command.preparse_callback([](size_t) { set_log_level(LogLevel::kError); });
   add_load_options(command, *options);
   add_host_options(command, *options);
-  add_replica_options(command, *options);
+  add_offline_options(command, *options);
   add_choice_option<Compression>(
       command, "--compression",
       [&benchmark = options->benchmark](Compression value) { benchmark.compression = value; },

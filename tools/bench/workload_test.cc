@@ -86,11 +86,12 @@ TEST(ArrivalScheduleTest, BurstsKeepTheMeanRate) {
 
 double measure_compression_ratio(PayloadKind kind) {
   const PayloadPool pool({.payload = kind}, 1);
+  PayloadSequence payloads(pool, 1);
   std::string record(get_max_record_size(1500), '\0');
   double record_bytes = 0;
   for (uint64_t index = 0; index < 100; ++index) {
     record_bytes += static_cast<double>(
-        encode_log_record({}, pool.get_payload(1, index), Compression::kLz4, record.data()));
+        encode_log_record({}, payloads.take_payload(), Compression::kLz4, record.data()));
   }
   return 100 * 1500 / record_bytes;
 }
@@ -101,10 +102,21 @@ TEST(PayloadPoolTest, OnlyLedgerRecordsCompressAndOnlyModerately) {
               testing::AllOf(testing::Gt(1.2), testing::Lt(3)));
 }
 
+TEST(PayloadPoolTest, MixedSizesDoNotRepeatWithinThePeriod) {
+  const PayloadPool pool({.sizes = {{100, 50}, {1500, 49.9}, {400000, 0.1}}}, 1);
+  PayloadSequence payloads(pool, kPayloadPeriod - 1000);
+  std::string log;
+  while (log.size() < kPayloadPeriod + kMiB) log += payloads.take_payload();
+  for (const size_t offset : {0, 990, 500000}) {
+    EXPECT_EQ(log.find(log.substr(offset, 32), offset + 1), offset + kPayloadPeriod);
+  }
+}
+
 TEST(RecordVerifierTest, RejectsWrongOrderSizeAndContent) {
   const PayloadPool pool({}, 1);
+  PayloadSequence payloads(pool, 9);
   const auto create_record = [&](uint64_t index) {
-    std::string payload(pool.get_payload(9, index));
+    std::string payload(payloads.take_payload());
     const RecordStamp stamp{index, TimePoint(5s)};
     std::memcpy(payload.data(), &stamp, sizeof stamp);
     return payload;
