@@ -11,9 +11,11 @@ RegistryMark make_stream_mark(const StreamRecord& record) {
     mark.term = record.active.term;
     mark.revision = record.active.revision;
   }
-  // A new record is pending before its first claim.
+  // A new record is pending before its first claim, and an even ID revokes a claim.
   const bool is_claimed = record.active.term != Term{} || record.creation_revision != 0;
-  if (record.pending && is_claimed) mark.attempt_id = record.pending->attempt_id;
+  if (record.pending && is_claimed && record.pending->attempt_id % 2 == 1) {
+    mark.attempt_id = record.pending->attempt_id;
+  }
   return mark;
 }
 

@@ -41,18 +41,20 @@ TEST(MarkRulesTest, EachWriteOfARecordKeepsOrRaisesItsMark) {
   };
   const auto claim_term = [&] {
     record.creation_revision = 7;
-    record.pending = PendingConfiguration{.attempt_id = 10 + ++record.claimed_term.value};
+    record.pending = PendingConfiguration{.attempt_id = 11 + 2 * ++record.claimed_term.value};
   };
   const auto create_again = [&] {
     record = {.active = {.stream = "s"},
               .claimed_term = record.claimed_term,
-              .pending = PendingConfiguration{.attempt_id = 2}};
+              .pending = PendingConfiguration{.attempt_id = 3}};
   };
   apply_write(claim_term, true);
   apply_write(create_again, false);
   apply_write(claim_term, true);
   apply_write([&] { record.active.term = record.claimed_term, record.pending.reset(); }, true);
   apply_write([&] { ++record.active.revision; }, true);
+  apply_write(claim_term, true);
+  apply_write([&] { ++record.active.revision, record.pending->attempt_id = 2; }, true);
   apply_write([&] { record.is_deleted = true, ++record.claimed_term.value; }, true);
   apply_write(create_again, false);
 }
