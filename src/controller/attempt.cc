@@ -1,8 +1,8 @@
 #include "controller/attempt.h"
 
 #include "base/units.h"
-#include "controller/timeline_reservation.h"
-#include "protocol/asynchronous_primary.h"
+#include "protocol/position_format.h"
+#include "protocol/protection.h"
 
 namespace walwitness {
 namespace {
@@ -10,370 +10,481 @@ namespace {
 /// A copy that is slower than the stream's writes would never catch up.
 constexpr int kMaxPrecopyRoundCount = 8;
 
+std::string_view get_step_name(Step step) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"probe", "authorize", "origin", "precopy", "verify", "claim", "mark", "fence", "seal",
+       "synchronize", "activate", "notify"});
+  return kNames.at(static_cast<size_t>(step));
+}
+
 }  // namespace
 
-Attempt::Attempt(const ControlContext& context, ClusterState& cluster, StoredStream stream,
-                 ReconfigurationRequest request, ProgressHandler on_progress,
-                 std::function<void(AttemptResult)> on_done)
-    : context_(context),
+Attempt::Attempt(const ReconfigurationOptions& options, const DatabaseRules& rules,
+                 const ClusterState& cluster, StreamRecord record, ReconfigurationRequest request,
+                 uint64_t attempt_id, TimePoint now)
+    : options_(options),
+      rules_(rules),
       cluster_(cluster),
+      record_(std::move(record)),
       request_(std::move(request)),
-      on_progress_(std::move(on_progress)),
-      on_done_(std::move(on_done)),
-      result_{.stream = std::move(stream)},
-      base_(result_.stream.record.active),
-      step_start_time_(context.loop.get_time()),
-      straggler_timer_(
-          context.loop.create_timer([this] { claim_ ? end_seal() : end_collection(); })) {
+      attempt_id_(attempt_id),
+      base_(record_.active),
+      now_(now),
+      step_start_time_(now) {
   cluster_.refresh_addresses(base_);
-  check_record();
-  start_collection();
+  // A claim from a rolled-back record would hide the rollback, by raising claimed_term again.
+  actions_.emplace_back(action::PollMarks{{make_stream_mark(record_)}});
+  actions_.emplace_back(action::ProbeNodes{request_.unreachable_nodes});
 }
 
-Attempt::~Attempt() {
-  cluster_.reserve_host(base_.stream, "");
+void Attempt::handle_event(TimePoint now, AttemptEvent event) {
+  now_ = now;
+  std::visit([this](auto& alternative) { apply_event(alternative); }, event);
 }
 
-/// A claim from a rolled-back record would hide the rollback, by raising claimed_term again.
-void Attempt::check_record() {
-  auto on_polled = [this](const Status& status) {
-    mark_poll_.reset();
-    if (const Status current = cluster_.check_no_rollback(); !current) return finish(current);
-    const bool is_waived = !status && status.error().code == ErrorCode::kUnavailable &&
-                           request_.policy.allow_data_loss;
-    status || is_waived ? review_snapshot() : finish(status);
-  };
-  mark_poll_ = std::make_unique<MarkPoll>(
-      context_.loop, context_.nodes.get_clients(), cluster_.list_voters(),
-      CheckMark{make_stream_mark(result_.stream.record)}, on_polled);
+void Attempt::apply_event(const event::TimerExpired&) {
+  get_step() == Step::kProbe ? choose_next_members() : end_seal();
 }
 
-void Attempt::start_collection() {
-  collector_ = std::make_unique<StatusCollector>(
-      context_, cluster_, base_, request_.unreachable_nodes, [this] { review_snapshot(); });
+void Attempt::apply_event(const event::MarksPolled& event) {
+  const bool is_waived = !event.status && event.status.error().code == ErrorCode::kUnavailable &&
+                         request_.policy.allow_data_loss;
+  if (const Status status = cluster_.check_no_rollback(); !status) return fail(status.error());
+  if (!event.status && !is_waived) return fail(event.status.error());
+  if (get_step() == Step::kMark) return fence_next_claim();
+  is_record_checked_ = true;
+  review_snapshot();
+}
+
+void Attempt::apply_event(const event::NodeSealed& event) {
+  // A later term exists even if the registry has lost it, and the other nodes may not know.
+  if (!event.response && event.response.error().code == ErrorCode::kStaleTerm) {
+    return fail(event.response.error());
+  }
+  get_step() == Step::kFence ? record_fence(event) : record_seal(event);
+}
+
+void Attempt::apply_event(const event::LogCopied& event) {
+  get_step() == Step::kPrecopy ? record_precopy(event) : record_synchronization(event);
+}
+
+void Attempt::apply_event(const event::ClaimLost& event) {
+  fail(event.error);
+}
+
+// Step::kProbe
+
+void Attempt::apply_event(event::SnapshotChanged& event) {
+  snapshot_ = std::move(event.snapshot);
+  is_snapshot_complete_ = event.is_complete;
+  review_snapshot();
 }
 
 void Attempt::review_snapshot() {
-  if (mark_poll_) return;
-  if (collector_->is_complete()) return end_collection();
-  // While commits wait, a good choice is not delayed by nodes that may be dead.
-  const StatusSnapshot& snapshot = collector_->get_snapshot();
-  if (base_.term == Term{} || request_.policy.allow_data_loss || request_.policy.trust_disk ||
-      (is_planned(request_.cause) && is_serving(base_, snapshot))) {
-    return straggler_timer_->cancel();
+  if (!is_record_checked_) return;
+  if (is_snapshot_complete_) return choose_next_members();
+  if (base_.term == Term{} || request_.policy.is_forced() || is_planned_and_serving()) {
+    return set_timer(std::nullopt);
   }
-  if (straggler_timer_->is_started()) return;
+  // While commits wait, a good choice is not delayed by nodes that may be dead.
+  if (!is_timer_started_ && can_choose_early()) set_timer(options_.straggler_timeout);
+}
+
+bool Attempt::can_choose_early() const {
   // After both members have restarted, only a replica may be able to show that the record is old.
-  const SealResponses responses = predict_seal_responses(base_, snapshot);
-  if (!has_current_log(base_.primary, responses) && !has_current_log(base_.witness, responses))
-    return;
+  const SealResponses responses = predict_seal_responses(base_, snapshot_);
+  if (!has_current_log(base_.primary, responses) && !has_current_log(base_.witness, responses)) {
+    return false;
+  }
   // These causes mean that the primary has just answered, so a slow answer must not depose it.
   const bool is_primary_expected = request_.cause == Cause::kLinkFailed ||
                                    request_.cause == Cause::kNotServing ||
                                    request_.cause == Cause::kPrimaryRestarted;
-  if (is_primary_expected && !snapshot.databases.contains(base_.primary.name)) return;
-  const Result<MemberChoice> choice = choose_members(request_, base_, snapshot, cluster_);
-  if (choice && !choice->is_placement_temporary) {
-    straggler_timer_->start(context_.options.straggler_timeout);
-  }
+  if (is_primary_expected && !snapshot_.databases.contains(base_.primary.name)) return false;
+  const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
+  return choice && !choice->is_placement_temporary;
 }
 
-void Attempt::end_collection() {
-  snapshot_ = collector_->get_snapshot();
-  end_step("probe");
-  if (const Status status = check_record_current(result_.stream.record, snapshot_); !status) {
-    return finish(status);
+void Attempt::choose_next_members() {
+  if (const Status status = check_record_current(record_, snapshot_); !status) {
+    return fail(status.error());
   }
   const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
-  if (!choice) return finish(make_error(choice.error()));
+  if (!choice) return fail(choice.error());
   choice_ = *choice;
-  cluster_.reserve_host(base_.stream, choice_.witness.name);
-  const DatabaseStatus* primary = snapshot_.find_database(choice_.primary.name);
-  const bool is_primary_kept = choice_.primary.name == base_.primary.name &&
-                               primary->incarnation == base_.primary.incarnation;
-  has_external_leader(base_) && !is_primary_kept ? check_leader() : prepare_claim();
+  result_.primary = choice_.primary.name;
+  actions_.emplace_back(action::ReserveHost{choice_.witness.name});
+  const bool is_primary_kept =
+      choice_.primary.name == base_.primary.name &&
+      snapshot_.find_database(choice_.primary.name)->incarnation == base_.primary.incarnation;
+  if (!has_external_leader(base_) || is_primary_kept)
+    return apply_event(event::PrimaryAuthorized{});
+  enter_step(Step::kAuthorize);
+  actions_.emplace_back(
+      action::AuthorizePrimary{choice_.primary.name, request_.policy.is_forced()});
 }
 
-/// Fencing the cluster manager's leader would stop commits until it elects another one.
-void Attempt::check_leader() {
-  const std::string key = base_.settings.at(kLeaderKeySetting);
-  auto on_read = [this, key](const Result<std::vector<RegistryEntry>>& entries) {
-    if (!entries) return finish(make_error(entries.error()));
-    const std::string& primary = choice_.primary.name;
-    // No leader can keep its key while its promotion waits for the operator's decision.
-    const bool is_forced = request_.policy.trust_disk || request_.policy.allow_data_loss;
-    if (entries->empty() ? is_forced : entries->front().value == primary) return prepare_claim();
-    finish(make_error(ErrorCode::kInvalidArgument,
-                      "{} is not the cluster manager's leader: {} is {}; switch over there",
-                      primary, key, entries->empty() ? "not set" : entries->front().value),
-           primary);
-  };
-  context_.registry.read(key, Registry::Match::kKey, step_lifetime_.guard(on_read));
+// Step::kAuthorize and Step::kOrigin
+
+void Attempt::apply_event(const event::PrimaryAuthorized& event) {
+  if (!event.status) {
+    const bool is_refused = event.status.error().code == ErrorCode::kInvalidArgument;
+    return fail(event.status.error(), is_refused ? choice_.primary.name : "");
+  }
+  if (base_.term != Term{})
+    return is_planned_and_serving() ? start_precopy() : start_verification();
+  enter_step(Step::kOrigin);
+  actions_.emplace_back(action::ChooseOrigin{});
 }
 
-void Attempt::prepare_claim() {
-  if (base_.term == Term{}) return choose_origin();
-  if (is_planned(request_.cause) && is_serving(base_, snapshot_)) return start_precopy();
-  claim_term();
+void Attempt::apply_event(const event::OriginChosen& event) {
+  if (!event.origin) return fail(event.origin.error());
+  origin_ = *event.origin;
+  start_claim();
 }
 
-void Attempt::choose_origin() {
-  auto on_origin = [this](const Result<StreamOrigin>& origin) {
-    if (!origin) return finish(make_error(origin.error()));
-    origin_ = *origin;
-    claim_term();
-  };
-  context_.nodes.get_driver(base_.database)
-      .choose_origin(base_, context_.options.request_timeout, step_lifetime_.guard(on_origin));
-}
+// Step::kPrecopy
 
 void Attempt::start_precopy() {
   const SealResponses responses = predict_seal_responses(base_, snapshot_);
   const Lsn commit_lsn = predict_log_end(base_, snapshot_, {})->commit_lsn;
   const SealedLog log{base_, snapshot_, responses, {commit_lsn, commit_lsn}};
-  const uint64_t max_bytes = context_.options.max_blocking_copy_bytes;
-  Synchronize request = plan_synchronization(log, choice_.primary.name, max_bytes);
+  const uint64_t max_bytes = options_.max_blocking_copy_bytes;
+  const std::string& primary = choice_.primary.name;
+  Synchronize request = plan_synchronization(log, primary, max_bytes);
   request.term = base_.term;
 
-  const bool is_primary_behind =
-      commit_lsn - responses.at(choice_.primary.name).flush_lsn > max_bytes;
+  const Lsn primary_lsn = rules_.synchronizes_by_replay() && primary != base_.primary.name
+                              ? snapshot_.find_database(primary)->replay_lsn
+                              : responses.at(primary).flush_lsn;
+  const bool is_primary_behind = commit_lsn - std::min(primary_lsn, commit_lsn) > max_bytes;
+  const bool is_witness_new = choice_.witness.name != base_.witness.name;
   const bool is_witness_behind =
-      choice_.witness.name != base_.witness.name &&
-      commit_lsn - std::max(request.start_lsn, precopied_lsn_) > max_bytes;
-  const bool is_behind = is_primary_behind || is_witness_behind;
-  // The first round also shows, before anything is fenced, that the host accepts the stream.
-  const bool is_first_contact =
-      precopy_round_count_ == 0 && choice_.witness.name != base_.witness.name;
-  if ((!is_behind && !is_first_contact) || ++precopy_round_count_ > kMaxPrecopyRoundCount) {
-    return claim_term();
-  }
+      is_witness_new && commit_lsn - std::max(request.start_lsn, precopied_lsn_) > max_bytes;
   std::vector<Member> targets;
   if (is_primary_behind) targets.push_back(choice_.primary);
-  if (is_witness_behind || is_first_contact) targets.push_back(choice_.witness);
+  // The first round also shows, before anything is fenced, that the host accepts the stream.
+  if (is_witness_behind || (is_witness_new && precopy_round_count_ == 0)) {
+    targets.push_back(choice_.witness);
+  }
+  if (targets.empty() || ++precopy_round_count_ > kMaxPrecopyRoundCount)
+    return start_verification();
+  enter_step(Step::kPrecopy);
+  is_precopy_repeated_ = is_primary_behind || is_witness_behind;
   precopied_lsn_ = commit_lsn;
-  incomplete_copy_count_ = targets.size();
   for (const Member& target : targets) {
-    on_progress_(fmt::format("copying committed log to {}, up to lsn={}", target.name, commit_lsn));
+    report_progress(fmt::format("copying committed log to {}, up to lsn={}", target.name,
+                                format_position(base_.database, commit_lsn)));
     set_sources(request, log, target.name);
-    start_copy(target, request, [this, target, is_behind](const Result<Incarnation>& result) {
-      // The sources release log as the replicas advance, and then the witness no longer needs it.
-      const bool is_released = !result && result.error().code == ErrorCode::kLogNotRetained &&
-                               target.name == choice_.witness.name;
-      if (!result && !is_released) return finish(make_error(result.error()), target.name);
-      if (--incomplete_copy_count_ > 0) return;
-      end_step("precopy");
-      if (!is_behind) return claim_term();
-      request_.assignments.insert(request_.assignments.begin(),
-                                  {choice_.primary.name, choice_.witness.name});
-      request_.is_foreign_zone_intended = !choice_.is_placement_temporary;
-      start_collection();
-    });
+    start_copy(target, request);
   }
 }
 
-void Attempt::claim_term() {
-  const PendingConfiguration pending{choice_.primary.name, choice_.witness.name,
-                                     std::string(get_cause_name(request_.cause)),
-                                     context_.loop.generate_random() | 1};
-  auto on_claimed = [this, pending](const Status& status) {
-    if (!status) return finish(status);
-    end_step("claim");
-    result_.attempt_id = pending.attempt_id;
-    on_progress_(fmt::format("claimed term {} for primary {} and log host {}", claim_->get_term(),
-                             pending.primary, pending.witness));
-    guard_claim();
-  };
-  claim_ = std::make_unique<TermClaim>(context_, result_.stream, pending,
-                                       cluster_.get_abandoned_attempt_id(base_.stream), on_claimed,
-                                       [this](Error error) { finish(make_error(error)); });
+void Attempt::record_precopy(const event::LogCopied& event) {
+  // The sources release log as the replicas advance, and then the witness no longer needs it.
+  if (!event.incarnation && (event.incarnation.error().code != ErrorCode::kLogNotRetained ||
+                             event.node != choice_.witness.name)) {
+    return fail(event.incarnation.error(), event.node);
+  }
+  awaited_nodes_.erase(event.node);
+  if (!awaited_nodes_.empty()) return;
+  if (!is_precopy_repeated_) return start_verification();
+  request_.assignments.insert(request_.assignments.begin(),
+                              {choice_.primary.name, choice_.witness.name});
+  request_.is_foreign_zone_intended = !choice_.is_placement_temporary;
+  enter_step(Step::kProbe);
+  actions_.emplace_back(action::ProbeNodes{request_.unreachable_nodes});
 }
 
-void Attempt::guard_claim() {
-  auto on_guarded = [this](const Status& status) {
-    if (!status) return finish(status);
-    end_step("mark");
-    if (base_.term != Term{}) return start_seal();
-    start_synchronization({origin_.start_lsn, origin_.start_lsn});
-  };
-  guard_ = std::make_unique<ClaimGuard>(context_, cluster_, claim_->get_stream().record,
-                                        request_.policy.allow_data_loss, on_guarded);
+// Step::kVerify
+
+/// Returns true if the chosen members must pass the readiness check, because the stream serves or
+/// they would depose a primary whose problem they may share.
+bool Attempt::is_veto_possible() const {
+  if (request_.policy.is_forced()) return false;
+  if (is_planned_and_serving() || request_.cause == Cause::kLinkFailed) return true;
+  return request_.is_primary_running && choice_.primary.name != base_.primary.name;
 }
+
+/// Returns true if the leading controller's last periodic check has passed with these members.
+bool Attempt::was_choice_ready() const {
+  const StreamStatus* witness = snapshot_.find_witness(base_.witness.name);
+  const ReplicaReadiness* readiness =
+      witness ? find_replica_readiness(*witness, choice_.primary.name) : nullptr;
+  return readiness && readiness->problem.empty() && readiness->log_host == choice_.witness.name;
+}
+
+void Attempt::start_verification() {
+  // While commits wait, only a promotion is worth the check's round trips: it cannot be undone.
+  const bool is_promotion = choice_.primary.name != base_.primary.name;
+  if (!is_veto_possible() && (!is_promotion || request_.may_use_unready || was_choice_ready())) {
+    return start_claim();
+  }
+  enter_step(Step::kVerify);
+  actions_.emplace_back(action::CheckCandidate{choice_.primary, choice_.witness.name});
+}
+
+void Attempt::apply_event(const event::CandidateChecked& event) {
+  const std::string& primary = choice_.primary.name;
+  const std::string& host = choice_.witness.name;
+  const CandidateReadiness& readiness = event.readiness;
+  // The primary of a failed link already serves, so only its path to the new host is in question.
+  const bool is_node_judged = request_.cause != Cause::kLinkFailed || primary != base_.primary.name;
+  const bool has_node_problem = is_node_judged && !readiness.node_problem.empty();
+  if (!has_node_problem && readiness.host_problem.empty()) return start_claim();
+  result_.is_vetoed = is_veto_possible();
+  fail({ErrorCode::kUnavailable,
+        fmt::format("{} is not ready to be the primary with log host {}: {}", primary, host,
+                    has_node_problem ? readiness.node_problem : readiness.host_problem)},
+       has_node_problem ? primary : host);
+}
+
+// Step::kClaim and Step::kMark
+
+void Attempt::start_claim() {
+  enter_step(Step::kClaim);
+  actions_.emplace_back(
+      action::ClaimTerm{{choice_.primary.name, choice_.witness.name,
+                         std::string(get_cause_name(request_.cause)), attempt_id_}});
+}
+
+void Attempt::apply_event(const event::TermClaimed& event) {
+  if (!event.record) return fail(event.record.error());
+  record_ = *event.record;
+  result_.attempt_id = attempt_id_;
+  fenced_nodes_ = {choice_.primary.name, choice_.witness.name};
+  report_progress(fmt::format("claimed term {} for primary {} and log host {}",
+                              record_.claimed_term, choice_.primary.name, choice_.witness.name));
+  enter_step(Step::kMark);
+  actions_.emplace_back(action::PollMarks{{make_stream_mark(record_), /*should_store=*/true}});
+}
+
+// Step::kFence
+
+/// A registry that was restored to between a claim and its activation looks like one whose attempt
+/// was interrupted. A member of that claim refuses a seal if it has served, and else never serves.
+void Attempt::fence_next_claim() {
+  std::vector<PendingConfiguration>& claims = record_.superseded_claims;
+  std::erase_if(claims, [&](const PendingConfiguration& claim) {
+    return fenced_nodes_.contains(claim.primary) || fenced_nodes_.contains(claim.witness);
+  });
+  if (claims.empty()) return start_seal();
+  enter_step(Step::kFence);
+  const NodeRecord* host = cluster_.find_node(claims.back().witness);
+  if (host) return send_seal({host->name, host->address}, options_.probe_timeout, true);
+  record_fence({{claims.back().witness}, make_error(ErrorCode::kNotFound, "no node record")});
+}
+
+void Attempt::record_fence(const event::NodeSealed& event) {
+  if (event.response) {
+    fenced_nodes_.insert(event.node.name);
+    return fence_next_claim();
+  }
+  const PendingConfiguration& claim = record_.superseded_claims.back();
+  const std::vector<Member> nodes = list_database_nodes(base_);
+  const Member* primary = find_member(nodes, claim.primary);
+  if (primary && event.node.name == claim.witness) {
+    return send_seal(*primary, options_.request_timeout, false);
+  }
+  if (request_.policy.allow_data_loss) {
+    record_.superseded_claims.pop_back();
+    return fence_next_claim();
+  }
+  fail({ErrorCode::kUnavailable,
+        fmt::format("an interrupted attempt chose primary {} and log host {}, and neither can "
+                    "confirm that it never served ({}); wait for one of them, or use promote "
+                    "--allow-data-loss",
+                    claim.primary, claim.witness, event.response.error().message)});
+}
+
+// Step::kSeal
 
 void Attempt::start_seal() {
-  send_seal(base_.witness, DatabaseKind::kNative);
-  send_seal(base_.primary, base_.database);
+  if (base_.term == Term{}) {
+    outcome_ = {origin_.start_lsn, origin_.start_lsn};
+    return start_synchronization();
+  }
+  enter_step(Step::kSeal);
+  std::vector<Member> nodes = {base_.witness, base_.primary};
   if (request_.policy.allow_data_loss) {
-    for (const Member& replica : base_.replicas) send_seal(replica, base_.database);
+    nodes.insert(nodes.end(), base_.replicas.begin(), base_.replicas.end());
+  }
+  for (const Member& node : nodes) {
+    if (snapshot_.find_error(node.name)) continue;
+    send_seal(node, options_.request_timeout, node.name == base_.witness.name);
   }
   review_seal();
 }
 
-void Attempt::send_seal(const Member& node, DatabaseKind kind) {
-  if (snapshot_.find_error(node.name)) return;
-  unsealed_nodes_.insert(node.name);
-  auto on_sealed = [this, name = node.name](const Result<SealResponse>& response) {
-    unsealed_nodes_.erase(name);
-    if (response) {
-      seal_responses_[name] = *response;
-    } else if (response.error().code == ErrorCode::kStaleTerm) {
-      // A later term exists even if the registry has lost it, and the other member may not know.
-      return finish(make_error(response.error()));
-    } else {
-      on_progress_(fmt::format("cannot seal {}: {}", name, response.error().message));
+void Attempt::send_seal(const Member& node, Duration timeout, bool is_witness) {
+  awaited_nodes_.insert(node.name);
+  actions_.emplace_back(action::SealNode{node, is_witness ? DatabaseKind::kNative : base_.database,
+                                         record_.claimed_term, timeout});
+}
+
+void Attempt::record_seal(const event::NodeSealed& event) {
+  const std::string& name = event.node.name;
+  if (event.response) {
+    seal_responses_[name] = *event.response;
+  } else {
+    report_progress(fmt::format("cannot seal {}: {}", name, event.response.error().message));
+    // The node is still finding the end of its log, which must not be dropped.
+    if (event.response.error().code == ErrorCode::kDataLoss && rules_.synchronizes_by_replay() &&
+        name != base_.witness.name) {
+      return send_seal(event.node, options_.request_timeout, false);
     }
-    review_seal();
-  };
-  context_.nodes.get_driver(kind).seal(node, {base_, claim_->get_term()},
-                                       context_.options.request_timeout,
-                                       step_lifetime_.guard(on_sealed));
+  }
+  awaited_nodes_.erase(name);
+  review_seal();
 }
 
 void Attempt::review_seal() {
-  if (unsealed_nodes_.empty()) return end_seal();
-  if (request_.policy.allow_data_loss || unsealed_nodes_.contains(choice_.primary.name) ||
+  if (awaited_nodes_.empty()) return end_seal();
+  if (request_.policy.allow_data_loss || awaited_nodes_.contains(choice_.primary.name) ||
       !decide_log_end(base_, seal_responses_, snapshot_, {})) {
     return;
   }
   // One member's log is current. The other gets a short wait only if it has answered its probe.
-  const std::string& other = *unsealed_nodes_.begin();
-  if (!snapshot_.databases.contains(other) && !snapshot_.witnesses.contains(other))
-    return end_seal();
-  straggler_timer_->start(context_.options.straggler_timeout);
+  const std::string& other = *awaited_nodes_.begin();
+  const bool has_answered =
+      snapshot_.databases.contains(other) || snapshot_.witnesses.contains(other);
+  has_answered ? set_timer(options_.straggler_timeout) : end_seal();
 }
 
 void Attempt::end_seal() {
-  end_step("seal");
   const std::string& primary = choice_.primary.name;
   if (primary == base_.primary.name && !seal_responses_.contains(primary)) {
-    return finish(make_error(ErrorCode::kUnavailable, "cannot seal {}", primary), primary);
+    return fail({ErrorCode::kUnavailable, "cannot seal " + primary}, primary);
   }
-  Result<SealOutcome> outcome = decide_log_end(base_, seal_responses_, snapshot_, request_.policy);
-  if (!outcome) return finish(make_error(outcome.error()));
-  *outcome = limit_log_end(base_, seal_responses_, snapshot_, request_.policy, *outcome, primary);
-  if (request_.may_defer_backlog && primary == base_.primary.name) {
-    *outcome = drop_uncommitted_log(base_, seal_responses_, *outcome);
+  const Result<SealOutcome> outcome =
+      decide_log_end(base_, seal_responses_, snapshot_, request_.policy,
+                     {primary, rules_.writes_without_term(), request_.may_defer_backlog});
+  if (!outcome) return fail(outcome.error());
+  outcome_ = *outcome;
+  const std::string end_position = format_position(base_.database, outcome_.end_lsn);
+  report_progress(fmt::format("sealed term {} at lsn={}", base_.term, end_position));
+  if (!outcome_.data_loss.empty()) {
+    report_progress(fmt::format("commits after lsn={} are lost: {}", end_position,
+                                outcome_.data_loss.substr(0, outcome_.data_loss.rfind(';'))));
   }
-  if (const Status status = check_promotion(base_, seal_responses_, snapshot_, primary); !status) {
-    if (!request_.policy.allow_data_loss) return finish(status);
-    outcome->data_loss = fmt::format("primary {} was asynchronous", base_.primary.name);
-  }
-  on_progress_(fmt::format("sealed term {} at lsn={}", base_.term, outcome->end_lsn));
-  if (!outcome->data_loss.empty()) {
-    on_progress_(fmt::format("commits after lsn={} are lost: {}", outcome->end_lsn,
-                             outcome->data_loss.substr(0, outcome->data_loss.rfind(';'))));
-  }
-  is_data_lost_ = !outcome->data_loss.empty();
-  start_synchronization(*outcome);
+  start_synchronization();
 }
 
-void Attempt::start_synchronization(const SealOutcome& outcome) {
-  const SealedLog log{base_, snapshot_, seal_responses_, outcome};
+// Step::kSynchronize
+
+void Attempt::start_synchronization() {
+  enter_step(Step::kSynchronize);
+  const SealedLog log{base_, snapshot_, seal_responses_, outcome_};
   const std::string& primary = choice_.primary.name;
   const std::string& witness = choice_.witness.name;
-  end_lsn_ = outcome.end_lsn;
   Synchronize request =
       base_.term == Term{}
           ? plan_first_synchronization(base_, origin_.start_lsn, origin_.adapter_metadata)
-          : plan_synchronization(log, primary, context_.options.max_blocking_copy_bytes);
-  request.term = claim_->get_term();
-  Synchronize witness_request = request;
+          : plan_synchronization(log, primary, options_.max_blocking_copy_bytes);
+  request.term = record_.claimed_term;
+  witness_request_ = request;
   set_sources(request, log, primary);
-  set_sources(witness_request, log, witness);
+  set_sources(witness_request_, log, witness);
 
   // A witness with its new slots may release log, so it waits while the primary copies from it.
-  const bool is_primary_complete =
-      seal_responses_.contains(primary) && seal_responses_.at(primary).flush_lsn >= end_lsn_;
-  const bool is_sequential = !is_primary_complete && find_member(request.witness_sources, witness);
-  incomplete_copy_count_ = 2;
-  start_copy(choice_.primary, request, [=, this](const Result<Incarnation>& incarnation) {
-    if (!incarnation) return finish(make_error(incarnation.error()), choice_.primary.name);
-    choice_.primary.incarnation = *incarnation;
-    if (is_sequential) synchronize_witness(witness_request);
-    if (--incomplete_copy_count_ == 0) activate_term();
-  });
-  if (!is_sequential) synchronize_witness(witness_request);
+  const bool is_primary_complete = seal_responses_.contains(primary) &&
+                                   seal_responses_.at(primary).flush_lsn >= outcome_.end_lsn;
+  is_witness_deferred_ = !is_primary_complete && find_member(request.witness_sources, witness);
+  start_copy(choice_.primary, std::move(request));
+  if (!is_witness_deferred_) start_copy(choice_.witness, witness_request_);
 }
 
-void Attempt::synchronize_witness(Synchronize request) {
-  start_copy(choice_.witness, request, [=, this](const Result<Incarnation>& incarnation) mutable {
-    if (!incarnation && request.start_lsn < request.commit_lsn &&
-        (incarnation.error().code == ErrorCode::kLogNotRetained ||
-         (incarnation.error().code == ErrorCode::kNoSpace && request_.may_defer_backlog))) {
-      on_progress_(incarnation.error().message);
-      request.start_lsn = request.commit_lsn;
-      if (incarnation.error().code == ErrorCode::kLogNotRetained) {
-        deactivate_slots_below_start(request, {base_, snapshot_, seal_responses_, {}});
-      }
-      return synchronize_witness(request);
-    }
-    if (!incarnation) return finish(make_error(incarnation.error()), choice_.witness.name);
-    choice_.witness.incarnation = *incarnation;
-    if (--incomplete_copy_count_ == 0) activate_term();
-  });
-}
-
-void Attempt::activate_term() {
-  end_step("synchronize");
-  Configuration next = build_next_configuration(base_, claim_->get_term(), choice_.primary,
-                                                choice_.witness, end_lsn_);
-  if (is_data_lost_ && next.database != DatabaseKind::kNative) {
-    next.settings[kDataLossSetting] = std::to_string(end_lsn_.value);
+void Attempt::record_synchronization(const event::LogCopied& event) {
+  const bool is_witness = event.node == choice_.witness.name;
+  if (event.incarnation) {
+    (is_witness ? choice_.witness : choice_.primary).incarnation = *event.incarnation;
+    awaited_nodes_.erase(event.node);
+    if (std::exchange(is_witness_deferred_, false)) start_copy(choice_.witness, witness_request_);
+    if (awaited_nodes_.empty()) start_activation();
+    return;
   }
-  reserve_timeline(next, base_, seal_responses_, snapshot_);
-  if (next.primary.name != base_.primary.name) {
-    next.settings.erase(kAsynchronousSetting);
-  } else if (is_primary_asynchronous(base_, seal_responses_, snapshot_)) {
-    next.settings.try_emplace(kAsynchronousSetting, kAsynchronousObserved);
+  // The witness can do without the log that only the replicas need.
+  const Error& error = event.incarnation.error();
+  const bool is_log_missing = error.code == ErrorCode::kLogNotRetained;
+  if (!is_witness || witness_request_.start_lsn >= witness_request_.commit_lsn ||
+      !(is_log_missing || (error.code == ErrorCode::kNoSpace && request_.may_defer_backlog))) {
+    return fail(error, event.node);
   }
-  const std::string summary =
-      fmt::format("cause={} [{}]", get_cause_name(request_.cause), result_.step_durations);
-  claim_->activate(next, choice_.is_placement_temporary, summary,
-                   [this, next](const Status& status) {
-                     if (!status) return finish(status);
-                     end_step("activate");
-                     notification_ = std::make_unique<Notification>(context_, next, [this] {
-                       end_step("notify", notification_->get_serving_time());
-                       finish({});
-                     });
-                   });
+  report_progress(error.message);
+  witness_request_.start_lsn = witness_request_.commit_lsn;
+  if (is_log_missing) {
+    deactivate_slots_below_start(witness_request_, {base_, snapshot_, seal_responses_, {}});
+  }
+  start_copy(choice_.witness, witness_request_);
 }
 
-void Attempt::start_copy(const Member& node, Synchronize request, Callback<Incarnation> on_done) {
+// Step::kActivate and Step::kNotify
+
+void Attempt::start_activation() {
+  enter_step(Step::kActivate);
+  next_ = build_next_configuration(base_, record_.claimed_term, choice_.primary, choice_.witness,
+                                   outcome_.end_lsn);
+  rules_.amend_configuration(next_, {base_, snapshot_, seal_responses_, outcome_});
+  actions_.emplace_back(action::ActivateTerm{
+      next_, choice_.is_placement_temporary,
+      fmt::format("cause={} [{}]", get_cause_name(request_.cause), result_.step_durations)});
+}
+
+void Attempt::apply_event(const event::TermActivated& event) {
+  if (!event.status) return fail(event.status.error());
+  enter_step(Step::kNotify);
+  actions_.emplace_back(action::NotifyMembers{next_});
+}
+
+void Attempt::apply_event(const event::MembersNotified& event) {
+  record_duration(get_step_name(Step::kNotify), event.serving_time);
+  has_ended_ = true;
+}
+
+// Every step
+
+bool Attempt::is_planned_and_serving() const {
+  return is_planned(request_.cause) && is_serving(base_, snapshot_);
+}
+
+void Attempt::start_copy(const Member& node, Synchronize request) {
   const bool is_witness = node.name == choice_.witness.name;
   const bool is_link_suspected = is_witness && request_.cause == Cause::kLinkFailed &&
                                  request_.may_promote && choice_.primary.name == base_.primary.name;
-  const Duration stall_timeout = is_link_suspected ? context_.options.link_copy_stall_timeout
-                                                   : context_.options.copy_stall_timeout;
-  copies_.push_back(std::make_unique<LogCopy>(
-      context_, is_witness ? DatabaseKind::kNative : base_.database, node, std::move(request),
-      stall_timeout, on_progress_, std::move(on_done)));
+  awaited_nodes_.insert(node.name);
+  actions_.emplace_back(action::CopyLog{
+      node, is_witness ? DatabaseKind::kNative : base_.database, std::move(request),
+      is_link_suspected ? options_.link_copy_stall_timeout : options_.copy_stall_timeout});
 }
 
-void Attempt::end_step(std::string_view name, TimePoint end_time) {
-  step_lifetime_.reset();
-  straggler_timer_->cancel();
-  collector_.reset();
-  mark_poll_.reset();
-  guard_.reset();
-  copies_.clear();
+void Attempt::report_progress(std::string message) {
+  actions_.emplace_back(action::ReportProgress{std::move(message)});
+}
+
+void Attempt::set_timer(std::optional<Duration> delay) {
+  is_timer_started_ = delay.has_value();
+  actions_.emplace_back(action::SetTimer{delay});
+}
+
+void Attempt::enter_step(Step step) {
+  record_duration(get_step_name(std::exchange(result_.step, step)), now_);
+  awaited_nodes_.clear();
+  is_timer_started_ = false;
+  actions_.emplace_back(action::CancelRequests{});
+}
+
+void Attempt::record_duration(std::string_view name, TimePoint end_time) {
+  result_.end_time = end_time;
   result_.step_durations +=
       fmt::format("{}{}={}", result_.step_durations.empty() ? "" : " ", name,
                   format_duration(end_time - std::exchange(step_start_time_, end_time)));
 }
 
-void Attempt::finish(Status status, std::string failed_node) {
-  if (!status) end_step("failed");
-  const int64_t observed_revision = result_.stream.revision;
-  if (claim_) result_.stream = claim_->get_stream();
-  if (result_.attempt_id != 0) {
-    cluster_.set_abandoned_attempt_id(base_.stream, claim_->get_abandoned_attempt_id());
-  }
-  claim_.reset();
-  cluster_.store_stream(result_.stream, observed_revision);
-  result_.end_time = step_start_time_;
-  result_.status = std::move(status);
+void Attempt::fail(Error error, std::string failed_node) {
+  record_duration(fmt::format("failed_{}", get_step_name(get_step())), now_);
+  result_.status = make_error(std::move(error));
   result_.failed_node = std::move(failed_node);
-  std::exchange(on_done_, {})(std::move(result_));
+  has_ended_ = true;
 }
 
 }  // namespace walwitness

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "controller/database_rules.h"
 #include "protocol/readiness_messages.h"
 #include "protocol/status_messages.h"
 #include "registry/schema.h"
@@ -40,6 +41,19 @@ struct StreamOrigin {
 class DatabaseDriver {
  public:
   virtual ~DatabaseDriver() = default;
+
+  virtual const DatabaseRules& get_rules() const {
+    static const DatabaseRules kRules;
+    return kRules;
+  }
+
+  /// Called only if has_external_leader(configuration). Fails with kInvalidArgument unless the
+  /// cluster manager lets `node` become the primary. With `is_forced`, it need have no leader.
+  /// Returns false, without a callback, if databases of this kind have no cluster manager.
+  virtual bool authorize_primary(const Configuration&, const std::string& /*node*/,
+                                 bool /*is_forced*/, const Callback<void>&) {
+    return false;
+  }
 
   /// Chooses the origin of a stream whose `configuration` has term 0. It is called before each
   /// attempt to activate the first term, and must keep configuration.system_id unless that is 0.

@@ -24,6 +24,7 @@ void FailureDetector::record_report(TimePoint request_time, const StreamStatus* 
       report.state = WitnessState::kServing;
     }
   }
+  has_primary_connected_ |= report.state == WitnessState::kServing && report.is_primary_connected;
   // A witness that was paused or down has to be observed afresh.
   const bool is_continuous = report_ && request_time - report_->request_time < times_.probe_timeout;
   if (report_ && report_->state == report.state) report.state_time = report_->state_time;
@@ -42,9 +43,12 @@ void FailureDetector::record_report(TimePoint request_time, const StreamStatus* 
 void FailureDetector::record_probe(TimePoint request_time, const Result<DatabaseStatus>& status) {
   if (request_time < start_time_) return;
   Probe probe{request_time, classify_primary(status), request_time,
-              status ? status->witness_silence : Duration{}};
+              status ? status->witness_silence : Duration{}, status ? status->replay_lsn : Lsn{}};
   const auto is_unreachable = [](PrimaryState state) { return state >= PrimaryState::kRefusing; };
-  if (probe_ && request_time - probe_->request_time <= 2 * times_.failure_timeout &&
+  const bool is_replaying =
+      probe_ && probe.state == PrimaryState::kBehind && probe.replay_lsn > probe_->replay_lsn;
+  if (probe_ && !is_replaying &&
+      request_time - probe_->request_time <= 2 * times_.failure_timeout &&
       (probe_->state == probe.state ||
        (is_unreachable(probe_->state) && is_unreachable(probe.state)))) {
     probe.state_time = probe_->state_time;
@@ -56,8 +60,18 @@ void FailureDetector::record_probe(TimePoint request_time, const Result<Database
 FailureDetector::PrimaryState FailureDetector::classify_primary(
     const Result<DatabaseStatus>& status) const {
   if (!status) {
-    return status.error().code == ErrorCode::kTimeout ? PrimaryState::kSilent
-                                                      : PrimaryState::kRefusing;
+    switch (status.error().code) {
+      case ErrorCode::kTimeout:
+        return PrimaryState::kSilent;
+      case ErrorCode::kLimitExceeded:
+        return PrimaryState::kOverloaded;
+      case ErrorCode::kPermissionDenied:
+      case ErrorCode::kInvalidArgument:
+      case ErrorCode::kNotFound:
+        return PrimaryState::kDenying;
+      default:
+        return PrimaryState::kRefusing;
+    }
   }
   if (status->incarnation != primary_incarnation_) return PrimaryState::kRestarted;
   if (!status->unusable_reason.empty()) return PrimaryState::kUnusable;
@@ -85,7 +99,7 @@ bool FailureDetector::is_routine_probe_due(TimePoint now) const {
 }
 
 bool FailureDetector::is_primary_unreachable() const {
-  return probe_ && probe_->state >= PrimaryState::kRefusing;
+  return probe_ && probe_->state >= PrimaryState::kOverloaded;
 }
 
 Diagnosis FailureDetector::diagnose(TimePoint now, HostContact host) const {
@@ -105,6 +119,9 @@ Diagnosis FailureDetector::diagnose(TimePoint now, HostContact host) const {
     return {.blocking_reason = "the witness is stale and the primary is unreachable"};
   }
   if (report_->request_time - report_->state_time < times_.failure_timeout) return {};
+  if (probe_->state == PrimaryState::kOverloaded || probe_->state == PrimaryState::kDenying) {
+    return diagnose_running_primary();
+  }
   return {is_primary_reachable ? Cause::kNotServing : Cause::kPrimaryFailed, true};
 }
 
@@ -139,6 +156,7 @@ Diagnosis FailureDetector::diagnose_serving_witness(TimePoint now) const {
       if (probe_->request_time - probe_->state_time < times_.failure_timeout) return {};
       return {Cause::kNotServing, true};
     case PrimaryState::kServing:
+      if (!has_primary_connected_ && report_->primary_silence < times_.setup_timeout) return {};
       // A member that has just resumed needs a moment to be heard again.
       if (!link_suspicion_time_ ||
           report_->request_time - *link_suspicion_time_ < times_.probe_timeout ||
@@ -147,8 +165,17 @@ Diagnosis FailureDetector::diagnose_serving_witness(TimePoint now) const {
       }
       return {Cause::kLinkFailed, true};
     default:
-      return {};
+      return diagnose_running_primary();
   }
+}
+
+/// The primary answers, but does not apply its term or admit the controller, and nothing commits.
+Diagnosis FailureDetector::diagnose_running_primary() const {
+  if (probe_->state == PrimaryState::kOverloaded) {
+    return {.blocking_reason = "the primary has no free connection, and its load would follow it"};
+  }
+  if (probe_->request_time - probe_->state_time < times_.setup_timeout) return {};
+  return {.cause = Cause::kPrimaryFailed, .is_inferred = true, .is_primary_running = true};
 }
 
 }  // namespace walwitness

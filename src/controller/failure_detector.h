@@ -11,6 +11,7 @@ struct DetectionTimes {
   explicit DetectionTimes(Duration failure_timeout)
       : failure_timeout(failure_timeout),
         host_timeout(failure_timeout * 5 / 4),
+        setup_timeout(failure_timeout * 4),
         suspicion_timeout(failure_timeout * 3 / 10),
         probe_timeout(failure_timeout / 2),
         poll_interval(failure_timeout / 5),
@@ -19,6 +20,9 @@ struct DetectionTimes {
   Duration failure_timeout;
   /// Longer than failure_timeout, so that a witness process that restarts keeps its streams.
   Duration host_timeout;
+  /// Replaces failure_timeout for a primary that runs, but has not yet served or been heard in its
+  /// term: after a reboot, a promotion and the first login can take seconds.
+  Duration setup_timeout;
   /// Silence after which the primary is probed.
   Duration suspicion_timeout;
   Duration probe_timeout;
@@ -40,6 +44,8 @@ struct Diagnosis {
   bool is_inferred = false;
   /// Not empty if commits wait and no reconfiguration can help.
   std::string_view blocking_reason;
+  /// The primary answers, so its successor may have the same problem.
+  bool is_primary_running = false;
 };
 
 /// Judges one term of one stream from its witness's reports and from probes of its primary. Every
@@ -60,7 +66,7 @@ class FailureDetector {
   bool is_probe_due(TimePoint now, HostContact host) const;
   /// A witness that dials its primary reconnects after a restart, which only a probe then reveals.
   bool is_routine_probe_due(TimePoint now) const;
-  /// True if the last probe got no answer.
+  /// True if the last probe got no status.
   bool is_primary_unreachable() const;
   /// True if the primary last answered that it has not applied the term.
   bool is_primary_behind() const { return probe_ && probe_->state == PrimaryState::kBehind; }
@@ -74,7 +80,9 @@ class FailureDetector {
     kNotServing,
     kUnusable,
     kRestarted,
-    kRefusing,  ///< Its address refuses or closes connections.
+    kOverloaded,  ///< Has no resources for the controller's connection.
+    kDenying,     ///< The controller's credentials or settings do not admit it.
+    kRefusing,    ///< Its address refuses or closes connections.
     kSilent,
   };
   struct Report {
@@ -91,11 +99,13 @@ class FailureDetector {
     PrimaryState state;
     TimePoint state_time;
     Duration witness_silence;
+    Lsn replay_lsn;
   };
 
   PrimaryState classify_primary(const Result<DatabaseStatus>& status) const;
   Diagnosis diagnose_silent_host() const;
   Diagnosis diagnose_serving_witness(TimePoint now) const;
+  Diagnosis diagnose_running_primary() const;
 
   DetectionTimes times_;
   Term term_;
@@ -104,6 +114,7 @@ class FailureDetector {
   TimePoint start_time_;
   std::optional<Report> report_;
   std::optional<Probe> probe_;
+  bool has_primary_connected_ = false;
   /// Since when the witness has been missing a primary that serves and answers probes.
   std::optional<TimePoint> link_suspicion_time_;
 };

@@ -40,6 +40,37 @@ class FailureDetectorTest : public testing::Test {
   int probe_count_ = 0;
 };
 
+TEST_F(FailureDetectorTest, LinkThatIsStillBeingSetUpHasNotFailed) {
+  report_.is_primary_connected = is_link_up_ = false;
+  EXPECT_FALSE(observe_for(3600ms).cause);
+  EXPECT_EQ(observe_for(1s).cause, Cause::kLinkFailed);
+}
+
+TEST_F(FailureDetectorTest, RefusalByLoadIsNoFailure) {
+  is_link_up_ = false;
+  primary_ = make_error(ErrorCode::kLimitExceeded, "too many connections");
+  for (int count = 0; count < 100; ++count) ASSERT_FALSE(observe_for(200ms).cause);
+}
+
+TEST_F(FailureDetectorTest, PrimaryThatRefusesCredentialsIsRunning) {
+  is_link_up_ = false;
+  primary_ = make_error(ErrorCode::kPermissionDenied, "wrong password");
+  EXPECT_FALSE(observe_for(4s).cause);
+  EXPECT_TRUE(observe_for(1s).is_primary_running);
+}
+
+TEST_F(FailureDetectorTest, PrimaryThatNeverAppliesItsTermFailsOnceItStopsReplaying) {
+  report_.is_primary_connected = is_link_up_ = false;
+  primary_->term = Term{1};
+  for (int count = 0; count < 100; ++count) {
+    ++primary_->replay_lsn.value;
+    ASSERT_FALSE(observe_for(200ms).cause);
+  }
+  const Diagnosis diagnosis = observe_for(5s);
+  EXPECT_EQ(diagnosis.cause, Cause::kPrimaryFailed);
+  EXPECT_TRUE(diagnosis.is_primary_running);
+}
+
 TEST_F(FailureDetectorTest, NeverProbesAPrimaryThatTheWitnessHears) {
   silence_primary();
   EXPECT_EQ(observe_for(10s).cause, std::nullopt);

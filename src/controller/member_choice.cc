@@ -109,12 +109,11 @@ class MemberChooser {
       const MemberChoice& choice) const {
     const std::string& name = choice.primary.name;
     const Lsn own_end_lsn = ranges_.at(name).end_lsn;
-    return {end_lsn_ - find_reachable_end(own_end_lsn, ranges_),
-            !snapshot_.find_database(name)->disk_problem.empty(),
-            name == base_.primary.name,
-            rank_candidate(name),
-            choice.is_placement_temporary,
-            request_.avoided_nodes.contains(name),
+    const Lsn next_end_lsn =
+        request_.policy.keeps_own_log ? own_end_lsn : find_reachable_end(own_end_lsn, ranges_);
+    return {end_lsn_ - next_end_lsn,       !snapshot_.find_database(name)->disk_problem.empty(),
+            name == base_.primary.name,    rank_candidate(name),
+            choice.is_placement_temporary, request_.avoided_nodes.contains(name),
             end_lsn_ - own_end_lsn};
   }
 

@@ -32,6 +32,10 @@ struct ReconfigurationRequest {
   /// A witness without space for the log that the replicas need backfills it as they advance.
   /// Writes that only the primary holds are dropped, because they need space too.
   bool may_defer_backlog = false;
+  /// The primary runs, so no successor that fails the readiness check may replace it.
+  bool is_primary_running = false;
+  /// A promotion skips the readiness check, because commits wait and no candidate has passed it.
+  bool may_use_unready = false;
   /// Nodes that are not contacted, so that nothing waits for their timeout.
   std::set<std::string> unreachable_nodes;
   /// Nodes that become neither the primary nor the witness.

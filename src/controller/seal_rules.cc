@@ -88,6 +88,23 @@ Lsn get_held_end(const SealResponse& response) {
   return holds_log ? response.flush_lsn : Lsn{};
 }
 
+/// Returns true if the next term may start at the witness's flush_lsn, and has a reason to.
+bool should_end_at_witness(const Configuration& base, const SealResponses& responses,
+                           const SealOutcome& outcome, const NextPrimary& next_primary) {
+  const SealResponse* witness = find_response(base.witness, responses);
+  if (!witness || !witness->is_log_intact || witness->flush_lsn < outcome.commit_lsn) return false;
+  const bool is_primary_kept = next_primary.name == base.primary.name;
+  // The rest is on a node that may be cut off, or only the witness's adapter could verify it.
+  const bool is_rest_unusable = !is_primary_kept || next_primary.writes_without_term;
+  const bool is_rest_dropped = is_primary_kept && next_primary.may_drop_uncommitted_log;
+  if (has_current_log(base.witness, responses)) {
+    return is_rest_dropped || (is_rest_unusable && outcome.data_loss.empty());
+  }
+  // A primary that has its incarnation reports every commit of its term in its commit_lsn.
+  return is_rest_dropped && !next_primary.writes_without_term &&
+         has_current_log(base.primary, responses);
+}
+
 SealResponse predict_database_response(const Configuration& base, const DatabaseStatus& status) {
   SealResponse response{.incarnation = status.incarnation, .is_log_intact = false};
   if (const Result<Lsn> end_lsn = get_usable_end(base, status)) {
@@ -119,7 +136,8 @@ bool has_current_log(const Member& member, const SealResponses& responses) {
 }
 
 Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponses& responses,
-                                   const StatusSnapshot& snapshot, SealPolicy policy) {
+                                   const StatusSnapshot& snapshot, SealPolicy policy,
+                                   const NextPrimary& next_primary) {
   const CommitEvidence evidence = find_commit_evidence(base, responses, snapshot);
   const Status completeness =
       check_completeness(base, responses, snapshot, evidence, policy.trust_disk);
@@ -132,40 +150,24 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
     }
   }
   outcome.commit_lsn = std::min(evidence.lsn, outcome.end_lsn);
-  return outcome;
-}
+  const std::string& primary = next_primary.name;
+  if (primary.empty()) return outcome;
 
-SealOutcome limit_log_end(const Configuration& base, const SealResponses& responses,
-                          const StatusSnapshot& snapshot, SealPolicy policy, SealOutcome outcome,
-                          const std::string& primary) {
-  // PostgreSQL writes without a term, so only the witness's adapter can verify what follows its
-  // log.
-  const bool is_rest_excluded =
-      primary != base.primary.name || base.database == DatabaseKind::kPostgres;
-  if (is_rest_excluded && has_current_log(base.witness, responses)) {
-    const Lsn witness_lsn = responses.at(base.witness.name).flush_lsn;
-    if (witness_lsn >= outcome.commit_lsn && outcome.data_loss.empty())
-      outcome.end_lsn = witness_lsn;
+  if (should_end_at_witness(base, responses, outcome, next_primary)) {
+    outcome.end_lsn = std::min(outcome.end_lsn, responses.at(base.witness.name).flush_lsn);
   }
-  if (!policy.allow_data_loss) return outcome;
-  const auto ranges = list_sealed_ranges(base, responses, snapshot, outcome.end_lsn);
-  const Lsn reachable_lsn = find_reachable_end(ranges.at(primary).end_lsn, ranges);
-  if (reachable_lsn == outcome.end_lsn) return outcome;
-  return {reachable_lsn, std::min(outcome.commit_lsn, reachable_lsn),
-          fmt::format("{} cannot get the log up to lsn={}", primary, outcome.end_lsn)};
-}
-
-SealOutcome drop_uncommitted_log(const Configuration& base, const SealResponses& responses,
-                                 SealOutcome outcome) {
-  const SealResponse* witness = find_response(base.witness, responses);
-  if (!witness || !witness->is_log_intact || witness->flush_lsn < outcome.commit_lsn) {
-    return outcome;
+  if (policy.allow_data_loss) {
+    const auto ranges = list_sealed_ranges(base, responses, snapshot, outcome.end_lsn);
+    const Lsn own_lsn = ranges.at(primary).end_lsn;
+    const Lsn reachable_lsn = policy.keeps_own_log ? own_lsn : find_reachable_end(own_lsn, ranges);
+    if (reachable_lsn < outcome.end_lsn) {
+      outcome = {reachable_lsn, std::min(outcome.commit_lsn, reachable_lsn),
+                 fmt::format("{} cannot get the log up to lsn={}", primary, outcome.end_lsn)};
+    }
   }
-  // A native primary that has its incarnation reports every commit in its commit_lsn.
-  const bool is_commit_lsn_final =
-      base.database == DatabaseKind::kNative && has_current_log(base.primary, responses);
-  if (is_commit_lsn_final || has_current_log(base.witness, responses)) {
-    outcome.end_lsn = std::min(outcome.end_lsn, witness->flush_lsn);
+  if (const Status status = check_promotion(base, responses, snapshot, primary); !status) {
+    if (!policy.allow_data_loss) return make_error(status.error());
+    outcome.data_loss = fmt::format("primary {} was asynchronous", base.primary.name);
   }
   return outcome;
 }

@@ -14,6 +14,21 @@ using SealResponses = std::map<std::string, SealResponse>;
 struct SealPolicy {
   bool trust_disk = false;
   bool allow_data_loss = false;
+  /// With allow_data_loss: the next primary copies no log, because an earlier copy has failed.
+  bool keeps_own_log = false;
+
+  bool is_forced() const { return trust_disk || allow_data_loss; }
+};
+
+/// The primary of the next configuration.
+struct NextPrimary {
+  /// Empty if it is not chosen yet.
+  std::string name;
+  /// See DatabaseRules.
+  bool writes_without_term = false;
+  /// If the primary stays, log that it alone holds may be dropped, because no host has space for
+  /// it.
+  bool may_drop_uncommitted_log = false;
 };
 
 struct SealOutcome {
@@ -28,23 +43,14 @@ struct SealOutcome {
 /// Returns true if the member's response alone fixes the end of the log.
 bool has_current_log(const Member& member, const SealResponses& responses);
 
-/// Fails with kUnavailable if a member that has not answered is needed, and with kDataLoss if the
-/// log is known to be short. `snapshot` must be older than `responses`.
+/// The one decision of where the log ends: at the highest flush_lsn of the sealed members, lowered
+/// for `next_primary` where the rest is uncommitted, or where allow_data_loss waives what it cannot
+/// get. Fails with kUnavailable if a member that has not answered is needed or the promotion is
+/// forbidden, and with kDataLoss if the log is known to be short. `snapshot` must be older than
+/// `responses`.
 Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponses& responses,
-                                   const StatusSnapshot& snapshot, SealPolicy policy);
-
-/// Returns the outcome for a configuration in which `primary` is the primary. The end is lowered to
-/// the witness's if that is current and the primary is replaced: the rest is uncommitted, and only
-/// a node that may be cut off has it. With allow_data_loss, it is lowered to what `primary` can
-/// get.
-SealOutcome limit_log_end(const Configuration& base, const SealResponses& responses,
-                          const StatusSnapshot& snapshot, SealPolicy policy, SealOutcome outcome,
-                          const std::string& primary);
-
-/// Lowers the end to the witness's flush_lsn if one member can show that nothing above it was
-/// committed. Otherwise returns `outcome` unchanged.
-SealOutcome drop_uncommitted_log(const Configuration& base, const SealResponses& responses,
-                                 SealOutcome outcome);
+                                   const StatusSnapshot& snapshot, SealPolicy policy,
+                                   const NextPrimary& next_primary = {});
 
 /// Returns true if the registry or any member shows that the primary is asynchronous, or has been.
 bool is_primary_asynchronous(const Configuration& base, const SealResponses& responses,

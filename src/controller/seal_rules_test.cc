@@ -9,8 +9,8 @@ using testing::HasSubstr;
 
 class SealRulesTest : public testing::Test {
  protected:
-  Result<SealOutcome> decide(SealPolicy policy = {}) const {
-    return decide_log_end(base_, responses_, snapshot_, policy);
+  Result<SealOutcome> decide(SealPolicy policy = {}, const NextPrimary& primary = {}) const {
+    return decide_log_end(base_, responses_, snapshot_, policy, primary);
   }
   void seal_primary(SealResponse response) { responses_["home"] = std::move(response); }
   void seal_witness(SealResponse response) { responses_["host-home-0"] = std::move(response); }
@@ -110,7 +110,7 @@ TEST_F(SealRulesTest, AllowingDataLossLosesNothingIfAMemberIsCurrent) {
 
 TEST_F(SealRulesTest, ReplacedPrimaryExtendsTheLogOnlyIfTheWitnessIsNotCurrent) {
   const auto get_end_lsn = [&](const std::string& primary) {
-    return limit_log_end(base_, responses_, snapshot_, {}, decide().value(), primary).end_lsn;
+    return decide({}, {primary, base_.database == DatabaseKind::kPostgres}).value().end_lsn;
   };
   seal_primary(make_seal_response(600));
   seal_witness(make_seal_response(500));
@@ -124,7 +124,7 @@ TEST_F(SealRulesTest, ReplacedPrimaryExtendsTheLogOnlyIfTheWitnessIsNotCurrent) 
 
 TEST_F(SealRulesTest, DropsOnlyLogThatAMemberShowsToBeUncommitted) {
   const auto get_end_lsn = [&] {
-    return drop_uncommitted_log(base_, responses_, decide().value()).end_lsn;
+    return decide({}, {"home", base_.database == DatabaseKind::kPostgres, true}).value().end_lsn;
   };
   seal_primary({kConfigured, true, Lsn{}, Lsn{600}, Lsn{500}});
   EXPECT_EQ(get_end_lsn(), Lsn{600}) << "the witness did not answer";
@@ -147,8 +147,7 @@ TEST_F(SealRulesTest, DataLossEndsTheLogBeforeAGap) {
   const SealPolicy policy{.allow_data_loss = true};
   seal_witness({kConfigured, true, Lsn{450}, Lsn{500}, Lsn{500}});
   responses_["east"] = make_seal_response(300);
-  const SealOutcome outcome =
-      limit_log_end(base_, responses_, snapshot_, policy, decide(policy).value(), "east");
+  const SealOutcome outcome = decide(policy, {"east"}).value();
   EXPECT_EQ(outcome.end_lsn, Lsn{300});
   EXPECT_EQ(outcome.commit_lsn, Lsn{300});
   EXPECT_THAT(outcome.data_loss, HasSubstr("east cannot get the log up to lsn=500"));

@@ -7,10 +7,14 @@
 namespace walwitness {
 namespace {
 
-/// After this many witnesses in a row, the fault is more likely the primary's.
-constexpr int kMaxLinkFailureCount = 3;
+/// After this many terms in a row in which a running primary did not commit, the fault is its own.
+constexpr int kMaxFutileTermCount = 3;
 /// A command that has written a new stream still has to read the registry and place it.
 constexpr int kUnclaimedTimeoutFactor = 5;
+
+bool keeps_running_primary(std::optional<Cause> cause) {
+  return cause == Cause::kLinkFailed || cause == Cause::kNotServing;
+}
 
 void count_result(CauseStatistics& statistics, const ReconfigurationResult& result) {
   if (result.configuration) {
@@ -91,7 +95,7 @@ bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact hos
     return true;
   }
   are_replicas_contacted_ = false;
-  if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) link_failure_count_ = 0;
+  if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) futile_term_count_ = 0;
   if (stream.record.is_placement_temporary) review_placement(stream);
   return maintenance_.has_work();
 }
@@ -119,9 +123,10 @@ void StreamSupervisor::review_pending(const StoredStream& stream, HostContact ho
 void StreamSupervisor::review_health(const StoredStream& stream, HostContact host) {
   const Configuration& active = stream.record.active;
   Diagnosis diagnosis = detector_.diagnose(get_time(), host);
-  if (diagnosis.cause == Cause::kLinkFailed && link_failure_count_ == kMaxLinkFailureCount &&
+  if (keeps_running_primary(diagnosis.cause) && futile_term_count_ == kMaxFutileTermCount &&
       !has_external_leader(active)) {
     diagnosis.cause = Cause::kPrimaryFailed;
+    diagnosis.is_primary_running = true;
   }
   if (diagnosis.cause) {
     start_reconfiguration(stream, diagnosis, host);
@@ -197,6 +202,7 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
   if (std::ranges::count(permits, nullptr) > 0) return;
   reconfiguration_permits_ = std::move(permits);
 
+  request->is_primary_running = diagnosis.is_primary_running;
   request->avoided_nodes = list_avoided_nodes();
   if (host.silence >= supervision_.times.host_timeout) {
     request->unreachable_nodes.insert(active.witness.name);
@@ -224,13 +230,12 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
     log_info("{}", result.summary);
     logged_term_ = result.configuration->term;
     const bool is_promotion = result.configuration->primary.name != base.primary.name;
-    const bool is_link_failure = cause == Cause::kLinkFailed && !is_promotion;
     if (is_promotion) avoid_node(base.primary.name);
-    if (is_link_failure) avoid_node(base.witness.name);
-    link_failure_count_ = is_link_failure ? link_failure_count_ + 1 : 0;
+    if (cause == Cause::kLinkFailed && !is_promotion) avoid_node(base.witness.name);
+    futile_term_count_ = keeps_running_primary(cause) && !is_promotion ? futile_term_count_ + 1 : 0;
   } else {
     retry_backoff_.record_event(get_time());
-    if (link_failure_count_ == kMaxLinkFailureCount) link_failure_count_ = 0;
+    if (futile_term_count_ == kMaxFutileTermCount) futile_term_count_ = 0;
     if (result.attempt_id != 0) {
       log_warning("{}", result.summary);
     } else {

@@ -61,8 +61,8 @@ class StreamSupervisor {
   Backoff retry_backoff_;
   Backoff placement_backoff_;
   std::map<std::string, Backoff> avoided_nodes_;
-  /// Witnesses that were replaced in a row because the same primary could not reach them.
-  int link_failure_count_ = 0;
+  /// Terms in a row that kept the primary, because it reached no witness or did not serve.
+  int futile_term_count_ = 0;
   std::string last_blocking_reason_;
   TimePoint last_blocking_reason_time_;
   Lifetime probe_lifetime_;

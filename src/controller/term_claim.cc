@@ -56,7 +56,6 @@ void TermClaim::activate(Configuration next, bool is_placement_temporary, std::s
                          Callback<void> on_done) {
   // A heartbeat in flight can still land. That costs a conflict and a read, nothing more.
   heartbeat_timer_->cancel();
-  is_activating_ = true;
   auto activate_term = [this, next = std::move(next), summary = std::move(summary),
                         is_placement_temporary](StoredStream& stream) -> Result<bool> {
     StreamRecord& record = stream.record;

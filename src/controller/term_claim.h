@@ -16,8 +16,6 @@ class TermClaim {
             uint64_t abandoned_attempt_id, Callback<void> on_claimed,
             std::function<void(Error)> on_lost);
 
-  /// Returns 0 if the claim may have been activated, and otherwise its attempt_id.
-  uint64_t get_abandoned_attempt_id() const { return is_activating_ ? 0 : pending_.attempt_id; }
   Term get_term() const { return term_; }
   /// The newest record that this attempt has written or read back.
   const StoredStream& get_stream() const { return stream_; }
@@ -36,7 +34,6 @@ class TermClaim {
   StoredStream stream_;
   PendingConfiguration pending_;
   Term term_;
-  bool is_activating_ = false;
   std::function<void(Error)> on_lost_;
   std::unique_ptr<StreamUpdate> update_;
   std::unique_ptr<Timer> heartbeat_timer_;

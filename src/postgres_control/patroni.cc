@@ -67,6 +67,21 @@ std::string get_witness_member_key(const Configuration& configuration) {
   return fmt::format("{}members/{}", get_patroni_prefix(configuration), kWitnessMemberName);
 }
 
+void check_patroni_leader(Registry& registry, const Configuration& configuration,
+                          const std::string& node, bool is_forced, Callback<void> on_done) {
+  const std::string& key = configuration.settings.at(kLeaderKeySetting);
+  auto on_read = [=,
+                  on_done = std::move(on_done)](const Result<std::vector<RegistryEntry>>& entries) {
+    if (!entries) return on_done(make_error(entries.error()));
+    // No leader can keep its key while its promotion waits for the operator's decision.
+    if (entries->empty() ? is_forced : entries->front().value == node) return on_done({});
+    on_done(make_error(ErrorCode::kInvalidArgument,
+                       "{} is not the cluster manager's leader: {} is {}; switch over there", node,
+                       key, entries->empty() ? "not set" : entries->front().value));
+  };
+  registry.read(key, Registry::Match::kKey, std::move(on_read));
+}
+
 void publish_witness_member(Registry& registry, const Configuration& configuration,
                             const std::string& address, Callback<void> on_done) {
   // Without api_url, Patroni neither polls the member nor counts it in a leader race.

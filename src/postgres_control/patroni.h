@@ -16,6 +16,11 @@ std::string make_leader_key(std::string_view cluster_path);
 std::string get_patroni_prefix(const Configuration& configuration);
 std::string get_witness_member_key(const Configuration& configuration);
 
+/// See DatabaseDriver::authorize_primary. Fencing Patroni's leader would stop commits until it
+/// elects another one.
+void check_patroni_leader(Registry& registry, const Configuration& configuration,
+                          const std::string& node, bool is_forced, Callback<void> on_done);
+
 /// Makes Patroni point the standbys at `address`, unless a later term has set another one.
 void publish_witness_member(Registry& registry, const Configuration& configuration,
                             const std::string& address, Callback<void> on_done);

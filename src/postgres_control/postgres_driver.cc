@@ -2,6 +2,8 @@
 
 #include "postgres_control/archive_keeper.h"
 #include "postgres_control/node_operations.h"
+#include "postgres_control/patroni.h"
+#include "postgres_control/postgres_rules.h"
 #include "postgres_control/readiness_check.h"
 #include "postgres_control/statements.h"
 #include "registry/schema.h"
@@ -16,6 +18,14 @@ class PostgresDriver final : public DatabaseDriver {
  public:
   PostgresDriver(EventLoop& loop, Registry& registry)
       : loop_(loop), registry_(registry), witnesses_(loop, {}), sessions_(loop) {}
+
+  const DatabaseRules& get_rules() const override { return rules_; }
+
+  bool authorize_primary(const Configuration& configuration, const std::string& node,
+                         bool is_forced, const Callback<void>& on_done) override {
+    check_patroni_leader(registry_, configuration, node, is_forced, lifetime_.guard(on_done));
+    return true;
+  }
 
   void choose_origin(const Configuration& configuration, Duration timeout,
                      Callback<StreamOrigin> on_done) override {
@@ -104,6 +114,7 @@ class PostgresDriver final : public DatabaseDriver {
 
   EventLoop& loop_;
   Registry& registry_;
+  const PostgresRules rules_;
   NodeClient witnesses_;
   SessionPool sessions_;
   ArchiveKeeper archive_keeper_{sessions_, witnesses_};

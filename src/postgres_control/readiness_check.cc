@@ -83,7 +83,8 @@ void ReadinessCheck::handle_state(const NodeState& state) {
   replay_deadline_ = loop_.get_time() + kReplayTimeout;
   plan_steps(state);
   session_ = &open_session();
-  if (!is_attached) return run_next_step();
+  // The witness reports the primary's settings, and they do not hinder a change of witness.
+  if (!is_attached || !state.is_in_recovery) return run_next_step();
   session_->run_query(get_node_settings_query(), [this](const PqResult& rows) {
     std::ranges::move(list_setting_problems(configuration_, parse_node_settings(rows)),
                       std::back_inserter(findings_.problems));

@@ -176,6 +176,14 @@ def test_flipped_bit_in_the_only_copy_refuses_promotion(start_lab, damaged_index
         lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
     assert lab.get_stream()["primary"] == HOME_NODE
 
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    lab.set_on_primary("new", "value")
+    primary = lab.create_client(lab.get_stream()["primary"])
+    values = primary.mget([f"key:{index}" for index in range(200)])
+    key_count = values.index(None)
+    assert key_count <= damaged_index and not any(values[key_count:])
+    assert values[:key_count] == [b"<value %d>" % index * 200 for index in range(key_count)]
+
 
 def test_stream_moved_twice_outlives_its_old_hosts_and_primary(start_lab, start_workload):
     lab = start_lab("--log-hosts=3", "--no-auto-failover")

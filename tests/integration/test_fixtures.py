@@ -78,7 +78,8 @@ def test_log_host_serves_saved_postgres_log(start_lab, tmp_path, name):
     lab.kill_nodes(*lab.nodes.keys() - ETCD_MEMBERS, wipe=True)
     restore_registry(lab, manifest)
     shutil.move(tmp_path / POSTGRES_LOG_HOST, lab.get_data_directory(POSTGRES_LOG_HOST))
-    lab.start_nodes(POSTGRES_LOG_HOST)
+    # The other log hosts confirm that the saved shutdown record has not been used.
+    lab.start_nodes(*(name for name, node in lab.nodes.items() if node["kind"] == "witness"))
 
     expected_log = manifest["values"]
     served_log = retry_sql(

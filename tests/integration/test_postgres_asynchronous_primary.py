@@ -181,7 +181,8 @@ def test_observation_revokes_a_running_promotion(start_postgres):
     lab.run_lab("partition", EAST_NODE, LOG_HOST)
     workload.wait_for_commits()
     with ThreadPoolExecutor() as executor:
-        arguments = ("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=0")
+        # Without an override, the readiness check refuses the cut-off standby before the claim.
+        arguments = ("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=0", "--trust-disk")
         promotion = executor.submit(lab.run_walwitness, *arguments)
         wait_until(lambda: "walwitness_handover" in lab.list_slots(HOME_NODE), "it is sealed")
         override_module(lab)

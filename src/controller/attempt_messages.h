@@ -1,0 +1,133 @@
+#pragma once
+
+#include <variant>
+
+#include "controller/cluster_state.h"
+#include "controller/readiness.h"
+#include "controller/status_snapshot.h"
+
+/// What an Attempt asks for, and what it is told. Each action names the event that answers it.
+namespace walwitness {
+
+namespace action {
+
+/// No event of an earlier action arrives afterwards, except ClaimLost.
+struct CancelRequests {};
+struct ReportProgress {
+  std::string message;
+};
+/// TimerExpired. Replaces a running timer; nullopt only cancels it.
+struct SetTimer {
+  std::optional<Duration> delay;
+};
+/// SnapshotChanged, after each answer.
+struct ProbeNodes {
+  std::set<std::string> unreachable_nodes;
+};
+/// MarksPolled.
+struct PollMarks {
+  CheckMark request;
+};
+/// Counts the stream on `host` until the attempt ends.
+struct ReserveHost {
+  std::string host;
+};
+/// PrimaryAuthorized.
+struct AuthorizePrimary {
+  std::string name;
+  bool is_forced = false;
+};
+/// OriginChosen.
+struct ChooseOrigin {};
+/// CandidateChecked.
+struct CheckCandidate {
+  Member primary;
+  std::string host;
+};
+/// TermClaimed, and possibly ClaimLost.
+struct ClaimTerm {
+  PendingConfiguration pending;
+};
+/// NodeSealed.
+struct SealNode {
+  Member node;
+  DatabaseKind kind;
+  Term term;
+  Duration timeout;
+};
+/// LogCopied.
+struct CopyLog {
+  Member node;
+  DatabaseKind kind;
+  Synchronize request;
+  Duration stall_timeout;
+};
+/// TermActivated.
+struct ActivateTerm {
+  Configuration next;
+  bool is_placement_temporary = false;
+  std::string summary;
+};
+/// MembersNotified.
+struct NotifyMembers {
+  Configuration next;
+};
+
+}  // namespace action
+
+namespace event {
+
+struct TimerExpired {};
+struct SnapshotChanged {
+  StatusSnapshot snapshot;
+  bool is_complete = false;
+};
+struct MarksPolled {
+  Status status;
+};
+struct PrimaryAuthorized {
+  Status status;
+};
+struct OriginChosen {
+  Result<StreamOrigin> origin;
+};
+struct CandidateChecked {
+  CandidateReadiness readiness;
+};
+struct TermClaimed {
+  Result<StreamRecord> record;
+};
+struct ClaimLost {
+  Error error;
+};
+struct NodeSealed {
+  Member node;
+  Result<SealResponse> response;
+};
+struct LogCopied {
+  std::string node;
+  Result<Incarnation> incarnation;
+};
+struct TermActivated {
+  Status status;
+};
+struct MembersNotified {
+  /// When the primary and the witness had both answered.
+  TimePoint serving_time;
+};
+
+}  // namespace event
+
+using AttemptAction = std::variant<action::CancelRequests, action::ReportProgress, action::SetTimer,
+                                   action::ProbeNodes, action::PollMarks, action::ReserveHost,
+                                   action::AuthorizePrimary, action::ChooseOrigin,
+                                   action::CheckCandidate, action::ClaimTerm, action::SealNode,
+                                   action::CopyLog, action::ActivateTerm, action::NotifyMembers>;
+
+using AttemptEvent =
+    std::variant<event::TimerExpired, event::SnapshotChanged, event::MarksPolled,
+                 event::PrimaryAuthorized, event::OriginChosen, event::CandidateChecked,
+                 event::TermClaimed, event::ClaimLost, event::NodeSealed, event::LogCopied,
+                 event::TermActivated, event::MembersNotified>;
+
+}  // namespace walwitness

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "controller/attempt.h"
+#include "controller/log_copy.h"
+#include "controller/notification.h"
+#include "controller/status_collector.h"
+#include "controller/term_claim.h"
+#include "registry/mark_poll.h"
+
+namespace walwitness {
+
+/// Executes the actions of one Attempt, and decides nothing. Destruction abandons it at any step.
+class AttemptRunner {
+ public:
+  /// Receives the newest record that the attempt knows. May destroy the runner.
+  using ResultHandler = std::function<void(AttemptResult result, StoredStream stream)>;
+
+  AttemptRunner(const ControlContext& context, ClusterState& cluster, StoredStream stream,
+                ReconfigurationRequest request, ProgressHandler on_progress, ResultHandler on_done);
+  ~AttemptRunner();
+
+ private:
+  void deliver_event(AttemptEvent event);
+  void execute_actions();
+  /// Returns a callback that delivers its argument as an `Event`, unless the step has ended.
+  template <typename Event, typename... Fields>
+  auto make_callback(Fields... fields);
+  DatabaseDriver& get_driver() const;
+  void finish(AttemptResult result);
+
+  void execute_action(const action::CancelRequests& action);
+  void execute_action(const action::ReportProgress& action);
+  void execute_action(const action::SetTimer& action);
+  void execute_action(const action::ProbeNodes& action);
+  void execute_action(const action::PollMarks& action);
+  void execute_action(const action::ReserveHost& action);
+  void execute_action(const action::AuthorizePrimary& action);
+  void execute_action(const action::ChooseOrigin& action);
+  void execute_action(const action::CheckCandidate& action);
+  void execute_action(const action::ClaimTerm& action);
+  void execute_action(const action::SealNode& action);
+  void execute_action(const action::CopyLog& action);
+  void execute_action(const action::ActivateTerm& action);
+  void execute_action(const action::NotifyMembers& action);
+
+  ControlContext context_;
+  ClusterState& cluster_;
+  const StoredStream stream_;
+  ProgressHandler on_progress_;
+  ResultHandler on_done_;
+  Attempt attempt_;
+  std::unique_ptr<TermClaim> claim_;
+
+  // The requests of the current step.
+  std::unique_ptr<Timer> timer_;
+  std::unique_ptr<StatusCollector> collector_;
+  std::unique_ptr<MarkPoll> mark_poll_;
+  std::unique_ptr<CandidateCheck> candidate_check_;
+  std::vector<std::unique_ptr<LogCopy>> copies_;
+  std::unique_ptr<Notification> notification_;
+  Lifetime step_lifetime_;
+};
+
+}  // namespace walwitness

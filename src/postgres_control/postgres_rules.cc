@@ -1,0 +1,22 @@
+#include "postgres_control/postgres_rules.h"
+
+#include "controller/database_driver.h"
+#include "controller/handover.h"
+#include "controller/timeline_reservation.h"
+#include "protocol/asynchronous_primary.h"
+
+namespace walwitness::postgres {
+
+void PostgresRules::amend_configuration(Configuration& next, const SealedLog& log) const {
+  if (!log.outcome.data_loss.empty()) {
+    next.settings[kDataLossSetting] = std::to_string(log.outcome.end_lsn.value);
+  }
+  reserve_timeline(next, log.base, log.responses, log.snapshot);
+  if (next.primary.name != log.base.primary.name) {
+    next.settings.erase(kAsynchronousSetting);
+  } else if (is_primary_asynchronous(log.base, log.responses, log.snapshot)) {
+    next.settings.try_emplace(kAsynchronousSetting, kAsynchronousObserved);
+  }
+}
+
+}  // namespace walwitness::postgres
