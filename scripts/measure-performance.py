@@ -1,200 +1,161 @@
 #!/usr/bin/python3
-"""Runs the commands behind sections of docs/performance.md, and prints one row per run.
+"""Runs the cases of docs/performance.md alternately, and prints one line per run.
 
-The cases of a section alternate. A failed or invalid run is printed too, and sets the exit status.
+A case is a name, a pattern such as 'backlog-*', or NAME@RATE, which replaces its --rate. A failed
+or invalid run is printed too, and sets the exit status. docs/benchmarking.md defines the fields.
 """
 
 import argparse
+import fnmatch
 import json
 import os
 import re
 import signal
 import subprocess
 import tempfile
-from collections import defaultdict
-from collections.abc import Callable
-from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
-COMMAND_TIMEOUT = "5m"
-MILLISECONDS_PER_UNIT = {"us": 0.001, "ms": 1, "s": 1000}
+COMMAND_TIMEOUT = "10m"
+INFINITE_MICROSECONDS = 1e308
 
-# Each command runs in bash. $DIR is an empty directory on the disk under test.
-WITNESS = "walwitness-bench witness --json --directory $DIR"
-PROBE = "walwitness-bench probe --json --directory $DIR"
-BASELINE = f"$BASELINE/build/release/bin/{WITNESS}"
-RUN = "walwitness-bench run --json --directory $DIR --output-directory $DIR/output"
-SEARCH = "--duration 2s --search --trials 3"
-QUICK_SEARCH = "--duration 2s --search --trials 1"
-SERIAL = "--streams 1 --arrival closed --concurrency 1"
-PER_STREAM = "--witness-flags='--flush-mode per-stream'"
-LEDGER = "--compression lz4 --payload ledger --threads 12 --replica-threads 8"
-TMPFS = "walwitness-bench witness --json --duration 2s --rate 3200000" + 4 * " --directory /dev/shm"
-RETENTION = "scripts/benchmark-retention.py --directory $DIR --rounds 1"
+# Each command runs in bash, in the checkout. $DIR is an empty directory on the disk under test.
+WITNESS = "walwitness-bench witness --json --directory $DIR --window 2s"
+# From 150,000 commits/s, such a run writes more than the journal's capacity.
+LOAD = f"{WITNESS} --duration 20s --witness-flags='--capacity 4GiB'"
+PROBE = "walwitness-bench probe --json --directory $DIR --window 2s"
+RUN = "walwitness-bench run --json --directory $DIR"
 POSTGRES = "tools/postgres_bench/compare.py --directory $DIR --seconds 2 --rounds 1"
-
-HEADLINE_CASES = {
-    "witness": f"{WITNESS} {SEARCH} --rate 800000",
-    "probe": f"{PROBE} {SEARCH} --rate 800000",
-    "tls": f"{WITNESS} {SEARCH} --rate 800000 --tls",
-    "baseline": f"{BASELINE} {QUICK_SEARCH} --rate 400000",
-    "per-stream": f"{WITNESS} {QUICK_SEARCH} --rate 400 {PER_STREAM}",
-}
-# The command of each series of the plot, and its rates in thousands of commits per second.
-LATENCY_SERIES = {
-    "Probe": (PROBE, (100, 400, 600, 800, 1000)),
-    "Baseline": (BASELINE, (100, 400, 600)),
-    "Witness": (WITNESS, (100, 400, 600, 800, 1000)),
-    "Witness: ledger records with LZ4": (f"{WITNESS} {LEDGER}", (800, 1200, 1600)),
-    "Witness with TLS": (f"{WITNESS} --tls", (400, 600, 800)),
-}
-LATENCY_CASES = {
-    f"{name},{rate}000": f"{command} --duration 2s --rate {rate}000"
-    for rate in range(100, 1700, 100)
-    for name, (command, rates) in LATENCY_SERIES.items()
-    if rate in rates
-}
-VARIANT_FLAGS = {
-    "per-stream": f"--rate 100000 {PER_STREAM}",
-    "lz4": "--rate 600000 --compression lz4",
-    "two-journals": "--rate 600000 --directory $DIR",
-    "four-threads": "--rate 1000000 --witness-flags='--threads 4'",
-    "no-polling": "--rate 600000 --witness-flags='--poll-duration 0s'",
-    "idle": "--rate 1",
-    "skew": "--rate 400000 --stream-skew 1.0",
-    "bursts": "--rate 400000 --arrival bursty",
-    "mixed-sizes": "--rate 400000 --record-size 100:50,1500:49.99,4MB:0.01",
-    "idle-streams": "--rate 400000 --idle-streams 1000",
-    "overload": "--rate 2000000 --idle-streams 10 --idle-rate 200",
-}
-VARIANT_CASES = {
-    **{name: f"{WITNESS} --duration 2s {flags}" for name, flags in VARIANT_FLAGS.items()},
-    "sustained": f"{WITNESS} --duration 20s --rate 600000 --witness-flags='--capacity 4GiB'",
-    "tmpfs": f"{TMPFS} --threads 10 --replicas 0 --witness-flags='--capacity 4GiB --threads 12'",
-    "tmpfs-replicas": f"{TMPFS} --threads 8 --replica-threads 10"
-    " --witness-flags='--capacity 4GiB --threads 12 --poll-duration 0s'",
-}
-WALKV_CASES = {
-    "single-primary": f"{RUN} workloads/single-primary.toml",
-    "serial-client": f"{RUN} workloads/serial-client.toml",
-    "serial-probe": f"{PROBE} --duration 2s {SERIAL}",
-    "serial-witness": f"{WITNESS} --duration 2s {SERIAL}",
-    "forty-primaries": f"{RUN} workloads/forty-primaries.toml",
-}
+SEARCH = "--rate 800000 --search --trials 1"
+SERIAL = "--duration 5s --streams 1 --arrival closed --concurrency 1"
+OUTAGE = "--offline-streams 40 --offline-for 8s --stream-cap 10GB --duration 30s"
+OUTAGE += " --witness-flags='--capacity 30GB'"
+LEDGER = "--payload ledger --compression lz4"
 FAILOVER_WORKLOADS = """failover-primary failover-peak failover-40-primaries failover-silent
     failover-log-host witness-restart planned-changes flapping-link control-plane-loss""".split()
-LOAD_FIELDS = """commits_per_s p50_us p99_us p999_us worst_stream_p99_us failed_commits
-    witness_cpu_cores witness_rss_mb cpu_steal_percent""".split()
 
-
-def format_number(value: float | None, divisor: int = 1) -> str:
-    if value is None:
-        return "-"
-    value /= divisor
-    return f"{value:.0f}" if 100 <= value < 1e300 else f"{value:.3g}"
-
-
-def format_text(output: str, _: Path) -> str:
-    return "; ".join(" ".join(line.split()) for line in output.splitlines())
-
-
-def format_search(output: str, _: Path) -> str:
-    report = json.loads(output)
-    steal_percent = max(trial["cpu_steal_percent"] for trial in report["trials"])
-    trials = " ".join(
-        f"{format_number(trial['rate'])}:{format_number(trial['worst_stream_p99_us'], 1000)}"
-        for trial in report["trials"]
-    )
-    return f"{report['headline_commits_per_s']:.0f},{steal_percent:.1f},{trials}"
-
-
-def format_load(output: str, _: Path) -> str:
-    report = json.loads(output)
-    cells = [format_number(report[field]) for field in LOAD_FIELDS]
-    idle_groups = [group for group in report["groups"] if group["name"] == "idle"]
-    return ",".join(cells + [f"idle_p99_us={group['p99_us']}" for group in idle_groups])
-
-
-def list_reconfigurations(log_directory: Path) -> list[str]:
-    """Returns, per cause, the count and the longest time from the decision until members serve."""
-    durations_ms: dict[str, list[float]] = defaultdict(list)
-    for path in log_directory.glob("controller*"):
-        pattern = r"start_lsn=\S+ cause=(\w+) total=([\d.]+)(us|ms|s)\b"
-        for cause, value, unit in re.findall(pattern, path.read_text()):
-            durations_ms[cause].append(float(value) * MILLISECONDS_PER_UNIT[unit])
-    durations_ms.pop("create", None)
-    return [f"{cause}:{len(values)}/{max(values):.0f}" for cause, values in durations_ms.items()]
-
-
-def format_faults(output: str, directory: Path) -> str:
-    report = json.loads(output)
-    first_p99_us = max(window["p99_us"] for window in report["windows"] if window["start_s"] == 0)
-    fields = ("longest_commit_gap_us", "claim_to_commit_us", "unaffected_p99_us")
-    faults = [
-        "/".join(format_number(fault[field], 1000) for field in fields)
-        for fault in report["faults"]
-    ]
-    return (
-        f"{report['failed_commits']},{report['longest_commit_gap_us'] / 1000:.0f},"
-        f"{format_number(first_p99_us, 1000)},{report['cpu_steal_percent']:.1f},"
-        f"{' '.join(faults)},{' '.join(list_reconfigurations(directory / 'output/logs'))}"
-    )
-
-
-@dataclass
-class Section:
-    cases: dict[str, str]
-    columns: str = "case,run,output"
-    format_output: Callable[[str, Path], str] = format_text
-
-
-SEARCH_COLUMNS = "case,run,commits_per_s,highest_steal_percent,rate:worst_stream_p99_ms per trial"
-LOAD_COLUMNS = ",".join(["run", *LOAD_FIELDS])
-FAULT_COLUMNS = (
-    "case,run,failed_commits,longest_pause_ms,first_window_p99_ms,cpu_steal_percent,"
-    "pause_ms/claim_to_commit_ms/other_p99_ms per fault,cause:count/decision_to_serving_ms"
-)
-SECTIONS = {
-    "disk": Section({
-        "write": "fio --name=log --directory=$DIR --size=1g --rw=write --bs=2m --direct=1"
-        " --sync=dsync --overwrite=1 --ramp_time=1 --time_based --runtime=2 | grep -o 'WRITE[^,]*'",
-    }),
-    "headline": Section(HEADLINE_CASES, SEARCH_COLUMNS, format_search),
-    "latency": Section(LATENCY_CASES, f"series,rate,{LOAD_COLUMNS}", format_load),
-    "variants": Section(VARIANT_CASES, f"case,{LOAD_COLUMNS}", format_load),
-    "walkv": Section(WALKV_CASES, f"case,{LOAD_COLUMNS}", format_load),
-    "apply": Section({"tmpfs": "scripts/measure-catch-up.sh --database-directory /dev/shm"}),
-    "postgres": Section({
-        "shared": f"{POSTGRES} --witness-flags=--capacity=4GiB 0 10000 20000 40000 60000 80000",
-    }),
-    "postgres-reserved": Section({
-        "reserved": f"{POSTGRES} --standby-cores 6 20000 40000 60000"
-        " --witness-flags='--capacity=4GiB --threads=4 --poll-duration=500us'",
-    }),
-    "postgres-reads": Section({
-        "reads": "tools/postgres_bench/confirm_reads.py --directory $DIR --rounds 1",
-    }),
-    "failover": Section(
-        {name: f"{RUN} workloads/{name}.toml" for name in FAILOVER_WORKLOADS},
-        FAULT_COLUMNS,
-        format_faults,
-    ),
-    "retention": Section({
-        "half-load": f"{RETENTION} --rate 380000 --scenarios undisturbed bulk outage",
-        "probe": "scripts/measure-read-interference.sh $DIR 4 380000 1m:0",
-        "low-load": f"{RETENTION} --rate 150000 --scenarios undisturbed outage",
-    }),
-    "lagging-replica": Section({
-        "40GB": f"{RETENTION} --rate 380000 --scenarios undisturbed lagging"
-        " --witness-flags=--capacity=76GiB",
-    }),
-    "restart": Section({
-        flags: f"journal-benchmark restart --retained {flags}"
-        for flags in ("430GB", "430GB --compacted", "17TB")
-    }),
-    "fleet": Section({"fleet": f"{RUN} workloads/fleet.toml"}, FAULT_COLUMNS, format_faults),
+CASES = {
+    "disk": "fio --name=log --directory=$DIR --size=1g --rw=write --bs=2m --direct=1 --sync=dsync"
+    " --overwrite=1 --ramp_time=1 --time_based --runtime=2 | grep -o 'WRITE[^,]*'",
+    "headline": f"{LOAD} {SEARCH}",
+    "headline-probe": f"{PROBE} --duration 20s {SEARCH}",
+    "headline-tls": f"{LOAD} {SEARCH} --tls",
+    "headline-ledger": f"{LOAD} {SEARCH} {LEDGER}",
+    "headline-pg": f"{LOAD} {SEARCH} --protocol postgres",
+    "load": f"{LOAD} --rate 1000000",
+    "probe": f"{PROBE} --duration 20s --rate 1000000",
+    "tls": f"{LOAD} --rate 1000000 --tls",
+    "ledger": f"{LOAD} --rate 1600000 {LEDGER}",
+    "pg": f"{LOAD} --rate 1000000 --protocol postgres",
+    "idle": f"{WITNESS} --duration 10s --streams 1000 --rate 1",
+    "uneven-skew": f"{LOAD} --rate 800000 --stream-skew 1.0",
+    "uneven-bursts": f"{LOAD} --rate 800000 --arrival bursty",
+    "uneven-quiet": f"{LOAD} --rate 800000 --idle-streams 960",
+    "uneven-bulk": f"{LOAD} --rate 400000 --bulk-streams 2",
+    "uneven-4mb": f"{LOAD} --rate 400000 --bulk-streams 2 --bulk-record-size 4MB --bulk-rate 20",
+    "uneven-overload": f"{LOAD} --rate 3000000 --idle-streams 10 --idle-rate 200",
+    "backlog-full": f"{WITNESS} --rate 400000 --stream-skew 1.0 --idle-streams 10 --idle-rate 200"
+    " --offline-streams 40 --offline-for 28s --duration 30s --witness-flags='--capacity 12GB'",
+    "backlog-fifth": f"{WITNESS} --rate 600000 --offline-streams 8 --offline-for 38s"
+    " --duration 40s --witness-flags='--capacity 6GB'",
+    "backlog-return": f"{WITNESS} --rate 600000 --stream-skew 1.0 {OUTAGE}",
+    "backlog-quiet": f"{WITNESS} --rate 2000 --offline-streams 1 --offline-preload 2GB"
+    " --stream-cap 4GB --offline-at 0s --offline-for 1s --duration 11s",
+    "catch-up": f"{WITNESS} --rate 400000 {OUTAGE}",
+    "catch-up-ledger": f"{WITNESS} --rate 400000 {OUTAGE} {LEDGER}",
+    "lagging-replica": f"{WITNESS} --rate 380000 --warmup 8s --duration 20s --offline-streams 1"
+    " --offline-preload 40GB --offline-at 0s --offline-for 10s --stream-cap 1TB"
+    " --catch-up-timeout 5m --witness-flags='--capacity 76GiB'",
+    "read-interference": "scripts/measure-read-interference.sh $DIR 4 380000 1m:0",
+    "serial": f"{WITNESS} {SERIAL}",
+    "serial-probe": f"{PROBE} {SERIAL}",
+    "walkv-single": f"{RUN} workloads/single-primary.toml",
+    "walkv-serial": f"{RUN} workloads/serial-client.toml",
+    "walkv-forty": f"{RUN} workloads/forty-primaries.toml",
+    "walkv-mixed": f"{RUN} workloads/mixed-traffic.toml",
+    "walkv-apply": "scripts/measure-catch-up.sh --database-directory /dev/shm",
+    "postgres-commits": f"{POSTGRES} --witness-flags=--capacity=4GiB 0 20000 40000 60000 80000",
+    "postgres-reads": "tools/postgres_bench/confirm_reads.py --directory $DIR --rounds 1",
+    "restart": "journal-benchmark restart --retained 430GB",
+    "restart-17tb": "journal-benchmark restart --retained 17TB",
+    **{
+        f"fault-{name.removeprefix('failover-')}": f"{RUN} workloads/{name}.toml"
+        for name in FAILOVER_WORKLOADS
+    },
+    "fleet": f"{RUN} workloads/fleet.toml",
 }
+
+Figures = dict[str, float | list[float] | None]
+
+
+def convert_to_milliseconds(microseconds: float) -> float:
+    return float("inf") if microseconds >= INFINITE_MICROSECONDS else microseconds / 1000
+
+
+def find_highest_latency(rows: list[dict[str, Any]], field: str) -> float | None:
+    latencies = [convert_to_milliseconds(row[field]) for row in rows if row.get(field) is not None]
+    return max(latencies, default=None)
+
+
+def collect_latency_figures(report: dict[str, Any]) -> Figures:
+    """Leaves out the bulk streams, whose latency is not the subject of any case."""
+    groups = [group for group in report["groups"] if group["name"] != "bulk"]
+    busy_groups = [group for group in groups if group["name"] != "idle"]
+    figures: Figures = {
+        "k": sum(group["commits_per_s"] for group in groups) / 1000,
+        "p50": find_highest_latency(busy_groups, "p50_us"),
+        "p99": find_highest_latency(busy_groups, "worst_stream_p99_us"),
+        "win": find_highest_latency(groups, "worst_window_p99_us"),
+        "fail": report["failed_commits"] or None,
+    }
+    if figures["win"] is None:
+        # Release 0.1.0 has windows only per group.
+        windows = [window for window in report["windows"] if window["group"] != "bulk"]
+        figures["groupwin"] = find_highest_latency(windows, "p99_us")
+    for group in report["groups"]:
+        if group["name"] == "idle":
+            figures["quiet"] = find_highest_latency([group], "p99_us")
+        elif group["name"] == "bulk":
+            figures["bulk"] = group["mb_per_s"]
+    return figures
+
+
+def collect_figures(report: dict[str, Any], errors: str) -> Figures:
+    figures = collect_latency_figures(report)
+    figures["cpu"] = report["witness_cpu_cores"]
+    if "trials" in report:
+        figures["k"] = report["headline_commits_per_s"] / 1000
+    if "acknowledged_writes" in report:
+        figures["p999"] = find_highest_latency([report], "p999_us")
+        figures["gap"] = find_highest_latency([report], "longest_commit_gap_us")
+        pauses = [fault["longest_commit_gap_us"] or 0 for fault in report.get("faults") or []]
+        figures["pauses"] = [convert_to_milliseconds(pause) for pause in pauses] or None
+    if (report.get("compression_ratio") or 0) > 1.05:
+        figures["ratio"] = report["compression_ratio"]
+    if any(group["name"] == "offline" for group in report["groups"]):
+        figures |= {
+            "broken": report.get("broken_slots", errors.count(" is broken: ")),
+            "live": report.get("first_break_live_ratio"),
+            "written": report["disk_bytes_per_log_byte"],
+            "read": report.get("catch_up_loaded_mb_per_s"),
+            "rss": report["witness_rss_mb"],
+        }
+    figures["steal"] = max(trial["cpu_steal_percent"] for trial in report.get("trials", [report]))
+    return figures
+
+
+def format_figure(value: float | list[float]) -> str:
+    if isinstance(value, list):
+        return "/".join(map(format_figure, value))
+    return f"{value:.0f}" if value >= 100 else f"{round(value, 2):.3g}"
+
+
+def format_output(output: str, errors: str, steal_percent: float) -> str:
+    if not output.startswith("{"):
+        lines = [" ".join(line.split()) for line in output.splitlines()]
+        return f"{'; '.join(lines)} steal={format_figure(steal_percent)}"
+    figures = collect_figures(json.loads(output), errors).items()
+    return " ".join(f"{key}={format_figure(value)}" for key, value in figures if value is not None)
 
 
 def read_cpu_times() -> tuple[int, int]:
@@ -203,12 +164,12 @@ def read_cpu_times() -> tuple[int, int]:
     return sum(times), times[7]
 
 
-def run_command(command: str, variables: dict[str, str]) -> tuple[int, str, str]:
+def run_command(command: str, checkout: Path, directory: str) -> tuple[int, str, str]:
     """Returns the exit status, standard output and standard error."""
-    search_path = f"{SOURCE_DIRECTORY}/build/release/bin:{os.environ['PATH']}"
+    search_path = f"{checkout}/build/release/bin:{os.environ['PATH']}"
     with subprocess.Popen(
         ["timeout", "--signal=INT", "--kill-after=1m", COMMAND_TIMEOUT, "bash", "-c", command],
-        cwd=SOURCE_DIRECTORY, env=os.environ | variables | {"PATH": search_path},
+        cwd=checkout, env=os.environ | {"DIR": directory, "PATH": search_path},
         stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
     ) as process:
         try:
@@ -221,55 +182,73 @@ def run_command(command: str, variables: dict[str, str]) -> tuple[int, str, str]
     return process.returncode, output, errors
 
 
-def run_case(section: Section, command: str, arguments: argparse.Namespace) -> tuple[str, bool]:
+def run_case(command: str, checkout: Path, parent_directory: Path) -> tuple[str, bool]:
     """Returns the figures of one run, and whether it was valid."""
-    with tempfile.TemporaryDirectory(prefix="walwitness-", dir=arguments.directory) as directory:
+    with tempfile.TemporaryDirectory(prefix="walwitness-", dir=parent_directory) as directory:
         os.chmod(directory, 0o755)  # PostgreSQL may run as another user.
         os.sync()
         times_before = read_cpu_times()
-        variables = {"DIR": directory, "BASELINE": str(arguments.baseline)}
-        status, output, errors = run_command(command, variables)
+        status, output, errors = run_command(command, checkout, directory)
         total, steal = (after - before for before, after in zip(times_before, read_cpu_times()))
-        row = section.format_output(output, Path(directory)) if output else ""
-    if section.format_output is format_text:
-        row += f"; cpu_steal_percent={100 * steal / max(total, 1):.1f}"
+    line = format_output(output, errors, 100 * steal / max(total, 1))
     if status != 0:
-        row += f",INVALID status={status}: {' '.join(errors.split())[-200:]}"
-    return row, status == 0
+        line += f" INVALID: {' '.join(errors.split())[-80:]}"
+    return line, status == 0
+
+
+def apply_flags(command: str, flags: list[str]) -> str:
+    """Replaces or adds each NAME=VALUE as a flag. Flags for the witness add to the case's own."""
+    for name, _, value in (flag.partition("=") for flag in flags):
+        if name == "witness-flags" and "--witness-flags='" in command:
+            command = command.replace("--witness-flags='", f"--witness-flags='{value} ")
+        else:
+            command = re.sub(rf" --{re.escape(name)} [^-\s]\S*", "", command)
+            command += f" --{name}='{value}'" if value else f" --{name}"
+    return command
+
+
+def select_cases(patterns: list[str], flags: list[str]) -> dict[str, str]:
+    commands = {}
+    for pattern in patterns:
+        name_pattern, separator, rate = pattern.partition("@")
+        names = fnmatch.filter(CASES, name_pattern)
+        if not names:
+            raise SystemExit(f"no case matches '{name_pattern}'; the cases are {' '.join(CASES)}")
+        rate_flags = [f"rate={rate.replace('k', '000')}"] if rate else []
+        for name in names:
+            commands[name + separator + rate] = apply_flags(CASES[name], flags + rate_flags)
+    return commands
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("sections", nargs="+", choices=SECTIONS)
+    parser.add_argument("cases", nargs="+", metavar="CASE")
     parser.add_argument("--directory", type=Path, default="/var/tmp", help="on the disk under test")
-    parser.add_argument("--baseline", type=lambda text: Path(text).resolve(),
-                        help="a built checkout of the tag; without it, its cases are skipped")
+    parser.add_argument("--checkout", type=Path, action="append",
+                        help="a built checkout, by default this one; several alternate")
+    parser.add_argument("--flag", action="append", default=[], metavar="NAME=VALUE",
+                        help="replaces or adds a flag of every case, as in --flag duration=5s")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--list", action="store_true", help="only print the commands")
     return parser.parse_args()
 
 
-def measure_section(section: Section, arguments: argparse.Namespace) -> bool:
-    """Returns whether every run was valid."""
-    print(section.columns)
-    validities = []
-    for run_number in range(1, arguments.rounds + 1):
-        for name, command in section.cases.items():
-            if arguments.baseline or "$BASELINE" not in command:
-                row, is_valid = run_case(section, command, arguments)
-                print(f"{name},{run_number},{row}", flush=True)
-                validities.append(is_valid)
-    return all(validities)
-
-
 def main() -> int:
     arguments = parse_arguments()
-    sections = [SECTIONS[name] for name in arguments.sections]
+    commands = select_cases(arguments.cases, arguments.flag)
     if arguments.list:
-        for section in sections:
-            print("\n".join(f"{name}: {command}" for name, command in section.cases.items()))
+        print("\n".join(f"{name}: {command}" for name, command in commands.items()))
         return 0
-    return 0 if all([measure_section(section, arguments) for section in sections]) else 1
+    checkouts = [path.resolve() for path in arguments.checkout or [Path(__file__).parent / ".."]]
+    exit_status = 0
+    for _ in range(arguments.rounds):
+        for name, command in commands.items():
+            for checkout in checkouts:
+                line, is_valid = run_case(command, checkout, arguments.directory)
+                prefix = f"{checkout.name}: " if len(checkouts) > 1 else ""
+                print(f"{prefix}{name} {line}", flush=True)
+                exit_status |= not is_valid
+    return exit_status
 
 
 if __name__ == "__main__":

@@ -207,7 +207,16 @@ void add_witness_command(CLI::App& program) {
   command.add_option("--idle-streams", options->idle_group.stream_count, "Further, quiet streams");
   command.add_option("--idle-rate", options->idle_stream_rate, "Commits per second of each");
   command.add_option("--bulk-streams", options->bulk_group.stream_count,
-                     "Further streams that write 1 MiB records as fast as they can");
+                     "Further streams that write large records");
+  add_size_option(command, "--bulk-record-size", options->bulk_group.sizes.front().byte_count,
+                  "Size of their records");
+  command.add_option_function<double>(
+      "--bulk-rate",
+      [&group = options->bulk_group](double rate) {
+        group.rate = rate;
+        group.arrival = Arrival::kPoisson;
+      },
+      "Their commits per second in all (default: as many as possible)");
   set_action(command, [options] { return run_witness(*options); });
 }
 
