@@ -39,12 +39,12 @@ groups:
           summary: "The leader cannot reach {{ $value }} log hosts"
       - alert: WalwitnessStreamsNotServed
         expr: >-
-          max(walwitness_controller_streams)
-          - (count(max by (stream) (walwitness_stream_primary_connected) == 1) or vector(0)) > 0
+          group by (stream) (walwitness_controller_stream_term or walwitness_stream_term)
+          unless on (stream) walwitness_stream_primary_connected == 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} streams cannot commit"
+          summary: "Stream {{ $labels.stream }} cannot commit"
       - alert: WalwitnessPrimaryStalled
         expr: max by (stream) (walwitness_stream_primary_stalled) == 1
         for: 30s
@@ -57,6 +57,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Stream {{ $labels.stream }} would not survive the loss of its primary"
+      - alert: WalwitnessAutoFailoverDisabled
+        expr: max by (stream) (walwitness_stream_auto_failover) == 0
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: "No controller promotes a replica of stream {{ $labels.stream }}"
       - alert: WalwitnessStreamThrottled
         expr: max by (stream) (walwitness_stream_throttled) == 1
         for: 30s
@@ -75,6 +81,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Replica {{ $labels.replica }} is disconnected"
+      - alert: WalwitnessReplicaNotPromotable
+        expr: >-
+          max by (stream, replica) (walwitness_replica_promotable) == 0
+          and on (stream, replica) walwitness_replica_connected == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is connected, but could not take over"
       - alert: WalwitnessReplicaNearCap
         expr: >-
           max by (stream, replica) (walwitness_replica_lag_bytes
@@ -119,11 +133,12 @@ groups:
           summary: "The journal in {{ $labels.directory }} on {{ $labels.instance }} is damaged"
       - alert: WalwitnessFailover
         expr: >-
-          sum by (cause) (increase(walwitness_reconfigurations_total{outcome="activated",
-          cause=~"primary_failed|primary_stalled|witness_failed|witness_stale|link_failed"}[10m])) > 0
+          max by (stream, cause) (max_over_time(walwitness_controller_stream_term{
+          cause=~"primary_failed|primary_stalled|witness_failed|witness_stale|link_failed"}[10m]))
+          > on (stream) group_left min by (stream) (min_over_time(walwitness_controller_stream_term[10m]))
         labels: {severity: info}
         annotations:
-          summary: "Streams were reconfigured because of {{ $labels.cause }}"
+          summary: "Stream {{ $labels.stream }} was reconfigured because of {{ $labels.cause }}"
       - alert: WalwitnessReconfigurationFailing
         expr: >-
           sum by (cause) (increase(walwitness_reconfigurations_total{outcome=~"refused|failed"}[2m])) > 0

@@ -9,8 +9,16 @@ tests:
         values: 1x60 0x10
       - series: walwitness_controller_unreachable_hosts{instance="c"}
         values: 0x29 1x30
-      - series: walwitness_controller_streams{instance="c"}
+      - series: walwitness_controller_stream_term{instance="c",stream="s",cause="create"}
+        values: 1x54 stale
+      - series: walwitness_controller_stream_term{instance="c",stream="s",cause="primary_failed"}
+        values: _x55 2x15
+      - series: walwitness_stream_auto_failover{instance="h",stream="s"}
+        values: 1x29 0x30
+      - series: walwitness_replica_connected{instance="h",stream="s",replica="paused"}
         values: 1x60
+      - series: walwitness_replica_promotable{instance="h",stream="s",replica="paused"}
+        values: 1x29 0x30
       - series: walwitness_stream_primary_connected{instance="h",stream="s"}
         values: 1x29 0x30
       - series: walwitness_stream_protected{instance="h",stream="s"}
@@ -51,10 +59,6 @@ tests:
         values: 0x29 1x30
       - series: walwitness_journal_recovery_problems{instance="h",directory="d"}
         values: 0x60
-      - series: walwitness_reconfigurations_total{cause="move",outcome="activated"}
-        values: 0+1x60
-      - series: walwitness_reconfigurations_total{cause="primary_failed",outcome="activated"}
-        values: 0x54 1x5
       - series: walwitness_reconfigurations_total{cause="witness_failed",outcome="refused"}
         values: 0x29 1+1x30
       - series: walwitness_registry_rolled_back{instance="c"}
@@ -80,7 +84,9 @@ tests:
           - {labels: '{alertname="WalwitnessStreamsNotServed"}', value: 1}
           - {labels: '{alertname="WalwitnessPrimaryStalled"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamUnprotected"}', value: 1}
+          - {labels: '{alertname="WalwitnessAutoFailoverDisabled"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamThrottled"}', value: 1}
+          - {labels: '{alertname="WalwitnessReplicaNotPromotable"}', value: 1}
           - {labels: '{alertname="WalwitnessArchiveIncomplete"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaDisconnected"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNearCap"}', value: 1}
@@ -93,6 +99,12 @@ tests:
           - {labels: '{alertname="WalwitnessFailover"}', value: 1}
           - {labels: '{alertname="WalwitnessReconfigurationFailing"}', value: 1}
           - {labels: '{alertname="WalwitnessCertificateExpiring"}', value: 1}
+      - expr: count(ALERTS{alertname=~".*(Stream|Primary|Replica|Archive|Failover).*", stream!="s"})
+        eval_time: 60m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="WalwitnessFailover"})
+        eval_time: 69m
+        exp_samples: []
     alert_rule_test:
       - alertname: WalwitnessNoLeader
         eval_time: 65m

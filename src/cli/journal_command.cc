@@ -2,6 +2,8 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/journal_export.h"
+#include "postgres/cluster_metadata.h"
+#include "protocol/position_format.h"
 
 namespace walwitness {
 namespace {
@@ -26,8 +28,10 @@ Status list_streams(OfflineJournal& journal) {
   fmt::print(kRow, "STREAM", "TERM", "START_LSN", "COMMIT_LSN", "END_LSN", "RETAINED");
   for (const OfflineStream& stream : streams) {
     const Configuration& configuration = stream.get_metadata().configuration;
-    fmt::print(kRow, configuration.stream, configuration.term, stream.get_start_lsn(),
-               stream.get_commit_lsn(), stream.get_end_lsn(),
+    fmt::print(kRow, configuration.stream, configuration.term,
+               format_position(configuration.database, stream.get_start_lsn()),
+               format_position(configuration.database, stream.get_commit_lsn()),
+               format_position(configuration.database, stream.get_end_lsn()),
                format_size(stream.get_end_lsn() - stream.get_start_lsn()));
   }
   return {};
@@ -86,9 +90,15 @@ void add_export_command(CLI::App& group) {
   command.add_option("--stream", request->stream, "Stream to export")->required();
   command.add_option("--output-directory", request->output_directory, "New or empty directory")
       ->required();
-  command.add_option_function<uint64_t>(
-      "--start-lsn", [request](uint64_t lsn) { request->start_lsn = Lsn{lsn}; },
-      "First byte to export (default: the start of the stored log)");
+  const auto store_start_lsn = [request](const std::string& text) {
+    const Result<uint64_t> number = postgres::parse_unsigned("LSN", text);
+    const Result<Lsn> lsn = number ? Lsn{*number} : postgres::parse_lsn(text);
+    if (!lsn) throw CLI::ValidationError("--start-lsn", lsn.error().message);
+    request->start_lsn = *lsn;
+  };
+  command.add_option_function<std::string>(
+      "--start-lsn", store_start_lsn,
+      "First byte to export, in decimal or as 0/C04B78 (default: the start of the stored log)");
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/units.h"
 #include "postgres/wal_export.h"
+#include "protocol/position_format.h"
 
 namespace walwitness {
 namespace {
@@ -88,23 +89,27 @@ Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn 
 Status export_stream(FileSystem& file_system, OfflineJournal& journal,
                      const ExportRequest& request) {
   ASSIGN_OR_RETURN(const OfflineStream stream, find_stream(journal, request.stream));
+  const auto format_lsn =
+      std::bind_front(format_position, stream.get_metadata().configuration.database);
   Lsn start_lsn = request.start_lsn.value_or(stream.get_start_lsn());
   if (start_lsn < stream.get_start_lsn() || start_lsn > stream.get_end_lsn()) {
     return make_error(ErrorCode::kLogNotRetained, "--start-lsn {} is outside the log [{}, {}]",
-                      start_lsn, stream.get_start_lsn(), stream.get_end_lsn());
+                      format_lsn(start_lsn), format_lsn(stream.get_start_lsn()),
+                      format_lsn(stream.get_end_lsn()));
   }
   const std::string& directory = request.output_directory;
   RETURN_IF_ERROR(create_empty_directory(file_system, directory));
   ASSIGN_OR_RETURN(start_lsn, write_log(file_system, stream, start_lsn, directory));
   const bool is_end_uncertain = journal.get_summary().is_short;
   RETURN_IF_ERROR(write_manifest(file_system, stream, start_lsn, is_end_uncertain, directory));
-  fmt::print("exported [{}, {}) of stream {}, {}, to {}\n", start_lsn, stream.get_end_lsn(),
-             request.stream, format_size(stream.get_end_lsn() - start_lsn), directory);
+  fmt::print("exported [{}, {}) of stream {}, {}, to {}\n", format_lsn(start_lsn),
+             format_lsn(stream.get_end_lsn()), request.stream,
+             format_size(stream.get_end_lsn() - start_lsn), directory);
   if (!is_end_uncertain) return {};
   return make_error(ErrorCode::kCorruption,
                     "the journal has lost durable writes, so the export may lack acknowledged "
                     "commits after end_lsn={}; 'journal verify' lists the damage",
-                    stream.get_end_lsn());
+                    format_lsn(stream.get_end_lsn()));
 }
 
 }  // namespace walwitness

@@ -12,6 +12,14 @@ namespace {
 
 constexpr size_t kMaxPlannedMoveCount = 8;
 
+std::string_view find_activation_cause(const StreamRecord& record) {
+  for (size_t index = 0; index < kCauseCount; ++index) {
+    const std::string_view name = get_cause_name(static_cast<Cause>(index));
+    if (record.activation_summary.starts_with(fmt::format("cause={} ", name))) return name;
+  }
+  return "";
+}
+
 class ControllerImpl final : public Controller {
  public:
   ControllerImpl(EventLoop& loop, Registry& registry, const ControllerOptions& options)
@@ -47,6 +55,17 @@ class ControllerImpl final : public Controller {
     statistics.registry = {supervision_.context.registry.get_health(),
                            cluster_.get_rollback_reason()};
     return statistics;
+  }
+
+  std::vector<StreamStatistics> list_stream_statistics() const override {
+    std::vector<StreamStatistics> streams;
+    for (const auto& [name, supervisor] : supervisors_) {
+      if (const StoredStream* stream = cluster_.find_stream(name)) {
+        streams.push_back(
+            {name, stream->record.active.term, find_activation_cause(stream->record)});
+      }
+    }
+    return streams;
   }
 
   void stop(Task on_stopped) override {

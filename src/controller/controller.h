@@ -51,6 +51,13 @@ struct ControllerStatistics {
   RegistryStatus registry;
 };
 
+struct StreamStatistics {
+  std::string stream;
+  Term term;
+  /// The name of the Cause of that term, whoever activated it. Empty if it is not known.
+  std::string_view cause;
+};
+
 /// Detects failures and reconfigures streams while it holds the leader lease. Keeps no state of its
 /// own, and may be destroyed at any time.
 class Controller {
@@ -58,6 +65,7 @@ class Controller {
   virtual ~Controller() = default;
 
   virtual ControllerStatistics get_statistics() const = 0;
+  virtual std::vector<StreamStatistics> list_stream_statistics() const = 0;
   /// Starts nothing new, lets running reconfigurations finish and releases the leadership, so that
   /// a standby need not wait for the lease to expire.
   virtual void stop(Task on_stopped) = 0;

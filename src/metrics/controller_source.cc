@@ -55,7 +55,12 @@ MetricWriter convert_statistics(ControllerStatistics statistics) {
 
 MonitoringSource create_controller_source(const Controller& controller, Registry& registry) {
   const auto collect_metrics = [&controller](const Callback<MetricWriter>& on_done) {
-    on_done(convert_statistics(controller.get_statistics()));
+    MetricWriter writer = convert_statistics(controller.get_statistics());
+    for (const StreamStatistics& stream : controller.list_stream_statistics()) {
+      writer.add_gauge("controller_stream_term", "The stream's active term, and what caused it.",
+                       stream.term.value, {{"stream", stream.stream}, {"cause", stream.cause}});
+    }
+    on_done(std::move(writer));
   };
   const auto check_readiness = [&registry](const Callback<void>& on_done) {
     registry.read(kLeaderKey, Registry::Match::kKey, [on_done](const auto& entries) {

@@ -1,6 +1,6 @@
 #include "witness/readiness_store.h"
 
-#include "registry/schema.h"
+#include "protocol/failover_policy.h"
 
 namespace walwitness {
 
@@ -28,8 +28,15 @@ void ReadinessStore::store_report(const ReportReadiness& report) {
   }
 }
 
-void ReadinessStore::fill_status(StreamStatus& status) const {
-  if (!is_report_expected_ || status.role == WitnessRole::kRetired) return;
+void ReadinessStore::fill_status(StreamStatus& status, const StreamRecord* record) const {
+  if (status.role == WitnessRole::kRetired) return;
+  if (!is_report_expected_) {
+    if (!record || !has_failover_policy(record->active)) return;
+    status.readiness = {.problem =
+                            "the leading controller is of release 0.1.0, and ignores a "
+                            "stream with a priority or a maintenance pause; upgrade it"};
+    return;
+  }
   const TimePoint now = loop_.get_time();
   const auto entry = entries_.find(status.stream);
   if (entry != entries_.end() && now < entry->second.expiry_time &&

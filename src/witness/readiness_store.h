@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/status_messages.h"
-#include "walwitness/registry.h"
+#include "registry/schema.h"
 
 namespace walwitness {
 
@@ -12,8 +12,9 @@ class ReadinessStore {
   ReadinessStore(EventLoop& loop, Registry& registry);
 
   void store_report(const ReportReadiness& report);
-  /// Sets status.readiness, unless the leader is of release 0.1.0, which checks nothing.
-  void fill_status(StreamStatus& status) const;
+  /// Sets status.readiness, unless the leader is of release 0.1.0, which checks nothing, and can
+  /// read `record`. `record` may be null.
+  void fill_status(StreamStatus& status, const StreamRecord* record) const;
 
  private:
   struct Entry {

@@ -23,6 +23,11 @@ class RegistryFollower {
   /// have. Reports only `stream` unless it is empty.
   std::vector<StreamStatus> list_missing_streams(const std::string& stream) const;
 
+  /// Returns nullptr if the registry has no record of stream `name`.
+  const StreamRecord* find_record(const std::string& name) const {
+    return records_.contains(name) ? records_.at(name).get() : nullptr;
+  }
+
  private:
   void apply_entry(const RegistryEntry& entry);
 

@@ -436,3 +436,23 @@ def test_attach_and_detach_keep_failover_slots_decoding(cluster):
     assert count_decoded_rows() == 1
     cluster.lab.run_walwitness("stream", "delete", STREAM)
     assert count_decoded_rows() == 1
+
+
+def test_check_finds_a_missing_user_and_root_certificate(start_lab, cluster):
+    lab = start_lab("--streams=0", "--tls", lab_type=PostgresLab)
+    nodes = ("--primary", cluster.primary.specification, "--standby", cluster.standby.specification)
+    command = ("postgres", "attach", STREAM, *nodes, "--no-module", "--check")
+    conninfo = f"host=127.0.0.1 port={cluster.primary.port} passfile=pgpass"
+    cluster.standby.alter_system("primary_conninfo", conninfo)
+    password_path = cluster.standby.data_directory / "pgpass"
+    password_path.write_text(f"*:*:*:{STREAM}:secret\n")
+    password_path.chmod(0o600)
+    shutil.chown(password_path, cluster.standby.data_directory.owner())
+    with pytest.raises(CommandError, match="db-2: .*authentication failed.*--postgres-users"):
+        lab.run_walwitness(*command)
+    [users_path] = lab.directory.glob("**/postgres-users*")
+    users_path.write_text(f"{STREAM} {STREAM} secret\n")
+    lab.retry_walwitness(*command)
+    cluster.standby.alter_system("primary_conninfo", f"{conninfo} sslmode=verify-ca")
+    with pytest.raises(CommandError, match="db-2: .*root certificate file .* does not exist"):
+        lab.run_walwitness(*command, "--sslmode=prefer")

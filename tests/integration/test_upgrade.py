@@ -8,17 +8,23 @@ import json
 import os
 import shutil
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 from lab import (
+    CONTROLLERS,
+    HOME_NODE,
+    LOG_HOST,
     PROGRAM_DIRECTORY,
     REPOSITORY_DIRECTORY,
     STREAM,
     WEST_NODE,
+    CommandError,
     Lab,
     get_replica_states,
     run_program,
+    wait_until,
 )
 from postgres_lab import PostgresLab, PostgresWorkload, retry_sql
 
@@ -225,3 +231,29 @@ def test_upgrade_of_postgres_loses_nothing(prefix, start_previous_lab, order):
     finally:
         workload.stop_threads()
     assert lab.count_base_backups() == 0
+
+
+def test_previous_controller_does_not_misread_a_maintenance_pause(start_previous_lab):
+    lab = start_previous_lab(Lab, "--log-hosts=1")
+    upgrade = KvUpgrade(lab, workload=None)
+    upgrade.install_package()
+    command = ("stream", "set", STREAM, "--no-auto-failover")
+    with pytest.raises(CommandError, match=f"upgrade controller-.*{LOG_HOST}.*{HOME_NODE}"):
+        lab.run_walwitness(*command)
+    new_controller, *old_controllers = CONTROLLERS
+    for name in (*upgrade.list_nodes("witness", "database"), new_controller):
+        lab.stop_nodes(name)
+        lab.start_nodes(name)
+        lab.set_on_primary("key", name)
+    lab.run_lab("pause", *old_controllers)
+    lab.retry_walwitness(*command)
+    primary = lab.get_stream()["primary"]
+
+    lab.run_lab("resume", *old_controllers)
+    lab.stop_nodes(new_controller)
+    lab.wait_for_stream("0.1.0 leads", lambda entry: "0.1.0" in entry["unprotected_reason"])
+    wait_until(lambda: "version=2" in lab.read_log(old_controllers[0]), "the record is refused")
+    lab.kill_nodes(primary)
+    time.sleep(5)  # Several times as long as a failover takes.
+    entry = lab.get_stream()
+    assert (entry["primary"], entry["pending"]) == (primary, None)
