@@ -45,10 +45,10 @@ std::string get_settings_query() {
       {}, pg_current_wal_flush_lsn(),
       (SELECT left(string_agg(DISTINCT name, ', '), 200) FROM (
          SELECT format('slot %I', slot_name) FROM pg_replication_slots WHERE slot_type = 'logical'
-         UNION ALL SELECT 'subscription with OID ' || subid FROM pg_stat_get_subscription(NULL)
          UNION ALL SELECT format('replication client %L', application_name) FROM pg_stat_replication
            WHERE NOT starts_with(application_name, '{}') AND application_name <> '{}') AS consumer(name)
-       WHERE current_setting('walwitness.covers_replication', true) IS DISTINCT FROM 'on'))";
+       WHERE current_setting('walwitness.covers_replication', true) IS DISTINCT FROM 'on'),
+      current_setting('walwitness.uncovered_processes', true))";
   return fmt::format(kFormat, kCommitOverrideQuery, kIncarnationExpression, kNamePrefix,
                      kBaseBackupApplicationName);
 }
@@ -61,7 +61,8 @@ Result<PrimarySettings> parse_settings(const PqResult& result) {
                            .module_enforce = result.get_text(0, 5),
                            .is_session_outdated = result.get_text(0, 8) == "t",
                            .has_term_slot = result.get_text(0, 9) == "t",
-                           .uncovered_consumers = result.get_text(0, 12)};
+                           .uncovered_consumers = result.get_text(0, 12),
+                           .uncovered_processes = result.get_text(0, 13)};
   ASSIGN_OR_RETURN(settings.incarnation.value,
                    parse_unsigned("incarnation", result.get_text(0, 10)));
   ASSIGN_OR_RETURN(settings.server_version_number,
@@ -142,11 +143,16 @@ std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
                                    settings.module_enforce.empty()
                                        ? "load the walwitness module"
                                        : "set walwitness.enforce to 'on'"));
-  } else if (require_module && !settings.uncovered_consumers.empty()) {
-    problems.push_back(
-        fmt::format("the module does not cover {}, which can deliver or acknowledge commits that a "
-                    "failover loses; {}",
-                    settings.uncovered_consumers, kSharedPreloadFix));
+  }
+  if (require_module && !settings.uncovered_processes.empty()) {
+    problems.push_back(fmt::format(
+        "sessions or workers without the module (PID {}) can commit with one durable copy; "
+        "reconnect those clients, or {}",
+        settings.uncovered_processes, kSharedPreloadFix));
+  }
+  if (require_module && settings.module_enforce == "on" && !settings.uncovered_consumers.empty()) {
+    problems.push_back(fmt::format("{} can receive commits that a failover loses; {}",
+                                   settings.uncovered_consumers, kSharedPreloadFix));
   }
   return problems;
 }

@@ -29,9 +29,10 @@ struct PrimarySettings {
   /// The postmaster's start time.
   Incarnation incarnation;
   Lsn flush_lsn;
-  /// Logical slots, replication clients and subscriptions whose processes lack the module. Empty if
-  /// there are none.
+  /// Logical slots and replication clients, if WAL senders lack the module.
   std::string uncovered_consumers;
+  /// The PIDs of sessions and background workers that lack the module.
+  std::string uncovered_processes;
 };
 
 /// Returns PrimarySettings::commit_override_count.
@@ -39,7 +40,7 @@ inline constexpr std::string_view kCommitOverrideQuery = R"(
     SELECT count(*) FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
     WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)')";
 
-/// Ends the problem that list_setting_problems reports for uncovered_consumers.
+/// Ends the problems that list_setting_problems reports for processes that lack the module.
 inline constexpr std::string_view kSharedPreloadFix =
     "add walwitness to shared_preload_libraries and restart";
 

@@ -55,15 +55,9 @@ bool is_server_wait_confirmed(XLogRecPtr lsn) {
   return control->lsn[SYNC_REP_WAIT_FLUSH] >= lsn && !ConfigReloadPending;
 }
 
-/// Reads the status array in place: the server's accessors allocate, which can raise an error.
 bool is_witness_process(pid_t pid) {
-#if PG_VERSION_NUM >= 170000
-  const volatile PgBackendStatus* entries = MyBEEntry - MyProcNumber;
-#else
-  const volatile PgBackendStatus* entries = MyBEEntry - (MyBackendId - 1);
-#endif
+  const volatile PgBackendStatus* entries = get_status_array();
   for (int index = 0; index < MaxBackends; ++index) {
-    // The server keeps `st_appname` terminated even during an update.
     if (entries[index].st_procpid == pid) return is_witness_name(entries[index].st_appname);
   }
   return false;
@@ -144,7 +138,10 @@ void wait_for_witness_progress() {
 }
 
 XLogRecPtr insert_empty_record() {
+  // A standby does not replay a record that is only a header while that ends the log.
+  static char padding[8] = {};
   XLogBeginInsert();
+  XLogRegisterData(padding, sizeof(padding));
   return XLogInsert(RM_XLOG_ID, XLOG_NOOP);
 }
 

@@ -2,6 +2,7 @@
 
 #include <climits>
 
+#include "postgres_module/coverage.h"
 #include "postgres_module/server_headers.h"
 
 namespace walwitness::postgres_module {
@@ -43,6 +44,13 @@ void define_settings() {
                            "They load only shared_preload_libraries.", &settings.covers_replication,
                            process_shared_preload_libraries_in_progress, PGC_INTERNAL,
                            GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
+  static char* uncovered_processes = nullptr;
+  DefineCustomStringVariable(
+      "walwitness.uncovered_processes",
+      "Shows the PIDs of some sessions and background workers that lack the module.", nullptr,
+      &uncovered_processes, "", PGC_INTERNAL,
+      GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr,
+      list_uncovered_processes);
   DefineCustomEnumVariable("walwitness.enforce", "Requires the witness to confirm every commit.",
                            kDetachHint, &settings.enforce, kDefaults.enforce, kEnforcementOptions,
                            PGC_SIGHUP, 0, check_enforcement, nullptr, nullptr);

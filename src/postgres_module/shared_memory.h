@@ -16,6 +16,16 @@ Object* attach_shared_memory(const char* name, Initializer initialize) {
   return object;
 }
 
+/// Has `MaxBackends` entries, whose `st_appname` is terminated even during an update. The server's
+/// accessors allocate, which can raise an error.
+inline const volatile PgBackendStatus* get_status_array() {
+#if PG_VERSION_NUM >= 170000
+  return MyBEEntry - MyProcNumber;
+#else
+  return MyBEEntry - (MyBackendId - 1);
+#endif
+}
+
 /// Sets `value` to `minimum` unless it is higher.
 inline void raise_atomic_value(pg_atomic_uint64* value, uint64 minimum) {
   uint64 current = pg_atomic_read_u64(value);

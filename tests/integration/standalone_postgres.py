@@ -70,7 +70,8 @@ class StandalonePostgres:
         def connect_admin():
             assert self.postmaster.poll() is None, self.log_path.read_text()[-2000:]
             try:
-                return self.connect("postgres", options="-c walwitness.administrative=on")
+                options = "-c walwitness.administrative=on"
+                return self.connect("postgres", options=options, application_name="walwitness_test")
             except psycopg.OperationalError:
                 return None
 

@@ -147,9 +147,10 @@ def cluster(start_lab):
 def test_attach_and_detach_fail_no_transaction(cluster, synchronous_names):
     primary, standby = cluster.primary, cluster.standby
     primary.alter_system("synchronous_standby_names", synchronous_names)
-    with Writer(primary):
-        assert f"stream {STREAM} is protected" in cluster.attach()
-    assert cluster.lab.get_stream(STREAM)["is_protected"]
+    with Writer(primary) as writer:
+        assert "reconnect those clients" in cluster.attach()
+    writer.connection.close()
+    cluster.lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"], STREAM)
     assert query_value(primary.admin, SLOT_QUERY) == ["walwitness_1", "walwitness_retention"]
     senders = primary.admin.execute("SELECT application_name, sync_state FROM pg_stat_replication")
     assert senders.fetchall() == [("walwitness_1", "sync")]

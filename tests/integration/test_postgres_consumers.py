@@ -209,3 +209,23 @@ def test_consumer_without_the_module_makes_the_stream_unprotected(stream):
     standby.crash_server()
     stream.primary.admin.execute("SELECT pg_drop_replication_slot('consumer')")
     stream.wait_until_protected()
+
+
+@pytest.mark.parametrize("stream", [SESSION_PRELOAD], indirect=True)
+def test_process_without_the_module_makes_the_stream_unprotected(stream):
+    primary = stream.primary
+    primary.connect().execute("TABLE payment")
+    session = primary.connect(options=f"-c {SESSION_PRELOAD}=")
+    stream.wait_for_reason(f"without the module (PID {session.info.backend_pid})")
+    session.close()
+    stream.wait_until_protected()
+
+    publisher = stream.add_node("publisher")
+    publisher.create_cluster(wal_level="logical")
+    publisher.start_server()
+    publisher.admin.execute("CREATE PUBLICATION everything FOR ALL TABLES")
+    primary.admin.execute(
+        f"CREATE SUBSCRIPTION copy CONNECTION '{publisher.conninfo}' PUBLICATION everything"
+    )
+    pid = wait_until(lambda: primary.query("SELECT pid FROM pg_stat_subscription"), "a worker runs")
+    stream.wait_for_reason(f"without the module (PID {pid})")

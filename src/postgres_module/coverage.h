@@ -1,0 +1,10 @@
+/// Finds the processes that can read and commit without the module: sessions that predate
+/// `session_preload_libraries` or whose role overrides it, and background workers.
+#pragma once
+
+namespace walwitness::postgres_module {
+
+/// Returns their PIDs, separated by spaces and truncated to a few. Valid until the next call.
+const char* list_uncovered_processes();
+
+}  // namespace walwitness::postgres_module
