@@ -9,6 +9,7 @@
 
 #include "base/logging.h"
 #include "io/socket_address.h"
+#include "postgres/error_cause.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -27,14 +28,6 @@ std::string format_message(const char* text) {
   std::erase(message, '\t');
   std::ranges::replace(message, '\n', ' ');
   return message.substr(0, message.find_last_not_of(' ') + 1);
-}
-
-ErrorCode get_error_code(std::string_view sqlstate) {
-  if (sqlstate == "42501" || sqlstate.starts_with("28")) return ErrorCode::kPermissionDenied;
-  if (sqlstate == "42704" || sqlstate == "58P01") return ErrorCode::kNotFound;
-  if (sqlstate == "42710") return ErrorCode::kAlreadyExists;
-  if (sqlstate.starts_with("42") || sqlstate.starts_with("22")) return ErrorCode::kInvalidArgument;
-  return ErrorCode::kUnavailable;
 }
 
 /// libpq prefers `hostaddr` from PGHOSTADDR or PGSERVICE to `host`, and no parameter can reset it.
@@ -57,6 +50,7 @@ PGconn* start_connection(const std::map<std::string, std::string>& parameters) {
   keywords.push_back(nullptr);
   values.push_back(nullptr);
   PGconn* connection = PQconnectStartParams(keywords.data(), values.data(), /*expand_dbname=*/0);
+  PQsetErrorVerbosity(connection, PQERRORS_VERBOSE);
   PQsetNoticeProcessor(
       connection,
       [](void*, const char* text) { log_debug("PostgreSQL notice: {}", format_message(text)); },
@@ -132,13 +126,19 @@ void PqConnection::finish_handshake_step() {
                              "the address {}",
                              options_.address)});
   }
-  if (PQstatus(get_connection()) == CONNECTION_BAD) return fail_with_libpq_error();
+  if (PQstatus(get_connection()) == CONNECTION_BAD) {
+    const HandshakeFailure failure = parse_handshake_failure(PQerrorMessage(get_connection()));
+    handshake_sqlstate_ = failure.sqlstate;
+    return fail({failure.code, fmt::format("PostgreSQL at {}: {}", options_.address,
+                                           format_message(failure.message.c_str()))});
+  }
   if (handle_->polling_status != PGRES_POLLING_OK) {
     // Each step can replace the socket.
     watch_socket([this] { continue_handshake(); });
     return;
   }
   connect_timer_->cancel();
+  PQsetErrorVerbosity(get_connection(), PQERRORS_DEFAULT);
   if (PQsetnonblocking(get_connection(), 1) != 0) return fail_with_libpq_error();
   is_connected_ = watch_socket([this] { process_socket(); });
 }
@@ -188,6 +188,10 @@ void PqConnection::set_reading_paused(bool is_paused) {
 std::string PqConnection::get_server_parameter(const std::string& name) const {
   const char* value = is_connected_ ? PQparameterStatus(get_connection(), name.c_str()) : nullptr;
   return value == nullptr ? "" : value;
+}
+
+std::string PqConnection::get_server_address() const {
+  return is_connected_ ? PQhostaddr(get_connection()) : "";
 }
 
 void PqConnection::process_socket() {
@@ -288,7 +292,7 @@ void PqConnection::record_result(Command& command, const PGresult& result) {
   const ExecStatusType status = PQresultStatus(&result);
   if (status == PGRES_FATAL_ERROR || status == PGRES_BAD_RESPONSE) {
     command.sqlstate = format_message(PQresultErrorField(&result, PG_DIAG_SQLSTATE));
-    command.result = make_error(get_error_code(command.sqlstate), "PostgreSQL at {}: {}",
+    command.result = make_error(classify_sqlstate(command.sqlstate), "PostgreSQL at {}: {}",
                                 options_.address, format_message(PQresultErrorMessage(&result)));
   }
   if (status != PGRES_TUPLES_OK) return;
@@ -307,18 +311,14 @@ bool PqConnection::finish_command() {
   const std::weak_ptr<void> token = lifetime_.get_token();
   const std::shared_ptr<Command> command = std::move(commands_.front());
   commands_.pop_front();
-  sqlstate_ = command->sqlstate;
+  sqlstate_ = command->is_sent ? command->sqlstate : handshake_sqlstate_;
   command->handlers.on_done(std::move(command->result));
   return !token.expired();
 }
 
 void PqConnection::fail_with_libpq_error() {
-  const std::string message = format_message(PQerrorMessage(get_connection()));
-  // libpq exposes no SQLSTATE for a failed handshake.
-  const bool is_denied = message.find("password") != std::string::npos ||
-                         message.find("pg_hba.conf") != std::string::npos;
-  fail({is_denied ? ErrorCode::kPermissionDenied : ErrorCode::kUnavailable,
-        fmt::format("PostgreSQL at {}: {}", options_.address, message)});
+  fail({ErrorCode::kUnavailable, fmt::format("PostgreSQL at {}: {}", options_.address,
+                                             format_message(PQerrorMessage(get_connection())))});
 }
 
 void PqConnection::fail(Error error) {

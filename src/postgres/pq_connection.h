@@ -36,9 +36,9 @@ struct PqResult {
 /// the connection is established. No callback runs inside a method, and any callback may destroy
 /// the connection. Destruction closes it and cancels all callbacks.
 ///
-/// A failed connection fails every queued and later command with the same error: kTimeout,
-/// kPermissionDenied (authentication) or kUnavailable. An error from the server fails one command.
-/// Only connecting has a timeout.
+/// A failed connection fails every queued and later command with the same error: kTimeout, or a
+/// code from error_cause.h. An error from the server fails one command. Only connecting has a
+/// timeout.
 class PqConnection {
  public:
   struct CopyHandlers {
@@ -71,6 +71,8 @@ class PqConnection {
   /// While reading is paused, no on_data is invoked and a closed socket is not noticed.
   void set_reading_paused(bool is_paused);
 
+  /// Returns the server's IP address, or an empty string while not connected.
+  std::string get_server_address() const;
   bool has_failed() const { return failure_.has_value(); }
   /// Returns true if no command is queued or running.
   bool is_idle() const { return commands_.empty(); }
@@ -119,6 +121,7 @@ class PqConnection {
   std::deque<std::shared_ptr<Command>> commands_;
   std::optional<Error> failure_;
   std::string sqlstate_;
+  std::string handshake_sqlstate_;
   bool is_connected_ = false;
   bool is_copying_ = false;
   bool is_reading_paused_ = false;

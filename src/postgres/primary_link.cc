@@ -11,8 +11,9 @@ using std::chrono::milliseconds;
 constexpr Duration kFastRetryPeriod = std::chrono::seconds(2);
 
 Duration get_retry_delay(const Error& error, Duration outage_duration) {
-  const bool is_temporary = error.code == ErrorCode::kUnavailable ||
-                            error.code == ErrorCode::kTimeout || error.code == ErrorCode::kNotFound;
+  const bool is_temporary =
+      error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout ||
+      error.code == ErrorCode::kNotFound || error.code == ErrorCode::kLimitExceeded;
   if (!is_temporary) return milliseconds(1000);
   return outage_duration < kFastRetryPeriod ? milliseconds(10) : milliseconds(200);
 }
@@ -55,6 +56,7 @@ void PrimaryLink::handle_receiver_end(const Error& error) {
     outage_time_ = now;
     last_failure_.clear();
   }
+  probe_.reset();
   monitor_.reset();
   receiver_.reset();
   retry_timer_->start(get_retry_delay(error, now - outage_time_));
@@ -66,6 +68,16 @@ void PrimaryLink::handle_receiver_end(const Error& error) {
 void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
   if (receiver_) receiver_->handle_tick(feedback);
   if (!receiver_ || !receiver_->is_acknowledging()) return;
+  if (!probe_) {
+    probe_.emplace(cluster_.get_stream().get_loop(), make_options(ConnectionPurpose::kReadLog),
+                   receiver_->get_server_address());
+  }
+  probe_->handle_tick(now);
+  const AdmissionProbe::Finding finding = probe_->get_finding();
+  receiver_->set_stall(finding == AdmissionProbe::Finding::kNone ? PrimaryStall::kNone
+                                                                 : PrimaryStall::kAdmission);
+  // A smart shutdown waits for SQL sessions, but not for the receiver, which its commits need.
+  if (finding == AdmissionProbe::Finding::kShuttingDown) return monitor_.reset();
   if (!monitor_) {
     monitor_ = std::make_unique<PrimaryMonitor>(cluster_, monitor_options_, [this] {
       if (receiver_->is_throttled()) receiver_->record_liveness();
@@ -76,6 +88,9 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
 }
 
 std::string PrimaryLink::get_unprotected_reason() const {
+  if (probe_ && probe_->get_finding() != AdmissionProbe::Finding::kNone) {
+    return "the primary is shutting down, or its postmaster hangs";
+  }
   if (monitor_) return monitor_->get_problems();
   if (receiver_ && receiver_->is_acknowledging()) return std::string(PrimaryMonitor::kNotChecked);
   return fmt::format("the witness does not acknowledge primary {}: {}",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "postgres/admission_probe.h"
 #include "postgres/primary_monitor.h"
 #include "postgres/wal_receiver.h"
 
@@ -26,7 +27,8 @@ class PrimaryLink {
   const PqOptions receiver_options_;
   const PqOptions monitor_options_;
   std::unique_ptr<WalReceiver> receiver_;
-  /// Exists only while receiver_ acknowledges.
+  /// Both exist only while receiver_ acknowledges.
+  std::optional<AdmissionProbe> probe_;
   std::unique_ptr<PrimaryMonitor> monitor_;
   std::unique_ptr<Timer> retry_timer_;
   /// When the link was created, or last stopped acknowledging.

@@ -26,6 +26,9 @@ class WalReceiver {
   bool is_throttled() const { return writer_ && is_throttled_; }
   /// Shows the stream that the primary is alive. Requires is_acknowledging().
   void record_liveness();
+  /// Requires is_acknowledging().
+  void set_stall(PrimaryStall stall) { writer_->set_stall(stall); }
+  std::string get_server_address() const { return connection_.get_server_address(); }
   /// Can invoke on_ended.
   void handle_tick(const Feedback& feedback);
 

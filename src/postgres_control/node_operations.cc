@@ -31,7 +31,7 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
   void start() {
     session_.lock_and_read_state(keep_alive([this](const NodeState& state) {
       state_ = state;
-      handle_state();
+      run_statements(plan_sender_eviction(state_), [this] { handle_state(); });
     }));
   }
 
@@ -238,11 +238,24 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
     if (!node.unusable_reason.empty()) {
       return session_.fail({ErrorCode::kUnavailable, node.unusable_reason});
     }
-    promise_term([this, is_complete = *is_complete] {
-      if (!is_complete) return choose_source();
+    promise_term(
+        [this, is_complete = *is_complete] { is_complete ? wait_for_promise() : choose_source(); });
+  }
+
+  /// A node that ignores reloads would never wait for the new term's witness.
+  void wait_for_promise() {
+    if (state_.promised_term == Term{} || state_.required_term == request_.term) {
       const bool is_restarted_primary =
           !state_.is_in_recovery && state_.incarnation != request_.base.primary.incarnation;
-      is_restarted_primary ? compare_with_witness() : respond(true);
+      return is_restarted_primary ? compare_with_witness() : respond(true);
+    }
+    if (session_.get_remaining_time() > context_.timeout / 2) {
+      return refresh_state(kPollInterval, [this] { wait_for_promise(); });
+    }
+    run_query(std::string(get_configuration_error_query()), [this](const PqResult& result) {
+      finish(make_error(ErrorCode::kInvalidArgument,
+                        "it has not loaded synchronous_standby_names={}: {}",
+                        get_witness_name(request_.term), result.get_text(0, 0)));
     });
   }
 

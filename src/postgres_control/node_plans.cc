@@ -12,6 +12,9 @@
 namespace walwitness::postgres {
 namespace {
 
+/// A witness needs one to stream, and one to check the incarnation.
+constexpr uint64_t kReservedSenderCount = 2;
+
 /// Joins statements into one query, to save round trips.
 Statements join_statements(const Statements& statements) {
   if (statements.empty()) return {};
@@ -27,13 +30,21 @@ bool has_same_server(const std::string& left_conninfo, const std::string& right_
 /// Leaves `slot` as the only one of the node's primary slots.
 Statements replace_primary_slots(const std::string& slot, const NodeState& state) {
   Statements statements;
-  const auto existing = state.slots.find(slot);
-  if (existing == state.slots.end() || existing->second == Lsn{}) {
-    if (existing != state.slots.end()) statements.push_back(make_drop_slot_statement(slot));
-    statements.push_back(make_create_slot_statement(slot, find_newest_slot(state)));
-  }
   for (const std::string& name : list_primary_slots(state)) {
     if (name != slot) statements.push_back(make_drop_slot_statement(name));
+  }
+  const auto existing = state.slots.find(slot);
+  if (existing != state.slots.end() && existing->second != Lsn{}) return statements;
+  const auto retention = state.slots.find(std::string(kRetentionSlotName));
+  if (state.free_slot_count == 0 && existing == state.slots.end() &&
+      retention != state.slots.end() && retention->second != Lsn{}) {
+    // Clients have taken every other slot. The retention slot keeps the WAL meanwhile.
+    statements.push_back(make_create_slot_statement(slot, kRetentionSlotName));
+    return statements;
+  }
+  statements.insert(statements.begin(), make_create_slot_statement(slot, find_newest_slot(state)));
+  if (existing != state.slots.end()) {
+    statements.insert(statements.begin(), make_drop_slot_statement(slot));
   }
   return statements;
 }
@@ -83,10 +94,19 @@ Statements plan_primary_slots(Term term, const NodeState& state) {
   Statements statements = replace_primary_slots(get_witness_name(term), state);
   // Once the term's slot exists, the witness may be creating the retention slot.
   if (!state.slots.contains(get_witness_name(term)) &&
-      !state.slots.contains(std::string(kRetentionSlotName))) {
+      !state.slots.contains(std::string(kRetentionSlotName)) && state.free_slot_count > 1) {
     statements.insert(statements.begin(), make_create_slot_statement(kRetentionSlotName));
   }
   return join_statements(statements);
+}
+
+Statements plan_sender_eviction(const NodeState& state) {
+  if (!state.is_attached() || state.available_sender_count >= kReservedSenderCount) return {};
+  return {fmt::format(R"(SELECT pg_terminate_backend(pid) FROM (
+      SELECT pid FROM pg_stat_replication WHERE NOT starts_with(application_name, {})
+      ORDER BY backend_start DESC LIMIT {}) AS newest)",
+                      quote_literal(kNamePrefix),
+                      kReservedSenderCount - state.available_sender_count)};
 }
 
 Statements plan_slot_removal(const NodeState& state) {

@@ -31,6 +31,8 @@ Statements plan_promise(Term term, const NodeState& state);
 Statements plan_handover(const NodeState& state);
 /// Creates the slots of an active term's primary, and removes the others.
 Statements plan_primary_slots(Term term, const NodeState& state);
+/// Ends the newest WAL senders of other clients, if they leave too few for a witness.
+Statements plan_sender_eviction(const NodeState& state);
 /// Drops every slot that has kNamePrefix.
 Statements plan_slot_removal(const NodeState& state);
 

@@ -44,6 +44,7 @@ NodeState make_standby(Lsn end_lsn, const ClusterMetadata& metadata = make_metad
 NodeState make_primary(Lsn end_lsn, const ClusterMetadata& metadata = make_metadata()) {
   NodeState state = make_standby(end_lsn, metadata);
   state.is_in_recovery = false;
+  state.free_slot_count = 8;
   state.slots = {{"walwitness_3", Lsn{0x2000000}}, {"walwitness_retention", Lsn{0x1000000}}};
   return state;
 }
@@ -126,6 +127,14 @@ TEST(SlotPlanTest, CopiesASlotBeforeDroppingIt) {
   EXPECT_THAT(plan_primary_slots(Term{3}, state),
               ElementsAre(make_drop_slot_statement("walwitness_3") + "; " +
                           make_create_slot_statement("walwitness_3")));
+}
+
+TEST(SlotPlanTest, NeedsNoFreeSlot) {
+  NodeState state = make_primary(kForkLsn);
+  state.free_slot_count = 0;
+  EXPECT_THAT(plan_handover(state),
+              ElementsAre(make_drop_slot_statement("walwitness_3") + "; " +
+                          make_create_slot_statement(kHandoverSlotName, kRetentionSlotName)));
 }
 
 TEST(DatabaseStatusTest, CountsOnlyLogFromAWitnessAsCommitted) {

@@ -3,20 +3,16 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "postgres_control/control_lock.h"
 
 namespace walwitness::postgres {
 namespace {
 
-constexpr Duration kIdleTimeout = std::chrono::seconds(20);
+/// An idle connection delays the smart shutdown of a node that nobody queries.
+constexpr Duration kIdleTimeout = std::chrono::seconds(5);
 /// A standby cancels a statement whose snapshot delays replay.
 constexpr std::string_view kRecoveryConflictState = "40001";
-
-// The key is "walwitns" in ASCII. The server ends the session of a holder that is paused or cut
-// off, so the lock is free again within a request's timeout.
-constexpr std::string_view kLockStatements =
-    "SET idle_session_timeout = '2s'; SELECT pg_advisory_lock(8602275989016047219); ";
-constexpr std::string_view kUnlockStatements =
-    "SELECT pg_advisory_unlock_all(); SET idle_session_timeout = 0";
+constexpr std::string_view kTooManyConnectionsState = "53300";
 
 }  // namespace
 
@@ -43,6 +39,11 @@ void NodeSession::run_query(std::string text, std::function<void(const PqResult&
       connection_ = std::make_unique<PqConnection>(pool_.loop_, options_);
       return run_query(text, on_result);
     }
+    if (connection_->has_failed() && connection_->get_sqlstate() == kTooManyConnectionsState &&
+        !std::exchange(is_wal_sender_, true)) {
+      connection_ = open_wal_sender();
+      return run_query(text, on_result);
+    }
     if (!connection_->has_failed() && connection_->get_sqlstate() == kRecoveryConflictState) {
       return run_query(text, on_result);
     }
@@ -64,7 +65,7 @@ void NodeSession::read_state(std::function<void(const NodeState&)> on_state) {
 
 void NodeSession::lock_and_read_state(std::function<void(const NodeState&)> on_state) {
   holds_lock_ = true;
-  query_state(std::string(kLockStatements), std::move(on_state));
+  query_state(std::string(get_lock_statements()), std::move(on_state));
 }
 
 void NodeSession::query_state(const std::string& prefix,
@@ -72,6 +73,7 @@ void NodeSession::query_state(const std::string& prefix,
   run_query(prefix + std::string(get_state_query()),
             [this, on_state = std::move(on_state)](const PqResult& result) {
               const Result<NodeState> state = parse_state(result);
+              is_node_stopping_ = state && state->is_shutting_down;
               state ? read_replay_timeline(*state, on_state) : fail(state.error());
             });
 }
@@ -84,9 +86,7 @@ void NodeSession::read_replay_timeline(NodeState state,
     state.replay_timeline = known_timeline;
     return on_state(state);
   }
-  PqOptions options = options_;
-  options.parameters["replication"] = "database";
-  replication_connection_ = std::make_unique<PqConnection>(pool_.loop_, std::move(options));
+  replication_connection_ = open_wal_sender();
   auto on_system = [=, this](const Result<PqResult>& result) mutable {
     if (!result) return fail(result.error());
     const Result<TimelineId> timeline = parse_timeline_id(result->get_text(0, 1));
@@ -97,6 +97,12 @@ void NodeSession::read_replay_timeline(NodeState state,
     on_state(state);
   };
   replication_connection_->execute("IDENTIFY_SYSTEM", std::move(on_system));
+}
+
+std::unique_ptr<PqConnection> NodeSession::open_wal_sender() const {
+  PqOptions options = options_;
+  options.parameters["replication"] = "database";
+  return std::make_unique<PqConnection>(pool_.loop_, std::move(options));
 }
 
 void NodeSession::run_after(Duration delay, Task task) {
@@ -115,8 +121,11 @@ void NodeSession::fail(Error error) {
 }
 
 void NodeSession::release() {
-  if (connection_ && connection_->is_idle() && !connection_->has_failed()) {
-    if (holds_lock_) connection_->execute(std::string(kUnlockStatements), [](const auto&) {});
+  if (is_node_stopping_) {
+    pool_.idle_connections_.erase(options_.address);
+  } else if (connection_ && connection_->is_idle() && !connection_->has_failed() &&
+             !is_wal_sender_) {
+    if (holds_lock_) connection_->execute(std::string(get_unlock_statements()), [](const auto&) {});
     pool_.store_connection(options_, std::move(connection_));
   }
   std::list<NodeSession>& sessions = pool_.sessions_;

@@ -43,6 +43,8 @@ class NodeSession {
   void query_state(const std::string& prefix, std::function<void(const NodeState&)> on_state);
   /// Corrects state.replay_timeline, which no SQL function returns.
   void read_replay_timeline(NodeState state, std::function<void(const NodeState&)> on_state);
+  /// Such a connection runs SQL too, and does not count against max_connections.
+  std::unique_ptr<PqConnection> open_wal_sender() const;
   void release();
 
   SessionPool& pool_;
@@ -54,6 +56,10 @@ class NodeSession {
   /// True until a pooled connection has answered. Its server may have restarted.
   bool may_reconnect_ = false;
   bool holds_lock_ = false;
+  /// Either keeps connection_ out of the pool: a witness can need the WAL sender, and a smart
+  /// shutdown waits for every session.
+  bool is_wal_sender_ = false;
+  bool is_node_stopping_ = false;
   std::unique_ptr<Timer> timeout_timer_;
   std::unique_ptr<Timer> delay_timer_;
   Lifetime lifetime_;

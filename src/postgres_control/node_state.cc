@@ -17,11 +17,13 @@ namespace {
 constexpr uint64_t kEmptyRecordBytes = 24;
 
 // Columns are evaluated in order. The position precedes the listing of pg_wal, so that a standby
-// which is switching timelines never appears to have passed the end of the old one.
+// which is switching timelines never appears to have passed the end of the old one. A promotion
+// creates its first segment before the history file.
 constexpr std::string_view kStateQuery = R"(
 WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby),
   files AS MATERIALIZED (SELECT name COLLATE "C" FROM pg_ls_dir('pg_wal') AS name),
-  segments AS (SELECT name FROM files WHERE name ~ '^[0-9A-F]{24}$'),
+  segments AS (SELECT name FROM files WHERE name ~ '^[0-9A-F]{24}$'
+    AND (left(name, 8) = '00000001' OR left(name, 8) || '.history' IN (TABLE files))),
   timeline AS MATERIALIZED (
     SELECT CASE WHEN is_standby THEN greatest((SELECT max(left(name, 8)) FROM segments),
         (SELECT lpad(upper(to_hex(received_tli)), 8, '0') FROM pg_stat_wal_receiver))
@@ -54,6 +56,10 @@ SELECT is_standby,
   current_setting('primary_conninfo'), current_setting('primary_slot_name'),
   is_standby AND current_setting('recovery_min_apply_delay') <> '0',
   (SELECT wait_event_type FROM startup), (SELECT wait_event FROM startup),
+  current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots),
+  current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication
+    WHERE NOT starts_with(application_name, 'walwitness_')),
+  strpos(pg_read_file('postmaster.pid'), E'\nstopping') > 0,
   lower(current_setting('walwitness.enforce', true)) IN ('detached', 'allow_data_loss')
 FROM node)";
 
@@ -123,6 +129,7 @@ std::string describe_unusable_state(const Configuration& configuration, const st
                         ? "; if Patroni does not rewind it, run 'patronictl reinit'"
                         : "; run 'walwitness postgres rejoin' on its machine");
   }
+  if (state.is_shutting_down) return "it is shutting down; start it again";
   if (state.is_attached()) return "";
   return "its synchronous_standby_names names no witness; run 'walwitness postgres attach' again";
 }
@@ -183,6 +190,9 @@ Result<NodeState> parse_state(const PqResult& result) {
   state.is_end_exact = (receive_lsn != Lsn{} && state.end_lsn == state.flush_lsn) ||
                        wait_event == "RecoveryWalStream" ||
                        wait_event == "RecoveryRetrieveRetryInterval";
+  ASSIGN_OR_RETURN(state.free_slot_count, parse_unsigned("free slots", take_column()));
+  ASSIGN_OR_RETURN(state.available_sender_count, parse_unsigned("WAL senders", take_column()));
+  state.is_shutting_down = take_column() == "t";
   state.is_module_disabled = take_column() == "t";
   return state;
 }

@@ -15,6 +15,8 @@ struct NodeState {
   /// The postmaster's start time. A crash of a backend loses no flushed WAL, so it keeps this.
   Incarnation incarnation;
   bool is_in_recovery = false;
+  /// A smart shutdown has begun, and waits for the open sessions.
+  bool is_shutting_down = false;
   Lsn start_lsn;
   /// End of the durable log, which can lie inside a record. A standby that has restarted knows it
   /// only after it has replayed its local WAL, and reports replay_lsn until then.
@@ -32,6 +34,9 @@ struct NodeState {
   Term promised_term;
   /// restart_lsn of each slot that has kNamePrefix. 0 for an invalidated slot.
   std::map<std::string, Lsn> slots;
+  uint64_t free_slot_count = 0;
+  /// max_wal_senders, less those of clients other than walwitness.
+  uint64_t available_sender_count = 0;
   /// Changes with each status message from the witness of required_term. Empty without one.
   std::string witness_reply_time;
   /// Can contain a password.

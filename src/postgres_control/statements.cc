@@ -56,6 +56,12 @@ std::string make_create_slot_statement(std::string_view slot, std::string_view s
                      quote_literal(slot));
 }
 
+std::string_view get_configuration_error_query() {
+  return R"(SELECT coalesce(string_agg(format('%s:%s: %s', sourcefile, sourceline, error), '; '),
+      'its postmaster does not reload, or its command line has that setting')
+    FROM pg_file_settings WHERE error IS NOT NULL)";
+}
+
 // The flush position can lie inside a record. The local commit flushes the restore point.
 std::string make_end_record_query(std::string_view name) {
   return fmt::format(

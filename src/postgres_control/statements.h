@@ -34,6 +34,9 @@ std::string make_create_slot_statement(std::string_view slot, std::string_view s
 /// Ends the slot's walsender, if it has one. Does nothing if the slot does not exist.
 std::string make_drop_slot_statement(std::string_view slot);
 
+/// Its result tells why a reload has no effect.
+std::string_view get_configuration_error_query();
+
 /// Its first column is a flushed record end above all log that the primary has written before.
 std::string make_end_record_query(std::string_view name);
 

@@ -78,7 +78,8 @@ std::string StreamService::describe_missing_protection() const {
 
 void StreamService::fill_status(StreamStatus& status) const {
   status.is_primary_connected = writer_ != nullptr;
-  status.is_primary_stalled = writer_ && writer_->get_stall() == PrimaryStall::kDisk;
+  status.is_primary_stalled = writer_ && (writer_->get_stall() == PrimaryStall::kDisk ||
+                                          writer_->get_stall() == PrimaryStall::kAdmission);
   status.primary_silence = context_.shard.loop.get_time() - primary_message_time_;
   const Lsn needed_lsn = std::min(get_floor_lsn(), archive_.get_needed_lsn());
   status.is_backfilling = context_.log.find_gap({needed_lsn, get_commit_lsn()}).has_value();

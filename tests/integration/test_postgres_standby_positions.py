@@ -164,7 +164,7 @@ def test_rejoin_finds_wal_beyond_the_minimum_recovery_point(start_lab):
     assert_rejoin_discards_rows(lab)
 
 
-@pytest.mark.parametrize("has_history_file", [False], ids=["old_timeline"])
+@pytest.mark.parametrize("has_history_file", [False, True], ids=["old_timeline", "new_timeline"])
 def test_diverged_standby_that_restarts_serves_nothing(start_lab, has_history_file):
     lab = start_cluster(start_lab, "--no-auto-failover")
     create_fork(lab)
