@@ -1,5 +1,6 @@
 #include "base/check.h"
 #include "cli/commands.h"
+#include "cli/node_options.h"
 #include "cli/operator_runner.h"
 #include "postgres/naming.h"
 #include "postgres_control/commands.h"
@@ -117,21 +118,12 @@ void add_rejoin_command(CLI::App& group) {
   auto request = std::make_shared<postgres::RejoinRequest>();
   command.add_option("STREAM", request->stream, "Name of the stream")->required();
   command.add_option("NODE", request->node, "Name of the node")->required();
-  command.add_option("--data-directory", request->data_directory, "The node's data directory")
-      ->required()
-      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
-  command.add_option("--bin-directory", request->bin_directory,
-                     "Directory of pg_ctl, pg_rewind and pg_basebackup (default: search PATH)");
-  command
-      .add_option("--config-file", request->config_file,
-                  "postgresql.conf, if it is outside the data directory")
-      ->check(CLI::ExistingFile);
+  add_node_options(command, *request);
   command.add_flag("--base-backup", request->needs_base_backup,
                    "Replace the data even if it could be reused");
   command.add_flag("--discard-lost-commits", request->may_discard_commits,
                    "Proceed although the node may hold commits that --allow-data-loss dropped");
   command.add_flag("!--no-start", request->should_start, "Leave the start to a service manager");
-  add_duration_option(command, "--timeout", request->timeout, "Limit of each wait for the stream");
   set_blocking_action(command, [request](ClusterClient& client) -> Status {
     RETURN_IF_ERROR(postgres::rejoin_node(client, *request));
     if (const auto record = client.read_stream(request->stream); record && request->should_start) {
@@ -167,6 +159,7 @@ void add_postgres_commands(CLI::App& program) {
   add_attach_command(group);
   add_standby_command(group);
   add_rejoin_command(group);
+  add_agent_command(group);
   add_reset_archive_command(group);
 }
 

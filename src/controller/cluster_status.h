@@ -36,6 +36,8 @@ struct StreamSummary {
   /// The witness's report, without its slots.
   StreamStatus status;
   std::vector<ReplicaSummary> replicas;
+  /// See NodeRecord::agent_progress. By node, without empty values.
+  std::map<std::string, std::string> agent_progress;
   /// Where clients connect. Empty if the primary has not registered.
   std::string primary_address;
   bool is_auto_failover_enabled = true;

@@ -89,6 +89,11 @@ class StatusCommand final : public Command {
       if (const NodeRecord* primary = cluster_.find_node(stream.record.active.primary.name)) {
         status.streams.back().primary_address = primary->client_address;
       }
+      for (const Member& member : list_database_nodes(stream.record.active)) {
+        const NodeRecord* node = cluster_.find_node(member.name);
+        if (!node || node->agent_progress.empty()) continue;
+        status.streams.back().agent_progress[member.name] = node->agent_progress;
+      }
     }
     for (const auto& [name, host] : hosts_) {
       status.hosts.push_back(summarize_host(cluster_.get_host(name), host));

@@ -110,6 +110,8 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
     }
     add_note("is throttled", stream.status.throttle_reason);
     add_note("is unprotected", stream.status.unprotected_reason);
+    for (const auto& [node, progress] : stream.agent_progress)
+      add_note("needs a repair of " + node, progress);
     add_note("has an archive problem", stream.status.archive.describe_problem());
     for (const ReplicaSummary& replica : stream.replicas) {
       const std::string& reason = replica.unpromotable_reason;

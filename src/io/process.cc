@@ -42,17 +42,24 @@ Result<std::string> read_descriptor(const FileDescriptor& file) {
 Result<std::unique_ptr<ChildProcess>> ChildProcess::start(std::vector<std::string> arguments,
                                                           ProcessSession session,
                                                           int output_descriptor,
-                                                          int error_descriptor) {
+                                                          int error_descriptor,
+                                                          const ProcessSetup& setup) {
   std::vector<std::string> environment = make_environment();
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  if (setup.input_descriptor) {
+    ::posix_spawn_file_actions_adddup2(&actions, *setup.input_descriptor, STDIN_FILENO);
+  }
   ::posix_spawn_file_actions_adddup2(&actions, output_descriptor, STDOUT_FILENO);
   ::posix_spawn_file_actions_adddup2(&actions, error_descriptor, STDERR_FILENO);
   ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);
-  ::posix_spawnattr_setflags(&attributes, session == ProcessSession::kNew ? POSIX_SPAWN_SETSID : 0);
+  ::posix_spawnattr_setpgroup(&attributes, setup.group_id.value_or(0));
+  ::posix_spawnattr_setflags(
+      &attributes, static_cast<int16_t>((session == ProcessSession::kNew ? POSIX_SPAWN_SETSID : 0) |
+                                        (setup.group_id ? POSIX_SPAWN_SETPGROUP : 0)));
   pid_t pid = 0;
   const int error =
       ::posix_spawnp(&pid, arguments.front().c_str(), &actions, &attributes,

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,13 +14,21 @@ namespace walwitness {
 /// Whether a child shares this process's session, and so receives Ctrl-C.
 enum class ProcessSession : uint8_t { kShared, kNew };
 
-/// A program that runs without a shell or input, in the C locale. It is killed on destruction.
+struct ProcessSetup {
+  /// The default is /dev/null.
+  std::optional<int> input_descriptor;
+  /// The process group to join, or 0 for a new one. The default is that of this process.
+  std::optional<pid_t> group_id;
+};
+
+/// A program that runs without a shell, in the C locale. It is killed on destruction.
 class ChildProcess {
  public:
   /// Starts arguments[0]. A name without a slash is searched in PATH.
   static Result<std::unique_ptr<ChildProcess>> start(std::vector<std::string> arguments,
                                                      ProcessSession session, int output_descriptor,
-                                                     int error_descriptor);
+                                                     int error_descriptor,
+                                                     const ProcessSetup& setup = {});
   explicit ChildProcess(pid_t pid) : pid_(pid) {}
   ChildProcess(const ChildProcess&) = delete;
   ~ChildProcess();

@@ -1,5 +1,5 @@
 #include "base/check.h"
-#include "metrics/monitoring_server.h"
+#include "metrics/http_server.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const auto path = walwitness::parse_request_path({reinterpret_cast<const char*>(data), size});

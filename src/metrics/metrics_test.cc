@@ -83,21 +83,22 @@ TEST_F(MonitoringServerTest, ReportsHealthAndReadinessSeparately) {
 }
 
 TEST_F(MonitoringServerTest, RejectsMalformedAndOversizedRequests) {
+  EXPECT_THAT(send_request("HEAD /healthz HTTP/1.0\n\n"), testing::EndsWith("close\r\n\r\n"));
   EXPECT_THAT(send_request("GET /other HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 404"));
   EXPECT_THAT(send_request("PUT /metrics HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 400"));
   EXPECT_THAT(send_request("GET /metrics\r\n\r\n"), StartsWith("HTTP/1.1 400"));
-  EXPECT_THAT(send_request(std::string(MonitoringServer::kMaxRequestBytes + 1, 'x')),
+  EXPECT_THAT(send_request(std::string(HttpServer::kMaxRequestBytes + 1, 'x')),
               StartsWith("HTTP/1.1 431"));
 }
 
 TEST_F(MonitoringServerTest, IdleConnectionsTimeOutAndBlockNoRequest) {
-  for (size_t count = 0; count < MonitoringServer::kMaxConnectionCount; ++count) {
+  for (size_t count = 0; count < HttpServer::kMaxConnectionCount; ++count) {
     start_exchange("GET /he");
   }
   world_.run_for(1s);
   EXPECT_THAT(send_request("GET /healthz HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
   EXPECT_EQ(std::ranges::count(exchanges_, true, &Exchange::is_closed), 2);
-  world_.run_for(MonitoringServer::kConnectionTimeout);
+  world_.run_for(HttpServer::kConnectionTimeout);
   EXPECT_TRUE(std::ranges::all_of(exchanges_, &Exchange::is_closed));
 }
 

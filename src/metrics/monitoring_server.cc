@@ -11,96 +11,36 @@ Status authorize_request(const Connection& connection, std::string_view path) {
   return path == "/metrics" ? authorize_monitoring(identity) : Status();
 }
 
+void send_result(const HttpServer::Reply& reply, Result<std::string> body) {
+  if (body) return reply(kHttpOk, std::move(*body));
+  reply(kHttpUnavailable, body.error().message + "\n");
+}
+
 }  // namespace
 
-std::optional<std::string_view> parse_request_path(std::string_view request) {
-  constexpr std::string_view kMethod = "GET ";
-  if (!request.starts_with(kMethod)) return std::nullopt;
-  const std::string_view line = request.substr(0, request.find('\n')).substr(kMethod.size());
-  const std::string_view target = line.substr(0, line.find(' '));
-  if (!line.substr(target.size()).starts_with(" HTTP/1.")) return std::nullopt;
-  return target.substr(0, target.find('?'));
-}
+MonitoringServer::MonitoringServer(EventLoop& loop, MonitoringSource source)
+    : loop_(loop),
+      source_(std::move(source)),
+      server_(loop, std::bind_front(&MonitoringServer::handle_request, this)) {}
 
-Status MonitoringServer::listen(const std::string& address) {
-  ASSIGN_OR_RETURN(listener_,
-                   loop_.get_network().listen(
-                       address, std::bind_front(&MonitoringServer::accept_connection, this)));
-  return {};
-}
-
-void MonitoringServer::accept_connection(std::unique_ptr<Connection> connection) {
-  // Closing the oldest keeps idle connections from locking out health checks.
-  if (clients_.size() == kMaxConnectionCount) clients_.erase(clients_.begin());
-  const uint64_t client_id = ++last_client_id_;
-  const auto close_client = [this, client_id](auto&&...) { clients_.erase(client_id); };
-  Client& client = clients_[client_id];
-  client.connection = std::move(connection);
-  client.timer = loop_.create_timer(close_client);
-  client.timer->start(kConnectionTimeout);
-  client.connection->set_handlers(
-      {.on_data = [this, client_id](const Bytes& data) { receive_data(client_id, data.view()); },
-       .on_closed = close_client});
-}
-
-void MonitoringServer::receive_data(uint64_t client_id, std::string_view data) {
-  Client& client = clients_.at(client_id);
-  if (client.is_request_complete) return;
-  std::string& request = client.request;
-  request += data.substr(0, kMaxRequestBytes - request.size());
-  const bool has_header_end =
-      request.find("\n\r\n") != std::string::npos || request.find("\n\n") != std::string::npos;
-  client.is_request_complete = has_header_end || request.size() == kMaxRequestBytes;
-  if (has_header_end) return handle_request(client_id);
-  if (!client.is_request_complete) return;
-  send_response(client_id, "431 Request Header Fields Too Large",
-                fmt::format("the limit is {} bytes\n", kMaxRequestBytes));
-}
-
-void MonitoringServer::handle_request(uint64_t client_id) {
-  const Client& client = clients_.at(client_id);
-  const std::optional<std::string_view> path = parse_request_path(client.request);
-  if (!path) return send_response(client_id, "400 Bad Request", "expected an HTTP/1 GET\n");
-  if (const Status status = authorize_request(*client.connection, *path); !status) {
-    return send_response(client_id, "403 Forbidden", status.error().message + "\n");
+void MonitoringServer::handle_request(const Connection& connection, std::string_view path,
+                                      const HttpServer::Reply& reply) const {
+  if (const Status status = authorize_request(connection, path); !status) {
+    return reply(kHttpForbidden, status.error().message + "\n");
   }
-  if (path == "/healthz") return send_result(client_id, "ok\n");
+  if (path == "/healthz") return send_result(reply, "ok\n");
   if (path == "/readyz") {
-    return source_.check_readiness(lifetime_.guard([this, client_id](const Status& status) {
-      send_result(client_id, status ? Result<std::string>("ready\n") : make_error(status.error()));
-    }));
+    return source_.check_readiness([reply](const Status& status) {
+      send_result(reply, status ? Result<std::string>("ready\n") : make_error(status.error()));
+    });
   }
   if (path == "/metrics") {
-    return source_.collect_metrics(
-        lifetime_.guard([this, client_id](const Result<MetricWriter>& metrics) {
-          if (!metrics) return send_result(client_id, make_error(metrics.error()));
-          send_result(client_id, metrics->get_text());
-        }));
+    return source_.collect_metrics([reply](const Result<MetricWriter>& metrics) {
+      if (!metrics) return send_result(reply, make_error(metrics.error()));
+      send_result(reply, metrics->get_text());
+    });
   }
-  send_response(client_id, "404 Not Found", "the paths are /metrics, /healthz and /readyz\n");
-}
-
-void MonitoringServer::send_result(uint64_t client_id, Result<std::string> body) {
-  if (body) return send_response(client_id, "200 OK", std::move(*body));
-  send_response(client_id, "503 Service Unavailable", body.error().message + "\n");
-}
-
-void MonitoringServer::send_response(uint64_t client_id, std::string_view status,
-                                     std::string body) {
-  if (!clients_.contains(client_id)) return;
-  Connection& connection = *clients_.at(client_id).connection;
-  connection.send_copy(
-      fmt::format("HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
-                  "Content-Length: {}\r\nConnection: close\r\n\r\n",
-                  status, body.size()));
-  connection.send(Bytes(std::move(body)));
-  connection.set_handlers(
-      {.on_data = [](const Bytes&) {},
-       .on_sent =
-           [this, client_id, &connection] {
-             if (connection.get_queued_bytes() == 0) clients_.erase(client_id);
-           },
-       .on_closed = [this, client_id](const Error&) { clients_.erase(client_id); }});
+  reply(kHttpNotFound, "the paths are /metrics, /healthz and /readyz\n");
 }
 
 }  // namespace walwitness

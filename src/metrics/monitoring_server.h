@@ -1,10 +1,7 @@
 #pragma once
 
-#include <map>
-
+#include "metrics/http_server.h"
 #include "metrics/metric_writer.h"
-#include "walwitness/event_loop.h"
-#include "walwitness/lifetime.h"
 
 namespace walwitness {
 
@@ -19,41 +16,18 @@ struct MonitoringSource {
 /// loop's network, so it has the TLS rules and the certificate reload of every other listener.
 class MonitoringServer {
  public:
-  static constexpr size_t kMaxConnectionCount = 256;
-  static constexpr size_t kMaxRequestBytes = 8 * kKiB;
-  /// Covers the handshake, the request and the response.
-  static constexpr Duration kConnectionTimeout = std::chrono::seconds(10);
+  MonitoringServer(EventLoop& loop, MonitoringSource source);
 
-  MonitoringServer(EventLoop& loop, MonitoringSource source)
-      : loop_(loop), source_(std::move(source)) {}
-
-  Status listen(const std::string& address);
-  std::string get_address() const { return listener_->get_address(); }
+  Status listen(const std::string& address) { return server_.listen(loop_.get_network(), address); }
+  std::string get_address() const { return server_.get_address(); }
 
  private:
-  struct Client {
-    std::unique_ptr<Connection> connection;
-    std::unique_ptr<Timer> timer;
-    std::string request;
-    bool is_request_complete = false;
-  };
-
-  void accept_connection(std::unique_ptr<Connection> connection);
-  void receive_data(uint64_t client_id, std::string_view data);
-  void handle_request(uint64_t client_id);
-  void send_response(uint64_t client_id, std::string_view status, std::string body);
-  void send_result(uint64_t client_id, Result<std::string> body);
+  void handle_request(const Connection& connection, std::string_view path,
+                      const HttpServer::Reply& reply) const;
 
   EventLoop& loop_;
   MonitoringSource source_;
-  std::unique_ptr<Listener> listener_;
-  std::map<uint64_t, Client> clients_;
-  uint64_t last_client_id_ = 0;
-  Lifetime lifetime_;
+  HttpServer server_;
 };
-
-/// Returns the path in the first line of `request`, without the query, or nullopt unless the line
-/// is an HTTP/1 GET request.
-std::optional<std::string_view> parse_request_path(std::string_view request);
 
 }  // namespace walwitness

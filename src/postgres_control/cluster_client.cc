@@ -12,6 +12,12 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 
+Result<StreamRecord> find_postgres_stream(const ClusterState& cluster, const std::string& stream) {
+  const StoredStream* stored = cluster.find_stream(stream);
+  if (stored && stored->record.active.database == DatabaseKind::kPostgres) return stored->record;
+  return make_error(ErrorCode::kNotFound, "there is no PostgreSQL stream {}", stream);
+}
+
 }  // namespace
 
 ClusterClient::ClusterClient(SystemLoop& loop, Registry& registry, const OperatorOptions& options)
@@ -26,10 +32,14 @@ Status ClusterClient::wait_until(Duration timeout, const std::function<Status()>
   const TimePoint deadline = loop_.get_time() + timeout;
   for (;;) {
     if (Status status = check(); status || loop_.get_time() >= deadline) return status;
-    const std::unique_ptr<Timer> timer = loop_.create_timer([this] { loop_.stop(); });
-    timer->start(kPollInterval);
-    loop_.run();
+    sleep_for(kPollInterval);
   }
+}
+
+void ClusterClient::sleep_for(Duration duration) {
+  const std::unique_ptr<Timer> timer = loop_.create_timer([this] { loop_.stop(); });
+  timer->start(duration);
+  loop_.run();
 }
 
 Result<ClusterState> ClusterClient::read_cluster() {
@@ -46,18 +56,23 @@ Result<ClusterState> ClusterClient::read_cluster() {
 
 Result<StreamRecord> ClusterClient::read_stream(const std::string& stream) {
   ASSIGN_OR_RETURN(const ClusterState cluster, read_cluster());
-  const StoredStream* stored = cluster.find_stream(stream);
-  if (!stored || stored->record.active.database != DatabaseKind::kPostgres) {
-    return make_error(ErrorCode::kNotFound, "there is no PostgreSQL stream {}", stream);
-  }
-  StreamRecord record = stored->record;
+  ASSIGN_OR_RETURN(StreamRecord record, find_postgres_stream(cluster, stream));
   cluster.refresh_addresses(record.active);
   return record;
 }
 
-Result<std::vector<RegistryEntry>> ClusterClient::read_registry(const std::string& prefix) {
+Result<StreamRecord> ClusterClient::read_stream_record(const std::string& stream) {
+  ASSIGN_OR_RETURN(const auto entries,
+                   read_registry(kStreamKeyPrefix + stream, Registry::Match::kKey));
+  ClusterState cluster;
+  for (const RegistryEntry& entry : entries) RETURN_IF_ERROR(cluster.apply_entry(entry));
+  return find_postgres_stream(cluster, stream);
+}
+
+Result<std::vector<RegistryEntry>> ClusterClient::read_registry(const std::string& key,
+                                                                Registry::Match match) {
   return wait_for_result<std::vector<RegistryEntry>>(
-      [&](auto on_done) { registry_.read(prefix, Registry::Match::kPrefix, std::move(on_done)); });
+      [&](auto on_done) { registry_.read(key, match, std::move(on_done)); });
 }
 
 Status ClusterClient::write_registry(const RegistryWrite& request) {
@@ -76,6 +91,9 @@ Status ClusterClient::edit_configuration(const std::string& stream,
 }
 
 Result<std::string> ClusterClient::read_witness_address(const Configuration& configuration) {
+  // A database node may not read the host's record, and a host of release 0.1.0 reports no address.
+  const Result<HostStatus> host = call_witness(configuration, GetHostStatus{configuration.stream});
+  if (host && !host->client_address.empty()) return host->client_address;
   return wait_for_result<std::string>([&](auto on_done) {
     read_client_address(registry_, configuration.witness.name, std::move(on_done));
   });

@@ -26,15 +26,20 @@ class ClusterClient {
   }
   /// Repeats `check` until it succeeds, and returns its last error after `timeout`.
   Status wait_until(Duration timeout, const std::function<Status()>& check);
+  void sleep_for(Duration duration);
 
   Result<ClusterState> read_cluster();
   /// Returns the record of a PostgreSQL stream, with the addresses that its members registered.
   Result<StreamRecord> read_stream(const std::string& stream);
-  Result<std::vector<RegistryEntry>> read_registry(const std::string& prefix);
+  /// The same with the stored addresses, for a caller that may read no other stream's keys.
+  Result<StreamRecord> read_stream_record(const std::string& stream);
+  Result<std::vector<RegistryEntry>> read_registry(
+      const std::string& key, Registry::Match match = Registry::Match::kPrefix);
   Status write_registry(const RegistryWrite& request);
   /// See make_configuration_edit.
   Status edit_configuration(const std::string& stream,
                             std::function<Result<bool>(Configuration&)> change);
+  /// Returns the address at which standbys reach the witness.
   Result<std::string> read_witness_address(const Configuration& configuration);
 
   template <typename Request>

@@ -43,21 +43,4 @@ Status add_standby(ClusterClient& client, const std::string& stream,
 /// streaming from the primary. Unless `force` is set, its primary must be reachable.
 Status delete_stream(ClusterClient& client, const std::string& stream, bool force);
 
-struct RejoinRequest {
-  std::string stream;
-  std::string node;
-  std::string data_directory;
-  /// Holds pg_ctl, pg_rewind and the other programs of the node's version.
-  std::string bin_directory;
-  /// Set if postgresql.conf is outside the data directory.
-  std::string config_file;
-  bool needs_base_backup = false;
-  bool may_discard_commits = false;
-  bool should_start = true;
-  Duration timeout = std::chrono::minutes(1);
-};
-
-/// Turns a former primary, a broken standby or an empty directory on this machine into a standby.
-Status rejoin_node(ClusterClient& client, const RejoinRequest& request);
-
 }  // namespace walwitness::postgres

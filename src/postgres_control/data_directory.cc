@@ -1,9 +1,13 @@
 #include "postgres_control/data_directory.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/check.h"
 #include "io/local_files.h"
+#include "postgres_control/lock_file.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -11,14 +15,13 @@ namespace {
 namespace filesystem = std::filesystem;
 
 constexpr size_t kMaxReportedOutputBytes = 2000;
-/// The exit status of `pg_ctl status` if no server runs.
-constexpr int kNotRunningExitStatus = 3;
 
 std::string join_outputs(const ProcessResult& result) {
   return result.standard_output + result.standard_error;
 }
 
-Error describe_failure(const std::string& name, std::string output) {
+Error describe_failure(const std::string& name, const ProcessResult& result) {
+  std::string output = join_outputs(result);
   output.erase(0, output.size() - std::min(output.size(), kMaxReportedOutputBytes));
   std::ranges::replace(output, '\n', ' ');
   return {ErrorCode::kIoError, fmt::format("{} failed: {}", name, output)};
@@ -44,10 +47,11 @@ std::string quote_for_shell(std::string_view text) {
 }  // namespace
 
 DataDirectory::DataDirectory(filesystem::path path, filesystem::path bin_directory,
-                             std::string config_file)
+                             std::string config_file, std::string start_command)
     : path_(std::move(path)),
       bin_directory_(std::move(bin_directory)),
-      config_file_(std::move(config_file)) {}
+      config_file_(std::move(config_file)),
+      start_command_(std::move(start_command)) {}
 
 filesystem::path DataDirectory::get_sibling(std::string_view suffix) const {
   return path_.string() + std::string(suffix);
@@ -59,6 +63,15 @@ bool DataDirectory::has_file(const filesystem::path& name) const {
 
 bool DataDirectory::is_empty() const {
   return !filesystem::exists(path_) || filesystem::is_empty(path_);
+}
+
+Status DataDirectory::check_owner() const {
+  struct stat attributes{};
+  const bool has_owner = ::stat(path_.c_str(), &attributes) == 0;
+  if (::geteuid() != 0 && (!has_owner || attributes.st_uid == ::geteuid())) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "run this command as the user that owns {}, which cannot be root",
+                    path_.string());
 }
 
 std::vector<std::string> DataDirectory::list_slots() const {
@@ -106,19 +119,28 @@ Result<std::string> DataDirectory::read_setting(const std::string& name) const {
 }
 
 Status DataDirectory::stop_server() const {
-  if (!has_file("postmaster.pid")) return {};
-  ASSIGN_OR_RETURN(const ProcessResult status, try_program("pg_ctl", {"status", "-D", path_}));
-  if (status.exit_status == kNotRunningExitStatus) return {};
-  if (status.exit_status != 0) return make_error(describe_failure("pg_ctl", join_outputs(status)));
+  if (!read_lock_file(path_)) return {};
   // A primary's shutdown checkpoint could remove WAL that pg_rewind needs.
   const std::string mode = has_file("standby.signal") ? "fast" : "immediate";
   RETURN_IF_ERROR(run_program("pg_ctl", {"stop", "--wait", "-m", mode, "-D", path_}));
   return {};
 }
 
-Status DataDirectory::start_server() const {
-  std::vector<std::string> arguments = {"start", "--wait", "-D",
-                                        path_,   "--log",  get_sibling(".log")};
+Status DataDirectory::start_server(Duration timeout) const {
+  const std::string seconds =
+      std::to_string(std::chrono::ceil<std::chrono::seconds>(timeout).count());
+  if (!start_command_.empty()) {
+    ASSIGN_OR_RETURN(
+        const ProcessResult result,
+        run_monitored_process({"env", "PGDATA=" + path_.string(), "PGCTLTIMEOUT=" + seconds,
+                               "/bin/sh", "-c", start_command_},
+                              {}, ProcessOutput::kInherited));
+    if (result.exit_status == 0) return {};
+    return make_error(ErrorCode::kIoError, "the start command exited with status={}",
+                      result.exit_status);
+  }
+  std::vector<std::string> arguments = {"start", "--wait", "--timeout", seconds,
+                                        "-D",    path_,    "--log",     get_sibling(".log")};
   if (!config_file_.empty()) {
     arguments.push_back("--options=--config-file=" + quote_for_shell(config_file_));
   }
@@ -143,37 +165,76 @@ Status DataDirectory::run_crash_recovery() const {
   return {};
 }
 
-Status DataDirectory::run_rewind(const std::string& conninfo) const {
+Status DataDirectory::sync_files() const {
+  RETURN_IF_ERROR(run_program("initdb", {"--sync-only", "-D", path_}));
+  return {};
+}
+
+Status DataDirectory::run_archive_recovery(TimelineId timeline, Lsn end_lsn,
+                                           const ProcessMonitor& monitor) const {
+  RETURN_IF_ERROR(write_file(path_ / "standby.signal", ""));
+  std::vector<std::string> arguments = {
+      "-D",
+      path_,
+      "--data_directory=" + path_.string(),
+      "--recovery_target_timeline=" + std::to_string(timeline),
+      "--recovery_target_lsn=" + format_lsn(end_lsn),
+      "--recovery_target_action=shutdown",
+      "--primary_conninfo=",
+      "--archive_mode=off",
+      "--hot_standby=off",
+      "--listen_addresses=",
+      fmt::format("--unix_socket_directories=@walwitness.{}", ::getpid()),
+      "--external_pid_file=" + get_sibling(".pid").string(),
+      "--logging_collector=off",
+      "--log_destination=stderr"};
+  if (!config_file_.empty()) arguments.push_back("--config-file=" + config_file_);
+  RETURN_IF_ERROR(run_program("postgres", arguments, monitor));
+  return {};
+}
+
+Status DataDirectory::run_rewind(const std::string& conninfo, const ProcessMonitor& monitor) const {
   ASSIGN_OR_RETURN(const std::string output,
-                   run_program("pg_rewind", {"--no-ensure-shutdown", "--target-pgdata", path_,
-                                             "--source-server", conninfo}));
+                   run_program("pg_rewind",
+                               {"--no-ensure-shutdown", "--no-sync", "--progress",
+                                "--target-pgdata", path_, "--source-server", conninfo},
+                               monitor));
   if (output.find("no rewind required") == std::string::npos) return {};
   return make_error(ErrorCode::kHistoryDiverged, "pg_rewind does not see where the logs fork");
 }
 
 Status DataDirectory::run_base_backup(const std::string& conninfo,
-                                      const filesystem::path& target) const {
-  RETURN_IF_ERROR(run_program("pg_basebackup", {"--no-password", "--checkpoint=fast", "--dbname",
-                                                conninfo, "--pgdata", target}));
+                                      const ProcessMonitor& monitor) const {
+  RETURN_IF_ERROR(run_program("pg_basebackup",
+                              {"--no-password", "--no-sync", "--progress", "--checkpoint=fast",
+                               "--dbname", conninfo, "--pgdata", path_},
+                              monitor));
   return {};
 }
 
-Result<std::string> DataDirectory::run_program(const std::string& name,
-                                               std::vector<std::string> arguments) const {
-  ASSIGN_OR_RETURN(const ProcessResult result, try_program(name, std::move(arguments)));
-  if (result.exit_status == 0) return join_outputs(result);
-  return make_error(describe_failure(name, join_outputs(result)));
+Status DataDirectory::run_restore_command(const std::string& command,
+                                          const ProcessMonitor& monitor) const {
+  filesystem::create_directory(path_);
+  filesystem::permissions(path_, filesystem::perms::owner_all);
+  ASSIGN_OR_RETURN(const ProcessResult result,
+                   run_monitored_process(
+                       {"env", "PGDATA=" + path_.string(), "/bin/sh", "-c", command}, monitor));
+  if (result.exit_status == 0) return {};
+  return make_error(describe_failure("the restore command", result));
 }
 
-Result<ProcessResult> DataDirectory::try_program(const std::string& name,
-                                                 std::vector<std::string> arguments) const {
+Result<std::string> DataDirectory::run_program(const std::string& name,
+                                               std::vector<std::string> arguments,
+                                               const ProcessMonitor& monitor) const {
   arguments.insert(arguments.begin(), bin_directory_ / name);
-  Result<ProcessResult> result = run_process(std::move(arguments));
-  if (!result) {
+  Result<ProcessResult> result = run_monitored_process(std::move(arguments), monitor);
+  if (!result && result.error().code == ErrorCode::kIoError) {
     result.error().message +=
         ". Pass --bin-directory, which on Debian is /usr/lib/postgresql/VERSION/bin";
   }
-  return result;
+  RETURN_IF_ERROR(result);
+  if (result->exit_status == 0) return join_outputs(*result);
+  return make_error(describe_failure(name, *result));
 }
 
 }  // namespace walwitness::postgres

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "io/process.h"
+#include "io/monitored_process.h"
 #include "postgres/cluster_metadata.h"
 
 namespace walwitness::postgres {
@@ -21,13 +21,19 @@ struct ControlData {
 class DataDirectory {
  public:
   DataDirectory(std::filesystem::path path, std::filesystem::path bin_directory,
-                std::string config_file);
+                std::string config_file, std::string start_command = "");
 
   const std::filesystem::path& get_path() const { return path_; }
   /// Returns the path of a directory beside this one.
   std::filesystem::path get_sibling(std::string_view suffix) const;
   bool has_file(const std::filesystem::path& name) const;
   bool is_empty() const;
+  /// Fails unless this process is of the directory's owner, and not of root.
+  Status check_owner() const;
+  /// Returns a directory with the same programs and configuration file.
+  DataDirectory make_copy(std::filesystem::path path) const {
+    return {std::move(path), bin_directory_, config_file_};
+  }
   /// Returns the names of the replication slots.
   std::vector<std::string> list_slots() const;
   Result<ControlData> read_control_data() const;
@@ -36,24 +42,31 @@ class DataDirectory {
 
   /// Does nothing if no server runs.
   Status stop_server() const;
-  Status start_server() const;
+  /// Fails if the server accepts no connection after `timeout`, but does not stop it.
+  Status start_server(Duration timeout) const;
+  Status sync_files() const;
   /// Replays a primary's log after a crash, and keeps every WAL file for pg_rewind.
   Status run_crash_recovery() const;
+  /// Replays a restored backup through its restore_command up to `end_lsn`, and accepts no client.
+  Status run_archive_recovery(TimelineId timeline, Lsn end_lsn,
+                              const ProcessMonitor& monitor) const;
+
+  // These three do not sync what they write.
+
   /// Fails if pg_rewind finds nothing to do, which means that timeline IDs have collided.
-  Status run_rewind(const std::string& conninfo) const;
-  Status run_base_backup(const std::string& conninfo, const std::filesystem::path& target) const;
+  Status run_rewind(const std::string& conninfo, const ProcessMonitor& monitor) const;
+  Status run_base_backup(const std::string& conninfo, const ProcessMonitor& monitor) const;
+  Status run_restore_command(const std::string& command, const ProcessMonitor& monitor) const;
 
  private:
   /// Returns the output of a program that exits with status 0.
-  Result<std::string> run_program(const std::string& name,
-                                  std::vector<std::string> arguments) const;
-  /// Fails only if the program cannot be started.
-  Result<ProcessResult> try_program(const std::string& name,
-                                    std::vector<std::string> arguments) const;
+  Result<std::string> run_program(const std::string& name, std::vector<std::string> arguments,
+                                  const ProcessMonitor& monitor = {}) const;
 
   std::filesystem::path path_;
   std::filesystem::path bin_directory_;
   std::string config_file_;
+  std::string start_command_;
 };
 
 }  // namespace walwitness::postgres

@@ -1,6 +1,7 @@
+#include "postgres_control/rejoin.h"
+
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -8,8 +9,7 @@
 #include "io/file_descriptor.h"
 #include "io/local_files.h"
 #include "postgres/naming.h"
-#include "postgres_control/commands.h"
-#include "postgres_control/data_directory.h"
+#include "postgres_control/copy_monitor.h"
 #include "postgres_control/local_wal.h"
 #include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
@@ -23,6 +23,9 @@ namespace filesystem = std::filesystem;
 constexpr std::string_view kAutoConfigurationFile = "postgresql.auto.conf";
 /// In the work directory while the data directory is being changed.
 constexpr std::string_view kIncompleteMarker = "incomplete";
+constexpr std::string_view kWorkDirectorySuffix = ".rejoin";
+/// Times RejoinRequest::timeout. A base backup prints nothing until its checkpoint has ended.
+constexpr int kStallTimeoutFactor = 3;
 constexpr Duration kBackfillTimeout = std::chrono::seconds(5);
 
 /// pg_rewind and pg_basebackup replace these with the primary's.
@@ -51,12 +54,11 @@ class Rejoin {
   Rejoin(ClusterClient& client, const RejoinRequest& request)
       : client_(client),
         request_(request),
-        directory_(resolve_path(request.data_directory), request.bin_directory,
-                   request.config_file),
-        work_directory_(directory_.get_sibling(".rejoin")) {}
+        directory_(make_data_directory(request)),
+        work_directory_(directory_.get_sibling(kWorkDirectorySuffix)) {}
 
   Status run() {
-    RETURN_IF_ERROR(check_owner());
+    RETURN_IF_ERROR(directory_.check_owner());
     RETURN_IF_ERROR(read_membership());
     if (has_external_leader(active_) && !request_.should_start) {
       return make_error(
@@ -73,6 +75,8 @@ class Rejoin {
     if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
       return make_error(ErrorCode::kConflict, "another rejoin uses {}", work_directory_.string());
     }
+    RETURN_IF_ERROR(sync_path(work_directory_.parent_path()));
+    RETURN_IF_ERROR(request_.on_stopping());
     RETURN_IF_ERROR(directory_.stop_server());
     // The node can have been chosen for a promotion, or replayed more log, before it stopped.
     RETURN_IF_ERROR(wait_for_stream());
@@ -80,26 +84,34 @@ class Rejoin {
     RETURN_IF_ERROR(restore_data());
     RETURN_IF_ERROR(configure_standby());
     filesystem::remove(work_directory_ / kIncompleteMarker);
+    RETURN_IF_ERROR(sync_path(work_directory_));
     filesystem::remove_all(work_directory_);
     return request_.should_start ? start_standby() : Status{};
   }
 
  private:
-  bool is_incomplete() const { return filesystem::exists(work_directory_ / kIncompleteMarker); }
+  bool is_incomplete() const { return is_rejoin_incomplete(directory_); }
 
-  Status check_owner() const {
-    struct stat attributes{};
-    const bool has_owner = ::stat(directory_.get_path().c_str(), &attributes) == 0;
-    if (::geteuid() != 0 && (!has_owner || attributes.st_uid == ::geteuid())) return {};
-    return make_error(ErrorCode::kPermissionDenied,
-                      "run this command as the user that owns {}, which cannot be root",
-                      directory_.get_path().string());
+  void report_progress(const std::string& step) const {
+    client_.report_progress(step);
+    request_.on_progress(step);
   }
 
-  /// Without the file crash recovery fails, and a base backup would replace data that is reusable.
+  ProcessMonitor monitor_copy(const std::string& step, bool prints_progress) {
+    report_progress(step);
+    CopyMonitorOptions options{.source_timeout = request_.timeout,
+                               .on_output = [this, step](const std::string& line) {
+                                 request_.on_progress(line.empty() ? step : step + ": " + line);
+                               }};
+    if (prints_progress) options.stall_timeout = kStallTimeoutFactor * request_.timeout;
+    return make_copy_monitor(client_, active_, std::move(options));
+  }
+
+  /// Without a valid file crash recovery fails, and a base backup would replace reusable data.
   Status check_config_file() const {
-    if (!request_.config_file.empty() || directory_.is_empty() || is_incomplete() ||
-        directory_.has_file("postgresql.conf")) {
+    if (directory_.is_empty() || is_incomplete()) return {};
+    if (!request_.config_file.empty() || directory_.has_file("postgresql.conf")) {
+      RETURN_IF_ERROR(directory_.read_setting("primary_conninfo"));
       return {};
     }
     return make_error(ErrorCode::kInvalidArgument,
@@ -109,7 +121,7 @@ class Rejoin {
   }
 
   Result<StreamRecord> read_membership() {
-    ASSIGN_OR_RETURN(StreamRecord record, client_.read_stream(request_.stream));
+    ASSIGN_OR_RETURN(StreamRecord record, client_.read_stream_record(request_.stream));
     active_ = record.active;
     if (find_member(active_.replicas, request_.node)) return record;
     return make_error(ErrorCode::kInvalidArgument, "{} is {} of stream {}", request_.node,
@@ -179,17 +191,26 @@ class Rejoin {
   }
 
   Status restore_data() {
-    ASSIGN_OR_RETURN(const SlotStatus slot, client_.get_slot_status(active_, request_.node));
-    const bool is_broken = slot.slot.state == SlotState::kBroken;
+    ASSIGN_OR_RETURN(const bool is_broken, is_slot_broken());
     const bool was_incomplete = is_incomplete();
     if (!was_incomplete) RETURN_IF_ERROR(save_local_files());
     if (!request_.needs_base_backup && !is_broken && !was_incomplete && !directory_.is_empty()) {
-      const Status status = reuse_data();
+      Status status = reuse_data();
       if (status) return is_incomplete() ? confirm_copied_log() : Status{};
-      client_.report_progress("the existing data cannot be reused: " + status.error().message);
+      // A copy of the whole database is no remedy for a primary that does not answer.
+      const ErrorCode code = status.error().code;
+      if (code == ErrorCode::kTimeout || code == ErrorCode::kUnavailable ||
+          code == ErrorCode::kConflict)
+        return status;
+      report_progress("the existing data cannot be reused: " + status.error().message);
     }
     if (is_broken) RETURN_IF_ERROR(begin_resync());
-    return copy_base_backup();
+    return replace_data();
+  }
+
+  Result<bool> is_slot_broken() {
+    ASSIGN_OR_RETURN(const SlotStatus slot, client_.get_slot_status(active_, request_.node));
+    return slot.slot.state == SlotState::kBroken;
   }
 
   Status begin_resync() {
@@ -269,12 +290,11 @@ class Rejoin {
     }
     ASSIGN_OR_RETURN(const bool is_on_history, is_standby_on_history(data));
     if (is_on_history) {
-      client_.report_progress("the node is already a standby on the stream's history");
+      report_progress("the node is already a standby on the stream's history");
       return {};
     }
     const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
     RETURN_IF_ERROR(check_common_log(data.metadata, fork_lsn));
-    client_.report_progress(fmt::format("rewinding to {} with pg_rewind", format_lsn(fork_lsn)));
     // Before a checkpoint, pg_rewind 15 can read the primary's previous timeline.
     RETURN_IF_ERROR(client_.run_query(active_, active_.primary, "CHECKPOINT", request_.timeout));
     ASSIGN_OR_RETURN(
@@ -305,13 +325,34 @@ class Rejoin {
       link_or_copy_file(wal_directory / name, kept_directory / name);
       names.push_back(name);
     }
-    RETURN_IF_ERROR(directory_.run_rewind(conninfo));
+    const std::string step = fmt::format("rewinding to {} with pg_rewind", format_lsn(fork_lsn));
+    RETURN_IF_ERROR(directory_.run_rewind(conninfo, monitor_copy(step, true)));
     for (const std::string& name : names) {
       if (filesystem::exists(wal_directory / name)) continue;
       link_or_copy_file(kept_directory / name, wal_directory / name);
-      RETURN_IF_ERROR(sync_path(wal_directory / name));
     }
-    return sync_path(wal_directory);
+    RETURN_IF_ERROR(check_replay_log(fork_lsn));
+    return directory_.sync_files();
+  }
+
+  /// Without the WAL from its redo position, a rewound server would wait forever.
+  Status check_replay_log(Lsn fork_lsn) const {
+    constexpr std::string_view kPrefix = "START WAL LOCATION: ";
+    ASSIGN_OR_RETURN(const std::string label, read_file(directory_.get_path() / "backup_label"));
+    const std::string location = label.substr(std::min(kPrefix.size(), label.size()));
+    ASSIGN_OR_RETURN(const Lsn redo_lsn, parse_lsn(location.substr(0, location.find(' '))));
+    const ClusterMetadata& metadata = primary_.metadata;
+    const uint64_t segment_bytes = metadata.segment_bytes;
+    for (Lsn lsn = get_segment_start(redo_lsn, segment_bytes); lsn + segment_bytes <= fork_lsn;
+         lsn += segment_bytes) {
+      const TimelineId timeline = get_timeline_at(metadata, lsn + (segment_bytes - 1)).timeline;
+      const std::string name = get_segment_file_name(timeline, lsn, segment_bytes);
+      if (!directory_.has_file("pg_wal/" + name)) {
+        return make_error(ErrorCode::kLogNotRetained, "neither node has {}, which its replay needs",
+                          name);
+      }
+    }
+    return {};
   }
 
   /// pg_rewind trusts timeline IDs, and would corrupt a node whose log forked before `fork_lsn`.
@@ -343,21 +384,56 @@ class Rejoin {
   }
 
   /// The old data stays until the new copy is complete.
-  Status copy_base_backup() {
-    client_.report_progress("copying a base backup from " + active_.primary.name);
-    const filesystem::path copy = work_directory_ / "backup";
-    filesystem::remove_all(copy);
-    ASSIGN_OR_RETURN(const ConnectionParameters login,
-                     make_login(active_, active_.primary.address,
-                                get_setting(active_, kReplicationUserSetting)));
-    RETURN_IF_ERROR(directory_.run_base_backup(format_conninfo(login), copy));
+  Status replace_data() {
+    const DataDirectory copy = directory_.make_copy(work_directory_ / "backup");
+    filesystem::remove_all(copy.get_path());
+    RETURN_IF_ERROR(request_.restore_command.empty() ? copy_base_backup(copy)
+                                                     : restore_backup(copy));
+    RETURN_IF_ERROR(copy.sync_files());
     RETURN_IF_ERROR(confirm_copied_log());
     RETURN_IF_ERROR(mark_incomplete());
     filesystem::remove_all(work_directory_ / "replaced");
     if (filesystem::exists(directory_.get_path())) {
       filesystem::rename(directory_.get_path(), work_directory_ / "replaced");
     }
-    filesystem::rename(copy, directory_.get_path());
+    filesystem::rename(copy.get_path(), directory_.get_path());
+    return sync_path(directory_.get_path().parent_path());
+  }
+
+  Status copy_base_backup(const DataDirectory& copy) {
+    ASSIGN_OR_RETURN(const ConnectionParameters login,
+                     make_login(active_, active_.primary.address,
+                                get_setting(active_, kReplicationUserSetting)));
+    return copy.run_base_backup(
+        format_conninfo(login),
+        monitor_copy("copying a base backup from " + active_.primary.name, true));
+  }
+
+  /// A standby may not read the archive, which can hold log that the witness never confirmed. So
+  /// the copy replays it first, without clients, up to log that the witness keeps for the node.
+  Status restore_backup(const DataDirectory& copy) {
+    RETURN_IF_ERROR(copy.run_restore_command(request_.restore_command,
+                                             monitor_copy("running the restore command", false)));
+    ASSIGN_OR_RETURN(const ControlData data, copy.read_control_data());
+    if (data.metadata.system_id != active_.system_id) {
+      return make_error(ErrorCode::kWrongSystemId,
+                        "the restore command restored another database than stream {}",
+                        request_.stream);
+    }
+    filesystem::remove(copy.get_path() / "recovery.signal");
+    ASSIGN_OR_RETURN(const std::string wal_command, copy.read_setting("restore_command"));
+    for (bool is_behind = !wal_command.empty(); is_behind;) {
+      ASSIGN_OR_RETURN(
+          const PqResult result,
+          client_.run_query(active_, active_.primary, make_end_record_query(request_.node)));
+      ASSIGN_OR_RETURN(const Lsn end_lsn, parse_lsn(result.get_text(0, 0)));
+      RETURN_IF_ERROR(client_.run_query(active_, active_.primary, "SELECT pg_switch_wal()"));
+      RETURN_IF_ERROR(copy.run_archive_recovery(
+          primary_.metadata.timeline, end_lsn,
+          monitor_copy("replaying the archive to " + format_lsn(end_lsn), false)));
+      ASSIGN_OR_RETURN(is_behind, is_slot_broken());
+      if (is_behind) RETURN_IF_ERROR(begin_resync());
+    }
     return {};
   }
 
@@ -375,9 +451,9 @@ class Rejoin {
   }
 
   Status start_standby() {
-    RETURN_IF_ERROR(directory_.start_server());
-    return client_.wait_until(request_.timeout, [&]() -> Status {
-      ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream(request_.stream));
+    RETURN_IF_ERROR(directory_.start_server(request_.timeout));
+    RETURN_IF_ERROR(client_.wait_until(request_.timeout, [&]() -> Status {
+      ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream_record(request_.stream));
       ASSIGN_OR_RETURN(const SlotStatus slot,
                        client_.get_slot_status(record.active, request_.node));
       if (slot.is_connected && slot.slot.state == SlotState::kActive) return {};
@@ -385,7 +461,9 @@ class Rejoin {
                         "{} runs, but does not stream from the witness; see its server log, and "
                         "pass --base-backup if the WAL that it needs is gone",
                         request_.node);
-    });
+    }));
+    std::ignore = client_.wait_for_readiness(active_);
+    return {};
   }
 
   ClusterClient& client_;
@@ -397,6 +475,21 @@ class Rejoin {
 };
 
 }  // namespace
+
+DataDirectory make_data_directory(const RejoinRequest& request) {
+  return {resolve_path(request.data_directory), request.bin_directory, request.config_file,
+          request.start_command};
+}
+
+bool is_rejoin_running(const DataDirectory& directory) {
+  const FileDescriptor lock(
+      ::open(directory.get_sibling(kWorkDirectorySuffix).c_str(), O_RDONLY | O_CLOEXEC));
+  return lock.is_open() && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
+}
+
+bool is_rejoin_incomplete(const DataDirectory& directory) {
+  return filesystem::exists(directory.get_sibling(kWorkDirectorySuffix) / kIncompleteMarker);
+}
 
 Status rejoin_node(ClusterClient& client, const RejoinRequest& request) {
   try {

@@ -11,8 +11,12 @@
 namespace walwitness::postgres {
 namespace {
 
-constexpr std::string_view kOwnedSettings[] = {"default_transaction_read_only", "primary_conninfo",
-                                               "primary_slot_name", "synchronous_standby_names",
+constexpr std::string_view kOwnedSettings[] = {"default_transaction_read_only",
+                                               "primary_conninfo",
+                                               "primary_slot_name",
+                                               "recovery_target_timeline",
+                                               "restore_command",
+                                               "synchronous_standby_names",
                                                "walwitness.enforce"};
 
 }  // namespace

@@ -52,6 +52,11 @@ Status authorize_control(const Identity& identity) {
                             identity, "control requests");
 }
 
+Status authorize_status(const Identity& identity, std::string_view stream) {
+  if (identity.role == Role::kDatabase && identity.stream == stream) return {};
+  return authorize_control(identity);
+}
+
 Status authorize_monitoring(const Identity& identity) {
   return require_permission(identity.role == Role::kMonitor || authorize_control(identity),
                             identity, "reading metrics");

@@ -21,6 +21,8 @@ Result<Identity> parse_identity(const std::optional<std::string>& common_name);
 
 /// Sealing, synchronizing, configuring and host status: operators and controllers.
 Status authorize_control(const Identity& identity);
+/// The status of `stream`, or of all streams if it is empty: also that stream's database nodes.
+Status authorize_status(const Identity& identity, std::string_view stream);
 /// Reading metrics, which name every stream: also monitors.
 Status authorize_monitoring(const Identity& identity);
 /// Reading a stream's log or snapshot: operators, controllers, witnesses and the stream's own

@@ -75,7 +75,10 @@ struct HostStatus {
   std::vector<StreamStatus> streams;
   /// How much higher usable_bytes would be if the file systems had space for the capacity.
   uint64_t missing_bytes = 0;
-  WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams, missing_bytes)
+  /// See NodeRecord::client_address.
+  std::string client_address;
+  WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams, missing_bytes,
+                    client_address)
 };
 
 struct GetHostStatus {

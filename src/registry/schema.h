@@ -82,7 +82,10 @@ struct NodeRecord {
   std::string stream;
   /// For a witness: how many streams controllers may place on it.
   uint64_t max_stream_count = 0;
-  WALWITNESS_FIELDS(name, kind, zone, address, client_address, stream, max_stream_count)
+  /// What a PostgreSQL node's agent is repairing or waiting for. Empty if nothing.
+  std::string agent_progress;
+  WALWITNESS_FIELDS(name, kind, zone, address, client_address, stream, max_stream_count,
+                    agent_progress)
 };
 
 struct ShutdownRecord {

@@ -186,13 +186,15 @@ void LogHost::add_request_handlers() {
   add_stream_handler(&Stream::update_archive);
   server_->add_request_handler<GetHostStatus>(
       [this](const Identity& identity, const GetHostStatus& request, Callback<HostStatus> reply) {
-        if (const Status status = authorize_control(identity); !status) {
+        if (const Status status = authorize_status(identity, request.stream); !status) {
           return reply(make_error(status.error()));
         }
-        collect_status(request.stream, [reply](Result<WitnessMetrics> metrics) {
-          if (!metrics) return reply(make_error(metrics.error()));
-          reply(std::move(metrics->status));
-        });
+        collect_status(request.stream,
+                       [reply, address = client_address_](Result<WitnessMetrics> metrics) {
+                         if (!metrics) return reply(make_error(metrics.error()));
+                         metrics->status.client_address = address;
+                         reply(std::move(metrics->status));
+                       });
       });
 }
 

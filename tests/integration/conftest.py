@@ -1,5 +1,7 @@
 import os
 import re
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -8,6 +10,7 @@ pytest.register_assert_rewrite("lab", "postgres_lab", "postgres_stream", "worklo
 from lab import Lab  # noqa: E402
 from postgres_lab import PostgresLab, PostgresWorkload  # noqa: E402
 from postgres_stream import PostgresStream  # noqa: E402
+from walwitness_lab.postgres_programs import give_to_server_user  # noqa: E402
 from workload import Workload  # noqa: E402
 
 
@@ -53,6 +56,14 @@ def start_workload(start_lab):
     yield start
     for workload in workloads:
         workload.stop_threads()
+
+
+@pytest.fixture
+def server_directory():
+    """A directory of PostgreSQL's account, which cannot enter pytest's."""
+    with tempfile.TemporaryDirectory(prefix="walwitness-", ignore_cleanup_errors=True) as path:
+        give_to_server_user(Path(path), is_recursive=False)
+        yield Path(path)
 
 
 @pytest.fixture

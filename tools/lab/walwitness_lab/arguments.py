@@ -64,11 +64,12 @@ def add_up_arguments(parser: ArgumentParser) -> None:
         help="journal capacity of each log host (default 1GiB)",
     )
     add("--no-auto-failover", action="store_true", help="leave failover to the operator")
+    add("--agents", action="store_true", help="keep each PostgreSQL node running with an agent")
     add("--tls", action="store_true", help="require mutual TLS on every client and node port")
     for role in ("database", "replica", "witness"):
         text = f"keep {role} data in a temporary subdirectory of DIR, such as /dev/shm"
         add(f"--{role}-directory", type=parse_directory, metavar="DIR", help=text)
-    for role in ("database", "witness", "controller"):
+    for role in ("database", "witness", "controller", "agent"):
         text = f"flags for each {role}, as --{role}-flags='--FLAG VALUE'"
         add(f"--{role}-flags", type=shlex.split, default="", metavar="FLAGS", help=text)
     add(

@@ -11,7 +11,7 @@ from pathlib import Path
 from . import cluster, nodes, partitions
 from .arguments import build_parser
 from .model import Lab, LabError, Options, load_lab
-from .processes import kill_nodes, signal_nodes
+from .processes import signal_nodes
 from .status import format_status, get_status
 
 
@@ -38,9 +38,7 @@ def change_nodes(lab: Lab, arguments: Namespace) -> None:
         case "resume":
             signal_nodes(lab, names, signal.SIGCONT)
         case "kill":
-            kill_nodes(lab, names)
-            for node in selected_nodes if arguments.wipe else ():
-                nodes.wipe_node(lab, node)
+            nodes.crash_nodes(lab, selected_nodes, arguments.wipe)
 
 
 def change_lab(lab: Lab, arguments: Namespace) -> None:

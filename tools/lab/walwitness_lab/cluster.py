@@ -52,6 +52,8 @@ def lock_directory(directory: Path) -> Iterator[None]:
 def create_lab(directory: Path, options: Options) -> Lab:
     if shutil.which("etcd") is None:
         raise LabError("etcd is not on PATH; install the package etcd-server")
+    if options.agents and options.database != "postgres":
+        raise LabError("--agents needs --database postgres")
     options.proxy_all_links |= not can_cut_direct_links()
     lab = Lab(directory, secrets.token_hex(6), options)
     nodes.get_database(lab).adjust_options()
@@ -64,6 +66,7 @@ def create_lab(directory: Path, options: Options) -> Lab:
         start_servers(lab)
         create_streams(lab)
         wait_for_protection(lab)
+        nodes.start_agents(lab, lab.nodes)
     except BaseException:
         with defer_interrupts():
             destroy_lab(lab)
@@ -206,11 +209,13 @@ def add_replica(lab: Lab, stream: str, region: str) -> Node:
     database = nodes.get_database(lab)
     wait_until_ready(lab, node, lambda: database.add_replica(node))
     wait_until_ready(lab, node, lambda: database.check_read(node))
+    nodes.start_agents(lab, [node])
     return node
 
 
 def list_process_names(lab: Lab) -> list[str]:
-    return [*(node.name for node in lab.nodes), PROXY_NAME]
+    agent_names = (node.agent_name for node in lab.nodes if node.http_port)
+    return [*agent_names, *(node.name for node in lab.nodes), PROXY_NAME]
 
 
 def destroy_lab(lab: Lab) -> None:

@@ -47,6 +47,8 @@ class Options:
     timeout: float
     postgres_bin: str | None = None
     postgres_module: str | None = None
+    agents: bool = False
+    agent_flags: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -62,6 +64,16 @@ class Node:
     peer_port: int | None = None
     """Equal to client_port if one listener serves both clients and other nodes."""
     metrics_port: int | None = None
+    http_port: int | None = None
+    """Set if the node has an agent."""
+
+    @property
+    def agent_name(self) -> str:
+        return f"{self.name}-agent"
+
+    @property
+    def http_address(self) -> str | None:
+        return f"{NODE_HOST}:{self.http_port}" if self.http_port else None
 
     @property
     def client_address(self) -> str | None:

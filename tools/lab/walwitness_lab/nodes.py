@@ -18,6 +18,7 @@ from .processes import (
     Command,
     find_process,
     get_process_state,
+    kill_nodes,
     signal_nodes,
     spawn_process,
     wait_for_exits,
@@ -57,7 +58,7 @@ def define_database_node(lab: Lab, stream: str, region: str) -> Node:
 
 def count_ports(lab: Lab, node: Node) -> int:
     if node.stream:
-        return 2 if get_database(lab).has_peer_port else 1
+        return 2 if get_database(lab).has_peer_port or lab.options.agents else 1
     witness_port_count = 3 if get_database(lab).needs_witness_port else 2
     return {"etcd": 2, "witness": witness_port_count, "controller": 1}[node.kind]
 
@@ -69,6 +70,8 @@ def assign_ports(lab: Lab, node: Node) -> None:
     ports = [lab.free_ports.pop() for _ in range(port_count)]
     if node.kind in ("witness", "controller"):
         node.metrics_port = ports.pop()
+    if node.stream and lab.options.agents:
+        node.http_port = ports.pop()
     if ports:
         node.client_port, node.peer_port = ports[0], ports[-1]
 
@@ -89,6 +92,35 @@ def spawn_node(lab: Lab, node: Node, is_joining_etcd: bool = False) -> None:
         command = get_database(lab).prepare_command(node)
     add_redirect_environment(lab, node, command)
     spawn_process(lab, node.name, command)
+
+
+def start_agents(lab: Lab, nodes: Sequence[Node]) -> None:
+    """Skips the nodes that have no agent, or one that runs."""
+
+    def check_port() -> None:
+        if node.http_port and not is_listening(node.http_port):
+            raise LabError(f"the agent's port {node.http_port} accepts no connection")
+
+    for node in nodes:
+        if node.http_port and get_process_state(lab, node.agent_name) == "dead":
+            command = PostgresDatabase(lab).prepare_agent_command(node)
+            add_redirect_environment(lab, node, command)
+            spawn_process(lab, node.agent_name, command)
+    for node in nodes:
+        if node.http_port:
+            wait_until_ready(lab, node, check_port)
+
+
+def crash_nodes(lab: Lab, nodes: Sequence[Node], should_wipe: bool) -> None:
+    """An agent ends with its node and starts again, as after a reboot."""
+    kill_nodes(lab, [node.agent_name for node in nodes if node.http_port])
+    kill_nodes(lab, [node.name for node in nodes])
+    for node in nodes:
+        if should_wipe:
+            wipe_node(lab, node)
+        elif node.http_port:
+            get_database(lab).release_node(node)
+    start_agents(lab, nodes)
 
 
 def add_redirect_environment(lab: Lab, node: Node, command: Command) -> None:
@@ -117,7 +149,7 @@ def wait_until_listening(lab: Lab, node: Node) -> None:
 def restart_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
     for node in nodes:
         # A process that was just killed needs a moment to exit.
-        process = find_process(lab, node.name)
+        process = None if node.http_port else find_process(lab, node.name)
         if process and not process.wait_for_exit(EXIT_GRACE_SECONDS):
             raise LabError(f"{node.name} is still {process.get_state()} with pid={process.pid}")
     has_etcd_data = any(map(etcd.has_data, lab.select_nodes("etcd")))
@@ -125,7 +157,11 @@ def restart_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
         is_joining_etcd = node.kind == "etcd" and has_etcd_data and not etcd.has_data(node)
         if is_joining_etcd:
             etcd.replace_member(lab, node)
-        spawn_node(lab, node, is_joining_etcd)
+        if node.http_port:
+            PostgresDatabase(lab).request_start(node)
+        else:
+            spawn_node(lab, node, is_joining_etcd)
+    start_agents(lab, nodes)
     for node in nodes:
         wait_until_listening(lab, node)
         require_alive(lab, node.name)
@@ -163,6 +199,7 @@ def wipe_node(lab: Lab, node: Node) -> None:
     if node.stream:
         get_database(lab).release_node(node)
     remove_directory(Path(node.data_directory))
+    remove_directory(Path(f"{node.data_directory}.rejoin"))
     remove_directory(lab.runtime_directory / node.name)
 
 

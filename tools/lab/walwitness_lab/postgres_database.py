@@ -1,6 +1,7 @@
 """Runs unmodified PostgreSQL as the lab's database."""
 
 import json
+import shlex
 import shutil
 import signal
 import time
@@ -13,7 +14,7 @@ from .etcd import get_client_urls
 from .model import LIBRARY_DIRECTORY, NODE_HOST, PROGRAM_DIRECTORY, LabError, Node
 from .processes import REDIRECT_LIBRARY, Command
 from .product import get_placement_flags, run_operator_command
-from .tls import get_tls_files
+from .tls import get_identity, get_tls_files
 from .waiting import POLL_INTERVAL_SECONDS, wait_until_ready
 
 MODULE_NAME = "walwitness.so"
@@ -60,8 +61,6 @@ class PostgresDatabase(Database):
         support_directory.mkdir(parents=True)
         shutil.copy(str(self.lab.options.postgres_module), support_directory / MODULE_NAME)
         shutil.copy(LIBRARY_DIRECTORY / REDIRECT_LIBRARY, support_directory)
-        for name, path in get_tls_files(self.lab).items():
-            shutil.copy(path, support_directory / name)
         write_private_file(support_directory / "pgpass", f"*:*:*:*:{self.lab.identifier}\n")
         programs.give_to_server_user(support_directory.parent, is_recursive=True)
         for node in nodes:
@@ -85,10 +84,32 @@ class PostgresDatabase(Database):
             self._repair_node(node)
         elif not (directory / "PG_VERSION").exists():
             self._copy_primary(node)
+        return self._build_server_command(node)
+
+    def prepare_agent_command(self, node: Node) -> Command:
+        server = self._build_server_command(node)
+        start_arguments = [self._get_program("pg_ctl"), "start", "--silent", *server.arguments[1:3]]
+        start_arguments.append(f"--options={shlex.join(server.arguments[3:])}")
+        arguments = ["./walwitness", "postgres", "agent", f"--stream={node.stream}"]
+        arguments += [f"--name={node.name}", f"--http-listen={node.http_address}"]
+        arguments += [f"--start-command={shlex.join(start_arguments)}"]
+        arguments += self._get_node_flags(node)
+        arguments += (flag.replace("{node}", node.name) for flag in self.lab.options.agent_flags)
+        environment = server.environment | {"PGUSER": "postgres"}
+        return Command(arguments, environment, (), server.user, PROGRAM_DIRECTORY, node.name)
+
+    def request_start(self, node: Node) -> None:
+        """Makes the agent start a server that was shut down."""
+        marker_path = Path(f"{node.data_directory}.agent")
+        marker_path.touch()
+        programs.give_to_server_user(marker_path, is_recursive=False)
+
+    def _build_server_command(self, node: Node) -> Command:
+        directory = node.data_directory
         flags = [flag.replace("{node}", node.name) for flag in self.lab.options.database_flags]
         support_directory = self._get_support_directory()
         return Command(
-            [self._get_program("postgres"), "-D", str(directory), f"--port={node.client_port}"]
+            [self._get_program("postgres"), "-D", directory, f"--port={node.client_port}"]
             + [f"--cluster_name={node.name}", *flags],
             {
                 "LD_LIBRARY_PATH": str(support_directory),
@@ -121,17 +142,24 @@ class PostgresDatabase(Database):
         self._run_sql(node, "SELECT 1", ADMINISTRATIVE_OPTIONS)
 
     def rejoin_node(self, node: Node, *flags: str) -> None:
-        support_directory = self._get_support_directory()
         arguments = ["postgres", "rejoin", str(node.stream), node.name, "--no-start", *flags]
-        for name in get_tls_files(self.lab):
-            arguments.append(f"--tls-{name}={support_directory / name}")
-        arguments += [
+        arguments += self._get_node_flags(node)
+        # The server's user may be unable to reach the program by its absolute path.
+        programs.run_as_server_user(self.lab, ["./walwitness", *arguments], PROGRAM_DIRECTORY)
+
+    def _get_node_flags(self, node: Node) -> list[str]:
+        """Also copies the node's TLS files to where the server's user can read them."""
+        flags = [
             f"--etcd={get_client_urls(self.lab, node.region)}",
             f"--data-directory={node.data_directory}",
             f"--bin-directory={self.lab.options.postgres_bin}",
         ]
-        # The server's user may be unable to reach the program by its absolute path.
-        programs.run_as_server_user(self.lab, ["./walwitness", *arguments], PROGRAM_DIRECTORY)
+        for name, path in get_tls_files(self.lab, get_identity(node)).items():
+            copy_path = self._get_support_directory() / f"{node.name}.{name}"
+            shutil.copy(path, copy_path)
+            programs.give_to_server_user(copy_path, is_recursive=False)
+            flags.append(f"--tls-{name}={copy_path}")
+        return flags
 
     def _get_support_directory(self) -> Path:
         first_node = self.lab.select_nodes("postgres")[0]

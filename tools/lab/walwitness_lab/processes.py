@@ -25,6 +25,9 @@ class Command:
     inherited_descriptors: Sequence[int] = ()
     user: pwd.struct_passwd | None = None
     """None runs the command as the lab's own user."""
+    working_directory: Path | None = None
+    log_name: str | None = None
+    """Selects the log of another process."""
 
 
 @dataclass(frozen=True)
@@ -84,8 +87,20 @@ def identify_process(pid: int) -> Process | None:
     return Process(pid, fields[START_TIME_FIELD], boot_id)
 
 
+def find_server(data_directory: str) -> Process | None:
+    """Returns the PostgreSQL server that runs in `data_directory`, whoever started it."""
+    with contextlib.suppress(OSError, ValueError):
+        pid = int(Path(data_directory, "postmaster.pid").read_text().partition("\n")[0])
+        if os.fsencode(data_directory) in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0"):
+            return identify_process(pid)
+    return None
+
+
 def find_process(lab: Lab, name: str) -> Process | None:
     """Returns the process that was last started under `name`. It may be dead."""
+    for node in lab.nodes if lab.options.agents else ():
+        if node.name == name and node.http_port and (server := find_server(node.data_directory)):
+            return server
     try:
         pid, start_time, boot_id = lab.get_pid_path(name).read_text().split()
     except FileNotFoundError:
@@ -113,12 +128,12 @@ def list_process_trees(lab: Lab, names: Iterable[str]) -> list[Process]:
 
 def spawn_process(lab: Lab, name: str, command: Command) -> int:
     """Starts `command` in its own session, with its output appended to the log of `name`."""
-    with lab.get_log_path(name).open("ab") as log_file, defer_interrupts():
+    with lab.get_log_path(command.log_name or name).open("ab") as log_file, defer_interrupts():
         # Dropping this object reaps a child that has already exited.
         child = subprocess.Popen(
             command.arguments,
             env=get_base_environment() | command.environment,
-            cwd=lab.directory,
+            cwd=command.working_directory or lab.directory,
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,

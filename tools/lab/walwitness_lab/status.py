@@ -12,6 +12,7 @@ TABLE_COLUMNS = ("name", "kind", "region", "state", "pid", "address")
 
 def describe_node(lab: Lab, node: Node) -> dict[str, Any]:
     process = find_process(lab, node.name)
+    agent = find_process(lab, node.agent_name)
     return {
         "name": node.name,
         "kind": node.kind,
@@ -22,6 +23,8 @@ def describe_node(lab: Lab, node: Node) -> dict[str, Any]:
         "address": node.client_address,
         "peer_address": node.peer_address,
         "metrics_address": node.metrics_address,
+        "http_address": node.http_address,
+        "agent_pid": agent.pid if agent else None,
         "data_directory": node.data_directory,
         "runtime_directory": str(lab.runtime_directory / node.name),
         "log_file": str(lab.get_log_path(node.name)),

@@ -27,7 +27,8 @@ def wait_until_ready(lab: Lab, node: Node, check_node: Callable[[], object]) -> 
 
 
 def require_alive(lab: Lab, name: str) -> None:
-    if get_process_state(lab, name) == "dead":
+    """A node whose agent runs counts as alive."""
+    if all(get_process_state(lab, entry) == "dead" for entry in (name, f"{name}-agent")):
         raise make_node_error(lab, name, "has exited")
 
 

@@ -1,0 +1,1 @@
+add_component(postgres_agent DEPENDS walwitness_postgres_control walwitness_metrics)

@@ -1,0 +1,204 @@
+#include "postgres_agent/node_supervisor.h"
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "io/local_files.h"
+
+namespace walwitness::postgres {
+namespace {
+
+namespace filesystem = std::filesystem;
+using std::chrono::seconds;
+
+constexpr Duration kReviewInterval = std::chrono::milliseconds(500);
+/// For a server that reports a connection to the witness, which spares the registry.
+constexpr Duration kStreamCheckInterval = seconds(10);
+/// A server that has run for this long did not fail because of its data.
+constexpr Duration kStableInterval = seconds(30);
+constexpr Duration kStallTimeout = seconds(15);
+constexpr Duration kStartTimeout = seconds(5);
+constexpr Duration kLocalQueryTimeout = seconds(2);
+
+constexpr std::string_view kConnectionQuery = R"(
+SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')
+  OR EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum')))";
+
+}  // namespace
+
+NodeSupervisor::NodeSupervisor(ClusterClient& client, RejoinRequest request)
+    : client_(client),
+      request_(std::move(request)),
+      directory_(make_data_directory(request_)),
+      repair_marker_(directory_.get_sibling(".agent")),
+      publisher_(client, request_.node),
+      backoff_(seconds(1), std::chrono::minutes(5), seconds(10)) {}
+
+void NodeSupervisor::review_node() {
+  try {
+    observe_and_repair();
+  } catch (const filesystem::filesystem_error& error) {
+    set_progress(error.what());
+  }
+  publisher_.publish_progress(progress_);
+  client_.sleep_for(kReviewInterval);
+}
+
+void NodeSupervisor::observe_and_repair() {
+  if (is_rejoin_running(directory_)) return set_progress("an operator's rejoin is running");
+  // A promotion removes this file after its activation, so the file is read before the registry.
+  NodeObservation node{observe_server(), directory_.has_file("standby.signal")};
+  if (lock_file_ && lock_file_->phase == LockFile::Phase::kReady) {
+    filesystem::remove(repair_marker_);
+    if (!ready_time_) ready_time_ = get_time();
+    if (get_time() - *ready_time_ >= kStableInterval) {
+      start_count_ = 0;
+      has_replaced_data_ = false;
+    }
+    if (progress_.empty() && !stall_time_ && get_time() < next_stream_check_time_ &&
+        is_serving_locally())
+      return;
+  } else {
+    ready_time_.reset();
+  }
+  node.start_count = start_count_;
+  node.has_replaced_data = has_replaced_data_;
+  observe_stream(node);
+
+  const RepairAction action = choose_repair(node);
+  if (action.kind == RepairAction::Kind::kNone || action.kind == RepairAction::Kind::kWait) {
+    set_progress(action.reason);
+  } else if (backoff_.is_ready(get_time())) {
+    const Status status = run_repair(action);
+    backoff_.record_event(get_time());
+    set_progress(
+        status ? "" : fmt::format("{}; retrying after: {}", action.reason, status.error().message));
+  } else if (progress_.empty()) {
+    set_progress(action.reason + "; waiting before the next repair");
+  }
+}
+
+ServerState NodeSupervisor::observe_server() {
+  lock_file_ = read_lock_file(directory_.get_path());
+  if (lock_file_) {
+    return lock_file_->phase == LockFile::Phase::kStopping ? ServerState::kStopping
+                                                           : ServerState::kRunning;
+  }
+  if (directory_.is_empty() || is_rejoin_incomplete(directory_)) return ServerState::kNoData;
+  if (filesystem::exists(repair_marker_) || directory_.has_file("postmaster.pid")) {
+    return ServerState::kStopped;
+  }
+  const Result<ControlData> data = directory_.read_control_data();
+  return data && data->is_shut_down ? ServerState::kShutDown : ServerState::kStopped;
+}
+
+bool NodeSupervisor::is_serving_locally() {
+  if (!configuration_) return false;
+  const Member* replica = find_member(configuration_->replicas, request_.node);
+  const Result<PqResult> result =
+      client_.run_query(*configuration_, replica ? *replica : configuration_->primary,
+                        std::string(kConnectionQuery), kLocalQueryTimeout);
+  return result && result->get_text(0, 0) == "t";
+}
+
+void NodeSupervisor::observe_stream(NodeObservation& node) {
+  const Result<StreamRecord> record = client_.read_stream_record(request_.stream);
+  if (!record) {
+    if (record.error().code == ErrorCode::kNotFound) node.membership = Membership::kNone;
+    log_debug("cannot read stream {}: {}", request_.stream, record.error());
+    return;
+  }
+  next_stream_check_time_ = get_time() + kStreamCheckInterval;
+  const Configuration& active = record->active;
+  const bool is_replica = find_member(active.replicas, request_.node) != nullptr;
+  // The cause of earlier failures may be gone.
+  if (configuration_ && configuration_->term != active.term) backoff_.reset();
+  configuration_ = active;
+  if (has_external_leader(active)) {
+    node.membership = Membership::kManaged;
+  } else if (active.primary.name == request_.node) {
+    node.membership = Membership::kPrimary;
+  } else if (!is_replica) {
+    node.membership = Membership::kNone;
+  } else if (!record->pending) {
+    node.membership = Membership::kReplica;
+  }
+  if (node.membership == Membership::kReplica && node.server == ServerState::kRunning) {
+    find_defect(active, node);
+  } else {
+    stall_time_.reset();
+  }
+}
+
+void NodeSupervisor::find_defect(const Configuration& active, NodeObservation& node) {
+  const Result<StreamStatus> witness = client_.get_stream_status(active);
+  if (!witness) return stall_time_.reset();
+  const auto slot = std::ranges::find(witness->slots, request_.node,
+                                      [](const SlotStatus& entry) { return entry.slot.replica; });
+  if (slot == witness->slots.end() || slot->is_connected) return stall_time_.reset();
+  if (slot->slot.state == SlotState::kBroken) {
+    node.defect = "its slot is broken";
+    return;
+  }
+  // No controller can repoint a standby that accepts no connection.
+  if (lock_file_->phase == LockFile::Phase::kStarting) {
+    const std::string file = find_replayed_file(*lock_file_);
+    if (!file.empty() && is_stalled_at(file)) node.defect = "its recovery is stalled in " + file;
+    return;
+  }
+  const Result<NodeState> state =
+      client_.read_state(active, *find_member(active.replicas, request_.node));
+  if (!state || !state->is_in_recovery) return;
+  node.defect = describe_divergence(active, *state);
+  // A restarted standby knows the end of its log only once it has replayed that.
+  const Lsn needed_lsn = get_segment_start(state->flush_lsn, state->metadata.segment_bytes);
+  if (is_stalled_at(format_lsn(state->replay_lsn)) && node.defect.empty() &&
+      !state->is_replay_delayed && !state->is_replay_blocked && !witness->is_backfilling &&
+      needed_lsn < witness->start_lsn) {
+    node.defect = "the witness no longer has the log from " + format_lsn(needed_lsn);
+    node.needs_new_data = true;
+  }
+}
+
+bool NodeSupervisor::is_stalled_at(const std::string& position) {
+  if (std::exchange(stall_position_, position) != position || !stall_time_) {
+    stall_time_ = get_time();
+  }
+  return get_time() - *stall_time_ >= kStallTimeout;
+}
+
+Status NodeSupervisor::run_repair(const RepairAction& action) {
+  const auto report_step = [&](const std::string& step) {
+    progress_ = fmt::format("{}; {}", action.reason, step);
+    publisher_.publish_progress(progress_);
+  };
+  const bool is_start = action.kind == RepairAction::Kind::kStart;
+  set_progress(action.reason + (is_start ? "; starting it" : "; rejoining it"));
+  publisher_.publish_progress(progress_);
+  ready_time_.reset();
+  stall_time_.reset();
+  if (is_start) return start_server();
+  RejoinRequest request = request_;
+  request.needs_base_backup = action.kind == RepairAction::Kind::kReplaceData;
+  request.should_start = false;
+  request.on_stopping = [this] { return write_file(repair_marker_, ""); };
+  request.on_progress = report_step;
+  RETURN_IF_ERROR(rejoin_node(client_, request));
+  has_replaced_data_ |= request.needs_base_backup;
+  return start_server();
+}
+
+/// A server that needs longer is observed like any other that runs.
+Status NodeSupervisor::start_server() {
+  ++start_count_;
+  const Status status = directory_.start_server(kStartTimeout);
+  if (status) filesystem::remove(repair_marker_);
+  return read_lock_file(directory_.get_path()) ? Status() : status;
+}
+
+void NodeSupervisor::set_progress(std::string text) {
+  if (text == progress_) return;
+  progress_ = std::move(text);
+  log_info("node {}: {}", request_.node, progress_.empty() ? "no repair is needed" : progress_);
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "controller/backoff.h"
+#include "postgres_agent/progress_publisher.h"
+#include "postgres_agent/repair_policy.h"
+#include "postgres_control/lock_file.h"
+#include "postgres_control/rejoin.h"
+
+namespace walwitness::postgres {
+
+/// Keeps the node on this machine running, and rejoins it when it needs that. Every method blocks.
+/// It has no state that a restart may not lose, except a file that marks a server which it stopped.
+class NodeSupervisor {
+ public:
+  NodeSupervisor(ClusterClient& client, RejoinRequest request);
+
+  /// Observes the node, makes at most one repair, and waits for the next review.
+  void review_node();
+
+ private:
+  void observe_and_repair();
+  ServerState observe_server();
+  void observe_stream(NodeObservation& node);
+  void find_defect(const Configuration& active, NodeObservation& node);
+  bool is_stalled_at(const std::string& position);
+  bool is_serving_locally();
+  Status run_repair(const RepairAction& action);
+  Status start_server();
+  void set_progress(std::string text);
+  TimePoint get_time() const { return client_.get_loop().get_time(); }
+
+  ClusterClient& client_;
+  const RejoinRequest request_;
+  const DataDirectory directory_;
+  /// Exists from before the agent stops the server until the server runs again.
+  const std::filesystem::path repair_marker_;
+  ProgressPublisher publisher_;
+  Backoff backoff_;
+  std::string progress_;
+  /// The last one that was read.
+  std::optional<Configuration> configuration_;
+  TimePoint next_stream_check_time_;
+  std::optional<LockFile> lock_file_;
+  /// Since when the server has accepted connections.
+  std::optional<TimePoint> ready_time_;
+  /// Since when the standby has neither streamed from a serving witness nor replayed anything.
+  std::optional<TimePoint> stall_time_;
+  std::string stall_position_;
+  int start_count_ = 0;
+  bool has_replaced_data_ = false;
+};
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "postgres_control/cluster_client.h"
+
+namespace walwitness::postgres {
+
+/// Keeps NodeRecord::agent_progress current, which the status command shows.
+class ProgressPublisher {
+ public:
+  ProgressPublisher(ClusterClient& client, std::string node)
+      : client_(client), key_(kNodeKeyPrefix + std::move(node)) {}
+
+  /// Writes at most once per interval, and ignores failures, so call it repeatedly.
+  void publish_progress(const std::string& text);
+
+ private:
+  Status write_progress(const std::string& text);
+
+  ClusterClient& client_;
+  const std::string key_;
+  std::optional<std::string> published_text_;
+  TimePoint next_write_time_;
+};
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "metrics/http_server.h"
+#include "postgres_agent/role_probe.h"
+
+namespace walwitness::postgres {
+
+/// Answers a load balancer's health checks with 200 or 503, at the paths that Patroni uses. The
+/// answers hold no data, so the listener has no TLS.
+class RoleServer {
+ public:
+  RoleServer(EventLoop& loop, std::filesystem::path data_directory);
+
+  Status listen(const std::string& address) {
+    return server_.listen(loop_.get_plain_network(), address);
+  }
+  std::string get_address() const { return server_.get_address(); }
+
+ private:
+  void handle_request(std::string_view path, const HttpServer::Reply& reply);
+
+  EventLoop& loop_;
+  RoleProbe probe_;
+  HttpServer server_;
+};
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+namespace walwitness::postgres {
+
+/// The postmaster.pid of a running server.
+struct LockFile {
+  /// HOST:PORT at which this machine reaches the server. Empty until it listens on TCP.
+  std::string address;
+  /// A standby is starting until it is consistent.
+  enum class Phase : uint8_t { kStarting, kReady, kStopping };
+  Phase phase = Phase::kStarting;
+  std::string pid;
+};
+
+/// Returns nullopt unless a server runs in `data_directory`.
+std::optional<LockFile> read_lock_file(const std::filesystem::path& data_directory);
+
+/// Returns the WAL file that a starting server replays or waits for, or an empty string if its
+/// process title does not show one.
+std::string find_replayed_file(const LockFile& lock_file);
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,202 @@
+"""Labs with an agent beside each node. No test repairs a node itself."""
+
+import http.client
+import os
+import shlex
+import signal
+import subprocess
+
+import pytest
+
+from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, STREAM, WEST_NODE
+from lab import CommandError, wait_until
+from standalone_postgres import SERVER_USER_ARGUMENTS
+from walwitness_lab.postgres_programs import give_to_server_user
+
+
+def get_http_status(lab, name, path, method="GET"):
+    connection = http.client.HTTPConnection(lab.nodes[name]["http_address"])
+    connection.request(method, path)
+    with connection.getresponse() as response:
+        return response.status
+
+
+def wait_for_roles(lab):
+    """Returns the primary, once the agents and the witness agree that every node has its role."""
+
+    def get_primary():
+        entry = lab.get_stream()
+        replicas = entry["replicas"]
+        is_healthy = get_http_status(lab, entry["primary"], "/primary") == 200 and all(
+            replica["is_connected"] and get_http_status(lab, replica["name"], "/replica") == 200
+            for replica in replicas
+        )
+        if not is_healthy or entry["agent_progress"]:
+            raise CommandError(entry)
+        return entry["primary"]
+
+    return wait_until(get_primary, "every node has its role")
+
+
+def wait_for_progress(lab, name, text):
+    lab.wait_for_stream(
+        f"the agent of {name} reports '{text}'",
+        lambda entry: text in entry["agent_progress"].get(name, ""),
+    )
+
+
+def test_agents_repair_deposed_wiped_and_crashed_nodes_with_their_own_identities(start_postgres):
+    lab, workload = start_postgres("--agents", "--tls")
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    assert wait_for_roles(lab) == EAST_NODE
+    assert lab.count_base_backups() == 0
+    lab.kill_nodes(EAST_NODE, wipe=True)
+    lab.wait_for_new_primary(EAST_NODE)
+    wait_for_roles(lab)
+    assert lab.count_base_backups() == 1
+    for name in lab.list_database_nodes():
+        os.kill(lab.refresh_nodes()[name]["pid"], signal.SIGKILL)
+        wait_for_roles(lab)
+    workload.verify_nodes()
+
+
+def test_roles_follow_the_confirmed_term_and_need_no_registry(start_postgres):
+    lab, workload = start_postgres("--agents")
+    wait_for_roles(lab)
+    lab.run_lab("pause", *ETCD_MEMBERS)
+    for name, expected_statuses in ((HOME_NODE, [200, 503, 200]), (EAST_NODE, [503, 200, 200])):
+        paths = ("/primary", "/replica", "/health")
+        wait_until(
+            lambda: [get_http_status(lab, name, path) for path in paths] == expected_statuses,
+            f"{name} answers {expected_statuses}",
+        )
+    wait_until(lambda: get_http_status(lab, HOME_NODE, "/", "OPTIONS") == 200, "OPTIONS works")
+    assert get_http_status(lab, HOME_NODE, "/other") == 404
+    lab.run_lab("resume", *ETCD_MEMBERS)
+    lab.run_lab("partition", HOME_NODE)
+    assert get_http_status(lab, HOME_NODE, "/primary") == 503
+    lab.wait_for_new_primary(HOME_NODE)
+    assert get_http_status(lab, HOME_NODE, "/primary") == 503
+    lab.run_lab("heal")
+    assert wait_for_roles(lab) != HOME_NODE
+    workload.verify_nodes()
+
+
+def test_server_that_was_shut_down_stays_down_and_resyncs_after_its_start(start_postgres):
+    lab, workload = start_postgres("--agents", "--stream-cap=64MiB")
+    lab.stop_nodes(WEST_NODE)
+    wait_for_progress(lab, WEST_NODE, "was shut down")
+    os.kill(lab.nodes[WEST_NODE]["agent_pid"], signal.SIGTERM)
+    lab.write_log(80)
+    lab.wait_for_replica_state(WEST_NODE, "broken")
+    lab.run_lab("kill", WEST_NODE)
+    wait_until(lambda: lab.read_log(WEST_NODE).count("was shut down, and") == 2, "it restarts")
+    assert lab.refresh_nodes()[WEST_NODE]["state"] == "dead"
+    assert get_http_status(lab, WEST_NODE, "/health") == 503
+    lab.start_nodes(WEST_NODE)
+    wait_for_roles(lab)
+    assert lab.count_base_backups() == 1
+    workload.verify_nodes()
+
+
+def test_only_copy_of_dropped_commits_is_kept(start_postgres):
+    lab, workload = start_postgres("--agents", "--no-auto-failover")
+    workload.stop_threads()
+    for name in (EAST_NODE, WEST_NODE):
+        lab.run_lab("partition", name)
+    lab.commit_on_primary("CREATE TABLE only_copy ()")
+    (table_path,) = lab.query(HOME_NODE, "SELECT pg_relation_filepath('only_copy')")
+    lab.run_lab("pause", HOME_NODE)
+    lab.kill_nodes(lab.get_stream()["log_host"], wipe=True)
+    lab.run_lab("heal")
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE, "--allow-data-loss")
+    lab.kill_nodes(HOME_NODE)
+    wait_for_progress(lab, HOME_NODE, "may hold the only copy")
+    assert (lab.get_data_directory(HOME_NODE) / table_path).exists()
+
+
+def test_invalid_configuration_is_reported_and_replaces_no_data(start_postgres):
+    lab, workload = start_postgres("--agents")
+    path = lab.get_data_directory(WEST_NODE) / "postgresql.conf"
+    content = path.read_text()
+    path.write_text(content + "not a setting\n")
+    lab.kill_nodes(WEST_NODE)
+    wait_for_progress(lab, WEST_NODE, "contains errors")
+    path.write_text(content)
+    lab.kill_nodes(WEST_NODE)
+    wait_for_roles(lab)
+    assert lab.count_base_backups() == 0
+    workload.verify_nodes()
+
+
+@pytest.mark.parametrize("fault", ["frozen_source", "power_loss"])
+def test_interrupted_copy_is_repeated(start_postgres, fault):
+    lab, workload = start_postgres("--agents")
+    activity = "SELECT pid FROM pg_stat_activity WHERE "
+    (checkpointer_pid,) = lab.query(HOME_NODE, activity + "backend_type = 'checkpointer'")
+    os.kill(checkpointer_pid, signal.SIGSTOP)
+    lab.kill_nodes(WEST_NODE, wipe=True)
+    wait_for_progress(lab, WEST_NODE, "copying a base backup")
+    if fault == "frozen_source":
+        lab.run_lab("pause", HOME_NODE)
+        lab.wait_for_new_primary(HOME_NODE)
+        wait_until(lambda: get_http_status(lab, WEST_NODE, "/replica") == 200, "the copy is redone")
+        lab.run_lab("resume", HOME_NODE)
+    else:
+        lab.kill_nodes(WEST_NODE)
+        os.kill(checkpointer_pid, signal.SIGCONT)
+    wait_for_roles(lab)
+    workload.verify_nodes()
+
+
+def test_standby_that_starts_from_an_old_disk_gets_new_data(start_postgres):
+    lab, workload = start_postgres("--agents")
+    lab.copy_data_directory(WEST_NODE)
+    copy_directory = lab.directory / "copies" / WEST_NODE
+    (copy_directory / "postmaster.pid").unlink()
+    old_lsn = lab.commit_marker(HOME_NODE)
+    lab.write_log(40)
+    lab.wait_for_stream("the log is released", lambda entry: entry["start_lsn"] > old_lsn)
+    lab.stop_nodes(WEST_NODE)
+    agent_pid = lab.nodes[WEST_NODE]["agent_pid"]
+    os.kill(agent_pid, signal.SIGSTOP)
+    lab.restore_data_directory(WEST_NODE)
+    give_to_server_user(lab.get_data_directory(WEST_NODE), is_recursive=True)
+    os.kill(agent_pid, signal.SIGCONT)
+    wait_for_roles(lab)
+    assert "the witness no longer has the log" in lab.read_log(WEST_NODE)
+    workload.verify_nodes()
+
+
+@pytest.mark.skipif(
+    "WALWITNESS_POSTGRES_BIN" in os.environ, reason="Debian's pgBackRest knows only version 15"
+)
+def test_wiped_node_is_restored_with_pgbackrest(start_postgres, server_directory):
+    """The backup is older than the witness's log, so the archive must supply the rest."""
+    config_path = server_directory / "pgbackrest.conf"
+    pgbackrest = f"pgbackrest --config={config_path} --stanza=main"
+    restore_command = f'{pgbackrest} --pg1-path="$PGDATA" --type=standby restore'
+    lab, workload = start_postgres(
+        "--agents",
+        "--agent-flags=" + shlex.join(["--restore-command", restore_command]),
+        f"--database-flags=--archive_mode=on --unix_socket_directories={server_directory}",
+    )
+    config_path.write_text(
+        f"[global]\nrepo1-path={server_directory}/repository\nlock-path={server_directory}\n"
+        "log-level-file=off\nstart-fast=y\ncompress-type=lz4\nrepo1-bundle=y\n[main]\n"
+        f"pg1-path={lab.get_data_directory(HOME_NODE)}\npg1-port={lab.get_port(HOME_NODE)}\n"
+        f"pg1-socket-path={server_directory}\npg1-user=postgres\n"
+    )
+    with (lab.get_data_directory(HOME_NODE) / "pg_hba.conf").open("a") as file:
+        file.write("local all all trust\n")
+    lab.alter_system(HOME_NODE, "archive_command", f"{pgbackrest} archive-push %p")
+    for command in ("stanza-create", "backup"):
+        subprocess.run([*pgbackrest.split(), command], check=True, cwd="/", **SERVER_USER_ARGUMENTS)
+    backup_lsn = lab.commit_marker(HOME_NODE)
+    lab.write_log(40)
+    lab.wait_for_stream("the log is released", lambda entry: entry["start_lsn"] > backup_lsn)
+    lab.kill_nodes(WEST_NODE, wipe=True)
+    wait_for_roles(lab)
+    assert lab.count_base_backups() == 0
+    assert lab.query(WEST_NODE, "SHOW restore_command") == [""]
+    workload.verify_nodes()
