@@ -71,6 +71,9 @@ struct DatabaseNodeOptions {
   uint64_t snapshot_part_bytes = 256 * kKiB;
   /// A primary whose own storage has blocked its commits for this long reports a PrimaryStall.
   Duration stall_timeout = std::chrono::seconds(5);
+  /// A primary counts as alive while its loop's thread computes, as for one large transaction, for
+  /// up to this long without returning to the loop.
+  Duration busy_timeout = std::chrono::minutes(2);
   LogWriterOptions writer;
 };
 

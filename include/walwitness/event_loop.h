@@ -29,6 +29,8 @@ class DescriptorWatch {
   virtual ~DescriptorWatch() = default;
 };
 
+class SystemLoop;
+
 /// One thread's access to time, randomness, the network and disks. Components use nothing else,
 /// so a seeded simulator can run them. Only `post` and `get_time` are thread-safe. Every object
 /// that uses a loop is destroyed before it.
@@ -67,6 +69,11 @@ class EventLoop {
       int descriptor, [[maybe_unused]] const Task& on_ready) {
     return make_error(ErrorCode::kUnavailable, "this loop cannot watch descriptor {}", descriptor);
   }
+  /// Returns how many files and sockets the process may have open now.
+  virtual size_t get_descriptor_limit() const { return SIZE_MAX; }
+  /// Returns a loop with the same TLS context, for another thread to run. A simulated loop has no
+  /// threads, and returns nullptr.
+  virtual Result<std::unique_ptr<SystemLoop>> create_background_loop();
 };
 
 /// An event loop on the operating system.
@@ -77,6 +84,10 @@ class SystemLoop : public EventLoop {
   /// Thread-safe.
   virtual void stop() = 0;
 };
+
+inline Result<std::unique_ptr<SystemLoop>> EventLoop::create_background_loop() {
+  return nullptr;
+}
 
 class TlsContext;
 

@@ -71,8 +71,6 @@ Status run_witness(ServeOptions options) {
   RETURN_IF_ERROR(check_advertised_address(options.server, options.witness.listen_address,
                                            options.witness.advertise_address));
   ASSIGN_OR_RETURN(const std::unique_ptr<Runtime> runtime, Runtime::create(options.server));
-  // Idle connections must leave descriptors for sessions and for the journal's segments.
-  options.witness.max_connection_count = ::sysconf(_SC_OPEN_MAX) / 4;
   ASSIGN_OR_RETURN(options.witness.adapters.emplace_back(),
                    create_postgres_adapter(options.postgres, options.server, *runtime));
   ASSIGN_OR_RETURN(const WitnessLoops loops, add_loops(*runtime, options));

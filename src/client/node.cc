@@ -65,6 +65,9 @@ Status Node::open(Registry& registry) {
   max_log_bytes_ = log_->get_usable_bytes() / 8 * 7;
   max_record_bytes_ = log_->get_max_usable_bytes() / 16 * 7;
   detect_stall();
+  ASSIGN_OR_RETURN(auto background_loop, loop_.create_background_loop());
+  if (background_loop)
+    busy_reporter_.emplace(loop_, std::move(background_loop), options_.busy_timeout);
 
   add_request_handlers();
   RETURN_IF_ERROR(server_.listen(options_.listen_address));

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/busy_reporter.h"
 #include "client/log_receiver.h"
 #include "client/log_retention.h"
 #include "client/record_verifier.h"
@@ -53,6 +54,7 @@ class Node final : public DatabaseNode {
   void stop_appenders(const Error& cause);
   void reconcile();
   void reconcile_primary();
+  void update_busy_reporter();
   void reconcile_replica();
   void start_receiver();
   void handle_receiver_stop(const Error& error);
@@ -117,6 +119,7 @@ class Node final : public DatabaseNode {
   StallDetector stall_detector_;
   std::unique_ptr<Timer> stall_timer_;
 
+  std::optional<BusyReporter> busy_reporter_;
   std::unique_ptr<LogWriter> writer_;
   /// The last term that had a writer. A second writer could reuse the first one's positions.
   Term writer_term_;

@@ -155,6 +155,7 @@ void Node::reconcile() {
   // Pending confirmations of the previous writer fail before the next one exists.
   update_role();
   reconcile_primary();
+  update_busy_reporter();
   reconcile_replica();
   if (is_stopped() || !get_resync_reason().empty()) {
     snapshot_server_->close_snapshots({ErrorCode::kUnavailable, get_unusable_reason()});
@@ -188,6 +189,14 @@ void Node::reconcile_primary() {
            },
        .on_slots = std::bind_front(&Node::receive_slots, this),
        .on_below_cap = [this] { report_available_space(); }});
+}
+
+void Node::update_busy_reporter() {
+  if (!busy_reporter_) return;
+  if (!writer_) return busy_reporter_->set_target(std::nullopt);
+  busy_reporter_->set_target(
+      {{configuration_->witness.address,
+        {options_.stream, configuration_->system_id, writer_term_, options_.name, incarnation_}}});
 }
 
 void Node::reconcile_replica() {

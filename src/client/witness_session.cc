@@ -45,7 +45,7 @@ void WitnessSession::stop() {
 }
 
 void WitnessSession::connect() {
-  connect_time_ = loop_.get_time();
+  connect_time_ = tick_time_ = loop_.get_time();
   deadline_ = connect_time_ + kSessionTimeout;
   timer_->start(kKeepaliveInterval);
   channel_ = std::make_unique<Channel>(loop_, loop_.get_network().connect(address_));
@@ -66,7 +66,11 @@ void WitnessSession::receive_frame(const Frame& frame) {
 }
 
 void WitnessSession::handle_tick() {
-  if (!is_paused_ && loop_.get_time() >= deadline_) {
+  // Time for which this thread was busy says nothing about the witness.
+  const TimePoint now = loop_.get_time();
+  if (now - std::exchange(tick_time_, now) >= kSessionTimeout / 2)
+    deadline_ = now + kSessionTimeout;
+  if (!is_paused_ && now >= deadline_) {
     return close_connection({ErrorCode::kTimeout, fmt::format("no message within timeout={}",
                                                               format_duration(kSessionTimeout))});
   }

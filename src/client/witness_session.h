@@ -62,6 +62,7 @@ class WitnessSession {
   std::unique_ptr<Timer> timer_;
   TimePoint message_time_;
   TimePoint connect_time_;
+  TimePoint tick_time_;
   TimePoint deadline_;
   TimePoint next_warning_time_;
   ExponentialDelay retry_delay_{kMinRetryDelay, kMaxRetryDelay};

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -81,6 +82,7 @@ class LinuxLoop final : public SystemLoop {
   LinuxLoop(std::unique_ptr<TaskInbox> inbox, std::unique_ptr<IoDriver> driver,
             const LoopOptions& options)
       : poll_duration_(options.poll_duration),
+        tls_context_(options.tls),
         inbox_(std::move(inbox)),
         driver_(std::move(driver)),
         sockets_(*driver_),
@@ -168,6 +170,16 @@ class LinuxLoop final : public SystemLoop {
     workers_.submit(std::move(work), std::move(on_done));
   }
 
+  size_t get_descriptor_limit() const override {
+    rlimit limit{};
+    ::getrlimit(RLIMIT_NOFILE, &limit);
+    return limit.rlim_cur;
+  }
+
+  Result<std::unique_ptr<SystemLoop>> create_background_loop() override {
+    return create_system_loop({.tls = tls_context_});
+  }
+
   Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor,
                                                             const Task& on_ready) override {
     FileDescriptor duplicate(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
@@ -212,6 +224,7 @@ class LinuxLoop final : public SystemLoop {
   }
 
   const Duration poll_duration_;
+  const std::shared_ptr<TlsContext> tls_context_;
   std::unique_ptr<TaskInbox> inbox_;
   std::unique_ptr<IoDriver> driver_;
   SocketScheduler sockets_;

@@ -55,6 +55,12 @@ void add_options(CLI::App& program) {
   add_choice_option<Compression>(
       program, "--compression", [&node](Compression choice) { node.writer.compression = choice; },
       {{"none", Compression::kNone}, {"lz4", Compression::kLz4}}, "Compression of log records");
+  add_size_option(program, "--client-memory", options->server.client_memory_bytes,
+                  "Memory for all clients' requests and replies; beyond it, the largest client is "
+                  "disconnected");
+  add_duration_option(
+      program, "--busy-timeout", node.busy_timeout,
+      "How long a primary may compute without answering before it counts as failed");
   add_duration_option(program, "--commit-timeout", options->server.commit_timeout,
                       "How long a request waits before it is answered with TIMEOUT");
   add_duration_option(program, "--stall-timeout", node.stall_timeout,

@@ -33,6 +33,7 @@ class Reply {
 
   Protocol get_protocol() const { return protocol_; }
   std::string_view get_text() const { return text_; }
+  std::string take_text() { return std::move(text_); }
 
  private:
   Reply& add_line(char prefix, std::string_view content);

@@ -21,6 +21,7 @@ class RequestParser {
   /// kFormatVersion, a u32 argument count and one field per argument. Returns nullopt once `input`
   /// is exhausted. An error is final.
   Result<std::optional<std::string>> parse_next(std::string_view& input);
+  size_t get_buffered_bytes() const { return line_.size() + request_.size(); }
 
  private:
   Status parse_line(std::string_view line);

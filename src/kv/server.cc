@@ -29,11 +29,24 @@ Result<std::unique_ptr<Server>> Server::open(EventLoop& loop, Registry& registry
 }
 
 void Server::accept_connection(std::unique_ptr<Connection> connection) {
-  if (sessions_.size() >= options_.max_connection_count) {
+  if (sessions_.size() >= get_connection_limit(loop_, options_.max_connection_count, 2)) {
     return connection->send_copy(Reply().add_error("ERR max number of clients reached").get_text());
   }
   const uint64_t session_id = ++last_session_id_;
   sessions_[session_id] = std::make_unique<Session>(*this, session_id, std::move(connection));
+}
+
+void Server::remove_session(uint64_t session_id) {
+  client_memory_.set_usage(session_id, 0);
+  sessions_.erase(session_id);
+}
+
+void Server::record_memory_usage(uint64_t session_id, size_t byte_count) {
+  client_memory_.set_usage(session_id, byte_count);
+  while (const std::optional<uint64_t> excess_id = client_memory_.find_excess_client()) {
+    sessions_.at(*excess_id)->announce_close(client_memory_.make_limit_error());
+    remove_session(*excess_id);
+  }
 }
 
 void Server::apply_record(Lsn end_lsn, std::string_view payload) {

@@ -5,6 +5,7 @@
 
 #include "kv/key_store.h"
 #include "kv/reply.h"
+#include "protocol/client_limits.h"
 #include "walwitness/lifetime.h"
 
 namespace walwitness::kv {
@@ -23,7 +24,10 @@ struct ServerOptions {
   /// A request that waits longer is answered with an error.
   Duration commit_timeout = std::chrono::seconds(5);
   size_t partition_count = 8192;
+  /// At most half of the spare descriptors apply.
   size_t max_connection_count = 10000;
+  /// For the requests and replies of all clients. Beyond it, the largest client is disconnected.
+  uint64_t client_memory_bytes = 256 * kMiB;
 };
 
 /// walkv: a key-value store that speaks the Redis protocol, as a primary or a replica.
@@ -66,6 +70,9 @@ class Server final : private StateMachine {
   void complete_write(const AppendedWrite& write, const Reply& reply, bool is_executed);
   void fail_writes_above(Lsn end_lsn, std::string_view message);
   void wake_sessions();
+  void remove_session(uint64_t session_id);
+  /// May destroy any session.
+  void record_memory_usage(uint64_t session_id, size_t byte_count);
 
   EventLoop& loop_;
   ServerOptions options_;
@@ -77,6 +84,7 @@ class Server final : private StateMachine {
   bool is_space_awaited_ = false;
   std::deque<AppendedWrite> appended_writes_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
+  ClientMemory client_memory_{options_.client_memory_bytes};
   uint64_t last_session_id_ = 0;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<DatabaseNode> node_;

@@ -1,6 +1,7 @@
 #include "kv/session.h"
 
 #include "base/check.h"
+#include "base/logging.h"
 
 namespace walwitness::kv {
 namespace {
@@ -28,10 +29,10 @@ Session::Session(Server& server, uint64_t session_id, std::unique_ptr<Connection
   connection_->set_handlers(
       {.on_data = [this](const Bytes& data) { receive_data(data); },
        .on_sent = [this] { process_requests(); },
-       .on_closed = [this](const Error&) { server_.sessions_.erase(uint64_t{session_id_}); }});
+       .on_closed = [this](const Error&) { server_.remove_session(session_id_); }});
   schedule_processing();
   authorization_timer_ = server.loop_.create_timer([this] {
-    if (!authorize_client()) server_.sessions_.erase(uint64_t{session_id_});
+    if (!authorize_client()) server_.remove_session(session_id_);
   });
   authorization_timer_->start(kAuthorizationTimeout);
 }
@@ -49,20 +50,35 @@ void Session::schedule_processing() {
 void Session::process_requests() {
   while (!requests_.empty() && connection_->get_queued_bytes() < kMaxOutputBytes &&
          held_output_bytes_ < kMaxHeldOutputBytes && try_start_request(requests_.front())) {
-    request_bytes_ -= requests_.front().commands.size();
+    request_bytes_ -= requests_.front().held_bytes;
     requests_.pop_front();
     ++first_request_index_;
   }
   connection_->set_reading_paused(is_closing_ || requests_.size() > kMaxWaitingRequestCount ||
                                   request_bytes_ > kMaxWaitingRequestBytes);
   if (!pending_writes_.empty() || !requests_.empty()) {
-    if (deadline_timer_->is_started() || connection_->get_queued_bytes() >= kMaxOutputBytes) return;
     const TimePoint deadline =
         pending_writes_.empty() ? requests_.front().deadline : pending_writes_.front().deadline;
-    deadline_timer_->start(deadline - server_.loop_.get_time());
+    if (!deadline_timer_->is_started() && connection_->get_queued_bytes() < kMaxOutputBytes) {
+      deadline_timer_->start(deadline - server_.loop_.get_time());
+    }
   } else if (is_closing_ && connection_->get_queued_bytes() == 0) {
-    server_.sessions_.erase(uint64_t{session_id_});
+    return server_.remove_session(session_id_);
   }
+  server_.record_memory_usage(session_id_, count_held_bytes());
+}
+
+size_t Session::count_held_bytes() const {
+  return sizeof(Session) + parser_.get_buffered_bytes() +
+         (transaction_ ? transaction_->commands.size() : 0) + request_bytes_ +
+         pending_writes_.size() * sizeof(PendingWrite) + held_output_bytes_ +
+         connection_->get_queued_bytes();
+}
+
+/// The client would take the error for the outcome of a pending write, which can still commit.
+void Session::announce_close(const Error& error) {
+  log_warning("closing the connection of client {}: {}", connection_->get_peer_address(), error);
+  if (pending_writes_.empty()) send_reply(Reply().add_error(fmt::format("ERR {}", error)));
 }
 
 bool Session::try_start_request(Request& request) {
@@ -126,6 +142,9 @@ void Session::execute_request(Request& request) {
   if (request.command_count) request.reply.add_array(*request.command_count);
   const Status status = execute_commands(server_.store_, request.commands, request.reply);
   CHECK(status, "a validated command failed: {}", status.error());
+  const bool is_large = request.reply.get_text().size() > kMaxHeldOutputBytes;
+  if (is_large && pending_writes_.empty())
+    return connection_->send(Bytes(request.reply.take_text()));
   send_reply(request.reply);
 }
 

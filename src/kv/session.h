@@ -18,6 +18,8 @@ class Session {
   void complete_write(uint64_t write_index, const Reply& reply, bool is_executed);
   /// Continues with the waiting requests later in this loop iteration.
   void schedule_processing();
+  /// Precedes the destruction of a session whose client has not closed it.
+  void announce_close(const Error& error);
 
  private:
   /// A single command, or a whole transaction, that has not started.
@@ -32,6 +34,8 @@ class Session {
     /// The value of READONLY when the request arrived.
     bool allows_stale_read = false;
     TimePoint deadline;
+    /// Its part of request_bytes_.
+    size_t held_bytes = 0;
   };
   struct PendingWrite {
     TimePoint deadline;
@@ -52,6 +56,7 @@ class Session {
   Reply describe_replication() const;
 
   void process_requests();
+  size_t count_held_bytes() const;
   /// These return false if the request has to wait.
   bool try_start_request(Request& request);
   bool try_append_write(Request& request);

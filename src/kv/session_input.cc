@@ -4,6 +4,11 @@
 #include "protocol/identity.h"
 
 namespace walwitness::kv {
+namespace {
+
+constexpr size_t kMaxIdleArgumentCount = 1024;
+
+}  // namespace
 
 void Session::receive_data(const Bytes& data) {
   std::string_view input = data.view();
@@ -20,6 +25,7 @@ void Session::receive_data(const Bytes& data) {
       break;
     }
   }
+  if (arguments_.capacity() > kMaxIdleArgumentCount) arguments_ = Arguments();
   process_requests();
 }
 
@@ -127,7 +133,8 @@ void Session::receive_exec() {
 void Session::enqueue_request(Request request) {
   request.allows_stale_read = allows_stale_read_;
   request.deadline = server_.loop_.get_time() + server_.options_.commit_timeout;
-  request_bytes_ += request.commands.size();
+  request.held_bytes = sizeof request + request.commands.size() + request.reply.get_text().size();
+  request_bytes_ += request.held_bytes;
   requests_.push_back(std::move(request));
 }
 

@@ -21,9 +21,10 @@ Status HttpServer::listen(Network& network, const std::string& address) {
 
 void HttpServer::accept_connection(std::unique_ptr<Connection> connection) {
   // Closing the oldest keeps idle connections from locking out health checks.
-  if (clients_.size() == kMaxConnectionCount) clients_.erase(clients_.begin());
+  const size_t limit = get_connection_limit(loop_, kMaxConnectionCount, 16);
+  while (clients_.size() >= limit) remove_client(clients_.begin()->first);
   const uint64_t client_id = ++last_client_id_;
-  const auto close_client = [this, client_id](auto&&...) { clients_.erase(client_id); };
+  const auto close_client = [this, client_id](auto&&...) { remove_client(client_id); };
   Client& client = clients_[client_id];
   client.connection = std::move(connection);
   client.timer = loop_.create_timer(close_client);
@@ -67,9 +68,16 @@ void HttpServer::send_response(uint64_t client_id, std::string_view status, std:
       {.on_data = [](const Bytes&) {},
        .on_sent =
            [this, client_id, &connection] {
-             if (connection.get_queued_bytes() == 0) clients_.erase(client_id);
+             if (connection.get_queued_bytes() == 0) remove_client(client_id);
            },
-       .on_closed = [this, client_id](const Error&) { clients_.erase(client_id); }});
+       .on_closed = [this, client_id](const Error&) { remove_client(client_id); }});
+  response_memory_.set_usage(client_id, connection.get_queued_bytes());
+  while (const auto excess_id = response_memory_.find_excess_client()) remove_client(*excess_id);
+}
+
+void HttpServer::remove_client(uint64_t client_id) {
+  response_memory_.set_usage(client_id, 0);
+  clients_.erase(client_id);
 }
 
 }  // namespace walwitness

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "walwitness/event_loop.h"
+#include "protocol/client_limits.h"
 #include "walwitness/lifetime.h"
 
 namespace walwitness {
@@ -41,11 +41,13 @@ class HttpServer {
   void receive_data(uint64_t client_id, std::string_view data);
   void handle_request(uint64_t client_id);
   void send_response(uint64_t client_id, std::string_view status, std::string body);
+  void remove_client(uint64_t client_id);
 
   EventLoop& loop_;
   Handler handler_;
   std::unique_ptr<Listener> listener_;
   std::map<uint64_t, Client> clients_;
+  ClientMemory response_memory_{32 * kMiB};
   uint64_t last_client_id_ = 0;
   Lifetime lifetime_;
 };

@@ -1,5 +1,7 @@
 #include "postgres/adapter.h"
 
+#include <algorithm>
+#include <atomic>
 #include <list>
 
 #include "base/check.h"
@@ -7,14 +9,23 @@
 #include "postgres/primary_link.h"
 #include "postgres/primary_login_check.h"
 #include "postgres/slot_ownership.h"
+#include "protocol/client_limits.h"
 
 namespace walwitness::postgres {
 namespace {
 
+/// Bounds the memory of the send queues. Replicas are admitted beyond it.
+constexpr size_t kMaxHostSessionCount = 4096;
+
 class PostgresStreamAdapter final : public StreamAdapter {
  public:
-  PostgresStreamAdapter(AdapterStream& stream, AdapterOptions options)
-      : stream_(stream), options_(std::move(options)), cluster_(stream) {}
+  PostgresStreamAdapter(AdapterStream& stream, AdapterOptions options,
+                        std::shared_ptr<std::atomic<size_t>> host_session_count)
+      : stream_(stream),
+        options_(std::move(options)),
+        host_session_count_(std::move(host_session_count)),
+        cluster_(stream) {}
+  ~PostgresStreamAdapter() override { *host_session_count_ -= sessions_.size(); }
 
   /// The writer opens only after the primary's metadata is stored.
   std::unique_ptr<RecordScanner> create_scanner(Lsn begin_lsn) override {
@@ -33,13 +44,17 @@ class PostgresStreamAdapter final : public StreamAdapter {
   }
 
   void accept_session(std::unique_ptr<IncomingSession> session) override {
-    sessions_.remove_if([](const StandbySession& entry) { return entry.is_closed(); });
-    if (sessions_.size() >= options_.max_stream_session_count) {
-      return session->send_refusal(
-          {ErrorCode::kLimitExceeded, fmt::format("stream {}: the limit is {} connections",
-                                                  cluster_.get_name(), sessions_.size())});
-    }
     std::unique_ptr<Client> client(static_cast<Client*>(session.release()));
+    remove_closed_sessions();
+    if (const Status status = check_session_limits(); !status) {
+      if (!find_member(stream_.get_configuration().replicas, client->application_name)) {
+        return client->send_refusal(status.error());
+      }
+      // Other clients must not lock out a replica.
+      const auto replaced = std::ranges::find(sessions_, false, &StandbySession::owns_slot);
+      if (replaced != sessions_.end()) replaced->close(status.error());
+    }
+    ++*host_session_count_;
     sessions_.emplace_back(cluster_, std::move(client)).handle_state_change();
   }
 
@@ -59,7 +74,7 @@ class PostgresStreamAdapter final : public StreamAdapter {
       session.handle_tick(now);
       feedback = merge_feedback(feedback, session.get_feedback());
     }
-    sessions_.remove_if([](const StandbySession& session) { return session.is_closed(); });
+    remove_closed_sessions();
     slot_ownership_.handle_tick(now);
     if (link_) link_->handle_tick(now, feedback);
   }
@@ -73,8 +88,24 @@ class PostgresStreamAdapter final : public StreamAdapter {
   }
 
  private:
+  void remove_closed_sessions() {
+    *host_session_count_ -= sessions_.remove_if(std::mem_fn(&StandbySession::is_closed));
+  }
+
+  Status check_session_limits() const {
+    if (sessions_.size() >= options_.max_stream_session_count) {
+      return make_error(ErrorCode::kLimitExceeded, "stream {}: the limit is {} connections",
+                        cluster_.get_name(), options_.max_stream_session_count);
+    }
+    const size_t host_limit = get_connection_limit(stream_.get_loop(), kMaxHostSessionCount, 4);
+    if (*host_session_count_ < host_limit) return {};
+    return make_error(ErrorCode::kLimitExceeded, "the log host's limit is {} connections",
+                      host_limit);
+  }
+
   AdapterStream& stream_;
   const AdapterOptions options_;
+  const std::shared_ptr<std::atomic<size_t>> host_session_count_;
   ClusterView cluster_;
   std::unique_ptr<PrimaryLink> link_;
   std::list<StandbySession> sessions_;
@@ -116,12 +147,14 @@ class PostgresAdapter final : public Adapter {
   }
 
   std::unique_ptr<StreamAdapter> create_stream_adapter(AdapterStream& stream) const override {
-    return std::make_unique<PostgresStreamAdapter>(stream, options_);
+    return std::make_unique<PostgresStreamAdapter>(stream, options_, session_count_);
   }
 
  private:
   void start_handshake(AdapterHost& host, std::unique_ptr<Connection> connection) {
-    if (handshakes_.size() >= options_.max_handshake_count) handshakes_.pop_front();
+    const size_t limit =
+        get_connection_limit(host.get_control_loop(), options_.max_handshake_count, 8);
+    while (handshakes_.size() >= limit) handshakes_.pop_front();
     const auto entry = handshakes_.emplace(handshakes_.end());
     *entry = std::make_unique<ClientHandshake>(
         host.get_control_loop(), std::move(connection),
@@ -135,6 +168,8 @@ class PostgresAdapter final : public Adapter {
   }
 
   const AdapterOptions options_;
+  const std::shared_ptr<std::atomic<size_t>> session_count_ =
+      std::make_shared<std::atomic<size_t>>();
   std::unique_ptr<UserTable> users_;
   std::list<std::unique_ptr<ClientHandshake>> handshakes_;
   std::unique_ptr<Listener> listener_;

@@ -22,6 +22,7 @@ class StandbySession {
   void handle_state_change();
   void handle_tick(TimePoint now);
 
+  void close(const Error& error);
   /// A closed session waits only for its destruction.
   bool is_closed() const { return state_ == State::kClosed; }
   /// The feedback of a slot's owner also stays with the slot.
@@ -75,7 +76,6 @@ class StandbySession {
   void send_result(std::string_view tag, const std::vector<Column>& columns);
   void send_keepalive(bool is_reply_requested);
   void send(std::string_view messages) { client_->connection->send_copy(messages); }
-  void close(const Error& error);
 
   ClusterView& cluster_;
   AdapterStream& stream_;

@@ -72,7 +72,9 @@ void Channel::deliver_frames() {
     }
     if (!parsed->has_value()) {
       input_ = {};
-      if (pending_close_) report_closed(*pending_close_);
+      if (pending_close_) return report_closed(*pending_close_);
+      if (handlers_->on_parsed)
+        std::shared_ptr(handlers_)->on_parsed(parser_.get_incomplete_bytes());
       return;
     }
     const Frame& frame = **parsed;

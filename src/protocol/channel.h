@@ -29,6 +29,8 @@ class Channel {
     /// Optional. Precedes the first frame, once the peer's name is known. Must not destroy or move
     /// the channel.
     Task on_first_data;
+    /// Optional. All received bytes are parsed, and an incomplete frame holds this much memory.
+    std::function<void(size_t incomplete_bytes)> on_parsed;
   };
 
   Channel(EventLoop& loop, std::unique_ptr<Connection> connection);
@@ -63,6 +65,7 @@ class Channel {
     send_prefix(MessageType::kError, request_id, error, 0);
   }
 
+  void limit_body_size(size_t max_bytes) { parser_.limit_body_size(max_bytes); }
   void set_reading_paused(bool is_paused);
   /// See Connection::move_to. Frames that are not yet delivered follow the next set_handlers.
   void move_to(EventLoop& target, Task on_moved);
@@ -72,12 +75,19 @@ class Channel {
   Connection& get_connection() { return *connection_; }
 
  private:
+  /// A larger frame takes its buffer along, so that an idle channel keeps little memory.
+  static constexpr size_t kMaxCopiedBytes = 4 * kKiB;
+
   template <typename Message>
   bool send_prefix(MessageType type, uint32_t request_id, const Message& message,
                    size_t payload_size) {
     encode_frame(send_buffer_, type, request_id, message, payload_size);
     if (send_buffer_.size() > sizeof(FrameHeader) + kMaxFrameBodyBytes) return false;
-    connection_->send_copy(send_buffer_);
+    if (send_buffer_.size() > kMaxCopiedBytes) {
+      connection_->send(Bytes(std::exchange(send_buffer_, {})));
+    } else {
+      connection_->send_copy(send_buffer_);
+    }
     return true;
   }
   void receive_data(Bytes data);

@@ -7,12 +7,15 @@
 namespace walwitness {
 namespace {
 
+/// An idle connection keeps a buffer of at most this size.
+constexpr size_t kMaxIdleBufferBytes = 4 * kKiB;
+
 uint32_t compute_frame_checksum(std::string_view prefix) {
   return compute_checksum(prefix.substr(sizeof(FrameHeader)),
                           compute_checksum(prefix.substr(0, offsetof(FrameHeader, checksum))));
 }
 
-Status validate_header(const FrameHeader& header) {
+Status validate_header(const FrameHeader& header, size_t max_body_bytes) {
   if (header.magic != FrameHeader::kMagic) {
     return make_error(
         ErrorCode::kProtocolError,
@@ -24,11 +27,10 @@ Status validate_header(const FrameHeader& header) {
     return make_error(ErrorCode::kUnsupportedVersion, "frame has version={}, expected {}",
                       header.version, kWireVersion);
   }
-  if (header.body_size > kMaxFrameBodyBytes || header.payload_size > kMaxFramePayloadBytes) {
+  if (header.body_size > max_body_bytes || header.payload_size > kMaxFramePayloadBytes) {
     return make_error(ErrorCode::kLimitExceeded,
                       "frame has body_size={} and payload_size={}; the limits are {} and {} bytes",
-                      header.body_size, header.payload_size, kMaxFrameBodyBytes,
-                      kMaxFramePayloadBytes);
+                      header.body_size, header.payload_size, max_body_bytes, kMaxFramePayloadBytes);
   }
   return {};
 }
@@ -56,13 +58,14 @@ Result<std::optional<Frame>> FrameParser::parse_next(Bytes& input) {
   if (is_prefix_verified_ &&
       payload_offset_ == load_unaligned<FrameHeader>(prefix_.data()).payload_size) {
     prefix_.clear();
+    if (input.empty() && prefix_.capacity() > kMaxIdleBufferBytes) prefix_.shrink_to_fit();
     is_prefix_verified_ = false;
     payload_offset_ = 0;
   }
   if (!fill_prefix(input, sizeof(FrameHeader))) return std::nullopt;
   const auto header = load_unaligned<FrameHeader>(prefix_.data());
   if (!is_prefix_verified_) {
-    RETURN_IF_ERROR(validate_header(header));
+    RETURN_IF_ERROR(validate_header(header, max_body_bytes_));
     if (!fill_prefix(input, sizeof header + header.body_size)) return std::nullopt;
     if (const uint32_t checksum = compute_frame_checksum(prefix_); checksum != header.checksum) {
       return make_error(ErrorCode::kProtocolError, "frame has checksum={:#010x}, expected {:#010x}",

@@ -51,6 +51,12 @@ class FrameParser {
   /// Consumes bytes from `input` up to the next frame or payload part. Returns nullopt once `input`
   /// is exhausted. An error is final.
   Result<std::optional<Frame>> parse_next(Bytes& input);
+  /// Applies to later frames.
+  void limit_body_size(size_t max_bytes) { max_body_bytes_ = max_bytes; }
+  /// Returns the memory that an incomplete header or body holds.
+  size_t get_incomplete_bytes() const {
+    return is_prefix_verified_ || prefix_.empty() ? 0 : prefix_.capacity();
+  }
 
  private:
   bool fill_prefix(Bytes& input, size_t size);
@@ -59,6 +65,7 @@ class FrameParser {
   std::string prefix_;
   bool is_prefix_verified_ = false;
   size_t payload_offset_ = 0;
+  size_t max_body_bytes_ = kMaxFrameBodyBytes;
 };
 
 template <typename Message>

@@ -41,6 +41,7 @@ enum class MessageType : uint8_t {
   kListMarks = 46,
   kVerifyRecord = 47,
   kGetProcessIdentity = 50,
+  kReportBusy = 51,
 };
 
 /// Each side of a writer session sends at least this often. Failure detection depends on it.
@@ -101,6 +102,19 @@ struct Append {
   uint64_t confirm_sequence = 0;
   PrimaryStall stall = PrimaryStall::kNone;
   WALWITNESS_FIELDS(term, begin_lsn, commit_lsn, confirm_sequence, stall)
+};
+
+/// Counts as a message of the writer session. A primary sends it on another connection, while its
+/// loop is too busy to send keepalives.
+struct ReportBusy {
+  static constexpr MessageType kType = MessageType::kReportBusy;
+  using Response = EmptyResponse;
+  std::string stream;
+  SystemId system_id;
+  Term term;
+  std::string primary;
+  Incarnation incarnation;
+  WALWITNESS_FIELDS(stream, system_id, term, primary, incarnation)
 };
 
 struct SlotReport {

@@ -19,18 +19,11 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
   const uint64_t peer_id = ++last_peer_id_;
   Peer& peer = peers_[peer_id];
   peer.channel = std::make_unique<Channel>(loop_, std::move(connection));
-  if (peers_.size() > max_connection_count_) {
-    // Connections that never authenticate must not lock out primaries and controllers.
-    const uint64_t closed_id = std::ranges::find_if(peers_, [](const auto& entry) {
-                                 return !entry.second.has_sent_request;
-                               })->first;
-    close_peer(closed_id, {ErrorCode::kLimitExceeded,
-                           fmt::format("the limit is {} connections", max_connection_count_)});
-    if (closed_id == peer_id) return;
-  }
+  peer.request_time = loop_.get_time();
+  new_peer_ids_.insert(peer_id);
   peer.idle_timer = loop_.create_timer([this, peer_id] {
     peers_.at(peer_id).channel->send_error({ErrorCode::kTimeout, "no complete request arrived"});
-    peers_.erase(peer_id);
+    remove_peer(peer_id);
   });
   peer.idle_timer->start(kFirstRequestTimeout);
   peer.channel->set_handlers(
@@ -39,16 +32,47 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
              const Status status = dispatch_frame(peer_id, frame);
              if (!status) close_peer(peer_id, status.error());
            },
-       .on_sent = [this, peer_id] { update_flow_control(peers_.at(peer_id)); },
+       .on_sent = [this, peer_id] { update_flow_control(peer_id); },
        .on_closed =
            [this, peer_id](const Error& error) {
              if (error.code != ErrorCode::kUnavailable) {
                log_warning("connection from {} closed: {}",
                            peers_.at(peer_id).channel->get_connection().get_peer_address(), error);
              }
-             peers_.erase(peer_id);
+             remove_peer(peer_id);
            },
-       .on_first_data = [this, peer_id] { limit_tenant_connections(peer_id); }});
+       .on_first_data = [this, peer_id] { limit_tenant_connections(peer_id); },
+       .on_parsed =
+           [this, peer_id](size_t incomplete_bytes) {
+             incomplete_memory_.set_usage(peer_id, incomplete_bytes);
+             limit_memory();
+           }});
+  limit_connections();
+}
+
+/// Idle connections must not lock out primaries and controllers, which are new or busy.
+void RpcServer::limit_connections() {
+  const size_t limit = get_connection_limit(loop_, max_connection_count_, 4);
+  const size_t new_limit = std::min(kMaxNewConnectionCount, limit - limit / 2);
+  while (peers_.size() > limit || new_peer_ids_.size() > kMaxNewConnectionCount) {
+    const uint64_t closed_id =
+        new_peer_ids_.size() > new_limit
+            ? *new_peer_ids_.begin()
+            : std::ranges::min_element(peers_, {}, [](const auto& entry) {
+                return std::pair(entry.second.pending_request_count > 0, entry.second.request_time);
+              })->first;
+    close_peer(closed_id, {ErrorCode::kLimitExceeded,
+                           fmt::format("the limit is {} connections, and {} without a request",
+                                       limit, kMaxNewConnectionCount)});
+  }
+}
+
+void RpcServer::limit_memory() {
+  for (const ClientMemory* memory : {&incomplete_memory_, &queued_memory_}) {
+    while (const std::optional<uint64_t> peer_id = memory->find_excess_client()) {
+      close_peer(*peer_id, memory->make_limit_error());
+    }
+  }
 }
 
 void RpcServer::limit_tenant_connections(uint64_t peer_id) {
@@ -69,7 +93,8 @@ void RpcServer::limit_tenant_connections(uint64_t peer_id) {
 Status RpcServer::dispatch_frame(uint64_t peer_id, const Frame& frame) {
   Peer& peer = peers_.at(peer_id);
   peer.idle_timer->start(kIdleTimeout);
-  peer.has_sent_request = true;
+  peer.request_time = loop_.get_time();
+  new_peer_ids_.erase(peer_id);
   if (frame.request_id == 0 || !frame.payload.empty()) {
     return make_error(ErrorCode::kProtocolError,
                       "message type={} with request_id={} and payload_size={} is not a request",
@@ -85,21 +110,36 @@ Status RpcServer::dispatch_frame(uint64_t peer_id, const Frame& frame) {
       {ErrorCode::kProtocolError,
        fmt::format("message type={} {}", static_cast<int>(frame.type), kUnknownRequestMessage)},
       frame.request_id);
-  update_flow_control(peer);
+  update_flow_control(peer_id);
   return {};
 }
 
-void RpcServer::update_flow_control(Peer& peer) {
+void RpcServer::update_flow_control(uint64_t peer_id) {
+  const Peer& peer = peers_.at(peer_id);
   const size_t held_bytes = peer.reserved_bytes + peer.channel->get_connection().get_queued_bytes();
+  queued_memory_.set_usage(peer_id, held_bytes);
+  const bool is_memory_low = queued_memory_.get_total_bytes() > kMaxTotalQueuedBytes / 2;
   peer.channel->set_reading_paused(peer.pending_request_count >= kMaxPendingRequestCount ||
-                                   held_bytes > kMaxQueuedBytes);
+                                   held_bytes >
+                                       (is_memory_low ? kReducedQueuedBytes : kMaxQueuedBytes));
+  // The caller still uses the peer.
+  if (queued_memory_.get_total_bytes() > kMaxTotalQueuedBytes) {
+    loop_.defer(lifetime_.guard([this] { limit_memory(); }));
+  }
+}
+
+std::unique_ptr<Channel> RpcServer::remove_peer(uint64_t peer_id) {
+  new_peer_ids_.erase(peer_id);
+  incomplete_memory_.set_usage(peer_id, 0);
+  queued_memory_.set_usage(peer_id, 0);
+  return std::move(peers_.extract(peer_id).mapped().channel);
 }
 
 void RpcServer::close_peer(uint64_t peer_id, const Error& error) {
   Channel& channel = *peers_.at(peer_id).channel;
   log_warning("closing connection from {}: {}", channel.get_connection().get_peer_address(), error);
   channel.send_error(error);
-  peers_.erase(peer_id);
+  remove_peer(peer_id);
 }
 
 }  // namespace walwitness

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/channel.h"
+#include "protocol/client_limits.h"
 #include "protocol/identity.h"
 
 namespace walwitness {
@@ -10,8 +12,10 @@ namespace walwitness {
 /// Accepts connections and dispatches requests. Handlers authorize each request themselves.
 class RpcServer {
  public:
-  /// Beyond it, the oldest connection that has sent no request is closed.
+  /// Beyond either, or beyond a quarter of the spare descriptors, the connection that has been idle
+  /// the longest is closed, and first one that has sent no request.
   static constexpr size_t kMaxConnectionCount = 16384;
+  static constexpr size_t kMaxNewConnectionCount = 1024;
   /// Applies to each certificate of a database node or monitor. Beyond it, its oldest connection is
   /// closed.
   static constexpr size_t kMaxTenantConnectionCount = 16;
@@ -19,6 +23,13 @@ class RpcServer {
   /// unanswered requests, their expected responses and its send queue.
   static constexpr size_t kMaxPendingRequestCount = 256;
   static constexpr size_t kMaxQueuedBytes = 16 * kMiB;
+  /// For all connections together. Beyond either, the connection that holds the most is closed.
+  static constexpr size_t kMaxIncompleteBytes = 32 * kMiB;
+  static constexpr size_t kMaxTotalQueuedBytes = 256 * kMiB;
+  /// Replaces kMaxQueuedBytes while half of kMaxTotalQueuedBytes is in use.
+  static constexpr size_t kReducedQueuedBytes = 512 * kKiB;
+  /// The messages of a session have small bodies.
+  static constexpr size_t kMaxSessionBodyBytes = 16 * kKiB;
   /// A connection is closed if no complete request arrives for this long.
   static constexpr Duration kFirstRequestTimeout = std::chrono::seconds(10);
   static constexpr Duration kIdleTimeout = std::chrono::seconds(60);
@@ -48,18 +59,26 @@ class RpcServer {
       using Response = typename Request::Response;
       const size_t reserved_bytes = frame.body.size() + estimate_response_bytes(request);
       Peer& peer = peers_.at(peer_id);
+      // A request continues after its connection has closed.
+      if (estimate_response_bytes(request) > 0 && reserved_bytes_ > kMaxTotalQueuedBytes) {
+        peer.channel->send_error({ErrorCode::kUnavailable, "too many reads are pending"},
+                                 frame.request_id);
+        return update_flow_control(peer_id);
+      }
+      reserved_bytes_ += reserved_bytes;
       ++peer.pending_request_count;
       peer.reserved_bytes += reserved_bytes;
-      update_flow_control(peer);
+      update_flow_control(peer_id);
       handler(identity, std::move(request),
               lifetime_.guard([this, peer_id, reserved_bytes,
                                request_id = frame.request_id](const Result<Response>& response) {
+                reserved_bytes_ -= reserved_bytes;
                 if (!peers_.contains(peer_id)) return;
                 Peer& caller = peers_.at(peer_id);
                 caller.channel->send_response(request_id, response);
                 --caller.pending_request_count;
                 caller.reserved_bytes -= reserved_bytes;
-                update_flow_control(caller);
+                update_flow_control(peer_id);
               }));
     });
   }
@@ -68,7 +87,8 @@ class RpcServer {
   void add_session_handler(SessionHandler<Request> handler) {
     add_dispatcher<Request>([this, handler](uint64_t peer_id, const Identity& identity,
                                             const Frame& frame, Request request) {
-      auto channel = std::move(peers_.extract(peer_id).mapped().channel);
+      auto channel = remove_peer(peer_id);
+      channel->limit_body_size(kMaxSessionBodyBytes);
       handler(identity, std::move(request), frame.request_id, std::move(channel));
     });
   }
@@ -79,7 +99,7 @@ class RpcServer {
     std::unique_ptr<Timer> idle_timer;
     size_t pending_request_count = 0;
     size_t reserved_bytes = 0;
-    bool has_sent_request = false;
+    TimePoint request_time;
     /// The common name, if kMaxTenantConnectionCount applies to it.
     std::optional<std::string> tenant_name;
   };
@@ -102,7 +122,10 @@ class RpcServer {
   void accept_connection(std::unique_ptr<Connection> connection);
   void limit_tenant_connections(uint64_t peer_id);
   Status dispatch_frame(uint64_t peer_id, const Frame& frame);
-  static void update_flow_control(Peer& peer);
+  void limit_connections();
+  void update_flow_control(uint64_t peer_id);
+  void limit_memory();
+  std::unique_ptr<Channel> remove_peer(uint64_t peer_id);
   void close_peer(uint64_t peer_id, const Error& error);
 
   EventLoop& loop_;
@@ -110,6 +133,11 @@ class RpcServer {
   std::unique_ptr<Listener> listener_;
   std::map<MessageType, Dispatcher> dispatchers_;
   std::map<uint64_t, Peer> peers_;
+  /// The peers that have sent no request.
+  std::set<uint64_t> new_peer_ids_;
+  ClientMemory incomplete_memory_{kMaxIncompleteBytes};
+  ClientMemory queued_memory_{kMaxTotalQueuedBytes};
+  size_t reserved_bytes_ = 0;
   uint64_t last_peer_id_ = 0;
   Lifetime lifetime_;
 };

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "base/result_testing.h"
 #include "protocol/rpc_client.h"
 #include "protocol/rpc_server.h"
@@ -171,6 +173,38 @@ TEST_F(RpcTest, SilentConnectionsDoNotLockOutRequests) {
   world_.run_for(1s);
   ASSERT_EQ(replies_.size(), 1);
   replies_[0](ReadLogResponse{});
+  EXPECT_TRUE(wait_for_result(0));
+}
+
+TEST_F(RpcTest, IdleConnectionsThatOnceSentARequestDoNotLockOutANewOne) {
+  server_.reset();
+  server_ = std::make_unique<RpcServer>(server_loop_, 4);
+  SetUp();
+  start_call();
+  std::list<RpcClient> clients;
+  for (size_t count = 1; count <= 10; ++count) {
+    world_.run_for(1s);
+    clients.emplace_back(client_loop_, "server:1").call(ReadLog{}, 1h, [](const auto&) {});
+    ASSERT_TRUE(world_.run_until([&] { return replies_.size() > count; }));
+    replies_.back()(ReadLogResponse{});
+  }
+  replies_[0](ReadLogResponse{});
+  EXPECT_TRUE(wait_for_result(0));
+}
+
+TEST_F(RpcTest, PendingReadsOfAllConnectionsAreBounded) {
+  std::list<RpcClient> clients;
+  for (int count = 0; count < 1000; ++count) {
+    RpcClient& client = clients.emplace_back(client_loop_, "server:1");
+    for (int index = 0; index < 16; ++index) {
+      client.call(ReadLog{.end_lsn = Lsn{kMiB}}, 1h, [](const auto&) {});
+    }
+  }
+  world_.run_for(1s);
+  EXPECT_LE(replies_.size() * kMiB, RpcServer::kMaxTotalQueuedBytes + kMiB);
+  start_call();
+  world_.run_for(1s);
+  replies_.back()(ReadLogResponse{});
   EXPECT_TRUE(wait_for_result(0));
 }
 

@@ -135,6 +135,19 @@ void Stream::begin_resync(BeginResync request, Callback<BeginResyncResponse> rep
       });
 }
 
+void Stream::record_busy_primary(ReportBusy request, Callback<EmptyResponse> reply) {
+  const Status status = check_session(SessionKind::kWriter, request.system_id, request.term);
+  if (!status) return reply(make_error(status.error()));
+  const Member& primary = metadata_.configuration.primary;
+  if (request.primary != primary.name || request.incarnation != primary.incarnation) {
+    return reply(make_error(ErrorCode::kNotPrimary,
+                            "stream {}: {} with incarnation={} is not the primary of term={}",
+                            request.stream, request.primary, request.incarnation, request.term));
+  }
+  service_->record_primary_message(shard_.loop.get_time());
+  reply(EmptyResponse{});
+}
+
 void Stream::put_adapter_metadata(std::string metadata, Callback<void> on_durable) {
   Status status = check_current_term(SessionKind::kWriter);
   if (metadata.size() > kMaxAdapterMetadataBytes) {

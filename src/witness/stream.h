@@ -43,6 +43,7 @@ class Stream final : public AdapterStream {
   void serve_log(ReadLog request, Callback<ReadLogResponse> reply);
   void update_archive(UpdateArchive request, Callback<EmptyResponse> reply);
   void begin_resync(BeginResync request, Callback<BeginResyncResponse> reply);
+  void record_busy_primary(ReportBusy request, Callback<EmptyResponse> reply);
   void prepare_removal(PrepareRemoval request, Callback<EmptyResponse> reply);
   void accept_session(DatabaseKind database, std::unique_ptr<IncomingSession> session);
   void handle_tick(TimePoint now);

@@ -87,6 +87,7 @@ class LogHost final : public Witness, private AdapterHost {
   Result<const Location*> route_request(const Identity& identity, const GetConfiguration& request);
   Result<const Location*> route_request(const Identity& identity, const ReadLog& request);
   Result<const Location*> route_request(const Identity& identity, const BeginResync& request);
+  Result<const Location*> route_request(const Identity& identity, const ReportBusy& request);
   Result<const Location*> route_request(const Identity& identity, const PrepareRemoval& request);
   Result<const Location*> route_request(const Identity& identity, const UpdateArchive& request);
   template <typename Request>
@@ -124,8 +125,7 @@ Status LogHost::start(Callback<void> on_started) {
   if (!options_.runtime_directory.empty()) {
     RETURN_IF_ERROR(loop_.get_file_system().create_directories(options_.runtime_directory));
   }
-  server_ = std::make_unique<RpcServer>(
-      loop_, std::min(options_.max_connection_count, RpcServer::kMaxConnectionCount));
+  server_ = std::make_unique<RpcServer>(loop_);
   RETURN_IF_ERROR(mark_store_.load_marks());
   mark_service_.add_request_handlers(*server_);
   add_request_handlers();
@@ -182,6 +182,7 @@ void LogHost::add_request_handlers() {
   add_stream_handler(&Stream::report_configuration);
   add_stream_handler(&Stream::serve_log);
   add_stream_handler(&Stream::begin_resync);
+  add_stream_handler(&Stream::record_busy_primary);
   add_stream_handler(&Stream::prepare_removal);
   add_stream_handler(&Stream::update_archive);
   server_->add_request_handler<GetHostStatus>(
@@ -293,6 +294,14 @@ Result<const Location*> LogHost::route_request(const Identity& identity,
   RETURN_IF_ERROR(validate_name("stream", request.stream));
   RETURN_IF_ERROR(validate_name("replica", request.replica));
   RETURN_IF_ERROR(authorize_session(identity, request.stream, request.replica));
+  return locate_stream(request.stream);
+}
+
+Result<const Location*> LogHost::route_request(const Identity& identity,
+                                               const ReportBusy& request) {
+  RETURN_IF_ERROR(validate_name("stream", request.stream));
+  RETURN_IF_ERROR(validate_name("primary", request.primary));
+  RETURN_IF_ERROR(authorize_session(identity, request.stream, request.primary));
   return locate_stream(request.stream);
 }
 

@@ -28,8 +28,6 @@ struct WitnessOptions {
   JournalOptions journal;
   /// Published for placement. Requests that name this witness are not checked against it.
   uint64_t max_stream_count = 1000;
-  /// Connections outside sessions. At most RpcServer::kMaxConnectionCount apply.
-  size_t max_connection_count = SIZE_MAX;
   StreamOptions stream;
   /// Adapters in addition to the native one.
   std::vector<std::shared_ptr<Adapter>> adapters;
