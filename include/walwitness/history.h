@@ -16,6 +16,9 @@ struct Timeline {
 };
 
 /// Timelines with rising terms and start positions. The last one has no end.
+///
+/// A pruned history begins with term 0 at LSN 0, and then its oldest term, also at LSN 0. That term
+/// stands for the log that it inherited too. Release 0.1.0 refuses the equal positions.
 using History = std::vector<Timeline>;
 
 /// The end of a log, with the term that wrote its last byte.
@@ -27,8 +30,15 @@ struct LogPosition {
 
 bool is_valid_history(const History& history);
 
+/// Returns the oldest term of a pruned history, and 0 for any other.
+Term get_pruned_term(const History& history);
+
+/// Returns `history` without the timelines before the last `timeline_count`, which is at least 1.
+History prune_history(History history, size_t timeline_count);
+
 /// Returns the first LSN that the histories assign to different terms, or kMaxLsn if there is none.
-/// An empty history agrees with no other history.
+/// An empty history agrees with no other history, and a pruned one only with those that have its
+/// oldest term.
 Lsn find_divergence(const History& left, const History& right);
 
 /// Returns `history` cut at timeline.start_lsn and continued by `timeline`.

@@ -23,8 +23,11 @@ struct NodeMetadata {
   /// date.
   bool is_log_intact = false;
   bool is_resync_requested = false;
+  /// Every history since this term has kept what the node had applied. So a checkpoint of this or a
+  /// later term is valid even when `history` has been pruned beyond it.
+  Term unbroken_term;
   WALWITNESS_FIELDS(version, stream, system_id, promised_term, history, is_log_intact,
-                    is_resync_requested)
+                    is_resync_requested, unbroken_term)
 };
 
 /// A database node's write-ahead log and metadata, in a private journal.

@@ -8,6 +8,10 @@ namespace {
 
 constexpr Duration kCheckpointRetryDelay = std::chrono::seconds(2);
 
+Term get_last_term(const History& history) {
+  return history.empty() ? Term{} : history.back().term;
+}
+
 }  // namespace
 
 NodeState::NodeState(EventLoop& loop, const DatabaseNodeOptions& options, NodeLog& log,
@@ -40,7 +44,7 @@ Status NodeState::recover() {
                       directory_.get_checkpoint_path(), status.error().message);
   }
   if (header) RETURN_IF_ERROR(adopt_checkpoint_identity(*header));
-  if (status) status = check_checkpoint(*header);
+  if (status) status = check_recovered_checkpoint(*header);
   if (status) {
     resume_from_checkpoint(header->applied_lsn, parser->get_parsed_bytes());
     return {};
@@ -90,11 +94,27 @@ Status NodeState::adopt_checkpoint_identity(const CheckpointHeader& header) {
   return {};
 }
 
+Status NodeState::check_recovered_checkpoint(const CheckpointHeader& header) {
+  const NodeMetadata& metadata = log_.get_metadata();
+  const Term term = get_last_term(header.history);
+  if (term < get_pruned_term(metadata.history) && term >= metadata.unbroken_term) {
+    return check_log_start(header);
+  }
+  const Status status = check_checkpoint(header);
+  // Data of release 0.1.0 has no unbroken_term yet.
+  if (!status) log_.set_metadata(&NodeMetadata::unbroken_term, log_.get_active_term());
+  return status;
+}
+
 Status NodeState::check_checkpoint(const CheckpointHeader& header) const {
   if (!contains_checkpoint(log_.get_metadata().history, header)) {
     return make_error(ErrorCode::kHistoryDiverged, "applied_lsn={} is on an abandoned branch",
                       header.applied_lsn);
   }
+  return check_log_start(header);
+}
+
+Status NodeState::check_log_start(const CheckpointHeader& header) const {
   if (header.applied_lsn < log_.get_positions().start_lsn) {
     return make_error(ErrorCode::kLogGap, "applied_lsn={} is below the log", header.applied_lsn);
   }
@@ -128,6 +148,10 @@ void NodeState::invalidate(std::string reason) {
 }
 
 Lsn NodeState::adopt_history(const History& history) {
+  if (!invalid_reason_.empty() ||
+      find_divergence(log_.get_metadata().history, history) < get_applied_lsn()) {
+    log_.set_metadata(&NodeMetadata::unbroken_term, get_last_term(history));
+  }
   const Lsn divergence_lsn = log_.adopt_history(history);
   damage_end_lsn_ = std::min(damage_end_lsn_, divergence_lsn);
   if (!invalid_reason_.empty()) return divergence_lsn;
@@ -232,7 +256,10 @@ void NodeState::restore_snapshot(Callback<void> on_done) {
   const auto parser = create_parser(installed_header_);
   directory_.load_in_background(parser, [this, parser, on_done](Status status) {
     if (status) status = check_checkpoint(*installed_header_);
-    if (status) resume_from_checkpoint(installed_header_->applied_lsn, parser->get_parsed_bytes());
+    if (status) {
+      log_.set_metadata(&NodeMetadata::unbroken_term, get_last_term(installed_header_->history));
+      resume_from_checkpoint(installed_header_->applied_lsn, parser->get_parsed_bytes());
+    }
     on_done(status);
   });
 }

@@ -61,7 +61,9 @@ class NodeState {
  private:
   std::shared_ptr<CheckpointParser> create_parser(std::optional<CheckpointHeader>& header);
   Status adopt_checkpoint_identity(const CheckpointHeader& header);
+  Status check_recovered_checkpoint(const CheckpointHeader& header);
   Status check_checkpoint(const CheckpointHeader& header) const;
+  Status check_log_start(const CheckpointHeader& header) const;
   void resume_from_checkpoint(Lsn checkpoint_lsn, uint64_t checkpoint_bytes);
   void restart_applier(Lsn applied_lsn);
   void restore_snapshot(Callback<void> on_done);

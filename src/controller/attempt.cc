@@ -425,6 +425,8 @@ void Attempt::start_activation() {
   next_ = build_next_configuration(base_, record_.claimed_term, choice_.primary, choice_.witness,
                                    outcome_.end_lsn);
   rules_.amend_configuration(next_, {base_, snapshot_, seal_responses_, outcome_});
+  next_.history = plan_history(next_, witness_request_.slots, options_.history_limits,
+                               cluster_.get_feature_level(next_) > 0);
   actions_.emplace_back(action::ActivateTerm{
       next_, choice_.is_placement_temporary,
       fmt::format("cause={} [{}]", get_cause_name(request_.cause), result_.step_durations)});

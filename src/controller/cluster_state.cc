@@ -33,6 +33,9 @@ Status ClusterState::apply_entry(const RegistryEntry& entry) {
     rollback_reasons_[entry.key] = std::move(reason);
   } else if (entry.key.starts_with(kDrainKeyPrefix)) {
     set_draining(entry.key.substr(kDrainKeyPrefix.size()), !is_deleted);
+  } else if (entry.key == kLeaderKey) {
+    const Result<LeaderRecord> leader = decode_record<LeaderRecord>(entry.value);
+    leader_feature_level_ = leader && leader->checks_readiness ? kFeatureLevel : 0;
   } else if (entry.key.starts_with(kNodeKeyPrefix)) {
     if (is_deleted) {
       erase_node(entry.key.substr(kNodeKeyPrefix.size()));
@@ -153,6 +156,22 @@ uint64_t ClusterState::get_abandoned_attempt_id(const std::string& stream) const
 
 void ClusterState::set_abandoned_attempt_id(const std::string& stream, uint64_t attempt_id) {
   abandoned_attempt_ids_[stream] = attempt_id;
+}
+
+uint64_t ClusterState::get_feature_level(const Configuration& configuration) const {
+  uint64_t level = leader_feature_level_;
+  const auto add_node = [&](const std::string& name) {
+    const NodeRecord* node = find_node(name);
+    level = std::min(level, node ? node->feature_level : 0);
+  };
+  for (const auto& [name, host] : hosts_) {
+    if (host.node || !host.streams.empty()) add_node(name);
+  }
+  if (configuration.database == DatabaseKind::kNative) {
+    add_node(configuration.primary.name);
+    for (const Member& replica : configuration.replicas) add_node(replica.name);
+  }
+  return level;
 }
 
 bool ClusterState::refresh_addresses(Configuration& configuration) const {

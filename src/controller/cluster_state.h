@@ -69,6 +69,10 @@ class ClusterState {
   uint64_t get_abandoned_attempt_id(const std::string& stream) const;
   void set_abandoned_attempt_id(const std::string& stream, uint64_t attempt_id);
 
+  /// Returns the lowest feature level among the acting controller, the log hosts and the stream's
+  /// native nodes. It is 0 if one of them is unknown.
+  uint64_t get_feature_level(const Configuration& configuration) const;
+
   /// Gives each member the address that it last registered. Returns true if one changed.
   bool refresh_addresses(Configuration& configuration) const;
 
@@ -83,6 +87,7 @@ class ClusterState {
   /// By key.
   std::map<std::string, std::string> rollback_reasons_;
   std::map<std::string, uint64_t> abandoned_attempt_ids_;
+  uint64_t leader_feature_level_ = 0;
 };
 
 /// Decodes the entry of a stream key, and verifies that the record names that stream.

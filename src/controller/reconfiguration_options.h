@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "controller/database_driver.h"
+#include "controller/history_pruning.h"
 
 namespace walwitness {
 
@@ -50,6 +51,7 @@ struct ReconfigurationOptions {
   Duration pending_timeout = std::chrono::seconds(2);
   /// The most log that is copied while commits wait, if there is a choice.
   uint64_t max_blocking_copy_bytes = 16 * kMiB;
+  HistoryLimits history_limits;
   DriverFactories driver_factories;
 };
 

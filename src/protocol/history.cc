@@ -5,14 +5,41 @@
 namespace walwitness {
 
 bool is_valid_history(const History& history) {
-  return std::ranges::adjacent_find(history, [](const Timeline& earlier, const Timeline& later) {
-           return earlier.term >= later.term || earlier.start_lsn >= later.start_lsn;
-         }) == history.end();
+  const auto begin = history.begin() + (get_pruned_term(history) == Term{} ? 0 : 1);
+  return std::adjacent_find(
+             begin, history.end(), [](const Timeline& earlier, const Timeline& later) {
+               return earlier.term >= later.term || earlier.start_lsn >= later.start_lsn;
+             }) == history.end();
+}
+
+Term get_pruned_term(const History& history) {
+  const bool is_pruned =
+      history.size() > 1 && history[0] == Timeline{} && history[1].start_lsn == Lsn{};
+  return is_pruned ? history[1].term : Term{};
+}
+
+History prune_history(History history, size_t timeline_count) {
+  if (history.size() <= timeline_count) return history;
+  history.erase(history.begin(), history.end() - static_cast<ptrdiff_t>(timeline_count));
+  history.front().start_lsn = {};
+  history.insert(history.begin(), Timeline{});
+  return history;
 }
 
 Lsn find_divergence(const History& left, const History& right) {
   if (left.empty() || right.empty()) return Lsn{};
-  const auto [left_timeline, right_timeline] = std::ranges::mismatch(left, right);
+  auto left_begin = left.begin();
+  auto right_begin = right.begin();
+  if (const Term term = std::max(get_pruned_term(left), get_pruned_term(right)); term != Term{}) {
+    // Two logs that have the same term also have the same log before it.
+    left_begin = std::ranges::find(left, term, &Timeline::term);
+    right_begin = std::ranges::find(right, term, &Timeline::term);
+    if (left_begin == left.end() || right_begin == right.end()) return Lsn{};
+    ++left_begin;
+    ++right_begin;
+  }
+  const auto [left_timeline, right_timeline] =
+      std::mismatch(left_begin, left.end(), right_begin, right.end());
   return std::min(left_timeline == left.end() ? kMaxLsn : left_timeline->start_lsn,
                   right_timeline == right.end() ? kMaxLsn : right_timeline->start_lsn);
 }

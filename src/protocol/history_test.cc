@@ -59,5 +59,33 @@ TEST(HistoryTest, RequiresRisingTermsAndPositions) {
   EXPECT_FALSE(is_valid_history({{Term{1}, Lsn{5}}, {Term{2}, Lsn{5}}}));
 }
 
+TEST(HistoryTest, PruningNeverMakesDivergedLogsAgree) {
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    const std::vector<Branch> branches = generate_branches(seed);
+    for (const Branch& left : branches) {
+      for (const Branch& right : branches) {
+        const Lsn exact_lsn = find_divergence(left.history, right.history);
+        for (const auto& [left_count, right_count] : {std::pair{1, 9}, {2, 9}, {2, 2}, {3, 1}}) {
+          const History pruned_left = prune_history(left.history, left_count);
+          const History pruned_right = prune_history(right.history, right_count);
+          ASSERT_TRUE(is_valid_history(pruned_left));
+          const Lsn lsn = find_divergence(pruned_left, pruned_right);
+          EXPECT_EQ(lsn, find_divergence(pruned_right, pruned_left));
+          EXPECT_TRUE(lsn == exact_lsn || lsn == Lsn{});
+        }
+      }
+    }
+  }
+}
+
+TEST(HistoryTest, PrunedHistoryCanBeCutBelowItsOldestTimeline) {
+  const History pruned = prune_history({{{1}, {0}}, {{2}, {10}}, {{3}, {20}}}, 1);
+  const History cut = extend_history(pruned, {{4}, {5}});
+  EXPECT_TRUE(is_valid_history(cut));
+  EXPECT_EQ(find_divergence(pruned, cut), Lsn{5});
+  EXPECT_TRUE(contains_position(cut, get_log_position(pruned, Lsn{5})));
+  EXPECT_FALSE(contains_position(cut, get_log_position(pruned, Lsn{6})));
+}
+
 }  // namespace
 }  // namespace walwitness

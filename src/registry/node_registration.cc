@@ -8,6 +8,11 @@ namespace {
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 
+NodeRecord add_feature_level(NodeRecord record) {
+  record.feature_level = kFeatureLevel;
+  return record;
+}
+
 bool is_member(const Result<StreamRecord>& stream, const std::string& name) {
   return stream && !stream->is_deleted &&
          (stream->active.primary.name == name || find_member(stream->active.replicas, name));
@@ -20,7 +25,7 @@ NodeRegistration::NodeRegistration(EventLoop& loop, Registry& registry, RpcServe
                                    std::function<void(const Error& error)> on_refused)
     : loop_(loop),
       registry_(registry),
-      record_(std::move(record)),
+      record_(add_feature_level(std::move(record))),
       key_(kNodeKeyPrefix + record_.name),
       value_(encode_record(record_)),
       process_id_(loop.generate_random()),

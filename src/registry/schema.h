@@ -14,6 +14,8 @@ namespace walwitness {
 inline constexpr int kRegistryVersion = 1;
 /// Of a StreamRecord that release 0.1.0 must refuse, because it would ignore a part of it.
 inline constexpr int kExtendedStreamVersion = 2;
+/// Says which optional formats a node reads: 0 for release 0.1.0, and 1 with pruned histories.
+inline constexpr uint64_t kFeatureLevel = 1;
 
 /// Every key of the schema starts with this.
 inline const std::string kRootKeyPrefix = "/walwitness/";
@@ -84,8 +86,9 @@ struct NodeRecord {
   uint64_t max_stream_count = 0;
   /// What a PostgreSQL node's agent is repairing or waiting for. Empty if nothing.
   std::string agent_progress;
+  uint64_t feature_level = 0;
   WALWITNESS_FIELDS(name, kind, zone, address, client_address, stream, max_stream_count,
-                    agent_progress)
+                    agent_progress, feature_level)
 };
 
 struct ShutdownRecord {

@@ -87,6 +87,12 @@ void StreamLog::record_history(LogStore& run) {
                                        run.get_positions().start_lsn));
 }
 
+void StreamLog::record_head_history() {
+  record_history(*head_);
+  if (get_pruned_term(metadata_store_.get_metadata().configuration.history) == Term{}) return;
+  for (const RunId run_id : run_list_.archives) record_history(*runs_.at(run_id).store);
+}
+
 void StreamLog::drop_diverged_log(RunId run_id) {
   const LogStore& run = *runs_.at(run_id).store;
   const LogPositions& positions = run.get_positions();

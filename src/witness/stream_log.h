@@ -52,7 +52,8 @@ class StreamLog {
   /// Starts an empty head run. The previous one becomes an archive run.
   void start_head(Lsn start_lsn);
   /// Must precede the first append to the head run in each term.
-  void record_head_history() { record_history(*head_); }
+  /// Once the history is pruned, the other runs follow it too, so that they keep a term in common.
+  void record_head_history();
   /// Discards what follows the head run's durable record boundary.
   void drop_partial_record();
   /// Discards the log from `end_lsn`, a record boundary. Cancels a fetch.

@@ -21,7 +21,10 @@ struct RunMetadata {
 /// Drops the timelines that end below `start_lsn`.
 History trim_history(const History& history, Lsn start_lsn) {
   const auto next = std::ranges::lower_bound(history, start_lsn, {}, &Timeline::start_lsn);
-  return {next == history.begin() ? next : std::prev(next), history.end()};
+  // The oldest term of a pruned history needs the mark before it.
+  const ptrdiff_t prefix_count = get_pruned_term(history) == Term{} ? 1 : 2;
+  if (next - history.begin() <= prefix_count) return history;
+  return {std::prev(next), history.end()};
 }
 
 }  // namespace

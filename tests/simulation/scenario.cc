@@ -61,6 +61,8 @@ ControllerOptions draw_controller_options(Random& random) {
     options.reconfiguration.heartbeat_interval = 200ms;
     options.reconfiguration.pending_timeout = 700ms;
   }
+  if (random.draw_bool())
+    options.reconfiguration.history_limits = {2, random.draw_element<size_t>({2, 4, 1000})};
   return options;
 }
 
