@@ -1,2 +1,2 @@
 add_component(postgres DEPENDS walwitness_witness walwitness_io PkgConfig::LIBPQ OpenSSL::SSL
-              TEST_DEPENDS walwitness_environment)
+              ZLIB::ZLIB TEST_DEPENDS walwitness_environment)

@@ -84,6 +84,9 @@ class PostgresStreamAdapter final : public StreamAdapter {
 
   std::string get_unprotected_reason() const override {
     if (options_.listen_address.empty()) return "standbys cannot connect: set --postgres-listen";
+    if (!has_space_for_promotions(stream_.get_adapter_metadata())) {
+      return "the timeline history is near the limit of a witness; pg_upgrade starts a new one";
+    }
     return link_ ? link_->get_unprotected_reason() : "the witness is sealed for a reconfiguration";
   }
 

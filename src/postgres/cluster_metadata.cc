@@ -1,16 +1,21 @@
 #include "postgres/cluster_metadata.h"
 
+#include <zlib.h>
+
 #include <algorithm>
 #include <bit>
 #include <charconv>
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "witness/adapter.h"
 
 namespace walwitness::postgres {
 namespace {
 
 constexpr uint8_t kMetadataVersion = 1;
+constexpr uint8_t kCompressedVersion = 2;
+constexpr uint32_t kMaxUncompressedBytes = kMiB;
 constexpr size_t kMaxQuotedBytes = 64;
 /// Bounds the memory of the expanded history files.
 constexpr uint64_t kMaxTotalHistoryBytes = 64 * kMiB;
@@ -35,6 +40,43 @@ struct StoredMetadata {
   WALWITNESS_FIELDS(version, system_id, segment_bytes, page_bytes, server_version,
                     data_directory_mode, timeline, history_files)
 };
+
+/// Holds an encoded StoredMetadata.
+struct CompressedMetadata {
+  uint8_t version = 0;
+  uint32_t uncompressed_bytes = 0;
+  std::string zlib_data;
+  WALWITNESS_FIELDS(version, uncompressed_bytes, zlib_data)
+};
+
+bool is_compressed(std::string_view encoded) {
+  return encoded.size() > sizeof(uint32_t) && encoded[sizeof(uint32_t)] == kCompressedVersion;
+}
+
+std::string compress_metadata(const std::string& plain) {
+  uLongf size = compressBound(plain.size());
+  std::string data(size, '\0');
+  CHECK(compress(reinterpret_cast<Bytef*>(data.data()), &size,
+                 reinterpret_cast<const Bytef*>(plain.data()), plain.size()) == Z_OK,
+        "cannot compress metadata of size={}", plain.size());
+  return encode_struct(CompressedMetadata{kCompressedVersion, static_cast<uint32_t>(plain.size()),
+                                          data.substr(0, size)});
+}
+
+Result<StoredMetadata> decode_stored_metadata(std::string_view encoded) {
+  if (!is_compressed(encoded)) return decode_struct<StoredMetadata>(encoded);
+  ASSIGN_OR_RETURN(const auto compressed, decode_struct<CompressedMetadata>(encoded));
+  std::string plain(std::min(compressed.uncompressed_bytes, kMaxUncompressedBytes), '\0');
+  uLongf size = plain.size();
+  if (uncompress(reinterpret_cast<Bytef*>(plain.data()), &size,
+                 reinterpret_cast<const Bytef*>(compressed.zlib_data.data()),
+                 compressed.zlib_data.size()) != Z_OK) {
+    return make_error(ErrorCode::kProtocolError,
+                      "the compressed PostgreSQL metadata is invalid, or exceeds {} bytes",
+                      kMaxUncompressedBytes);
+  }
+  return decode_struct<StoredMetadata>(plain);
+}
 
 template <typename Integer>
 std::optional<Integer> parse_integer(std::string_view text, int base) {
@@ -167,11 +209,17 @@ std::string encode_metadata(const ClusterMetadata& metadata) {
     stored.history_files.push_back({timeline, prefix_bytes, content.substr(prefix_bytes)});
     previous = content;
   }
-  return encode_struct(stored);
+  const std::string plain = encode_struct(stored);
+  return plain.size() <= AdapterStream::kMaxAdapterMetadataBytes ? plain : compress_metadata(plain);
+}
+
+bool has_space_for_promotions(std::string_view encoded) {
+  return !is_compressed(encoded) ||
+         encoded.size() + kKiB <= AdapterStream::kMaxAdapterMetadataBytes;
 }
 
 Result<ClusterMetadata> decode_metadata(std::string_view encoded) {
-  ASSIGN_OR_RETURN(const StoredMetadata stored, decode_struct<StoredMetadata>(encoded));
+  ASSIGN_OR_RETURN(const StoredMetadata stored, decode_stored_metadata(encoded));
   if (stored.version != kMetadataVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "the PostgreSQL metadata has version={}, but this program reads version={}",

@@ -34,6 +34,9 @@ struct TimelineEnd {
 Result<std::vector<TimelineEnd>> parse_timeline_history(TimelineId timeline,
                                                         std::string_view content);
 
+/// A witness keeps the history files of this many timelines. Each file lists all its ancestors.
+inline constexpr TimelineId kMaxHistoryFileCount = 100;
+
 /// What a witness borrows from the primary, so that standbys can connect while the primary is down.
 /// Its encoding is the stream's adapter metadata.
 struct ClusterMetadata {
@@ -52,9 +55,12 @@ struct ClusterMetadata {
 };
 
 Status validate_metadata(const ClusterMetadata& metadata);
+/// Compresses only what would not fit the adapter metadata, which release 0.1.0 could not store.
 std::string encode_metadata(const ClusterMetadata& metadata);
 /// The result satisfies validate_metadata.
 Result<ClusterMetadata> decode_metadata(std::string_view encoded);
+/// Returns false if the metadata might not fit the adapter metadata after a few more promotions.
+bool has_space_for_promotions(std::string_view encoded);
 
 // The functions below require metadata that satisfies validate_metadata.
 

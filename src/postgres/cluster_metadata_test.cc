@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "base/result_testing.h"
 #include "postgres/naming.h"
 #include "postgres/node_identity.h"
@@ -51,9 +53,30 @@ TEST(ClusterMetadataTest, SevenHundredPromotionsFitTheAdapterMetadata) {
   EXPECT_TRUE(get_value(decode_metadata(encoded)) == metadata);
 }
 
+TEST(ClusterMetadataTest, FourThousandPromotionsFitWhenCompressed) {
+  ClusterMetadata metadata = make_metadata();
+  std::mt19937_64 random;
+  Lsn lsn;
+  const auto promote_until = [&](TimelineId last_timeline) {
+    while (metadata.timeline < last_timeline) {
+      const TimelineId timeline = metadata.timeline + 1;
+      metadata = promote(std::move(metadata), timeline, lsn += random() % kGiB * 8);
+      metadata.history_files.erase(timeline - kMaxHistoryFileCount);
+    }
+    return encode_metadata(metadata);
+  };
+  const std::string encoded = promote_until(4000);
+  EXPECT_TRUE(has_space_for_promotions(encoded)) << encoded.size();
+  EXPECT_TRUE(get_value(decode_metadata(encoded)) == metadata);
+  std::string damaged = encoded;
+  ++damaged.back();
+  EXPECT_EQ(get_error_code(decode_metadata(damaged)), ErrorCode::kProtocolError);
+  EXPECT_FALSE(has_space_for_promotions(promote_until(5000)));
+}
+
 TEST(ClusterMetadataTest, RejectsAnUnknownVersionAndInvalidValues) {
   std::string encoded = encode_metadata(make_metadata());
-  ++encoded[sizeof(uint32_t)];
+  encoded[sizeof(uint32_t)] = 3;
   EXPECT_EQ(get_error_code(decode_metadata(encoded)), ErrorCode::kUnsupportedVersion);
   ClusterMetadata metadata = make_metadata();
   metadata.timeline = 2;

@@ -7,9 +7,6 @@
 namespace walwitness::postgres {
 namespace {
 
-/// More history files than this would not fit the adapter metadata.
-constexpr TimelineId kMaxHistoryFileCount = 1000;
-
 /// Shared by the callbacks of the queued commands, which the connection owns and runs in order.
 class IdentityQuery : public std::enable_shared_from_this<IdentityQuery> {
  public:
@@ -55,8 +52,9 @@ class IdentityQuery : public std::enable_shared_from_this<IdentityQuery> {
     ASSIGN_OR_RETURN(metadata_.timeline, parse_timeline_id(result->get_text(0, 1)));
     ASSIGN_OR_RETURN(identity_.flush_lsn, parse_lsn(result->get_text(0, 2)));
     metadata_.server_version = connection_.get_server_parameter("server_version");
-    metadata_.history_files.erase(metadata_.history_files.lower_bound(metadata_.timeline),
-                                  metadata_.history_files.end());
+    std::erase_if(metadata_.history_files, [current = metadata_.timeline](const auto& file) {
+      return file.first >= current || current - file.first >= kMaxHistoryFileCount;
+    });
     for (TimelineId timeline = metadata_.timeline;
          timeline > 1 && metadata_.timeline - timeline < kMaxHistoryFileCount; --timeline) {
       if (metadata_.history_files.contains(timeline)) continue;

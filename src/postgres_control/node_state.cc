@@ -65,7 +65,8 @@ FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
 SELECT left(name, 8), pg_read_file('pg_wal/' || name) FROM pg_ls_dir('pg_wal') AS name
-WHERE name ~ '^[0-9A-F]{8}[.]history$')";
+WHERE name ~ '^[0-9A-F]{8}[.]history$' ORDER BY name COLLATE "C" DESC LIMIT 100)";
+static_assert(kMaxHistoryFileCount == 100);
 
 Result<uint32_t> parse_hexadecimal(std::string_view text) {
   uint32_t value = 0;
