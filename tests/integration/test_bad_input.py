@@ -203,5 +203,5 @@ def test_connection_flood_with_few_descriptors_and_unread_log(tmp_path):
         for _ in range(1000):
             assert b"magic" in exchange_bytes(port, NATIVE_INPUTS["http"][0])
         connections = [resources.enter_context(connect_to_port(port)) for _ in range(200)]
-        assert b"the limit is 32 connections" in connections[0].recv(65536)
+        assert b"the limit is 8 connections" in connections[0].recv(65536)
         assert send_request(("127.0.0.1", port), GetHostStatus("")).name == "flooded"
