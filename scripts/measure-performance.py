@@ -23,6 +23,7 @@ INFINITE_MICROSECONDS = 1e308
 WITNESS = "walwitness-bench witness --json --directory $DIR --window 2s"
 # From 150,000 commits/s, such a run writes more than the journal's capacity.
 LOAD = f"{WITNESS} --duration 20s --witness-flags='--capacity 4GiB'"
+POSTGRES_LOAD = f"scripts/generate-pgbench-wal.sh $DIR/wal && {LOAD} --postgres-wal $DIR/wal"
 PROBE = "walwitness-bench probe --json --directory $DIR --window 2s"
 RUN = "walwitness-bench run --json --directory $DIR"
 POSTGRES = "tools/postgres_bench/compare.py --directory $DIR --seconds 2 --rounds 1"
@@ -41,12 +42,13 @@ CASES = {
     "headline-probe": f"{PROBE} --duration 20s {SEARCH}",
     "headline-tls": f"{LOAD} {SEARCH} --tls",
     "headline-ledger": f"{LOAD} {SEARCH} {LEDGER}",
-    "headline-pg": f"{LOAD} {SEARCH} --protocol postgres",
+    "headline-pg": f"{POSTGRES_LOAD} {SEARCH}",
     "load": f"{LOAD} --rate 1000000",
     "probe": f"{PROBE} --duration 20s --rate 1000000",
     "tls": f"{LOAD} --rate 1000000 --tls",
     "ledger": f"{LOAD} --rate 1600000 {LEDGER}",
-    "pg": f"{LOAD} --rate 1000000 --protocol postgres",
+    "pg": f"{POSTGRES_LOAD} --rate 1000000",
+    "pg-tls": f"{POSTGRES_LOAD} --rate 1000000 --tls",
     "idle": f"{WITNESS} --duration 10s --streams 1000 --rate 1",
     "uneven-skew": f"{LOAD} --rate 800000 --stream-skew 1.0",
     "uneven-bursts": f"{LOAD} --rate 800000 --arrival bursty",

@@ -5,45 +5,13 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "postgres/wal_format.h"
 
 namespace walwitness::postgres {
 namespace {
 
 /// XLOG_PAGE_MAGIC of PostgreSQL 15 to 18.
 constexpr auto kPageMagics = std::to_array<uint16_t>({0xD110, 0xD113, 0xD116, 0xD118});
-constexpr uint16_t kContinuationFlag = 1;
-constexpr uint16_t kLongHeaderFlag = 2;
-/// Crash recovery abandoned the record that this page would have continued.
-constexpr uint16_t kOverwriteFlag = 8;
-
-constexpr uint64_t kRecordAlignment = 8;
-constexpr uint8_t kSwitchInfo = 0x40;
-
-struct PageHeader {
-  uint16_t magic;
-  uint16_t flags;
-  TimelineId timeline;
-  Lsn page_lsn;
-  uint32_t remaining_bytes;
-  uint32_t padding;
-};
-
-/// Follows the PageHeader of a segment's first page.
-struct SegmentHeader {
-  SystemId system_id;
-  uint32_t segment_bytes;
-  uint32_t page_bytes;
-};
-
-struct WalRecordHeader {
-  uint32_t record_bytes;
-  uint32_t transaction_id;
-  Lsn previous_record_lsn;
-  uint8_t info;
-  uint8_t resource_manager;
-  uint16_t padding;
-  uint32_t checksum;
-};
 
 template <typename... Args>
 tl::unexpected<Error> make_wal_error(Lsn lsn, fmt::format_string<Args...> format, Args&&... args) {
@@ -179,8 +147,7 @@ Status WalScanner::finish_record() {
                           format_lsn(*previous_record_lsn_));
   }
   previous_record_lsn_ = record_start_lsn_;
-  const bool is_switch = header.resource_manager == 0 && (header.info & 0xF0) == kSwitchInfo;
-  start_padding(is_switch ? Phase::kSwitchPadding : Phase::kAlignment);
+  start_padding(header.is_segment_switch() ? Phase::kSwitchPadding : Phase::kAlignment);
   return {};
 }
 

@@ -81,6 +81,18 @@ def test_witness_reports_slot_that_breaks_at_its_cap(tmp_path):
     assert report["peak_live_ratio"] > 0
 
 
+def test_standbys_verify_pgbench_wal_across_outage_and_restart(tmp_path):
+    wal_path, directory = tmp_path / "wal", tmp_path / "journals"
+    script = REPOSITORY_DIRECTORY / "scripts/generate-pgbench-wal.sh"
+    subprocess.run([script, wal_path, "1000"], check=True)
+    faults = ("--offline-streams=1", "--offline-at=0s", "--restart-at=1s")
+    report = run_witness(directory, f"--postgres-wal={wal_path}", "--tls", *faults)
+    assert report["commits_per_s"] > 0 and report["broken_slots"] == 0
+    assert any("PostgreSQL's protocol" in label for label in report["labels"])
+    with pytest.raises(CommandError, match="does not start with a WAL segment"):
+        run_witness(directory, f"--postgres-wal={script}")
+
+
 def test_probe_commits_and_forwards(tmp_path):
     flags = ("--file-size=16MiB", "--max-replica-lag=60s", "--record-size=1500:999,5MB:1")
     report = run_bench("probe", "--directory", tmp_path, *flags, *LOAD_FLAGS)

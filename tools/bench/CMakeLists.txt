@@ -1,3 +1,3 @@
 add_component(bench PROGRAM walwitness-bench
-              DEPENDS walwitness_checker walwitness_client walwitness_program
+              DEPENDS walwitness_checker walwitness_client walwitness_postgres walwitness_program
               TEST_DEPENDS walwitness_environment)

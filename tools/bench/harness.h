@@ -76,6 +76,7 @@ class LoopObjects {
     visit_indexes([&](size_t index) { objects_[index].reset(); });
   }
 
+  size_t get_count() const { return objects_.size(); }
   /// Returns the result of `function` for one object.
   template <typename Function>
   auto call(size_t index, Function function) const {

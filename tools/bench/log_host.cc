@@ -63,6 +63,12 @@ Status LogHost::start_process(const LogHostOptions& options) {
     RETURN_IF_ERROR(add_directory("--data-directory", parent));
   }
   RETURN_IF_ERROR(add_directory("--runtime-directory", "/dev/shm"));
+  if (options.accepts_standbys) {
+    do {
+      ASSIGN_OR_RETURN(standby_address_, find_free_address(loop_));
+    } while (standby_address_ == witness_.address);
+    command_.insert(command_.end(), {"--postgres-listen", standby_address_});
+  }
   command_.insert(command_.end(), options.arguments.begin(), options.arguments.end());
   // The witness must run standalone, whatever the environment names.
   command_.insert(command_.begin(), {"env", "--unset=WALWITNESS_ETCD"});
@@ -90,26 +96,30 @@ Status LogHost::wait_until_ready() {
   return failure;
 }
 
-Status LogHost::create_stream(Configuration& configuration) {
+Status LogHost::create_stream(Configuration& configuration, Lsn start_lsn) {
   RETURN_IF_ERROR(validate_configuration(configuration));
-  Synchronize request{.base = configuration, .term = Term{1}};
-  for (const Member& replica : configuration.replicas) request.slots.push_back({replica.name});
+  Synchronize request{
+      .base = configuration, .term = Term{1}, .start_lsn = start_lsn, .end_lsn = start_lsn};
+  for (const Member& replica : configuration.replicas) {
+    request.slots.push_back({.replica = replica.name, .flush_lsn = start_lsn});
+  }
   SynchronizeResponse response;
   while (!response.is_complete) {
     RETURN_IF_ERROR(sleep_until({}));
     ASSIGN_OR_RETURN(response, call(request));
   }
   configuration.term = request.term;
-  configuration.history = {{request.term, Lsn{}}};
+  configuration.history = {{request.term, start_lsn}};
   configuration.witness = {witness_.name, witness_.address, response.incarnation};
   RETURN_IF_ERROR(call(ApplyConfiguration{configuration}));
   return {};
 }
 
-Status LogHost::create_streams(std::span<Configuration* const> configurations) {
+Status LogHost::create_streams(std::span<Configuration* const> configurations, Lsn start_lsn) {
   std::vector<Status> statuses(configurations.size());
-  run_in_parallel(configurations.size(), kConcurrentRequestCount,
-                  [&](size_t index) { statuses[index] = create_stream(*configurations[index]); });
+  run_in_parallel(configurations.size(), kConcurrentRequestCount, [&](size_t index) {
+    statuses[index] = create_stream(*configurations[index], start_lsn);
+  });
   for (size_t index = 0; index < statuses.size(); ++index) {
     if (statuses[index]) continue;
     return make_error(statuses[index].error().code, "cannot create stream {}: {}",

@@ -13,6 +13,7 @@ struct LogHostOptions {
   std::string address;
   /// The journal of each device is a temporary directory inside one of these.
   std::vector<std::string> directories;
+  bool accepts_standbys = false;
   /// Further arguments of `walwitness serve`.
   Arguments arguments;
 };
@@ -25,27 +26,32 @@ class LogHost {
   LogHost(EventLoop& loop, std::string address);
 
   /// Creates empty streams, and sets the term, witness and history of their configurations.
-  Status create_streams(std::span<Configuration* const> configurations);
+  Status create_streams(std::span<Configuration* const> configurations, Lsn start_lsn);
   /// Waits until every primary and replica of the streams is connected.
   Status wait_for_sessions(std::span<Configuration* const> configurations);
   /// Kills the process and starts it again, without waiting for its recovery.
   Status restart_process();
+  /// Kills the process, unless the witness was already running.
+  void stop_process() { process_.reset(); }
 
   /// Thread-safe.
   Result<HostStatus> fetch_status();
   /// Returns the usage summed over restarts, or nullopt for a witness that was already running.
   std::optional<ProcessUsage> read_usage() const;
   Status check_running() const;
+  /// Requires LogHostOptions::accepts_standbys.
+  const std::string& get_standby_address() const { return standby_address_; }
 
  private:
   template <typename Request>
   Result<typename Request::Response> call(const Request& request);
   Status start_process(const LogHostOptions& options);
   Status wait_until_ready();
-  Status create_stream(Configuration& configuration);
+  Status create_stream(Configuration& configuration, Lsn start_lsn);
 
   EventLoop& loop_;
   Member witness_;
+  std::string standby_address_;
   LoopObjects<RpcClient> client_;
   std::vector<std::unique_ptr<TemporaryDirectory>> directories_;
   Arguments command_;

@@ -4,9 +4,10 @@
 #include "program/runtime.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/harness.h"
-#include "tools/bench/probe_clients.h"
+#include "tools/bench/probe_nodes.h"
 #include "tools/bench/probe_server.h"
 #include "tools/bench/process.h"
+#include "tools/bench/synthetic_nodes.h"
 
 namespace walwitness::bench {
 namespace {
@@ -16,7 +17,7 @@ constexpr Duration kStartDelay = std::chrono::milliseconds(100);
 struct ProbeOptions : LoadOptions {
   std::string directory;
   ProbeServerOptions server;
-  Duration send_interval = std::chrono::microseconds(150);
+  Duration send_interval = PacedPrimary::kDefaultSendInterval;
 };
 
 class ProbeTrial {
@@ -29,36 +30,39 @@ class ProbeTrial {
                           "primaries and replicas without a local disk"}} {
     if (is_on_tmpfs(options.directory)) facts_.labels.emplace_back("probe on tmpfs");
     for (const StreamLoad& load : list_streams(options.workload)) {
-      logs_.emplace_back(static_cast<uint32_t>(logs_.size()), load, &payloads_);
+      SyntheticStream& stream = streams_.emplace_back();
+      stream.configuration.stream = std::to_string(streams_.size() - 1);
+      stream.load = load;
+      stream.payloads = &payloads_;
     }
     const std::span<EventLoop* const> loops = harness.worker_loops;
     const size_t replica_count = options.server.replica_count;
-    primaries_.emplace(loops.first(options.thread_count), logs_.size(),
-                       [&](EventLoop& loop, size_t index) {
-                         return std::make_unique<ProbePrimary>(loop, server.get_address(),
-                                                               logs_[index], options.send_interval);
-                       });
-    replicas_.emplace(loops.subspan(options.thread_count), logs_.size() * replica_count,
-                      [&](EventLoop& loop, size_t index) {
-                        return std::make_unique<ProbeReplica>(loop, server.get_address(),
-                                                              logs_[index / replica_count]);
-                      });
+    const std::string address = server.get_address();
+    nodes_.primaries.emplace(
+        loops.first(options.thread_count), streams_.size(), [&](EventLoop& loop, size_t index) {
+          return create_probe_primary(loop, streams_[index], address, index, options.send_interval);
+        });
+    nodes_.replicas.emplace(loops.subspan(options.thread_count), streams_.size() * replica_count,
+                            [&](EventLoop& loop, size_t index) {
+                              return create_probe_replica(loop, streams_[index / replica_count],
+                                                          address, index / replica_count);
+                            });
   }
 
   Result<Json> run() {
     std::vector<double> stream_rates;
-    stream_rates.reserve(logs_.size());
+    stream_rates.reserve(streams_.size());
     // A closed-loop stream may have no rate.
-    for (const ProbeLog& log : logs_) stream_rates.push_back(std::max(log.load.rate, 1.0));
+    for (const SyntheticStream& stream : streams_) {
+      stream_rates.push_back(std::max(stream.load.rate, 1.0));
+    }
     RETURN_IF_ERROR(server_.start_serving(stream_rates));
     measurement_.emplace(options_.workload, get_time() + kStartDelay, options_.thread_count, false);
-    for (size_t index = 0; index < logs_.size(); ++index) {
-      primaries_->post(index, [&meter = measurement_->get_meter(index)](ProbePrimary& primary) {
-        primary.start_load(meter);
-      });
-    }
+    nodes_.start_load(*measurement_, [](size_t) { return std::nullopt; });
     RETURN_IF_ERROR(observe_load());
-    RETURN_IF_ERROR(finish_load());
+    const Duration timeout = options_.workload.timing.commit_timeout;
+    RETURN_IF_ERROR(nodes_.finish_load(timeout, timeout, /*is_native=*/false, facts_));
+    check_replica_lag(*measurement_, options_.max_replica_lag, facts_);
     return build_report(*measurement_, facts_);
   }
 
@@ -77,34 +81,13 @@ class ProbeTrial {
     return observe_interval(measurement_->get_schedule(), facts_, on_start, on_end);
   }
 
-  Status finish_load() {
-    const Duration timeout = options_.workload.timing.commit_timeout;
-    RETURN_IF_ERROR(poll_until(get_time() + timeout, [&] {
-      return primaries_->is_true_for_all(&ProbePrimary::is_finished);
-    }));
-    primaries_->visit(&ProbePrimary::finish);
-    const auto has_all_log = [&] { return replicas_->is_true_for_all(&ProbeReplica::is_finished); };
-    RETURN_IF_ERROR(poll_until(get_time() + timeout, has_all_log));
-    if (!has_all_log()) facts_.errors.emplace_back("a replica lacks committed log");
-    replicas_->visit([&](const ProbeReplica& replica) {
-      facts_.replica_lags_ns.merge(replica.get_lags_ns());
-      facts_.verification_error_count += replica.has_wrong_bytes() ? 1 : 0;
-    });
-    if (facts_.verification_error_count > 0) {
-      facts_.errors.emplace_back("a replica received wrong bytes");
-    }
-    check_replica_lag(*measurement_, options_.max_replica_lag, facts_);
-    return {};
-  }
-
   const ProbeOptions& options_;
   ProbeServer& server_;
   const PayloadPool payloads_;
   RunFacts facts_;
-  std::deque<ProbeLog> logs_;
+  std::deque<SyntheticStream> streams_;
   std::optional<Measurement> measurement_;
-  std::optional<LoopObjects<ProbeReplica>> replicas_;
-  std::optional<LoopObjects<ProbePrimary>> primaries_;
+  SyntheticNodes nodes_;
 };
 
 Status run_probe(ProbeOptions& options) {

@@ -2,9 +2,9 @@
 
 #include <deque>
 #include <mutex>
+#include <optional>
 
-#include "base/histogram.h"
-#include "tools/bench/measurement.h"
+#include "walwitness/types.h"
 
 namespace walwitness::bench {
 
@@ -12,23 +12,22 @@ namespace walwitness::bench {
 /// benchmark. One thread records, and any thread reads.
 class SendTimes {
  public:
-  /// Keeps at most one sample per millisecond, and none outside the measured interval.
-  void record_send(const Schedule& schedule, uint64_t end_offset, TimePoint time) {
-    if (time < next_sample_time_ || !schedule.is_measured(time)) return;
+  /// Keeps at most one sample per millisecond.
+  void record_send(uint64_t end_offset, TimePoint time) {
+    if (time < next_sample_time_) return;
     next_sample_time_ = time + std::chrono::milliseconds(1);
     const std::lock_guard lock(mutex_);
     samples_.push_back({end_offset, time});
   }
 
-  /// Records the lag of the samples from `next_index` that end at or before `received_offset`, and
-  /// advances `next_index`.
-  void record_lags(uint64_t received_offset, TimePoint time, size_t& next_index,
-                   Histogram& lags_ns) const {
+  /// If the sample at `next_index` ends at or before `received_offset`, advances `next_index` and
+  /// returns the sample's time.
+  std::optional<TimePoint> take_time(uint64_t received_offset, size_t& next_index) const {
     const std::lock_guard lock(mutex_);
-    for (; next_index < samples_.size() && samples_[next_index].end_offset <= received_offset;
-         ++next_index) {
-      lags_ns.record(std::max(time - samples_[next_index].time, Duration{}).count());
+    if (next_index == samples_.size() || samples_[next_index].end_offset > received_offset) {
+      return std::nullopt;
     }
+    return samples_[next_index++].time;
   }
 
  private:

@@ -1,18 +1,11 @@
 #include "tools/bench/synthetic_primary.h"
 
-#include <cstring>
-
 namespace walwitness::bench {
+namespace {
 
-SyntheticPrimary::SyntheticPrimary(EventLoop& loop, SyntheticStream& stream,
-                                   Compression compression)
-    : loop_(loop),
-      stream_(stream),
-      payloads_(*stream.payloads, stream.load.seed),
-      log_(create_memory_log_store(loop)),
-      writer_(create_log_writer(loop, stream.configuration, *log_, {.compression = compression},
-                                {.on_commit = [this](Lsn commit_lsn) { handle_commit(commit_lsn); },
-                                 .on_fenced = [this](const Error& error) { error_ = error; }})) {}
+constexpr uint64_t kMaxUnacknowledgedBytes = 32 * kMiB;
+
+}  // namespace
 
 void SyntheticPrimary::start_preload(uint64_t byte_count) {
   remaining_preload_bytes_ = byte_count;
@@ -21,7 +14,7 @@ void SyntheticPrimary::start_preload(uint64_t byte_count) {
 
 void SyntheticPrimary::continue_preload() {
   while (remaining_preload_bytes_ > 0 && try_append({})) {
-    remaining_preload_bytes_ -= std::min(remaining_preload_bytes_, pending_.back().byte_count);
+    remaining_preload_bytes_ -= std::min(remaining_preload_bytes_, pending_.back().payload_bytes);
   }
 }
 
@@ -32,41 +25,58 @@ void SyntheticPrimary::start_load(StreamMeter& meter) {
 }
 
 bool SyntheticPrimary::try_append(TimePoint scheduled_time) {
-  if (error_ || writer_->is_full()) return false;
-  // One buffer per thread stays in the cache.
-  thread_local std::string payload;
-  payload = payloads_.take_payload();
-  const RecordStamp stamp{appended_count_, loop_.get_time()};
-  std::memcpy(payload.data(), &stamp, sizeof stamp);
-  const Result<Lsn> end_lsn = writer_->append(payload);
-  if (!end_lsn) {
-    error_ = end_lsn.error();
-    return false;
-  }
-  ++appended_count_;
-  pending_.push_back({*end_lsn, scheduled_time, payload.size()});
-  return true;
+  const std::optional<AppendedCommit> commit = error_ ? std::nullopt : append_commit();
+  if (commit) pending_.push_back({*commit, scheduled_time});
+  return commit.has_value();
 }
 
-void SyntheticPrimary::handle_commit(Lsn commit_lsn) {
+void SyntheticPrimary::acknowledge_commits(uint64_t end_offset) {
+  if (pending_.empty() || pending_.front().end_offset > end_offset) return;
   const TimePoint now = loop_.get_time();
-  for (; !pending_.empty() && pending_.front().end_lsn <= commit_lsn; pending_.pop_front()) {
-    committed_payload_bytes_ += pending_.front().byte_count;
+  uint64_t committed_bytes = 0;
+  for (; !pending_.empty() && pending_.front().end_offset <= end_offset; pending_.pop_front()) {
+    const PendingCommit& commit = pending_.front();
+    committed_bytes = commit.end_offset;
+    committed_payload_bytes_ += commit.payload_bytes;
     if (!generator_) continue;
-    meter_->record_commit(pending_.front().scheduled_time, now, pending_.front().byte_count);
+    meter_->record_commit(commit.scheduled_time, now, commit.payload_bytes);
     generator_->release_slot(now);
   }
-  stream_.committed_count.store(appended_count_ - pending_.size(), std::memory_order_relaxed);
-  stream_.committed_bytes.store(commit_lsn.value, std::memory_order_relaxed);
-  log_->release(commit_lsn);
+  stream_.committed_bytes.store(committed_bytes, std::memory_order_relaxed);
   generator_ ? generator_->send_due() : continue_preload();
 }
 
 void SyntheticPrimary::finish() {
-  writer_.reset();
+  disconnect();
   for (const PendingCommit& commit : pending_) meter_->record_failure(commit.scheduled_time);
   pending_.clear();
   generator_->finish();
+}
+
+PacedPrimary::PacedPrimary(EventLoop& loop, SyntheticStream& stream, Duration send_interval)
+    : SyntheticPrimary(loop, stream),
+      send_interval_(send_interval),
+      payloads_(*stream.payloads, stream.load.seed),
+      send_timer_(loop.create_timer([this] { flush_log(); })) {}
+
+std::optional<SyntheticPrimary::AppendedCommit> PacedPrimary::append_commit() {
+  const uint64_t committed_bytes = get_stream().committed_bytes.load(std::memory_order_relaxed);
+  if (appended_bytes_ - committed_bytes > kMaxUnacknowledgedBytes) return std::nullopt;
+  const uint64_t begin_offset =
+      std::exchange(appended_bytes_, extend_log(payloads_.take_payload().size()));
+  if (!send_timer_->is_started()) {
+    const Duration delay = next_send_time_ - get_loop().get_time();
+    committed_bytes<sent_bytes_ && delay> Duration{} ? send_timer_->start(delay) : flush_log();
+  }
+  return AppendedCommit{appended_bytes_, appended_bytes_ - begin_offset};
+}
+
+void PacedPrimary::flush_log() {
+  const TimePoint now = get_loop().get_time();
+  next_send_time_ = now + send_interval_;
+  sent_bytes_ = appended_bytes_;
+  get_stream().send_times.record_send(sent_bytes_, now);
+  send_log();
 }
 
 }  // namespace walwitness::bench

@@ -1,35 +1,21 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 
 #include "tools/bench/load_generator.h"
-#include "tools/bench/payload.h"
-#include "walwitness/log_writer.h"
+#include "tools/bench/synthetic_stream.h"
 
 namespace walwitness::bench {
 
-/// Overwrites the start of each payload.
-struct RecordStamp {
-  uint64_t record_index = 0;
-  TimePoint append_time;
-};
-static_assert(sizeof(RecordStamp) == kMinRecordSize);
-
-/// What a primary and its replicas, which run on different threads, share.
-struct alignas(64) SyntheticStream {
-  Configuration configuration;
-  StreamLoad load;
-  const PayloadPool* payloads = nullptr;
-  std::atomic<uint64_t> committed_count = 0;
-  std::atomic<uint64_t> committed_bytes = 0;
-};
-
-/// A primary without a local disk, which commits generated records through a LogWriter.
+/// A primary without a local disk, which offers commits and records their outcomes. A subclass
+/// produces and sends the log.
 class SyntheticPrimary {
  public:
-  SyntheticPrimary(EventLoop& loop, SyntheticStream& stream, Compression compression);
+  SyntheticPrimary(EventLoop& loop, SyntheticStream& stream) : loop_(loop), stream_(stream) {}
+  virtual ~SyntheticPrimary() = default;
 
+  /// Called once the stream exists on the log host.
+  virtual void connect() {}
   /// Commits about `byte_count` bytes as fast as possible, unmeasured. Precedes start_load.
   void start_preload(uint64_t byte_count);
   bool is_preloaded() const { return error_ || pending_.empty(); }
@@ -41,29 +27,63 @@ class SyntheticPrimary {
   const std::optional<Error>& get_error() const { return error_; }
   uint64_t get_committed_payload_bytes() const { return committed_payload_bytes_; }
 
+ protected:
+  struct AppendedCommit {
+    uint64_t end_offset = 0;
+    uint64_t payload_bytes = 0;
+  };
+
+  /// Returns nullopt if the log cannot take a commit now.
+  virtual std::optional<AppendedCommit> append_commit() = 0;
+  virtual void disconnect() = 0;
+  /// Completes the commits that end at or before `end_offset`.
+  void acknowledge_commits(uint64_t end_offset);
+  void record_error(const Error& error) { error_ = error; }
+  EventLoop& get_loop() const { return loop_; }
+  SyntheticStream& get_stream() const { return stream_; }
+
  private:
-  struct PendingCommit {
-    Lsn end_lsn;
+  struct PendingCommit : AppendedCommit {
     TimePoint scheduled_time;
-    uint64_t byte_count = 0;
   };
 
   bool try_append(TimePoint scheduled_time);
   void continue_preload();
-  void handle_commit(Lsn commit_lsn);
 
   EventLoop& loop_;
   SyntheticStream& stream_;
-  PayloadSequence payloads_;
-  std::unique_ptr<LogStore> log_;
-  std::unique_ptr<LogWriter> writer_;
   StreamMeter* meter_ = nullptr;
   std::optional<LoadGenerator> generator_;
   std::deque<PendingCommit> pending_;
-  uint64_t appended_count_ = 0;
   uint64_t remaining_preload_bytes_ = 0;
   uint64_t committed_payload_bytes_ = 0;
   std::optional<Error> error_;
+};
+
+/// A primary whose log is a plain byte sequence. It sends at once if no log is in flight, and
+/// otherwise at most once per interval, as the client library does.
+class PacedPrimary : public SyntheticPrimary {
+ public:
+  static constexpr Duration kDefaultSendInterval = std::chrono::microseconds(150);
+
+  PacedPrimary(EventLoop& loop, SyntheticStream& stream, Duration send_interval);
+
+ protected:
+  /// Extends the log by a commit of about `payload_bytes`, and returns the log's end offset.
+  virtual uint64_t extend_log(uint64_t payload_bytes) = 0;
+  /// Sends the log that was added since the last call.
+  virtual void send_log() = 0;
+
+ private:
+  std::optional<AppendedCommit> append_commit() final;
+  void flush_log();
+
+  const Duration send_interval_;
+  PayloadSequence payloads_;
+  std::unique_ptr<Timer> send_timer_;
+  TimePoint next_send_time_;
+  uint64_t appended_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
 };
 
 }  // namespace walwitness::bench

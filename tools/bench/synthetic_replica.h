@@ -1,8 +1,8 @@
 #pragma once
 
-#include "tools/bench/synthetic_primary.h"
-#include "walwitness/lifetime.h"
-#include "walwitness/log_reader.h"
+#include "tools/bench/measurement.h"
+#include "tools/bench/synthetic_stream.h"
+#include "walwitness/event_loop.h"
 
 namespace walwitness::bench {
 
@@ -25,35 +25,25 @@ struct CatchUp {
   uint64_t received_bytes = 0;
 };
 
-/// Checks that a stream's records arrive in order and with the generated content.
-class RecordVerifier {
- public:
-  RecordVerifier(const PayloadPool& payloads, uint64_t seed) : payloads_(payloads, seed) {}
-
-  /// Returns the record's append time, or kCorruption.
-  Result<TimePoint> verify_record(std::string_view payload);
-  uint64_t get_record_count() const { return record_count_; }
-
- private:
-  PayloadSequence payloads_;
-  uint64_t record_count_ = 0;
-};
-
-/// A replica without a disk, which verifies what a LogReader delivers.
+/// A replica without a disk, which measures its lag and can go offline. A subclass receives and
+/// verifies the log.
 class SyntheticReplica {
  public:
   SyntheticReplica(EventLoop& loop, const SyntheticStream& stream, std::string name);
+  virtual ~SyntheticReplica() = default;
 
+  /// Starts or resumes receiving, once the stream exists on the log host.
+  void connect();
   void disconnect();
   /// `schedule` must outlive the replica.
   void start_run(const Schedule& schedule, const std::optional<OfflinePlan>& offline_plan);
-  /// Returns true if the replica has stopped, or holds every committed record.
+  /// Returns true if the replica has stopped, or holds all committed log.
   bool is_finished() const;
-  /// Disconnects, and reports surplus records as an error. So are missing ones, unless the slot
-  /// broke after a planned outage.
-  void finish();
+  /// Disconnects, and reports missing log as an error, unless the slot broke after a planned
+  /// outage. Log past the last acknowledged commit is an error if `forbids_surplus`.
+  void finish(bool forbids_surplus);
 
-  /// Time from a record's append time to its delivery, except while offline or catching up.
+  /// Time from the primary's append to delivery, except while offline or catching up.
   const Histogram& get_lags_ns() const { return lags_ns_; }
   uint64_t get_verification_error_count() const { return verification_error_count_; }
   /// Returns the first error.
@@ -61,22 +51,34 @@ class SyntheticReplica {
   bool is_slot_broken() const { return is_slot_broken_; }
   const std::optional<CatchUp>& get_catch_up() const { return catch_up_; }
 
+ protected:
+  virtual void open_session() = 0;
+  virtual void close_session() = 0;
+
+  /// The log was received up to `end_offset`. `append_time` is that of its last part, if known.
+  void record_delivery(uint64_t end_offset, std::optional<TimePoint> append_time);
+  /// Like record_delivery, for the log of a PacedPrimary.
+  void record_paced_delivery(uint64_t end_offset);
+  void record_wrong_log(std::string_view message);
+  /// The session has ended for good: with kResyncRequired if the slot is broken.
+  void record_stop(const Error& error);
+
+  EventLoop& get_loop() const { return loop_; }
+  const SyntheticStream& get_stream() const { return stream_; }
+  const std::string& get_name() const { return name_; }
+  uint64_t get_received_bytes() const { return received_bytes_; }
+
  private:
-  void connect();
-  void handle_record(Lsn end_lsn, std::string_view payload);
-  void handle_stop(const Error& error);
   void handle_offline_timer();
   void record_error(std::string_view message);
 
   EventLoop& loop_;
   const SyntheticStream& stream_;
   const std::string name_;
-  RecordVerifier verifier_;
-  std::unique_ptr<LogStore> log_;
-  std::unique_ptr<LogReader> reader_;
   const Schedule* schedule_ = nullptr;
-  Lsn applied_lsn_;
-  bool is_release_scheduled_ = false;
+  uint64_t received_bytes_ = 0;
+  size_t next_sample_index_ = 0;
+  bool is_connected_ = false;
   bool is_stopped_ = false;
   bool is_slot_broken_ = false;
   Histogram lags_ns_;
@@ -84,10 +86,9 @@ class SyntheticReplica {
   std::optional<std::string> error_;
   OfflinePlan offline_plan_;
   TimePoint offline_time_;
-  Lsn offline_lsn_;
+  uint64_t offline_offset_ = 0;
   std::optional<CatchUp> catch_up_;
   std::unique_ptr<Timer> offline_timer_;
-  Lifetime lifetime_;
 };
 
 }  // namespace walwitness::bench

@@ -5,7 +5,9 @@
 #include "base/check.h"
 #include "base/units.h"
 #include "tools/bench/catch_up_report.h"
+#include "tools/bench/native_nodes.h"
 #include "tools/bench/slot_monitor.h"
+#include "tools/bench/synthetic_nodes.h"
 
 namespace walwitness::bench {
 namespace {
@@ -13,7 +15,6 @@ namespace {
 /// Leaves time to start every generator.
 constexpr Duration kStartDelay = std::chrono::milliseconds(100);
 constexpr Duration kStatusInterval = std::chrono::milliseconds(100);
-constexpr size_t kMaxErrorCount = 10;
 
 class WitnessBenchmark {
  public:
@@ -34,6 +35,8 @@ class WitnessBenchmark {
       RETURN_IF_ERROR(observe_load());
       RETURN_IF_ERROR(finish_load());
     }
+    // It would otherwise report the loss of each node.
+    host_.stop_process();
     Json report = build_report(*measurement_, facts_);
     add_volume_figures(report);
     slot_monitor_.add_figures(report);
@@ -59,19 +62,36 @@ class WitnessBenchmark {
       }
       configurations.push_back(&stream.configuration);
     }
-    RETURN_IF_ERROR(host_.create_streams(configurations));
-    const std::span<EventLoop* const> loops = harness_.worker_loops;
-    primaries_.emplace(list_primary_loops(), streams_.size(), [&](EventLoop& loop, size_t index) {
-      return std::make_unique<SyntheticPrimary>(loop, streams_[index], options_.compression);
-    });
-    replicas_.emplace(loops.subspan(options_.primary_thread_count), get_replica_count(),
-                      [&](EventLoop& loop, size_t index) {
-                        const SyntheticStream& stream = streams_[index / options_.replica_count];
-                        const Member& replica =
-                            stream.configuration.replicas[index % options_.replica_count];
-                        return std::make_unique<SyntheticReplica>(loop, stream, replica.name);
-                      });
+    RETURN_IF_ERROR(create_nodes());
+    RETURN_IF_ERROR(
+        host_.create_streams(configurations, options_.postgres ? WalGenerator::kBeginLsn : Lsn{}));
+    nodes_.primaries->visit(&SyntheticPrimary::connect);
+    nodes_.replicas->visit(&SyntheticReplica::connect);
     return host_.wait_for_sessions(configurations);
+  }
+
+  Status create_nodes() {
+    Status status;
+    const auto take_node = [&]<typename Node>(Result<std::unique_ptr<Node>> node) {
+      if (!node) status = make_error(node.error());
+      return std::move(node).value_or(nullptr);
+    };
+    const std::optional<PostgresNodeOptions>& postgres = options_.postgres;
+    nodes_.primaries.emplace(
+        list_primary_loops(), streams_.size(), [&](EventLoop& loop, size_t index) {
+          return postgres ? take_node(create_postgres_primary(loop, streams_[index], *postgres))
+                          : create_native_primary(loop, streams_[index], options_.compression);
+        });
+    const auto create_replica = [&](EventLoop& loop, size_t index) {
+      SyntheticStream& stream = streams_[index / options_.replica_count];
+      index %= options_.replica_count;
+      return postgres
+                 ? take_node(create_postgres_standby(loop, stream, index, *postgres))
+                 : create_native_replica(loop, stream, stream.configuration.replicas[index].name);
+    };
+    nodes_.replicas.emplace(std::span(harness_.worker_loops).subspan(options_.primary_thread_count),
+                            get_replica_count(), create_replica);
+    return status;
   }
 
   std::vector<EventLoop*> list_primary_loops() const {
@@ -96,15 +116,15 @@ class WitnessBenchmark {
     const uint64_t byte_count = options_.offline_plan.preload_bytes;
     if (byte_count == 0) return {};
     for (size_t index = 0; index < get_replica_count(); ++index) {
-      if (is_offline_replica(index)) replicas_->post(index, &SyntheticReplica::disconnect);
+      if (is_offline_replica(index)) nodes_.replicas->post(index, &SyntheticReplica::disconnect);
     }
-    replicas_->visit([](SyntheticReplica&) {});
+    nodes_.replicas->visit([](SyntheticReplica&) {});
     for (size_t index = 0; index < options_.offline_stream_count; ++index) {
-      primaries_->post(index,
-                       [=](SyntheticPrimary& primary) { primary.start_preload(byte_count); });
+      nodes_.primaries->post(index,
+                             [=](SyntheticPrimary& primary) { primary.start_preload(byte_count); });
     }
     const auto is_preloaded = [&] {
-      return primaries_->is_true_for_all(&SyntheticPrimary::is_preloaded);
+      return nodes_.primaries->is_true_for_all(&SyntheticPrimary::is_preloaded);
     };
     while (!is_preloaded()) {
       const uint64_t committed_bytes = sum_committed_bytes();
@@ -121,20 +141,9 @@ class WitnessBenchmark {
   void start_load() {
     measurement_.emplace(options_.workload, get_time() + kStartDelay, options_.primary_thread_count,
                          false);
-    for (size_t index = 0; index < get_replica_count(); ++index) {
-      const auto plan =
-          is_offline_replica(index) ? std::optional(options_.offline_plan) : std::nullopt;
-      replicas_->post(index, [this, plan](SyntheticReplica& replica) {
-        replica.start_run(measurement_->get_schedule(), plan);
-      });
-    }
-    // No record may be sent before every replica has its schedule.
-    replicas_->visit([](SyntheticReplica&) {});
-    for (size_t index = 0; index < streams_.size(); ++index) {
-      primaries_->post(index, [&meter = measurement_->get_meter(index)](SyntheticPrimary& primary) {
-        primary.start_load(meter);
-      });
-    }
+    nodes_.start_load(*measurement_, [this](size_t index) {
+      return is_offline_replica(index) ? std::optional(options_.offline_plan) : std::nullopt;
+    });
   }
 
   uint64_t sum_committed_bytes() const {
@@ -178,26 +187,9 @@ class WitnessBenchmark {
   }
 
   Status finish_load() {
-    RETURN_IF_ERROR(poll_until(get_time() + options_.workload.timing.commit_timeout, [&] {
-      return primaries_->is_true_for_all(&SyntheticPrimary::is_finished);
-    }));
-    // The writers stay connected until they have announced their last commit_lsn.
-    RETURN_IF_ERROR(poll_until(get_time() + options_.catch_up_timeout, [&] {
-      return replicas_->is_true_for_all(&SyntheticReplica::is_finished);
-    }));
-    primaries_->visit([&](SyntheticPrimary& primary) {
-      primary.finish();
-      payload_bytes_ += primary.get_committed_payload_bytes();
-      if (primary.get_error()) facts_.errors.push_back(fmt::format("{}", *primary.get_error()));
-    });
-    replicas_->visit([&](SyntheticReplica& replica) {
-      replica.finish();
-      facts_.replica_lags_ns.merge(replica.get_lags_ns());
-      facts_.verification_error_count += replica.get_verification_error_count();
-      if (replica.get_error()) facts_.errors.push_back(*replica.get_error());
-    });
+    RETURN_IF_ERROR(nodes_.finish_load(options_.workload.timing.commit_timeout,
+                                       options_.catch_up_timeout, !options_.postgres, facts_));
     check_usable_replicas();
-    facts_.errors.resize(std::min(facts_.errors.size(), kMaxErrorCount));
     check_replica_lag(*measurement_, options_.max_replica_lag, facts_);
     return host_.check_running();
   }
@@ -206,7 +198,7 @@ class WitnessBenchmark {
     std::vector<uint64_t> broken_counts(streams_.size());
     for (size_t index = 0; index < get_replica_count(); ++index) {
       const size_t stream_index = index / options_.replica_count;
-      if (replicas_->call(index, std::mem_fn(&SyntheticReplica::is_slot_broken)) &&
+      if (nodes_.replicas->call(index, std::mem_fn(&SyntheticReplica::is_slot_broken)) &&
           ++broken_counts[stream_index] == options_.replica_count) {
         facts_.errors.push_back(fmt::format("stream {}: the last usable replica's slot broke",
                                             streams_[stream_index].configuration.stream));
@@ -219,14 +211,18 @@ class WitnessBenchmark {
       if (numerator == 0 || denominator == 0) return nullptr;
       return round_figure(static_cast<double>(numerator) / static_cast<double>(denominator));
     };
-    report["compression_ratio"] = divide(payload_bytes_, sum_committed_bytes());
+    uint64_t payload_bytes = 0;
+    nodes_.primaries->visit([&](const SyntheticPrimary& primary) {
+      payload_bytes += primary.get_committed_payload_bytes();
+    });
+    report["compression_ratio"] = divide(payload_bytes, sum_committed_bytes());
     report["disk_bytes_per_log_byte"] =
         divide(facts_.witness_usage.value_or(ProcessUsage{}).written_bytes, measured_log_bytes_);
   }
 
   CatchUp sum_catch_ups() const {
     CatchUp total{.begin_time = TimePoint::max(), .end_time = TimePoint{}};
-    replicas_->visit([&](const SyntheticReplica& replica) {
+    nodes_.replicas->visit([&](const SyntheticReplica& replica) {
       const std::optional<CatchUp>& catch_up = replica.get_catch_up();
       if (!catch_up) return;
       total.begin_time = std::min(total.begin_time, catch_up->begin_time);
@@ -256,13 +252,11 @@ class WitnessBenchmark {
   const std::vector<PayloadPool> payloads_;
   RunFacts facts_;
   SlotMonitor slot_monitor_;
-  uint64_t payload_bytes_ = 0;
   uint64_t measured_log_bytes_ = 0;
   uint64_t loaded_catch_up_bytes_ = 0;
   std::deque<SyntheticStream> streams_;
   std::optional<Measurement> measurement_;
-  std::optional<LoopObjects<SyntheticReplica>> replicas_;
-  std::optional<LoopObjects<SyntheticPrimary>> primaries_;
+  SyntheticNodes nodes_;
 };
 
 }  // namespace

@@ -1,8 +1,9 @@
 #pragma once
 
 #include "tools/bench/log_host.h"
+#include "tools/bench/postgres_nodes.h"
 #include "tools/bench/report.h"
-#include "tools/bench/synthetic_replica.h"
+#include "walwitness/log_writer.h"
 
 namespace walwitness::bench {
 
@@ -11,6 +12,8 @@ struct WitnessBenchmarkOptions {
   std::string stream_prefix;
   uint64_t replica_count = 0;
   Compression compression = Compression::kNone;
+  /// If set, the nodes speak PostgreSQL's protocol.
+  std::optional<PostgresNodeOptions> postgres;
   /// The first offline_replica_count replicas of this many streams follow offline_plan. These
   /// streams come first in the workload.
   uint64_t offline_stream_count = 0;

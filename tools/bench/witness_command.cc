@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "base/units.h"
 #include "program/runtime.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/witness_benchmark.h"
@@ -24,6 +25,7 @@ struct WitnessOptions : LoadOptions {
                    .concurrency = 32,
                    .sizes = {{kMiB}}};
   std::string witness_flags;
+  std::string wal_path;
   bool uses_generated_tls = false;
 };
 
@@ -106,7 +108,22 @@ std::vector<std::string> list_labels(const WitnessOptions& options) {
   if (!options.host.address.empty()) labels.emplace_back("external witness on unknown storage");
   if (!options.runtime.tls.ca_file.empty()) labels.emplace_back("TLS");
   if (options.benchmark.compression == Compression::kLz4) labels.emplace_back("LZ4");
+  if (const auto& postgres = options.benchmark.postgres) {
+    labels.push_back(fmt::format("PostgreSQL's protocol, with WAL that repeats after {}",
+                                 format_size(postgres->sample.records.size())));
+  }
   return labels;
+}
+
+Status load_postgres_options(WitnessOptions& options) {
+  PostgresNodeOptions& postgres = options.benchmark.postgres.emplace();
+  options.host.accepts_standbys = true;
+  ASSIGN_OR_RETURN(postgres.sample, load_wal_sample(options.wal_path));
+  if (options.runtime.tls.ca_file.empty()) return {};
+  // The synthetic standbys have no password.
+  options.host.arguments.emplace_back("--insecure");
+  ASSIGN_OR_RETURN(postgres.tls, load_tls_context(options.runtime.tls));
+  return {};
 }
 
 Status run_witness(WitnessOptions& options) {
@@ -122,6 +139,7 @@ Status run_witness(WitnessOptions& options) {
     ASSIGN_OR_RETURN(certificate_directory, TemporaryDirectory::create("/dev/shm"));
     RETURN_IF_ERROR(generate_certificates(certificate_directory->get_path(), options));
   }
+  if (!options.wal_path.empty()) RETURN_IF_ERROR(load_postgres_options(options));
   add_witness_arguments(options);
   options.runtime.etcd_urls.clear();
   const size_t stream_count = list_streams(benchmark.workload).size();
@@ -130,9 +148,10 @@ Status run_witness(WitnessOptions& options) {
       options.replica_thread_count, std::max<size_t>(1, stream_count * benchmark.replica_count));
   const std::string prefix = benchmark.stream_prefix;
   const auto coordinate = [&](Harness& harness) -> Status {
-    ASSIGN_OR_RETURN(const auto host, LogHost::open(harness.control_loop, options.host));
     benchmark.labels = list_labels(options);
-    const auto run_trial = [&](double rate) {
+    const auto run_trial = [&](double rate) -> Result<Json> {
+      ASSIGN_OR_RETURN(const auto host, LogHost::open(harness.control_loop, options.host));
+      if (benchmark.postgres) benchmark.postgres->standby_address = host->get_standby_address();
       benchmark.workload.groups = list_groups(options, rate);
       benchmark.stream_prefix = fmt::format("{}-{:08x}", prefix, std::random_device()());
       return run_witness_benchmark(harness, *host, benchmark);
@@ -204,6 +223,10 @@ void add_witness_command(CLI::App& program) {
       command, "--compression",
       [&benchmark = options->benchmark](Compression value) { benchmark.compression = value; },
       {{"none", Compression::kNone}, {"lz4", Compression::kLz4}}, "Compression by the writer");
+  command
+      .add_option("--postgres-wal", options->wal_path,
+                  "Speak PostgreSQL's protocol, with the records in this file of WAL segments")
+      ->excludes("--address", "--payload", "--compression");
   command.add_option("--idle-streams", options->idle_group.stream_count, "Further, quiet streams");
   command.add_option("--idle-rate", options->idle_stream_rate, "Commits per second of each");
   command.add_option("--bulk-streams", options->bulk_group.stream_count,

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "replication/record_format.h"
+#include "tools/bench/native_nodes.h"
 #include "tools/bench/payload.h"
-#include "tools/bench/synthetic_replica.h"
 
 namespace walwitness::bench {
 namespace {

@@ -1,0 +1,206 @@
+#include "tools/bench/postgres_nodes.h"
+
+#include "base/check.h"
+#include "postgres/naming.h"
+#include "postgres/wal_download.h"
+#include "replication/log_queue.h"
+#include "tools/bench/postgres_server.h"
+
+namespace walwitness::bench {
+namespace {
+
+constexpr Lsn kBeginLsn = WalGenerator::kBeginLsn;
+/// The limit of a walsender.
+constexpr uint64_t kMaxMessageBytes = 128 * kKiB;
+/// A log host that reconnects compares the end of its log with the primary's.
+constexpr uint64_t kRetainedBytes = 128 * kKiB;
+constexpr uint64_t kVerificationBytes = 16 * kKiB;
+constexpr Duration kReconnectInterval = std::chrono::milliseconds(20);
+
+class PostgresPrimary final : public PacedPrimary {
+ public:
+  PostgresPrimary(EventLoop& loop, SyntheticStream& stream, const WalSample& sample)
+      : PacedPrimary(loop, stream, kDefaultSendInterval),
+        generator_(sample, stream.configuration.system_id) {}
+
+  Result<std::string> start_listening(const std::shared_ptr<TlsContext>& tls) {
+    const auto on_start = [this](Lsn start_lsn) {
+      if (start_lsn < wal_.get_start_lsn() || start_lsn > wal_.get_end_lsn()) return false;
+      sent_lsn_ = start_lsn;
+      return true;
+    };
+    ASSIGN_OR_RETURN(
+        server_, PostgresServer::create(get_loop(), get_stream().configuration.system_id, tls,
+                                        {.get_flush_lsn = [this] { return wal_.get_end_lsn(); },
+                                         .on_start = on_start,
+                                         .on_streaming = [this] { send_messages(); },
+                                         .on_status = [this](Lsn lsn) { handle_status(lsn); }}));
+    return server_->get_address();
+  }
+
+ private:
+  /// The server stays, since the log host would report its loss.
+  void disconnect() override {}
+
+  uint64_t extend_log(uint64_t payload_bytes) override {
+    generator_.generate_records(target_lsn_ += payload_bytes, unflushed_wal_);
+    return generator_.get_end_lsn() - kBeginLsn;
+  }
+
+  void send_log() override {
+    wal_.append(Bytes(unflushed_wal_));
+    unflushed_wal_.clear();
+    send_messages();
+  }
+
+  /// As in PostgreSQL, a message ends at the end of the WAL or at a page boundary.
+  void send_messages() {
+    while (sent_lsn_ < wal_.get_end_lsn()) {
+      const Lsn limit_lsn{(sent_lsn_.value + kMaxMessageBytes) &
+                          -uint64_t{WalGenerator::kPageBytes}};
+      const Lsn end_lsn = std::min(limit_lsn, wal_.get_end_lsn());
+      std::vector<Bytes> parts;
+      wal_.collect_slices(sent_lsn_, end_lsn, parts);
+      server_->send_wal(std::exchange(sent_lsn_, end_lsn), std::move(parts));
+    }
+  }
+
+  void handle_status(Lsn flush_lsn) {
+    if (flush_lsn > wal_.get_end_lsn()) {
+      return record_error({ErrorCode::kProtocolError,
+                           fmt::format("the log host reported flush_lsn={}, past the WAL's end {}",
+                                       flush_lsn, wal_.get_end_lsn())});
+    }
+    if (flush_lsn <= kBeginLsn) return;
+    wal_.release(Lsn{flush_lsn.value - kRetainedBytes});
+    acknowledge_commits(flush_lsn - kBeginLsn);
+  }
+
+  WalGenerator generator_;
+  /// Where the WAL would end if records had any size.
+  Lsn target_lsn_ = kBeginLsn;
+  std::string unflushed_wal_;
+  LogQueue wal_{kBeginLsn};
+  Lsn sent_lsn_ = kBeginLsn;
+  std::unique_ptr<PostgresServer> server_;
+};
+
+class PostgresStandby final : public SyntheticReplica {
+ public:
+  PostgresStandby(EventLoop& loop, const SyntheticStream& stream, std::string name,
+                  const PostgresNodeOptions& options)
+      : SyntheticReplica(loop, stream, std::move(name)),
+        options_(options),
+        generator_(options.sample, stream.configuration.system_id),
+        reconnect_timer_(loop.create_timer([this] { open_session(); })) {}
+
+  /// The log host advances a slot only as far as the node at the replica's address confirms.
+  Result<std::string> start_listening() {
+    ASSIGN_OR_RETURN(server_, PostgresServer::create(
+                                  get_loop(), get_stream().configuration.system_id, options_.tls,
+                                  {.get_flush_lsn = [this] { return get_flush_lsn(); }}));
+    return server_->get_address();
+  }
+
+ private:
+  Lsn get_flush_lsn() const { return kBeginLsn + get_received_bytes(); }
+
+  void open_session() override {
+    connection_.emplace(
+        get_loop(),
+        postgres::PqOptions{.address = options_.standby_address,
+                            .parameters = {{"user", get_stream().configuration.stream},
+                                           {"replication", "true"},
+                                           {"sslmode", options_.tls ? "require" : "disable"}}});
+    download_.emplace(
+        *connection_,
+        postgres::ClusterMetadata{.segment_bytes = WalGenerator::kSegmentBytes, .timeline = 1},
+        postgres::get_slot_name(get_name()), get_flush_lsn(),
+        postgres::WalDownload::Handlers{
+            .on_started = [this] { schedule_status(); },
+            .on_wal = [this](const postgres::WalData& wal) { receive_wal(wal.data.view()); },
+            .on_keepalive = [this](const postgres::Keepalive&) { schedule_status(); },
+            .on_ended = [this](const Error& error) { handle_end(error); }});
+  }
+
+  void close_session() override {
+    reconnect_timer_->cancel();
+    download_.reset();
+    connection_.reset();
+  }
+
+  void handle_end(Error error) {
+    if (connection_->get_sqlstate() == postgres::sqlstate::kInvalidatedSlot) {
+      error.code = ErrorCode::kResyncRequired;
+    }
+    close_session();
+    const bool is_temporary =
+        error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
+    is_temporary ? reconnect_timer_->start(kReconnectInterval) : record_stop(error);
+  }
+
+  void receive_wal(std::string_view data) {
+    const Lsn begin_lsn = get_flush_lsn();
+    record_paced_delivery(get_received_bytes() + data.size());
+    while (!data.empty()) {
+      if (verified_bytes_ == expected_wal_.size()) {
+        expected_wal_.clear();
+        verified_bytes_ = 0;
+        generator_.generate_records(generator_.get_end_lsn() + kVerificationBytes, expected_wal_);
+      }
+      const auto expected = std::string_view(expected_wal_).substr(verified_bytes_, data.size());
+      if (!data.starts_with(expected)) {
+        record_wrong_log(fmt::format("wrong WAL after {}", postgres::format_lsn(begin_lsn)));
+      }
+      verified_bytes_ += expected.size();
+      data.remove_prefix(expected.size());
+    }
+    schedule_status();
+  }
+
+  /// A walreceiver reports once per batch of messages.
+  void schedule_status() {
+    if (std::exchange(is_status_scheduled_, true)) return;
+    get_loop().defer(lifetime_.guard([this] {
+      is_status_scheduled_ = false;
+      const Lsn lsn = get_flush_lsn();
+      if (connection_) connection_->send_copy_data(postgres::encode_status({lsn, lsn, lsn}));
+    }));
+  }
+
+  const PostgresNodeOptions& options_;
+  WalGenerator generator_;
+  std::string expected_wal_;
+  /// Of expected_wal_.
+  size_t verified_bytes_ = 0;
+  std::unique_ptr<PostgresServer> server_;
+  std::optional<postgres::PqConnection> connection_;
+  std::optional<postgres::WalDownload> download_;
+  std::unique_ptr<Timer> reconnect_timer_;
+  bool is_status_scheduled_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SyntheticPrimary>> create_postgres_primary(
+    EventLoop& loop, SyntheticStream& stream, const PostgresNodeOptions& options) {
+  auto primary = std::make_unique<PostgresPrimary>(loop, stream, options.sample);
+  Configuration& configuration = stream.configuration;
+  configuration.database = DatabaseKind::kPostgres;
+  configuration.settings = {{std::string(postgres::kRequireModuleSetting.key), "off"}};
+  configuration.primary.incarnation = PostgresServer::kIncarnation;
+  ASSIGN_OR_RETURN(configuration.primary.address, primary->start_listening(options.tls));
+  return primary;
+}
+
+Result<std::unique_ptr<SyntheticReplica>> create_postgres_standby(
+    EventLoop& loop, SyntheticStream& stream, size_t replica_index,
+    const PostgresNodeOptions& options) {
+  Member& member = stream.configuration.replicas[replica_index];
+  auto standby = std::make_unique<PostgresStandby>(loop, stream, member.name, options);
+  ASSIGN_OR_RETURN(member.address, standby->start_listening());
+  return standby;
+}
+
+}  // namespace walwitness::bench

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <atomic>
+
+#include "tools/bench/payload.h"
+#include "tools/bench/send_times.h"
+#include "walwitness/configuration.h"
+
+namespace walwitness::bench {
+
+/// What a primary and its replicas, which run on different threads, share. An offset counts the
+/// bytes from the start of the stream's log.
+struct alignas(64) SyntheticStream {
+  Configuration configuration;
+  StreamLoad load;
+  const PayloadPool* payloads = nullptr;
+  /// The offset at which the last acknowledged commit ends.
+  std::atomic<uint64_t> committed_bytes = 0;
+  /// Only a PacedPrimary records them.
+  SendTimes send_times;
+};
+
+}  // namespace walwitness::bench
