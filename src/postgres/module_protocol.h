@@ -31,7 +31,10 @@ inline constexpr char kBaseBackupApplicationName[] = "pg_basebackup";
 /// `SET <this> = '<witness name>'` tells the module that the witness was unsealed after it received
 /// the result of the session's previous such statement. It returns when a client needs that again.
 inline constexpr char kTermExchangeSetting[] = "walwitness.term_exchange";
-/// Without such a client, the statement returns after this long.
+/// With this after the statement, the module enters COPY BOTH mode instead, and the witness returns
+/// each message while it is unsealed. The module of 0.1.0 ignores it.
+inline constexpr char kCopyExchangeComment[] = "/* COPY BOTH */";
+/// Either form of the statement returns after at most this long.
 inline constexpr int kMaxTermExchangeMs = 1000;
 
 }  // namespace walwitness::postgres

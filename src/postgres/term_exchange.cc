@@ -19,7 +19,8 @@ PqOptions disable_statement_timeout(PqOptions options) {
 TermExchange::TermExchange(AdapterStream& stream, PqOptions options)
     : stream_(stream),
       term_(stream.get_configuration().term),
-      statement_(fmt::format("SET {} = '{}'", kTermExchangeSetting, get_witness_name(term_))),
+      statement_(fmt::format("SET {} = '{}' {}", kTermExchangeSetting, get_witness_name(term_),
+                             kCopyExchangeComment)),
       connection_(stream.get_loop(), disable_statement_timeout(std::move(options))) {
   send_confirmation();
 }
@@ -28,15 +29,23 @@ bool TermExchange::has_stopped() const {
   return connection_.is_idle() || stream_.get_loop().get_time() - send_time_ >= kReplyTimeout;
 }
 
+bool TermExchange::is_unsealed() const {
+  const SystemId system_id = stream_.get_configuration().system_id;
+  return stream_.check_session(SessionKind::kWriter, system_id, term_).has_value();
+}
+
 void TermExchange::send_confirmation() {
-  const Configuration& configuration = stream_.get_configuration();
-  if (!stream_.check_session(SessionKind::kWriter, configuration.system_id, term_)) return;
+  if (!is_unsealed()) return;
   send_time_ = stream_.get_loop().get_time();
-  connection_.execute(statement_, [this](const Result<PqResult>& result) {
+  auto on_request = [this](const Bytes& message) {
+    if (is_unsealed()) connection_.send_copy_data(message.view());
+  };
+  auto on_done = [this](const Result<PqResult>& result) {
     if (result) return send_confirmation();
     log_info("stream {}: stopped confirming term={} for the primary's reads: {}",
              stream_.get_configuration().stream, term_, result.error().message);
-  });
+  };
+  connection_.start_copy(statement_, {.on_data = on_request, .on_done = on_done});
 }
 
 }  // namespace walwitness::postgres

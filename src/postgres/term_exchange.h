@@ -15,6 +15,7 @@ class TermExchange {
   bool has_stopped() const;
 
  private:
+  bool is_unsealed() const;
   void send_confirmation();
 
   AdapterStream& stream_;

@@ -37,8 +37,7 @@ bool lacks_module(pid_t pid) {
   while (!has_module && fgets(line, sizeof(line), file) != nullptr) {
     has_module = strstr(line, "/walwitness.so") != nullptr;
   }
-  rewind(file);
-  const bool is_running = fgetc(file) != EOF;
+  const bool is_running = fseek(file, 0, SEEK_SET) == 0 && fgetc(file) != EOF;
   FreeFile(file);
   return is_running && !has_module;
 }

@@ -42,4 +42,19 @@ bool can_defer_confirmation(const PlannedStmt* plan) {
   return true;
 }
 
+bool can_overlap_confirmation(const PlannedStmt* plan) {
+  // A transaction with one snapshot confirms only once.
+  if (!settings.confirm_reads || plan->commandType != CMD_SELECT || plan->hasModifyingCTE ||
+      plan->rowMarks != NIL || MyBackendType != B_BACKEND || ActivePortal == nullptr ||
+      ActivePortal->strategy != PORTAL_ONE_SELECT || ActivePortal->status != PORTAL_DEFINED ||
+      IsolationUsesXactSnapshot() || is_term_confirmed() || !has_caught_up()) {
+    return false;
+  }
+  for (int index = 0; index < list_length(plan->rtable); ++index) {
+    const auto* entry = static_cast<const RangeTblEntry*>(list_nth(plan->rtable, index));
+    if (entry->relkind == RELKIND_FOREIGN_TABLE) return false;
+  }
+  return true;
+}
+
 }  // namespace walwitness::postgres_module

@@ -1,5 +1,5 @@
-/// Decides whether a write may run before the term is confirmed. Its replies are then held until
-/// its commit's wait for the witness, or else an ordinary confirmation, proves the term.
+/// Decides whether a statement may run before the term is confirmed. Its replies are then held
+/// until a confirmation, or a write's commit, proves the term.
 #pragma once
 
 #include "postgres_module/server_headers.h"
@@ -8,5 +8,8 @@ namespace walwitness::postgres_module {
 
 /// `plan` is an INSERT, UPDATE, DELETE or MERGE without RETURNING, on a primary.
 bool can_defer_confirmation(const PlannedStmt* plan);
+
+/// Whether `plan`, on a primary, is a client's SELECT that only its functions can give an effect.
+bool can_overlap_confirmation(const PlannedStmt* plan);
 
 }  // namespace walwitness::postgres_module

@@ -13,6 +13,7 @@
 #include "postgres_module/settings.h"
 #include "postgres_module/status_query.h"
 #include "postgres_module/term.h"
+#include "postgres_module/term_exchange.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -29,6 +30,8 @@ ProcessUtility_hook_type next_process_utility = nullptr;
 bool has_accessed_user_data = false;
 /// Whether the current transaction ran a write before it confirmed the term.
 bool has_deferred_write = false;
+/// Whether the current transaction has started a read whose confirmation may be outstanding.
+bool has_overlapped_read = false;
 /// Whether the current transaction prepared a call for which `has_effect_without_transaction`.
 bool has_nontransactional_effect = false;
 /// Whether the process is between `begin_protected_commit` and `end_protected_commit`.
@@ -117,6 +120,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   end_protected_commit();
   has_accessed_user_data = false;
   has_deferred_write = false;
+  has_overlapped_read = false;
   has_nontransactional_effect = false;
   reset_transaction_term();
   refresh_replay_state();
@@ -165,9 +169,11 @@ void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int 
       debug_query_string == nullptr) {
     // A call through the fast-path protocol has no query text and passes no other hook.
     admit_statement(/*accesses_user_data=*/true);
-  } else if (access == OAT_FUNCTION_EXECUTE && has_deferred_write &&
-             object >= FirstNormalObjectId) {
-    // A user's function can have effects that no abort undoes.
+  } else if (access == OAT_FUNCTION_EXECUTE &&
+             (object >= FirstNormalObjectId
+                  ? has_deferred_write || has_overlapped_read
+                  : has_overlapped_read && func_volatile(object) == PROVOLATILE_VOLATILE)) {
+    // Such a function can have effects that no abort undoes.
     confirm_output();
   }
   if (access == OAT_FUNCTION_EXECUTE) {
@@ -180,11 +186,14 @@ void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int 
 void start_executor(QueryDesc* query, int flags) {
   const PlannedStmt* statement = query->plannedstmt;
   const bool returns_no_rows = statement->commandType != CMD_SELECT && !statement->hasReturning;
-  if (returns_no_rows && is_enforced() && can_defer_confirmation(statement)) {
+  const bool is_deferred = returns_no_rows && is_enforced() && can_defer_confirmation(statement);
+  if (is_deferred ||
+      (is_data_plan(statement) && is_enforced() && can_overlap_confirmation(statement))) {
     deliver_deferred_cancel();
     require_protection();
+    if (!is_deferred) start_confirmation();
     has_accessed_user_data = true;
-    has_deferred_write = true;
+    (is_deferred ? has_deferred_write : has_overlapped_read) = true;
     hold_output();
   } else {
     admit_statement(is_data_plan(statement), returns_no_rows && has_written_log());
@@ -197,6 +206,9 @@ template <typename... Arguments>
 void run_executor(QueryDesc* query, Arguments... arguments) {
   set_error_exemption(is_exempt_statement(is_data_plan(query->plannedstmt)));
   next_executor_run(query, arguments...);
+  // statement_timeout still applies here.
+  if (has_overlapped_read) confirm_output();
+  has_overlapped_read = false;
   set_error_exemption(false);
 }
 
@@ -252,6 +264,13 @@ bool is_control_statement(const Node* statement) {
 void handle_parsed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
   if (query->commandType == CMD_UTILITY ? !is_control_statement(query->utilityStmt)
                                         : !is_exempt_statement(!is_status_query(query))) {
+    // A Parse message has a parameter hook, and its statement runs in a later message.
+    const bool needs_round_trip =
+        query->commandType == CMD_SELECT || (IsTransactionBlock() && !has_written_log());
+    if (needs_round_trip && state->p_paramref_hook == nullptr && is_enforced() &&
+        settings.confirm_reads && !is_term_confirmed()) {
+      start_confirmation();
+    }
     hold_output();
   }
   if (next_post_parse_analyze != nullptr) next_post_parse_analyze(state, query, jumble_state);
@@ -263,7 +282,7 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
                      QueryCompletion* completion) {
   if (is_term_exchange(statement->utilityStmt)) {
     set_error_exemption(true);
-    run_term_exchange(statement->utilityStmt);
+    run_term_exchange(statement->utilityStmt, query_text);
     return set_error_exemption(false);
   }
   // COMMIT PREPARED and ROLLBACK PREPARED wait inside the statement, with no transaction event.

@@ -10,10 +10,10 @@ namespace {
 
 /// ParseComplete, BindComplete, CloseComplete and NoData, which have no body.
 constexpr char kEmptyMessageTypes[] = "123n";
-/// The same, ParameterDescription, RowDescription and CommandComplete. An error can replace these
-/// without a loss of session state.
-constexpr char kReplaceableMessageTypes[] = "123ntTC";
-constexpr int kMaxBufferBytes = 8192;
+/// The same, ParameterDescription, RowDescription, DataRow and CommandComplete. An error can
+/// replace these without a loss of session state.
+constexpr char kReplaceableMessageTypes[] = "123ntTDC";
+constexpr size_t kMaxBufferBytes = 8192;
 
 struct MessageHeader {
   char type;
@@ -26,6 +26,8 @@ PQcommMethods methods;
 /// A sequence of `MessageHeader` and body.
 StringInfoData buffer;
 bool is_holding = false;
+/// A request whose response covers the whole hold, if its index is not 0.
+TermRequest hold_request;
 /// Whether the hold began before the standby had caught up, which no later event can confirm.
 bool is_hold_before_catch_up = false;
 bool is_error_exempt = false;
@@ -108,7 +110,8 @@ int put_message(char type, const char* body, size_t body_bytes) {
   if (type == 'E') {
     prepare_error(body);
   } else if (is_holding && can_raise_error() &&
-             (strchr(kReplaceableMessageTypes, type) == nullptr || buffer.len > kMaxBufferBytes)) {
+             (strchr(kReplaceableMessageTypes, type) == nullptr ||
+              static_cast<size_t>(buffer.len) + body_bytes > kMaxBufferBytes)) {
     confirm_output();
     // The wait resets the latch. A lock wait that logs a notice would then miss its wakeup.
     SetLatch(MyLatch);
@@ -141,6 +144,7 @@ void install_output_hooks() {
 }
 
 void hold_output() {
+  hold_request = get_message_request();
   if (is_holding || !needs_confirmation()) return;
   send_buffer(/*is_confirmed=*/true);
   is_holding = true;
@@ -154,7 +158,7 @@ void confirm_output() {
   if (is_hold_before_catch_up) refuse_during_replay();
   if (is_session_covered()) {
     require_protection();
-    if (settings.confirm_reads) confirm_request();
+    if (settings.confirm_reads) confirm_request(hold_request);
   }
   is_error_exempt = was_error_exempt;
   release_output();

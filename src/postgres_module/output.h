@@ -8,7 +8,8 @@ namespace walwitness::postgres_module {
 void install_output_hooks();
 
 /// Buffers further messages, unless the client's request is already confirmed. Whatever would send
-/// them calls `confirm_output` first.
+/// them calls `confirm_output` first. Call it for each statement or error that the hold is to
+/// cover, after any `start_confirmation`.
 void hold_output();
 
 /// Ends a hold by confirming the request. Raises the errors of `require_protection`,

@@ -75,6 +75,11 @@ void define_settings() {
       "Its commit then confirms the term. 0 confirms the term before every write.",
       &settings.deferral_window_ms, kDefaults.deferral_window_ms, 0, INT_MAX, PGC_SUSET,
       GUC_UNIT_MS, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "walwitness.poll_duration",
+      "Sets how many microseconds a process polls for a confirmation before it sleeps.",
+      "It polls only while confirmations are that fast.", &settings.poll_duration_us,
+      kDefaults.poll_duration_us, 0, 10'000, PGC_SUSET, 0, nullptr, nullptr, nullptr);
   MarkGUCPrefixReserved("walwitness");
 }
 

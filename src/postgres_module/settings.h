@@ -16,6 +16,7 @@ struct Settings {
   bool confirm_reads = true;
   int confirmation_timeout_ms = 10'000;
   int deferral_window_ms = 20;
+  int poll_duration_us = 200;
   bool covers_replication = false;
   char* version = nullptr;
 };

@@ -2,8 +2,7 @@
 ///
 /// A later term needs a seal of the witness or of the primary. A statement therefore waits for a
 /// message that the witness sent after the statement arrived, and that found the primary unsealed.
-/// The witness keeps one session in `kTermExchangeSetting`, which returns when a statement waits.
-/// Its next use confirms the term for all statements that were waiting then.
+/// One such message serves all statements that were waiting; see term_exchange.h.
 #pragma once
 
 #include "postgres_module/server_headers.h"
@@ -28,9 +27,16 @@ bool wait_for_term_response(TermRequest& request, int timeout_ms);
 /// Whether a confirmation covers the client's request, or the transaction's only snapshot.
 bool is_term_confirmed();
 
+/// Sends the request that `confirm_request` waits for, once per message of the client.
+void start_confirmation();
+
+/// Returns the request of `start_confirmation`, or one with index 0.
+TermRequest get_message_request();
+
 /// Returns once the term is known to have been current after the client's request arrived. Raises
 /// an error if the statement is canceled, or after `walwitness.confirmation_timeout`.
-void confirm_request();
+/// With `earlier_request`, the result may cover only the message in which that was sent.
+void confirm_request(TermRequest earlier_request = {});
 
 /// The same for a statement, which can rely on its transaction's earlier confirmation.
 ///
@@ -47,10 +53,5 @@ void record_confirmation_time();
 
 /// Call at the end of each transaction.
 void reset_transaction_term();
-
-bool is_term_exchange(const Node* statement);
-
-/// Runs the witness's side of one exchange. Requires `is_term_exchange(statement)`.
-void run_term_exchange(Node* statement);
 
 }  // namespace walwitness::postgres_module

@@ -104,6 +104,29 @@ def test_deposed_primary_gives_no_stale_error_or_row_count(stream):
         assert_refused(client, statement)
 
 
+def test_read_that_runs_before_its_confirmation_has_no_reply_and_no_effect(stream):
+    stream.commit_rows(200)
+    stream.primary.admin.execute("CREATE SEQUENCE number")
+    old_primary = depose_primary(stream)
+    client = old_primary.connect(options="-c walwitness.confirmation_timeout=150ms")
+    # The last result exceeds the buffer for held replies.
+    for statement in (b"SELECT nextval('number')", b"TABLE payment LIMIT 1", b"TABLE payment"):
+        for begin_statement in ("", "BEGIN"):
+            client.execute(begin_statement)
+            client.pgconn.send_query_params(statement, [])
+            client.pgconn.set_single_row_mode()
+            results = list(iter(client.pgconn.get_result, None))
+            assert [result.error_field(ord("C")) for result in results] == [b"57P03"]
+            client.execute("ROLLBACK")
+    assert not old_primary.query("SELECT is_called FROM number")
+
+
+def test_statement_timeout_ends_the_wait_of_a_read(stream):
+    client = stream.primary.connect(options="-c statement_timeout=1s")
+    with pause_witness(stream), pytest.raises(errors.QueryCanceled):
+        client.execute(COUNT)
+
+
 def test_open_transactions_on_a_deposed_primary(stream):
     reader, snapshot_reader, locker, writer = (connect_client(stream.primary) for _ in range(4))
     reader.execute(f"BEGIN; {COUNT}")

@@ -14,8 +14,11 @@ from load import ROW_BYTES, read_cpu_times
 from servers import Deployment, Primary, StandbyResources
 
 PGBENCH = str(servers.POSTGRES_DIRECTORY / "pgbench")
-WORKLOADS = ("--builtin=select-only", "--builtin=tpcb-like", "--file=insert.sql")
-CLIENT_COUNTS = (1, 16)
+WORKLOADS = {
+    "select-only": "--builtin=select-only",
+    "tpcb-like": "--builtin=tpcb-like",
+    "insert": "--file=insert.sql",
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -23,13 +26,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, required=True, help="for both servers' data")
     parser.add_argument("--seconds", type=int, default=1, help="per run")
     parser.add_argument("--rounds", type=int, default=4)
+    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
+    parser.add_argument("--clients", nargs="+", type=int, default=[1, 16])
+    parser.add_argument("--protocol", default="prepared", help="of pgbench")
+    parser.add_argument("--setting", action="append", default=[], metavar="NAME=VALUE")
     return parser.parse_args()
 
 
 def measure_rate(primary: Primary, flags: list[str], confirm_reads: str) -> str:
     """Returns transactions/s, and the percentage of stolen CPU time."""
     conninfo = f"{primary.conninfo} options='-c walwitness.confirm_reads={confirm_reads}'"
-    command = [PGBENCH, "--no-vacuum", "--protocol=prepared", *flags, conninfo]
+    command = [PGBENCH, "--no-vacuum", *flags, conninfo]
     times_before = read_cpu_times()
     output = subprocess.check_output(command, cwd=primary.directory, text=True)
     total, _, steal = (after - before for before, after in zip(times_before, read_cpu_times()))
@@ -41,10 +48,12 @@ def measure_workloads(primary: Primary, arguments: argparse.Namespace) -> None:
     script = f"INSERT INTO payment VALUES (repeat('x', {ROW_BYTES}))"
     (primary.directory / "insert.sql").write_text(script)
     print("workload clients off_per_s steal_% on_per_s steal_%")
-    for workload, count, _ in itertools.product(WORKLOADS, CLIENT_COUNTS, range(arguments.rounds)):
-        flags = [workload, f"--client={count}", f"--jobs={count}", f"--time={arguments.seconds}"]
+    cases = itertools.product(arguments.workloads, arguments.clients, range(arguments.rounds))
+    for workload, count, _ in cases:
+        flags = [WORKLOADS[workload], f"--client={count}", f"--jobs={count}"]
+        flags += [f"--time={arguments.seconds}", f"--protocol={arguments.protocol}"]
         results = [measure_rate(primary, flags, value) for value in ("off", "on")]
-        print(workload.partition("=")[2], count, *results, flush=True)
+        print(workload, count, *results, flush=True)
 
 
 def main() -> None:
@@ -55,6 +64,8 @@ def main() -> None:
         primary.start_server(cleanup)
         subprocess.run([PGBENCH, "--initialize", "--scale=16", "-q", primary.conninfo], check=True)
         primary.run_query("CHECKPOINT")
+        with (primary.directory / "postgresql.conf").open("a") as file:
+            file.writelines(f"{setting}\n" for setting in arguments.setting)
         runtime_directory = cleanup.enter_context(servers.create_directory(Path("/dev/shm")))
         deployment = Deployment(runtime_directory, cleanup)
         resources = StandbyResources(directory, sorted(os.sched_getaffinity(0)))

@@ -1,0 +1,191 @@
+#include "postgres_module/term_exchange.h"
+
+#include "postgres/module_protocol.h"
+#include "postgres_module/confirmation.h"
+#include "postgres_module/polling.h"
+#include "postgres_module/term_state.h"
+
+namespace walwitness::postgres_module {
+namespace {
+
+/// Limits the rate of exchanges with a witness whose term this server does not have.
+constexpr long kMismatchDelayUs = 10'000;
+/// Further requests share the next message.
+constexpr int kMaxUnansweredCount = 2;
+constexpr int kMaxMessageBytes = 64;
+
+bool is_witness_session = false;
+/// The request count when the previous exchange without COPY returned.
+uint64 reported_request_count = 0;
+PollingWait event_wait;
+
+void unregister_witness_session(int /*exit_code*/, Datum /*argument*/) {
+  pg_atomic_sub_fetch_u32(&get_term_state().witness_session_count, 1);
+}
+
+void register_witness_session(TermState& state) {
+  if (!has_rolreplication(GetSessionUserId())) {
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+            errmsg("only a role with the REPLICATION attribute may set %s",
+                   postgres::kTermExchangeSetting));
+  }
+  // The session runs at least one statement a second, and each can be slow.
+  constexpr const char* kSessionSettings[][2] = {{"log_statement", "none"},
+                                                 {"log_duration", "off"},
+                                                 {"log_min_duration_statement", "-1"},
+                                                 {"log_min_duration_sample", "-1"},
+                                                 {"log_transaction_sample_rate", "0"}};
+  for (const auto& [name, value] : kSessionSettings) {
+    SetConfigOption(name, value, PGC_SUSET, PGC_S_SESSION);
+  }
+  before_shmem_exit(unregister_witness_session, 0);
+  pg_atomic_add_fetch_u32(&state.witness_session_count, 1);
+  is_witness_session = true;
+}
+
+/// A seal changes the setting, which each process reloads in its own time, and drops the slot.
+bool has_term(const char* witness_name) {
+  return witness_name != nullptr && is_configured_witness(witness_name) &&
+         SearchNamedReplicationSlot(witness_name, /*need_lock=*/true) != nullptr;
+}
+
+void wait_for_request(TermState& state) {
+  const TimestampTz start_time = GetCurrentTimestamp();
+  ConditionVariablePrepareToSleep(&state.request_condition);
+  while (pg_atomic_read_u64(&state.request_count) <=
+         pg_atomic_read_u64(&state.confirmed_request_index)) {
+    const long remaining_ms = postgres::kMaxTermExchangeMs -
+                              TimestampDifferenceMilliseconds(start_time, GetCurrentTimestamp());
+    if (remaining_ms <= 0) break;
+    ConditionVariableTimedSleep(&state.request_condition, remaining_ms, PG_WAIT_EXTENSION);
+  }
+  ConditionVariableCancelSleep();
+}
+
+void confirm_requests(TermState& state, uint64 request_index) {
+  raise_atomic_value(&state.confirmed_request_index, request_index);
+  ConditionVariableBroadcast(&state.confirmation_condition);
+}
+
+/// One statement in COPY BOTH mode. It ends in time for a reload of the configuration.
+class CopyExchange {
+ public:
+  CopyExchange(TermState& state, const char* witness_name)
+      : state_(state),
+        witness_name_(witness_name),
+        sent_index_(pg_atomic_read_u64(&state.confirmed_request_index)) {
+    initStringInfo(&message_);
+  }
+
+  void run() {
+    constexpr char kNoColumns[3] = {};
+    send_message('W', kNoColumns, sizeof(kNoColumns));
+    const TimestampTz end_time =
+        TimestampTzPlusMilliseconds(GetCurrentTimestamp(), postgres::kMaxTermExchangeMs);
+    while (is_term_current_ && !has_witness_ended_ && !ConfigReloadPending &&
+           GetCurrentTimestamp() < end_time) {
+      CHECK_FOR_INTERRUPTS();
+      event_wait.wait_until([this] { return transfer_messages(); },
+                            [&] { sleep_until_event(end_time); });
+    }
+    send_message('c', nullptr, 0);
+    while (!has_witness_ended_) {
+      pq_startmsgread();
+      read_message(pq_getbyte());
+    }
+  }
+
+ private:
+  /// Returns whether there was any.
+  bool transfer_messages() {
+    const bool has_received = unanswered_count_ > 0 && try_receive();
+    const uint64 request_count = pg_atomic_read_u64(&state_.request_count);
+    if (request_count == sent_index_ || unanswered_count_ == kMaxUnansweredCount)
+      return has_received;
+    sent_index_ = request_count;
+    ++unanswered_count_;
+    send_message('d', &sent_index_, sizeof(sent_index_));
+    return true;
+  }
+
+  void sleep_until_event(TimestampTz end_time) {
+    ConditionVariablePrepareToSleep(&state_.request_condition);
+    if (!transfer_messages() && !try_receive()) {
+      ModifyWaitEvent(FeBeWaitSet, FeBeWaitSetSocketPos, WL_SOCKET_READABLE, nullptr);
+      WaitEvent event{};
+      WaitEventSetWait(FeBeWaitSet,
+                       TimestampDifferenceMilliseconds(GetCurrentTimestamp(), end_time), &event, 1,
+                       PG_WAIT_EXTENSION);
+      if ((event.events & WL_POSTMASTER_DEATH) != 0) proc_exit(1);
+      ResetLatch(MyLatch);
+    }
+    ConditionVariableCancelSleep();
+  }
+
+  static void send_message(char type, const void* body, size_t body_bytes) {
+    pq_putmessage(type, static_cast<const char*>(body), body_bytes);
+    pq_flush();
+  }
+
+  bool try_receive() {
+    unsigned char type = 0;
+    pq_startmsgread();
+    const int status = pq_getbyte_if_available(&type);
+    if (status == 0) {
+      pq_endmsgread();
+      return false;
+    }
+    read_message(status == EOF ? EOF : type);
+    return true;
+  }
+
+  void read_message(int type) {
+    if ((type != 'd' && type != 'c') || pq_getmessage(&message_, kMaxMessageBytes) != 0) {
+      whereToSendOutput = DestNone;
+      proc_exit(0);
+    }
+    if (type == 'c') {
+      has_witness_ended_ = true;
+      return;
+    }
+    uint64 request_index = 0;
+    pq_copymsgbytes(&message_, reinterpret_cast<char*>(&request_index), sizeof(request_index));
+    --unanswered_count_;
+    is_term_current_ = !ConfigReloadPending && has_term(witness_name_);
+    if (is_term_current_) confirm_requests(state_, Min(request_index, sent_index_));
+  }
+
+  TermState& state_;
+  const char* const witness_name_;
+  StringInfoData message_{};
+  uint64 sent_index_;
+  int unanswered_count_ = 0;
+  bool is_term_current_ = true;
+  bool has_witness_ended_ = false;
+};
+
+}  // namespace
+
+bool is_term_exchange(const Node* statement) {
+  if (!IsA(statement, VariableSetStmt)) return false;
+  const char* name = reinterpret_cast<const VariableSetStmt*>(statement)->name;
+  return name != nullptr && strcmp(name, postgres::kTermExchangeSetting) == 0;
+}
+
+void run_term_exchange(Node* statement, const char* query_text) {
+  TermState& state = get_term_state();
+  if (!is_witness_session) register_witness_session(state);
+  const char* witness_name = ExtractSetVariableArgs(reinterpret_cast<VariableSetStmt*>(statement));
+  if (!has_term(witness_name)) {
+    reported_request_count = 0;
+    return pg_usleep(kMismatchDelayUs);
+  }
+  if (strstr(query_text, postgres::kCopyExchangeComment) != nullptr) {
+    return CopyExchange(state, witness_name).run();
+  }
+  confirm_requests(state, reported_request_count);
+  wait_for_request(state);
+  reported_request_count = pg_atomic_read_u64(&state.request_count);
+}
+
+}  // namespace walwitness::postgres_module

@@ -1,0 +1,35 @@
+/// What the sessions that need a confirmation of the term share with the witness's session.
+#pragma once
+
+#include "postgres_module/shared_memory.h"
+
+namespace walwitness::postgres_module {
+
+/// Sessions with the module of 0.1.0 can use the same object.
+struct TermState {
+  pg_atomic_uint64 request_count;
+  /// The term was current after each request up to this index was made.
+  pg_atomic_uint64 confirmed_request_index;
+  /// When a session last received a confirmation. No guarantee depends on it.
+  pg_atomic_uint64 confirmation_time;
+  pg_atomic_uint32 witness_session_count;
+  ConditionVariable request_condition;
+  ConditionVariable confirmation_condition;
+};
+
+/// Only the first call in a process can raise an error.
+inline TermState& get_term_state() {
+  static TermState* shared_state = nullptr;
+  if (shared_state != nullptr) return *shared_state;
+  shared_state = attach_shared_memory<TermState>("walwitness term v1", [](TermState& state) {
+    pg_atomic_init_u64(&state.request_count, 0);
+    pg_atomic_init_u64(&state.confirmed_request_index, 0);
+    pg_atomic_init_u64(&state.confirmation_time, 0);
+    pg_atomic_init_u32(&state.witness_session_count, 0);
+    ConditionVariableInit(&state.request_condition);
+    ConditionVariableInit(&state.confirmation_condition);
+  });
+  return *shared_state;
+}
+
+}  // namespace walwitness::postgres_module
