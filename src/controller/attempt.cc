@@ -12,8 +12,8 @@ constexpr int kMaxPrecopyRoundCount = 8;
 
 std::string_view get_step_name(Step step) {
   constexpr auto kNames = std::to_array<std::string_view>(
-      {"probe", "authorize", "origin", "precopy", "verify", "claim", "mark", "fence", "seal",
-       "synchronize", "activate", "notify"});
+      {"probe", "authorize", "origin", "precopy", "verify", "recheck", "claim", "mark", "fence",
+       "seal", "synchronize", "activate", "notify"});
   return kNames.at(static_cast<size_t>(step));
 }
 
@@ -196,7 +196,7 @@ void Attempt::record_precopy(const event::LogCopied& event) {
   actions_.emplace_back(action::ProbeNodes{request_.unreachable_nodes});
 }
 
-// Step::kVerify
+// Step::kVerify and Step::kRecheck
 
 /// Returns true if the chosen members must pass the readiness check, because the stream serves or
 /// they would depose a primary whose problem they may share.
@@ -221,22 +221,39 @@ void Attempt::start_verification() {
     return start_claim();
   }
   enter_step(Step::kVerify);
-  actions_.emplace_back(action::CheckCandidate{choice_.primary, choice_.witness.name});
+  actions_.emplace_back(
+      action::CheckCandidate{choice_.primary, choice_.witness.name, options_.request_timeout});
 }
 
 void Attempt::apply_event(const event::CandidateChecked& event) {
   const std::string& primary = choice_.primary.name;
   const std::string& host = choice_.witness.name;
   const CandidateReadiness& readiness = event.readiness;
+  if (get_step() == Step::kRecheck) {
+    if (!readiness.is_ready()) return start_claim();
+    return fail({ErrorCode::kConflict, fmt::format("{} and log host {} admit each other again",
+                                                   base_.primary.name, base_.witness.name)});
+  }
   // The primary of a failed link already serves, so only its path to the new host is in question.
   const bool is_node_judged = request_.cause != Cause::kLinkFailed || primary != base_.primary.name;
   const bool has_node_problem = is_node_judged && !readiness.node_problem.empty();
-  if (!has_node_problem && readiness.host_problem.empty()) return start_claim();
+  if (!has_node_problem && readiness.host_problem.empty()) return start_recheck();
   result_.is_vetoed = is_veto_possible();
   fail({ErrorCode::kUnavailable,
         fmt::format("{} is not ready to be the primary with log host {}: {}", primary, host,
                     has_node_problem ? readiness.node_problem : readiness.host_problem)},
        has_node_problem ? primary : host);
+}
+
+void Attempt::start_recheck() {
+  const bool is_denied = request_.is_primary_running && snapshot_.find_error(base_.primary.name);
+  if ((!request_.should_recheck_primary && !is_denied) ||
+      choice_.primary.name == base_.primary.name) {
+    return start_claim();
+  }
+  enter_step(Step::kRecheck);
+  actions_.emplace_back(
+      action::CheckCandidate{base_.primary, base_.witness.name, options_.request_timeout / 2});
 }
 
 // Step::kClaim and Step::kMark

@@ -13,6 +13,7 @@ enum class Step : uint8_t {
   kOrigin,       ///< Chooses where a new stream begins.
   kPrecopy,      ///< Copies committed log while the stream serves, and returns to kProbe.
   kVerify,       ///< Runs the readiness check on the chosen members.
+  kRecheck,      ///< Runs it on the active members, before a running primary is deposed.
   kClaim,        ///< Takes the next term in the registry.
   kMark,         ///< Stores the claim on the log hosts, where a rolled-back registry meets it.
   kFence,        ///< Seals one member of each superseded claim, which may have been activated.
@@ -83,6 +84,7 @@ class Attempt {
   bool is_veto_possible() const;
   bool was_choice_ready() const;
   void start_verification();
+  void start_recheck();
   void start_claim();
 
   void fence_next_claim();

@@ -43,6 +43,7 @@ struct ChooseOrigin {};
 struct CheckCandidate {
   Member primary;
   std::string host;
+  Duration timeout;
 };
 /// TermClaimed, and possibly ClaimLost.
 struct ClaimTerm {

@@ -105,9 +105,9 @@ void AttemptRunner::execute_action(const action::ChooseOrigin&) {
 }
 
 void AttemptRunner::execute_action(const action::CheckCandidate& action) {
-  candidate_check_ = std::make_unique<CandidateCheck>(
-      context_, cluster_, attempt_.get_base(), action.primary, action.host,
-      context_.options.request_timeout, make_callback<event::CandidateChecked>());
+  candidate_check_ = std::make_unique<CandidateCheck>(context_, cluster_, attempt_.get_base(),
+                                                      action.primary, action.host, action.timeout,
+                                                      make_callback<event::CandidateChecked>());
 }
 
 void AttemptRunner::execute_action(const action::ClaimTerm& action) {

@@ -91,11 +91,19 @@ void EscalationPolicy::exclude_failed_node(const AttemptResult& attempt,
     return;
   }
   const std::string first_host = std::exchange(failed_hosts_[attempt.primary], attempt.failed_node);
-  if (first_host.empty()) return;
+  if (first_host.empty()) {
+    // Commits wait, and the active witness is the one host that has worked with this replica.
+    if (attempt.step == Step::kVerify && !attempt.is_vetoed) {
+      request_.assignments.push_back({attempt.primary, record.active.witness.name});
+    }
+    return;
+  }
   readmit_node(first_host);
   readmit_node(attempt.failed_node);
   exclude_node(attempt.primary);
-  request_.is_primary_running |= attempt.primary == record.active.primary.name;
+  if (attempt.primary != record.active.primary.name) return;
+  request_.is_primary_running = true;
+  request_.should_recheck_primary = attempt.step == Step::kVerify;
 }
 
 void EscalationPolicy::readmit_node(const std::string& name) {

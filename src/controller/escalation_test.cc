@@ -52,6 +52,10 @@ class EscalationTest : public testing::Test {
   StatusSnapshot snapshot_;
   std::map<std::string, std::string> node_problems_;
   std::set<std::string> unreachable_primaries_;
+  /// Reaches every node.
+  std::string admitted_host_;
+  /// Every primary becomes reachable just before the check of this node.
+  std::string repairing_node_;
   /// No database node can copy the log above this.
   Lsn damaged_lsn_ = kMaxLsn;
   int failing_copy_count_ = 0;
@@ -71,7 +75,9 @@ class EscalationTest : public testing::Test {
     events.emplace_back(event::SnapshotChanged{snapshot_, true});
   }
   void answer_action(const action::CheckCandidate& action, Events& events) {
-    const bool is_unreachable = unreachable_primaries_.contains(action.primary.name);
+    if (action.primary.name == repairing_node_) unreachable_primaries_.clear();
+    const bool is_unreachable =
+        unreachable_primaries_.contains(action.primary.name) && action.host != admitted_host_;
     events.emplace_back(event::CandidateChecked{
         {node_problems_[action.primary.name], is_unreachable ? "login failed" : ""}});
   }
@@ -124,6 +130,14 @@ TEST_F(EscalationTest, FailoverTriesUnreadyReplicasIfNoneIsReady) {
   EXPECT_THAT(claims_, ElementsAre("east", "west"));
 }
 
+TEST_F(EscalationTest, FailoverKeepsTheWitnessIfTheReplicaAdmitsNoOtherHost) {
+  stop_primary();
+  unreachable_primaries_ = {"east", "west"};
+  admitted_host_ = "host-home-0";
+  EXPECT_EQ(recover_from(Cause::kPrimaryFailed).value().witness.name, "host-home-0");
+  EXPECT_THAT(claims_, ElementsAre("east"));
+}
+
 TEST_F(EscalationTest, PlannedChangeOfAServingStreamNeedsReadyMembers) {
   node_problems_["home"] = "bad configuration file";
   EXPECT_THAT(reconfigure({.cause = Cause::kMove, .assignments = {{"home", "host-home-1"}}}),
@@ -139,6 +153,14 @@ TEST_F(EscalationTest, PrimaryThatNoHostReachesIsReplacedOnlyByANodeThatOneReach
   unreachable_primaries_.erase("west");
   EXPECT_EQ(recover_from(Cause::kLinkFailed).value().primary.name, "west");
   EXPECT_THAT(claims_, ElementsAre("west"));
+}
+
+TEST_F(EscalationTest, RepairBetweenTheChecksOfThePrimaryAndItsSuccessorDeposesNobody) {
+  unreachable_primaries_ = {"home", "east", "west"};
+  repairing_node_ = "east";
+  EXPECT_THAT(recover_from(Cause::kLinkFailed),
+              has_error(ErrorCode::kConflict, "admit each other"));
+  EXPECT_THAT(claims_, IsEmpty());
 }
 
 TEST_F(EscalationTest, RunningPrimaryIsNotReplacedByAnUnreadyReplica) {

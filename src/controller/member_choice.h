@@ -34,6 +34,9 @@ struct ReconfigurationRequest {
   bool may_defer_backlog = false;
   /// The primary runs, so no successor that fails the readiness check may replace it.
   bool is_primary_running = false;
+  /// The running primary has failed a login. That may have been repaired for every node just before
+  /// its successor passed the check, so it is checked once more afterwards.
+  bool should_recheck_primary = false;
   /// A promotion skips the readiness check, because commits wait and no candidate has passed it.
   bool may_use_unready = false;
   /// Nodes that are not contacted, so that nothing waits for their timeout.
