@@ -1,0 +1,44 @@
+# The protection campaign
+
+## Problem
+
+`is_protected` stayed true in many ordinary situations in which no failover was possible. Tests written with
+the readiness check would cover only the causes that its author knew, so the list of mistakes was written
+separately, from the documents and from other systems' bug reports, before that check existed.
+
+## Method
+
+`tests/integration/test_protection_campaign.py` has the procedure. Each mistake declares its effect, and a
+case's expected status follows from its best replica and its stream-wide mistake. The first 108 seeds make
+each mistake alone with one replica, so that it decides the status. Later seeds add up to two others.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Three effects: harmless, disabling, and repairable, for which either status passes | Only two | A standby with `ALTER SYSTEM RESET ALL` may be repaired or reported. Without the third effect such cases must be dropped, and they still check that "protected" is followed by a failover |
+| The primary is destroyed in unprotected cases too, and the failover must follow the correction | Stop at the status | A refusal that leaves the stream fenced for good is as bad as a wrong status |
+| A new connection reads the rows afterwards | The writers' connections | With a missing preload library, old sessions committed on a primary that admitted no client |
+| The 5 s run from the `kill` command to the first commit | Subtract the copy of the lag | The load is 0.6 MB/s, so the stricter measure costs nothing |
+
+| Mistakes | Reports |
+|---|---|
+| Missing `pg_hba.conf` lines | patroni/patroni#894, #2129 |
+| A password that differs from the password file | patroni/patroni#148, #1489 |
+| Unknown parameters, and pending restarts | patroni/patroni#1674, #2204 |
+| Paused or delayed replay | EnterpriseDB/repmgr#540, patroni/patroni#2551 |
+| A read-only `postgresql.auto.conf` | cloudnative-pg/cloudnative-pg#3830, sorintlab/stolon#189 |
+| No free WAL sender | sorintlab/stolon#351, EnterpriseDB/repmgr#494 |
+| No free connection | hapostgres/pg_auto_failover#450, sorintlab/stolon#691, #930 |
+| Full file systems | patroni/patroni#2997, cloudnative-pg/cloudnative-pg#7827 |
+| Statement timeouts in the manager's own sessions | patroni/patroni#3646 |
+| Descriptor limits and leaks | redis/redis#3034, #2619 |
+| etcd's quota | etcd-io/etcd#13716, sorintlab/stolon#670 |
+
+The other mistakes vary these, or undo one step of the deployment guides.
+
+## Wrong declarations
+
+| Mistake | First declared | Evidence | Now |
+|---|---|---|---|
+| `pg_hba.conf` rejects the controllers; all connections of a standby are in use | Disabling | 0.1.0 failed over in 1.7 s, on connections that were already open | Repairable |
+| Five of six log hosts are stopped; four have no free descriptor | Harmless | Declared before a new term needed [half of the hosts' votes](../docs/guarantees.md#rollback-of-etcd). 0.1.0 failed over, and 0.2.0 waits and says why | Disabling; repairable. The loss of one zone's hosts was added as harmless |
+| A replica's descriptor limit is its lowest free descriptor | Disabling | The process reused those that it closed, so the limit often had no effect | The limit is 3. Only for `walkv`, since PostgreSQL ends with a PANIC |
