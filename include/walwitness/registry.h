@@ -67,6 +67,12 @@ class Registry {
   virtual void grant_lease(Duration time_to_live, Callback<int64_t> on_done) = 0;
   /// Fails with kNotFound if the lease expired.
   virtual void renew_lease(int64_t lease_id, Callback<void> on_done) = 0;
+  /// Lets every present and future controller read a key outside the registry's own, and write it
+  /// if `is_writable`. Needs an operator. The default is that of a store without access control.
+  virtual void share_with_controllers(const std::string& /*key*/, bool /*is_writable*/,
+                                      const Callback<void>& on_done) {
+    on_done({});
+  }
 
   // The defaults below are those of a store without a quota.
 

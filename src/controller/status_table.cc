@@ -104,7 +104,8 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
                fmt::format("primary {} has been silent for {}", stream.record.active.primary.name,
                            format_duration(stream.status.primary_silence)));
     }
-    if (stream.status.is_primary_stalled) {
+    if (stream.status.is_primary_stalled &&
+        stream.record.active.database == DatabaseKind::kNative) {
       add_note("commits nothing", fmt::format("the disk of primary {} is full or hangs",
                                               stream.record.active.primary.name));
     }

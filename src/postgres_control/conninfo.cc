@@ -133,17 +133,13 @@ ConnectionParameters replace_login(ConnectionParameters current,
   for (const char* keyword : kReplacedKeywords) current.erase(keyword);
   // Otherwise an address in the service file would override `host`.
   if (current.contains("service")) current["hostaddr"] = "";
+  // Without the keyword, libpq's default, PGSSLMODE or the service file applies.
+  const std::string current_mode = current.contains("sslmode") ? current.at("sslmode") : "prefer";
   for (const auto& [keyword, value] : login) {
-    if (keyword != "sslmode") {
-      current[keyword] = value;
-    } else if (const auto mode = current.find(keyword); mode != current.end()) {
-      mode->second = std::ranges::max(mode->second, value, {}, [](std::string_view name) {
-        return std::ranges::find(kSslModes, name);
-      });
-    } else if (std::ranges::find(kSslModes, value) > std::ranges::find(kSslModes, "prefer")) {
-      // Without the keyword, libpq's default, PGSSLMODE or the service file applies.
-      current[keyword] = value;
-    }
+    const bool is_no_stricter =
+        keyword == "sslmode" &&
+        std::ranges::find(kSslModes, value) <= std::ranges::find(kSslModes, current_mode);
+    if (!is_no_stricter) current[keyword] = value;
   }
   return current;
 }

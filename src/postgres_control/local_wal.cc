@@ -75,4 +75,32 @@ Result<bool> has_diverged_wal(const filesystem::path& wal_directory, const Clust
   return false;
 }
 
+Status fetch_missing_wal(ClusterClient& client, const Configuration& active,
+                         const std::string& node, const NodeState& primary,
+                         const filesystem::path& wal_directory) {
+  ASSIGN_OR_RETURN(const SlotStatus slot, client.get_slot_status(active, node));
+  ASSIGN_OR_RETURN(const StreamStatus witness, client.get_stream_status(active));
+  const uint64_t segment_bytes = primary.metadata.segment_bytes;
+  for (Lsn begin_lsn =
+           get_segment_start(std::min(slot.slot.flush_lsn, primary.end_lsn), segment_bytes);
+       begin_lsn < witness.commit_lsn; begin_lsn += segment_bytes) {
+    const TimelineId timeline =
+        get_timeline_at(primary.metadata, begin_lsn + (segment_bytes - 1)).timeline;
+    const filesystem::path path =
+        wal_directory / get_segment_file_name(timeline, begin_lsn, segment_bytes);
+    if (begin_lsn + segment_bytes <= primary.end_lsn && filesystem::exists(path)) continue;
+    const Lsn end_lsn = std::min(begin_lsn + segment_bytes, witness.commit_lsn);
+    std::string segment;
+    for (Lsn lsn = begin_lsn; lsn < end_lsn; lsn += ReadLog::kMaxBytes) {
+      const ReadLog request{active.stream, active.system_id, active.history, lsn,
+                            std::min(lsn + ReadLog::kMaxBytes, end_lsn)};
+      ASSIGN_OR_RETURN(const ReadLogResponse log, client.call_witness(active, request));
+      segment += log.data;
+    }
+    segment.resize(segment_bytes);
+    RETURN_IF_ERROR(write_file(path, segment));
+  }
+  return {};
+}
+
 }  // namespace walwitness::postgres

@@ -196,7 +196,7 @@ class Rejoin {
     if (!was_incomplete) RETURN_IF_ERROR(save_local_files());
     if (!request_.needs_base_backup && !is_broken && !was_incomplete && !directory_.is_empty()) {
       Status status = reuse_data();
-      if (status) return is_incomplete() ? confirm_copied_log() : Status{};
+      if (status) return is_incomplete() ? finish_rewind() : Status{};
       // A copy of the whole database is no remedy for a primary that does not answer.
       const ErrorCode code = status.error().code;
       if (code == ErrorCode::kTimeout || code == ErrorCode::kUnavailable ||
@@ -206,6 +206,16 @@ class Rejoin {
     }
     if (is_broken) RETURN_IF_ERROR(begin_resync());
     return replace_data();
+  }
+
+  Status finish_rewind() {
+    RETURN_IF_ERROR(confirm_copied_log());
+    const Status status = fetch_missing_wal(client_, active_, request_.node, primary_,
+                                            directory_.get_path() / "pg_wal");
+    // The rewound data is valid without it, and a failure would cost a base backup.
+    if (!status)
+      report_progress("the server must stream WAL before it opens: " + status.error().message);
+    return {};
   }
 
   Result<bool> is_slot_broken() {

@@ -19,11 +19,13 @@ class AccessControl {
   /// Requests that are sent in order.
   using Sequence = std::deque<Request>;
 
-  void run_sequence(Sequence requests, Callback<void> on_done);
   /// Runs the sequences concurrently, and reports the first error.
   void run_sequences(std::vector<Sequence> sequences, Callback<void> on_done);
 
   Client client_;
 };
+
+/// Adds `permission` to the role that all controllers have.
+void grant_to_controllers(Client& client, const Permission& permission, Callback<void> on_done);
 
 }  // namespace walwitness::etcd

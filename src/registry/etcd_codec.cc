@@ -77,7 +77,8 @@ Response decode_fields(const Json& object) {
                     .lease_id = get_integer(object, "ID"),
                     .lease_seconds = get_integer(object, "TTL"),
                     .is_canceled = object.value("canceled", false),
-                    .token = object.value("token", "")};
+                    .token = object.value("token", ""),
+                    .users = object.value("users", std::vector<std::string>())};
   for (const Json& entry : object.value("kvs", Json::array())) {
     response.entries.push_back(decode_entry(entry));
   }
@@ -175,6 +176,10 @@ Request encode_authentication_start() {
 
 Request encode_user_creation(const std::string& user, const std::string& password) {
   return {"/v3/auth/user/add", Json{{"name", user}, {"password", password}}.dump()};
+}
+
+Request encode_user_listing() {
+  return {"/v3/auth/user/list", "{}"};
 }
 
 Request encode_user_deletion(const std::string& user) {

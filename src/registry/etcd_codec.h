@@ -58,6 +58,7 @@ struct Permission {
 Request encode_authentication(const std::string& user, const std::string& password);
 Request encode_authentication_start();
 Request encode_user_creation(const std::string& user, const std::string& password);
+Request encode_user_listing();
 Request encode_user_deletion(const std::string& user);
 Request encode_password_change(const std::string& user, const std::string& password);
 Request encode_role_creation(const std::string& role);
@@ -83,6 +84,7 @@ struct Response {
   int64_t lease_seconds = 0;
   bool is_canceled = false;
   std::string token;
+  std::vector<std::string> users;
 };
 
 /// Returns true for the error with which a member refuses a request without executing it.

@@ -1,6 +1,7 @@
 #include <list>
 
 #include "base/check.h"
+#include "registry/etcd_access.h"
 #include "registry/etcd_watch.h"
 #include "registry/space_monitor.h"
 
@@ -44,6 +45,11 @@ class EtcdRegistry final : public Registry {
     const auto watch = watches_.emplace(watches_.end(), loop_, client_, make_key_range(key, match),
                                         std::move(on_change));
     return std::make_unique<WatchHandle>(lifetime_.guard([this, watch] { watches_.erase(watch); }));
+  }
+
+  void share_with_controllers(const std::string& key, bool is_writable,
+                              const Callback<void>& on_done) override {
+    grant_to_controllers(client_, {{key}, is_writable}, on_done);
   }
 
   /// Lease requests bypass the queue, so that a burst of writes cannot make a lease expire.

@@ -3,12 +3,14 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import tempfile
 from pathlib import Path
 
+from etcd_gateway import EtcdGateway, encode_base64
 from lab import (
     CONTROLLERS,
     PROGRAM_DIRECTORY,
@@ -24,6 +26,7 @@ from standalone_postgres import MODULE_PATH, POSTGRES_DIRECTORY, SERVER_USER_ARG
 from walwitness_lab.postgres_programs import give_to_server_user
 
 CLUSTER_PATH = "/service/ledger"
+PASSWORD = "patroni-secret"
 NODE_NAMES = ("db1", "db2", "db3")
 DYNAMIC_CONFIGURATION = {
     "ttl": 20,
@@ -52,11 +55,12 @@ class PatroniNode:
         directory, etcd_url = self.cluster.node_directory, self.cluster.etcd_url
         address = f"{self.host}:{self.port}"
         hook = f"{directory}/walwitness promote {STREAM} --to {self.name} --retry-timeout 30s"
+        hook = " ".join([hook, *self.cluster.get_registry_flags()])
         configuration = {
             "scope": "ledger",
             "name": self.name,
             "restapi": {"listen": self.api_address, "connect_address": self.api_address},
-            "etcd3": {"hosts": etcd_url.replace("http://", "")},
+            "etcd3": {"hosts": re.sub("https?://", "", etcd_url), **self.cluster.etcd_login},
             "bootstrap": {"dcs": DYNAMIC_CONFIGURATION, "initdb": [{"wal-segsize": "1"}]},
             "tags": {"replicatefrom": "walwitness"} if has_tag else {},
             "watchdog": {"mode": "off"},
@@ -69,7 +73,7 @@ class PatroniNode:
                 # A log host without a users file selects the stream by the user's name.
                 "authentication": {
                     "superuser": {"username": "postgres"},
-                    "replication": {"username": STREAM},
+                    "replication": {"username": STREAM, "password": PASSWORD},
                 },
                 "pg_hba": [f"host {kind} all 127.0.0.0/8 trust" for kind in ("all", "replication")],
                 "parameters": {
@@ -78,7 +82,7 @@ class PatroniNode:
                     "dynamic_shared_memory_type": "mmap",
                 },
                 "basebackup": {"checkpoint": "fast"},
-                **({"pre_promote": f"{hook} --etcd {etcd_url}"} if has_hook else {}),
+                **({"pre_promote": hook} if has_hook else {}),
             },
         }
         self.configuration_path.write_text(json.dumps(configuration))
@@ -117,10 +121,39 @@ class PatroniCluster(PostgresLab):
         give_to_server_user(self.node_directory, is_recursive=False)
         self.members = {}
         self.paused_pids = []
+        self.etcd_login = {}
+        self.node_tls_files = {}
         shutil.copy(PROGRAM_DIRECTORY / "walwitness", self.node_directory)
         self.module_path = shutil.copy(MODULE_PATH, self.node_directory)
         super().start_cluster("--streams=0", *flags)
         self.members = {name: PatroniNode(self, name) for name in NODE_NAMES}
+        if self.tls_files:
+            self.set_up_access()
+
+    def set_up_access(self):
+        """Gives Patroni its own etcd user, and its replication user a login on the log hosts."""
+        for name, path in self.tls_files.items():
+            self.node_tls_files[name] = shutil.copy(path, self.node_directory / name)
+        give_to_server_user(self.node_directory, is_recursive=True)
+        keys = {"key": encode_base64("/service/"), "range_end": encode_base64("/service0")}
+        gateway = EtcdGateway(self, TIMEOUT_SECONDS)
+        for path, request in [
+            ("user/add", {"name": "patroni", "password": PASSWORD}),
+            ("role/add", {"name": "patroni"}),
+            ("role/grant", {"name": "patroni", "perm": {"permType": "READWRITE", **keys}}),
+            ("user/grant", {"user": "patroni", "role": "patroni"}),
+        ]:
+            wait_until(lambda: gateway.send_request(f"auth/{path}", request), f"etcd runs {path}")
+        files = map(str, (self.node_tls_files[name] for name in ("ca", "certificate", "key")))
+        self.etcd_login = dict(zip(("cacert", "cert", "key"), files))
+        self.etcd_login |= {"protocol": "https", "username": "patroni", "password": PASSWORD}
+        (self.directory / "certificates/postgres-users").write_text(
+            f"{STREAM} {STREAM} {PASSWORD}\n"
+        )
+
+    def get_registry_flags(self):
+        flags = [f"--tls-{name}={path}" for name, path in self.node_tls_files.items()]
+        return [f"--etcd={self.etcd_url}", *flags]
 
     def stop_cluster(self):
         self.resume_receivers()
@@ -175,7 +208,7 @@ class PatroniCluster(PostgresLab):
 
     def rejoin_member(self, name, *extra_flags):
         flags = [f"--data-directory={self.members[name].data_directory}", *extra_flags]
-        flags += [f"--bin-directory={POSTGRES_DIRECTORY}", f"--etcd={self.etcd_url}"]
+        flags += [f"--bin-directory={POSTGRES_DIRECTORY}", *self.get_registry_flags()]
         command = [self.node_directory / "walwitness", "postgres", "rejoin", STREAM, name, *flags]
         result = subprocess.run(
             command, capture_output=True, text=True, cwd="/", **SERVER_USER_ARGUMENTS

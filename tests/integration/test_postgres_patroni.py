@@ -26,8 +26,8 @@ def start_patroni(start_lab):
     """Starts and attaches a cluster, and returns it with a workload that commits."""
     workloads = []
 
-    def start(has_hook=True):
-        cluster = start_lab(lab_type=PatroniCluster)
+    def start(*flags, has_hook=True):
+        cluster = start_lab(*flags, lab_type=PatroniCluster)
         cluster.start_members(has_hook)
         assert "is protected" in cluster.attach_stream(f"--log-host={LOG_HOST}")
         workloads.append(PostgresWorkload(cluster))
@@ -119,7 +119,7 @@ def test_switchover_and_back(start_patroni):
 
 
 def test_leader_that_crashes_or_restarts_stays_the_primary(start_patroni):
-    cluster, workload = start_patroni()
+    cluster, workload = start_patroni("--tls")
 
     cluster.members["db1"].crash_postgres()
     term = cluster.wait_for_term_above(1)["term"]
@@ -135,7 +135,7 @@ def test_leader_that_crashes_or_restarts_stays_the_primary(start_patroni):
 
 
 def test_standbys_follow_a_replaced_witness_and_can_take_over(start_patroni):
-    cluster, workload = start_patroni()
+    cluster, workload = start_patroni("--tls")
 
     cluster.kill_nodes(LOG_HOST, wipe=True)
     assert cluster.wait_for_term_above(1)["log_host"] == SPARE_HOST

@@ -85,3 +85,16 @@ def test_rewind_keeps_the_wal_of_a_checkpoint_that_spans_segments(start_postgres
     assert (lab.get_data_directory(HOME_NODE) / "pg_wal" / redo_file).exists()
     workload.verify_nodes()
     assert lab.count_base_backups() == 0
+
+
+def test_rewound_node_follows_a_witness_that_moved_before_it_streamed(start_postgres):
+    lab, workload = start_postgres()
+    lab.kill_nodes(HOME_NODE)
+    lab.wait_for_new_primary(HOME_NODE)
+    workload.wait_for_commits()
+    log_host = lab.get_stream()["log_host"]
+    lab.run_lab("partition", HOME_NODE, log_host)
+    lab.start_nodes(HOME_NODE)
+    lab.kill_nodes(log_host, wipe=True)
+    workload.verify_nodes()
+    assert lab.count_base_backups() == 0
