@@ -119,18 +119,22 @@ def test_failover_to_a_standby_whose_replay_is_blocked(start_lab, cause):
     assert count_rows(lab, EAST_NODE) == 3000
 
 
-@pytest.mark.parametrize("is_page_aligned", [False, True], ids=["unaligned", "aligned"])
-def test_allowed_data_loss_keeps_log_that_a_standby_has_not_replayed(start_lab, is_page_aligned):
+@pytest.mark.parametrize("case", ["unaligned", "aligned", "restarted"])
+def test_allowed_data_loss_keeps_log_that_a_standby_has_not_replayed(start_lab, case):
     lab = start_cluster(start_lab, "--no-auto-failover")
     with contextlib.closing(block_replay(lab, "lock")):
         wait_until(lambda: count_rows(lab, WEST_NODE) == 1000, "the other standby replays")
         lab.run_lab("partition", WEST_NODE, LOG_HOST)
         insert_rows(lab)
-        if is_page_aligned:
+        if case == "aligned":
             lab.commit_on_primary("SELECT pg_switch_wal()")
         wait_for_receipt(lab, EAST_NODE)
         lab.kill_nodes(HOME_NODE, LOG_HOST, wipe=True)
-        target = ("--to", WEST_NODE) if is_page_aligned else ()
+        if case == "restarted":
+            lab.kill_nodes(EAST_NODE)
+            lab.start_nodes(EAST_NODE)
+            retry_sql(lambda: lab.query(EAST_NODE, "SELECT 1"), "the standby opens")
+        target = ("--to", WEST_NODE) if case == "aligned" else ()
         lab.run_walwitness("promote", STREAM, "--allow-data-loss", *target)
     assert count_rows(lab, lab.get_stream()["primary"]) == 2000
 
@@ -183,6 +187,19 @@ def test_diverged_standby_that_restarts_serves_nothing(start_lab, has_history_fi
         with pytest.raises(psycopg.errors.CannotConnectNow, match="has not caught up"):
             count_rows(lab, EAST_NODE, options="")
     with pytest.raises(CommandError, match="timeline 2 forked"):
+        lab.run_walwitness("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=0")
+    lab.run_lab("resume", *CONTROLLERS)
+    lab.wait_until_stopped(EAST_NODE)
+    assert_rejoin_discards_rows(lab)
+
+
+def test_diverged_standby_that_reaches_no_witness_is_no_evidence_of_commits(start_lab):
+    lab = start_cluster(start_lab, "--no-auto-failover")
+    create_fork(lab)
+    lab.run_lab("pause", *CONTROLLERS)
+    lab.start_nodes(EAST_NODE)
+    retry_sql(lambda: count_rows(lab, EAST_NODE) == 1000, "the standby replays past the fork")
+    with pytest.raises(CommandError, match="missed a promotion that dropped commits"):
         lab.run_walwitness("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=0")
     lab.run_lab("resume", *CONTROLLERS)
     lab.wait_until_stopped(EAST_NODE)
