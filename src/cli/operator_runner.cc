@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "controller/status_format.h"
+#include "operator/status_format.h"
 #include "postgres_control/cluster_client.h"
 #include "postgres_control/postgres_driver.h"
 

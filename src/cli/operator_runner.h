@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/operations.h"
+#include "operator/operations.h"
 #include "program/runtime.h"
 
 namespace walwitness {

@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "cli/commands.h"
 #include "cli/operator_runner.h"
-#include "controller/status_format.h"
+#include "operator/status_format.h"
 
 namespace walwitness {
 namespace {

@@ -4,7 +4,7 @@
 #include "client/node_testing.h"
 #include "controller/controller.h"
 #include "controller/decision_testing.h"
-#include "controller/operations.h"
+#include "operator/operations.h"
 
 namespace walwitness {
 

@@ -1,9 +1,9 @@
 #include "postgres_control/cluster_client.h"
 
 #include "base/check.h"
-#include "controller/cluster_status.h"
 #include "controller/readiness_monitor.h"
 #include "controller/stream_update.h"
+#include "operator/cluster_status.h"
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/statements.h"
 

@@ -2,7 +2,7 @@
 
 #include "controller/cluster_state.h"
 #include "controller/node_client.h"
-#include "controller/operations.h"
+#include "operator/operations.h"
 #include "postgres_control/node_session.h"
 
 namespace walwitness::postgres {

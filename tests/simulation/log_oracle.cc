@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "controller/record_recovery.h"
+#include "operator/record_recovery.h"
 #include "tests/simulation/durable_log.h"
 
 namespace walwitness::simulation {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/command.h"
+#include "operator/command.h"
 
 /// The commands behind Operator. Each starts in a later event.
 namespace walwitness {

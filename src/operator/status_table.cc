@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "controller/status_format.h"
+#include "operator/status_format.h"
 #include "protocol/failover_policy.h"
 #include "protocol/position_format.h"
 

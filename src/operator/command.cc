@@ -1,4 +1,4 @@
-#include "controller/command.h"
+#include "operator/command.h"
 
 #include "base/check.h"
 

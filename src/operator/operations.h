@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "controller/cluster_status.h"
 #include "controller/reconfiguration_options.h"
+#include "operator/cluster_status.h"
 #include "walwitness/registry.h"
 
 namespace walwitness {

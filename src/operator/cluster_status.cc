@@ -1,4 +1,4 @@
-#include "controller/cluster_status.h"
+#include "operator/cluster_status.h"
 
 #include <algorithm>
 

@@ -1,5 +1,5 @@
 #include "controller/cluster_testing.h"
-#include "controller/status_format.h"
+#include "operator/status_format.h"
 
 namespace walwitness {
 namespace {

@@ -1,5 +1,5 @@
 #include "base/check.h"
-#include "controller/commands.h"
+#include "operator/commands.h"
 
 namespace walwitness {
 namespace {

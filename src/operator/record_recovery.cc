@@ -1,4 +1,4 @@
-#include "controller/record_recovery.h"
+#include "operator/record_recovery.h"
 
 #include <fmt/format.h>
 

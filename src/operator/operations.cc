@@ -1,6 +1,6 @@
-#include "controller/operations.h"
+#include "operator/operations.h"
 
-#include "controller/commands.h"
+#include "operator/commands.h"
 
 namespace walwitness {
 namespace {

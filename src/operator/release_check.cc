@@ -1,4 +1,4 @@
-#include "controller/release_check.h"
+#include "operator/release_check.h"
 
 #include <fmt/ranges.h>
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "controller/commands.h"
+#include "operator/commands.h"
 #include "protocol/position_format.h"
 
 namespace walwitness {

@@ -1,4 +1,4 @@
-#include "controller/commands.h"
+#include "operator/commands.h"
 
 namespace walwitness {
 namespace {

@@ -1,6 +1,6 @@
 #include "base/check.h"
-#include "controller/commands.h"
 #include "controller/placement.h"
+#include "operator/commands.h"
 
 namespace walwitness {
 namespace {

@@ -1,4 +1,4 @@
-#include "controller/status_format.h"
+#include "operator/status_format.h"
 
 #include <nlohmann/json.hpp>
 

@@ -1,7 +1,7 @@
 #include <deque>
 
 #include "base/check.h"
-#include "controller/commands.h"
+#include "operator/commands.h"
 
 namespace walwitness {
 namespace {

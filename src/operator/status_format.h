@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "controller/cluster_status.h"
+#include "operator/cluster_status.h"
 
 namespace walwitness {
 

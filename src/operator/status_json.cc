@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "controller/status_format.h"
+#include "operator/status_format.h"
 #include "protocol/failover_policy.h"
 
 namespace walwitness {

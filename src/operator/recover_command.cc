@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
-#include "controller/commands.h"
-#include "controller/record_recovery.h"
 #include "controller/status_snapshot.h"
+#include "operator/commands.h"
+#include "operator/record_recovery.h"
 
 namespace walwitness {
 namespace {

@@ -1,8 +1,8 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "controller/commands.h"
-#include "controller/release_check.h"
+#include "operator/commands.h"
+#include "operator/release_check.h"
 #include "protocol/failover_policy.h"
 
 namespace walwitness {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "controller/operations.h"
 #include "controller/reconfiguration.h"
+#include "operator/operations.h"
 
 namespace walwitness {
 
