@@ -30,6 +30,16 @@ TEST(ChecksumTest, MatchesStandardCrc32cInOnePartAndInTwo) {
   EXPECT_EQ(compute_checksum("6789", compute_checksum("12345")), 0xE3069283);
 }
 
+TEST(ChecksumTest, DoesNotDependOnWhereTheDataIsSplit) {
+  std::string data;
+  for (int index = 0; index < 600; ++index) data += static_cast<char>(index * 37);
+  const std::string_view view = data;
+  for (size_t offset = 0; offset <= data.size(); ++offset) {
+    EXPECT_EQ(compute_checksum(view.substr(offset), compute_checksum(view.substr(0, offset))),
+              compute_checksum(view));
+  }
+}
+
 TEST(CodecTest, SkipsUnknownFieldsAndDefaultsMissingFields) {
   EXPECT_EQ(decode_struct<OldVersion>(encode_struct(NewVersion{Lsn{7}, {"a"}}))->lsn, Lsn{7});
   EXPECT_EQ(decode_struct<NewVersion>(encode_struct(OldVersion{Lsn{7}}))->names.at(0), "default");

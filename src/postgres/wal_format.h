@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/checksum.h"
 #include "postgres/cluster_metadata.h"
 
 /// The headers of PostgreSQL's WAL, in the byte order of the machine that wrote them.
@@ -42,6 +43,11 @@ struct WalRecordHeader {
   /// Of the record's body, followed by the fields above.
   uint32_t checksum;
 };
+
+/// Returns the checksum of the record whose WalRecordHeader is at `header`.
+inline uint32_t finish_checksum(const char* header, uint32_t body_checksum) {
+  return compute_checksum({header, offsetof(WalRecordHeader, checksum)}, body_checksum);
+}
 
 constexpr uint64_t align_record_size(uint64_t byte_count) {
   return (byte_count + kRecordAlignment - 1) & ~(kRecordAlignment - 1);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/checksum.h"
 #include "base/codec.h"
 #include "postgres/wal_format.h"
 
@@ -26,6 +25,8 @@ Result<Lsn> WalScanner::scan(std::string_view data) {
     const bool is_page_start = (lsn_.value & (layout_.page_bytes - 1)) == 0;
     if (phase_ == Phase::kAlignment || phase_ == Phase::kSwitchPadding) {
       scan_padding(data);
+    } else if (!is_page_start && page_header_bytes_ == 0 && scan_whole_records(data)) {
+      continue;
     } else if (Status status = is_page_start || page_header_bytes_ > 0 ? scan_page_header(data)
                                                                        : scan_record(data);
                !status) {
@@ -98,11 +99,38 @@ Status WalScanner::apply_page_header(Lsn page_lsn) {
                         continued_bytes, record_bytes_ - scanned_record_bytes_);
 }
 
+/// Most records are small, so the state machine would cost several times their checksums. This
+/// loop leaves every other case to scan_record, which also names each error.
+bool WalScanner::scan_whole_records(std::string_view& data) {
+  if (phase_ != Phase::kRecord || scanned_record_bytes_ > 0 || !previous_record_lsn_) return false;
+  std::string_view rest = data.substr(0, get_page_remainder());
+  Lsn lsn = lsn_;
+  Lsn previous_lsn = *previous_record_lsn_;
+  while (rest.size() >= kRecordHeaderBytes) {
+    const auto header = load_unaligned<WalRecordHeader>(rest.data());
+    const uint64_t aligned_bytes = align_record_size(header.record_bytes);
+    if (header.record_bytes < kRecordHeaderBytes || aligned_bytes > rest.size() ||
+        header.previous_record_lsn != previous_lsn || header.is_segment_switch()) {
+      break;
+    }
+    const uint32_t body_checksum = compute_checksum(
+        {rest.data() + kRecordHeaderBytes, header.record_bytes - kRecordHeaderBytes});
+    if (finish_checksum(rest.data(), body_checksum) != header.checksum) break;
+    previous_lsn = std::exchange(lsn, lsn + aligned_bytes);
+    rest.remove_prefix(aligned_bytes);
+  }
+  if (lsn == lsn_) return false;
+  take_bytes(data, lsn - lsn_);
+  previous_record_lsn_ = previous_lsn;
+  record_end_lsn_ = lsn;
+  return true;
+}
+
 Status WalScanner::scan_record(std::string_view& data) {
-  const uint64_t page_room = layout_.page_bytes - (lsn_.value & (layout_.page_bytes - 1));
+  const uint64_t page_remainder = get_page_remainder();
   if (phase_ == Phase::kSkippedRecord || scanned_record_bytes_ >= kRecordHeaderBytes) {
     const std::string_view part =
-        take_bytes(data, std::min<uint64_t>(page_room, record_bytes_ - scanned_record_bytes_));
+        take_bytes(data, std::min<uint64_t>(page_remainder, record_bytes_ - scanned_record_bytes_));
     scanned_record_bytes_ += part.size();
     checksum_ = compute_checksum(part, checksum_);
     return scanned_record_bytes_ == record_bytes_ ? finish_record() : Status();
@@ -112,8 +140,8 @@ Status WalScanner::scan_record(std::string_view& data) {
     checksum_ = 0;
     if (lsn_.value % kRecordAlignment != 0) return make_wal_error(lsn_, "unaligned record");
   }
-  const std::string_view part =
-      take_bytes(data, std::min<uint64_t>(page_room, kRecordHeaderBytes - scanned_record_bytes_));
+  const std::string_view part = take_bytes(
+      data, std::min<uint64_t>(page_remainder, kRecordHeaderBytes - scanned_record_bytes_));
   scanned_record_bytes_ += part.copy(record_header_.data() + scanned_record_bytes_, part.size());
   if (scanned_record_bytes_ < sizeof record_bytes_) return {};
   record_bytes_ = load_unaligned<uint32_t>(record_header_.data());
@@ -135,8 +163,7 @@ Status WalScanner::finish_record() {
     return {};
   }
   const auto header = load_unaligned<WalRecordHeader>(record_header_.data());
-  checksum_ =
-      compute_checksum({record_header_.data(), offsetof(WalRecordHeader, checksum)}, checksum_);
+  checksum_ = finish_checksum(record_header_.data(), checksum_);
   if (checksum_ != header.checksum) {
     return make_wal_error(record_start_lsn_, "the record has checksum={:#x}; expected {:#x}",
                           header.checksum, checksum_);
@@ -166,6 +193,24 @@ void WalScanner::scan_padding(std::string_view& data) {
   if ((lsn_.value & mask) != 0) return;
   phase_ = Phase::kRecord;
   if (!may_follow_switch_) record_end_lsn_ = lsn_;
+}
+
+Lsn find_last_record_end(const WalLayout& layout, const LogQueue& wal, bool is_start_known) {
+  for (Lsn end_lsn = wal.get_end_lsn(); end_lsn > wal.get_start_lsn();) {
+    const Lsn page_lsn{(end_lsn.value - 1) & ~uint64_t{layout.page_bytes - 1}};
+    const Lsn begin_lsn = std::max(page_lsn, wal.get_start_lsn());
+    if (begin_lsn != page_lsn && !is_start_known) break;
+    WalScanner scanner(layout, begin_lsn);
+    Lsn record_end_lsn;
+    for (Lsn lsn = begin_lsn; lsn < end_lsn;) {
+      const Bytes slice = wal.get_slice(lsn, end_lsn - lsn);
+      record_end_lsn = scanner.scan(slice.view()).value_or(record_end_lsn);
+      lsn += slice.size();
+    }
+    if (record_end_lsn > begin_lsn) return record_end_lsn;
+    end_lsn = begin_lsn;
+  }
+  return {};
 }
 
 }  // namespace walwitness::postgres

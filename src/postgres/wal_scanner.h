@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "postgres/cluster_metadata.h"
+#include "replication/log_queue.h"
 #include "replication/record_scanner.h"
 
 namespace walwitness::postgres {
@@ -38,10 +39,15 @@ class WalScanner final : public RecordScanner {
 
   // Each of these consumes a prefix of `data`.
   Status scan_page_header(std::string_view& data);
+  /// Returns false if it consumed nothing.
+  bool scan_whole_records(std::string_view& data);
   Status scan_record(std::string_view& data);
   void scan_padding(std::string_view& data);
   std::string_view take_bytes(std::string_view& data, uint64_t max_bytes);
 
+  uint64_t get_page_remainder() const {
+    return layout_.page_bytes - (lsn_.value & (layout_.page_bytes - 1));
+  }
   Status check_page_header(Lsn page_lsn) const;
   Status apply_page_header(Lsn page_lsn);
   Status finish_record();
@@ -69,5 +75,10 @@ class WalScanner final : public RecordScanner {
   bool may_follow_switch_ = false;
   std::optional<Error> error_;
 };
+
+/// Returns the last record end after the start of `wal` that its pages show, each by itself, or 0.
+/// `wal` was verified before, so usually only its last page is read. `is_start_known` means that it
+/// starts at a record or page boundary.
+Lsn find_last_record_end(const WalLayout& layout, const LogQueue& wal, bool is_start_known);
 
 }  // namespace walwitness::postgres

@@ -46,6 +46,33 @@ TEST(WalScannerTest, FindsEveryRecordEndWhereverPagesInterruptRecords) {
             builder.get_end_lsn());
 }
 
+TEST(WalScannerTest, LastRecordEndOfAnyRangeIsARecordEnd) {
+  std::mt19937 random(2);
+  WalBuilder builder;
+  while (builder.get_end_lsn() < kSecondSegmentLsn + kMiB) {
+    builder.add_record(24 + random() % (random() % 50 == 0 ? 30000 : 400));
+    if (builder.get_record_ends().size() == 1000) builder.add_abandoned_record();
+    if (builder.get_record_ends().size() == 1500) builder.add_switch();
+  }
+  const std::vector<Lsn>& ends = builder.get_record_ends();
+  int exact_count = 0;
+  for (int trial = 0; trial < 2000; ++trial) {
+    Lsn begin_lsn = ends[random() % ends.size()];
+    if (trial % 3 == 0) begin_lsn.value -= begin_lsn.value % kPageBytes;
+    if (trial % 3 == 1) begin_lsn.value -= 5;
+    LogQueue wal(begin_lsn);
+    for (int index = 0; index < 3; ++index) {
+      wal.append(
+          Bytes(std::string(builder.get_log(wal.get_end_lsn()).substr(0, random() % 40000))));
+    }
+    const Lsn end_lsn = find_last_record_end(kTestLayout, wal, trial % 3 == 2);
+    ASSERT_TRUE(end_lsn == Lsn{} || std::ranges::binary_search(ends, end_lsn)) << end_lsn.value;
+    ASSERT_LE(end_lsn, wal.get_end_lsn());
+    exact_count += end_lsn == *(std::ranges::upper_bound(ends, wal.get_end_lsn()) - 1) ? 1 : 0;
+  }
+  EXPECT_GT(exact_count, 1900);
+}
+
 TEST(WalScannerTest, SwitchRecordEndsWithItsSegment) {
   WalBuilder builder;
   builder.add_record(100);

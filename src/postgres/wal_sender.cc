@@ -29,7 +29,6 @@ WalSender::WalSender(ClusterView& cluster, Connection& connection, std::string r
       open_deadline_(stream_.get_loop().get_time() + kMaxWait),
       unsent_(start_lsn),
       record_end_lsn_(start_lsn) {
-  if (start_lsn.value % layout_.page_bytes == 0) scanner_.emplace(layout_, start_lsn);
   open_reader();
 }
 
@@ -124,13 +123,13 @@ void WalSender::advance() {
 bool WalSender::send_next_message() {
   const uint64_t max_bytes = std::min(kMaxMessageBytes, timeline_.end_lsn - unsent_.get_end_lsn());
   if (reader_->take_log(max_bytes, parts_) == 0) return false;
-  const Lsn end_lsn = reader_->get_next_lsn();
-  if (const Lsn record_end_lsn = find_record_end(end_lsn); record_end_lsn > record_end_lsn_) {
+  for (Bytes& part : parts_) unsent_.append(std::move(part));
+  parts_.clear();
+  const Lsn end_lsn = unsent_.get_end_lsn();
+  if (const Lsn record_end_lsn = find_record_end(); record_end_lsn > record_end_lsn_) {
     if (record_end_lsns_.size() == kMaxRecordEndCount) record_end_lsns_.pop_back();
     record_end_lsns_.push_back(record_end_lsn_ = record_end_lsn);
   }
-  for (Bytes& part : parts_) unsent_.append(std::move(part));
-  parts_.clear();
 
   const Lsn begin_lsn = unsent_.get_start_lsn();
   const Lsn page_lsn{end_lsn.value - end_lsn.value % layout_.page_bytes};
@@ -147,17 +146,11 @@ bool WalSender::send_next_message() {
   return true;
 }
 
-/// A client that keeps up is always sent log up to commit_lsn, which needs no scan.
-Lsn WalSender::find_record_end(Lsn end_lsn) {
-  if (end_lsn == cluster_.get_end_lsn() || end_lsn == timeline_.end_lsn) {
-    scanner_.emplace(layout_, end_lsn);
-    return end_lsn;
-  }
-  Lsn record_end_lsn;
-  for (const Bytes& part : parts_) {
-    if (scanner_) record_end_lsn = scanner_->scan(part.view()).value_or(record_end_lsn);
-  }
-  return record_end_lsn;
+/// commit_lsn and the end of a timeline are record ends, and need no scan.
+Lsn WalSender::find_record_end() const {
+  const Lsn end_lsn = unsent_.get_end_lsn();
+  if (end_lsn == cluster_.get_end_lsn() || end_lsn == timeline_.end_lsn) return end_lsn;
+  return find_last_record_end(layout_, unsent_, unsent_.get_start_lsn() > start_lsn_);
 }
 
 Status WalSender::handle_status(const StandbyStatus& status) {

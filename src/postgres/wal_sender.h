@@ -52,7 +52,7 @@ class WalSender {
   Status check_history();
   /// Returns false if no log was available.
   bool send_next_message();
-  Lsn find_record_end(Lsn end_lsn);
+  Lsn find_record_end() const;
   void report_flush_lsn();
   void fail(const Error& error);
 
@@ -78,8 +78,6 @@ class WalSender {
   TimePoint open_deadline_;
   /// Read but not sent.
   LogQueue unsent_;
-  /// At unsent_'s end. Absent until a record boundary is known.
-  std::optional<WalScanner> scanner_;
   /// Ascending record ends that were sent, but that the client has not reported as durable.
   std::deque<Lsn> record_end_lsns_;
   Lsn record_end_lsn_;

@@ -16,11 +16,6 @@ using postgres::WalRecordHeader;
 
 constexpr size_t kMaxSampleBytes = kGiB;
 
-uint32_t finish_checksum(const WalRecordHeader& header, uint32_t body_checksum) {
-  return compute_checksum(view_as_bytes(header).substr(0, offsetof(WalRecordHeader, checksum)),
-                          body_checksum);
-}
-
 /// Removes the page headers from whole pages, up to the first page that is not the next one.
 std::string join_pages(std::string_view content, const PageHeader& first_header) {
   std::string joined;
@@ -58,7 +53,7 @@ Result<WalSample> parse_wal_sample(std::string_view content) {
     }
     const uint32_t body_checksum = compute_checksum(
         std::string_view(records).substr(offset, header.record_bytes).substr(sizeof header));
-    if (finish_checksum(header, body_checksum) != header.checksum) {
+    if (postgres::finish_checksum(&records[offset], body_checksum) != header.checksum) {
       return make_error(ErrorCode::kCorruption, "record_index={} has a wrong checksum",
                         sample.record_offsets.size());
     }
@@ -94,7 +89,7 @@ void WalGenerator::write_record(std::string& output) {
   if (end_lsn_.value % kPageBytes == 0) write_page_header(0, output);
   auto header = load_unaligned<WalRecordHeader>(&sample_.records[record_offset_]);
   header.previous_record_lsn = std::exchange(previous_record_lsn_, end_lsn_);
-  header.checksum = finish_checksum(header, header.checksum);
+  header.checksum = postgres::finish_checksum(view_as_bytes(header).data(), header.checksum);
   const size_t aligned_bytes = postgres::align_record_size(header.record_bytes);
   const std::string_view body(&sample_.records[record_offset_ + sizeof header],
                               aligned_bytes - sizeof header);
