@@ -79,6 +79,9 @@ def switch_segment(lab, free_bytes):
             (text,) = connection.execute("SELECT pg_current_wal_insert_lsn()").fetchone()
             remaining_bytes = -parse_lsn(text) % SEGMENT_BYTES
             if remaining_bytes == free_bytes:
+                # A standby that receives both records at once would replay the second one too.
+                for name in (EAST_NODE, WEST_NODE):
+                    wait_until(lambda: lab.has_replayed(name, parse_lsn(text)), f"{name} replays")
                 connection.execute("SELECT pg_switch_wal()")
                 return
             size = remaining_bytes - free_bytes - MESSAGE_OVERHEAD_BYTES
