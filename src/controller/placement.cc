@@ -43,7 +43,9 @@ auto rank_host(const HostState& host, const PlacementRequest& request) {
   const uint64_t hash = compute_checksum(request.stream + node.name) * 0x9E3779B97F4A7C15;
   return std::tuple(request.avoided_hosts.contains(node.name), node.name != request.checked_host,
                     node.zone != request.zone, host.is_unstable, node.name != request.current_host,
-                    used_tenths >= kNearlyFullTenths, load, used_tenths, hash);
+                    used_tenths >= kNearlyFullTenths,
+                    request.is_load_coarse && 10 * load < kNearlyFullTenths ? 0 : load,
+                    request.is_load_coarse ? 0 : used_tenths, hash);
 }
 
 Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& request) {

@@ -19,6 +19,8 @@ struct PlacementRequest {
   std::set<std::string> avoided_hosts;
   /// Has passed the readiness check with the stream's new primary.
   std::string checked_host;
+  /// Spreads streams that choose without reserving a host over all that are not nearly full.
+  bool is_load_coarse = false;
 };
 
 /// Succeeds if `host` is usable, is not draining and has room for `stream`.

@@ -27,9 +27,10 @@ CandidateCheck::CandidateCheck(const ControlContext& context, const ClusterState
   if (const NodeRecord* record = cluster.find_node(host)) {
     node_peers.push_back(*record);
     ++outstanding_count_;
-    host_client_.emplace(context.loop, record->address)
-        .call(CheckReadiness{active, node, host_peers, get_remote_timeout(timeout)}, timeout,
-              std::bind_front(&CandidateCheck::handle_host_answer, this));
+    context.nodes.call({host, record->address},
+                       CheckReadiness{active, node, host_peers, get_remote_timeout(timeout)},
+                       timeout,
+                       lifetime_.guard(std::bind_front(&CandidateCheck::handle_host_answer, this)));
   } else if (!host.empty()) {
     result_.host_problem = fmt::format("{} is not a registered log host", host);
   }

@@ -21,7 +21,7 @@ struct CandidateReadiness {
 };
 
 /// Tries what a term with the given primary and witness would need, over fresh connections: from
-/// this process to both, and from each to the other. For a replica, both also connect to the active
+/// this process to the node, and between the two. For a replica, both also connect to the active
 /// witness. It fences nothing, and leaves no change behind. A problem predicts a failure, but does
 /// not prove it: if commits already wait and no candidate is ready, an attempt is still worth
 /// making.
@@ -42,7 +42,6 @@ class CandidateCheck {
   std::function<void(CandidateReadiness)> on_done_;
   CandidateReadiness result_;
   int outstanding_count_ = 1;
-  std::optional<RpcClient> host_client_;
   Lifetime lifetime_;
 };
 

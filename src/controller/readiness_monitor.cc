@@ -13,8 +13,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kTickInterval = milliseconds(100);
-/// A new leader spreads its first checks over this many ticks, since each costs a login.
-constexpr size_t kSpreadTickCount = 20;
+/// Checks of all replicas are spread over at least this many ticks, since each costs handshakes.
+constexpr size_t kSpreadTickCount = 35;
 constexpr size_t kMinStartCount = 8;
 constexpr Duration kMinRetryDelay = milliseconds(200);
 /// A ready replica that fails a check sooner than this gets a second one within the same timeout.
@@ -31,6 +31,9 @@ ReadinessMonitor::ReadinessMonitor(const ControlContext& context, const ClusterS
     : context_(context),
       cluster_(cluster),
       options_(options),
+      check_nodes_(context.loop, context.options.driver_factories),
+      host_checks_(context.loop, cluster, kCheckInterval, kCheckTimeout,
+                   std::bind_front(&ReadinessMonitor::handle_host_failure, this)),
       // Becoming the leader took a write.
       registry_due_time_(get_time() + kRegistryCheckInterval),
       tick_timer_(context.loop.create_timer([this] { handle_tick(); })) {
@@ -76,6 +79,7 @@ void ReadinessMonitor::record_host_status(const HostStatus& status) {
 
 void ReadinessMonitor::handle_tick() {
   tick_timer_->start(kTickInterval);
+  host_checks_.handle_tick();
   start_due_checks();
   if (get_time() >= registry_due_time_) check_registry();
   if (get_time() >= report_due_time_) {
@@ -85,6 +89,15 @@ void ReadinessMonitor::handle_tick() {
   if (outdated_hosts_.empty()) return;
   const std::string problem = describe_common_problem();
   for (const std::string& host : std::exchange(outdated_hosts_, {})) send_report(host, problem);
+}
+
+void ReadinessMonitor::handle_host_failure(const std::string& host) {
+  report_due_time_ = {};
+  for (auto& [stream, state] : streams_) {
+    for (auto& [name, replica] : state.replicas) {
+      if (replica.is_ready() && replica.finding->log_host == host) replica.due_time = {};
+    }
+  }
 }
 
 void ReadinessMonitor::start_due_checks() {
@@ -121,9 +134,16 @@ Result<std::string> ReadinessMonitor::choose_failover_host(const Configuration& 
                            list_colocated_hosts(cluster_, name)};
   std::erase_if(replica.refusals, [&](const auto& entry) { return entry.second <= get_time(); });
   for (const auto& [host, retry_time] : replica.refusals) request.avoided_hosts.insert(host);
+  for (const auto& [host, problem] : host_checks_.get_problems())
+    request.avoided_hosts.insert(host);
+  // After a refusal, the host that the replica already uses is the most likely to work.
+  if (!replica.refusals.empty()) {
+    request.checked_host = replica.is_ready() ? replica.finding->log_host : active.witness.name;
+  }
+  request.is_load_coarse = true;
   Result<std::string> host = choose_host(cluster_, request);
   // Once every host has failed, each is tried again in the same order.
-  if (host && replica.refusals.contains(*host)) replica.refusals.clear();
+  if (host && request.avoided_hosts.contains(*host)) replica.refusals.clear();
   return host;
 }
 
@@ -138,8 +158,8 @@ void ReadinessMonitor::start_check(const Run& run) {
   const Member* node = find_member(active.replicas, run.replica);
   if (!node) return;
   replica.check = std::make_unique<CandidateCheck>(
-      context_, cluster_, active, *node, run.host.value_or(""),
-      run.start_time + kCheckTimeout - get_time(),
+      ControlContext{context_.loop, context_.registry, check_nodes_, context_.options}, cluster_,
+      active, *node, run.host.value_or(""), run.start_time + kCheckTimeout - get_time(),
       [this, run](const CandidateReadiness& result) { finish_check(run, result); });
 }
 
@@ -154,6 +174,9 @@ void ReadinessMonitor::finish_check(Run run, const CandidateReadiness& result) {
   if (finding.problem.empty() && !run.host) {
     finding.problem = fmt::format("{}; a failover needs a log host on another machine than {}",
                                   run.host.error().message, run.replica);
+  } else if (finding.problem.empty() && host_checks_.get_problems().contains(*run.host)) {
+    finding.problem = fmt::format("log host {}: {}; repair it, or start another one", *run.host,
+                                  host_checks_.get_problems().at(*run.host));
   } else if (finding.problem.empty() && !result.host_problem.empty()) {
     replica.refusals[*run.host] = get_time() + kRefusalValidity;
     finding.problem = result.host_problem;
@@ -213,12 +236,20 @@ std::string ReadinessMonitor::describe_common_problem() const {
   if (context_.registry.get_health().is_full) return std::string(kRegistryFullMessage);
   if (!registry_problem_.empty()) return registry_problem_;
   std::set<std::string> usable_hosts;
-  for (const auto& [name, host] : cluster_.get_hosts()) {
-    if (host.health == HostState::Health::kUsable) usable_hosts.insert(name);
+  std::string host_problems;
+  const std::vector<Voter> voters = cluster_.list_voters();
+  for (const Voter& voter : voters) {
+    const std::string problem = host_checks_.describe_problem(voter.name);
+    if (problem.empty()) {
+      usable_hosts.insert(voter.name);
+    } else {
+      host_problems += fmt::format("; {}: {}", voter.name, problem);
+    }
   }
-  if (count_votes(cluster_.list_voters(), usable_hosts) != VoteShare::kMinority) return "";
-  return "the usable log hosts hold less than half of the votes that a new term needs; start the "
-         "others, or drain those that are lost";
+  if (count_votes(voters, usable_hosts) != VoteShare::kMinority) return "";
+  return "the usable log hosts hold less than half of the votes that a new term needs; repair the "
+         "others, or drain those that are lost" +
+         host_problems.substr(0, kMaxProblemBytes);
 }
 
 void ReadinessMonitor::send_report(const std::string& host, const std::string& problem) {

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "controller/controller.h"
+#include "controller/host_checks.h"
 #include "controller/readiness.h"
 
 namespace walwitness {
 
-/// Repeats the CandidateCheck of every replica and a write to the registry, and reports the
-/// findings to the log hosts. Exists only while the controller is the leader.
+/// Repeats the CandidateCheck of every replica, the HostChecks and a write to the registry, and
+/// reports the findings to the log hosts. Exists only while the controller is the leader.
 class ReadinessMonitor {
  public:
   /// Their sum bounds the time until a problem is reported.
@@ -51,6 +52,7 @@ class ReadinessMonitor {
   };
 
   void handle_tick();
+  void handle_host_failure(const std::string& host);
   void start_due_checks();
   Result<std::string> choose_failover_host(const Configuration& active, const std::string& name,
                                            Replica& replica) const;
@@ -66,6 +68,9 @@ class ReadinessMonitor {
   ControlContext context_;
   const ClusterState& cluster_;
   const ControllerOptions& options_;
+  /// Checks that hang must not hold up the connections of polls and reconfigurations.
+  NodeClient check_nodes_;
+  HostChecks host_checks_;
   std::map<std::string, Stream> streams_;
   /// Log hosts with findings that were not sent yet.
   std::set<std::string> outdated_hosts_;

@@ -76,6 +76,14 @@ TEST_F(ReadinessMonitorTest, MovesOnFromAHostThatTheReplicaCannotReach) {
   EXPECT_EQ(get_active().witness.name, "host-home-0");
 }
 
+TEST_F(ReadinessMonitorTest, FallsBackOnThePresentWitness) {
+  start_host("host-east-1");
+  start_host("host-east-2");
+  for (const char* host : {"host-east-0", "host-east-1", "host-east-2"}) partition("s0-east", host);
+  world_.run_for(kDetectionTime + ReadinessMonitor::kCheckTimeout);
+  EXPECT_EQ(get_checked_host("s0-east"), "host-home-0");
+}
+
 TEST_F(ReadinessMonitorTest, NeedsAHostThatAcceptsTheStream) {
   for (const char* host : {"host-home-0", "host-home-1", "host-east-0", "host-west-0"}) {
     ASSERT_TRUE(world_.get_registry_server().write(

@@ -81,6 +81,9 @@ Status TlsContext::load_files() {
     return make_load_error("key", files_.key_file);
   }
   ASSIGN_OR_RETURN(const time_t expiry_time, verify_own_certificate(context, files_));
+  // Otherwise each handshake builds the chain again, and makes the peer parse the CA's certificate.
+  SSL_CTX_build_cert_chain(context, SSL_BUILD_CHAIN_FLAG_UNTRUSTED | SSL_BUILD_CHAIN_FLAG_NO_ROOT);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   const std::lock_guard lock(mutex_);
   context_.swap(owner);
   expiry_time_ = expiry_time;

@@ -24,6 +24,7 @@ struct CheckReadiness {
   static constexpr MessageType kType = MessageType::kCheckReadiness;
   using Response = NodeReadiness;
   Configuration configuration;
+  /// If it has no name, a log host instead rewrites the marks that it stores for each new term.
   Member primary;
   /// The log hosts that the receiver would connect to.
   std::vector<Member> hosts;

@@ -22,6 +22,11 @@ class MarkStore {
   void raise_mark(const RegistryMark& mark);
   /// Completes once every mark that was raised before the call is durable. Can complete at once.
   void wait_until_durable(Callback<void> on_done);
+  /// Saves the marks although none has changed, to show that a new one could be saved.
+  void rewrite_marks(Callback<void> on_done) {
+    ++change_count_;
+    wait_until_durable(std::move(on_done));
+  }
 
  private:
   std::string get_path(uint64_t sequence) const;

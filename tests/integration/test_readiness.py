@@ -198,6 +198,22 @@ def test_failover_skips_a_preferred_standby_that_is_not_promotable(start_lab):
         assert lab.get_stream()["term"] == 2
 
 
+def test_log_hosts_that_cannot_store_a_term_have_no_vote(start_lab):
+    lab = start_lab("--log-hosts=1")
+    wait_for_promotable_replicas(lab)
+    for name in ("host-east-0", "host-west-0"):
+        for index in (0, 1):
+            path = lab.get_data_directory(name) / f"registry-marks-{index}"
+            # A rename, because the host could create a missing file at any moment.
+            path.with_suffix(".new").symlink_to(path.parent)
+            path.with_suffix(".new").replace(path)
+    entry = lab.wait_for_stream(
+        "the votes are missing", lambda entry: "half of the votes" in entry["unprotected_reason"]
+    )
+    assert "registry-marks" in entry["unprotected_reason"]
+    wait_for_protection_metric(lab, 0)
+
+
 def test_status_filters_and_checks(start_lab):
     lab = start_lab("--streams=2")
 
