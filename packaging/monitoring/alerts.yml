@@ -140,12 +140,11 @@ groups:
         annotations:
           summary: "Stream {{ $labels.stream }} was reconfigured because of {{ $labels.cause }}"
       - alert: WalwitnessReconfigurationFailing
-        expr: >-
-          sum by (cause) (increase(walwitness_reconfigurations_total{outcome=~"refused|failed"}[2m])) > 0
+        expr: sum by (stream) (increase(walwitness_controller_stream_failures_total[2m])) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Reconfigurations for {{ $labels.cause }} keep failing"
+          summary: "Reconfigurations of stream {{ $labels.stream }} keep failing"
       - alert: WalwitnessCertificateExpiring
         expr: walwitness_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -59,7 +59,7 @@ tests:
         values: 0x29 1x30
       - series: walwitness_journal_recovery_problems{instance="h",directory="d"}
         values: 0x60
-      - series: walwitness_reconfigurations_total{cause="witness_failed",outcome="refused"}
+      - series: walwitness_controller_stream_failures_total{instance="c",stream="s"}
         values: 0x29 1+1x30
       - series: walwitness_registry_rolled_back{instance="c"}
         values: 0x29 1x30
@@ -99,7 +99,7 @@ tests:
           - {labels: '{alertname="WalwitnessFailover"}', value: 1}
           - {labels: '{alertname="WalwitnessReconfigurationFailing"}', value: 1}
           - {labels: '{alertname="WalwitnessCertificateExpiring"}', value: 1}
-      - expr: count(ALERTS{alertname=~".*(Stream|Primary|Replica|Archive|Failover).*", stream!="s"})
+      - expr: count(ALERTS{alertname=~".*(Stream|Primary|Replica|Archive|Fail(over|ing)).*", stream!="s"})
         eval_time: 60m
         exp_samples: []
       - expr: count(ALERTS{alertname="WalwitnessFailover"})

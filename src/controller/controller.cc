@@ -60,10 +60,11 @@ class ControllerImpl final : public Controller {
   std::vector<StreamStatistics> list_stream_statistics() const override {
     std::vector<StreamStatistics> streams;
     for (const auto& [name, supervisor] : supervisors_) {
-      if (const StoredStream* stream = cluster_.find_stream(name)) {
-        streams.push_back(
-            {name, stream->record.active.term, find_activation_cause(stream->record)});
-      }
+      const StoredStream* stream = cluster_.find_stream(name);
+      if (!stream) continue;
+      const auto failures = supervision_.failure_counts.find(name);
+      streams.push_back({name, stream->record.active.term, find_activation_cause(stream->record),
+                         failures == supervision_.failure_counts.end() ? 0 : failures->second});
     }
     return streams;
   }
@@ -105,6 +106,7 @@ class ControllerImpl final : public Controller {
     }
     if (!stream) {
       supervisors_.erase(name);
+      supervision_.failure_counts.erase(name);
       return;
     }
     if (!supervisors_.contains(name)) {

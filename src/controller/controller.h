@@ -56,6 +56,8 @@ struct StreamStatistics {
   Term term;
   /// The name of the Cause of that term, whoever activated it. Empty if it is not known.
   std::string_view cause;
+  /// This controller's reconfigurations that were refused or failed.
+  uint64_t failure_count = 0;
 };
 
 /// Detects failures and reconfigures streams while it holds the leader lease. Keeps no state of its

@@ -222,6 +222,9 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
                                      ReconfigurationResult result) {
   const Cause cause = *diagnosis.cause;
   count_result(supervision_.statistics.reconfigurations[cause], result);
+  if (!result.configuration && result.configuration.error().code != ErrorCode::kConflict) {
+    ++supervision_.failure_counts[base.stream];
+  }
   if (result.attempt_id != 0) own_attempt_id_ = result.attempt_id;
   for (const std::string& node : result.failed_nodes) avoid_node(node);
   if (cause == Cause::kReturnToZone) placement_backoff_.record_event(get_time());

@@ -23,6 +23,8 @@ struct Supervision {
   ConcurrencyLimit notification_limit;
   /// A standby observes like the leader, and changes nothing.
   bool may_act = false;
+  /// Reconfigurations that were refused or failed, by stream.
+  std::map<std::string, uint64_t> failure_counts;
 };
 
 }  // namespace walwitness

@@ -59,6 +59,9 @@ MonitoringSource create_controller_source(const Controller& controller, Registry
     for (const StreamStatistics& stream : controller.list_stream_statistics()) {
       writer.add_gauge("controller_stream_term", "The stream's active term, and what caused it.",
                        stream.term.value, {{"stream", stream.stream}, {"cause", stream.cause}});
+      writer.add_counter("controller_stream_failures_total",
+                         "Reconfigurations of the stream that were refused or failed.",
+                         stream.failure_count, {{"stream", stream.stream}});
     }
     on_done(std::move(writer));
   };

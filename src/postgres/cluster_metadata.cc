@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "protocol/position_format.h"
 #include "witness/adapter.h"
 
 namespace walwitness::postgres {
@@ -111,7 +112,7 @@ std::vector<TimelineRange> get_timeline_ranges(const ClusterMetadata& metadata) 
 }  // namespace
 
 std::string format_lsn(Lsn lsn) {
-  return fmt::format("{:X}/{:X}", lsn.value >> 32, static_cast<uint32_t>(lsn.value));
+  return format_position(DatabaseKind::kPostgres, lsn);
 }
 
 Result<Lsn> parse_lsn(std::string_view text) {

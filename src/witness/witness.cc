@@ -208,6 +208,14 @@ void LogHost::add_readiness_handlers() {
     if (status) status = check_running();
     if (status) status = check_adapter(request.configuration);
     if (!status) return reply(make_error(status.error()));
+    if (request.primary.name.empty()) {
+      const auto rewrite_marks = [this](const Callback<void>& on_done) {
+        mark_store_.rewrite_marks(on_done);
+        return nullptr;
+      };
+      return readiness_responder_->answer_request(request, {}, "store a mark", rewrite_marks,
+                                                  std::move(reply));
+    }
     const auto check_login = [&](const Callback<void>& on_done) {
       return adapters_.at(request.configuration.database)
           ->check_primary_login(loop_, request.configuration, request.primary, on_done);
