@@ -33,11 +33,17 @@ Renaming `.done` to `.ready` races with the checkpoint that follows each promoti
 and then recycle the file and remove both status files, which looks like success. So a marker records
 that a file was queued, and only a `.done` beside the marker counts. A vanished file comes from the witness.
 
-The reported position is up to 2 s old, so the new primary repeats some files. The manual's example
+The reported position is up to 1 s old, so the new primary repeats some files. The manual's example
 command, `test ! -f ... && cp`, fails on those forever and blocks all later ones. An exit status cannot
 tell that from an outage, but the success of other files can. The first design counted a round whenever a
 file was set aside. That was wrong: `XLogArchiveCheckDone` queues a file without a status at each
 checkpoint, so a long outage would have used up the rounds. A round now counts only at a later success.
+
+With a promotion every 30 s and an archive that took 1 s and refused duplicates, the second design
+archived nothing new for nine minutes. One undecided duplicate held the position, so each new primary
+repeated every later file, at six attempts per round. The witness now also stores the ranges and history
+files above the position that are archived, a round takes the archiver's own three attempts, and status
+files that `pg_rewind` copied are discarded. The same run showed two rounds writing one temporary file.
 
 ## Timeline IDs
 

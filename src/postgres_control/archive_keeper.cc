@@ -12,7 +12,7 @@
 namespace walwitness::postgres {
 namespace {
 
-constexpr Duration kReportInterval = std::chrono::seconds(2);
+constexpr Duration kReportInterval = std::chrono::seconds(1);
 /// While the primary has inherited files.
 constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
 constexpr Duration kRequestTimeout = std::chrono::seconds(10);
@@ -21,8 +21,6 @@ constexpr Duration kRoundTimeout = std::chrono::minutes(3);
 constexpr uint64_t kMaxRoundCopyBytes = 128 * kMiB;
 /// Copies stop at this backlog, because the same one may have filled the old primary's disk.
 constexpr uint64_t kMaxQueuedBytes = 8 * kGiB;
-/// As many as the archiver makes before it sleeps.
-constexpr uint64_t kPersistentFailureCount = 3;
 
 /// Statements carry WAL, which does not belong in the server's log or statistics.
 constexpr std::string_view kSessionOptions =
@@ -32,15 +30,15 @@ constexpr std::string_view kSessionOptions =
 
 // Files are listed after their status, so one that a checkpoint removes never seems unarchived.
 constexpr std::string_view kListingQuery = R"(
-SELECT archived_count, failed_count,
-  CASE WHEN last_failed_time > coalesce(last_archived_time, '-infinity') THEN last_failed_wal END,
+SELECT last_archived_time > coalesce(last_failed_time, '-infinity'),
+  last_failed_wal,
   (SELECT min(pid) FROM pg_stat_activity WHERE backend_type = 'archiver'),
   (SELECT string_agg(name, '/') FROM pg_ls_dir('pg_wal/archive_status') AS name),
   (SELECT string_agg(name, '/') FROM pg_ls_dir('pg_wal') AS name)
 FROM pg_stat_archiver)";
 
 /// PostgreSQL removes files with this prefix after a crash.
-constexpr std::string_view kTemporaryPrefix = "pg_wal/xlogtemp.walwitness.";
+constexpr std::string_view kTemporaryPrefix = "xlogtemp.walwitness.";
 
 std::set<std::string> split_names(const std::string& text) {
   std::set<std::string> names;
@@ -49,25 +47,15 @@ std::set<std::string> split_names(const std::string& text) {
   return names;
 }
 
-Result<ArchiveListing> parse_listing(const PqResult& result) {
-  ArchiveListing listing{.wal_files = split_names(result.get_text(0, 5)),
-                         .status_files = split_names(result.get_text(0, 4))};
-  ArchiverCounters& counters = listing.counters;
-  ASSIGN_OR_RETURN(counters.success_count, parse_unsigned("archived_count", result.get_text(0, 0)));
-  ASSIGN_OR_RETURN(counters.failure_count, parse_unsigned("failed_count", result.get_text(0, 1)));
-  counters.failed_file = result.get_text(0, 2);
-  return listing;
-}
-
 /// The session's callbacks own the round.
 class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
  public:
-  ArchiveRound(NodeSession& session, NodeClient& witnesses, ArchiverCounters& first_failure,
+  ArchiveRound(NodeSession& session, NodeClient& witnesses, uint64_t round_id,
                Configuration configuration, const StreamStatus& witness,
                Callback<std::optional<Duration>> on_done)
       : session_(session),
         witnesses_(witnesses),
-        first_failure_(first_failure),
+        temporary_path_(fmt::format("pg_wal/{}{}", kTemporaryPrefix, round_id)),
         configuration_(std::move(configuration)),
         archive_(witness.archive),
         commit_lsn_(witness.commit_lsn),
@@ -113,25 +101,15 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
   }
 
   void handle_listing(const PqResult& rows) {
-    Result<ArchiveListing> listing = parse_listing(rows);
-    if (!listing) return session_.fail(listing.error());
-    const ArchiverCounters& counters = listing->counters;
-    if (counters.failed_file != first_failure_.failed_file ||
-        counters.success_count != first_failure_.success_count ||
-        counters.failure_count < first_failure_.failure_count) {
-      first_failure_ = counters;
-    }
-    listing->is_failure_persistent =
-        counters.failure_count + 1 >= first_failure_.failure_count + kPersistentFailureCount;
-    plan_ = plan_archiving(state_, *listing, archive_, kMaxQueuedBytes);
+    const ArchiveListing listing{.wal_files = split_names(rows.get_text(0, 4)),
+                                 .status_files = split_names(rows.get_text(0, 3)),
+                                 .failed_file = rows.get_text(0, 1),
+                                 .has_succeeded = rows.get_text(0, 0) == "t"};
+    plan_ = plan_archiving(state_, listing, archive_, kMaxQueuedBytes);
     // The primary can archive log that it has not sent, and that a promotion then drops.
-    plan_.report.archived_lsn = std::min(
-        *plan_.report.archived_lsn, get_segment_start(commit_lsn_, state_.metadata.segment_bytes));
-    // The archiver otherwise sleeps for up to a minute.
-    const Result<uint64_t> archiver_pid = parse_unsigned("pid", rows.get_text(0, 3));
-    const bool is_probing = plan_.has_inherited_files && !counters.failed_file.empty() &&
-                            !listing->is_failure_persistent;
-    if (archiver_pid && (!plan_.commands.empty() || is_probing)) {
+    plan_.report.truncate(get_segment_start(commit_lsn_, state_.metadata.segment_bytes));
+    const Result<uint64_t> archiver_pid = parse_unsigned("pid", rows.get_text(0, 2));
+    if (archiver_pid && plan_.should_wake_archiver) {
       plan_.commands.push_back(fmt::format("kill -USR1 {}", *archiver_pid));
     }
     Statements statements;
@@ -164,6 +142,8 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
   void send_report(const Task& on_done) {
     const ArchiveState& report = plan_.report;
     if (report.archived_lsn == archive_.archived_lsn && !report.has_gap() &&
+        report.archived_ranges == archive_.archived_ranges &&
+        report.archived_timelines == archive_.archived_timelines &&
         report.is_disabled == archive_.is_disabled) {
       return on_done();
     }
@@ -190,23 +170,23 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
     copy_part(index, 0);
   }
 
-  /// Parts are written at their offsets, and a segment has one content, so rounds may overlap.
   void copy_part(size_t index, uint64_t offset) {
     const SegmentCopy& copy = plan_.copies[index];
-    const std::string path = std::string(kTemporaryPrefix) + copy.name;
     const uint64_t segment_bytes = state_.metadata.segment_bytes;
     const Lsn lsn = copy.begin_lsn + offset;
     const bool is_last = offset + ReadLog::kMaxBytes == segment_bytes;
-    // The size shows that no other round has renamed the file since the previous part.
-    std::string program = fmt::format(
-        ": >> {0} && test $(wc -c < {0}) -ge {1} && base64 -d | dd of={0} bs={2} seek={3} "
-        "conv=notrunc status=none && test $(wc -c < {0}) -ge {4}",
-        path, offset, ReadLog::kMaxBytes, offset / ReadLog::kMaxBytes, offset + ReadLog::kMaxBytes);
+    std::string program = "base64 -d >> " + temporary_path_;
+    if (index == 0 && offset == 0) {
+      // Rounds can overlap, so this removes only the files of those that have timed out.
+      program = fmt::format("find pg_wal/ -maxdepth 1 -name '{}*' -mmin +5 -delete; {}",
+                            kTemporaryPrefix, program);
+    }
     if (is_last) {
       // Without a status file, a checkpoint queues the segment instead of removing it.
-      program +=
-          fmt::format(" && sync {0} && rm -f pg_wal/archive_status/{1}.done && mv {0} pg_wal/{1}",
-                      path, copy.name);
+      program += fmt::format(
+          " && test $(wc -c < {0}) = {2} && sync {0} && rm -f pg_wal/archive_status/{1}.done && mv "
+          "{0} pg_wal/{1}",
+          temporary_path_, copy.name, segment_bytes);
     }
     call_witness(ReadLog{configuration_.stream, configuration_.system_id, configuration_.history,
                          lsn, lsn + ReadLog::kMaxBytes},
@@ -223,7 +203,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
 
   NodeSession& session_;
   NodeClient& witnesses_;
-  ArchiverCounters& first_failure_;
+  const std::string temporary_path_;
   const Configuration configuration_;
   const ArchiveState archive_;
   const Lsn commit_lsn_;
@@ -242,8 +222,8 @@ void ArchiveKeeper::start_round(const Configuration& configuration, const Stream
   NodeSession& session =
       sessions_.open_session(std::move(options), kRoundTimeout,
                              [on_done](Error error) { on_done(make_error(std::move(error))); });
-  std::make_shared<ArchiveRound>(session, witnesses_, first_failures_[configuration.stream],
-                                 configuration, witness, std::move(on_done))
+  std::make_shared<ArchiveRound>(session, witnesses_, loop_.generate_random(), configuration,
+                                 witness, std::move(on_done))
       ->start();
 }
 

@@ -10,17 +10,16 @@ namespace walwitness::postgres {
 /// the witness how far the primary has archived.
 class ArchiveKeeper {
  public:
-  ArchiveKeeper(SessionPool& sessions, NodeClient& witnesses)
-      : sessions_(sessions), witnesses_(witnesses) {}
+  ArchiveKeeper(EventLoop& loop, SessionPool& sessions, NodeClient& witnesses)
+      : loop_(loop), sessions_(sessions), witnesses_(witnesses) {}
 
   void start_round(const Configuration& configuration, const StreamStatus& witness,
                    Callback<std::optional<Duration>> on_done);
 
  private:
+  EventLoop& loop_;
   SessionPool& sessions_;
   NodeClient& witnesses_;
-  /// By stream: the counters when the archiver was first seen to fail on its current file.
-  std::map<std::string, ArchiverCounters> first_failures_;
 };
 
 }  // namespace walwitness::postgres

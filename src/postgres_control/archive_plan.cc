@@ -9,8 +9,10 @@ namespace {
 /// A predecessor can have archived a file after the last report, and many archive commands refuse a
 /// file that exists. That looks like an outage, except that other files succeed. So a file that
 /// fails is deferred until another one has succeeded, and is a duplicate after this many rounds.
+/// The archiver makes three attempts in each.
 constexpr int kDuplicateRoundCount = 3;
 
+constexpr std::string_view kPositionPrefix = "walwitness_position_";
 constexpr std::string_view kQueued = "queued";
 constexpr std::string_view kDeferred = "deferred";
 constexpr std::string_view kArchived = "archived";
@@ -34,17 +36,28 @@ class ArchivePlanner {
   ArchivePlan make_plan(uint64_t max_queued_bytes) {
     read_status_files();
     const Lsn start_lsn = find_start_lsn();
-    unarchived_lsn_ = find_own_unarchived_lsn(std::max(start_lsn, fork_lsn_));
+    const Lsn own_start_lsn = std::max(start_lsn, fork_lsn_);
+    const Lsn own_end_lsn = find_own_unarchived_lsn(own_start_lsn);
+    unarchived_lsn_ = own_end_lsn;
     plan_history_files(start_lsn);
     plan_segments(start_lsn, max_queued_bytes);
+    plan_.report.add_archived_range(own_start_lsn, own_end_lsn);
     plan_other_files();
-    plan_.report.archived_lsn = unarchived_lsn_;
+    finish_report();
+    const std::string& failed_file = listing_.failed_file;
+    plan_.should_wake_archiver =
+        !plan_.commands.empty() || (is_failing(failed_file) && markers_.contains(failed_file) &&
+                                    !ready_files_.contains(failed_file));
+    record_position();
     return std::move(plan_);
   }
 
  private:
   bool has_status(const std::string& file, std::string_view suffix) const {
     return listing_.status_files.contains(fmt::format("{}.{}", file, suffix));
+  }
+  bool is_failing(const std::string& file) const {
+    return file == listing_.failed_file && !listing_.has_succeeded;
   }
   std::string get_segment_name(Lsn begin_lsn) const {
     const uint64_t segment_bytes = metadata_.segment_bytes;
@@ -57,12 +70,48 @@ class ArchivePlanner {
                        marker.round_count);
   }
 
+  void finish_report() {
+    ArchiveState& report = plan_.report;
+    report.archived_lsn = unarchived_lsn_;
+    std::erase_if(report.archived_ranges,
+                  [&](const ArchivedRange& range) { return range.end_lsn <= unarchived_lsn_; });
+    if (has_status(get_history_file_name(metadata_.timeline), "done")) {
+      report.archived_timelines.push_back(metadata_.timeline);
+    }
+    const size_t max_count = unarchived_lsn_ > fork_lsn_ ? 0 : ArchiveState::kMaxListLength;
+    report.archived_timelines.resize(std::min(report.archived_timelines.size(), max_count));
+  }
+
+  /// Keeps the position among the inherited segments on the primary too, for a witness that lost
+  /// it.
+  void record_position() {
+    const Lsn lsn = std::min(unarchived_lsn_, fork_lsn_ + metadata_.segment_bytes);
+    if (metadata_.timeline == 1 || recorded_lsn_ >= lsn || plan_.report.has_gap()) return;
+    plan_.commands.push_back(fmt::format(": > {}{}_{}", kPositionPrefix, own_prefix_, lsn));
+    if (recorded_lsn_) {
+      plan_.commands.push_back(
+          fmt::format("rm -f {}{}_{}", kPositionPrefix, own_prefix_, *recorded_lsn_));
+    }
+  }
+
+  void read_position_file(const std::string& name) {
+    static const std::regex kPattern(std::string(kPositionPrefix) + R"(([0-9A-F]{8})_(\d{1,19}))");
+    std::smatch match;
+    if (!std::regex_match(name, match, kPattern)) return;
+    if (match[1] == own_prefix_ && !recorded_lsn_) {
+      recorded_lsn_ = Lsn{std::stoull(match[2])};
+    } else {
+      plan_.commands.push_back("rm -f " + name);
+    }
+  }
+
   /// Only names that match these patterns reach a shell command.
   void read_status_files() {
     static const std::regex kPattern(
         R"(([0-9A-F]{8}(?:[0-9A-F]{16}(?:\.partial|\.[0-9A-F]{8}\.backup)?|\.history)))"
         R"(\.(?:ready|walwitness_([0-9A-F]{8})_([a-z]+)(\d)))");
     for (const std::string& name : listing_.status_files) {
+      if (name.starts_with(kPositionPrefix)) read_position_file(name);
       std::smatch match;
       if (name.ends_with(".done") || !std::regex_match(name, match, kPattern)) continue;
       if (!match[2].matched) {
@@ -74,10 +123,12 @@ class ArchivePlanner {
     }
   }
 
-  /// Without a reported position, every inherited segment that the node has may be unarchived.
+  /// Without a known position, every inherited segment that the node has may be unarchived.
   Lsn find_start_lsn() const {
     const uint64_t segment_bytes = metadata_.segment_bytes;
-    if (archive_.archived_lsn) return get_segment_start(*archive_.archived_lsn, segment_bytes);
+    if (const auto lsn = std::max(archive_.archived_lsn, recorded_lsn_)) {
+      return get_segment_start(*lsn, segment_bytes);
+    }
     const Lsn oldest_lsn = get_segment_start(primary_.start_lsn, segment_bytes);
     Lsn lsn = get_segment_start(primary_.end_lsn, segment_bytes);
     for (Lsn own_lsn = std::max(oldest_lsn, fork_lsn_); own_lsn < lsn; own_lsn += segment_bytes) {
@@ -112,7 +163,10 @@ class ArchivePlanner {
           index + 1 < ancestors.size() ? ancestors[index + 1].timeline : metadata_.timeline - 1;
       for (TimelineId id = ancestors[index].timeline + 1; id <= last_timeline; ++id) {
         const std::string name = get_history_file_name(id);
-        if (listing_.wal_files.contains(name) && !plan_inherited_file(name)) {
+        if (!listing_.wal_files.contains(name)) continue;
+        if (std::ranges::count(archive_.archived_timelines, id) > 0 || plan_inherited_file(name)) {
+          plan_.report.archived_timelines.push_back(id);
+        } else {
           unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
         }
       }
@@ -124,7 +178,10 @@ class ArchivePlanner {
     uint64_t queued_bytes = 0;
     for (Lsn lsn = start_lsn; lsn < fork_lsn_; lsn += segment_bytes) {
       const std::string name = get_segment_name(lsn);
-      if (plan_inherited_file(name)) continue;
+      if (archive_.has_archived_range(lsn, lsn + segment_bytes) || plan_inherited_file(name)) {
+        plan_.report.add_archived_range(lsn, lsn + segment_bytes);
+        continue;
+      }
       if (!listing_.wal_files.contains(name)) {
         if (lsn < archive_.retained_lsn) {
           plan_.report.add_gap(lsn, lsn + segment_bytes);
@@ -149,12 +206,16 @@ class ArchivePlanner {
     return false;
   }
 
-  /// A former standby can queue files itself, such as a partial segment, that block the archiver.
+  /// A promotion queues a partial segment, and pg_rewind copies its source's status files.
   void plan_other_files() {
-    const std::string& failed_file = listing_.counters.failed_file;
-    if (ready_files_.contains(failed_file) && !failed_file.starts_with(own_prefix_) &&
-        !markers_.contains(failed_file) && !planned_files_.contains(failed_file)) {
-      set_marker(failed_file, {std::string(kQueued)});
+    for (const std::string& file : ready_files_) {
+      if (file.starts_with(own_prefix_) || markers_.contains(file) || planned_files_.contains(file))
+        continue;
+      if (is_known_archived(file)) {
+        plan_.commands.push_back(fmt::format(": > {0}.done; rm -f {0}.ready", file));
+      } else if (is_failing(file)) {
+        set_marker(file, {std::string(kQueued)});
+      }
     }
     for (const auto& [file, marker] : markers_) {
       if (planned_files_.contains(file)) continue;
@@ -167,6 +228,12 @@ class ArchivePlanner {
     }
   }
 
+  /// For a file of an earlier timeline that this plan does not queue.
+  bool is_known_archived(const std::string& file) const {
+    return archive_.archived_lsn && !archive_.has_gap() && !file.ends_with(".partial") &&
+           !file.ends_with(".backup");
+  }
+
   /// A checkpoint can remove a file just as it is queued, so only FILE.done shows success.
   bool advance_file(const std::string& file) {
     const Marker& marker = markers_.at(file);
@@ -177,15 +244,16 @@ class ArchivePlanner {
       return true;
     }
     if (!listing_.wal_files.contains(file)) return false;
-    const ArchiverCounters& counters = listing_.counters;
-    if (marker.state == kDeferred && counters.failed_file.empty() && counters.success_count > 0) {
-      if (marker.round_count + 1 >= kDuplicateRoundCount) return skip_duplicate(file);
-      set_marker(file, {std::string(kQueued), marker.round_count + 1});
+    if (marker.state == kDeferred && listing_.has_succeeded) {
+      // No file of this timeline is a duplicate, so its failure shows an unreliable archive.
+      const bool is_unreliable = listing_.failed_file.starts_with(own_prefix_);
+      const int round_count = is_unreliable ? 0 : marker.round_count + 1;
+      if (round_count >= kDuplicateRoundCount) return skip_duplicate(file);
+      set_marker(file, {std::string(kQueued), round_count});
       plan_.commands.push_back(fmt::format(": > {}.ready", file));
     } else if (!is_ready && (marker.state == kQueued || ready_files_.empty())) {
       plan_.commands.push_back(fmt::format(": > {}.ready", file));
-    } else if (is_ready && file == counters.failed_file && listing_.is_failure_persistent &&
-               ready_files_.size() > 1) {
+    } else if (is_ready && is_failing(file) && ready_files_.size() > 1) {
       if (marker.state == kQueued) set_marker(file, {std::string(kDeferred), marker.round_count});
       plan_.commands.push_back(fmt::format("rm -f {}.ready", file));
     }
@@ -218,6 +286,7 @@ class ArchivePlanner {
   std::set<std::string> ready_files_;
   std::map<std::string, Marker> markers_;
   std::set<std::string> planned_files_;
+  std::optional<Lsn> recorded_lsn_;
   Lsn unarchived_lsn_;
   ArchivePlan plan_;
 };

@@ -13,21 +13,13 @@
 /// so any controller can continue after any interruption.
 namespace walwitness::postgres {
 
-/// From pg_stat_archiver.
-struct ArchiverCounters {
-  uint64_t success_count = 0;
-  uint64_t failure_count = 0;
-  /// Empty unless the latest attempt failed.
-  std::string failed_file;
-};
-
 struct ArchiveListing {
   std::set<std::string> wal_files;
   /// The entries of pg_wal/archive_status.
   std::set<std::string> status_files;
-  ArchiverCounters counters;
-  /// The archiver has failed on counters.failed_file several times in a row.
-  bool is_failure_persistent = false;
+  /// The last file on which the archiver failed, and whether it has succeeded since.
+  std::string failed_file;
+  bool has_succeeded = false;
 };
 
 struct SegmentCopy {
@@ -43,6 +35,8 @@ struct ArchivePlan {
   /// Files that count as archived from now on, because the archive refuses them and takes others.
   std::vector<std::string> duplicate_files;
   bool has_inherited_files = false;
+  /// The archiver sleeps for up to a minute after a failure, and does not notice new status files.
+  bool should_wake_archiver = false;
   /// The position, and the log that this plan found to be lost.
   ArchiveState report;
 };

@@ -62,12 +62,11 @@ class ArchivePlanTest : public testing::Test {
   void archive_file(const std::string& file) {
     listing_.status_files.erase(file + ".ready");
     listing_.status_files.insert(file + ".done");
-    listing_.counters = {.success_count = 1};
-    listing_.is_failure_persistent = false;
+    listing_.has_succeeded = true;
   }
   void fail_file(const std::string& file) {
-    listing_.counters.failed_file = file;
-    listing_.is_failure_persistent = true;
+    listing_.failed_file = file;
+    listing_.has_succeeded = false;
   }
 
   NodeState primary_;
@@ -84,7 +83,7 @@ TEST_F(ArchivePlanTest, AdvancesOnlyOverFilesThatThisPrimaryArchived) {
   EXPECT_EQ(run_round().report.archived_lsn, get_lsn(6));
   archive_.archived_lsn = get_lsn(6);
   run_round();
-  EXPECT_EQ(listing_.status_files.size(), 3);
+  EXPECT_EQ(listing_.status_files.size(), 4);
 }
 
 TEST_F(ArchivePlanTest, ArchivesTheHistoryFileOfASkippedTimeline) {
@@ -120,6 +119,31 @@ TEST_F(ArchivePlanTest, QueuesEveryInheritedSegmentIfThePositionIsLost) {
   EXPECT_TRUE(is_ready(get_name(1, 3)));
 }
 
+TEST_F(ArchivePlanTest, RepeatsNothingAfterTheLossOfTheWitness) {
+  archive_.archived_lsn = get_lsn(6);
+  run_round();
+  archive_ = {};
+  EXPECT_EQ(run_round().report.archived_lsn, get_lsn(6));
+  EXPECT_FALSE(is_ready(get_name(1, 3)));
+}
+
+TEST_F(ArchivePlanTest, NextPrimaryRepeatsOnlyTheFileThatLagged) {
+  listing_.wal_files.insert("00000003.history");
+  listing_.status_files.insert("00000003.history.done");
+  run_round();
+  archive_file(get_name(1, 4));
+  archive_ = run_round().report;
+  primary_.metadata.timeline = 4;
+  primary_.metadata.history_files[4] = "1\t0/5000100\n3\t0/6000050\n";
+  // pg_rewind copies the status files of its source.
+  listing_.status_files = {get_name(1, 4) + ".ready"};
+  run_round();
+  EXPECT_TRUE(is_ready(get_name(1, 3)));
+  for (const std::string& file : {get_name(1, 4), get_name(3, 5), get_history_file_name(3)}) {
+    EXPECT_FALSE(is_ready(file)) << file;
+  }
+}
+
 TEST_F(ArchivePlanTest, NeverSkipsAFileDuringAnOutage) {
   const std::string file = get_name(1, 3);
   run_round();
@@ -150,9 +174,23 @@ TEST_F(ArchivePlanTest, SkipsAFileThatFailsBetweenSuccesses) {
   EXPECT_EQ(plan.report.archived_lsn, get_lsn(6));
 }
 
+TEST_F(ArchivePlanTest, NeverSkipsAFileWhileTheArchiveAlsoRefusesNewOnes) {
+  run_round();
+  for (int round = 0; round < 10; ++round) {
+    listing_.status_files.insert(get_name(3, 6) + ".ready");
+    fail_file(get_name(1, 3));
+    run_round();
+    fail_file(get_name(3, 6));
+    archive_file(get_name(3, 6));
+    EXPECT_THAT(run_round().duplicate_files, IsEmpty());
+  }
+}
+
 TEST_F(ArchivePlanTest, IgnoresNamesThatAreNotWalFiles) {
   archive_.archived_lsn = get_lsn(6);
-  listing_.status_files.insert({"$(id).ready", "$(id).walwitness_00000001_queued0"});
+  run_round();
+  listing_.status_files.insert(
+      {"walwitness_position_$(id)", "$(id).ready", "$(id).walwitness_00000001_queued0"});
   fail_file("$(id)");
   EXPECT_THAT(run_round().commands, IsEmpty());
 }

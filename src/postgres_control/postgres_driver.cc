@@ -117,7 +117,7 @@ class PostgresDriver final : public DatabaseDriver {
   const PostgresRules rules_;
   NodeClient witnesses_;
   SessionPool sessions_;
-  ArchiveKeeper archive_keeper_{sessions_, witnesses_};
+  ArchiveKeeper archive_keeper_{loop_, sessions_, witnesses_};
   std::list<std::optional<ReadinessCheck>> checks_;
   /// By stream.
   std::map<std::string, WitnessReply> witness_replies_;

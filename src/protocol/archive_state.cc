@@ -12,7 +12,23 @@ void ArchiveState::add_gap(Lsn begin_lsn, Lsn end_lsn) {
   gap_end_lsn = std::max(gap_end_lsn, end_lsn);
 }
 
+void ArchiveState::add_archived_range(Lsn begin_lsn, Lsn end_lsn) {
+  if (begin_lsn >= end_lsn) return;
+  if (!archived_ranges.empty() && archived_ranges.back().end_lsn == begin_lsn) {
+    archived_ranges.back().end_lsn = end_lsn;
+  } else if (archived_ranges.size() < kMaxListLength) {
+    archived_ranges.push_back({begin_lsn, end_lsn});
+  }
+}
+
+bool ArchiveState::has_archived_range(Lsn begin_lsn, Lsn end_lsn) const {
+  return std::ranges::any_of(archived_ranges, [&](const ArchivedRange& range) {
+    return range.begin_lsn <= begin_lsn && end_lsn <= range.end_lsn;
+  });
+}
+
 void ArchiveState::truncate(Lsn end_lsn) {
+  for (ArchivedRange& range : archived_ranges) range.end_lsn = std::min(range.end_lsn, end_lsn);
   if (archived_lsn) archived_lsn = std::min(*archived_lsn, end_lsn);
   retained_lsn = std::min(retained_lsn, end_lsn);
 }

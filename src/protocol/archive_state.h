@@ -2,11 +2,19 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "walwitness/fields.h"
 #include "walwitness/types.h"
 
 namespace walwitness {
+
+struct ArchivedRange {
+  Lsn begin_lsn;
+  Lsn end_lsn;
+  WALWITNESS_FIELDS(begin_lsn, end_lsn)
+  bool operator==(const ArchivedRange&) const = default;
+};
 
 /// What a witness knows about a database's own log archive. Each witness passes it to the next one,
 /// so that a new primary can archive what its predecessor did not. Performs no I/O.
@@ -22,13 +30,21 @@ struct ArchiveState {
   bool is_disabled = false;
   /// The highest timeline ID that a node outside the stream's history is known to have used.
   uint32_t foreign_timeline = 0;
+  /// The log above archived_lsn, and the history files, that are archived as well. One file that
+  /// lags would otherwise make each new primary repeat all later ones.
+  std::vector<ArchivedRange> archived_ranges;
+  std::vector<uint32_t> archived_timelines;
+  static constexpr size_t kMaxListLength = 32;
   WALWITNESS_FIELDS(archived_lsn, retained_lsn, gap_begin_lsn, gap_end_lsn, is_disabled,
-                    foreign_timeline)
+                    foreign_timeline, archived_ranges, archived_timelines)
   bool operator==(const ArchiveState&) const = default;
 
   bool has_gap() const { return gap_begin_lsn < gap_end_lsn; }
   /// Widens the gap to cover [begin_lsn, end_lsn).
   void add_gap(Lsn begin_lsn, Lsn end_lsn);
+  /// Requires a range above all earlier ones. Does nothing past kMaxListLength.
+  void add_archived_range(Lsn begin_lsn, Lsn end_lsn);
+  bool has_archived_range(Lsn begin_lsn, Lsn end_lsn) const;
   /// Adapts the positions to a history that ends at `end_lsn`.
   void truncate(Lsn end_lsn);
   /// Returns an empty string unless the archive has a gap, or would have one after a promotion.

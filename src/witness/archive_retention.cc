@@ -5,6 +5,13 @@
 namespace walwitness {
 
 void ArchiveRetention::apply_update(const UpdateArchive& request, Callback<EmptyResponse> on_done) {
+  const ArchiveState& report = request.state;
+  if (std::max(report.archived_ranges.size(), report.archived_timelines.size()) >
+      ArchiveState::kMaxListLength) {
+    return on_done(make_error(ErrorCode::kLimitExceeded,
+                              "UpdateArchive has a list of more than {} entries",
+                              ArchiveState::kMaxListLength));
+  }
   switch (request.action) {
     case UpdateArchive::Action::kReportProgress:
       apply_progress(request.state);
@@ -34,6 +41,8 @@ void ArchiveRetention::apply_update(const UpdateArchive& request, Callback<Empty
 void ArchiveRetention::apply_progress(const ArchiveState& report) {
   state_.add_gap(report.gap_begin_lsn, report.gap_end_lsn);
   state_.is_disabled = report.is_disabled;
+  state_.archived_ranges = report.archived_ranges;
+  state_.archived_timelines = report.archived_timelines;
   if (!report.archived_lsn) return state_.archived_lsn.reset();
   const Lsn lsn = *report.archived_lsn;
   if (!state_.archived_lsn || lsn < *state_.archived_lsn) state_.retained_lsn = lsn;

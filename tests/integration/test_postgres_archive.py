@@ -185,20 +185,18 @@ def test_backlog_past_the_cap_is_reported_and_then_becomes_a_gap(start_archive):
     assert lab.get_stream()["archive_problem"] == ""
 
 
-def test_promotion_skips_the_timeline_of_a_primary_that_never_reached_the_witness(start_archive):
+def test_promotion_skips_the_timeline_that_only_the_archive_knows(start_archive):
     lab, archive = start_archive()
     archive.write_segments(1)
-    # The witness cannot log in to the promoted node, so only the archive learns of timeline 2.
-    hba_path = lab.get_data_directory(EAST_NODE) / "pg_hba.conf"
-    hba_path.write_text("host replication all 127.0.0.0/8 reject\n" + hba_path.read_text())
-    lab.query(EAST_NODE, "SELECT pg_reload_conf()")
-    lab.run_lab("pause", *CONTROLLERS)
-    lab.expected_dead_nodes.add(HOME_NODE)
-    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    end_lsn = lab.commit_marker(HOME_NODE)
+    wait_until(lambda: lab.has_replayed(WEST_NODE, end_lsn), f"{WEST_NODE} replays")
+    lab.run_lab("partition", WEST_NODE)
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
     wait_until((archive.directory / "00000002.history").exists, "timeline 2 is archived")
-    lab.kill_nodes(EAST_NODE, wipe=True)
-    lab.run_lab("resume", *CONTROLLERS)
-    assert lab.wait_for_new_primary(EAST_NODE) == WEST_NODE
+    lab.kill_nodes(EAST_NODE, lab.get_stream()["log_host"], wipe=True)
+    lab.run_lab("heal")
+    lab.retry_walwitness("promote", STREAM, "--to", WEST_NODE, "--allow-data-loss")
     lab.start_nodes(EAST_NODE)
     assert archive.write_segments(1).startswith("00000003")
     archive.verify_recovery()
