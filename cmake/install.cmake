@@ -2,6 +2,7 @@
 include(CMakePackageConfigHelpers)
 
 install(TARGETS walwitness walkv walwitness-bench DESTINATION bin)
+install(PROGRAMS packaging/walwitness-setup DESTINATION bin)
 install(DIRECTORY docs DESTINATION share/doc/walwitness)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/walwitness)
 install(FILES LICENSE DESTINATION share/doc/walwitness RENAME copyright)

@@ -11,7 +11,7 @@ list_files() {
 scripts/install-packages.sh build lint
 cmake --preset fuzz --log-level=WARNING >/dev/null
 list_files '\.(c|cc|h)$' | xargs -r clang-format-19 --dry-run --Werror
-list_files '\.sh$|^packaging/debian/|^\.ci/run$' | xargs -r shellcheck
+list_files '\.sh$|^packaging/(debian/|walwitness-setup)|^\.ci/run$' | xargs -r shellcheck
 list_files '\.py$' | xargs -r /usr/bin/python3 -m flake8
 list_files '^(tools|scripts|spec|tests/simulation)/.*\.py$' |
   xargs -r /usr/bin/python3 -m mypy --strict --ignore-missing-imports

@@ -21,11 +21,11 @@ Result<std::shared_ptr<Adapter>> create_postgres_adapter(postgres::AdapterOption
   options.tls = runtime.get_tls_context();
   options.require_tls = !runtime_options.is_insecure && !options.listen_address.empty() &&
                         (options.tls || !is_loopback_address(options.listen_address));
-  if (options.require_tls && (!options.tls || options.users_file.empty())) {
+  if (options.require_tls && !options.tls) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "--postgres-listen '{}' needs SCRAM over TLS, because {}; set "
-        "--postgres-users, --tls-ca, --tls-certificate and --tls-key, or pass "
+        "--postgres-listen '{}' needs TLS, because {}; set "
+        "--tls-ca, --tls-certificate and --tls-key, or pass "
         "--insecure",
         options.listen_address,
         options.tls ? "this host authenticates its peers" : "it is not a loopback HOST:PORT");

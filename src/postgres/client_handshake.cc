@@ -8,6 +8,7 @@
 #include "io/base64.h"
 #include "io/tls.h"
 #include "io/tls_context.h"
+#include "protocol/identity.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -23,6 +24,17 @@ constexpr size_t kMaxEncryptionRequestCount = 2;
 
 bool is_physical_replication(std::string_view value) {
   return value == "true" || value == "on" || value == "yes" || value == "1";
+}
+
+Status authorize_certificate(const std::string& peer_name, const std::string& stream) {
+  if (peer_name.empty()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "this witness has no --postgres-users; set sslcert and sslkey to a "
+                      "certificate of database:{}:NAME",
+                      stream);
+  }
+  ASSIGN_OR_RETURN(const Identity identity, parse_identity(peer_name));
+  return authorize_read(identity, stream);
 }
 
 }  // namespace
@@ -87,12 +99,16 @@ Status ClientHandshake::handle_startup_packet(std::string_view body) {
   if (!client_->is_sql && !is_physical_replication(packet.parameters["replication"])) {
     return make_error(ErrorCode::kUnsupportedVersion, "{}", kOnlyReplicationMessage);
   }
-  if (!policy_.users) {
+  User user = policy_.users ? policy_.users->get_user(user_) : User();
+  const std::string peer_name = client_->connection->get_peer_name().value_or("");
+  if (!policy_.users || (user.stream.empty() && !peer_name.empty())) {
+    RETURN_IF_ERROR(validate_name("stream", user_));
+    if (policy_.users || policy_.require_tls)
+      RETURN_IF_ERROR(authorize_certificate(peer_name, user_));
     client_->stream = user_;
     state_ = State::kAuthenticated;
-    return validate_name("stream", user_);
+    return {};
   }
-  User user = policy_.users->get_user(user_);
   client_->stream = std::move(user.stream);
   const std::string binding = is_encrypted_ ? policy_.tls->get_channel_binding() : "";
   exchange_.emplace(std::move(user.verifier), encode_base64(generate_secret(kNonceBytes)), binding);

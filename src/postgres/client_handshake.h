@@ -30,7 +30,8 @@ inline constexpr char kOnlyReplicationMessage[] =
     "a witness accepts only physical replication connections (replication=true)";
 
 struct AccessPolicy {
-  /// If null, every client is trusted, and its user is the name of its stream.
+  /// Any other user is the name of a stream, which needs a certificate that may read it. Without
+  /// users and require_tls, every client is trusted.
   const UserTable* users = nullptr;
   /// If null, TLS is not offered.
   const TlsContext* tls = nullptr;

@@ -278,7 +278,7 @@ def test_each_user_opens_only_its_own_stream_over_tls(postgres_stream, tmp_path)
 @pytest.mark.parametrize(
     "listen_host, mode, content, message",
     [
-        ("0.0.0.0", 0o600, "user ledger word", "needs SCRAM over TLS"),
+        ("0.0.0.0", 0o600, "user ledger word", "needs TLS"),
         ("127.0.0.1", 0o644, "user ledger word", "mode must be 0640 or stricter"),
         ("127.0.0.1", 0o600, "\nuser word", "line 2: expected USER STREAM SECRET"),
     ],
