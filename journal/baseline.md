@@ -114,7 +114,7 @@ On c2c24f7, before a catch-up on a host without appends stopped throttling itsel
 
 ## Figures before the forwarder threads
 
-The one-machine figures in `docs/performance.md` are from 676e3fe, and its section `retention` had up to 29% steal time. The section
+The one-machine figures in [figures-0.1.0.md](figures-0.1.0.md) are from 676e3fe, and its section `retention` had up to 29% steal time. The section
 `variants` had up to 41%, and its 20 s run had a worst stream's p99 of 3,355, 1,627 and 180 ms with 28, 18 and 18%. To tell that from a
 regression, the whole section was repeated on 80fa189. The page shows the repetition, and 80fa189 has the first three runs.
 The 20 s run then gave 5.7, 4.7 and 1.7 ms with 5.4, 1.3 and 0.0% steal time, and with `--forward-threads 0` 2.4, 2.9 and 2.0 ms with

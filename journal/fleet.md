@@ -145,7 +145,7 @@ The failover run had 32,607,582 acknowledged writes, 551,919 reads and 1,200 fin
 ## The same machine types at `676e3fe`
 
 New machines again, and the same layout. Creating the streams took 18 s. The warm-up was 2 s instead of 3 s, and a host's run alone
-could begin its warm-up while the previous host's client read the final states. `docs/performance.md` has the rates. No commit of
+could begin its warm-up while the previous host's client read the final states. [figures-0.1.0.md](figures-0.1.0.md) has the rates. No commit of
 the 74,800,705 failed, and every history was clean. One host was much slower than the rest: 40,000 to 55,000 commits/s alone, against at least 73,000.
 
 The failover run had 32,567,851 acknowledged writes, 551,419 reads and 1,200 final states, with no violation. 207,719 commits failed.

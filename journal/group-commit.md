@@ -12,7 +12,7 @@ flushes of the other 39.
 threads, Poisson arrivals of 1,500 B, on the real disk. Three alternating rounds, with 0.1 to 0.2% of
 steal time. Each run starts on a new journal without waiting for its spare segments, so it includes
 first writes to allocated blocks, which are slower. Compare the rows with each other, not with
-docs/performance.md. Latencies are p50 / p99 in milliseconds.
+[figures-0.1.0.md](figures-0.1.0.md). Latencies are p50 / p99 in milliseconds.
 
 | Commits/s | Flush | Round 1 | Round 2 | Round 3 |
 |---|---|---|---|---|

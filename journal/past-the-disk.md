@@ -7,7 +7,7 @@
 
 ## Options
 
-Three runs of 2 s each, with 40 streams and 80 replicas. The commands are in `docs/performance.md`.
+Three runs of 2 s each, with 40 streams and 80 replicas. The commands are in [figures-0.1.0.md](figures-0.1.0.md).
 
 | Variant | Commits/s | Worst stream's p99 (ms) |
 |---|---|---|

@@ -6,7 +6,7 @@ comparison (`postgresql-adapter.md`) reached a median of 2 ms in no run, the wit
 client, and the p99 varied widely even with no standby.
 
 All runs use `tools/postgres_bench/compare.py` on 32 vCPUs: PostgreSQL 15, primaries on tmpfs, 1,400 B
-rows, and 2 s after 1 s of warm-up. Latencies are in µs. The final series is in `docs/performance.md`.
+rows, and 2 s after 1 s of warm-up. Latencies are in µs. The final series is in [figures-0.1.0.md](figures-0.1.0.md).
 
 ## The benchmark
 
@@ -94,6 +94,35 @@ They helped `pg_receivewal` more. p50 in three runs; the witness has 4 shards.
 So a part of `pg_receivewal`'s latency on shared cores is not the disk's. Its throughput does not
 collapse either, because each flush covers the WAL that arrived during the previous one. Separate
 machines would decide the comparison, and were not measured.
+
+## The log host at a million commits per second
+
+Real primaries reach 80,000 commits/s on one machine, so the log host's own costs had never shown. With
+[synthetic primaries](benchmark-method.md#postgresql-at-full-load), `perf` gave `WalScanner` 39% of the host's CPU, half
+of it in `WalSender`. That profile was taken on an overloaded machine, at 230,000 commits/s, with lagging standbys.
+
+pgbench's records average 69 bytes. Each went through five calls of the state machine, and two calls of ISA-L's
+AVX-512 CRC, whose setup outweighs so few bytes. One thread, scanning that WAL in 64 KiB parts, best of 15 passes in each of
+three runs on the same busy machine:
+
+| Scanner | GB/s of thread CPU time |
+|---|---|
+| Before | 0.90 / 1.43 / 1.37 |
+| Only the `crc32` instruction below 192 bytes | 1.73 / 1.78 / 1.47 |
+| Only one loop over the whole records of a page | 1.84 / 2.95 / 1.80 |
+| Both | 3.64 / 3.94 / 3.81 |
+
+The threshold of 192 bytes was not tuned. The loop only accepts: anything unusual falls to the state machine, which
+remains the one place that names errors.
+
+The sender needs a record end for the slot and for the end of each message. I had assumed that a current standby
+never causes a scan, since a chunk that ends at `commit_lsn` needs none. But a busy stream forwards once 128 KiB are waiting, and a message
+holds at most 128 KiB, so most of its log was checksummed again for each standby. A page header says where
+its first record starts, so the sender now reads only the last page, and earlier ones only inside a large record.
+Its scan fell from 20% of the CPU to 0.3%, and the scanner in all to 10 to 13%.
+
+What remains is mostly copying: the kernel's for the sockets, libpq's for each message, and the journal's. Reading the socket
+past libpq would save one copy, about 6% of the CPU. It was not built: libpq cannot hand over what it has buffered, and it owns the TLS session.
 
 ## Before read confirmation
 

@@ -32,7 +32,7 @@ segments would shorten the scan and lengthen the manifest. That trade-off was no
 
 Empty files could show neither that streams are served nor what reads do to memory.
 `journal-benchmark restart` now runs the production witness on the simulated disk, with the same
-worst case and closed segments that are computed on demand; docs/performance.md has the method and
+worst case and closed segments that are computed on demand; [figures-0.1.0.md](figures-0.1.0.md) has the method and
 the figures. Compaction keeps one extent for each source extent, so one stream that retains 430 GB
 has as many extents as 40 streams that share it, and restarts as fast.
 

@@ -331,7 +331,7 @@ The replica reached only 90 to 120 MB/s at 30 ms there, but one `iperf3` connect
 eight to 227 to 244. So the link was slower, and these two runs cannot show the effect of `23240db`, which
 changed the throttling of a catch-up between them. The `iperf3` run of 4 MB/s was not examined.
 
-`docs/performance.md` has the measurement at `676e3fe`, again on other machines, beside round 13. Its primary wrote only 29,000 to 37,000
+[figures-0.1.0.md](figures-0.1.0.md) has the measurement at `676e3fe`, again on other machines, beside round 13. Its primary wrote only 29,000 to 37,000
 commits/s, against 103,000 to 129,000 at `524aa5d`. That looked like a regression, so both commits then wrote 200,000 commits in turn on those
 machines. The earlier one was no faster, so the machines explain the difference.
 

@@ -65,8 +65,8 @@ CASES = {
     " --stream-cap 4GB --offline-at 0s --offline-for 1s --duration 11s",
     "catch-up": f"{WITNESS} --rate 400000 {OUTAGE}",
     "catch-up-ledger": f"{WITNESS} --rate 400000 {OUTAGE} {LEDGER}",
-    "lagging-replica": f"{WITNESS} --rate 380000 --warmup 8s --duration 20s --offline-streams 1"
-    " --offline-preload 40GB --offline-at 0s --offline-for 10s --stream-cap 1TB"
+    "lagging-replica": f"{WITNESS} --rate 380000 --warmup 8s --duration 10s --offline-streams 1"
+    " --offline-preload 40GB --offline-at 0s --offline-for 5s --stream-cap 1TB"
     " --catch-up-timeout 5m --witness-flags='--capacity 76GiB'",
     "read-interference": "scripts/measure-read-interference.sh $DIR 4 380000 1m:0",
     "serial": f"{WITNESS} {SERIAL}",

@@ -30,13 +30,14 @@ def run_bench(*arguments):
     return json.loads(run_program("walwitness-bench", *arguments, "--json"))
 
 
-def run_witness(directory, *flags):
+def run_witness(directory, *flags, broken_slot_count=0):
     witness_flags = "--witness-flags=--capacity 512MiB --spare-size 32MiB"
     names = {flag.split("=")[0] for flag in flags}
     load_flags = [flag for flag in LOAD_FLAGS if flag.split("=")[0] not in names]
     flags = (*load_flags, "--max-replica-lag=60s", witness_flags, *flags)
     report = run_bench("witness", "--directory", directory, *flags)
     assert report["valid"] and report["verification_errors"] == report["failed_commits"] == 0
+    assert report["broken_slots"] == broken_slot_count
     assert not list(directory.iterdir())
     return report
 
@@ -57,7 +58,7 @@ def test_witness_reports_every_field(tmp_path):
     assert all(report[field] >= 0 for field in REQUIRED_FIELDS)
     assert report["commits_per_s"] > 0 and report["witness_rss_mb"] > 0
     assert report["compression_ratio"] < 1
-    assert report["broken_slots"] == 0 and "first_break_s" not in report
+    assert "first_break_s" not in report
     assert "without a local disk" in report["labels"][0]
 
 
@@ -71,12 +72,14 @@ def test_witness_verifies_compressed_mixed_sizes_over_tls(tmp_path):
 def test_offline_replica_catches_up_across_witness_restart(tmp_path):
     report = run_witness(tmp_path, "--offline-streams=1", "--offline-at=0s", "--restart-at=1s")
     assert [group["name"] for group in report["groups"]] == ["offline", "main"]
+    assert report["catch_up_mb_per_s"] > 0 and report["catch_up_end_s"] > 0
 
 
 def test_witness_reports_slot_that_breaks_at_its_cap(tmp_path):
     flags = ("--streams=1", "--rate=1000", "--duration=4s", "--stream-cap=4MB")
-    report = run_witness(tmp_path, *flags, "--offline-streams=1", "--offline-at=0s")
-    assert report["broken_slots"] == 1
+    report = run_witness(tmp_path, *flags, "--offline-streams=1", "--offline-at=0s",
+                         broken_slot_count=1)
+    assert "catch_up_end_s" not in report
     assert 0 <= report["first_break_live_ratio"] <= report["peak_live_ratio"] < 1
     assert report["peak_live_ratio"] > 0
 
@@ -87,7 +90,7 @@ def test_standbys_verify_pgbench_wal_across_outage_and_restart(tmp_path):
     subprocess.run([script, wal_path, "1000"], check=True)
     faults = ("--offline-streams=1", "--offline-at=0s", "--restart-at=1s")
     report = run_witness(directory, f"--postgres-wal={wal_path}", "--tls", *faults)
-    assert report["commits_per_s"] > 0 and report["broken_slots"] == 0
+    assert report["commits_per_s"] > 0 and report["catch_up_mb_per_s"] > 0
     assert any("PostgreSQL's protocol" in label for label in report["labels"])
     with pytest.raises(CommandError, match="does not start with a WAL segment"):
         run_witness(directory, f"--postgres-wal={script}")
@@ -99,6 +102,10 @@ def test_probe_commits_and_forwards(tmp_path):
     assert all(report[field] >= 0 for field in REQUIRED_FIELDS)
     assert report["valid"] and report["replica_lag_p99_us"] > 0
     assert report["commits_per_s"] > 0 and report["failed_commits"] == 0
+
+
+def test_published_figures_match_stored_results():
+    subprocess.run([REPOSITORY_DIRECTORY / "scripts/render-performance.py", "--check"], check=True)
 
 
 def test_bundled_workloads_are_valid():

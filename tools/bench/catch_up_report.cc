@@ -35,7 +35,9 @@ void add_catch_up_figures(const Measurement& measurement, const CatchUpFacts& fa
   add_phase_latency(measurement, facts.observed_group_index, "catch_up", begin_time, end_time,
                     report);
   report["catch_up_start_s"] = round_figure(convert_to_seconds(begin_time - schedule.measure_time));
-  report["catch_up_end_s"] = round_figure(convert_to_seconds(end_time - schedule.measure_time));
+  if (!total.has_failed) {
+    report["catch_up_end_s"] = round_figure(convert_to_seconds(end_time - schedule.measure_time));
+  }
   report["catch_up_backlog_mb"] = round_figure(convert_to_megabytes(total.backlog_bytes));
   report["catch_up_mb_per_s"] = round_figure(convert_to_megabytes(total.received_bytes) /
                                              convert_to_seconds(end_time - begin_time));

@@ -69,6 +69,7 @@ void SyntheticReplica::record_stop(const Error& error) {
   if (!is_slot_broken_) return record_wrong_log(fmt::format("{}", error));
   if (!catch_up_ || catch_up_->end_time) return record_error(fmt::format("{}", error));
   catch_up_->end_time = loop_.get_time();
+  catch_up_->has_failed = true;
   if (catch_up_->received_bytes == 0) catch_up_.reset();
 }
 

@@ -23,6 +23,8 @@ struct CatchUp {
   std::optional<TimePoint> end_time;
   uint64_t backlog_bytes = 0;
   uint64_t received_bytes = 0;
+  /// The slot broke at end_time, before the replica had reached the primary.
+  bool has_failed = false;
 };
 
 /// A replica without a disk, which measures its lag and can go offline. A subclass receives and

@@ -227,6 +227,7 @@ class WitnessBenchmark {
       if (!catch_up) return;
       total.begin_time = std::min(total.begin_time, catch_up->begin_time);
       total.end_time = std::max(*total.end_time, catch_up->end_time.value_or(get_time()));
+      total.has_failed |= catch_up->has_failed;
       total.backlog_bytes += catch_up->backlog_bytes;
       total.received_bytes += catch_up->received_bytes;
     });
