@@ -37,6 +37,16 @@ Status authorize_certificate(const std::string& peer_name, const std::string& st
   return authorize_read(identity, stream);
 }
 
+/// Patroni sends these to every member of its cluster, and one member stands for the witness. That
+/// has nothing to reload, and never competes with the leader that asks for failsafe_mode's consent.
+std::string answer_patroni_request(std::string_view request) {
+  const bool is_accepted =
+      request.starts_with("POST /reload ") || request.starts_with("POST /failsafe ");
+  const std::string_view body = is_accepted ? "Accepted" : "a witness runs no PostgreSQL server";
+  return fmt::format("HTTP/1.1 {}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
+                     is_accepted ? "200 OK" : "501 Not Implemented", body.size(), body);
+}
+
 }  // namespace
 
 ClientHandshake::ClientHandshake(EventLoop& loop, std::unique_ptr<Connection> connection,
@@ -61,6 +71,13 @@ void ClientHandshake::set_handlers() {
 }
 
 void ClientHandshake::receive_data(const Bytes& data) {
+  if (state_ == State::kStartup && !client_->input.has_input() &&
+      data.view().starts_with("POST /")) {
+    state_ = State::kAnsweredHttp;
+    client_->connection->send_copy(answer_patroni_request(data.view()));
+  }
+  // Closing the connection before the client has sent its body could discard the answer.
+  if (state_ == State::kAnsweredHttp) return;
   client_->input.add_input(data.view());
   if (const Status status = process_input(); !status) return refuse_client(status.error());
   if (state_ != State::kAuthenticated) return;

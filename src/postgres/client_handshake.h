@@ -48,7 +48,7 @@ class ClientHandshake {
                   std::function<void(std::unique_ptr<Client>)> on_done);
 
  private:
-  enum class State : uint8_t { kStartup, kScramFirst, kScramFinal, kAuthenticated };
+  enum class State : uint8_t { kStartup, kScramFirst, kScramFinal, kAuthenticated, kAnsweredHttp };
 
   void set_handlers();
   void receive_data(const Bytes& data);

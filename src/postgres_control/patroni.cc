@@ -84,8 +84,9 @@ void check_patroni_leader(Registry& registry, const Configuration& configuration
 
 void publish_witness_member(Registry& registry, const Configuration& configuration,
                             const std::string& address, Callback<void> on_done) {
-  // Without api_url, Patroni neither polls the member nor counts it in a leader race.
+  // The tags keep the member out of a leader race. patronictl fails on a member without api_url.
   const Json member = {{"conn_url", "postgres://" + address + "/postgres"},
+                       {"api_url", "http://" + address + "/patroni"},
                        {"role", "replica"},
                        {"state", "running"},
                        {"tags", {{"nofailover", true}, {"noloadbalance", true}, {"nosync", true}}},

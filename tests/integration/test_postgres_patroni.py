@@ -197,7 +197,8 @@ def test_standby_is_added_before_it_gets_the_tag(start_patroni):
         addition = executor.submit(cluster.run_walwitness, "postgres", "add-standby", *arguments)
         cluster.wait_for_stream("db3 is a replica", lambda entry: len(entry["replicas"]) == 2)
         member.write_configuration()
-        cluster.run_patronictl("reload", "db3", "--force")
+        output = cluster.run_patronictl("reload", "--force")
+        assert "No changes to apply on member walwitness" in output
         addition.result()
 
     cluster.wait_for_standbys()
