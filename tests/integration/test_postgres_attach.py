@@ -279,7 +279,7 @@ def test_rejoin_leaves_a_server_whose_state_is_unknown(cluster):
     cluster.attach()
     bin_directory = standby.directory / "version=current"
     bin_directory.mkdir()
-    for name in ("pg_controldata", "pg_basebackup"):
+    for name in ("pg_controldata", "pg_basebackup", "postgres"):
         (bin_directory / name).symlink_to(POSTGRES_DIRECTORY / name)
     command = ["postgres", "rejoin", STREAM, standby.name, f"--etcd={cluster.lab.etcd_url}"]
     command += [f"--data-directory={standby.data_directory}", f"--bin-directory={bin_directory}"]

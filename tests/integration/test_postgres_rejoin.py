@@ -3,13 +3,18 @@
 import contextlib
 import os
 import signal
+import subprocess
 from concurrent import futures
 
 import psycopg
 import pytest
 
-from lab import CONTROLLERS, EAST_NODE, HOME_NODE, WEST_NODE, CommandError, wait_until
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, PROGRAM_DIRECTORY, WEST_NODE
+from lab import CommandError, wait_until
 from postgres_lab import retry_sql
+from standalone_postgres import POSTGRES_DIRECTORY, SERVER_USER_ARGUMENTS
+from walwitness_lab.model import LabError, load_lab
+from walwitness_lab.postgres_database import PostgresDatabase
 
 LOCAL_COMMIT = "SET synchronous_commit = local; "
 
@@ -61,7 +66,8 @@ def test_last_standby_rejoins_a_stream_that_waits_at_its_cap(start_postgres, is_
     assert lab.count_base_backups() == int(is_wiped)
 
 
-def test_rewind_keeps_the_wal_of_a_checkpoint_that_spans_segments(start_postgres):
+@pytest.mark.parametrize("is_removed", [False, True], ids=["kept", "removed"])
+def test_rewind_needs_the_wal_of_a_checkpoint_that_spans_segments(start_postgres, is_removed):
     lab, workload = start_postgres()
     lab.commit_on_primary("CREATE TABLE dirty AS SELECT generate_series(1, 100000)")
     with contextlib.closing(lab.connect(HOME_NODE)) as connection:
@@ -81,10 +87,55 @@ def test_rewind_keeps_the_wal_of_a_checkpoint_that_spans_segments(start_postgres
         return not (lab.get_data_directory(primary) / "pg_wal" / redo_file).exists()
 
     retry_sql(is_redo_file_removed, f"{primary} removes {redo_file}")
+    redo_path = lab.get_data_directory(HOME_NODE) / "pg_wal" / redo_file
+    if is_removed:
+        # As after a reboot: the deposed primary runs, and its checkpoint removes old segments.
+        database = PostgresDatabase(load_lab(lab.directory))
+        database.release_node(database.lab.get_node(HOME_NODE))
+        command = [POSTGRES_DIRECTORY / "postgres", "--single", "-D", redo_path.parents[1]]
+        command.append("--shared_preload_libraries=")
+        subprocess.run(command, input=b"", cwd="/", check=True, **SERVER_USER_ARGUMENTS)
+        redo_path.unlink(missing_ok=True)
     lab.start_nodes(HOME_NODE)
-    assert (lab.get_data_directory(HOME_NODE) / "pg_wal" / redo_file).exists()
+    assert is_removed or redo_path.exists()
     workload.verify_nodes()
-    assert lab.count_base_backups() == 0
+    assert lab.count_base_backups() == int(is_removed)
+
+
+def test_rejoin_that_is_killed_after_each_program_finishes(
+    start_postgres, server_directory, monkeypatch
+):
+    monkeypatch.setattr("walwitness_lab.postgres_database.PROGRAM_DIRECTORY", PROGRAM_DIRECTORY)
+    lab, workload = start_postgres()
+    lab.kill_nodes(HOME_NODE)
+    lab.wait_for_new_primary(HOME_NODE)
+    config_path = lab.get_data_directory(HOME_NODE) / "postgresql.conf"
+    config_path.write_text(config_path.read_text() + "work_mem = 7MB\n")
+    calls_path = server_directory / "calls"
+    # Each program kills its parent after the first call with a new number within a run.
+    for name in ("initdb", "pg_basebackup", "pg_controldata", "pg_ctl", "pg_rewind", "postgres"):
+        (server_directory / name).write_text(
+            f'#!/bin/sh\n{POSTGRES_DIRECTORY / name} "$@"\nstatus=$?\necho {name} >> {calls_path}\n'
+            f"mkdir {calls_path}.{name}.$(grep -cx {name} {calls_path}) 2>&- && kill -KILL $PPID\n"
+            "exit $status\n"
+        )
+        (server_directory / name).chmod(0o755)
+    database = PostgresDatabase(load_lab(lab.directory))
+    database.lab.options.postgres_bin = str(server_directory)
+    node = database.lab.get_node(HOME_NODE)
+    database.release_node(node)
+    for kill_count in range(1, 100):
+        calls_path.unlink(missing_ok=True)
+        try:
+            database.rejoin_node(node)
+            break
+        except LabError as error:
+            assert len(list(server_directory.glob("calls.*"))) == kill_count, error
+    for name in ("pg_rewind", "pg_basebackup", "initdb"):
+        assert (server_directory / f"calls.{name}.1").exists()
+    lab.start_nodes(HOME_NODE)
+    workload.verify_nodes()
+    assert lab.query(HOME_NODE, "SHOW work_mem") == ["7MB"]
 
 
 def test_rewound_node_follows_a_witness_that_moved_before_it_streamed(start_postgres):
