@@ -17,6 +17,8 @@ from protection_case import register_mistake
 
 # The key with which release 0.1.0 serializes its changes of a node.
 ADVISORY_LOCK_KEY = 8602275989016047219
+# Nodes of other zones connect through the lab's proxy, from 127.0.0.1.
+OWN_ZONE_NETWORK = "127.1.0.0/16"
 register_postgres_mistake = functools.partial(register_mistake, databases=("postgres",))
 
 
@@ -173,16 +175,13 @@ def omit_log_host_sql_hba_line(cluster, replica):
 
 
 @register_postgres_mistake(REPAIRABLE)
-def admit_superuser_only_from_operator(cluster, replica):
-    """The lab's nodes connect from 127.1.0.0/16, and commands from 127.0.0.1."""
-    add_hba_lines(cluster, replica, "host all postgres 127.1.0.0/16 reject")
+def reject_controller_of_own_zone(cluster, replica):
+    add_hba_lines(cluster, replica, f"host all postgres {OWN_ZONE_NETWORK} reject")
 
 
 @register_postgres_mistake(HARMLESS)
-def admit_only_present_log_host(cluster, replica):
-    index = list(cluster.lab.nodes).index(cluster.lab.get_stream()["log_host"]) + 1
-    lines = (f"127.1.0.{index}/32 trust", "127.0.0.0/8 reject")
-    add_hba_lines(cluster, replica, *(f"host replication all {line}" for line in lines))
+def reject_log_hosts_of_own_zone(cluster, replica):
+    add_hba_lines(cluster, replica, f"host replication all {OWN_ZONE_NETWORK} reject")
 
 
 @register_postgres_mistake(HARMLESS)
