@@ -4,6 +4,7 @@
 #include "postgres_module/polling.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/term_state.h"
+#include "postgres_module/wakeup.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -53,7 +54,6 @@ bool has_term_response(const TermRequest& request) {
 bool wait_for_term_response(TermRequest& request, int timeout_ms) {
   TermState& state = get_term_state();
   const TimestampTz start_time = GetCurrentTimestamp();
-  ConditionVariablePrepareToSleep(&state.confirmation_condition);
   while (!has_term_response(request)) {
     const auto elapsed_ms = TimestampDifferenceMilliseconds(start_time, GetCurrentTimestamp());
     if (elapsed_ms > timeout_ms) break;
@@ -63,10 +63,8 @@ bool wait_for_term_response(TermRequest& request, int timeout_ms) {
       request.marker_lsn = write_marker_record();
       continue;
     }
-    ConditionVariableTimedSleep(&state.confirmation_condition,
-                                has_marker ? kPollIntervalMs : kMarkerDelayMs, PG_WAIT_EXTENSION);
+    sleep_until_confirmed(request.index, has_marker ? kPollIntervalMs : kMarkerDelayMs);
   }
-  ConditionVariableCancelSleep();
   return has_term_response(request);
 }
 

@@ -4,6 +4,7 @@
 #include "postgres_module/confirmation.h"
 #include "postgres_module/polling.h"
 #include "postgres_module/term_state.h"
+#include "postgres_module/wakeup.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -21,6 +22,7 @@ PollingWait event_wait;
 
 void unregister_witness_session(int /*exit_code*/, Datum /*argument*/) {
   pg_atomic_sub_fetch_u32(&get_term_state().witness_session_count, 1);
+  count_waking_session(-1);
 }
 
 void register_witness_session(TermState& state) {
@@ -38,6 +40,7 @@ void register_witness_session(TermState& state) {
   for (const auto& [name, value] : kSessionSettings) {
     SetConfigOption(name, value, PGC_SUSET, PGC_S_SESSION);
   }
+  count_waking_session(1);
   before_shmem_exit(unregister_witness_session, 0);
   pg_atomic_add_fetch_u32(&state.witness_session_count, 1);
   is_witness_session = true;
@@ -64,6 +67,7 @@ void wait_for_request(TermState& state) {
 
 void confirm_requests(TermState& state, uint64 request_index) {
   raise_atomic_value(&state.confirmed_request_index, request_index);
+  wake_confirmed_sessions();
   ConditionVariableBroadcast(&state.confirmation_condition);
 }
 
