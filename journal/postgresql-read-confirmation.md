@@ -1,0 +1,59 @@
+# The cost of confirming a PostgreSQL read
+
+## Problem
+
+With one `SET` statement of the witness per confirmation, 16 `select-only` clients reached 37% of their rate
+with `walwitness.confirm_reads = off`, and one `tpcb-like` client was 13 to 17% slower. The targets were 80% and 5%.
+
+The floor is one network round trip per read, less the time in which the statement runs. The `SET` added a
+parse, a transaction and four wakeups of idle CPUs: the witness's session, the witness, that session again,
+and the reader.
+
+## Designs
+
+| Design | Verdict |
+|---|---|
+| A datagram from each backend to the witness | Not built. It needs a new port and its own authentication |
+| The witness echoes a counter in COPY BOTH mode, two messages in flight | Kept. Alone it gains little |
+| The reader and the witness's session poll for up to 200 µs, while their previous wait was short | Kept. This is most of the gain |
+| A `SELECT` runs while its confirmation is on its way, with its rows buffered | Kept. These runs do not resolve its gain; it can hide only the statement's own run time |
+| Each sleeping reader has a slot by request index, and each woken one helps to wake the rest | Kept. Five times the rate at 90 clients |
+| One message in flight | Its two runs had 8 and 27% steal time, and show nothing |
+| Poll if either of the last two waits was short | Dropped. No clear gain for `tpcb-like`, and lower at 90 clients |
+| Overlap the first write of a transaction block too | Not built. A deposed primary would run it, and consume sequence values |
+
+## Runs
+
+PostgreSQL 15, scale 4, prepared statements, loopback, 32 vCPUs, closed loop, runs of 1 s. Each figure is the
+rate over that of a run with `confirm_reads = off` just before. That rate itself varied from 59,000 to 164,000
+reads/s for 16 clients, so compare only large differences. Steal time was at most 0.4% unless it is given.
+
+| `select-only` | 1 client | 16 clients | 40 clients | 90 clients |
+|---|---|---|---|---|
+| `SET` per confirmation | | 0.44, 0.39 | | 0.16, 0.14 (2-3%) |
+| COPY BOTH | | 0.35, 0.35 | | |
+| COPY BOTH, polling | | 1.05, 1.12 | | |
+| COPY BOTH, overlap | 0.71, 0.71 | 0.53, 0.54 | | 0.12, 0.12 (2%) |
+| COPY BOTH, overlap, polling | 0.88, 0.85 | 1.13, 1.35 | | 0.12, 0.12 (1%) |
+| All, with `poll_duration = 0` | | 0.78, 0.74, 0.84 | 0.50, 0.43, 0.34 | 0.46, 0.43, 0.33 |
+| **All** | | 1.00, 0.96, 1.11 | 0.91, 0.67, 0.86 | 0.66, 0.76, 0.60 |
+| All, polling after either of two waits | 0.90, 0.81, 0.81 | 0.84, 0.85, 1.21 (1-11%) | | 0.48, 0.64, 0.66 (1-5%) |
+
+A ratio above 1 is no gain of the protocol. Our explanation, which we did not verify, is that polling keeps
+vCPUs from halting, which shortens pgbench's own wakeups. Across a real network, the round trip bounds the rate.
+
+We expected polling to be the risk with more clients than CPUs. The limit there was the condition variable:
+the witness's session signaled every waiter in turn, confirmed or not, which capped the server at 43,000 to
+58,000 reads/s. With slots it reached 255,000 to 305,000.
+
+| `tpcb-like`, one client | Ratios |
+|---|---|
+| `SET` per confirmation | 0.84, 0.83 |
+| COPY BOTH, overlap, polling | 1.30, 0.95 |
+| **All** | 0.83, 0.82, 0.93, 0.86, 1.22, 1.24, 0.69, 0.76; then 1.17, 0.95, 0.85, 1.00 |
+| All, polling after either of two waits | 1.01, 0.91, 0.98, 0.93, 0.89, 0.76 |
+
+**The target of 5% is not shown.** The median of the twelve runs is 11% slower, and the commit's flush varies by
+more than that. `pgbench -r` puts the cost in the first `UPDATE` (77 to 215 µs) and the `SELECT` (19 to 108 µs)
+of a transaction of 2 to 3 ms. The witness's session sleeps through each commit, so that `UPDATE` pays its
+wakeup. Polling through the commit would cost a core per primary.
