@@ -42,7 +42,8 @@ process had seen, and it sent each write with a token from before its check. It 
 - **Half suffices.** Two hosts or two zones leave no choice. With three zones of two hosts, a strict majority
   would stop failovers when a host fails during a zone's outage. The price is that two complementary halves
   do not intersect. A voter list that follows failures, changed like a stream record, would remove that
-  for three zones, and was not built.
+  for three zones, and was not built. A fault that aims at this lost commits in 2 of 2,000 simulated runs, both
+  with two hosts, so the simulator rolls back only claims that a majority has stored.
 - **Hosts also follow the registry.** That covers edits and 0.1.0 controllers, and reports a rollback
   before any stream needs a claim.
 - **Shutdown records** can come back with no stream record changed. Using one is marked like a claim.
@@ -56,7 +57,7 @@ process had seen, and it sent each write with a token from before its check. It 
 **One case needs a manual repair.** If etcd is lost within the milliseconds in which a database node has
 adopted a term and its log host has not, and that node then restarts, nobody has the term's configuration.
 Nothing was committed in it, but the recovery cannot tell that from a log host that has not registered, and asks
-for the node to be emptied. One of 3,000 simulated runs hit it, so the simulator rolls back only after a commit.
+for the node to be emptied. One of 3,000 simulated runs hit it, so the simulator rolls back only once the newest term's witness has served.
 
 **Tokens from before a restore cause timeouts.** An etcd token names the Raft index of its login, and etcd
 waits for that index before it refuses the token. Controllers that had kept running through a restore

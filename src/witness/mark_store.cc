@@ -30,6 +30,7 @@ struct MarkFile {
 Result<MarkFile> read_mark_file(FileSystem& file_system, const std::string& path) {
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, {.read_only = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  if (size == 0) return make_error(ErrorCode::kNotFound, "{} has not been written yet", path);
   std::string data(std::max<uint64_t>(size, sizeof(FileHeader)), '\0');
   RETURN_IF_ERROR(file->read(0, data));
   FileHeader header;
@@ -42,14 +43,26 @@ Result<MarkFile> read_mark_file(FileSystem& file_system, const std::string& path
   return decode_struct<MarkFile>(body);
 }
 
-Status write_mark_file(FileSystem& file_system, const std::string& directory,
-                       const std::string& path, const std::string& body) {
+std::string get_file_path(const std::string& directory, uint64_t sequence) {
+  return fmt::format("{}/registry-marks-{}", directory, sequence % 2);
+}
+
+Status open_mark_files(FileSystem& file_system, const std::string& directory,
+                       std::array<std::shared_ptr<File>, 2>& files) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
-  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, {.create = true}));
+  ASSIGN_OR_RETURN(const auto first,
+                   file_system.open_file(get_file_path(directory, 0), {.create = true}));
+  ASSIGN_OR_RETURN(const auto second,
+                   file_system.open_file(get_file_path(directory, 1), {.create = true}));
+  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  files = {first, second};
+  return {};
+}
+
+Status write_mark_file(File& file, const std::string& body) {
   const FileHeader header{compute_checksum(body), static_cast<uint32_t>(body.size())};
-  RETURN_IF_ERROR(file->write(0, std::string(view_as_bytes(header)) + body));
-  RETURN_IF_ERROR(file->sync());
-  return file_system.sync_directory(directory);
+  RETURN_IF_ERROR(file.write(0, std::string(view_as_bytes(header)) + body));
+  return file.sync();
 }
 
 }  // namespace
@@ -65,7 +78,7 @@ MarkStore::MarkStore(EventLoop& loop, std::string directory)
       })) {}
 
 std::string MarkStore::get_path(uint64_t sequence) const {
-  return fmt::format("{}/registry-marks-{}", directory_, sequence % 2);
+  return get_file_path(directory_, sequence);
 }
 
 Status MarkStore::load_marks() {
@@ -87,6 +100,7 @@ Status MarkStore::load_marks() {
     const auto file = loop_.get_file_system().open_file(get_path(sequence_), {});
     if (!file || !(*file)->sync()) --sequence_;
     change_count_ = 1;
+    save_timer_->start({});
   }
   return {};
 }
@@ -116,9 +130,10 @@ void MarkStore::start_save() {
   for (const auto& [subject, mark] : marks_) file.marks.push_back(mark);
   const auto status = std::make_shared<Status>();
   loop_.run_blocking(
-      [status, &file_system = loop_.get_file_system(), directory = directory_,
-       path = get_path(file.sequence), body = encode_struct(file)] {
-        *status = write_mark_file(file_system, directory, path, body);
+      [status, &file_system = loop_.get_file_system(), directory = directory_, files = files_,
+       index = file.sequence % 2, body = encode_struct(file)] {
+        if (!files->front()) *status = open_mark_files(file_system, directory, *files);
+        if (*status) *status = write_mark_file(*files->at(index), body);
       },
       lifetime_.guard(
           [this, status, change_count = change_count_] { finish_save(change_count, *status); }));

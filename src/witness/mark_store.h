@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "registry/mark_rules.h"
 
 namespace walwitness {
@@ -29,6 +31,9 @@ class MarkStore {
   }
 
  private:
+  /// Stay open, so that a host without free descriptors can still vote. Used only by a save.
+  using Files = std::array<std::shared_ptr<File>, 2>;
+
   std::string get_path(uint64_t sequence) const;
   void start_save();
   void finish_save(uint64_t change_count, const Status& status);
@@ -37,6 +42,7 @@ class MarkStore {
   EventLoop& loop_;
   const std::string directory_;
   std::map<std::string, RegistryMark> marks_;
+  const std::shared_ptr<Files> files_ = std::make_shared<Files>();
   /// Of the newest valid file.
   uint64_t sequence_ = 0;
   uint64_t change_count_ = 0;

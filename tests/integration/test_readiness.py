@@ -207,10 +207,13 @@ def test_log_hosts_that_cannot_store_a_term_have_no_vote(start_lab):
             # A rename, because the host could create a missing file at any moment.
             path.with_suffix(".new").symlink_to(path.parent)
             path.with_suffix(".new").replace(path)
+        # A running host keeps its files open.
+        lab.kill_nodes(name)
+        lab.start_nodes(name)
     entry = lab.wait_for_stream(
-        "the votes are missing", lambda entry: "half of the votes" in entry["unprotected_reason"]
+        "the votes are missing", lambda entry: "registry-marks" in entry["unprotected_reason"]
     )
-    assert "registry-marks" in entry["unprotected_reason"]
+    assert "half of the votes" in entry["unprotected_reason"]
     wait_for_protection_metric(lab, 0)
 
 

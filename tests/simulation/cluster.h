@@ -58,6 +58,10 @@ struct Stream {
   StreamRecord record;
   /// True from a rollback of the registry until the recovery of the record.
   bool is_rolled_back = false;
+  /// The highest term that a witness has served.
+  Term served_term;
+  /// The log hosts that have stored the claim of each term.
+  std::map<Term, std::set<std::string>> marking_hosts;
   /// True once the operator began to delete the stream.
   bool is_retired = false;
   checker::StreamHistory history;

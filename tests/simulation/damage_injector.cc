@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "registry/mark_rules.h"
+
 namespace walwitness::simulation {
 namespace {
 
@@ -143,17 +145,33 @@ void DamageInjector::copy_registry() {
   registry_images_.push_back(world_.get_registry_server().copy_image());
 }
 
+/// Excludes the two cases of docs/guarantees.md: a term that no log host has stored needs a manual
+/// repair, and a claim that only half of the votes have stored can be missed by the other half.
+bool DamageInjector::is_rollback_covered(const RegistryServer::Image& image) const {
+  std::vector<Voter> voters;
+  for (const Node* host : cluster_.list_nodes(NodeType::kWitness)) {
+    const auto has_key = [&](const std::string& prefix) {
+      const auto entry = image.entries.find(prefix + host->get_name());
+      return entry != image.entries.end() && entry->second.value;
+    };
+    if (!has_key(kNodeKeyPrefix)) continue;
+    voters.push_back(
+        {host->get_name(), "", std::to_string(host->zone_index), has_key(kDrainKeyPrefix)});
+  }
+  return std::ranges::all_of(cluster_.list_live_streams(), [&](Stream* stream) {
+    const Term term = stream->record.active.term;
+    return stream->served_term == term &&
+           count_votes(voters, stream->marking_hosts[term]) == VoteShare::kMajority;
+  });
+}
+
 void DamageInjector::roll_back_registry(Duration duration) {
   if (damaged_node_ != nullptr || registry_images_.empty() || !are_streams_active() ||
       imaged_stream_count_ != cluster_.get_streams().size()) {
     return;
   }
-  // A term that a database node has adopted, but no log host has stored, needs the runbook's
-  // repair.
-  for (const Stream* stream : cluster_.list_live_streams()) {
-    if (stream->last_commit_time <= stream->history.promotions.back().completion_time) return;
-  }
   const RegistryServer::Image image = world_.get_random().draw_element(registry_images_);
+  if (!is_rollback_covered(image)) return;
   registry_images_.clear();
   cluster_.get_report().add_trace("damage: registry rollback to revision={}", image.revision);
   cluster_.get_report().add_count("damage: registry rollback");

@@ -42,6 +42,7 @@ class DamageInjector {
   void poll_cluster();
   bool is_repaired();
   bool are_streams_active() const;
+  bool is_rollback_covered(const RegistryServer::Image& image) const;
 
   Cluster& cluster_;
   World& world_;

@@ -159,8 +159,34 @@ std::vector<FaultInjector::Fault> FaultInjector::list_damage_faults() {
          }
          damage_.roll_back_registry(duration);
        }},
+      {"registry rollback to absent nodes", 2,
+       [this](Node& node, Duration) {
+         if (Stream* stream = draw_stream(node)) roll_back_unnoticed(*stream);
+       }},
       {"resync", 1, std::bind_front(&DamageInjector::resync_replica, &damage_)},
   };
+}
+
+/// The witness and one replica miss a term. They return to a registry that has lost it, while the
+/// stream's other nodes and the witness of that term are down.
+void FaultInjector::roll_back_unnoticed(Stream& stream) {
+  const Configuration& active = stream.record.active;
+  if (active.replicas.empty() || damage_.get_lost_node() != nullptr) return;
+  constexpr Duration kAbsence = 2500ms;
+  Node* replica = cluster_.find_node(active.replicas.front().name);
+  Node* witness = cluster_.find_node(active.witness.name);
+  damage_.copy_registry();
+  for (Node* node : {replica, witness}) kill_node(*node, kAbsence, false);
+  world_.schedule(kAbsence - 1ms, [=, this, &stream] {
+    if (!is_active_ || !stream.is_active() || damage_.get_lost_node() != nullptr) return;
+    std::vector<Node*> nodes = stream.nodes;
+    nodes.push_back(cluster_.find_node(stream.record.active.witness.name));
+    for (Node* node : nodes) {
+      if (node != replica && node != witness) kill_node(*node, 2 * kAbsence, true);
+    }
+    for (Node* node : cluster_.list_nodes(NodeType::kController)) kill_node(*node, {}, false);
+    damage_.roll_back_registry(kAbsence);
+  });
 }
 
 /// Stalls the command after its request to the witness, while another replica stops following the

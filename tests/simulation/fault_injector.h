@@ -44,6 +44,7 @@ class FaultInjector {
   Stream* draw_stream(const Node& node);
   void kill_node(Node& node, Duration downtime, bool is_power_lost);
   void remove_replica_slowly(const Stream& stream, Duration duration);
+  void roll_back_unnoticed(Stream& stream);
   void delay_restart(Node& node, Duration downtime);
   void block_link(const Node& source, const Node& target, Duration duration);
   /// Runs `undo` after `duration`, or in `heal` if that is earlier.

@@ -126,6 +126,7 @@ void LogOracle::observe_acknowledgement(Stream& stream, Term term, Lsn flush_lsn
     return report_.add_violation("inactive_term", "term={} of {} is served, but was never active",
                                  term, stream.name);
   }
+  stream.served_term = std::max(stream.served_term, term);
   found->second.acknowledged_lsn = std::max(found->second.acknowledged_lsn, flush_lsn);
   check_term_end(stream, term);
 }

@@ -72,6 +72,9 @@ void WireMonitor::observe_request(Session& session, const Frame& frame) {
     session.stream = cluster_.find_stream(request.system_id);
     session.term = request.term;
     session.forwarded_lsn = request.position.lsn;
+  } else if (frame.type == MessageType::kCheckMark) {
+    const auto request = decode_body<CheckMark>(frame);
+    if (request.should_store) session.stored_marks[frame.request_id] = request.mark;
   } else if (frame.type == MessageType::kAppend) {
     const auto append = decode_body<Append>(frame);
     oracle_.observe_append(*session.stream, append.term, append.begin_lsn + frame.payload_offset,
@@ -87,6 +90,14 @@ void WireMonitor::observe_response(Session& session, MessageType request_type, c
                                        : "success";
   cluster_.get_report().add_count(
       fmt::format("response: {} {}", get_message_name(request_type), outcome));
+  const auto stored = session.stored_marks.extract(frame.request_id);
+  if (stored && frame.type == MessageType::kResponse &&
+      !decode_body<CheckMarkResponse>(frame).conflict) {
+    for (Stream* stream : cluster_.list_live_streams()) {
+      if (stream->name != stored.mapped().subject) continue;
+      stream->marking_hosts[stored.mapped().claimed_term].insert(session.server->get_name());
+    }
+  }
   if (frame.type == MessageType::kResponse && request_type == MessageType::kOpenWriter) {
     const auto response = decode_body<OpenWriterResponse>(frame);
     oracle_.observe_acknowledgement(*session.stream, session.term, response.progress.flush_lsn);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/frame.h"
+#include "protocol/mark_messages.h"
 #include "tests/simulation/log_oracle.h"
 
 namespace walwitness::simulation {
@@ -22,6 +23,8 @@ class WireMonitor {
     FrameParser request_parser;
     FrameParser response_parser;
     std::map<uint32_t, MessageType> request_types;
+    /// The marks that unanswered requests store, by request_id.
+    std::map<uint32_t, RegistryMark> stored_marks;
     /// Set by OpenWriter or OpenReader.
     Stream* stream = nullptr;
     Term term;
