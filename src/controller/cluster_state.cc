@@ -93,6 +93,29 @@ void ClusterState::record_host_status(const std::string& host, const Result<Host
   if (!status) return;
   state.usable_bytes = status->usable_bytes + status->missing_bytes;
   state.live_bytes = status->live_bytes + status->missing_bytes;
+  for (const StreamStatus& stream : status->streams) record_write_rate(stream);
+}
+
+void ClusterState::record_write_rate(const StreamStatus& status) {
+  constexpr uint64_t kSampleCount = 16;
+  // A failover needs the rate from before the failure.
+  if (status.role != WitnessRole::kServing || !status.is_primary_connected ||
+      status.primary_silence > 2 * kKeepaliveInterval) {
+    return;
+  }
+  const uint64_t sample = status.ingest_bytes_per_second;
+  const uint64_t previous = get_write_rate(status.stream);
+  const uint64_t average =
+      previous == 0 ? sample : (previous * (kSampleCount - 1) + sample) / kSampleCount;
+  if (average == previous) return;
+  index_stream(status.stream, false);
+  write_rates_[status.stream] = average;
+  index_stream(status.stream, true);
+}
+
+uint64_t ClusterState::get_write_rate(const std::string& stream) const {
+  const auto entry = write_rates_.find(stream);
+  return entry == write_rates_.end() ? 0 : entry->second;
 }
 
 void ClusterState::reserve_host(const std::string& stream, const std::string& host) {
@@ -105,11 +128,9 @@ void ClusterState::reserve_host(const std::string& stream, const std::string& ho
 void ClusterState::index_stream(const std::string& name, bool is_present) {
   const auto update_host = [&](const std::string& host) {
     if (host.empty()) return;
-    if (is_present) {
-      hosts_[host].streams.insert(name);
-    } else {
-      hosts_[host].streams.erase(name);
-    }
+    HostState& state = hosts_[host];
+    if (is_present && state.streams.insert(name).second) state.write_rate += get_write_rate(name);
+    if (!is_present && state.streams.erase(name) > 0) state.write_rate -= get_write_rate(name);
   };
   if (reserved_hosts_.contains(name)) update_host(reserved_hosts_.at(name));
   if (const StoredStream* stream = find_stream(name)) {

@@ -32,6 +32,8 @@ struct HostState {
   uint64_t live_bytes = 0;
   /// Streams whose active, pending or reserved witness is this host.
   std::set<std::string> streams;
+  /// The sum of their write rates.
+  uint64_t write_rate = 0;
 };
 
 /// The decoded registry, with what is known about each log host. Performs no I/O.
@@ -59,6 +61,8 @@ class ClusterState {
   const std::map<std::string, StoredStream>& get_streams() const { return streams_; }
   const std::map<std::string, HostState>& get_hosts() const { return hosts_; }
 
+  /// In bytes per second, averaged over a few seconds while the primary ran. 0 if it is not known.
+  uint64_t get_write_rate(const std::string& stream) const;
   std::vector<Voter> list_voters() const;
   /// Returns an empty string unless a log host or a recovery reports a rollback of the registry.
   std::string get_rollback_reason() const;
@@ -78,12 +82,14 @@ class ClusterState {
 
  private:
   void index_stream(const std::string& name, bool is_present);
+  void record_write_rate(const StreamStatus& status);
   void erase_node(const std::string& name);
 
   std::map<std::string, StoredStream> streams_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<std::string, HostState> hosts_;
   std::map<std::string, std::string> reserved_hosts_;
+  std::map<std::string, uint64_t> write_rates_;
   /// By key.
   std::map<std::string, std::string> rollback_reasons_;
   std::map<std::string, uint64_t> abandoned_attempt_ids_;

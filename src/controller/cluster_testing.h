@@ -68,6 +68,7 @@ class ClusterTest : public testing::Test {
         .data_directories = {"/data"},
         .runtime_directory = "/run",
         .journal = {.capacity_bytes = host_capacity_bytes_, .spare_bytes = kMiB},
+        .max_write_rate = max_write_rate_,
         .stream = {.slot_save_bytes = 16 * kKiB}};
     process.own(create_witness({loop, {loop}, {loop}}, &process.get_registry(), options,
                                [](const Status& status) { EXPECT_TRUE(status); })
@@ -192,6 +193,7 @@ class ClusterTest : public testing::Test {
   }
 
   simulation::World world_;
+  uint64_t max_write_rate_ = kDefaultMaxWriteRate;
   uint64_t host_capacity_bytes_ = 256 * kMiB;
   std::vector<const simulation::Machine*> machines_;
   std::map<std::string, simulation::Process*> processes_;

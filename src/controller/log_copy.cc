@@ -1,6 +1,7 @@
 #include "controller/log_copy.h"
 
 #include "base/units.h"
+#include "protocol/position_format.h"
 
 namespace walwitness {
 namespace {
@@ -50,9 +51,10 @@ void LogCopy::handle_response(const Result<SynchronizeResponse>& response) {
     advance_time_ = now;
   }
   if (now - advance_time_ >= stall_timeout_) {
-    return finish(make_error(ErrorCode::kTimeout,
-                             "{} made no progress for {}: flush_lsn={}, end_lsn={}", node_.name,
-                             format_duration(now - advance_time_), flush_lsn_, request_.end_lsn));
+    return finish(make_error(
+        ErrorCode::kTimeout, "{} made no progress for {}: flush_lsn={}, end_lsn={}", node_.name,
+        format_duration(now - advance_time_), format_position(request_.base.database, flush_lsn_),
+        format_position(request_.base.database, request_.end_lsn)));
   }
   if (now - report_time_ >= kReportInterval) {
     report_time_ = now;

@@ -11,6 +11,9 @@
 namespace walwitness {
 namespace {
 
+/// Among replicas with at most this lag, the load of the new witness decides.
+constexpr uint64_t kMaxSimilarLagBytes = 16 * kMiB;
+
 /// Collects why each alternative was refused.
 class Refusals {
  public:
@@ -105,15 +108,20 @@ class MemberChooser {
   }
 
   /// Lower is better. Without data loss every candidate reaches the same end of the log.
-  std::tuple<uint64_t, bool, bool, std::pair<bool, int64_t>, bool, bool, uint64_t> rank_choice(
-      const MemberChoice& choice) const {
+  std::tuple<uint64_t, bool, bool, std::pair<bool, int64_t>, bool, bool, bool, int, uint64_t>
+  rank_choice(const MemberChoice& choice) const {
     const std::string& name = choice.primary.name;
     const Lsn own_end_lsn = ranges_.at(name).end_lsn;
     const Lsn next_end_lsn =
         request_.policy.keeps_own_log ? own_end_lsn : find_reachable_end(own_end_lsn, ranges_);
-    return {end_lsn_ - next_end_lsn,       !snapshot_.find_database(name)->disk_problem.empty(),
-            name == base_.primary.name,    rank_candidate(name),
-            choice.is_placement_temporary, request_.avoided_nodes.contains(name),
+    return {end_lsn_ - next_end_lsn,
+            !snapshot_.find_database(name)->disk_problem.empty(),
+            name == base_.primary.name,
+            rank_candidate(name),
+            choice.is_placement_temporary,
+            request_.avoided_nodes.contains(name),
+            end_lsn_ - own_end_lsn > kMaxSimilarLagBytes,
+            classify_load(cluster_, choice.witness.name, base_.stream),
             end_lsn_ - own_end_lsn};
   }
 

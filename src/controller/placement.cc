@@ -1,6 +1,7 @@
 #include "controller/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <vector>
 
@@ -31,24 +32,32 @@ std::string find_blocking_reason(const HostState& host, const std::string& strea
   return "";
 }
 
+double compute_load(const HostState& host, const std::string& stream, uint64_t write_rate) {
+  return compute_write_share(host, stream, write_rate) +
+         static_cast<double>(count_other_streams(host, stream)) /
+             static_cast<double>(host.node->max_stream_count);
+}
+
 /// Lower is better.
-auto rank_host(const HostState& host, const PlacementRequest& request) {
+auto rank_host(const HostState& host, const PlacementRequest& request, uint64_t write_rate) {
   const NodeRecord& node = *host.node;
   // Coarse, so that processes that ask at different times agree on the order.
   const uint64_t used_tenths = host.live_bytes / std::max<uint64_t>(host.usable_bytes / 10, 1);
-  const double load = static_cast<double>(count_other_streams(host, request.stream)) /
-                      static_cast<double>(node.max_stream_count);
+  const double load = compute_load(host, request.stream, write_rate);
+  const bool is_overloaded = compute_write_share(host, request.stream, write_rate) > 1;
   // Breaks ties differently for each stream, which spreads commands that do not see each other. A
   // checksum alone is linear, and would order the hosts alike for many streams.
   const uint64_t hash = compute_checksum(request.stream + node.name) * 0x9E3779B97F4A7C15;
-  return std::tuple(request.avoided_hosts.contains(node.name), node.name != request.checked_host,
-                    node.zone != request.zone, host.is_unstable, node.name != request.current_host,
+  return std::tuple(request.avoided_hosts.contains(node.name),
+                    node.name != request.checked_host || is_overloaded, node.zone != request.zone,
+                    host.is_unstable, node.name != request.current_host,
                     used_tenths >= kNearlyFullTenths,
                     request.is_load_coarse && 10 * load < kNearlyFullTenths ? 0 : load,
                     request.is_load_coarse ? 0 : used_tenths, hash);
 }
 
-Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& request) {
+Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& request,
+                                 uint64_t write_rate = 0) {
   const HostState* best = nullptr;
   std::string blocking_reasons;
   size_t refused_count = 0;
@@ -58,7 +67,9 @@ Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& req
                                             ? "is excluded"
                                             : find_blocking_reason(host, request.stream);
     if (blocking_reason.empty()) {
-      if (!best || rank_host(host, request) < rank_host(*best, request)) best = &host;
+      if (!best || rank_host(host, request, write_rate) < rank_host(*best, request, write_rate)) {
+        best = &host;
+      }
     } else if (++refused_count <= kMaxReportedHostCount) {
       blocking_reasons += fmt::format("; {} {}", name, blocking_reason);
     }
@@ -97,6 +108,18 @@ uint64_t get_creation_revision(const StoredStream& stream) {
 
 }  // namespace
 
+double compute_write_share(const HostState& host, const std::string& stream, uint64_t write_rate) {
+  return static_cast<double>(host.write_rate + (host.streams.contains(stream) ? 0 : write_rate)) /
+         static_cast<double>(std::max<uint64_t>(host.node->max_write_rate, 1));
+}
+
+int classify_load(const ClusterState& cluster, const std::string& host, const std::string& stream) {
+  constexpr double kIdleLoad = 1.0 / 128;
+  const HostState& state = cluster.get_hosts().at(host);
+  const double load = state.node ? compute_load(state, stream, cluster.get_write_rate(stream)) : 0;
+  return load > kIdleLoad ? static_cast<int>(4 * std::log2(load / kIdleLoad)) : 0;
+}
+
 Status check_host(const ClusterState& cluster, const std::string& host, const std::string& stream) {
   const auto entry = cluster.get_hosts().find(host);
   const HostState state = entry == cluster.get_hosts().end() ? HostState{} : entry->second;
@@ -127,12 +150,15 @@ Status check_separate_machines(const ClusterState& cluster, const std::string& h
 }
 
 Result<std::string> choose_host(const ClusterState& cluster, const PlacementRequest& request) {
-  return choose_among(cluster.get_hosts(), request);
+  return choose_among(cluster.get_hosts(), request, cluster.get_write_rate(request.stream));
 }
 
 Result<std::string> choose_first_host(const ClusterState& cluster, const std::string& stream) {
   Hosts hosts = cluster.get_hosts();
-  for (auto& [name, host] : hosts) host.streams.clear();
+  for (auto& [name, host] : hosts) {
+    host.streams.clear();
+    host.write_rate = 0;
+  }
   std::multimap<uint64_t, const StreamRecord*> records;
   for (const auto& [name, stored] : cluster.get_streams()) {
     if (!stored.record.is_deleted) records.emplace(get_creation_revision(stored), &stored.record);

@@ -23,6 +23,13 @@ struct PlacementRequest {
   bool is_load_coarse = false;
 };
 
+/// Returns the share of its max_write_rate that a registered host has with `stream` on it.
+double compute_write_share(const HostState& host, const std::string& stream, uint64_t write_rate);
+
+/// Returns the load of a registered host with `stream` on it, in steps of about 20%. It is 0 for a
+/// nearly idle host.
+int classify_load(const ClusterState& cluster, const std::string& host, const std::string& stream);
+
 /// Succeeds if `host` is usable, is not draining and has room for `stream`.
 Status check_host(const ClusterState& cluster, const std::string& host, const std::string& stream);
 
@@ -34,8 +41,9 @@ Status check_separate_machines(const ClusterState& cluster, const std::string& h
                                const std::string& primary);
 
 /// Returns the best host that passes check_host. It prefers, in this order: hosts that are not
-/// avoided, were checked, are in the zone, are stable, are the current one, are not nearly full,
-/// have the lowest share of their stream limit, and have the most free space.
+/// avoided, were checked and have headroom, are in the zone, are stable, are the
+/// current one, are not nearly full, have the lowest load, and have the most free space. The load
+/// is the sum of a host's shares of its max_write_rate and of its max_stream_count.
 Result<std::string> choose_host(const ClusterState& cluster, const PlacementRequest& request);
 
 /// Returns the host that `stream` would get if all streams had been created one after another, in

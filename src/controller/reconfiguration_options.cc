@@ -8,14 +8,14 @@ std::string_view get_cause_name(Cause cause) {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"create", "promote", "move", "drain", "primary_failed", "primary_restarted",
        "primary_stalled", "witness_failed", "witness_stale", "link_failed", "not_serving",
-       "unfinished", "return_to_zone"});
+       "unfinished", "return_to_zone", "overload"});
   static_assert(kNames.size() == kCauseCount);
   return kNames.at(static_cast<size_t>(cause));
 }
 
 bool is_planned(Cause cause) {
   return cause == Cause::kPromote || cause == Cause::kMove || cause == Cause::kDrain ||
-         cause == Cause::kReturnToZone;
+         cause == Cause::kReturnToZone || cause == Cause::kOverload;
 }
 
 }  // namespace walwitness

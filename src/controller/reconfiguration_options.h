@@ -23,9 +23,10 @@ enum class Cause : uint8_t {
   kNotServing,    ///< Both members answer, but one does not serve the active term.
   kUnfinished,    ///< An earlier attempt claimed a term and did not activate it.
   kReturnToZone,  ///< The witness is outside the primary's zone, which has a usable host again.
+  kOverload,      ///< The witness stays above its max_write_rate.
 };
 
-inline constexpr size_t kCauseCount = static_cast<size_t>(Cause::kReturnToZone) + 1;
+inline constexpr size_t kCauseCount = static_cast<size_t>(Cause::kOverload) + 1;
 
 std::string_view get_cause_name(Cause cause);
 /// A change that nothing forces, so that its length matters less than the pause in commits.

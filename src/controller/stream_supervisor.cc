@@ -97,6 +97,7 @@ bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact hos
   are_replicas_contacted_ = false;
   if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) futile_term_count_ = 0;
   if (stream.record.is_placement_temporary) review_placement(stream);
+  if (!reconfiguration_) review_load(stream);
   return maintenance_.has_work();
 }
 
@@ -160,6 +161,18 @@ void StreamSupervisor::review_placement(const StoredStream& stream) {
   }
 }
 
+void StreamSupervisor::review_load(const StoredStream& stream) {
+  if (!supervision_.may_act || !supervision_.options.is_auto_failover_enabled) return;
+  const Configuration& active = stream.record.active;
+  const std::optional<std::string> target =
+      supervision_.load_balancer.review_stream(supervision_.cluster, active, get_time());
+  if (!target) return;
+  run_request(stream, {Cause::kOverload},
+              {.cause = Cause::kOverload,
+               .assignments = {{active.primary.name, *target}},
+               .is_foreign_zone_intended = !stream.record.is_placement_temporary});
+}
+
 void StreamSupervisor::probe_primary(const Configuration& active) {
   probe_permit_ = supervision_.probe_limit.try_acquire();
   if (!probe_permit_) return;
@@ -197,11 +210,6 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
         fmt::format("cause={} is left to the {}", get_cause_name(cause),
                     has_external_leader(active) ? "cluster manager or the operator" : "operator"));
   }
-  std::vector permits = {supervision_.reconfiguration_limit.try_acquire()};
-  if (cause == Cause::kReturnToZone) permits.push_back(supervision_.move_limit.try_acquire());
-  if (std::ranges::count(permits, nullptr) > 0) return;
-  reconfiguration_permits_ = std::move(permits);
-
   request->is_primary_running = diagnosis.is_primary_running;
   request->avoided_nodes = list_avoided_nodes();
   if (host.silence >= supervision_.times.host_timeout) {
@@ -210,8 +218,19 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
   if (cause == Cause::kPrimaryFailed && detector_.is_primary_unreachable()) {
     request->unreachable_nodes.insert(active.primary.name);
   }
+  run_request(stream, diagnosis, std::move(*request));
+}
+
+void StreamSupervisor::run_request(const StoredStream& stream, Diagnosis diagnosis,
+                                   ReconfigurationRequest request) {
+  const Configuration& active = stream.record.active;
+  std::vector permits = {supervision_.reconfiguration_limit.try_acquire()};
+  if (is_planned(request.cause)) permits.push_back(supervision_.move_limit.try_acquire());
+  if (std::ranges::count(permits, nullptr) > 0) return;
+  reconfiguration_permits_ = std::move(permits);
+
   reconfiguration_ = std::make_unique<Reconfiguration>(
-      supervision_.context, supervision_.cluster, stream, std::move(*request),
+      supervision_.context, supervision_.cluster, stream, std::move(request),
       [name = active.stream](const std::string& line) { log_info("stream {}: {}", name, line); },
       [this, diagnosis, active](ReconfigurationResult result) {
         handle_result(diagnosis, active, std::move(result));

@@ -29,8 +29,10 @@ class StreamSupervisor {
   void review_pending(const StoredStream& stream, HostContact host);
   void review_health(const StoredStream& stream, HostContact host);
   void review_placement(const StoredStream& stream);
+  void review_load(const StoredStream& stream);
   void probe_primary(const Configuration& active);
   void start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis, HostContact host);
+  void run_request(const StoredStream& stream, Diagnosis diagnosis, ReconfigurationRequest request);
   void handle_result(Diagnosis diagnosis, const Configuration& base, ReconfigurationResult result);
   std::set<std::string> list_avoided_nodes() const;
   void avoid_node(const std::string& name);

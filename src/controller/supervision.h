@@ -5,6 +5,7 @@
 #include "controller/control_context.h"
 #include "controller/controller.h"
 #include "controller/failure_detector.h"
+#include "controller/load_balancer.h"
 
 namespace walwitness {
 
@@ -21,6 +22,7 @@ struct Supervision {
   ConcurrencyLimit probe_limit;
   ConcurrencyLimit edit_limit;
   ConcurrencyLimit notification_limit;
+  LoadBalancer load_balancer{5 * times.failure_timeout};
   /// A standby observes like the leader, and changes nothing.
   bool may_act = false;
   /// Reconfigurations that were refused or failed, by stream.

@@ -73,6 +73,9 @@ enum class NodeKind : uint8_t { kWitness, kDatabase };
 /// Every database node writes its own record, and every controller parses it.
 inline constexpr size_t kMaxNodeRecordBytes = 4 * kKiB;
 
+/// In bytes of log per second.
+inline constexpr uint64_t kDefaultMaxWriteRate = 2 * kGiB;
+
 struct NodeRecord {
   std::string name;
   NodeKind kind = NodeKind::kWitness;
@@ -87,8 +90,10 @@ struct NodeRecord {
   /// What a PostgreSQL node's agent is repairing or waiting for. Empty if nothing.
   std::string agent_progress;
   uint64_t feature_level = 0;
+  /// For a witness: above this many bytes of log per second, controllers move streams off it.
+  uint64_t max_write_rate = kDefaultMaxWriteRate;
   WALWITNESS_FIELDS(name, kind, zone, address, client_address, stream, max_stream_count,
-                    agent_progress, feature_level)
+                    agent_progress, feature_level, max_write_rate)
 };
 
 struct ShutdownRecord {

@@ -167,7 +167,8 @@ void LogHost::finish_start(const Status& status, const Callback<void>& on_starte
             .zone = options_.zone,
             .address = options_.advertise_address.empty() ? address_ : options_.advertise_address,
             .client_address = client_address_,
-            .max_stream_count = options_.max_stream_count},
+            .max_stream_count = options_.max_stream_count,
+            .max_write_rate = options_.max_write_rate},
         [on_started](const Error& error) { on_started(make_error(error)); });
     registry_follower_.start_watching(loop_, *registry_, mark_store_);
     readiness_store_.emplace(loop_, *registry_);

@@ -6,6 +6,7 @@
 
 #include "journal/journal.h"
 #include "protocol/status_messages.h"
+#include "registry/schema.h"
 #include "walwitness/registry.h"
 #include "witness/stream_options.h"
 
@@ -28,6 +29,7 @@ struct WitnessOptions {
   JournalOptions journal;
   /// Published for placement. Requests that name this witness are not checked against it.
   uint64_t max_stream_count = 1000;
+  uint64_t max_write_rate = kDefaultMaxWriteRate;
   StreamOptions stream;
   /// Adapters in addition to the native one.
   std::vector<std::shared_ptr<Adapter>> adapters;

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "controller/cluster_state.h"
+
+namespace walwitness {
+
+/// Moves streams off log hosts that stay above their max_write_rate, one at a time. A target stays
+/// well below its own limit, so that no move causes another. Performs no I/O.
+class LoadBalancer {
+ public:
+  /// The highest share of its max_write_rate that a move may leave a target with.
+  static constexpr double kMaxTargetShare = 0.8;
+
+  /// A host must be overloaded for `interval` before each move.
+  explicit LoadBalancer(Duration interval) : interval_(interval) {}
+
+  /// Call it after each report of the stream's witness. Returns the host to which the stream should
+  /// move now, once.
+  std::optional<std::string> review_stream(const ClusterState& cluster, const Configuration& active,
+                                           TimePoint now);
+
+ private:
+  struct Overload {
+    TimePoint due_time;
+    /// The planned move, if `stream` is not empty.
+    std::string stream;
+    std::string target;
+    /// A stream whose move has failed must not keep the others from theirs.
+    std::set<std::string> tried_streams;
+  };
+
+  static void plan_move(const ClusterState& cluster, const HostState& source, Overload& overload);
+
+  const Duration interval_;
+  /// By host.
+  std::map<std::string, Overload> overloads_;
+};
+
+}  // namespace walwitness
