@@ -164,6 +164,14 @@ TEST_F(RollbackTest, RestartedReplicaTakesNoReadFloorFromAnOldRecord) {
   EXPECT_EQ(get_node("west").role, NodeRole::kLoading);
 }
 
+TEST_F(RollbackTest, RecoveryNamesAMemberThatHasNoNodeRecord) {
+  registry_.set_partitioned(get_machine("s0-west"), true);
+  ASSERT_TRUE(registry_.write({.key = kNodeKeyPrefix + "s0-west"}));
+  EXPECT_FALSE(run_command<void>(&Operator::recover_registry, std::set<std::string>{}));
+  EXPECT_THAT(progress_, HasSubstr("s0-west has no node record"));
+  EXPECT_FALSE(is_rollback_reported());
+}
+
 TEST_F(RollbackTest, RecoveryDeletesAStreamWithoutAConfigurationOnlyOnRequest) {
   image_ = registry_.copy_image();
   CreateStreamRequest request = start_databases("s1");
