@@ -234,8 +234,9 @@ def test_abandoned_attempt_promotes_nothing(start_postgres):
     lab.run_lab("partition", EAST_NODE, LOG_HOST)
     workload.wait_for_commits()
     lab.run_lab("pause", *CONTROLLERS)
+    # Without an override, the readiness check refuses the cut-off standby before the claim.
     with pytest.raises(CommandError, match="made no progress"):
-        lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+        lab.run_walwitness("promote", STREAM, "--to", EAST_NODE, "--trust-disk")
     lab.run_lab("heal")
     lab.run_lab("resume", *CONTROLLERS)
     assert lab.wait_for_term_above(2)["primary"] == HOME_NODE
