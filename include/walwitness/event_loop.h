@@ -56,6 +56,9 @@ class EventLoop {
   /// Writes the concatenation of `parts`. Concurrent writes complete in any order.
   virtual void write_file(std::shared_ptr<File> file, uint64_t offset, std::vector<Bytes> parts,
                           Callback<void> on_done) = 0;
+  /// Makes a loop with LoopOptions::writes_inline use other threads for its small writes for a
+  /// while, because requests are arriving whose answers need no write.
+  virtual void avoid_blocking() {}
   /// The result is shorter than `size` only at the end of the file.
   virtual void read_file(std::shared_ptr<File> file, uint64_t offset, size_t size,
                          Callback<Bytes> on_done) = 0;
@@ -99,6 +102,10 @@ struct LoopOptions {
   /// takes a whole core, so only a witness with spare cores sets it; see journal/thread-layout.md.
   Duration poll_duration{};
   std::shared_ptr<TlsContext> tls;
+  /// Makes the loop's own thread do a write_file, at the end of the iteration. That saves about
+  /// half the CPU and two wake-ups per write, but delays other events by up to 10 ms, and the loop
+  /// can change threads. Only a log host's lanes set it; see journal/lanes.md.
+  bool writes_inline = false;
 };
 
 Result<std::unique_ptr<SystemLoop>> create_system_loop(const LoopOptions& options = {});

@@ -14,16 +14,15 @@
 namespace walwitness {
 namespace {
 
-/// With fewer cores, polling would take them from other threads. See journal/thread-layout.md.
-constexpr unsigned kMinPollingCoreCount = 16;
-constexpr Duration kDefaultPollDuration = std::chrono::microseconds(500);
+/// More lanes make the writes smaller, and fewer leave the device idle. See journal/lanes.md.
+constexpr size_t kLanesPerDevice = 4;
 
 struct ServeOptions {
   ServerOptions server;
   WitnessOptions witness{.runtime_directory = fmt::format("/dev/shm/walwitness-{}", getuid())};
   postgres::AdapterOptions postgres;
   std::string metrics_address;
-  size_t thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
+  std::optional<size_t> lane_count;
   std::optional<size_t> forwarder_count;
 };
 
@@ -41,17 +40,21 @@ Result<std::string> resolve_directory(const std::string& directory) {
 
 Result<WitnessLoops> add_loops(Runtime& runtime, const ServeOptions& options) {
   WitnessLoops loops{.control = &runtime.get_loop()};
-  for (size_t index = 0; index < options.thread_count; ++index) {
-    ASSIGN_OR_RETURN(loops.shards.emplace_back(), runtime.add_loop(fmt::format("shard-{}", index)));
+  const size_t lane_count = options.lane_count.value_or(std::clamp<size_t>(
+      std::thread::hardware_concurrency() / 2, 1,
+      std::min(kLanesPerDevice * options.witness.data_directories.size(), kMaxLaneCount)));
+  for (size_t index = 0; index < lane_count; ++index) {
+    ASSIGN_OR_RETURN(loops.shards.emplace_back(),
+                     runtime.add_loop(fmt::format("lane-{}", index), /*is_lane=*/true));
   }
   for (size_t index = 0; index < options.witness.data_directories.size(); ++index) {
     ASSIGN_OR_RETURN(loops.devices.emplace_back(),
                      runtime.add_loop(fmt::format("journal-{}", index)));
   }
-  const size_t forwarder_count = options.forwarder_count.value_or(options.thread_count / 2);
+  const size_t forwarder_count = options.forwarder_count.value_or(lane_count / 2);
   for (size_t index = 0; index < forwarder_count; ++index) {
     ASSIGN_OR_RETURN(loops.forwarders.emplace_back(),
-                     runtime.add_loop(fmt::format("forwarder-{}", index), /*may_poll=*/false));
+                     runtime.add_loop(fmt::format("forwarder-{}", index)));
   }
   return loops;
 }
@@ -103,24 +106,14 @@ void add_journal_options(CLI::App& command, JournalOptions& journal) {
   add_size_option(command, "--scrub-rate", journal.scrub_bytes_per_second,
                   "Bytes per second that the background scrub reads; 0 disables it");
   command
-      .add_option("--min-catch-up-ratio", journal.min_catch_up_ratio,
-                  "Multiple of its stream's write rate at which a lagging replica is served even "
-                  "if that slows commits; at 1 or less it may never catch up")
+      .add_option(
+          "--min-catch-up-ratio", journal.min_catch_up_ratio,
+          "Multiple of its write rate at which a stream with no current replica is read even "
+          "if that slows commits; at 1 or less it may never catch up")
       ->check(CLI::Range(0.0, kMaxCatchUpRatio));
-  add_choice_option<FlushMode>(
-      command, "--flush-mode", [&journal](FlushMode mode) { journal.flush_mode = mode; },
-      {{"shared", FlushMode::kShared}, {"per-stream", FlushMode::kPerLog}},
-      "One write for all streams (default), or one per stream for comparison");
-  journal.uses_huge_pages = journal.blocks_on_batch_write = true;
-  add_choice_option<bool>(
-      command, "--write-mode", [&journal](bool value) { journal.blocks_on_batch_write = value; },
-      {{"blocking", true}, {"asynchronous", false}},
-      "Write from the journal's thread (default with one write in flight), or by --io-backend");
-  command
-      .add_option("--writes-in-flight", journal.max_writes_in_flight,
-                  "Concurrent writes per device")
-      ->check(CLI::Range(1, 64))
-      ->capture_default_str();
+  add_duration_option(command, "--latency-objective", journal.latency_objective,
+                      "The p99 of commits against which catch-up reads and compaction are paced");
+  journal.uses_huge_pages = true;
 }
 
 }  // namespace
@@ -129,9 +122,6 @@ void add_serve_command(CLI::App& program) {
   const auto options = std::make_shared<ServeOptions>();
   WitnessOptions& witness = options->witness;
   CLI::App& command = *program.add_subcommand("serve", "Run a log host");
-  if (std::thread::hardware_concurrency() >= kMinPollingCoreCount) {
-    options->server.poll_duration = kDefaultPollDuration;
-  }
   add_server_options(command, options->server);
   command.add_option("--listen", witness.listen_address, "HOST:PORT to listen on")->required();
   add_advertise_option(command, "--advertise", witness.advertise_address,
@@ -144,9 +134,11 @@ void add_serve_command(CLI::App& program) {
       .add_option("--runtime-directory", witness.runtime_directory,
                   "Directory on tmpfs whose files let a restarted process resume its terms")
       ->capture_default_str();
-  command.add_option("--threads", options->thread_count, "Threads that serve streams")
-      ->check(CLI::Range(1, 256))
-      ->capture_default_str();
+  command
+      .add_option("--threads", options->lane_count,
+                  "Lanes, each a thread that receives, writes and acknowledges the log of its "
+                  "streams (default: 4 per data directory, and at most half of the cores)")
+      ->check(CLI::Range(size_t{1}, kMaxLaneCount));
   command
       .add_option("--forward-threads", options->forwarder_count,
                   "Threads that encrypt and send log to replicas (default: half of --threads); "

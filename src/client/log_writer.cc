@@ -13,6 +13,10 @@ constexpr uint64_t kMaxAppendBytes = kMiB;
 /// How long a new commit_lsn waits for an Append with records before it is sent alone.
 constexpr Duration kCommitNoticeDelay = std::chrono::milliseconds(1);
 
+/// While log is in flight, records are gathered for this long, since a send and its receipt cost
+/// more than several commits, and the witness's lane is writing anyway. See journal/lanes.md.
+constexpr Duration kSendInterval = std::chrono::microseconds(150);
+
 /// Events only update positions. One deferred task per loop iteration then invokes the handlers
 /// and submits the new records, so that they share a local write and a frame.
 class NativeLogWriter final : public LogWriter {
@@ -31,6 +35,7 @@ class NativeLogWriter final : public LogWriter {
         sent_lsn_(commit_lsn_),
         records_(commit_lsn_),
         commit_timer_(loop.create_timer([this] { send_appends(true); })),
+        send_timer_(loop.create_timer([this] { send_appends(false); })),
         session_(loop, fmt::format("stream {}: writer", configuration.stream),
                  configuration.witness.address,
                  {ErrorCode::kStaleTerm, ErrorCode::kWrongSystemId, ErrorCode::kWrongIncarnation,
@@ -198,6 +203,13 @@ class NativeLogWriter final : public LogWriter {
       }
       return;
     }
+    const TimePoint now = loop_.get_time();
+    if (!is_due && witness_flush_lsn_ < sent_lsn_ && now < next_send_time_) {
+      if (!send_timer_->is_started()) send_timer_->start(next_send_time_ - now);
+      return;
+    }
+    next_send_time_ = now + kSendInterval;
+    send_timer_->cancel();
     do {
       const Append message{open_request_.term, sent_lsn_, commit_lsn_, sent_sequence_, stall_};
       sent_lsn_ = std::min(end_lsn, sent_lsn_ + kMaxAppendBytes);
@@ -244,7 +256,9 @@ class NativeLogWriter final : public LogWriter {
   std::optional<Error> stop_error_;
   bool is_iteration_scheduled_ = false;
   bool is_append_due_ = false;
+  TimePoint next_send_time_;
   std::unique_ptr<Timer> commit_timer_;
+  std::unique_ptr<Timer> send_timer_;
   WitnessSession session_;
   Lifetime lifetime_;
 };

@@ -1,10 +1,11 @@
 #include "journal/batch.h"
 
-#include <cstring>
+#include <algorithm>
 #include <utility>
 
 #include "base/arithmetic.h"
 #include "base/checksum.h"
+#include "base/streaming_copy.h"
 
 namespace walwitness::journal {
 namespace {
@@ -24,55 +25,58 @@ void complete_mutation(SharedLog& log, const Mutation& mutation) {
 
 }  // namespace
 
+void Batch::open(uint64_t capacity_bytes) {
+  ++number_;
+  capacity_bytes_ = capacity_bytes;
+  used_bytes_ = payload_end_ = sizeof(BatchHeader);
+  entries_.clear();
+}
+
+uint64_t Batch::get_index_entry_count() const {
+  return std::ranges::count_if(entries_, &Entry::has_log_bytes, &StagedEntry::entry);
+}
+
 uint64_t Batch::get_log_bytes(const SharedLog& log) const {
   return log.staging.batch_number == number_ ? log.staging.batch_bytes : 0;
 }
 
-void Batch::stage_mutations(const SharedLogPointer& log, uint64_t share_bytes,
-                            uint64_t headroom_bytes, bool may_append,
-                            std::vector<PayloadCopy>& copies) {
+void Batch::stage_mutations(const SharedLogPointer& log, uint64_t share_bytes, bool may_append) {
   for (std::deque<Mutation>& queue = log->staging.queue; !queue.empty(); queue.pop_front()) {
     Mutation& mutation = queue.front();
     if (mutation.type != EntryType::kAppend) {
-      if (!stage_control(log, mutation, copies)) return;
+      if (!stage_control(log, mutation)) return;
     } else if (mutation.data.empty()) {
       if (find_or_add_entry(log, mutation.lsn) == nullptr) return;
     } else if (!may_append) {
       return stage_release(log, mutation.lsn);
-    } else if (!stage_log_bytes(log, mutation, share_bytes, headroom_bytes, copies)) {
+    } else if (!stage_log_bytes(log, mutation, share_bytes)) {
       return;
     }
     complete_mutation(*log, mutation);
   }
 }
 
-bool Batch::stage_log_bytes(const SharedLogPointer& log, Mutation& mutation, uint64_t share_bytes,
-                            uint64_t headroom_bytes, std::vector<PayloadCopy>& copies) {
+bool Batch::stage_log_bytes(const SharedLogPointer& log, Mutation& mutation, uint64_t share_bytes) {
   while (!mutation.data.empty()) {
-    // An entry's checksum is computed by one thread, so only the caller's own entry can grow.
     const Entry* last = entries_.empty() ? nullptr : &entries_.back().entry;
-    const bool can_extend = !copies.empty() && last != nullptr &&
-                            copies.back().checksum == &last->payload_checksum &&
-                            last->log_id == log->id && last->type == EntryType::kAppend &&
+    const bool can_extend = last != nullptr && last->log_id == log->id && last->has_log_bytes() &&
                             last->payload_bytes < kMaxPayloadBytes;
-    const uint64_t room =
-        subtract_saturating(std::min(subtract_saturating(share_bytes, get_log_bytes(*log)),
-                                     subtract_saturating(get_free_bytes(), headroom_bytes)),
-                            can_extend ? 0 : kEntryOverheadBytes);
+    const uint64_t room = subtract_saturating(
+        std::min(subtract_saturating(share_bytes, get_log_bytes(*log)), get_free_bytes()),
+        can_extend ? 0 : kEntryOverheadBytes);
     if (room == 0) return false;
     const Entry& entry = can_extend ? *last : add_entry(log, EntryType::kAppend, mutation.lsn);
-    add_payload(*log, mutation, std::min(room, kMaxPayloadBytes - entry.payload_bytes), copies);
+    add_payload(*log, mutation, std::min(room, kMaxPayloadBytes - entry.payload_bytes));
   }
   return true;
 }
 
-bool Batch::stage_control(const SharedLogPointer& log, Mutation& mutation,
-                          std::vector<PayloadCopy>& copies) {
+bool Batch::stage_control(const SharedLogPointer& log, Mutation& mutation) {
   while (get_free_bytes() > kEntryOverheadBytes) {
     Entry& entry = add_entry(log, mutation.type, mutation.lsn);
     ++log->staging.control_count;
     if (!mutation.data.empty()) {
-      add_payload(*log, mutation, std::min(get_free_bytes(), kMaxPayloadBytes), copies);
+      add_payload(*log, mutation, std::min(get_free_bytes(), kMaxPayloadBytes));
     }
     if (mutation.data.empty()) {
       if (mutation.commits_metadata) entry.flags = Entry::kCommitsMetadata;
@@ -112,14 +116,14 @@ Entry& Batch::add_entry(const SharedLogPointer& log, EntryType type, Lsn lsn) {
                     .control_count = staging.control_count,
                     .type = type};
   entries_.push_back({entry, log, staging.ticket});
+  staging.end_lsn = entry.get_begin_lsn(staging.end_lsn);
   staging.last_entry = &entries_.back();
   staging.batch_bytes += kEntryOverheadBytes;
   used_bytes_ += kEntryOverheadBytes;
   return entries_.back().entry;
 }
 
-void Batch::add_payload(SharedLog& log, Mutation& mutation, uint64_t size,
-                        std::vector<PayloadCopy>& copies) {
+void Batch::add_payload(SharedLog& log, Mutation& mutation, uint64_t size) {
   Bytes source;
   if (size >= mutation.data.size()) {
     source = std::exchange(mutation.data, {});
@@ -128,25 +132,33 @@ void Batch::add_payload(SharedLog& log, Mutation& mutation, uint64_t size,
     mutation.data.remove_prefix(size);
   }
   size = source.size();
-  Entry& entry = entries_.back().entry;
-  copies.push_back({std::move(source), buffer_.data() + payload_end_, &entry.payload_checksum});
-  entry.payload_bytes += size;
+  payloads_.push_back(std::move(source));
+  entries_.back().entry.payload_bytes += size;
+  if (mutation.type == EntryType::kAppend) {
+    log.staging.queued_bytes -= size;
+    log.staging.end_lsn += size;
+  }
   mutation.lsn += size;
   payload_end_ += size;
   used_bytes_ += size;
   log.staging.batch_bytes += size;
 }
 
-void copy_payloads(const std::vector<PayloadCopy>& copies) {
-  const char* unchecked_begin = nullptr;
-  for (size_t index = 0; index < copies.size(); ++index) {
-    const PayloadCopy& copy = copies[index];
-    std::memcpy(copy.target, copy.source.data(), copy.source.size());
-    if (unchecked_begin == nullptr) unchecked_begin = copy.target;
-    if (index + 1 < copies.size() && copies[index + 1].checksum == copy.checksum) continue;
-    const char* end = copy.target + copy.source.size();
-    *copy.checksum = compute_checksum({std::exchange(unchecked_begin, nullptr), end});
+Bytes Batch::seal(BatchHeader& header, std::vector<Entry>& entries, std::string& metadata) {
+  char* target = buffer_.data() + sizeof(BatchHeader);
+  auto payload = payloads_.begin();
+  entries.reserve(entries_.size());
+  for (const StagedEntry& staged : entries_) {
+    Entry& entry = entries.emplace_back(staged.entry);
+    for (size_t remaining_bytes = entry.payload_bytes; remaining_bytes > 0; ++payload) {
+      entry.payload_checksum = compute_checksum(payload->view(), entry.payload_checksum);
+      target = copy_streaming(payload->view(), target);
+      if (entry.type == EntryType::kMetadataPart) metadata += payload->view();
+      remaining_bytes -= payload->size();
+    }
   }
+  payloads_.clear();
+  return finish_batch(buffer_, header, entries);
 }
 
 }  // namespace walwitness::journal

@@ -20,11 +20,6 @@ void skip_lost_bytes(LogState& log, Lsn lsn) {
 
 }  // namespace
 
-Lsn LogState::get_begin_lsn(const Entry& entry) const {
-  if (entry.type != EntryType::kMetadataPart) return entry.lsn;
-  return std::max(flush_lsn, entry.marks.record_end_lsn);
-}
-
 std::deque<Extent>::const_iterator LogState::find_extent(Lsn lsn) const {
   return std::ranges::upper_bound(extents, lsn, {}, &Extent::get_end_lsn);
 }
@@ -58,7 +53,7 @@ void Catalog::apply_entry(const Entry& entry, SegmentId segment_id, uint32_t pay
                           std::string_view metadata_part) {
   if (entry.type == EntryType::kRemove) return remove_log(entry.log_id);
   LogState& log = change_log(entry.log_id);
-  const Lsn begin_lsn = log.get_begin_lsn(entry);
+  const Lsn begin_lsn = entry.get_begin_lsn(log.flush_lsn);
   if (entry.type != EntryType::kReset) skip_lost_bytes(log, begin_lsn);
   if (entry.type == EntryType::kTruncate || entry.type == EntryType::kReset) {
     log.is_last_extent_open = false;

@@ -36,14 +36,12 @@ struct LogState {
   bool is_metadata_changed = false;
   bool is_changed = false;
 
-  /// Returns the end of the log before the log bytes of `entry`, if any, are added.
-  Lsn get_begin_lsn(const Entry& entry) const;
   /// Returns the first extent that ends above `lsn`.
   std::deque<Extent>::const_iterator find_extent(Lsn lsn) const;
 };
 
 /// The durable state of a journal: its logs, its segments, and which segment holds which bytes.
-/// Performs no I/O. The batch writer and recovery apply the same entries to it.
+/// Performs no I/O. BatchApplier and recovery apply the same entries to it.
 class Catalog {
  public:
   JournalRecord journal;

@@ -18,12 +18,13 @@ constexpr double kMaxShareWhenBlocking = 0.9;
 }  // namespace
 
 Compactor::Compactor(Context& context, SegmentPool& pool, RangeReader& reader, IoBudget& budget,
-                     LogTable& logs)
+                     LogTable& logs, const Evictor& evictor)
     : context_(context),
       pool_(pool),
       reader_(reader),
       budget_(budget),
       logs_(logs),
+      evictor_(evictor),
       search_timer_(context.loop.create_timer([this] {
         if (std::exchange(is_search_due_, false)) context_.schedule_maintenance();
       })) {}
@@ -36,10 +37,8 @@ void Compactor::run_maintenance() {
   if (output_id_ != kNoSegment && context_.catalog.get_segment(output_id_).extent_count == 0) {
     close_output();
   }
-  if (pool_.has_victim() ||
-      pool_.count_available_segments() >= context_.limits.spare_segment_count + 2) {
-    return;
-  }
+  const bool has_spares = pool_.count_available_segments() >= pool_.get_spare_segment_count() + 2;
+  if (pool_.has_victim() || (has_spares && !is_needed_for_appends())) return;
   is_search_due_ = search_timer_->is_started();
   if (is_search_due_) return;
   const SegmentId victim_id = choose_victim();
@@ -53,14 +52,18 @@ void Compactor::run_maintenance() {
   continue_job();
 }
 
+bool Compactor::is_needed_for_appends() const {
+  return pool_.count_obtainable_segments() <= pool_.get_low_segment_count() &&
+         !evictor_.can_evict();
+}
+
 SegmentId Compactor::choose_victim() const {
   const Limits& limits = context_.limits;
   const uint64_t available_count = pool_.count_available_segments();
   double max_share = 0;
   if (!pool_.can_grow() && available_count <= kAppendThresholdCount) {
     max_share = kMaxShareWhenBlocking;
-  } else if (!pool_.can_grow() &&
-             available_count <= std::min<uint64_t>(limits.spare_segment_count, 8)) {
+  } else if (is_needed_for_appends()) {
     max_share = kMaxShareAtCapacity;
   }
   const TimePoint settled_time = context_.loop.get_time() - context_.options.compaction_delay;
@@ -89,7 +92,7 @@ void Compactor::continue_job() {
     if (job_->data.empty()) {
       skip_dead_sources();
       if (job_->sources.empty()) return batch_.entries.empty() ? finish_job() : write_batch();
-      if (!take_cached_source()) return read_source();
+      return read_source();
     }
     if (get_entry_room() > 0) {
       add_entry();
@@ -114,23 +117,14 @@ void Compactor::skip_dead_sources() {
   }
 }
 
-bool Compactor::take_cached_source() {
-  const auto& [log_id, source] = job_->sources.front();
-  // The bytes of a journal's only log are contiguous, and take few reads.
-  if (context_.catalog.get_logs().size() > 1) {
-    context_.lagging_log_cache.record_compaction(log_id, context_.loop.get_time());
-  }
-  budget_.record_activity({log_id, Consumer::kCompactionCursor});
-  job_->data = context_.lagging_log_cache.take_bytes(log_id, source);
-  job_->uncharged_bytes += job_->data.size();
-  return !job_->data.empty();
-}
-
 void Compactor::read_source() {
   const auto& [log_id, source] = job_->sources.front();
   const LogRange range{log_id, source.begin_lsn,
                        source.begin_lsn + std::min<uint64_t>(source.size, kStepBytes)};
-  reader_.read_range({range, Consumer::kCompactionCursor, source.size > kStepBytes},
+  const bool is_urgent =
+      is_needed_for_appends() || pool_.count_obtainable_segments() <= kAppendThresholdCount;
+  reader_.read_range({range, Consumer::kCompactionCursor, source.size > kStepBytes, false,
+                      is_urgent ? ReadPriority::kForeground : ReadPriority::kBackground},
                      [this](const Result<RawRead>& read) { handle_read(read); });
 }
 
@@ -148,7 +142,7 @@ void Compactor::handle_read(const Result<RawRead>& read) {
     job_->is_suspended = true;
     return;
   }
-  // Cached reads complete at once, so the job yields here to the batch writer.
+  // Cached reads complete at once, so the job yields here to other work.
   context_.loop.post(context_.guard([this] { continue_job(); }));
 }
 
@@ -197,9 +191,8 @@ void Compactor::record_relocation(const Extent& target) {
 
 void Compactor::write_batch() {
   const Segment& output = context_.catalog.get_segment(output_id_);
-  const Bytes blocks =
-      finish_batch(batch_.buffer, {.offset = output.data_bytes, .generation = output.generation},
-                   batch_.entries);
+  BatchHeader header{.offset = output.data_bytes, .generation = output.generation};
+  const Bytes blocks = finish_batch(batch_.buffer, header, batch_.entries);
   auto on_written = [this, size = blocks.size()] {
     Segment& segment = context_.catalog.change_segment(output_id_);
     uint32_t offset = segment.data_bytes + sizeof(BatchHeader);
@@ -212,8 +205,7 @@ void Compactor::write_batch() {
     batch_ = {};
     continue_job();
   };
-  budget_.submit({LogId{}, Consumer::kCompactionCursor}, blocks.size(),
-                 std::exchange(job_->uncharged_bytes, 0),
+  budget_.submit({kCompactionLogId, Consumer::kCompactionCursor}, blocks.size(), 0,
                  [this, blocks, on_written, offset = output.data_bytes](Task on_finished) {
                    context_.write_segment(output_id_, offset, blocks, [=] {
                      on_finished();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "journal/log_table.h"
+#include "journal/evictor.h"
 #include "journal/range_reader.h"
 #include "journal/segment_pool.h"
 
@@ -12,7 +12,7 @@ namespace walwitness::journal {
 class Compactor {
  public:
   Compactor(Context& context, SegmentPool& pool, RangeReader& reader, IoBudget& budget,
-            LogTable& logs);
+            LogTable& logs, const Evictor& evictor);
 
   void run_maintenance();
 
@@ -30,8 +30,6 @@ class Compactor {
     /// Bytes that were read but are not yet in a batch, from the start of sources.front().
     Bytes data;
     std::vector<Relocation> relocations;
-    /// Bytes from the lagging log cache, which the next write pays for in the I/O budget.
-    uint64_t uncharged_bytes = 0;
     /// Outputs that this job filled.
     std::vector<SegmentId> filled_segment_ids;
     /// Continues with the next maintenance.
@@ -44,12 +42,12 @@ class Compactor {
     uint64_t payload_bytes = 0;
   };
 
+  /// Returns true if only compaction can keep appends from waiting soon.
+  bool is_needed_for_appends() const;
   SegmentId choose_victim() const;
   void continue_job();
   /// Removes the leading source bytes that are no longer in the victim.
   void skip_dead_sources();
-  /// Returns false if the next source bytes must be read from the victim.
-  bool take_cached_source();
   void read_source();
   void handle_read(const Result<RawRead>& read);
   /// Returns the payload bytes that the batch's next entry can have.
@@ -67,6 +65,7 @@ class Compactor {
   RangeReader& reader_;
   IoBudget& budget_;
   LogTable& logs_;
+  const Evictor& evictor_;
   std::optional<Job> job_;
   SegmentId output_id_ = kNoSegment;
   OutputBatch batch_;

@@ -1,10 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "journal/catalog.h"
-#include "journal/lagging_log_cache.h"
-#include "journal/limits.h"
+#include "journal/sequencer.h"
 #include "walwitness/lifetime.h"
 
 namespace walwitness::journal {
@@ -12,14 +12,8 @@ namespace walwitness::journal {
 /// What other threads may ask about a journal.
 struct PublishedState {
   JournalStatistics statistics;
-  /// Without live_bytes, which the shards count.
-  JournalSpace space;
-  Watermark watermark;
   std::optional<Error> failure;
   Status progress;
-  /// Set while the journal's loop is blocked in a write.
-  std::optional<TimePoint> blocking_write_time;
-  bool is_blocking_write_logged = false;
 };
 
 /// What the components on the journal's loop share. They are destroyed together, and never invoke a
@@ -27,13 +21,18 @@ struct PublishedState {
 class Context {
  public:
   Context(EventLoop& event_loop, JournalOptions journal_options, const Limits& derived_limits,
-          Catalog recovered_catalog, std::shared_ptr<void> directory_lock);
+          Catalog recovered_catalog, Sequencer& lane_sequencer,
+          std::shared_ptr<void> directory_lock);
 
   EventLoop& loop;
   const JournalOptions options;
   const Limits limits;
   Catalog catalog;
-  LaggingLogCache lagging_log_cache{limits.cache_bytes * 3 / 2};
+  Sequencer& sequencer;
+  /// See JournalSpace. Other threads read these.
+  std::atomic<uint64_t> usable_bytes = 0;
+  std::atomic<uint64_t> max_usable_bytes = 0;
+  std::atomic<uint64_t> disk_bytes = 0;
   /// Starts whatever work is due.
   Task on_maintenance;
   std::function<void(const Error&)> on_failure;
@@ -50,8 +49,6 @@ class Context {
   bool has_failed() const { return has_failed_; }
   /// Must be called every `interval`. Counting calls keeps a paused process from seeing a stall.
   void detect_stall(Duration interval);
-  /// Also covers a blocking write, during which detect_stall cannot run. Thread-safe.
-  Status check_progress() const;
 
   /// Runs `work` on a worker thread. With `is_mutation`, the directory stays locked until it ends,
   /// even if the journal is destroyed.
@@ -68,9 +65,7 @@ class Context {
                       }));
   }
   /// Writes to a segment. Runs `on_written` unless this or an earlier operation failed the journal.
-  /// With `is_blocking`, the loop's own thread writes, at the end of the current iteration.
-  void write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written,
-                     bool is_blocking = false);
+  void write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written);
 
   /// Thread-safe.
   template <typename Function>
@@ -96,6 +91,9 @@ class Context {
   std::shared_ptr<void> directory_lock_;
   size_t running_write_count_ = 0;
   Duration stall_duration_{};
+  /// The lanes' oldest write at the last detect_stall, and for how long it has been that.
+  std::optional<uint64_t> oldest_sequence_;
+  Duration lane_stall_duration_{};
   bool is_opening_ = true;
   bool is_maintenance_scheduled_ = false;
   bool has_failed_ = false;

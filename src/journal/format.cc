@@ -29,7 +29,7 @@ uint32_t compute_header_checksum(std::string_view header) {
   return compute_checksum(header.substr(sizeof(uint32_t)));
 }
 
-Bytes finish_batch(const Buffer& buffer, BatchHeader header, std::span<const Entry> entries) {
+Bytes finish_batch(const Buffer& buffer, BatchHeader& header, std::span<const Entry> entries) {
   const std::string_view table = view_array_as_bytes(entries);
   header.payload_bytes = 0;
   for (const Entry& entry : entries) header.payload_bytes += entry.payload_bytes;
@@ -51,7 +51,8 @@ std::optional<BatchHeader> parse_batch_header(std::string_view block,
                                               std::optional<uint64_t> generation, uint64_t offset) {
   if (block.size() < sizeof(BatchHeader)) return std::nullopt;
   const auto header = load_unaligned<BatchHeader>(block.data());
-  if (header.magic != BatchHeader::kMagic || header.version != kFormatVersion ||
+  if (header.magic != BatchHeader::kMagic || header.version < kMinFormatVersion ||
+      header.version > kFormatVersion ||
       header.generation != generation.value_or(header.generation) || header.offset != offset ||
       header.checksum != compute_header_checksum(view_as_bytes(header)) ||
       header.get_batch_bytes() > kMaxBatchBytes) {
@@ -91,6 +92,12 @@ Bytes copy_to_blocks(std::string_view data) {
 
 std::string get_segment_path(const std::string& directory, SegmentId segment_id) {
   return fmt::format("{}/{}", directory, get_segment_name(segment_id));
+}
+
+Error make_write_error(const std::string& directory, SegmentId segment_id, uint64_t offset,
+                       const Error& cause) {
+  return {ErrorCode::kIoError, fmt::format("cannot write {} at offset={}: {}",
+                                           get_segment_path(directory, segment_id), offset, cause)};
 }
 
 std::optional<SegmentId> parse_segment_name(std::string_view name) {

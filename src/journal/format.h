@@ -10,7 +10,9 @@
 /// The layout of segment files. See docs/disk-format.md.
 namespace walwitness::journal {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
+/// In version 1 the batches became durable in sequence.
+inline constexpr uint32_t kMinFormatVersion = 1;
 inline constexpr uint64_t kBlockBytes = Buffer::kAlignment;
 /// The granularity of payload checksums.
 inline constexpr uint64_t kMaxPayloadBytes = 64 * kKiB;
@@ -70,6 +72,11 @@ struct Entry {
   uint16_t flags = 0;
 
   bool has_log_bytes() const { return type == EntryType::kAppend && payload_bytes > 0; }
+  /// Returns the end of the log before the log bytes of this entry, if any, are added.
+  Lsn get_begin_lsn(Lsn previous_end_lsn) const {
+    return type == EntryType::kMetadataPart ? std::max(previous_end_lsn, marks.record_end_lsn)
+                                            : lsn;
+  }
 };
 static_assert(sizeof(Entry) == 56);
 
@@ -90,7 +97,8 @@ struct BatchHeader {
   uint32_t payload_bytes = 0;
   uint32_t entry_count = 0;
   uint32_t entries_checksum = 0;
-  uint32_t reserved = 0;
+  /// Unless it is 0, the batch this far before this one was durable too: its lane's previous one.
+  uint32_t predecessor_distance = 0;
 
   uint64_t get_entries_offset() const { return sizeof(BatchHeader) + payload_bytes; }
   uint64_t get_batch_bytes() const {
@@ -120,7 +128,7 @@ uint32_t compute_header_checksum(std::string_view header);
 
 /// Completes a batch whose payloads are already in `buffer`, and returns its blocks. Sets the size
 /// and checksum fields of `header`.
-Bytes finish_batch(const Buffer& buffer, BatchHeader header, std::span<const Entry> entries);
+Bytes finish_batch(const Buffer& buffer, BatchHeader& header, std::span<const Entry> entries);
 
 /// Returns the header at the start of `block` if it is intact and belongs at this location.
 /// Without `generation`, it may be from any use of the segment.
@@ -152,6 +160,8 @@ std::vector<T> load_array(std::string_view data) {
 }
 
 std::string get_segment_path(const std::string& directory, SegmentId segment_id);
+Error make_write_error(const std::string& directory, SegmentId segment_id, uint64_t offset,
+                       const Error& cause);
 /// Returns nullopt if `name` is not the name of a segment file.
 std::optional<SegmentId> parse_segment_name(std::string_view name);
 

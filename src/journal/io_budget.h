@@ -2,8 +2,8 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 
+#include "journal/background_rate.h"
 #include "journal/format.h"
 
 namespace walwitness::journal {
@@ -19,38 +19,35 @@ struct Consumer {
   friend auto operator<=>(const Consumer&, const Consumer&) = default;
 };
 
+/// Stands for compaction, which has one priority for all logs.
+inline constexpr LogId kCompactionLogId{UINT64_MAX};
+
 /// Schedules reads and compaction around appends, round-robin among consumers.
 ///
-/// Without recent appends only the queue depth is limited. Otherwise an operation starts when
-/// either of two token buckets allows it, at the lowest queue depth that sustains their rates.
-/// - The floor gets a multiple of the bytes appended to each consumer's log, and is charged what
-///   consumers need, so that each gains on its log. The multiple falls, as far as
-///   min_catch_up_ratio, while commits are slowed much.
-/// - The surplus gets a rate that falls while commits are slowed at all, and is charged what an
-///   operation costs the device.
+/// Without recent appends, and for ReadPriority::kForeground, only the queue depth is limited.
+/// Otherwise an operation starts when the token bucket of BackgroundRate allows it, at the lowest
+/// queue depth that sustains that rate. A reader with ReadPriority::kGuaranteed has a second
+/// bucket, which gets min_catch_up_ratio times what its log appends.
 class IoBudget {
  public:
   /// Starts the I/O, and calls its argument when that has ended.
   using Operation = std::function<void(Task on_finished)>;
 
-  IoBudget(EventLoop& loop, double min_catch_up_ratio);
+  IoBudget(EventLoop& loop, const JournalOptions& options);
 
   /// `cost_bytes` is the part of `size` that consumers need. May start the operation at once.
   void submit(Consumer consumer, uint64_t size, uint64_t cost_bytes, Operation operation);
-  /// Gives `consumer` its share of the floor for a while.
-  void record_activity(Consumer consumer);
+  /// Applies `priority` to the consumer's operations for a while, also to the queued ones.
+  void record_reader(Consumer consumer, ReadPriority priority);
   /// Returns the size of the reads to submit, a power of two.
   uint64_t get_read_bytes() const;
-  /// Returns true if one read per batch is too little for the floor, so the loop must be able to
-  /// start reads while a batch is being written.
-  bool needs_continuous_reads() const;
   uint64_t get_queued_bytes() const { return queued_bytes_; }
+  /// Returns true if the pacing keeps readers from gaining on their logs.
+  bool is_starving_readers() const { return has_recent_append() && rate_.is_starving_readers(); }
 
-  /// Returns the value to pass to finish_batch.
-  uint64_t begin_batch();
   void record_append(LogId log_id, uint64_t size);
-  void finish_batch(uint64_t marker, Duration latency);
-  /// Returns true if a batch is in flight, or ended within `duration`.
+  /// Follows the batch's appends.
+  void record_batch(Duration commit_latency);
   bool has_recent_batch(Duration duration) const;
 
  private:
@@ -59,46 +56,35 @@ class IoBudget {
     uint64_t cost_bytes;
     Operation start;
   };
+  struct Reader {
+    ReadPriority priority = ReadPriority::kBackground;
+    TimePoint time;
+    double floor_tokens = 0;
+  };
+  using Queues = std::map<Consumer, std::deque<QueuedOperation>>;
 
   void start_operations();
-  /// Ignores finished batches without log bytes, because a catch-up causes those by saving its
-  /// slot.
+  /// Returns the next consumer that may start an operation, and charges that operation.
+  Queues::iterator admit_operation();
+  /// Ignores batches without log bytes, because a catch-up causes those by saving its slot.
   bool has_recent_append() const;
-  bool has_free_depth(bool is_idle) const;
-  double get_surplus_bytes_per_batch() const;
-  void refill_surplus();
-  void adapt_rate(TimePoint now);
+  void refill_tokens();
 
   EventLoop& loop_;
-  std::map<Consumer, std::deque<QueuedOperation>> queues_;
+  const double min_catch_up_ratio_;
+  BackgroundRate rate_;
+  Queues queues_;
   Consumer last_consumer_;
-  std::map<Consumer, TimePoint> activity_times_;
+  std::map<Consumer, Reader> readers_;
   uint64_t queued_bytes_ = 0;
   uint64_t running_count_ = 0;
   uint64_t running_bytes_ = 0;
-  uint64_t finished_count_ = 0;
-
-  const double min_catch_up_ratio_;
-  double catch_up_ratio_ = min_catch_up_ratio_;
-  double floor_tokens_ = 0;
-  /// What the floor got since the last batch, and on average for each batch.
-  double new_floor_tokens_ = 0;
-  double mean_floor_tokens_ = 0;
-  double surplus_tokens_ = 0;
-  double bytes_per_second_;
+  double tokens_ = 0;
   TimePoint refill_time_;
-  uint64_t batches_in_flight_ = 0;
-  TimePoint last_batch_time_;
+  std::optional<TimePoint> last_batch_time_;
   std::optional<TimePoint> last_append_time_;
-  /// Mean latency of the batches that ran without background I/O.
-  double undisturbed_latency_ns_ = 0;
-  struct {
-    TimePoint start_time;
-    double latency_sum_ns = 0;
-    uint64_t batch_count = 0;
-    bool was_disturbed = false;
-    bool was_throttled = false;
-  } window_;
+  BackgroundRate::Window window_;
+  TimePoint window_time_;
   std::unique_ptr<Timer> timer_;
 };
 

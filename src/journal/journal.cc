@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "journal/batch_applier.h"
 #include "journal/checkpointer.h"
 #include "journal/compactor.h"
 #include "journal/recovery.h"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr Duration kTickInterval = std::chrono::seconds(1);
 constexpr uint64_t kTicksPerProbe = 10;
+/// A head other than 0 is closed if it took no batch between two reviews.
+constexpr uint64_t kTicksPerHeadReview = 30;
 constexpr Duration kCacheTimeout = std::chrono::seconds(10);
 /// Each run skips more sequences than can be in flight. Otherwise an older copy of the directory,
 /// with unacknowledged batches that a crash lost, could reach a later watermark.
@@ -25,20 +28,23 @@ class SegmentJournal final : public Journal, private JournalPort {
   SegmentJournal(EventLoop& loop, const JournalOptions& options, const Limits& limits,
                  RecoveredJournal& recovered, const std::shared_ptr<Manifest>& manifest,
                  WatermarkFile watermark_file)
-      : context_(loop, options, limits, std::move(recovered.catalog), manifest),
+      : lanes_(std::make_shared<LaneContext>(options, limits, std::move(watermark_file), manifest)),
+        context_(loop, options, limits, std::move(recovered.catalog), lanes_->sequencer, manifest),
         incarnation_(context_.catalog.journal.incarnation),
         was_recovered_short_(recovered.is_short),
-        logs_(*this, loop, context_.catalog, recovered.damaged_ranges),
-        queue_(limits, options.flush_mode),
-        budget_(loop, options.min_catch_up_ratio),
+        logs_(*this, lanes_, context_.catalog, recovered.damaged_ranges),
+        budget_(loop, options),
         checkpointer_(context_, pool_, manifest),
-        writer_(context_, queue_, pool_, budget_, std::move(watermark_file)),
         tick_timer_(loop.create_timer([this] { handle_tick(); })) {
     context_.on_maintenance = [this] { run_maintenance(); };
-    context_.on_failure = [this](const Error& error) { logs_.post_failure(error); };
+    context_.on_failure = [this](const Error& error) {
+      logs_.post_failure(error);
+      applier_.handle_failure();
+    };
     context_.add_to_statistic(&JournalStatistics::recovery_problem_count,
                               recovered.problems.size());
   }
+  ~SegmentJournal() override { lanes_->sequencer.close(); }
 
   /// Records the recovered state, and prepares the first segments. Blocks.
   Status start(const std::vector<SegmentId>& unlisted_segment_ids) {
@@ -46,39 +52,46 @@ class SegmentJournal final : public Journal, private JournalPort {
     if (!context_.has_failed()) checkpointer_.start_checkpoint();
     context_.run_maintenance();
     if (const std::optional<Error> failure = get_failure()) return make_error(*failure);
-    writer_.start();
+    lanes_->sequencer.start({incarnation_, context_.catalog.journal.batch_sequence},
+                            [&loop = context_.loop, task = context_.guard([this] {
+                              applier_.apply_batches();
+                            })] { loop.post(task); });
     context_.finish_opening();
     context_.loop.post(context_.guard([this] { handle_tick(); }));
     return {};
   }
 
   Incarnation get_incarnation() const override { return incarnation_; }
-  Watermark get_watermark() const override { return get_published(&PublishedState::watermark); }
+  Watermark get_watermark() const override { return lanes_->sequencer.get_watermark(); }
   bool was_recovered_short() const override { return was_recovered_short_; }
   std::vector<LogId> list_recovered_logs() const override { return logs_.get_recovered_log_ids(); }
 
-  std::unique_ptr<LogStore> open_log(EventLoop& loop, LogId log_id) override {
+  std::unique_ptr<RetainedLog> open_log(EventLoop& loop, LogId log_id) override {
     return logs_.open_log(loop, log_id);
   }
   void remove_log(std::unique_ptr<LogStore> log) override { logs_.remove_log(std::move(log)); }
 
   void write_checkpoint(Task on_done) override {
-    checkpointer_.request_checkpoint(context_.guard(std::move(on_done)));
+    applier_.wait_for_batch(lanes_->sequencer.get_last_sequence(),
+                            [this, on_done = std::move(on_done)] {
+                              checkpointer_.request_checkpoint(context_.guard(on_done));
+                            });
   }
 
   JournalSpace get_space() const override {
-    JournalSpace space = get_published(&PublishedState::space);
-    space.live_bytes = logs_.get_live_bytes();
-    return space;
+    return {context_.usable_bytes, context_.max_usable_bytes, logs_.get_live_bytes(),
+            context_.disk_bytes};
   }
   JournalStatistics get_statistics() const override {
-    return get_published(&PublishedState::statistics);
+    JournalStatistics statistics = get_published(&PublishedState::statistics);
+    lanes_->sequencer.add_statistics(statistics);
+    return statistics;
   }
   std::optional<Error> get_failure() const override {
     return get_published(&PublishedState::failure);
   }
 
-  Status check_progress() const override { return context_.check_progress(); }
+  Status check_progress() const override { return get_published(&PublishedState::progress); }
 
  private:
   template <typename T>
@@ -86,51 +99,53 @@ class SegmentJournal final : public Journal, private JournalPort {
     return context_.access_published([&](const PublishedState& state) { return state.*field; });
   }
 
-  void run_on_journal_loop(const Shard& caller, Task task) {
-    if (caller.is_on_journal_loop()) return task();
-    context_.loop.post(context_.guard(std::move(task)));
-  }
-
-  void submit_mutations(Shard& shard, const std::vector<SharedLogPointer>& logs) override {
-    const BatchQueue::Wakeup wakeup = queue_.submit(logs);
-    if (wakeup == BatchQueue::Wakeup::kImmediate) {
-      run_on_journal_loop(shard, [this] { writer_.write_batches(); });
-    } else if (wakeup == BatchQueue::Wakeup::kLazy) {
-      run_on_journal_loop(shard, [this] { writer_.schedule_lazy_write(); });
-    }
-  }
-
-  void submit_read(Shard& shard, const ReadRequest& request, Callback<RawRead> on_done) override {
-    run_on_journal_loop(shard, [this, &shard, request, on_done = std::move(on_done)]() mutable {
-      reader_.read_range(request, [&shard, on_done = std::move(on_done)](Result<RawRead> read) {
-        shard.post([on_done, read = std::move(read)]() mutable { on_done(std::move(read)); });
+  void submit_read(Lane& lane, const ReadRequest& request, Callback<RawRead> on_done) override {
+    const Callback<RawRead> post_result = [&lane,
+                                           on_done = std::move(on_done)](Result<RawRead> read) {
+      lane.post([on_done, read = std::move(read)]() mutable { on_done(std::move(read)); });
+    };
+    context_.loop.post(context_.guard([this, request, post_result] {
+      applier_.wait_for_batch(request.sequence, [this, request, post_result] {
+        if (request.sequence <= context_.catalog.journal.batch_sequence)
+          return reader_.read_range(request, post_result);
+        post_result(make_error(*get_failure()));
       });
-    });
+    }));
   }
+
+  void add_live_bytes(int64_t byte_count) override { logs_.add_live_bytes(byte_count); }
 
   void count_damaged_range() override {
     context_.add_to_statistic(&JournalStatistics::damaged_range_count, 1);
   }
 
   void run_maintenance() {
+    pool_.publish_supply();
     pool_.run_maintenance();
     checkpointer_.run_maintenance();
     if (context_.is_opening()) return;
-    queue_.set_admission(pool_.get_admission());
-    writer_.write_batches();
+    evictor_.run_maintenance();
     compactor_.run_maintenance();
+    pool_.publish_supply();
     zero_filler_.run_maintenance();
   }
 
   void handle_tick() {
     context_.detect_stall(kTickInterval);
+    context_.access_published([&](PublishedState& state) {
+      state.statistics.is_starving_readers = budget_.is_starving_readers();
+    });
+    if (tick_count_ % kTicksPerHeadReview == 0) {
+      const uint64_t sequence =
+          std::exchange(reviewed_sequence_, context_.catalog.journal.batch_sequence);
+      lanes_->sequencer.access_heads([&](HeadTable& heads) { heads.retire_extra_heads(sequence); });
+    }
     if (++tick_count_ % kTicksPerProbe == 0 || pool_.is_limited_by_file_system()) {
       pool_.request_probe();
     }
     const TimePoint expiry_time = context_.loop.get_time() - kCacheTimeout;
     index_cache_.expire(expiry_time);
     block_cache_.expire(expiry_time);
-    context_.lagging_log_cache.expire(expiry_time);
     reader_.age_demand();
     checkpointer_.request_checkpoint();
     if (tick_count_ > 1) scrubber_.start_if_due();
@@ -138,22 +153,24 @@ class SegmentJournal final : public Journal, private JournalPort {
     tick_timer_->start(kTickInterval);
   }
 
+  const std::shared_ptr<LaneContext> lanes_;
   Context context_;
   const Incarnation incarnation_;
   const bool was_recovered_short_;
   LogTable logs_;
-  BatchQueue queue_;
   IoBudget budget_;
   IndexCache index_cache_{context_};
   BlockCache block_cache_{context_, budget_};
   SegmentPool pool_{context_, index_cache_};
   Checkpointer checkpointer_;
-  BatchWriter writer_;
-  ZeroFiller zero_filler_{context_, pool_, writer_, budget_};
+  BatchApplier applier_{context_, budget_};
+  Evictor evictor_{context_, pool_, logs_};
+  ZeroFiller zero_filler_{context_, pool_, budget_};
   RangeReader reader_{context_, index_cache_, block_cache_, budget_};
-  Compactor compactor_{context_, pool_, reader_, budget_, logs_};
+  Compactor compactor_{context_, pool_, reader_, budget_, logs_, evictor_};
   Scrubber scrubber_{context_, index_cache_, block_cache_, logs_};
   uint64_t tick_count_ = 0;
+  uint64_t reviewed_sequence_ = 0;
   std::unique_ptr<Timer> tick_timer_;
 };
 
@@ -170,14 +187,14 @@ Result<JournalOptions> resolve_options(FileSystem& file_system, JournalOptions o
   return options;
 }
 
-void begin_run(EventLoop& loop, const Limits& limits, const std::optional<Watermark>& watermark,
-               RecoveredJournal& recovered) {
+void begin_run(EventLoop& loop, const Limits& limits,
+               const std::optional<StoredWatermark>& watermark, RecoveredJournal& recovered) {
   JournalRecord& journal = recovered.catalog.journal;
   journal.segment_bytes = limits.segment_bytes;
   journal.capacity_bytes = limits.capacity_bytes;
   journal.is_recovered_short = recovered.is_short;
   journal.batch_sequence = std::max({journal.batch_sequence, recovered.unlisted_sequence,
-                                     watermark ? watermark->batch_sequence : 0}) +
+                                     watermark ? watermark->get_highest_sequence() : 0}) +
                            kSequenceGap;
   if (!recovered.reaches_watermark) journal.incarnation = Incarnation{loop.generate_random() | 1};
 }
@@ -193,8 +210,8 @@ Result<std::unique_ptr<Journal>> open_journal(EventLoop& loop, const JournalOpti
   ASSIGN_OR_RETURN(const auto manifest, Manifest::open(file_system, directory, false));
   ASSIGN_OR_RETURN(WatermarkFile watermark_file,
                    WatermarkFile::open(file_system, options.watermark_path));
-  std::optional<Watermark> watermark = watermark_file.load();
-  if (!watermark) watermark = options.trusted_watermark;
+  std::optional<StoredWatermark> watermark = watermark_file.load();
+  if (!watermark && options.trusted_watermark) watermark = {{*options.trusted_watermark}};
 
   ASSIGN_OR_RETURN(RecoveredJournal recovered,
                    recover_journal(file_system, directory, *manifest, watermark, false));

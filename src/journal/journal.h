@@ -20,12 +20,35 @@ struct Watermark {
   WALWITNESS_FIELDS(incarnation, batch_sequence)
 };
 
-/// The multiple of a log's append rate that its readers get while commits are slowed little.
 inline constexpr double kMaxCatchUpRatio = 2.25;
+/// The most loops on which one journal's logs can be opened.
+inline constexpr size_t kMaxLaneCount = 256;
 
-enum class FlushMode : uint8_t {
-  kShared,  ///< One write makes the bytes of all logs durable.
-  kPerLog,  ///< One write per log. Only for comparison; see journal/group-commit.md.
+/// How long new bytes of a log are expected to stay. Each class has its own segments, so that a
+/// release frees them without compaction.
+enum class RetentionClass : uint8_t {
+  kTransient,
+  kRetained,
+  /// Retained, but released on request; see RetainedLog::take_eviction_lsn.
+  kExpendable,
+};
+inline constexpr size_t kRetentionClassCount = 3;
+
+enum class ReadPriority : uint8_t {
+  kBackground,  ///< Paced, so that commits meet JournalOptions::latency_objective.
+  kGuaranteed,  ///< The same, but at least at JournalOptions::min_catch_up_ratio.
+  kForeground,  ///< Never paced.
+};
+
+/// A log of a journal, with the hints by which the logs share their device.
+class RetainedLog : public LogStore {
+ public:
+  virtual void set_retention_class(RetentionClass retention) = 0;
+  /// Applies to the following reads.
+  virtual void set_read_priority(ReadPriority priority) = 0;
+  /// Returns the position up to which the journal has asked for a release, because it is running
+  /// out of segments, and clears it. Returns 0 if it has not asked.
+  virtual Lsn take_eviction_lsn() = 0;
 };
 
 struct JournalOptions {
@@ -40,15 +63,9 @@ struct JournalOptions {
   /// blocks. At least 4 segments are allocated, and at most a quarter of the capacity is written.
   uint64_t spare_bytes = 512 * kMiB;
   uint64_t max_batch_bytes = 2 * kMiB;
-  size_t max_writes_in_flight = 1;
-  FlushMode flush_mode = FlushMode::kShared;
-  /// Makes large batches faster, for about 6 MiB of resident memory. Off for a database node, whose
+  /// Makes large batches faster, for 2 MiB of memory per lane. Off for a database node, whose
   /// batches are small; see journal/batch-write-path.md.
   bool uses_huge_pages = false;
-  /// With one write in flight, writes each batch from the journal's loop, which saves two thread
-  /// wake-ups per batch, except during a large catch-up. Requires a loop that serves nothing else;
-  /// see journal/batch-write-path.md.
-  bool blocks_on_batch_write = false;
   /// File on tmpfs that holds the watermark. If it is empty and trusted_watermark is unset, every
   /// open starts a new incarnation.
   std::string watermark_path;
@@ -61,10 +78,12 @@ struct JournalOptions {
   Duration scrub_interval = std::chrono::minutes(10);
   /// Age from which a mostly dead segment is compacted although the pool could still grow.
   Duration compaction_delay = std::chrono::seconds(5);
-  /// A reader of a log gets at least this multiple of the log's append rate, even if that slows
-  /// commits. At 1 or less it may never catch up. At most kMaxCatchUpRatio.
+  /// The p99 of commits against which reads and compaction are paced.
+  Duration latency_objective = std::chrono::milliseconds(2);
+  /// A reader with ReadPriority::kGuaranteed gets this multiple of its log's append rate, even if
+  /// that slows commits. At 1 or less it may never catch up. At most kMaxCatchUpRatio.
   double min_catch_up_ratio = 1.25;
-  /// The device is stalled while writes are in flight and none has completed for this long.
+  /// The device is stalled while a write has been in flight for this long.
   Duration stall_timeout = std::chrono::seconds(5);
   /// Treats a stall as a failure of the device, which is final.
   bool fails_on_stall = false;
@@ -91,14 +110,17 @@ struct JournalStatistics {
   uint64_t damaged_range_count = 0;
   /// Damaged or missing files and batches that recovery found.
   uint64_t recovery_problem_count = 0;
+  /// Pacing has kept the readers from gaining on their logs for the last seconds.
+  bool is_starving_readers = false;
   Histogram flush_latency_ns;
   Histogram batch_bytes;
 };
 
 /// Stores many logs on one device, and makes them durable with shared writes. Knows no network and
 /// no terms. The journal runs on the loop given to open_journal, and each log on the loop given to
-/// open_log; the loops may be the same. Logs are destroyed before the journal, and the journal on
-/// its own loop's thread or after that loop has stopped.
+/// open_log; the loops may be the same. The logs of one loop form a lane, which writes its own
+/// batches, so each such loop must run for as long as any log is used. Logs are destroyed before
+/// the journal, and the journal on its own loop's thread or after that loop has stopped.
 ///
 /// Batches are filled fairly: a log with a large backlog delays a quiet log by at most one batch.
 /// Reads and compaction share an I/O budget that yields to appends.
@@ -117,7 +139,7 @@ class Journal {
   virtual std::vector<LogId> list_recovered_logs() const = 0;
   /// Opens a recovered log, or creates an empty one at LSN 0. Call it on `loop`'s thread, at most
   /// once per log.
-  virtual std::unique_ptr<LogStore> open_log(EventLoop& loop, LogId log_id) = 0;
+  virtual std::unique_ptr<RetainedLog> open_log(EventLoop& loop, LogId log_id) = 0;
   /// Deletes a log and its metadata, in order with its other mutations. Call it on the log's loop.
   virtual void remove_log(std::unique_ptr<LogStore> log) = 0;
 
@@ -125,7 +147,7 @@ class Journal {
   /// Called on the journal's loop. `on_done` is not called if the device fails.
   virtual void write_checkpoint(Task on_done) = 0;
 
-  /// These four are thread-safe, and get_space is cheap.
+  /// These four are thread-safe, and get_space takes no lock.
   virtual JournalSpace get_space() const = 0;
   virtual JournalStatistics get_statistics() const = 0;
   virtual std::optional<Error> get_failure() const = 0;

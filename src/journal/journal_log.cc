@@ -8,26 +8,26 @@
 namespace walwitness::journal {
 namespace {
 
-/// Bounds the memory and the time that one read takes on the shard's loop.
+/// Bounds the memory and the time that one read takes on the lane's loop.
 constexpr uint64_t kMaxReadBytes = 4 * kMiB;
 
 }  // namespace
 
 JournalLog::JournalLog(SharedLogPointer shared, InitialLog initial)
     : shared_(std::move(shared)),
-      shard_(*shared_->shard),
+      lane_(*shared_->lane),
       positions_(get_durable_positions(initial.marks, initial.flush_lsn)),
       written_marks_(initial.marks),
       metadata_(std::move(initial.metadata)),
       failure_(std::move(initial.failure)) {
-  shared_->outbox.store = this;
+  shared_->store = this;
   for (const LogRange& range : initial.damaged_ranges) record_damage(range);
   if (initial.is_new) add_mutation({.is_lazy = true});
 }
 
 JournalLog::~JournalLog() {
-  shared_->outbox.store = nullptr;
-  shard_.detach_log();
+  shared_->store = nullptr;
+  lane_.detach_log();
 }
 
 void JournalLog::set_handlers(Handlers handlers) {
@@ -38,14 +38,13 @@ void JournalLog::set_handlers(Handlers handlers) {
 void JournalLog::add_mutation(Mutation mutation) {
   mutation.marks = written_marks_;
   mutation.ticket = ++last_ticket_;
-  if (failure_) return;
-  shared_->outbox.mutations.push_back(std::move(mutation));
-  shard_.schedule_submit(shared_);
+  if (!failure_) lane_.add_mutation(shared_, std::move(mutation));
 }
 
 void JournalLog::set_range(Lsn start_lsn, Lsn write_lsn) {
-  shard_.add_live_bytes(static_cast<int64_t>(write_lsn - start_lsn) -
-                        static_cast<int64_t>(positions_.write_lsn - positions_.start_lsn));
+  lane_.get_port().add_live_bytes(
+      static_cast<int64_t>(write_lsn - start_lsn) -
+      static_cast<int64_t>(positions_.write_lsn - positions_.start_lsn));
   written_marks_.start_lsn = positions_.start_lsn = start_lsn;
   positions_.write_lsn = write_lsn;
 }
@@ -74,14 +73,14 @@ void JournalLog::truncate(Lsn end_lsn) {
   positions_.commit_lsn = std::min(positions_.commit_lsn, end_lsn);
   written_marks_.record_end_lsn = end_lsn;
   written_marks_.commit_lsn = std::min(written_marks_.commit_lsn, end_lsn);
-  add_cut(EntryType::kTruncate, end_lsn);
+  add_truncation(EntryType::kTruncate, end_lsn);
 }
 
 void JournalLog::reset(Lsn start_lsn) {
   set_range(start_lsn, start_lsn);
   positions_ = {start_lsn, start_lsn, start_lsn, start_lsn, Lsn{}};
   written_marks_ = {start_lsn, start_lsn, Lsn{}};
-  add_cut(EntryType::kReset, start_lsn);
+  add_truncation(EntryType::kReset, start_lsn);
 }
 
 void JournalLog::remove() {
@@ -89,9 +88,11 @@ void JournalLog::remove() {
   add_mutation({.type = EntryType::kRemove});
 }
 
-void JournalLog::add_cut(EntryType type, Lsn lsn) {
+void JournalLog::add_truncation(EntryType type, Lsn lsn) {
   add_mutation({.type = type, .lsn = lsn});
-  cut_ticket_ = last_ticket_;
+  truncation_ticket_ = last_ticket_;
+  truncation_sequence_ = UINT64_MAX;
+  shared_->staging.bulk_end_lsn = {};
   known_damage_.clear();
   for (LogRange& range : unreported_damage_) {
     range.end_lsn = type == EntryType::kReset ? range.begin_lsn : std::min(range.end_lsn, lsn);
@@ -117,14 +118,22 @@ void JournalLog::put_metadata(std::string metadata) {
 void JournalLog::flush(Callback<void> on_done) {
   flush_waiters_.push_back({last_ticket_, std::move(on_done)});
   if (failure_ || durable_ticket_ >= last_ticket_) return schedule_callbacks();
-  shared_->outbox.flush_ticket = last_ticket_;
-  shard_.schedule_submit(shared_);
+  lane_.await_mutations(*shared_, last_ticket_);
+}
+
+void JournalLog::set_retention_class(RetentionClass retention) {
+  shared_->retention.store(retention, std::memory_order_relaxed);
+}
+
+Lsn JournalLog::take_eviction_lsn() {
+  return shared_->eviction_lsn.load() == Lsn{} ? Lsn{} : shared_->eviction_lsn.exchange({});
 }
 
 void JournalLog::handle_acknowledgement(const Acknowledgement& acknowledgement) {
   durable_ticket_ = acknowledgement.ticket;
   bool has_advanced = false;
-  if (durable_ticket_ >= cut_ticket_) {
+  if (durable_ticket_ >= truncation_ticket_) {
+    truncation_sequence_ = std::min(truncation_sequence_, lane_.get_durable_sequence());
     has_advanced = acknowledgement.flush_lsn > positions_.flush_lsn ||
                    acknowledgement.marks.record_end_lsn > positions_.record_end_lsn;
     positions_.flush_lsn = acknowledgement.flush_lsn;
@@ -141,7 +150,9 @@ void JournalLog::handle_failure(const Error& error) {
   run_callbacks();
 }
 
-void JournalLog::handle_damage(const LogRange& range) {
+void JournalLog::handle_damage(const LogRange& range, uint64_t catalog_sequence) {
+  // The range may have been rewritten since. Otherwise a read or the next scrub finds it again.
+  if (catalog_sequence < truncation_sequence_ && durable_ticket_ >= truncation_ticket_) return;
   record_damage(range);
   run_callbacks();
 }
@@ -155,11 +166,11 @@ void JournalLog::record_damage(LogRange range) {
   known_damage_.insert(range);
   unreported_damage_.push_back(range);
   log_error("journal: log {} is damaged in [{}, {})", range.log_id, range.begin_lsn, range.end_lsn);
-  shard_.get_port().count_damaged_range();
+  lane_.get_port().count_damaged_range();
 }
 
 void JournalLog::schedule_callbacks() {
-  shard_.get_loop().defer(lifetime_.guard([this] { run_callbacks(); }));
+  lane_.get_loop().defer(lifetime_.guard([this] { run_callbacks(); }));
 }
 
 void JournalLog::run_callbacks() {
@@ -186,7 +197,7 @@ void JournalLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) 
   if (begin_lsn < positions_.start_lsn || begin_lsn >= positions_.flush_lsn) {
     const auto error = make_error(ErrorCode::kLogNotRetained, "lsn={} is outside [{}, {})",
                                   begin_lsn, positions_.start_lsn, positions_.flush_lsn);
-    return shard_.get_loop().defer(
+    return lane_.get_loop().defer(
         lifetime_.guard([error, on_done = std::move(on_done)] { on_done(error); }));
   }
   auto* cursor = std::ranges::find(cursors_, begin_lsn, &Cursor::end_lsn);
@@ -198,19 +209,22 @@ void JournalLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) 
       std::min(std::clamp<uint64_t>(max_bytes, 1, kMaxReadBytes), positions_.flush_lsn - begin_lsn);
   const ReadRequest request{{get_id(), begin_lsn, begin_lsn + size},
                             static_cast<uint32_t>(cursor - cursors_.begin()),
-                            is_sequential};
-  shard_.get_port().submit_read(
-      shard_, request,
-      lifetime_.guard([this, request, cut_ticket = cut_ticket_,
+                            is_sequential,
+                            false,
+                            read_priority_,
+                            lane_.get_durable_sequence()};
+  lane_.get_port().submit_read(
+      lane_, request,
+      lifetime_.guard([this, request, truncation_ticket = truncation_ticket_,
                        on_done = std::move(on_done)](Result<RawRead> read) {
-        on_done(finish_read(request, cut_ticket, std::move(read)));
+        on_done(finish_read(request, truncation_ticket, std::move(read)));
       }));
 }
 
-Result<Bytes> JournalLog::finish_read(const ReadRequest& request, uint64_t cut_ticket,
+Result<Bytes> JournalLog::finish_read(const ReadRequest& request, uint64_t truncation_ticket,
                                       Result<RawRead> read) {
   const Lsn begin_lsn = request.range.begin_lsn;
-  if (cut_ticket != cut_ticket_) {
+  if (truncation_ticket != truncation_ticket_) {
     return make_error(ErrorCode::kUnavailable, "a truncate or reset overtook the read at lsn={}",
                       begin_lsn);
   }

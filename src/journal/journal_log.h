@@ -1,12 +1,11 @@
 #pragma once
 
-#include "journal/shard.h"
+#include "journal/lane.h"
 
 namespace walwitness::journal {
 
 /// The durable state of a log after a batch.
 struct Acknowledgement {
-  SharedLogPointer log;
   uint64_t ticket = 0;
   LogMarks marks;
   Lsn flush_lsn;
@@ -22,8 +21,8 @@ struct InitialLog {
   bool is_new = true;
 };
 
-/// The part of a log that runs on its shard's loop.
-class JournalLog final : public LogStore {
+/// The part of a log that runs on its lane's loop.
+class JournalLog final : public RetainedLog {
  public:
   JournalLog(SharedLogPointer shared, InitialLog initial);
   ~JournalLog() override;
@@ -38,6 +37,9 @@ class JournalLog final : public LogStore {
   const std::string& get_metadata() const override { return metadata_; }
   void flush(Callback<void> on_done) override;
   void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) override;
+  void set_retention_class(RetentionClass retention) override;
+  void set_read_priority(ReadPriority priority) override { read_priority_ = priority; }
+  Lsn take_eviction_lsn() override;
 
   /// Queues the log's last mutation.
   void remove();
@@ -46,7 +48,7 @@ class JournalLog final : public LogStore {
   /// These three invoke callbacks, which may destroy the log.
   void handle_acknowledgement(const Acknowledgement& acknowledgement);
   void handle_failure(const Error& error);
-  void handle_damage(const LogRange& range);
+  void handle_damage(const LogRange& range, uint64_t catalog_sequence);
 
  private:
   struct FlushWaiter {
@@ -60,15 +62,16 @@ class JournalLog final : public LogStore {
   };
 
   void add_mutation(Mutation mutation);
-  void add_cut(EntryType type, Lsn lsn);
+  void add_truncation(EntryType type, Lsn lsn);
   void set_range(Lsn start_lsn, Lsn write_lsn);
   void schedule_callbacks();
   void run_callbacks();
   void record_damage(LogRange range);
-  Result<Bytes> finish_read(const ReadRequest& request, uint64_t cut_ticket, Result<RawRead> read);
+  Result<Bytes> finish_read(const ReadRequest& request, uint64_t truncation_ticket,
+                            Result<RawRead> read);
 
   SharedLogPointer shared_;
-  Shard& shard_;
+  Lane& lane_;
   Handlers handlers_;
   LogPositions positions_;
   /// The marks once every mutation so far is durable.
@@ -77,7 +80,10 @@ class JournalLog final : public LogStore {
   uint64_t last_ticket_ = 0;
   uint64_t durable_ticket_ = 0;
   /// The last truncate or reset. Earlier acknowledgements describe bytes that it discarded.
-  uint64_t cut_ticket_ = 0;
+  uint64_t truncation_ticket_ = 0;
+  /// The batch that made it durable, or UINT64_MAX until then.
+  uint64_t truncation_sequence_ = 0;
+  ReadPriority read_priority_ = ReadPriority::kBackground;
   std::deque<FlushWaiter> flush_waiters_;
   std::array<Cursor, 4> cursors_;
   uint64_t read_count_ = 0;

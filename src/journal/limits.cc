@@ -10,7 +10,6 @@ namespace {
 
 /// Each spare segment holds a file descriptor.
 constexpr uint64_t kMaxSpareSegmentCount = 128;
-constexpr size_t kMaxWritesInFlight = 256;
 
 /// Large segments make the manifest small; small ones make the restart scan and the reserves small.
 uint64_t derive_segment_bytes(const JournalOptions& options) {
@@ -32,10 +31,8 @@ Status validate_options(const JournalOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "max_batch_bytes={} must be between {} and {}",
                       options.max_batch_bytes, kBlockBytes, kMaxBatchBytes);
   }
-  if (options.max_writes_in_flight < 1 || options.max_writes_in_flight > kMaxWritesInFlight) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "max_writes_in_flight={} must be between 1 and {}",
-                      options.max_writes_in_flight, kMaxWritesInFlight);
+  if (options.latency_objective <= Duration::zero()) {
+    return make_error(ErrorCode::kInvalidArgument, "latency_objective must be positive");
   }
   if (!(options.min_catch_up_ratio >= 0 && options.min_catch_up_ratio <= kMaxCatchUpRatio)) {
     return make_error(ErrorCode::kInvalidArgument, "min_catch_up_ratio={} must be between 0 and {}",
@@ -72,7 +69,6 @@ Result<Limits> derive_limits(const JournalOptions& options) {
   limits.spare_segment_count =
       std::clamp(std::min(options.spare_bytes / limits.segment_bytes, segment_count / 4),
                  kAppendThresholdCount + 1, kMaxSpareSegmentCount);
-  limits.successor_count = limits.segment_bytes < 16 * kMiB ? 2 : 1;
   limits.cache_bytes = std::min(2 * limits.segment_bytes, 256 * kMiB);
   return limits;
 }

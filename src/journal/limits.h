@@ -12,6 +12,8 @@ inline constexpr uint64_t kAppendThresholdCount = kReservedSegmentCount + 1;
 inline constexpr uint64_t kOverheadSegmentCount = kAppendThresholdCount + 2;
 /// A journal allocates these when it opens, so that it can store log on a file system that fills.
 inline constexpr uint64_t kMinSegmentCount = kOverheadSegmentCount + 2;
+/// For transient log, for retained log, and four for expendable log.
+inline constexpr size_t kHeadCount = 6;
 
 /// Sizes derived from JournalOptions.
 struct Limits {
@@ -24,8 +26,6 @@ struct Limits {
   uint64_t index_part_bytes = 0;
   /// The pool grows while fewer segments are available.
   uint64_t spare_segment_count = 0;
-  /// Segments that the manifest names in advance, so that rotation does not wait for it.
-  uint64_t successor_count = 0;
   uint64_t min_manifest_bytes = 0;
   uint64_t cache_bytes = 0;
 

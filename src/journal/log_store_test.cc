@@ -8,31 +8,20 @@ using namespace std::chrono_literals;
 using simulation::PowerLossMode;
 using LogStoreTest = JournalTest;
 
-TEST_F(LogStoreTest, ReportsStallDuringBlockingWrite) {
-  options.blocks_on_batch_write = true;
-  options.stall_timeout = {};
+TEST_F(LogStoreTest, ReportsTheStallOfOneLaneOnceAndThenItsEnd) {
+  options.stall_timeout = 1s;
   start();
   append_durably(1, 1000);
-  Status progress_during_write;
-  get_disk().set_mutation_trigger(0, [&] { progress_during_write = journal->check_progress(); });
-  append_durably(1, 1000);
-  ASSERT_FALSE(progress_during_write);
-  EXPECT_EQ(progress_during_write.error().code, ErrorCode::kUnavailable);
-  EXPECT_TRUE(journal->check_progress());
-}
-
-TEST_F(LogStoreTest, LogsStallOfBlockingWriteOnceAndThenItsEnd) {
-  options.blocks_on_batch_write = true;
-  options.stall_timeout = {};
-  start();
-  append_durably(1, 1000);
-  get_disk().set_mutation_trigger(0, [&] {
-    EXPECT_FALSE(journal->check_progress());
-    EXPECT_FALSE(journal->check_progress());
-  });
   testing::internal::CaptureStderr();
   set_log_level(LogLevel::kInfo);
-  append_durably(1, 1000);
+  delay_write(1, 1000, 5s);
+  for (int index = 0; index < 4; ++index) {
+    append_durably(2, 100);
+    world.run_for(1s);
+  }
+  EXPECT_TRUE(has_error(journal->check_progress(), ErrorCode::kUnavailable));
+  world.run_for(3s);
+  EXPECT_TRUE(journal->check_progress());
   set_log_level(LogLevel::kOff);
   const std::string log = testing::internal::GetCapturedStderr();
 
@@ -153,7 +142,7 @@ TEST_F(LogStoreTest, RefusesASecondOpenAndInvalidOptions) {
        {JournalOptions{.directory = "/a", .capacity_bytes = 100 * kKiB},
         JournalOptions{.directory = "/b", .segment_bytes = 65537},
         JournalOptions{.directory = "/c", .max_batch_bytes = kGiB},
-        JournalOptions{.directory = "/d", .max_writes_in_flight = 0}}) {
+        JournalOptions{.directory = "/d", .latency_objective = {}}}) {
     EXPECT_TRUE(has_error(open_journal(process->get_loop(), invalid), ErrorCode::kInvalidArgument));
   }
 }

@@ -4,15 +4,16 @@
 
 namespace walwitness::journal {
 
-LogTable::LogTable(JournalPort& port, EventLoop& journal_loop, const Catalog& catalog,
-                   const std::vector<LogRange>& damaged_ranges)
-    : port_(port), journal_loop_(journal_loop) {
+LogTable::LogTable(JournalPort& port, std::shared_ptr<LaneContext> lane_context,
+                   const Catalog& catalog, const std::vector<LogRange>& damaged_ranges)
+    : port_(port), lane_context_(std::move(lane_context)), catalog_(catalog) {
   for (const auto& [log_id, log] : catalog.get_logs()) {
     recovered_log_ids_.push_back(log_id);
-    recovered_bytes_ += log.flush_lsn - log.marks.start_lsn;
+    live_bytes_ += log.flush_lsn - log.marks.start_lsn;
     Record& record = records_[log_id];
     record.initial = {log.marks, log.flush_lsn, log.metadata.value, {}, {}, false};
     record.shared->staging.marks = log.marks;
+    record.shared->staging.end_lsn = log.flush_lsn;
     record.shared->staging.control_count = log.control_count;
   }
   for (const LogRange& range : damaged_ranges) {
@@ -20,22 +21,22 @@ LogTable::LogTable(JournalPort& port, EventLoop& journal_loop, const Catalog& ca
   }
 }
 
-Shard& LogTable::find_or_add_shard(EventLoop& loop) {
-  for (const std::shared_ptr<Shard>& shard : shards_) {
-    if (&shard->get_loop() == &loop) return *shard;
+Lane& LogTable::find_or_add_lane(EventLoop& loop) {
+  for (const std::shared_ptr<Lane>& lane : lanes_) {
+    if (&lane->get_loop() == &loop) return *lane;
   }
-  return *shards_.emplace_back(
-      std::make_shared<Shard>(port_, loop, &loop == &journal_loop_, shards_.size()));
+  CHECK(lanes_.size() < kMaxLaneCount, "logs are open on more than {} loops", kMaxLaneCount);
+  return *lanes_.emplace_back(std::make_shared<Lane>(port_, lane_context_, loop, lanes_.size()));
 }
 
-std::unique_ptr<LogStore> LogTable::open_log(EventLoop& loop, LogId log_id) {
+std::unique_ptr<RetainedLog> LogTable::open_log(EventLoop& loop, LogId log_id) {
   std::unique_lock lock(mutex_);
   Record& record = records_[log_id];
   const SharedLogPointer shared = record.shared;
-  CHECK(shared->shard == nullptr, "log {} was opened before", log_id);
+  CHECK(shared->lane == nullptr, "log {} was opened before", log_id);
   shared->id = log_id;
-  shared->shard = &find_or_add_shard(loop);
-  shared->shard->attach_log();
+  shared->lane = &find_or_add_lane(loop);
+  shared->lane->attach_log();
   InitialLog initial = std::move(record.initial);
   initial.failure = failure_;
   lock.unlock();
@@ -49,30 +50,19 @@ void LogTable::remove_log(std::unique_ptr<LogStore> log) {
   records_.erase(journal_log.get_id());
 }
 
-uint64_t LogTable::get_live_bytes() const {
+std::vector<LogId> LogTable::list_expendable_logs() const {
   const std::lock_guard lock(mutex_);
-  uint64_t live_bytes = recovered_bytes_;
-  for (const std::shared_ptr<Shard>& shard : shards_) live_bytes += shard->get_live_bytes();
-  return live_bytes;
+  std::vector<LogId> log_ids;
+  for (const auto& [log_id, record] : records_) {
+    if (record.shared->retention == RetentionClass::kExpendable) log_ids.push_back(log_id);
+  }
+  return log_ids;
 }
 
-void LogTable::post_acknowledgements(std::vector<Acknowledgement> acknowledgements) {
-  std::vector<std::vector<Acknowledgement>> groups;
-  for (Acknowledgement& acknowledgement : acknowledgements) {
-    const size_t index = acknowledgement.log->shard->get_index();
-    if (index >= groups.size()) groups.resize(index + 1);
-    groups[index].push_back(std::move(acknowledgement));
-  }
-  for (std::vector<Acknowledgement>& group : groups) {
-    if (group.empty()) continue;
-    Shard& shard = *group.front().log->shard;
-    shard.post([group = std::move(group)] {
-      for (const Acknowledgement& acknowledgement : group) {
-        JournalLog* store = acknowledgement.log->outbox.store;
-        if (store != nullptr) store->handle_acknowledgement(acknowledgement);
-      }
-    });
-  }
+void LogTable::request_eviction(LogId log_id, Lsn end_lsn) {
+  const std::lock_guard lock(mutex_);
+  const auto record = records_.find(log_id);
+  if (record != records_.end()) record->second.shared->eviction_lsn = end_lsn;
 }
 
 void LogTable::post_damage(const LogRange& range) {
@@ -80,13 +70,13 @@ void LogTable::post_damage(const LogRange& range) {
   const auto record = records_.find(range.log_id);
   if (record == records_.end()) return;
   const SharedLogPointer& log = record->second.shared;
-  if (log->shard == nullptr) {
+  if (log->lane == nullptr) {
     std::vector<LogRange>& ranges = record->second.initial.damaged_ranges;
     if (std::ranges::find(ranges, range) == ranges.end()) ranges.push_back(range);
     return;
   }
-  log->shard->post([log, range] {
-    if (log->outbox.store != nullptr) log->outbox.store->handle_damage(range);
+  log->lane->post([log, range, sequence = catalog_.journal.batch_sequence] {
+    if (log->store != nullptr) log->store->handle_damage(range, sequence);
   });
 }
 
@@ -94,9 +84,9 @@ void LogTable::post_failure(const Error& error) {
   const std::lock_guard lock(mutex_);
   failure_ = error;
   for (const auto& [log_id, record] : records_) {
-    if (record.shared->shard == nullptr) continue;
-    record.shared->shard->post([log = record.shared, error] {
-      if (log->outbox.store != nullptr) log->outbox.store->handle_failure(error);
+    if (record.shared->lane == nullptr) continue;
+    record.shared->lane->post([log = record.shared, error] {
+      if (log->store != nullptr) log->store->handle_failure(error);
     });
   }
 }

@@ -29,10 +29,10 @@ Result<std::optional<ManifestHeader>> parse_header(std::string_view block,
        (header.generation != position.generation || header.sequence != position.sequence + 1))) {
     return std::nullopt;
   }
-  if (header.version != kFormatVersion) {
+  if (header.version < kMinFormatVersion || header.version > kFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "the journal has format version {}; this program supports version {}",
-                      header.version, kFormatVersion);
+                      "the journal has format version {}; this program supports versions {} to {}",
+                      header.version, kMinFormatVersion, kFormatVersion);
   }
   if (header.total_bytes == 0 || header.total_bytes % kBlockBytes != 0 ||
       header.total_bytes > std::min(file_bytes - position.end_offset, 2 * kGiB)) {

@@ -33,7 +33,6 @@ struct JournalRecord {
   uint64_t batch_sequence = 0;
   /// The recovery that started this run found durable batches missing, and no batch followed yet.
   bool is_recovered_short = false;
-  /// In the order in which they are written.
   std::vector<SegmentId> active_segment_ids;
   /// The size of both manifest files when the record was written. They never shrink.
   uint64_t manifest_bytes = 0;

@@ -14,8 +14,6 @@ class RandomWorkload : public SimulatedJournal {
     options.segment_bytes = random_.draw_element({32 * kKiB, 64 * kKiB, 128 * kKiB});
     options.capacity_bytes = options.segment_bytes * random_.draw_element({12, 16, 40});
     options.spare_bytes = random_.draw_element({uint64_t{0}, kMiB});
-    options.max_writes_in_flight = random_.draw_element({1, 1, 2, 4});
-    options.flush_mode = random_.draw_bool(0.1) ? FlushMode::kPerLog : FlushMode::kShared;
     options.compaction_delay = 20ms;
     options.scrub_interval = 100ms;
     const uint64_t log_count = random_.draw_element({1, 3, 8});
@@ -46,6 +44,10 @@ class RandomWorkload : public SimulatedJournal {
     LogStore& log = *logs.at(id);
     LogModel& model = models_.at(id);
     const LogPositions positions = log.get_positions();
+    if (random_.draw_bool(0.05)) {
+      logs.at(id)->set_retention_class(
+          static_cast<RetentionClass>(random_.draw_below(kRetentionClassCount)));
+    }
     const uint64_t choice = random_.draw_below(1000);
     if (choice < 600) {
       append_or_release(id);

@@ -136,8 +136,14 @@ Status OfflineJournal::verify_segment(const Segment& segment, const std::vector<
   const std::string path = get_segment_path(directory_, segment.id);
   ASSIGN_OR_RETURN(const auto file, open_existing_file(file_system_, path, true));
   if (!file) return {};  // Recovery reported it.
+  ASSIGN_OR_RETURN(const std::optional<SegmentIndex> stored_index, read_index(*file, segment));
   SegmentIndex index;
   uint64_t intact_offset = 0;
+  const auto has_indexed_payload_below = [&](uint64_t offset) {
+    const auto entries = stored_index ? stored_index->get_entries() : std::span<const IndexEntry>();
+    const auto entry = std::ranges::lower_bound(entries, intact_offset, {}, &IndexEntry::offset);
+    return entry != entries.end() && entry->offset < offset;
+  };
   const auto report_damage_below = [&](uint64_t offset) {
     if (offset == intact_offset) return;
     verification.problems.push_back(
@@ -146,14 +152,17 @@ Status OfflineJournal::verify_segment(const Segment& segment, const std::vector<
   RETURN_IF_ERROR(scan_segment(*file, segment, segment.data_bytes, [&](const ScannedBatch& batch) {
     batch.add_to_index(index);
     if (!batch.is_intact()) return;
-    report_damage_below(batch.header.offset);
+    // A crash leaves a hole where another lane was writing.
+    const BatchHeader& header = batch.header;
+    const bool may_follow_hole = header.durable_sequence + 1 < header.sequence;
+    if (!may_follow_hole || has_indexed_payload_below(header.offset))
+      report_damage_below(header.offset);
     intact_offset = batch.get_end_offset();
     ++verification.batch_count;
-    verification.verified_bytes += batch.header.get_batch_bytes();
+    verification.verified_bytes += header.get_batch_bytes();
   }));
   report_damage_below(segment.data_bytes);
 
-  ASSIGN_OR_RETURN(const std::optional<SegmentIndex> stored_index, read_index(*file, segment));
   if (segment.index_bytes != 0 && !stored_index) {
     verification.problems.push_back(fmt::format("the index of {} is damaged", path));
   }

@@ -8,7 +8,7 @@ namespace walwitness::journal {
 namespace {
 
 /// The part of a segment that one result comes from. The readers of a shared segment all complete
-/// with the same device read, so this bounds what the shards must verify and send at once.
+/// with the same device read, so this bounds what the lanes must verify and send at once.
 constexpr uint64_t kMaxSpanBytes = 2 * kMiB;
 constexpr uint64_t kReadAheadFactor = 4;
 
@@ -38,9 +38,10 @@ void RangeReader::read_extent(const ReadRequest& request, const Extent& extent,
       std::make_shared<RawRead>(plan_read(request.range, extent, segment.index.get(), span_bytes));
   if (read->entries.empty()) return on_done(std::move(*read));
 
-  const Consumer consumer{request.range.log_id, request.cursor};
+  const bool is_compaction = request.cursor == Consumer::kCompactionCursor;
+  const Consumer consumer{is_compaction ? kCompactionLogId : request.range.log_id, request.cursor};
+  budget_.record_reader(consumer, request.priority);
   const Lsn end_lsn = read->range.end_lsn;
-  budget_.record_activity(consumer);
   block_cache_.read_payloads(
       {extent.segment_id, consumer, record_demand(request, segment)}, read->entries,
       [read, on_done = std::move(on_done)](Result<std::vector<Bytes>> parts) {
@@ -57,7 +58,11 @@ void RangeReader::read_ahead(const ReadRequest& request, Lsn begin_lsn) {
   const uint64_t size =
       std::min({kReadAheadFactor * (request.range.end_lsn - request.range.begin_lsn), kMiB,
                 cache_bytes / 8, kMaxLsn - begin_lsn});
-  read_range({{request.range.log_id, begin_lsn, begin_lsn + size}, request.cursor, false, true},
+  read_range({{request.range.log_id, begin_lsn, begin_lsn + size},
+              request.cursor,
+              false,
+              true,
+              request.priority},
              [](const Result<RawRead>&) {});
 }
 

@@ -12,6 +12,9 @@ struct ReadRequest {
   /// The cursor's last read ended here, so the following bytes are read ahead.
   bool is_sequential = false;
   bool is_read_ahead = false;
+  ReadPriority priority = ReadPriority::kBackground;
+  /// The catalog must have this batch.
+  uint64_t sequence = 0;
 };
 
 /// Reads ranges of logs.

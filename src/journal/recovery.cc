@@ -10,7 +10,7 @@ namespace {
 class Recovery {
  public:
   Recovery(FileSystem& file_system, const std::string& directory,
-           const std::optional<Watermark>& watermark)
+           const std::optional<StoredWatermark>& watermark)
       : file_system_(file_system), directory_(directory), watermark_(watermark) {}
 
   Result<RecoveredJournal> run(Manifest& manifest, bool is_read_only) {
@@ -19,6 +19,7 @@ class Recovery {
     RETURN_IF_ERROR(list_segment_files());
     check_manifest(manifest);
     RETURN_IF_ERROR(scan_active_segments(is_read_only));
+    find_durable_batches();
     if (!is_read_only) RETURN_IF_ERROR(rewrite_unconfirmed_batches());
     replay_batches();
     find_damaged_ranges();
@@ -101,6 +102,8 @@ class Recovery {
           *segment.file, segment, catalog_.journal.segment_bytes,
           [&](ScannedBatch batch) { batches_.push_back({segment_id, std::move(batch)}); }));
     }
+    std::ranges::stable_sort(
+        batches_, {}, [](const ActiveBatch& active) { return active.batch.header.sequence; });
     return {};
   }
 
@@ -108,23 +111,31 @@ class Recovery {
     return watermark_ && watermark_->incarnation == catalog_.journal.incarnation;
   }
 
-  /// Returns the highest sequence that was durable for certain. Damage up to it is corruption, and
-  /// damage beyond it is a torn write.
-  uint64_t find_durable_sequence() const {
-    uint64_t sequence = catalog_.journal.batch_sequence;
-    if (is_watermark_applicable()) sequence = std::max(sequence, watermark_->batch_sequence);
-    for (const ActiveBatch& active : batches_) {
-      sequence = std::max(sequence, active.batch.header.durable_sequence);
+  void find_durable_batches() {
+    durable_sequence_ = catalog_.journal.batch_sequence;
+    if (is_watermark_applicable()) {
+      durable_sequence_ = std::max(durable_sequence_, watermark_->batch_sequence);
+      later_durable_sequences_.insert(watermark_->lane_sequences.begin(),
+                                      watermark_->lane_sequences.end());
     }
-    return sequence;
+    for (const ActiveBatch& active : batches_) {
+      const BatchHeader& header = active.batch.header;
+      durable_sequence_ = std::max(durable_sequence_, header.durable_sequence);
+      if (header.predecessor_distance == 0 || header.predecessor_distance > header.sequence)
+        continue;
+      later_durable_sequences_.insert(header.sequence - header.predecessor_distance);
+    }
+  }
+
+  bool was_durable(uint64_t sequence) const {
+    return sequence <= durable_sequence_ || later_durable_sequences_.contains(sequence);
   }
 
   /// After a failed write or sync, a batch can be readable although no later sync makes it durable.
   /// The same bytes are written again, so a torn write changes nothing.
   Status rewrite_unconfirmed_batches() {
-    const uint64_t durable_sequence = find_durable_sequence();
     for (const auto& [segment_id, batch] : batches_) {
-      if (batch.header.sequence <= durable_sequence || !batch.is_intact()) continue;
+      if (was_durable(batch.header.sequence) || !batch.is_intact()) continue;
       File& file = *catalog_.get_segment(segment_id).file;
       const Buffer buffer(batch.header.get_batch_bytes());
       // Damage that appears only now is left to the next read.
@@ -134,15 +145,17 @@ class Recovery {
     return {};
   }
 
+  /// A batch depends only on earlier ones of its lane, which were durable before it was written. In
+  /// version 1 it depended on all earlier ones, and those could still be in flight.
   void replay_batches() {
-    const uint64_t durable_sequence = find_durable_sequence();
     uint64_t& applied_sequence = catalog_.journal.batch_sequence;
     for (const auto& [segment_id, batch] : batches_) {
       const uint64_t sequence = batch.header.sequence;
-      if (sequence > durable_sequence &&
-          (!batch.is_intact() || sequence != std::max(applied_sequence, durable_sequence) + 1)) {
+      const bool lacks_dependency = batch.header.version == 1 &&
+                                    sequence != std::max(applied_sequence, durable_sequence_) + 1;
+      if (!was_durable(sequence) && (!batch.is_intact() || lacks_dependency)) {
         result_.has_torn_write = true;
-        break;
+        continue;
       }
       if (!batch.is_intact()) {
         add_problem("batch {} at offset={} of {} is corrupt", sequence, batch.header.offset,
@@ -157,12 +170,17 @@ class Recovery {
       applied_sequence = sequence;
       catalog_.journal.is_recovered_short = false;
     }
-    record_lost_batches(applied_sequence, durable_sequence);
+    record_lost_batches(applied_sequence, UINT64_MAX);
   }
 
+  /// Reports the durable batches after `applied_sequence`, up to `last_sequence`.
   void record_lost_batches(uint64_t applied_sequence, uint64_t last_sequence) {
-    if (last_sequence <= applied_sequence) return;
-    add_problem("the durable batches {} to {} in {} are lost", applied_sequence + 1, last_sequence,
+    uint64_t lost_sequence = std::min(last_sequence, durable_sequence_);
+    const auto end = later_durable_sequences_.upper_bound(last_sequence);
+    if (end != later_durable_sequences_.begin())
+      lost_sequence = std::max(lost_sequence, *std::prev(end));
+    if (lost_sequence <= applied_sequence) return;
+    add_problem("durable batches from {} to {} in {} are lost", applied_sequence + 1, lost_sequence,
                 directory_);
     result_.is_short = true;
   }
@@ -174,7 +192,7 @@ class Recovery {
     const LogState* found_log = catalog_.find_log(entry.log_id);
     const LogState& log = found_log != nullptr ? *found_log : empty_log_;
     const uint64_t lost_bytes =
-        entry.type == EntryType::kReset ? 0 : log.get_begin_lsn(entry) - log.flush_lsn;
+        entry.type == EntryType::kReset ? 0 : entry.get_begin_lsn(log.flush_lsn) - log.flush_lsn;
     if (entry.control_count != log.control_count || lost_bytes > kMaxSegmentBytes ||
         (entry.type == EntryType::kMetadataPart && !scanned.is_payload_intact)) {
       add_problem("log {} lost a mutation and ends at lsn={}", entry.log_id, log.flush_lsn);
@@ -240,11 +258,12 @@ class Recovery {
 
   void evaluate_completeness() {
     const JournalRecord& journal = catalog_.journal;
-    const bool is_behind = watermark_ && watermark_->batch_sequence > journal.batch_sequence;
+    const bool is_behind =
+        watermark_ && watermark_->get_highest_sequence() > journal.batch_sequence;
     const bool is_end_known = is_watermark_applicable() && !is_behind;
     if (is_behind && !result_.is_short) {
       add_problem("{} ends at batch {}, but batch {} was durable", directory_,
-                  journal.batch_sequence, watermark_->batch_sequence);
+                  journal.batch_sequence, watermark_->get_highest_sequence());
       result_.is_short = true;
     }
     result_.is_short |= may_lack_end_ && !is_end_known;
@@ -257,10 +276,14 @@ class Recovery {
 
   FileSystem& file_system_;
   const std::string& directory_;
-  const std::optional<Watermark>& watermark_;
+  const std::optional<StoredWatermark>& watermark_;
   RecoveredJournal result_;
   Catalog& catalog_ = result_.catalog;
   std::vector<ActiveBatch> batches_;
+  /// The batches up to this one, and those in the set, were durable for certain. Damage to them is
+  /// corruption, and damage to any other is a torn write.
+  uint64_t durable_sequence_ = 0;
+  std::set<uint64_t> later_durable_sequences_;
   std::set<SegmentId> missing_segment_ids_;
   std::set<LogId> stopped_log_ids_;
   /// A file that could hold the last writes is missing or truncated.
@@ -272,7 +295,7 @@ class Recovery {
 
 Result<RecoveredJournal> recover_journal(FileSystem& file_system, const std::string& directory,
                                          Manifest& manifest,
-                                         const std::optional<Watermark>& watermark,
+                                         const std::optional<StoredWatermark>& watermark,
                                          bool is_read_only) {
   return Recovery(file_system, directory, watermark).run(manifest, is_read_only);
 }

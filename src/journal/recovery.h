@@ -2,6 +2,7 @@
 
 #include "journal/catalog.h"
 #include "journal/manifest.h"
+#include "journal/watermark_file.h"
 
 namespace walwitness::journal {
 
@@ -16,7 +17,7 @@ struct RecoveredJournal {
   std::vector<SegmentId> unlisted_segment_ids;
   /// The highest batch that starts a segment whose use the manifest does not know.
   uint64_t unlisted_sequence = 0;
-  /// Replay stopped at a batch that is incomplete, or follows one, and not known to be durable.
+  /// Replay skipped a batch that is incomplete and not known to be durable.
   bool has_torn_write = false;
   /// Durable mutations, or the last bytes of a log, are lost.
   bool is_short = false;
@@ -28,7 +29,7 @@ struct RecoveredJournal {
 /// listed in docs/disk-format.md.
 Result<RecoveredJournal> recover_journal(FileSystem& file_system, const std::string& directory,
                                          Manifest& manifest,
-                                         const std::optional<Watermark>& watermark,
+                                         const std::optional<StoredWatermark>& watermark,
                                          bool is_read_only);
 
 }  // namespace walwitness::journal

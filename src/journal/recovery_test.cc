@@ -70,9 +70,8 @@ TEST_F(RecoveryTest, BatchRecoveredAfterFailedWritesSurvivesPowerLoss) {
 class TornWriteTest : public RecoveryTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(FreshAndRecycled, TornWriteTest, testing::Bool());
 
-TEST_P(TornWriteTest, RecoversAPrefixWithTheLastWritesCutAtEverySector) {
+TEST_P(TornWriteTest, RecoversAPrefixOfVersion1WithTheLastWritesCutAtEverySector) {
   options.spare_bytes = 0;
-  options.max_writes_in_flight = 2;
   start();
   if (GetParam()) recycle_all_segments();
   restart();
@@ -85,11 +84,20 @@ TEST_P(TornWriteTest, RecoversAPrefixWithTheLastWritesCutAtEverySector) {
   append(1, 5000);
   ASSERT_TRUE(flush(1));
   const auto [path, offset] = locate_byte(1, Lsn{1000});
-  const std::string new_content = get_disk().read_file(path);
+  std::string new_content = get_disk().read_file(path);
   const uint64_t first_offset = align_down(offset);
   const uint64_t second_offset = first_offset + align_up(9000);
   const uint64_t end_offset = second_offset + align_up(5000);
   ASSERT_EQ(locate_byte(1, Lsn{10'000}).offset, second_offset + sizeof(BatchHeader));
+  // Version 1 could have both writes in flight.
+  for (const uint64_t header_offset : {first_offset, second_offset}) {
+    auto header = load_unaligned<BatchHeader>(&new_content[header_offset]);
+    header.version = 1;
+    header.durable_sequence =
+        load_unaligned<BatchHeader>(&new_content[first_offset]).durable_sequence;
+    header.checksum = compute_header_checksum(view_as_bytes(header));
+    new_content.replace(header_offset, sizeof header, view_as_bytes(header));
+  }
 
   // A cut leaves the sectors before it, the sectors after it, or all but one sector.
   for (uint64_t cut = first_offset; cut <= end_offset; cut += kSectorBytes) {
@@ -263,6 +271,8 @@ TEST_F(RecoveryTest, CompactionKeepsDamagedBytesUnreadable) {
   const Location location = locate_byte(2, Lsn{4200});
   get_disk().flip_bit(location.path, location.offset);
   release_all(1);
+  // Compaction starts once the spare segments are used.
+  append_durably(3, 5 * options.segment_bytes);
   recycle_all_segments();
   ASSERT_TRUE(world.run_until([&] { return !damaged_ranges.empty(); }));
   run_until_idle();

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/file_removal.h"
@@ -12,6 +13,8 @@ namespace {
 
 /// The share of the pool that is usable. The rest keeps compaction productive at 100% use.
 constexpr double kUsableFraction = 0.8;
+/// Segments that the manifest names in advance for head 0, so that rotation does not wait for it.
+constexpr size_t kSuccessorCount = 2;
 
 }  // namespace
 
@@ -34,9 +37,9 @@ uint64_t SegmentPool::get_segment_limit() const {
   return std::min(context_.limits.get_max_segment_count(manifest_bytes_), file_system_limit_);
 }
 
-uint64_t SegmentPool::count_available_segments() const {
+uint64_t SegmentPool::count_available_without_successors() const {
   const Catalog& catalog = context_.catalog;
-  uint64_t count = free_segment_ids_.size() + successor_ids_.size() + freed_segment_ids_.size() +
+  uint64_t count = free_segment_ids_.size() + freed_segment_ids_.size() +
                    named_successor_ids_.size() + catalog.get_dead_segment_ids().size();
   if (victim_) {
     // A crash would make the victim live again, and free only the segment taken in exchange.
@@ -51,10 +54,33 @@ uint64_t SegmentPool::count_available_segments() const {
   return count;
 }
 
-Admission SegmentPool::get_admission() const {
-  const uint64_t count = count_available_segments();
-  if (count >= kAppendThresholdCount) return Admission::kAll;
-  return count >= kReservedSegmentCount ? Admission::kAwaited : Admission::kNone;
+uint64_t SegmentPool::count_available_segments() const {
+  return count_available_without_successors() + successor_count_;
+}
+
+uint64_t SegmentPool::count_obtainable_segments() const {
+  return count_available_segments() + subtract_saturating(get_segment_limit(), segment_count_);
+}
+
+uint64_t SegmentPool::get_spare_segment_count() const {
+  return context_.limits.spare_segment_count + 2 * extra_head_count_;
+}
+
+uint64_t SegmentPool::get_low_segment_count() const {
+  return std::clamp(get_segment_limit() / 6, kAppendThresholdCount + 1,
+                    kAppendThresholdCount + 2 * kHeadCount);
+}
+
+void SegmentPool::publish_supply() {
+  context_.sequencer.update_supply(std::exchange(new_successors_, {}),
+                                   count_available_without_successors());
+  const std::vector<SegmentId> retired_ids = context_.sequencer.access_heads([&](HeadTable& heads) {
+    successor_count_ = heads.count_successors();
+    extra_head_count_ = heads.count_extra_heads();
+    has_next_segment_ = !heads.list_next_segments().empty();
+    return heads.take_retired_segments(context_.catalog.journal.batch_sequence);
+  });
+  for (const SegmentId segment_id : retired_ids) close_segment(segment_id);
 }
 
 void SegmentPool::run_maintenance() {
@@ -91,7 +117,7 @@ void SegmentPool::probe_file_system() {
 SegmentId SegmentPool::choose_segment_to_prepare() {
   Catalog& catalog = context_.catalog;
   const uint64_t target_count =
-      context_.is_opening() ? kAppendThresholdCount + 1 : context_.limits.spare_segment_count;
+      context_.is_opening() ? kAppendThresholdCount + 1 : get_spare_segment_count();
   for (size_t index = 0; index < std::min(free_segment_ids_.size(), target_count); ++index) {
     if (!catalog.get_segment(free_segment_ids_[index]).file) return free_segment_ids_[index];
   }
@@ -215,9 +241,8 @@ void SegmentPool::remove_surplus_segment() {
 
 std::deque<SegmentId>::const_iterator SegmentPool::find_ready_segment() const {
   const auto end = free_segment_ids_.end();
-  const auto search_end =
-      free_segment_ids_.begin() +
-      std::min<size_t>(free_segment_ids_.size(), context_.limits.spare_segment_count);
+  const auto search_end = free_segment_ids_.begin() +
+                          std::min<size_t>(free_segment_ids_.size(), get_spare_segment_count());
   const auto found = std::find_if(free_segment_ids_.begin(), search_end, [&](SegmentId id) {
     return context_.catalog.get_segment(id).file && id != filling_segment_id;
   });
@@ -235,15 +260,6 @@ SegmentId SegmentPool::take_ready_segment(SegmentState state) {
   segment.scrub_time = context_.loop.get_time();
   context_.catalog.set_segment_state(segment_id, state);
   context_.schedule_maintenance();
-  return segment_id;
-}
-
-std::optional<SegmentId> SegmentPool::take_successor() {
-  const bool was_head_missing = std::exchange(is_head_missing_, successor_ids_.empty());
-  if (!was_head_missing || !is_head_missing_) context_.schedule_maintenance();
-  if (is_head_missing_) return std::nullopt;
-  const SegmentId segment_id = successor_ids_.front();
-  successor_ids_.pop_front();
   return segment_id;
 }
 
@@ -309,20 +325,21 @@ void SegmentPool::write_index(SegmentId segment_id, std::shared_ptr<const Segmen
 }
 
 std::vector<SegmentId> SegmentPool::list_spare_segments() const {
-  std::vector<SegmentId> segment_ids(successor_ids_.begin(), successor_ids_.end());
+  std::vector<SegmentId> segment_ids =
+      context_.sequencer.access_heads(std::mem_fn(&HeadTable::list_next_segments));
   for (const SegmentId segment_id : free_segment_ids_) {
-    if (segment_ids.size() >= context_.limits.spare_segment_count) break;
+    if (segment_ids.size() > context_.limits.spare_segment_count) break;
     segment_ids.push_back(segment_id);
   }
   return segment_ids;
 }
 
 bool SegmentPool::can_name_successor() const {
-  const size_t count = successor_ids_.size() + named_successor_ids_.size();
+  const size_t count = successor_count_ + named_successor_ids_.size();
   // The last free segment is for compaction, unless control mutations have nowhere to go. Their
   // segments hold no log bytes, so the previous head is recycled in exchange.
-  const size_t kept_count = is_head_missing_ && count == 0 ? 0 : 1;
-  return count < context_.limits.successor_count && free_segment_ids_.size() > kept_count &&
+  const size_t kept_count = !has_next_segment_ && count == 0 ? 0 : 1;
+  return count < kSuccessorCount + extra_head_count_ && free_segment_ids_.size() > kept_count &&
          find_ready_segment() != free_segment_ids_.end();
 }
 
@@ -334,7 +351,7 @@ bool SegmentPool::has_recyclable_segment() const {
 
 bool SegmentPool::needs_checkpoint() const {
   // Waiting for the index lets one record cover the close and the next successor.
-  if (closing_count_ > 0) return false;
+  if (closing_count_ > 0 && successor_count_ > 0) return false;
   return has_unrecorded_change_ || !unrecorded_closed_ids_.empty() || can_name_successor() ||
          (free_segment_ids_.size() <= 1 && has_recyclable_segment());
 }
@@ -361,7 +378,11 @@ void SegmentPool::finish_checkpoint() {
   if (victim_ && victim_->phase == Victim::Phase::kRecording) victim_.reset();
   is_eviction_pending_ = false;
   for (const SegmentId id : std::exchange(freed_segment_ids_, {})) add_free_segment(id);
-  for (const SegmentId id : std::exchange(named_successor_ids_, {})) successor_ids_.push_back(id);
+  for (const SegmentId id : std::exchange(named_successor_ids_, {})) {
+    const Segment& segment = context_.catalog.get_segment(id);
+    new_successors_.push_back({id, segment.generation, segment.file});
+  }
+  publish_supply();
 }
 
 uint64_t SegmentPool::get_manifest_room() const {
@@ -375,18 +396,16 @@ void SegmentPool::set_manifest_bytes(uint64_t file_bytes) {
   publish_space();
 }
 
-void SegmentPool::publish_space() const {
+void SegmentPool::publish_space() {
   const Limits& limits = context_.limits;
   const auto get_usable_bytes = [&](uint64_t limit) {
     const uint64_t payload_bytes =
         (limit - std::min(limit, kOverheadSegmentCount)) * limits.get_segment_payload_bytes();
     return static_cast<uint64_t>(static_cast<double>(payload_bytes) * kUsableFraction);
   };
-  context_.access_published([&](PublishedState& state) {
-    state.space.usable_bytes = get_usable_bytes(get_segment_limit());
-    state.space.max_usable_bytes = get_usable_bytes(limits.get_max_segment_count(manifest_bytes_));
-    state.space.disk_bytes = segment_count_ * limits.segment_bytes + 2 * manifest_bytes_;
-  });
+  context_.usable_bytes = get_usable_bytes(get_segment_limit());
+  context_.max_usable_bytes = get_usable_bytes(limits.get_max_segment_count(manifest_bytes_));
+  context_.disk_bytes = segment_count_ * limits.segment_bytes + 2 * manifest_bytes_;
 }
 
 }  // namespace walwitness::journal

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "journal/batch_queue.h"
 #include "journal/index_cache.h"
 #include "journal/segment_file.h"
 
@@ -30,11 +29,16 @@ class SegmentPool {
   /// Returns the segments that are free, or will be without any further release, also after a
   /// crash.
   uint64_t count_available_segments() const;
-  Admission get_admission() const;
+  /// The same, plus those by which the pool can grow.
+  uint64_t count_obtainable_segments() const;
+  /// Returns the available segments that the pool grows to keep.
+  uint64_t get_spare_segment_count() const;
+  /// Returns the obtainable segments from which space must be freed, so that appends never wait.
+  uint64_t get_low_segment_count() const;
+  /// Gives the lanes their successors, and the count on which their admission depends.
+  void publish_supply();
   bool can_grow() const { return segment_count_ < get_segment_limit(); }
 
-  /// Returns the next head, if the manifest names one.
-  std::optional<SegmentId> take_successor();
   /// Returns a pinned, closed and empty segment to write to.
   std::optional<SegmentId> take_compaction_output();
   void return_compaction_output(SegmentId segment_id);
@@ -72,6 +76,7 @@ class SegmentPool {
   };
 
   uint64_t get_segment_limit() const;
+  uint64_t count_available_without_successors() const;
   bool can_name_successor() const;
   bool has_recyclable_segment() const;
   /// Returns free_segment_ids_.end() if no free segment is ready.
@@ -89,7 +94,7 @@ class SegmentPool {
   std::string evict_segment(SegmentId segment_id);
   SegmentId find_idle_free_segment() const;
   void remove_surplus_segment();
-  void publish_space() const;
+  void publish_space();
 
   Context& context_;
   IndexCache& index_cache_;
@@ -101,7 +106,11 @@ class SegmentPool {
   SegmentId lowest_unused_id_ = 0;
   /// Written segments precede those that are only allocated.
   std::deque<SegmentId> free_segment_ids_;
-  std::deque<SegmentId> successor_ids_;
+  /// Named by a durable record, and not yet given to the lanes.
+  std::vector<Head> new_successors_;
+  /// The state of the heads at the last publish_supply.
+  size_t successor_count_ = 0;
+  size_t extra_head_count_ = 0;
   /// Changed by the checkpoint in progress.
   std::vector<SegmentId> freed_segment_ids_;
   std::vector<SegmentId> named_successor_ids_;
@@ -118,7 +127,7 @@ class SegmentPool {
   bool is_probe_due_ = true;
   /// Set by a failed preparation, until the next probe.
   bool is_preparation_suspended_ = false;
-  bool is_head_missing_ = true;
+  bool has_next_segment_ = false;
   bool has_unrecorded_change_ = false;
 };
 

@@ -1,36 +1,43 @@
 #pragma once
 
+#include <atomic>
+
 #include "journal/mutation_queue.h"
 
 namespace walwitness::journal {
 
 class JournalLog;
-class Shard;
+class Lane;
 struct StagedEntry;
 
-/// The state of a log that outlives its LogStore, and passes between its shard and the journal.
+/// The state of a log that outlives its LogStore.
 struct SharedLog {
   /// Constant once the log is open.
   LogId id;
-  Shard* shard = nullptr;
+  Lane* lane = nullptr;
 
-  /// Used only on the shard's thread.
-  struct {
-    JournalLog* store = nullptr;
-    std::vector<Mutation> mutations;
-    uint64_t flush_ticket = 0;
-    bool is_listed = false;
-  } outbox;
+  /// Set on the lane's thread, and read by the journal's loop.
+  std::atomic<RetentionClass> retention = RetentionClass::kTransient;
+  /// Set by the journal's loop. See RetainedLog::take_eviction_lsn.
+  std::atomic<Lsn> eviction_lsn;
 
-  /// Guarded by the mutex of BatchQueue.
+  /// Used only on the lane's thread.
+  JournalLog* store = nullptr;
   struct {
     std::deque<Mutation> queue;
+    /// The log bytes in `queue`, or more after a truncation.
+    uint64_t queued_bytes = 0;
     bool is_pending = false;
     /// A flush or a control mutation waits for the mutations up to this ticket.
     uint64_t awaited_ticket = 0;
+    /// The last mutation that is a reason to write.
+    uint64_t urgent_ticket = 0;
     Lsn queued_start_lsn;
+    /// The log counts as a bulk load until the bytes up to here are written.
+    Lsn bulk_end_lsn;
     /// The state after the last staged entry.
     LogMarks marks;
+    Lsn end_lsn;
     uint64_t ticket = 0;
     uint32_t control_count = 0;
     /// The batch of the last staged entry, and what the log has in it.

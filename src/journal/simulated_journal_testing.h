@@ -56,9 +56,9 @@ class SimulatedJournal {
     start();
   }
 
-  /// Opens the log on first use, on one of three loops.
-  LogStore& get_log(uint64_t id) {
-    std::unique_ptr<LogStore>& log = logs[id];
+  /// Opens the log on first use, on one of three lanes.
+  RetainedLog& get_log(uint64_t id) {
+    std::unique_ptr<RetainedLog>& log = logs[id];
     if (log) return *log;
     log = journal->open_log(process->get_loop(id % 3), LogId{id});
     log->set_handlers({.on_damaged = [this, id](Lsn begin_lsn, Lsn end_lsn) {
@@ -76,6 +76,13 @@ class SimulatedJournal {
     append(id, size);
     const Status status = flush(id);
     CHECK(status, "cannot flush log {}: {}", id, status.error());
+  }
+  /// Appends a record whose write, unlike later ones, takes `latency`.
+  void delay_write(uint64_t id, uint64_t size, Duration latency) {
+    const auto usual_latency = std::exchange(get_disk().options.latency, {latency, latency});
+    append(id, size);
+    world.run_for(std::chrono::microseconds(100));
+    get_disk().options.latency = usual_latency;
   }
   void release_all(uint64_t id) { get_log(id).release(kMaxLsn); }
 
@@ -127,7 +134,7 @@ class SimulatedJournal {
                          .segment_bytes = 64 * kKiB,
                          .watermark_path = "/dev/shm/watermark"};
   std::unique_ptr<Journal> journal;
-  std::map<uint64_t, std::unique_ptr<LogStore>> logs;
+  std::map<uint64_t, std::unique_ptr<RetainedLog>> logs;
   std::vector<LogRange> damaged_ranges;
 
  private:

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "journal/journal_testing.h"
 
 namespace walwitness::journal {
@@ -240,18 +242,50 @@ TEST_F(SpaceTest, CompactsOneLaggingLogInsteadOfGrowing) {
   EXPECT_TRUE(has_appended_bytes(0));
 }
 
-TEST_F(SpaceTest, CompactsALaggingLogFromMemoryAfterTheFirstSegments) {
+TEST_F(SpaceTest, WritesRetainedLogOnceAndReadsNothing) {
   use_large_journal();
   options.scrub_bytes_per_second = 0;
   start();
-  const auto get_lag_bytes = [](uint64_t id) { return id == 0 ? kGiB : 0; };
-  run_rounds(300, get_lag_bytes);
+  for (uint64_t id = 0; id < 8; ++id) {
+    get_log(id).set_retention_class(id < 2 ? RetentionClass::kRetained
+                                           : RetentionClass::kExpendable);
+  }
+  const auto get_lag_bytes = [](uint64_t id) { return id < 8 ? kGiB : 0; };
+  run_rounds(100, get_lag_bytes);
+  world.run_for(2s);
   const JournalStatistics earlier = journal->get_statistics();
-  run_rounds(300, get_lag_bytes);
-  EXPECT_GT(journal->get_statistics().compacted_bytes, earlier.compacted_bytes);
+  run_rounds(500, get_lag_bytes);
+  EXPECT_EQ(journal->get_statistics().compacted_bytes, earlier.compacted_bytes);
   EXPECT_EQ(journal->get_statistics().read_bytes, earlier.read_bytes);
+  EXPECT_LE(journal->get_space().disk_bytes,
+            journal->get_space().live_bytes + 24 * options.segment_bytes);
   restart();
-  EXPECT_TRUE(has_appended_bytes(0));
+  for (uint64_t id = 0; id < 8; ++id) EXPECT_TRUE(has_appended_bytes(id));
+}
+
+TEST_F(SpaceTest, EvictsTheLogsOfOneLaneBeforeAnAppendWaits) {
+  use_large_journal();
+  options.capacity_bytes = 64 * kMiB;
+  options.segment_bytes = kMiB;
+  start();
+  for (uint64_t id = 0; id < 40; ++id) get_log(id).set_retention_class(RetentionClass::kExpendable);
+  std::set<uint64_t> evicted_ids;
+  const auto get_lag_bytes = [&](uint64_t id) {
+    if (get_log(id).take_eviction_lsn() != Lsn{}) {
+      EXPECT_GE(journal->get_space().live_bytes +
+                    evicted_ids.size() * get_log(id).get_positions().write_lsn.value,
+                journal->get_space().usable_bytes * 7 / 10);
+      evicted_ids.insert(id);
+      get_log(id).set_retention_class(RetentionClass::kTransient);
+    }
+    return evicted_ids.contains(id) ? 0 : kGiB;
+  };
+  while (evicted_ids.empty() && !HasFailure()) run_rounds(1, get_lag_bytes);
+  run_rounds(10, get_lag_bytes);
+  ASSERT_THAT(evicted_ids.size(), testing::AnyOf(13, 14));
+  for (const uint64_t id : evicted_ids) EXPECT_EQ(id % 3, *evicted_ids.begin() % 3);
+  run_rounds(400, get_lag_bytes);
+  EXPECT_LE(journal->get_statistics().compacted_bytes, 2 * options.segment_bytes);
 }
 
 TEST_F(SpaceTest, LeavesMostlyLiveSegmentsAndReadsThemOnceForAllLogs) {

@@ -54,10 +54,9 @@ class LogDriver {
   Lsn read_lsn_;
 };
 
-/// Parameters: max_writes_in_flight and blocks_on_batch_write.
-class ThreadingTest : public testing::TestWithParam<std::tuple<size_t, bool>> {};
-INSTANTIATE_TEST_SUITE_P(WriteModes, ThreadingTest,
-                         testing::Combine(testing::Values(1, 3), testing::Bool()));
+/// The parameter is LoopOptions::writes_inline.
+class ThreadingTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(WriteModes, ThreadingTest, testing::Bool());
 
 TEST_P(ThreadingTest, ServesLogsOnSeveralThreadsAndRecoversThem) {
   constexpr int kShardCount = 3;
@@ -66,9 +65,7 @@ TEST_P(ThreadingTest, ServesLogsOnSeveralThreadsAndRecoversThem) {
   const JournalOptions options{.directory = directory.get_path("journal"),
                                .capacity_bytes = 64 * kMiB,
                                .spare_bytes = 4 * kMiB,
-                               .max_writes_in_flight = std::get<size_t>(GetParam()),
                                .uses_huge_pages = true,
-                               .blocks_on_batch_write = std::get<bool>(GetParam()),
                                .compaction_delay = {}};
   std::unique_ptr<SystemLoop> loop = get_value(create_system_loop());
   std::unique_ptr<Journal> journal = get_value(open_journal(*loop, options));
@@ -78,7 +75,8 @@ TEST_P(ThreadingTest, ServesLogsOnSeveralThreadsAndRecoversThem) {
   threads.reserve(kShardCount);
   for (int shard = 0; shard < kShardCount; ++shard) {
     threads.emplace_back([&, shard] {
-      const std::unique_ptr<SystemLoop> shard_loop = get_value(create_system_loop());
+      const std::unique_ptr<SystemLoop> shard_loop =
+          get_value(create_system_loop({.writes_inline = GetParam()}));
       std::deque<LogDriver> drivers;
       for (int id = shard; id < kLogCount; id += kShardCount) {
         drivers.emplace_back(*journal, *shard_loop, id, finished_count);

@@ -1,12 +1,14 @@
 #include "journal/watermark_file.h"
 
+#include <algorithm>
 #include <atomic>
 
 #include "base/check.h"
-#include "journal/format.h"
 
 namespace walwitness::journal {
 namespace {
+
+constexpr uint64_t kWatermarkVersion = 1;
 
 std::atomic_ref<uint64_t> get_word(SharedMemory& memory, size_t index) {
   return std::atomic_ref(reinterpret_cast<uint64_t*>(memory.get_data().data())[index]);
@@ -14,36 +16,46 @@ std::atomic_ref<uint64_t> get_word(SharedMemory& memory, size_t index) {
 
 }  // namespace
 
+uint64_t StoredWatermark::get_highest_sequence() const {
+  return lane_sequences.empty() ? batch_sequence
+                                : std::max(batch_sequence, std::ranges::max(lane_sequences));
+}
+
 Result<WatermarkFile> WatermarkFile::open(FileSystem& file_system, const std::string& path) {
   WatermarkFile file;
   if (!path.empty()) {
-    ASSIGN_OR_RETURN(file.memory_,
-                     file_system.map_shared_memory(path, kWordCount * sizeof(uint64_t)));
+    ASSIGN_OR_RETURN(file.memory_, file_system.map_shared_memory(
+                                       path, (kFirstLane + kMaxLaneCount) * sizeof(uint64_t)));
   }
   return file;
 }
 
-std::optional<Watermark> WatermarkFile::load() const {
-  if (!memory_ || load_word(kVersion) != kFormatVersion) return std::nullopt;
-  return Watermark{Incarnation{load_word(kIncarnation)}, load_word(kBatchSequence)};
+std::optional<StoredWatermark> WatermarkFile::load() const {
+  if (!memory_ || load_word(kVersion) != kWatermarkVersion) return std::nullopt;
+  StoredWatermark watermark{{Incarnation{load_word(kIncarnation)}, load_word(kBatchSequence)}};
+  for (size_t index = 0; index < kMaxLaneCount; ++index) {
+    watermark.lane_sequences.push_back(load_word(kFirstLane + index));
+  }
+  return watermark;
 }
 
 void WatermarkFile::store(const Watermark& watermark) {
   // The sequence only rises, so the old incarnation with the new sequence validates no disk.
   store_word(kBatchSequence, watermark.batch_sequence);
   store_word(kIncarnation, watermark.incarnation.value);
-  store_word(kVersion, kFormatVersion);
+  store_word(kVersion, kWatermarkVersion);
 }
 
-void WatermarkFile::advance(uint64_t batch_sequence) {
+void WatermarkFile::advance(uint64_t batch_sequence, size_t lane_index, uint64_t lane_sequence) {
+  store_word(kFirstLane + lane_index, lane_sequence);
   store_word(kBatchSequence, batch_sequence);
 }
 
-uint64_t WatermarkFile::load_word(Word word) const {
+uint64_t WatermarkFile::load_word(size_t word) const {
   return get_word(*memory_, word).load();
 }
 
-void WatermarkFile::store_word(Word word, uint64_t value) {
+void WatermarkFile::store_word(size_t word, uint64_t value) {
   if (memory_) get_word(*memory_, word).store(value);
 }
 

@@ -9,11 +9,9 @@ constexpr uint64_t kChunkBytes = 512 * kKiB;
 
 }  // namespace
 
-ZeroFiller::ZeroFiller(Context& context, SegmentPool& pool, const BatchWriter& writer,
-                       const IoBudget& budget)
+ZeroFiller::ZeroFiller(Context& context, SegmentPool& pool, const IoBudget& budget)
     : context_(context),
       pool_(pool),
-      writer_(writer),
       budget_(budget),
       timer_(context.loop.create_timer([this] { fill_next_chunk(); })) {}
 
@@ -25,12 +23,8 @@ void ZeroFiller::run_maintenance() {
 }
 
 SegmentId ZeroFiller::find_unwritten_segment() const {
-  std::vector<SegmentId> segment_ids = pool_.list_spare_segments();
-  if (writer_.get_head_segment_id() != kNoSegment) {
-    segment_ids.insert(segment_ids.begin(), writer_.get_head_segment_id());
-  }
   uint64_t spare_bytes = 0;
-  for (const SegmentId segment_id : segment_ids) {
+  for (const SegmentId segment_id : pool_.list_spare_segments()) {
     const Segment& segment = context_.catalog.get_segment(segment_id);
     if (spare_bytes >= context_.options.spare_bytes) break;
     if (segment.file && segment.written_bytes < context_.limits.segment_bytes) return segment_id;
@@ -40,8 +34,10 @@ SegmentId ZeroFiller::find_unwritten_segment() const {
 }
 
 void ZeroFiller::fill_next_chunk() {
-  const SegmentId segment_id = find_unwritten_segment();
-  if (segment_id == kNoSegment || budget_.has_recent_batch(kIdleDelay)) {
+  const bool is_idle = !budget_.has_recent_batch(kIdleDelay) && context_.sequencer.try_pause();
+  const SegmentId segment_id = is_idle ? find_unwritten_segment() : kNoSegment;
+  if (segment_id == kNoSegment) {
+    context_.sequencer.resume();
     zeros_ = {};
     return run_maintenance();
   }
@@ -52,10 +48,9 @@ void ZeroFiller::fill_next_chunk() {
   pool_.filling_segment_id = segment_id;
   context_.write_segment(segment_id, offset, zeros_.slice(0, segment_bytes - offset), [this] {
     pool_.filling_segment_id = kNoSegment;
-    // This starts the batch that was waiting for the chunk, if any.
-    context_.run_maintenance();
-    timer_->cancel();
-    fill_next_chunk();
+    const bool has_waiting_lane = context_.sequencer.resume();
+    timer_->start(has_waiting_lane ? kIdleDelay : Duration{});
+    context_.schedule_maintenance();
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "journal/batch_writer.h"
+#include "journal/io_budget.h"
+#include "journal/segment_pool.h"
 
 namespace walwitness::journal {
 
@@ -8,8 +9,7 @@ namespace walwitness::journal {
 /// is only allocated also commits file system metadata. Runs only while there are no appends.
 class ZeroFiller {
  public:
-  ZeroFiller(Context& context, SegmentPool& pool, const BatchWriter& writer,
-             const IoBudget& budget);
+  ZeroFiller(Context& context, SegmentPool& pool, const IoBudget& budget);
 
   void run_maintenance();
 
@@ -20,7 +20,6 @@ class ZeroFiller {
 
   Context& context_;
   SegmentPool& pool_;
-  const BatchWriter& writer_;
   const IoBudget& budget_;
   Bytes zeros_;
   std::unique_ptr<Timer> timer_;

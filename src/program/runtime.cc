@@ -84,9 +84,9 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
   return runtime;
 }
 
-Result<EventLoop*> Runtime::add_loop(std::string thread_name, bool may_poll) {
+Result<EventLoop*> Runtime::add_loop(std::string thread_name, bool is_lane) {
   LoopOptions options = loop_options_;
-  if (!may_poll) options.poll_duration = {};
+  options.writes_inline = is_lane;
   ASSIGN_OR_RETURN(auto loop, create_system_loop(options));
   return loops_.emplace_back(NamedLoop{std::move(loop), std::move(thread_name)}).loop.get();
 }

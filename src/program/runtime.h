@@ -46,9 +46,9 @@ class Runtime {
 
   /// The loop that `run` drives on the calling thread.
   EventLoop& get_loop() { return *loops_.front().loop; }
-  /// Adds a loop, which gets its own thread during `run`. Without `may_poll` it ignores
-  /// RuntimeOptions::poll_duration.
-  Result<EventLoop*> add_loop(std::string thread_name, bool may_poll = true);
+  /// Adds a loop, which gets its own thread during `run`. See LoopOptions::writes_inline for a
+  /// lane.
+  Result<EventLoop*> add_loop(std::string thread_name, bool is_lane = false);
   /// Returns nullptr without --etcd.
   Registry* find_registry() { return registry_.get(); }
   Result<Registry*> get_registry();

@@ -30,7 +30,8 @@ uint64_t compute_host_cap(const DeviceUsage& device, uint64_t stored_bytes) {
 
 StreamLimits compute_stream_limits(const StreamOptions& options, const DeviceUsage& device,
                                    uint64_t stored_bytes, uint64_t configured_cap_bytes) {
-  StreamLimits limits{.host_cap_bytes = compute_host_cap(device, stored_bytes)};
+  StreamLimits limits{.host_cap_bytes = compute_host_cap(device, stored_bytes),
+                      .guaranteed_bytes = get_guaranteed_bytes(device)};
   const uint64_t stream_cap_bytes =
       configured_cap_bytes > 0 ? configured_cap_bytes : device.usable_bytes / 2;
   limits.cap_bytes = std::clamp(stream_cap_bytes, kMinCapBytes, limits.host_cap_bytes);
@@ -41,6 +42,7 @@ StreamLimits compute_stream_limits(const StreamOptions& options, const DeviceUsa
       options.window_budget_bytes / std::max<size_t>(device.host_stream_count, 1);
   limits.window_bytes = std::min(
       {std::max(share_bytes, options.min_window_bytes), options.max_window_bytes, step_bytes});
+  limits.tail_bytes = 2 * std::clamp(share_bytes, limits.window_bytes, 8 * limits.window_bytes);
   limits.save_bytes = std::min(options.slot_save_bytes, step_bytes);
   return limits;
 }

@@ -27,8 +27,12 @@ struct StreamLimits {
   uint64_t resync_cap_bytes = 0;
   /// Log that the stream may store, given what the other streams store now.
   uint64_t host_cap_bytes = 0;
+  /// A lag up to this never breaks a slot for lack of space.
+  uint64_t guaranteed_bytes = 0;
   /// Log that the writer may send beyond the durable bytes.
   uint64_t window_bytes = 0;
+  /// Recent log that stays in memory for connected replicas.
+  uint64_t tail_bytes = 0;
   /// Slot progress after which the slots are saved and log is released.
   uint64_t save_bytes = 0;
 };

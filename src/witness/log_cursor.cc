@@ -50,15 +50,16 @@ void LogCursor::start_read() {
   is_reading_ = true;
   const uint64_t size = std::min({context_.shard.options.read_bytes, kMaxDiskReadBytes,
                                   service_->get_commit_lsn() - next_lsn_});
-  context_.log.read(next_lsn_, size, lifetime_.guard([this](Result<Bytes> data) {
-    is_reading_ = false;
-    if (data) {
-      prefetched_ = std::move(*data);
-      notify_if_readable();
-    } else if (replica_.empty() && data.error().code != ErrorCode::kUnavailable) {
-      close(data.error());
-    }
-  }));
+  context_.log.read(next_lsn_, size, service_->get_read_priority(*this),
+                    lifetime_.guard([this](Result<Bytes> data) {
+                      is_reading_ = false;
+                      if (data) {
+                        prefetched_ = std::move(*data);
+                        notify_if_readable();
+                      } else if (replica_.empty() && data.error().code != ErrorCode::kUnavailable) {
+                        close(data.error());
+                      }
+                    }));
 }
 
 void LogCursor::report_flush_lsn(Lsn flush_lsn) {

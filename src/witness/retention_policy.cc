@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
+
 namespace walwitness {
 namespace {
 
@@ -42,8 +44,10 @@ RetentionDecision RetentionPolicy::evaluate(const SlotTable& table,
     }
     const bool awaits_large_record =
         input.connected_slots[index] && slot.flush_lsn < large_record_end_lsn_;
-    decision.slots_to_break[index] = input.commit_lsn - slot.flush_lsn >
-                                     cap_bytes + (awaits_large_record ? large_record_bytes_ : 0);
+    const uint64_t lag_bytes = subtract_saturating(input.commit_lsn - slot.flush_lsn,
+                                                   awaits_large_record ? large_record_bytes_ : 0);
+    decision.evictable_slots[index] = lag_bytes > input.limits.guaranteed_bytes;
+    decision.slots_to_break[index] = lag_bytes > cap_bytes;
   }
   decision.is_near_cap = input.write_lsn >= get_soft_limit();
   decision.limit_lsn = std::clamp(paced_lsn_, get_soft_limit(), floor_lsn_ + cap_bytes_);

@@ -28,6 +28,8 @@ struct RetentionPolicyInput {
 
 struct RetentionDecision {
   SlotSet slots_to_break;
+  /// The slots that may break before their cap if the journal runs out of segments.
+  SlotSet evictable_slots;
   /// The stream may append up to here. kMaxLsn while a record must complete past the cap.
   Lsn limit_lsn;
   /// The index of the slot that sets limit_lsn. nullopt if the uncommitted log does.

@@ -207,7 +207,12 @@ TEST_F(RetentionTest, HostCapBreaksTheLargestStreamAndKeepsSpaceFree) {
     stream.configuration.retention_cap_bytes = kGiB;
     create_stream(stream, host_);
     sessions.push_back(open_reader(stream, "east"));
-    commit_records(stream, *open_writer(stream), size, 20'000);
+    const auto writer = open_writer(stream);
+    // An idle stream applies its cap only with each keepalive interval.
+    for (int step = 0; step < 10; ++step) {
+      commit_records(stream, *writer, size / 10, 20'000);
+      world_.run_for(kKeepaliveInterval);
+    }
     return stream;
   };
   const TestStream& large = fill_stream("large", usable_bytes / 10 * 6);

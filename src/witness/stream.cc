@@ -167,7 +167,10 @@ void Stream::set_primary_asynchronous(bool is_asynchronous) {
 }
 
 void Stream::read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
-  log_.read(begin_lsn, max_bytes, std::move(on_done));
+  // Commits wait while a new primary or witness copies a sealed stream's log.
+  const bool is_sealed = metadata_.promised_term > metadata_.configuration.term;
+  log_.read(begin_lsn, max_bytes, is_sealed ? ReadPriority::kForeground : ReadPriority::kBackground,
+            std::move(on_done));
 }
 
 void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply) {

@@ -75,8 +75,11 @@ void StreamDirectory::recover_streams(Callback<void> on_done) {
     }
   }
   const auto shard_runs = std::make_shared<std::vector<RunsByStream>>(shards_.size());
+  std::vector<size_t> recovered_counts(shards_.size());
   for (const auto& entry : all_runs) {
-    (*shard_runs)[used_keys_.size() % shards_.size()].insert(entry);
+    const size_t shard_index = choose_shard(entry.first.device_index, recovered_counts);
+    ++recovered_counts[shard_index];
+    (*shard_runs)[shard_index].insert(entry);
     used_keys_.insert(entry.first);
   }
   using ShardResult = Result<std::vector<RecoveredStream>>;
@@ -131,6 +134,16 @@ void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
     shard.post(
         [&shard, key, term = promised_terms[stream.name]] { shard.start_stream(key, term); });
   }
+}
+
+/// A shard waits for its write, so devices share shards only if there are too few.
+size_t StreamDirectory::choose_shard(size_t device_index,
+                                     const std::vector<size_t>& stream_counts) const {
+  size_t best_index = device_index % shards_.size();
+  for (size_t index = best_index; index < shards_.size(); index += devices_.size()) {
+    if (stream_counts[index] < stream_counts[best_index]) best_index = index;
+  }
+  return best_index;
 }
 
 void StreamDirectory::add_location(const std::string& name, const Location& location) {
@@ -190,9 +203,7 @@ Result<const StreamDirectory::Location*> StreamDirectory::create_stream(const st
                       "every device of witness {} has failed, is stalled or is full",
                       options_.name);
   }
-  Location location{.shard_index =
-                        static_cast<size_t>(std::ranges::min_element(shard_stream_counts_) -
-                                            shard_stream_counts_.begin())};
+  Location location{.shard_index = choose_shard(*device_index, shard_stream_counts_)};
   do {
     location.key = {*device_index, static_cast<StreamId>(loops_.control->generate_random())};
   } while (!used_keys_.insert(location.key).second);

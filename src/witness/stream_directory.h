@@ -56,6 +56,7 @@ class StreamDirectory {
   void recover_streams(Callback<void> on_done);
   void start_streams(std::vector<RecoveredStream> streams);
   void close_devices(Task on_done);
+  size_t choose_shard(size_t device_index, const std::vector<size_t>& stream_counts) const;
   void add_location(const std::string& name, const Location& location);
 
   WitnessLoops loops_;

@@ -16,7 +16,7 @@ StreamLog::StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, Meta
       handlers_(std::move(handlers)) {
   const RunList listed = std::exchange(run_list_, {});
   for (const RunId run_id : recovered_runs) {
-    LogStore& run = open_run(run_id);
+    RetainedLog& run = open_run(run_id);
     if (run_id == listed.head) {
       run_list_.head = run_id;
       head_ = &run;
@@ -31,8 +31,8 @@ StreamLog::StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, Meta
   drop_partial_record();
 }
 
-LogStore& StreamLog::open_run(RunId run_id) {
-  std::unique_ptr<LogStore>& store = runs_[run_id].store;
+RetainedLog& StreamLog::open_run(RunId run_id) {
+  std::unique_ptr<RetainedLog>& store = runs_[run_id].store;
   store = journal_.open_log(loop_, make_log_id(stream_id_, run_id));
   store->set_handlers({.on_flushed = handlers_.on_flushed,
                        .on_failed = handlers_.on_failed,
@@ -234,7 +234,8 @@ void StreamLog::finish_flush(const Status& status) {
   for (const Callback<void>& waiter : std::exchange(flush_waiters_, {})) waiter(status);
 }
 
-void StreamLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
+void StreamLog::read(Lsn begin_lsn, size_t max_bytes, ReadPriority priority,
+                     Callback<Bytes> on_done) {
   const std::optional<Extent> extent = find_extent(begin_lsn);
   if (!extent) {
     const auto error = make_error(ErrorCode::kLogNotRetained,
@@ -246,7 +247,8 @@ void StreamLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
   const LsnRange range{begin_lsn, begin_lsn + std::min(max_bytes, extent->end_lsn - begin_lsn)};
   const uint64_t read_id = ++last_read_id_;
   pending_reads_[read_id] = {extent->run_id, std::move(on_done)};
-  LogStore& store = *runs_.at(extent->run_id).store;
+  RetainedLog& store = *runs_.at(extent->run_id).store;
+  store.set_read_priority(priority);
   store.read(begin_lsn, range.end_lsn - begin_lsn, [this, read_id, range](Result<Bytes> data) {
     const PendingRead read = std::move(pending_reads_.extract(read_id).mapped());
     if (!data &&
@@ -267,6 +269,7 @@ LogStore& StreamLog::select_fetch_target(Lsn begin_lsn) {
     }
   }
   Run& run = runs_.at(run_list_.archives.emplace_back(create_run(begin_lsn)));
+  run.store->set_retention_class(RetentionClass::kRetained);
   run.is_extendable = true;
   metadata_store_.save();
   return *run.store;

@@ -40,7 +40,7 @@ class StreamLog {
 
   bool is_empty() const { return runs_.empty(); }
   /// Returns nullptr if there is no head run.
-  LogStore* find_head() const { return head_; }
+  RetainedLog* find_head() const { return head_; }
   /// Returns the durable record boundary of the head run, or 0 without one.
   Lsn get_end_lsn() const { return head_ ? head_->get_positions().record_end_lsn : Lsn{}; }
   /// Returns the lowest position from which the runs reach get_end_lsn without a gap.
@@ -65,7 +65,7 @@ class StreamLog {
   void flush(Callback<void> on_done);
 
   /// As LogStore::read. A corrupt range becomes a gap.
-  void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done);
+  void read(Lsn begin_lsn, size_t max_bytes, ReadPriority priority, Callback<Bytes> on_done);
 
   /// Copies a prefix of `gap`, normally all of it, as LogFetcher does. If the gap starts at the end
   /// of the head run, it must end at a record boundary. Replaces any earlier fetch.
@@ -78,7 +78,7 @@ class StreamLog {
   struct Run {
     void truncate(Lsn end_lsn);
 
-    std::unique_ptr<LogStore> store;
+    std::unique_ptr<RetainedLog> store;
     std::vector<LsnRange> damaged_ranges;
     /// True for an archive run that is known never to have been the head. A fetch can end inside a
     /// record, and a lost run list would make a former head the head again.
@@ -93,7 +93,7 @@ class StreamLog {
     Lsn end_lsn;
   };
 
-  LogStore& open_run(RunId run_id);
+  RetainedLog& open_run(RunId run_id);
   RunId create_run(Lsn start_lsn);
   void remove_run(RunId run_id);
   void truncate_run(RunId run_id, Lsn end_lsn);
@@ -116,7 +116,7 @@ class StreamLog {
   RunList& run_list_;
   Handlers handlers_;
   std::map<RunId, Run> runs_;
-  LogStore* head_ = nullptr;
+  RetainedLog* head_ = nullptr;
   LogStore* fetch_target_ = nullptr;
   std::unique_ptr<LogFetcher> fetcher_;
   std::map<uint64_t, PendingRead> pending_reads_;

@@ -162,6 +162,8 @@ WriterProgress StreamService::apply_retention() {
         fmt::format("its lag={} exceeds the cap={}", format_size(input.commit_lsn - slot.flush_lsn),
                     format_size(RetentionPolicy::get_slot_cap(slot_table_, slot, limits_))));
   }
+  evictable_slots_ = decision.evictable_slots;
+  evict_slots(decision.evictable_slots & ~decision.slots_to_break);
   const Lsn window_end_lsn = head.flush_lsn + limits_.window_bytes;
   if (decision.is_near_cap && decision.limit_lsn < window_end_lsn) {
     throttle_time_ = input.now;
@@ -169,6 +171,56 @@ WriterProgress StreamService::apply_retention() {
   }
   if (may_acknowledge()) acknowledged_lsn_ = head.record_end_lsn;
   return {acknowledged_lsn_, std::min(window_end_lsn, decision.limit_lsn)};
+}
+
+void StreamService::evict_slots(SlotSet evictable_slots) {
+  const Lsn eviction_lsn = context_.log.find_head()->take_eviction_lsn();
+  if (eviction_lsn == Lsn{}) return;
+  // Another evictable slot may be the substitute on which each of them relies.
+  const SlotSet usable = RetentionPolicy::find_usable_slots(slot_table_, make_policy_input());
+  std::vector<Slot>& slots = slot_table_.slots;
+  std::optional<size_t> best_index;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (usable[index] && (!best_index || slots[index].flush_lsn > slots[*best_index].flush_lsn))
+      best_index = index;
+  }
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (!evictable_slots[index] || index == best_index || slots[index].flush_lsn >= eviction_lsn)
+      continue;
+    break_slot(slots[index], fmt::format("its lag={} pins segments that the journal needs",
+                                         format_size(get_commit_lsn() - slots[index].flush_lsn)));
+  }
+}
+
+void StreamService::update_retention_class(TimePoint now) {
+  LifetimeEstimator::Sample sample{
+      .time = now,
+      .commit_lsn = get_commit_lsn(),
+      .slot_lsn = get_commit_lsn(),
+      .needed_lsn = std::min(get_floor_lsn(), archive_.get_needed_lsn())};
+  Lsn unevictable_lsn = std::min(sample.commit_lsn, archive_.get_needed_lsn());
+  for (size_t index = 0; index < slot_table_.slots.size(); ++index) {
+    const Slot& slot = slot_table_.slots[index];
+    if (slot.state == SlotState::kBroken) continue;
+    sample.slot_lsn = std::min(sample.slot_lsn, slot.flush_lsn);
+    if (!evictable_slots_[index]) unevictable_lsn = std::min(unevictable_lsn, slot.flush_lsn);
+    sample.has_disconnected_slot |= !is_connected(slot);
+  }
+  sample.is_evictable = unevictable_lsn - sample.slot_lsn > sample.commit_lsn - unevictable_lsn;
+  context_.log.find_head()->set_retention_class(lifetime_estimator_.classify(sample));
+}
+
+ReadPriority StreamService::get_read_priority(const LogCursor& reader) const {
+  if (is_sealed()) return ReadPriority::kForeground;
+  const bool has_better_replica = std::ranges::any_of(slot_table_.slots, [&](const Slot& slot) {
+    const LogCursor* other = find_reader(slot.replica);
+    return other && other != &reader && can_take_over(slot) &&
+           other->get_next_lsn() >= tail_.get_start_lsn();
+  });
+  if (has_better_replica || reader.get_replica().empty()) return ReadPriority::kBackground;
+  // Commits are about to wait for this replica.
+  const bool is_near_cap = get_commit_lsn() - reader.get_next_lsn() >= limits_.cap_bytes / 2;
+  return is_near_cap ? ReadPriority::kForeground : ReadPriority::kGuaranteed;
 }
 
 void StreamService::update_writer() {
@@ -199,7 +251,7 @@ void StreamService::notify_readers() {
 
 void StreamService::trim_tail() {
   const uint64_t end_offset = tail_.get_end_lsn().value;
-  const Lsn min_lsn{end_offset - std::min(end_offset, 2 * limits_.window_bytes)};
+  const Lsn min_lsn{end_offset - std::min(end_offset, limits_.tail_bytes)};
   Lsn start_lsn = std::max(get_commit_lsn(), min_lsn);
   for (const LogCursor* reader : readers_) {
     // A reader below min_lsn reads from disk, so the tail keeps nothing for it.
@@ -263,6 +315,7 @@ void StreamService::handle_tick(TimePoint now) {
   release_log();
   if (!is_sealed()) backfill_.update();
   sample_rates(now);
+  update_retention_class(now);
 }
 
 }  // namespace walwitness

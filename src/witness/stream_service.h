@@ -7,6 +7,7 @@
 #include "replication/log_queue.h"
 #include "witness/archive_retention.h"
 #include "witness/backfill.h"
+#include "witness/lifetime_estimator.h"
 #include "witness/log_appender.h"
 #include "witness/log_cursor.h"
 #include "witness/retention_policy.h"
@@ -47,6 +48,7 @@ class StreamService {
   /// See Acknowledge::cap_lsn. kMaxLsn if no replica is required, otherwise 0 if none is active.
   Lsn get_cap_lsn() const;
   const LogQueue& get_tail() const { return tail_; }
+  ReadPriority get_read_priority(const LogCursor& reader) const;
   void schedule_update();
   void record_primary_message(TimePoint now) { primary_message_time_ = now; }
   void store_log(Bytes data, Lsn previous_record_end_lsn, Lsn record_end_lsn);
@@ -89,6 +91,9 @@ class StreamService {
   RetentionPolicyInput make_policy_input() const;
   /// Applies the retention policy, and returns what the writer may be told.
   WriterProgress apply_retention();
+  /// Breaks the evictable slots if the journal has asked for their space.
+  void evict_slots(SlotSet evictable_slots);
+  void update_retention_class(TimePoint now);
   void update_writer();
   void notify_readers();
   void trim_tail();
@@ -102,9 +107,11 @@ class StreamService {
   SlotTable& slot_table_;
   RetentionPolicy policy_;
   StreamLimits limits_;
+  SlotSet evictable_slots_;
+  LifetimeEstimator lifetime_estimator_;
   ArchiveRetention archive_;
   Backfill backfill_;
-  /// The newest log, from the slowest reader, bounded by twice the credit window.
+  /// The newest log, from the slowest reader, bounded by StreamLimits::tail_bytes.
   LogQueue tail_;
   LogAppender* writer_ = nullptr;
   std::list<LogCursor*> readers_;

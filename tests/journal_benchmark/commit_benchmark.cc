@@ -223,9 +223,6 @@ void add_commit_command(CLI::App& program) {
   add_duration_option(command, "--warm-up", scenario->warm_up, "Load before the measurement");
   add_duration_option(command, "--duration", scenario->duration, "Measured time");
   add_size_option(command, "--segment-size", options.segment_bytes, "0 derives it");
-  command.add_option("--writes-in-flight", options.max_writes_in_flight, "Concurrent batches");
-  command.add_flag_callback(
-      "--per-log", [&options] { options.flush_mode = FlushMode::kPerLog; }, "One write per log");
   command.add_flag("--bulk", scenario->has_bulk_log, "Adds a log with a 64 MiB backlog");
   command.add_option("--catching-up", scenario->catching_up_count,
                      "Logs that retain everything, and are read during the measurement");

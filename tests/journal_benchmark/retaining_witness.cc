@@ -23,8 +23,7 @@ RetainingWitness::RetainingWitness(const RetentionScenario& scenario)
   // As `walwitness serve`, with a capacity and caps at which no stream is throttled.
   options_.journal = {.capacity_bytes = scenario.retained_bytes * 3,
                       .segment_bytes = scenario.segment_bytes,
-                      .uses_huge_pages = true,
-                      .blocks_on_batch_write = true};
+                      .uses_huge_pages = true};
   get_disk().options.capacity_bytes = options_.journal.capacity_bytes;
   const uint64_t segment_bytes = get_value(derive_limits(options_.journal)).segment_bytes;
   start_process();

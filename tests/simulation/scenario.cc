@@ -16,8 +16,6 @@ WitnessOptions draw_witness_options(Random& random) {
   journal.capacity_bytes = journal.segment_bytes * random.draw_element({16, 24, 64});
   journal.spare_bytes = journal.segment_bytes * random.draw_between(1, 3);
   journal.max_batch_bytes = random.draw_element({8 * kKiB, 16 * kKiB, 2 * kMiB});
-  journal.max_writes_in_flight = random.draw_element({1, 1, 2, 4});
-  journal.flush_mode = random.draw_bool(0.05) ? FlushMode::kPerLog : FlushMode::kShared;
   journal.scrub_bytes_per_second = random.draw_element({uint64_t{0}, 64 * kKiB, 256 * kKiB});
 
   StreamOptions& stream = options.stream;
@@ -29,7 +27,6 @@ WitnessOptions draw_witness_options(Random& random) {
   stream.throttle_horizon = random.draw_element({200ms, 2000ms});
   stream.retired_grace_period = random.draw_element({2s, 30s});
   stream.forward_interval = random.draw_element({0ms, 5ms, 50ms});
-  journal.blocks_on_batch_write = random.draw_bool(0.3);
   return options;
 }
 

@@ -1,0 +1,125 @@
+#include "journal/batch_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace walwitness::journal {
+namespace {
+
+/// A log counts as active for this long after its last append.
+constexpr Duration kActivityWindow = std::chrono::milliseconds(100);
+/// Smaller shares would consist mostly of entry overhead.
+constexpr uint64_t kMinGrantBytes = 2 * kKiB;
+/// A log of small records gets this multiple of a bulk load's share.
+constexpr uint64_t kShareFactor = 4;
+/// Transient log joins a batch of another class that is this much larger, which saves a write and
+/// wastes little of a segment that stays.
+constexpr uint64_t kMinSizeRatioToJoin = 8;
+
+bool may_append(const SharedLog& log, Admission admission) {
+  return admission == Admission::kAll ||
+         (admission == Admission::kAwaited && log.staging.awaited_ticket > log.staging.ticket);
+}
+
+}  // namespace
+
+void RecentAppends::record_append(LogId log_id, TimePoint now) {
+  const size_t index =
+      log_ids_[0] == log_id || (log_ids_[1] != log_id && times_[0].load() <= times_[1].load()) ? 0
+                                                                                               : 1;
+  // Rare stores keep the lanes from competing for the cache line.
+  if (times_[index].load() != TimePoint() && now - times_[index].load() < kActivityWindow / 8)
+    return;
+  log_ids_[index] = log_id;
+  times_[index] = now;
+}
+
+bool RecentAppends::has_other_log(LogId log_id, TimePoint now) const {
+  return std::ranges::any_of(std::array{0, 1}, [&](size_t index) {
+    const TimePoint time = times_[index];
+    return log_ids_[index] != log_id && time != TimePoint() && now - time < kActivityWindow;
+  });
+}
+
+void BatchPlanner::add_mutation(const SharedLogPointer& log, Mutation mutation) {
+  auto& staging = log->staging;
+  if (!mutation.is_lazy) staging.urgent_ticket = mutation.ticket;
+  if (mutation.type != EntryType::kAppend) staging.awaited_ticket = mutation.ticket;
+  if (mutation.has_log_bytes()) {
+    staging.queued_bytes += mutation.data.size();
+    // The size of the last record that ended before this mutation is unknown, so this is a bound.
+    const Lsn end_lsn = mutation.lsn + mutation.data.size();
+    const Lsn record_begin_lsn = std::min(mutation.lsn, mutation.marks.record_end_lsn);
+    if (end_lsn - record_begin_lsn > kShareFactor * min_share_bytes_) {
+      staging.bulk_end_lsn = end_lsn + 2 * kShareFactor * min_share_bytes_;
+    }
+  }
+  staging.queued_start_lsn = mutation.marks.start_lsn;
+  enqueue_mutation(staging.queue, std::move(mutation));
+  if (!std::exchange(staging.is_pending, true)) pending_logs_.push_back(log);
+}
+
+bool BatchPlanner::has_urgent_mutations() const {
+  return std::ranges::any_of(pending_logs_, [](const SharedLogPointer& log) {
+    return std::max(log->staging.urgent_ticket, log->staging.awaited_ticket) > log->staging.ticket;
+  });
+}
+
+RetentionClass BatchPlanner::choose_class() {
+  std::array<uint64_t, kRetentionClassCount> class_bytes{};
+  for (const SharedLogPointer& log : pending_logs_) {
+    class_bytes[static_cast<size_t>(log->retention.load())] += log->staging.queued_bytes;
+  }
+  const auto can_carry_transient_logs = [&](size_t index) {
+    return class_bytes[0] * kMinSizeRatioToJoin <= class_bytes[index];
+  };
+  const bool has_carrier = can_carry_transient_logs(1) || can_carry_transient_logs(2);
+  size_t index = static_cast<size_t>(class_);
+  for (size_t step = 0; step < kRetentionClassCount; ++step) {
+    index = (index + 1) % kRetentionClassCount;
+    if (class_bytes[index] > 0 && (index != 0 || !has_carrier)) break;
+  }
+  if (class_bytes[index] == 0) index = 0;
+  class_ = static_cast<RetentionClass>(index);
+  includes_transient_logs_ = index == 0 || can_carry_transient_logs(index);
+  return class_;
+}
+
+uint64_t BatchPlanner::get_max_share(const SharedLog& log, TimePoint now) const {
+  if (!recent_appends_.has_other_log(log.id, now)) return UINT64_MAX;
+  const bool is_bulk_load = log.staging.end_lsn < log.staging.bulk_end_lsn;
+  return std::max(min_share_bytes_ * (is_bulk_load ? 1 : 2 * kShareFactor), kMinGrantBytes);
+}
+
+/// Max-min fairness: the lightest logs are served completely, and the others split the rest.
+void BatchPlanner::fill_batch(Batch& batch, Admission admission, TimePoint now) {
+  demands_.clear();
+  for (size_t index = 0; index < pending_logs_.size(); ++index) {
+    const SharedLog& log = *pending_logs_[index];
+    const RetentionClass retention = log.retention;
+    if (retention == class_ || log.staging.queued_bytes == 0 || admission != Admission::kAll ||
+        (retention == RetentionClass::kTransient && includes_transient_logs_)) {
+      // A log that waits for space comes first, because its release may be what frees that space.
+      demands_.emplace_back(may_append(log, admission) ? log.staging.queued_bytes : 0, index);
+    }
+  }
+  std::ranges::sort(demands_);
+  size_t remaining_count = demands_.size();
+  for (const auto& [demand, index] : demands_) {
+    const SharedLogPointer& log = pending_logs_[index];
+    const uint64_t share_bytes =
+        std::max(batch.get_free_bytes() / remaining_count--, kMinGrantBytes);
+    batch.stage_mutations(log, std::min(share_bytes, get_max_share(*log, now)),
+                          may_append(*log, admission));
+    if (!log->staging.queue.empty()) continue;
+    // A log with a backlog needs no protection from the others.
+    if (demand > 0) recent_appends_.record_append(log->id, now);
+    log->staging.queued_bytes = 0;
+    log->staging.is_pending = false;
+  }
+  std::erase_if(pending_logs_, [](const auto& log) { return !log->staging.is_pending; });
+  std::ranges::stable_sort(pending_logs_, {},
+                           [&](const SharedLogPointer& log) { return batch.get_log_bytes(*log); });
+}
+
+}  // namespace walwitness::journal

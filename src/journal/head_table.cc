@@ -1,0 +1,80 @@
+#include "journal/head_table.h"
+
+#include <algorithm>
+
+namespace walwitness::journal {
+
+size_t get_head_index(RetentionClass retention, size_t lane_index) {
+  const auto index = static_cast<size_t>(retention);
+  return retention == RetentionClass::kExpendable ? index + lane_index % (kHeadCount - index)
+                                                  : index;
+}
+
+void HeadTable::update_supply(std::vector<Head> new_successors, uint64_t other_available_count) {
+  std::ranges::move(new_successors, std::back_inserter(successors_));
+  other_available_count_ = other_available_count;
+  if (get_admission() != Admission::kAll) retire_extra_heads(UINT64_MAX);
+}
+
+Admission HeadTable::get_admission() const {
+  const uint64_t count = count_available_segments();
+  if (count >= kAppendThresholdCount) return Admission::kAll;
+  return count >= kReservedSegmentCount ? Admission::kAwaited : Admission::kNone;
+}
+
+size_t HeadTable::count_extra_heads() const {
+  return std::count_if(heads_.begin() + 1, heads_.end(), std::mem_fn(&Head::is_open)) +
+         (is_extra_head_missing_ ? 1 : 0);
+}
+
+std::vector<SegmentId> HeadTable::list_next_segments() const {
+  std::vector<SegmentId> segment_ids;
+  if (heads_[0].is_open()) segment_ids.push_back(heads_[0].segment_id);
+  for (const Head& successor : successors_) segment_ids.push_back(successor.segment_id);
+  return segment_ids;
+}
+
+Head* HeadTable::find_or_open_head(size_t index) {
+  if (index > 0 && !heads_[index].is_open()) {
+    // Head 0 keeps a successor, and can take it without limiting appends.
+    is_extra_head_missing_ =
+        successors_.size() < 2 || count_available_segments() < kAppendThresholdCount + 2;
+    if (is_extra_head_missing_) index = 0;
+  }
+  Head& head = heads_[index];
+  if (head.is_open()) return &head;
+  if (successors_.empty()) return nullptr;
+  head = std::move(successors_.front());
+  successors_.pop_front();
+  return &head;
+}
+
+uint64_t HeadTable::get_free_bytes(const Head& head) const {
+  return compute_batch_room(limits_.segment_bytes, head.offset, head.index_entry_count);
+}
+
+void HeadTable::add_batch(Head& head, uint64_t sequence, uint64_t size,
+                          uint64_t index_entry_count) {
+  head.offset += size;
+  head.index_entry_count += index_entry_count;
+  head.last_sequence = sequence;
+  if (get_free_bytes(head) < std::max(kBlockBytes, limits_.min_share_bytes)) retire_head(head);
+}
+
+void HeadTable::retire_extra_heads(uint64_t sequence) {
+  is_extra_head_missing_ = false;
+  for (Head& head : std::span(heads_).subspan(1)) {
+    if (head.is_open() && head.last_sequence <= sequence) retire_head(head);
+  }
+}
+
+std::vector<SegmentId> HeadTable::take_retired_segments(uint64_t sequence) {
+  std::vector<SegmentId> segment_ids;
+  std::erase_if(retired_heads_, [&](const Head& head) {
+    if (head.last_sequence <= sequence) segment_ids.push_back(head.segment_id);
+    return head.last_sequence <= sequence;
+  });
+  return segment_ids;
+}
+
+}  // namespace walwitness::journal
