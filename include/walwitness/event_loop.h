@@ -56,9 +56,6 @@ class EventLoop {
   /// Writes the concatenation of `parts`. Concurrent writes complete in any order.
   virtual void write_file(std::shared_ptr<File> file, uint64_t offset, std::vector<Bytes> parts,
                           Callback<void> on_done) = 0;
-  /// Makes a loop with LoopOptions::writes_inline use other threads for its small writes for a
-  /// while, because requests are arriving whose answers need no write.
-  virtual void avoid_blocking() {}
   /// The result is shorter than `size` only at the end of the file.
   virtual void read_file(std::shared_ptr<File> file, uint64_t offset, size_t size,
                          Callback<Bytes> on_done) = 0;
@@ -99,13 +96,13 @@ enum class IoBackend : uint8_t { kEpoll, kIoUring };
 struct LoopOptions {
   IoBackend backend = IoBackend::kEpoll;
   /// How long a busy loop polls for further events before it sleeps. It lowers the latency and
-  /// takes a whole core, so only a witness with spare cores sets it; see journal/thread-layout.md.
+  /// takes a whole core, so it is off unless an operator has cores to spare; see
+  /// journal/thread-layout.md.
   Duration poll_duration{};
   std::shared_ptr<TlsContext> tls;
-  /// Makes the loop's own thread do a write_file, at the end of the iteration. That saves about
-  /// half the CPU and two wake-ups per write, but delays other events by up to 10 ms, and the loop
-  /// can change threads. Only a log host's lanes set it; see journal/lanes.md.
-  bool writes_inline = false;
+  /// How long the thread that did a write_file polls for the next one. It saves a wake-up per write
+  /// for about a tenth of a core, so only a log host's lanes set it; see journal/lanes.md.
+  Duration writer_poll_duration{};
 };
 
 Result<std::unique_ptr<SystemLoop>> create_system_loop(const LoopOptions& options = {});

@@ -15,7 +15,7 @@ namespace walwitness {
 namespace {
 
 /// More lanes make the writes smaller, and fewer leave the device idle. See journal/lanes.md.
-constexpr size_t kLanesPerDevice = 4;
+constexpr size_t kLanesPerDevice = 3;
 
 struct ServeOptions {
   ServerOptions server;
@@ -45,16 +45,18 @@ Result<WitnessLoops> add_loops(Runtime& runtime, const ServeOptions& options) {
       std::min(kLanesPerDevice * options.witness.data_directories.size(), kMaxLaneCount)));
   for (size_t index = 0; index < lane_count; ++index) {
     ASSIGN_OR_RETURN(loops.shards.emplace_back(),
-                     runtime.add_loop(fmt::format("lane-{}", index), /*is_lane=*/true));
+                     runtime.add_loop(fmt::format("lane-{}", index), Runtime::LoopRole::kLane));
   }
   for (size_t index = 0; index < options.witness.data_directories.size(); ++index) {
-    ASSIGN_OR_RETURN(loops.devices.emplace_back(),
-                     runtime.add_loop(fmt::format("journal-{}", index)));
+    ASSIGN_OR_RETURN(
+        loops.devices.emplace_back(),
+        runtime.add_loop(fmt::format("journal-{}", index), Runtime::LoopRole::kBackground));
   }
-  const size_t forwarder_count = options.forwarder_count.value_or(lane_count / 2);
+  const size_t forwarder_count = options.forwarder_count.value_or(lane_count * 2 / 3);
   for (size_t index = 0; index < forwarder_count; ++index) {
-    ASSIGN_OR_RETURN(loops.forwarders.emplace_back(),
-                     runtime.add_loop(fmt::format("forwarder-{}", index)));
+    ASSIGN_OR_RETURN(
+        loops.forwarders.emplace_back(),
+        runtime.add_loop(fmt::format("forwarder-{}", index), Runtime::LoopRole::kBackground));
   }
   return loops;
 }
@@ -137,12 +139,13 @@ void add_serve_command(CLI::App& program) {
   command
       .add_option("--threads", options->lane_count,
                   "Lanes, each a thread that receives, writes and acknowledges the log of its "
-                  "streams (default: 4 per data directory, and at most half of the cores)")
+                  "streams (default: 3 per data directory, and at most half of the cores)")
       ->check(CLI::Range(size_t{1}, kMaxLaneCount));
   command
-      .add_option("--forward-threads", options->forwarder_count,
-                  "Threads that encrypt and send log to replicas (default: half of --threads); "
-                  "with 0, the streams' own threads do")
+      .add_option(
+          "--forward-threads", options->forwarder_count,
+          "Threads that encrypt and send log to replicas (default: two thirds of --threads); "
+          "with 0, the streams' own threads do")
       ->check(CLI::Range(0, 256));
   command
       .add_option("--max-streams", witness.max_stream_count,

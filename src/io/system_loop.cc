@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "base/check.h"
-#include "io/inline_writer.h"
 #include "io/posix_file_system.h"
 #include "io/tcp_network.h"
 #include "io/timer_queue.h"
@@ -30,9 +29,6 @@ constexpr unsigned long kTimerSlackNanoseconds = 1000;
 /// the previous one. Keepalives alone do not reach that.
 constexpr uint64_t kMinBusyIterationCount = 16;
 constexpr int kBusyFactor = 3;
-constexpr Duration kBlockingAvoidance = std::chrono::milliseconds(20);
-/// A loop with larger writes needs the CPU that blocking saves.
-constexpr size_t kMaxAvoidedWriteBytes = 64 * kKiB;
 /// No socket has this WatchId.
 constexpr WatchId kInboxWatchId = 0;
 
@@ -87,7 +83,6 @@ class LinuxLoop final : public SystemLoop {
             const LoopOptions& options)
       : poll_duration_(options.poll_duration),
         tls_context_(options.tls),
-        writes_inline_(options.writes_inline),
         inbox_(std::move(inbox)),
         driver_(std::move(driver)),
         sockets_(*driver_),
@@ -97,7 +92,6 @@ class LinuxLoop final : public SystemLoop {
         tls_network_(options.tls ? create_tls_network(*this, options.tls) : nullptr) {}
 
   ~LinuxLoop() override {
-    inline_write_.reset();
     driver_->finish_file_transfers();
     workers_.join_threads();
     resolvers_.join_threads();
@@ -111,11 +105,19 @@ class LinuxLoop final : public SystemLoop {
 
   void run() override {
     ::prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
-    std::optional<InlineWriter> writer;
-    if (writes_inline_) writer.emplace(*inbox_, [this] { run_iteration(); });
-    for (should_stop_ = false; !should_stop_;) {
-      run_iteration();
-      if (inline_write_) run_inline_write(*writer);
+    for (bool should_stop = false; !should_stop;) {
+      wait_for_events();
+      sockets_.dispatch_events(events_);
+      should_stop = inbox_->take_tasks(running_tasks_);
+      has_had_activity_ = !events_.empty() || !running_tasks_.empty();
+      if (!running_tasks_.empty()) {
+        // Posted tasks complete earlier requests, so their replies precede new input.
+        run_tasks();
+        finish_output();
+      }
+      sockets_.run_scheduled_sockets(/*is_send=*/false);
+      timers_.run_expired_timers(get_time());
+      finish_output();
     }
     inbox_->clear_stop_request();
   }
@@ -144,21 +146,13 @@ class LinuxLoop final : public SystemLoop {
 
   void write_file(std::shared_ptr<File> file, uint64_t offset, std::vector<Bytes> parts,
                   Callback<void> on_done) override {
-    size_t size = 0;
-    for (const Bytes& part : parts) size += part.size();
-    auto transfer = std::make_shared<OwningFileTransfer>(
-        std::move(file), FileTransfer::Direction::kWrite, offset, std::move(parts));
-    Callback<size_t> report = [on_done = std::move(on_done)](Result<size_t> byte_count) {
-      on_done(byte_count ? Status() : make_error(byte_count.error()));
-    };
-    if (!writes_inline_ || inline_write_ ||
-        (size <= kMaxAvoidedWriteBytes && get_time() < avoidance_end_time_)) {
-      return driver_->start_file_transfer(std::move(transfer), std::move(report));
-    }
-    inline_write_ = {std::move(transfer), std::move(report)};
+    driver_->start_file_transfer(
+        std::make_shared<OwningFileTransfer>(std::move(file), FileTransfer::Direction::kWrite,
+                                             offset, std::move(parts)),
+        [on_done = std::move(on_done)](Result<size_t> byte_count) {
+          on_done(byte_count ? Status() : make_error(byte_count.error()));
+        });
   }
-
-  void avoid_blocking() override { avoidance_end_time_ = get_time() + kBlockingAvoidance; }
 
   void read_file(std::shared_ptr<File> file, uint64_t offset, size_t size,
                  Callback<Bytes> on_done) override {
@@ -199,37 +193,6 @@ class LinuxLoop final : public SystemLoop {
   }
 
  private:
-  struct InlineWrite {
-    std::shared_ptr<FileTransfer> transfer;
-    Callback<size_t> on_done;
-    bool is_started = false;
-  };
-
-  void run_iteration() {
-    wait_for_events();
-    sockets_.dispatch_events(events_);
-    should_stop_ |= inbox_->take_tasks(running_tasks_);
-    has_had_activity_ = !events_.empty() || !running_tasks_.empty();
-    if (!running_tasks_.empty()) {
-      // Posted tasks complete earlier requests, so their replies precede new input.
-      run_tasks();
-      finish_output();
-    }
-    sockets_.run_scheduled_sockets(/*is_send=*/false);
-    // What did not fit in a receive buffer would otherwise wait for a whole write.
-    if (writes_inline_) sockets_.run_scheduled_sockets(/*is_send=*/false);
-    timers_.run_expired_timers(get_time());
-    finish_output();
-  }
-
-  void run_inline_write(InlineWriter& writer) {
-    inline_write_->is_started = true;
-    writer.run_write([&transfer = *inline_write_->transfer] { transfer.run(); });
-    const Result<size_t> result = std::exchange(inline_write_->transfer, nullptr)->get_result();
-    std::exchange(inline_write_, std::nullopt)->on_done(result);
-    finish_output();
-  }
-
   void wait_for_events() {
     const TimePoint now = get_time();
     if (has_had_activity_) {
@@ -241,7 +204,6 @@ class LinuxLoop final : public SystemLoop {
     }
     const Duration timeout = std::min(timers_.get_wakeup_time() - now, kMaxSleepDuration);
     const bool can_sleep = timeout > Duration::zero() && now >= poll_deadline_ &&
-                           (!inline_write_ || inline_write_->is_started) &&
                            deferred_tasks_.empty() && !sockets_.has_scheduled_sockets() &&
                            inbox_->prepare_sleep();
     driver_->wait_for_events(can_sleep ? timeout : Duration::zero(), events_);
@@ -263,7 +225,6 @@ class LinuxLoop final : public SystemLoop {
 
   const Duration poll_duration_;
   const std::shared_ptr<TlsContext> tls_context_;
-  const bool writes_inline_;
   std::unique_ptr<TaskInbox> inbox_;
   std::unique_ptr<IoDriver> driver_;
   SocketScheduler sockets_;
@@ -275,9 +236,6 @@ class LinuxLoop final : public SystemLoop {
   std::vector<ReadinessEvent> events_;
   std::vector<Task> running_tasks_;
   std::vector<Task> deferred_tasks_;
-  std::optional<InlineWrite> inline_write_;
-  TimePoint avoidance_end_time_;
-  bool should_stop_ = false;
   bool has_had_activity_ = false;
   TimePoint poll_deadline_;
   TimePoint activity_time_;
@@ -299,7 +257,8 @@ Result<std::unique_ptr<SystemLoop>> create_system_loop(const LoopOptions& option
   ASSIGN_OR_RETURN(std::unique_ptr<IoDriver> driver,
                    options.backend == IoBackend::kIoUring
                        ? create_uring_driver(*inbox)
-                       : create_epoll_driver(*inbox, options.poll_duration));
+                       : create_epoll_driver(*inbox, std::max(options.poll_duration,
+                                                              options.writer_poll_duration)));
   RETURN_IF_ERROR(driver->watch(inbox->get_descriptor(), EPOLLIN, kInboxWatchId));
   return std::make_unique<LinuxLoop>(std::move(inbox), std::move(driver), options);
 }

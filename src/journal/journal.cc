@@ -72,10 +72,12 @@ class SegmentJournal final : public Journal, private JournalPort {
   void remove_log(std::unique_ptr<LogStore> log) override { logs_.remove_log(std::move(log)); }
 
   void write_checkpoint(Task on_done) override {
-    applier_.wait_for_batch(lanes_->sequencer.get_last_sequence(),
-                            [this, on_done = std::move(on_done)] {
-                              checkpointer_.request_checkpoint(context_.guard(on_done));
-                            });
+    if (context_.has_failed()) return;
+    const uint64_t sequence = lanes_->sequencer.get_last_sequence();
+    if (sequence == context_.catalog.journal.batch_sequence) {
+      return checkpointer_.request_checkpoint(context_.guard(std::move(on_done)));
+    }
+    applier_.wait_for_batch(sequence, [this, on_done] { write_checkpoint(on_done); });
   }
 
   JournalSpace get_space() const override {

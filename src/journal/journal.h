@@ -143,7 +143,7 @@ class Journal {
   /// Deletes a log and its metadata, in order with its other mutations. Call it on the log's loop.
   virtual void remove_log(std::unique_ptr<LogStore> log) = 0;
 
-  /// Records in the manifest that the batches so far are durable, which also happens every second.
+  /// Waits until no lane is writing, and records in the manifest that all batches are durable.
   /// Called on the journal's loop. `on_done` is not called if the device fails.
   virtual void write_checkpoint(Task on_done) = 0;
 

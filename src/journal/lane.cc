@@ -37,7 +37,6 @@ Task Lane::bind_weakly(void (Lane::*method)()) {
 void Lane::attach_log() {
   const std::lock_guard lock(mutex_);
   if (open_log_count_++ > 0) return;
-  write_timer_ = loop_.create_timer([this] { start_write(); });
   lazy_timer_ = loop_.create_timer([this] { handle_lazy_timeout(); });
   wake_ = [this, resume = bind_weakly(&Lane::schedule_write)] { post(resume); };
 }
@@ -46,8 +45,6 @@ void Lane::detach_log() {
   std::unique_lock lock(mutex_);
   if (--open_log_count_ > 0) return;
   lock.unlock();
-  if (write_timer_->is_started()) is_write_scheduled_ = false;
-  write_timer_.reset();
   lazy_timer_.reset();
   handle_lazy_timeout();
 }
@@ -83,6 +80,7 @@ void Lane::schedule_write() {
 
 void Lane::start_write() {
   is_write_scheduled_ = false;
+  if (is_writing_) return;
   is_lazy_write_due_ &= planner_.has_mutations();
   if (!is_lazy_write_due_ && !planner_.has_urgent_mutations()) return;
   const TimePoint now = loop_.get_time();
@@ -127,11 +125,9 @@ void Lane::finish_write(const Status& status) {
     log.store->handle_acknowledgement({staged.ticket, staged.entry.marks, log.staging.end_lsn});
   }
   is_writing_ = false;
-  if (!planner_.has_mutations()) return;
-  if (!write_timer_) return handle_lazy_timeout();
-  // A timer runs after the loop has received what arrived during the write.
-  is_write_scheduled_ = true;
-  write_timer_->start({});
+  is_lazy_write_due_ |= !lazy_timer_;
+  // The device gets the next batch before the loop sends the acknowledgements.
+  start_write();
 }
 
 }  // namespace walwitness::journal

@@ -78,7 +78,6 @@ class Lane : public std::enable_shared_from_this<Lane> {
   bool is_write_scheduled_ = false;
   bool is_lazy_write_due_ = false;
   /// Set while a log is open.
-  std::unique_ptr<Timer> write_timer_;
   std::unique_ptr<Timer> lazy_timer_;
   Task wake_;
 

@@ -54,11 +54,7 @@ class LogDriver {
   Lsn read_lsn_;
 };
 
-/// The parameter is LoopOptions::writes_inline.
-class ThreadingTest : public testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(WriteModes, ThreadingTest, testing::Bool());
-
-TEST_P(ThreadingTest, ServesLogsOnSeveralThreadsAndRecoversThem) {
+TEST(ThreadingTest, ServesLogsOnSeveralThreadsAndRecoversThem) {
   constexpr int kShardCount = 3;
   constexpr int kLogCount = 12;
   const TemporaryDirectory directory;
@@ -76,7 +72,7 @@ TEST_P(ThreadingTest, ServesLogsOnSeveralThreadsAndRecoversThem) {
   for (int shard = 0; shard < kShardCount; ++shard) {
     threads.emplace_back([&, shard] {
       const std::unique_ptr<SystemLoop> shard_loop =
-          get_value(create_system_loop({.writes_inline = GetParam()}));
+          get_value(create_system_loop({.writer_poll_duration = std::chrono::microseconds(100)}));
       std::deque<LogDriver> drivers;
       for (int id = shard; id < kLogCount; id += kShardCount) {
         drivers.emplace_back(*journal, *shard_loop, id, finished_count);

@@ -13,6 +13,9 @@
 namespace walwitness {
 namespace {
 
+/// Covers the time from the end of a busy lane's write to its next.
+constexpr Duration kLaneWriterPollDuration = std::chrono::microseconds(300);
+
 /// Turns signals into calls on a thread of its own, while it exists.
 class SignalThread {
  public:
@@ -84,9 +87,10 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
   return runtime;
 }
 
-Result<EventLoop*> Runtime::add_loop(std::string thread_name, bool is_lane) {
+Result<EventLoop*> Runtime::add_loop(std::string thread_name, LoopRole role) {
   LoopOptions options = loop_options_;
-  options.writes_inline = is_lane;
+  if (role == LoopRole::kLane) options.writer_poll_duration = kLaneWriterPollDuration;
+  if (role == LoopRole::kBackground) options.poll_duration = {};
   ASSIGN_OR_RETURN(auto loop, create_system_loop(options));
   return loops_.emplace_back(NamedLoop{std::move(loop), std::move(thread_name)}).loop.get();
 }

@@ -46,9 +46,10 @@ class Runtime {
 
   /// The loop that `run` drives on the calling thread.
   EventLoop& get_loop() { return *loops_.front().loop; }
-  /// Adds a loop, which gets its own thread during `run`. See LoopOptions::writes_inline for a
-  /// lane.
-  Result<EventLoop*> add_loop(std::string thread_name, bool is_lane = false);
+  /// A background loop ignores RuntimeOptions::poll_duration.
+  enum class LoopRole : uint8_t { kGeneral, kLane, kBackground };
+  /// Adds a loop, which gets its own thread during `run`.
+  Result<EventLoop*> add_loop(std::string thread_name, LoopRole role = LoopRole::kGeneral);
   /// Returns nullptr without --etcd.
   Registry* find_registry() { return registry_.get(); }
   Result<Registry*> get_registry();

@@ -114,7 +114,6 @@ Status NativeWriterSession::handle_frame(const Frame& frame) {
   // Fencing destroys the session, so the term is current for as long as frames arrive here.
   if (append.confirm_sequence > confirm_sequence_) {
     confirm_sequence_ = append.confirm_sequence;
-    stream_.get_loop().avoid_blocking();
     send_keepalive();
   }
   return {};

@@ -208,11 +208,10 @@ TEST_F(RetentionTest, HostCapBreaksTheLargestStreamAndKeepsSpaceFree) {
     create_stream(stream, host_);
     sessions.push_back(open_reader(stream, "east"));
     const auto writer = open_writer(stream);
+    commit_records(stream, *writer, size / 4 * 3, 20'000);
     // An idle stream applies its cap only with each keepalive interval.
-    for (int step = 0; step < 10; ++step) {
-      commit_records(stream, *writer, size / 10, 20'000);
-      world_.run_for(kKeepaliveInterval);
-    }
+    world_.run_for(kKeepaliveInterval);
+    commit_records(stream, *writer, size / 4, 20'000);
     return stream;
   };
   const TestStream& large = fill_stream("large", usable_bytes / 10 * 6);

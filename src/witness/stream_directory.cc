@@ -136,7 +136,8 @@ void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
   }
 }
 
-/// A shard waits for its write, so devices share shards only if there are too few.
+/// Each shard that a device uses is a lane of it, so devices share shards only if there are too
+/// few.
 size_t StreamDirectory::choose_shard(size_t device_index,
                                      const std::vector<size_t>& stream_counts) const {
   size_t best_index = device_index % shards_.size();

@@ -144,7 +144,7 @@ def test_second_witness_on_one_directory_or_port_is_refused(undisturbed_lab, tmp
         ("--capacity=large", "not a size"),
         ("--capacity=1KiB", "capacity"),
         ("--threads=-1", "--threads"),
-        ("--flush-mode=never", "--flush-mode"),
+        ("--latency-objective=never", "--latency-objective"),
         ("--unknown", "--unknown"),
         ("--advertise=machine1", "is not HOST:PORT"),
         ("--postgres-advertise=machine1:0", "port 0"),
