@@ -96,7 +96,7 @@ enum class IoBackend : uint8_t { kEpoll, kIoUring };
 struct LoopOptions {
   IoBackend backend = IoBackend::kEpoll;
   /// How long a busy loop polls for further events before it sleeps. It lowers the latency and
-  /// takes a whole core, so it is off unless an operator has cores to spare; see
+  /// takes a whole core, so only a witness with spare cores sets it; see
   /// journal/thread-layout.md.
   Duration poll_duration{};
   std::shared_ptr<TlsContext> tls;

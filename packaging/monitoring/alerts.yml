@@ -115,6 +115,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The journals on {{ $labels.instance }} are more than 70% full"
+      - alert: WalwitnessCatchUpStarved
+        expr: avg_over_time(walwitness_host_catch_up_starved[2m]) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "Lagging replicas of {{ $labels.instance }} fall further behind, because commits come first"
       - alert: WalwitnessFileSystemFull
         expr: walwitness_host_missing_bytes > walwitness_host_usable_bytes / 4
         for: 1m

@@ -51,6 +51,8 @@ tests:
         values: 60x29 80x30
       - series: walwitness_host_usable_bytes{instance="h"}
         values: 100x60
+      - series: walwitness_host_catch_up_starved{instance="h"}
+        values: 0x29 1x30
       - series: walwitness_host_missing_bytes{instance="h"}
         values: 20x29 30x30
       - series: walwitness_host_failed_devices{instance="h"}
@@ -93,6 +95,7 @@ tests:
           - {labels: '{alertname="WalwitnessReplicaNotActive"}', value: 1}
           - {labels: '{alertname="WalwitnessCommitLatencyHigh"}', value: 1}
           - {labels: '{alertname="WalwitnessHostNearlyFull"}', value: 1}
+          - {labels: '{alertname="WalwitnessCatchUpStarved"}', value: 1}
           - {labels: '{alertname="WalwitnessFileSystemFull"}', value: 1}
           - {labels: '{alertname="WalwitnessDeviceFailed"}', value: 1}
           - {labels: '{alertname="WalwitnessJournalDamaged"}', value: 1}

@@ -17,6 +17,10 @@ namespace {
 /// More lanes make the writes smaller, and fewer leave the device idle. See journal/lanes.md.
 constexpr size_t kLanesPerDevice = 3;
 
+/// With fewer cores, polling would take them from other threads. See journal/thread-layout.md.
+constexpr unsigned kMinPollingCoreCount = 16;
+constexpr Duration kDefaultPollDuration = std::chrono::microseconds(500);
+
 struct ServeOptions {
   ServerOptions server;
   WitnessOptions witness{.runtime_directory = fmt::format("/dev/shm/walwitness-{}", getuid())};
@@ -124,6 +128,9 @@ void add_serve_command(CLI::App& program) {
   const auto options = std::make_shared<ServeOptions>();
   WitnessOptions& witness = options->witness;
   CLI::App& command = *program.add_subcommand("serve", "Run a log host");
+  if (std::thread::hardware_concurrency() >= kMinPollingCoreCount) {
+    options->server.poll_duration = kDefaultPollDuration;
+  }
   add_server_options(command, options->server);
   command.add_option("--listen", witness.listen_address, "HOST:PORT to listen on")->required();
   add_advertise_option(command, "--advertise", witness.advertise_address,
@@ -147,6 +154,8 @@ void add_serve_command(CLI::App& program) {
           "Threads that encrypt and send log to replicas (default: two thirds of --threads); "
           "with 0, the streams' own threads do")
       ->check(CLI::Range(0, 256));
+  add_size_option(command, "--max-write-rate", witness.max_write_rate,
+                  "Log per second above which controllers move streams off this host");
   command
       .add_option("--max-streams", witness.max_stream_count,
                   "Streams that controllers may place on this host")

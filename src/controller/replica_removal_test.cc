@@ -115,10 +115,13 @@ TEST_F(ReplicaRemovalTest, ConcurrentResyncsLeaveOneReplicaActive) {
   const auto has_resynced = [&] {
     return get_node("east").clear_count > 0 && get_node("west").clear_count > 0;
   };
-  EXPECT_TRUE(wait_until([&] {
-    return has_resynced() || (get_node("east").role == NodeRole::kLoading &&
-                              get_node("west").role == NodeRole::kLoading);
-  }));
+  // A node with a restored snapshot can take over, although it serves no read until it is current.
+  const auto lacks_state = [&](const char* name) {
+    const auto& node = get_node(name);
+    return node.role == NodeRole::kLoading && (node.clear_count == 0 || node.records.empty());
+  };
+  EXPECT_TRUE(
+      wait_until([&] { return has_resynced() || (lacks_state("east") && lacks_state("west")); }));
   EXPECT_TRUE(has_resynced());
   expect_convergence();
 }

@@ -14,6 +14,7 @@ struct PublishedState {
   JournalStatistics statistics;
   std::optional<Error> failure;
   Status progress;
+  bool is_starving_readers = false;
 };
 
 /// What the components on the journal's loop share. They are destroyed together, and never invoke a

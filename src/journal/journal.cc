@@ -93,6 +93,9 @@ class SegmentJournal final : public Journal, private JournalPort {
     return get_published(&PublishedState::failure);
   }
 
+  bool is_starving_readers() const override {
+    return get_published(&PublishedState::is_starving_readers);
+  }
   Status check_progress() const override { return get_published(&PublishedState::progress); }
 
  private:
@@ -134,9 +137,8 @@ class SegmentJournal final : public Journal, private JournalPort {
 
   void handle_tick() {
     context_.detect_stall(kTickInterval);
-    context_.access_published([&](PublishedState& state) {
-      state.statistics.is_starving_readers = budget_.is_starving_readers();
-    });
+    context_.access_published(
+        [&](PublishedState& state) { state.is_starving_readers = budget_.is_starving_readers(); });
     if (tick_count_ % kTicksPerHeadReview == 0) {
       const uint64_t sequence =
           std::exchange(reviewed_sequence_, context_.catalog.journal.batch_sequence);

@@ -110,8 +110,6 @@ struct JournalStatistics {
   uint64_t damaged_range_count = 0;
   /// Damaged or missing files and batches that recovery found.
   uint64_t recovery_problem_count = 0;
-  /// Pacing has kept the readers from gaining on their logs for the last seconds.
-  bool is_starving_readers = false;
   Histogram flush_latency_ns;
   Histogram batch_bytes;
 };
@@ -147,10 +145,12 @@ class Journal {
   /// Called on the journal's loop. `on_done` is not called if the device fails.
   virtual void write_checkpoint(Task on_done) = 0;
 
-  /// These four are thread-safe, and get_space takes no lock.
+  /// These five are thread-safe, and get_space takes no lock.
   virtual JournalSpace get_space() const = 0;
   virtual JournalStatistics get_statistics() const = 0;
   virtual std::optional<Error> get_failure() const = 0;
+  /// Returns true if pacing has kept the readers from gaining on their logs for the last seconds.
+  virtual bool is_starving_readers() const = 0;
   /// Fails with kUnavailable while the device is stalled.
   virtual Status check_progress() const = 0;
 };

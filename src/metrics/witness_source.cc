@@ -113,6 +113,8 @@ MetricWriter convert_metrics(const WitnessMetrics& metrics,
   writer.add_gauge("host_live_bytes", "Log that the devices hold.", host.live_bytes);
   writer.add_gauge("host_missing_bytes", "Usable space that full file systems withhold.",
                    host.missing_bytes);
+  writer.add_gauge("host_catch_up_starved", "1 while commits keep lagging replicas from gaining.",
+                   host.is_catch_up_starved);
   writer.add_gauge("host_disk_bytes", "Size of the journal files.", host.disk_bytes);
   writer.add_gauge("host_failed_devices", "Devices that had an I/O error.",
                    metrics.failed_device_count);

@@ -148,6 +148,7 @@ HostSummary summarize_host(const HostState& state, const Result<HostStatus>& sta
   }
   summary.state = status->failure.empty() ? "up" : "failed";
   summary.failure = status->failure;
+  summary.is_catch_up_starved = status->is_catch_up_starved;
   summary.usable_bytes = status->usable_bytes;
   summary.live_bytes = status->live_bytes;
   summary.disk_bytes = status->disk_bytes;

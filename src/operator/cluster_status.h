@@ -49,6 +49,7 @@ struct HostSummary {
   std::string state;
   std::string failure;
   bool is_draining = false;
+  bool is_catch_up_starved = false;
   uint64_t stream_count = 0;
   uint64_t usable_bytes = 0;
   uint64_t live_bytes = 0;

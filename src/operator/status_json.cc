@@ -91,6 +91,7 @@ Json convert_host(const HostSummary& host) {
           {"state", host.state},
           {"failure", host.failure},
           {"is_draining", host.is_draining},
+          {"is_catch_up_starved", host.is_catch_up_starved},
           {"stream_count", host.stream_count},
           {"max_stream_count", host.node.max_stream_count},
           {"usable_bytes", host.usable_bytes},

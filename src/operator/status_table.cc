@@ -127,6 +127,11 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
     }
   }
   for (const HostSummary& host : status.hosts) {
+    if (host.is_catch_up_starved) {
+      notes.push_back(fmt::format(
+          "log host {} is too busy for its lagging replicas to catch up; move streams off it",
+          host.node.name));
+    }
     if (host.failure.empty()) continue;
     notes.push_back(fmt::format("log host {} is {}: {}", host.node.name, host.state, host.failure));
   }

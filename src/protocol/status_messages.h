@@ -77,8 +77,10 @@ struct HostStatus {
   uint64_t missing_bytes = 0;
   /// See NodeRecord::client_address.
   std::string client_address;
+  /// Commits leave a device too little time for lagging replicas to gain on their streams.
+  bool is_catch_up_starved = false;
   WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams, missing_bytes,
-                    client_address)
+                    client_address, is_catch_up_starved)
 };
 
 struct GetHostStatus {

@@ -18,6 +18,16 @@ struct Device {
     return {space.usable_bytes, space.live_bytes, retired_bytes, stream_count, host_stream_count};
   }
 
+  /// Calls on_growth each time `usage` has grown by a part of the device, so that streams give up
+  /// space in the intended order however fast another one writes.
+  void report_usage(const DeviceUsage& usage) {
+    const uint64_t step_index = usage.live_bytes / (usage.usable_bytes / kGrowthStepCount + 1);
+    if (step_index != usage_step_index && step_index > usage_step_index.exchange(step_index) &&
+        step_index > kGrowthStepCount / 2) {
+      on_growth();
+    }
+  }
+
   /// Fails if the device has failed, is stalled, or can store no log.
   Status check_health() const {
     if (const std::optional<Error> failure = journal->get_failure()) return make_error(*failure);
@@ -27,7 +37,11 @@ struct Device {
     return journal->check_progress();
   }
 
+  static constexpr uint64_t kGrowthStepCount = 64;
+
   std::unique_ptr<Journal> journal;
+  Task on_growth;
+  std::atomic<uint64_t> usage_step_index = 0;
   std::atomic<uint64_t> retired_bytes = 0;
   std::atomic<size_t> stream_count = 0;
   std::atomic<size_t>& host_stream_count;

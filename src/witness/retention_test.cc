@@ -207,11 +207,7 @@ TEST_F(RetentionTest, HostCapBreaksTheLargestStreamAndKeepsSpaceFree) {
     stream.configuration.retention_cap_bytes = kGiB;
     create_stream(stream, host_);
     sessions.push_back(open_reader(stream, "east"));
-    const auto writer = open_writer(stream);
-    commit_records(stream, *writer, size / 4 * 3, 20'000);
-    // An idle stream applies its cap only with each keepalive interval.
-    world_.run_for(kKeepaliveInterval);
-    commit_records(stream, *writer, size / 4, 20'000);
+    commit_records(stream, *open_writer(stream), size, 20'000);
     return stream;
   };
   const TestStream& large = fill_stream("large", usable_bytes / 10 * 6);

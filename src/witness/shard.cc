@@ -52,6 +52,12 @@ void Shard::close_all_streams() {
   streams_.clear();
 }
 
+void Shard::review_space() {
+  for (const auto& [key, entry] : streams_) {
+    if (entry.is_started) entry.stream->review_space();
+  }
+}
+
 Stream* Shard::find_stream(StreamKey key) {
   return streams_.contains(key) ? &get_stream(key) : nullptr;
 }

@@ -35,6 +35,8 @@ class Shard {
   /// Both leave the logs in the journal.
   void close_stream(StreamKey key) { streams_.erase(key); }
   void close_all_streams();
+  /// Lets each stream act on the space that the others have taken.
+  void review_space();
 
   /// Requires that the stream was started and not closed.
   Stream& get_stream(StreamKey key) { return *streams_.at(key).stream; }

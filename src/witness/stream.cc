@@ -214,6 +214,11 @@ void Stream::handle_tick(TimePoint now) {
   collect_retired_log(now);
 }
 
+void Stream::review_space() {
+  if (service_) service_->update();
+  collect_retired_log(shard_.loop.get_time());
+}
+
 /// Returns true if the log is, or may still become, the durable copy of some term.
 bool Stream::is_log_needed() const {
   if (!current_waiters_.empty() || is_configured_witness(metadata_, identity_.name)) return true;

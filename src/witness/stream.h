@@ -47,6 +47,7 @@ class Stream final : public AdapterStream {
   void prepare_removal(PrepareRemoval request, Callback<EmptyResponse> reply);
   void accept_session(DatabaseKind database, std::unique_ptr<IncomingSession> session);
   void handle_tick(TimePoint now);
+  void review_space();
 
   const StreamMetadata& get_metadata() const { return metadata_; }
   /// Returns nullopt if only a tombstone remains.

@@ -19,6 +19,11 @@ StreamDirectory::StreamDirectory(const WitnessLoops& loops, const WitnessOptions
       shard_stream_counts_(loops.shards.size()),
       device_stream_counts_(loops.devices.size()) {
   while (devices_.size() < loops.devices.size()) devices_.emplace_back(host_stream_count_);
+  for (Device& device : devices_) {
+    device.on_growth = [this] {
+      for (Shard& shard : shards_) shard.post([&shard] { shard.review_space(); });
+    };
+  }
   for (EventLoop* loop : loops.shards) {
     const std::vector<EventLoop*>& forwarders = loops.forwarders;
     EventLoop* forwarder =
@@ -259,6 +264,7 @@ void StreamDirectory::collect_status(const std::string& stream,
           has_working_device = true;
           host.usable_bytes += space.usable_bytes;
           host.live_bytes += space.live_bytes;
+          host.is_catch_up_starved |= device.journal->is_starving_readers();
           host.missing_bytes += space.max_usable_bytes - space.usable_bytes;
         }
         if (has_working_device) host.failure.clear();

@@ -147,9 +147,10 @@ RetentionPolicyInput StreamService::make_policy_input() const {
 WriterProgress StreamService::apply_retention() {
   const Configuration& configuration = context_.metadata.configuration;
   const LogPositions& head = context_.log.find_head()->get_positions();
-  limits_ =
-      compute_stream_limits(context_.shard.options, context_.device.get_usage(),
-                            context_.log.get_stored_bytes(), configuration.retention_cap_bytes);
+  const DeviceUsage usage = context_.device.get_usage();
+  context_.device.report_usage(usage);
+  limits_ = compute_stream_limits(context_.shard.options, usage, context_.log.get_stored_bytes(),
+                                  configuration.retention_cap_bytes);
   const RetentionPolicyInput input = make_policy_input();
   std::vector<Slot>& slots = slot_table_.slots;
   RetentionPolicy::clear_finished_resyncs(slot_table_, input);
