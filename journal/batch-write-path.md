@@ -1,5 +1,7 @@
 # The path of a batch to the disk
 
+The single writer described here was replaced by [lanes](lanes.md).
+
 ## Problem
 
 The [baseline](baseline.md) saturated at 780,000 commits/s (1.2 GB/s), where the probe still had a

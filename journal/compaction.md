@@ -1,5 +1,7 @@
 # Compaction, or segments of a lagging stream's own
 
+Option 3 was adopted later, and the cache removed; see [segment-lifetimes.md](segment-lifetimes.md).
+
 ## Problem
 
 Segments interleave all streams, so one lagging stream of 40 pins every segment: 430 GB would pin

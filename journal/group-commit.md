@@ -1,5 +1,7 @@
 # Group commit across streams
 
+The flush per stream and the several writes in flight were removed with [lanes](lanes.md); commit 51d82b1 has them.
+
 ## Problem
 
 Forty primaries wait for one device. The test disk serves one write at a time, and a durable write

@@ -13,8 +13,8 @@ had written none of them, and ran nothing. Added assertions and renames are not 
 | The simulator's rollback of etcd, a new fault | After one failing seed it was skipped until every stream had committed in its term, which excludes more than the documented manual repair | A condition that matches [the guarantees](../docs/guarantees.md) was being written. A rollback during a pending term stays outside the simulator |
 | `record_verifier_test.cc` was deleted | Its class remains, and a request during a read was untested | Being restored |
 | `test_registry_recovery.py` | Nodes now register again without a restart, so nothing asserts the message "has no node record" | Open. The checks of the recovered state are unchanged |
-| `HostCapBreaksTheLargestStreamAndKeepsSpaceFree` | One burst became ten steps with pauses | Open |
-| `TornWriteTest` | It cuts only version 1 batches at every sector. Version 2 has the random power losses of the model test | Open |
+| `HostCapBreaksTheLargestStreamAndKeepsSpaceFree` | One burst became ten steps with pauses | The test is restored. The product now reacts to growth at once |
+| `TornWriteTest` | It cuts only version 1 batches at every sector. Version 2 has the random power losses of the model test | `LaneTest` cuts two lanes' writes at every sector |
 
 ## Changed with the product's behavior
 

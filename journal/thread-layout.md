@@ -1,5 +1,7 @@
 # Threads, polling and the kernel interface
 
+The shards described here were replaced by [lanes](lanes.md), which keep the polling.
+
 ## Problem
 
 At the [baseline](baseline.md) a commit took twice as long as through the probe, at every rate.

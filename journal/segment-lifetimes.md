@@ -1,0 +1,52 @@
+# Segments by lifetime, eviction and pacing
+
+## Problem
+
+In 0.1.0 every segment mixed all streams. When a region outage filled a host, breaking the largest stream's slot freed a
+fraction of each segment, and appends waited for compaction: 1.9 M commits failed in 30 s. With a fifth of the streams
+lagging, the others' p99 reached 4 to 5 s. A catch-up was paced against the undisturbed flush latency, so it read 37 to
+62 MB/s on a quiet host, and a promotion's copy paused commits for up to 42 s.
+
+## Design
+
+[compaction.md](compaction.md) had rejected separate segments because they need compaction anyway. That is still true, but
+compaction copies three bytes for each that it frees when segments are 77% live, so it cannot be what appends depend on.
+The cache of lagging log for compaction is removed; 51d82b1 has it.
+
+- Log that cannot be dropped has its own head. Otherwise a few quiet streams would pin every segment of a broken group.
+- Expendable log has a head per lane. With one for all, any eviction would break every lagging slot of the host.
+- The extra heads exist only while at least five segments are available, so the reserves still cover one head.
+- Transient log joins another class's batch if it is at most an eighth of it, which saves a write for quiet streams.
+
+## Runs
+
+One run each, on the blocking lanes unless stated. The figure is the highest p99 of a group in a 2 s window.
+
+| Change | Region outage, 400,000/s | A fifth lag, 600,000/s |
+|---|---|---|
+| Classes and eviction | 2.4 to 8.8 ms, then 1,174 ms when the replicas returned (0.5% steal) | 3.4 to 13 ms, and 191 ms for 6 s (3.2% steal) |
+| Plus a priority per reader, a longer tail in memory, and the copy past the caches | 2.5 to 4.5 ms | 2.8 to 4.8 ms |
+| Asynchronous lanes | Not run | 2.5 to 4.2 ms |
+
+No commit failed. Slots first broke at 84 to 85% of usable, by the host cap, so these runs do not show what eviction gains
+alone. The second row's three changes were not measured separately. Our explanation of the stalls in the first: near the
+host cap a busy stream's cap is tens of MB, its current replica fell out of the 8 MB in memory, its reads were paced with
+those of the lagging replicas, and the stream was throttled.
+
+A returning region at 600,000/s first had p99s of 60 to 500 ms *before* any read. The busiest stream was limited to
+512 KiB per batch while two classes took turns. With 1 MiB and asynchronous lanes it was 3.0 to 3.8 ms.
+
+## Pacing
+
+The rate of reads follows the tail of the batches' latency, in windows of 50 ms.
+
+| Case, asynchronous lanes | Catch-up | p99 per 2 s window |
+|---|---|---|
+| 40,000/s, one replica 2 GB behind | 934 MB/s | 2.1 to 3.7 ms |
+| 200/s, the same (blocking lanes) | 1,355 MB/s | 0.9 to 1.4 ms |
+| A region returns at 400,000/s | 311 MB/s, against 600 MB/s of new log | 4.0 to 5.1 ms; 2.6 to 3.1 before |
+| A region returns at 600,000/s | 298 MB/s, against 900 MB/s | 3.5 to 5.2 ms, and one window of 310 ms |
+
+**The backlog does not shrink at 400,000/s**, where 0.1.0's floor made it shrink. The commits are near the limit before any
+read, and the device reads 1.4 bytes per byte of log. We suspect that verifying the reads delays the lanes. The window of
+310 ms came with about 15 GB in never-written blocks, where this disk is known to slow down; there was no control run.
