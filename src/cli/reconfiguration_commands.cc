@@ -9,7 +9,9 @@ void add_promote_command(CLI::App& program) {
       "promote", "Make a replica the primary, and wait until the new configuration is active");
   auto request = std::make_shared<PromoteRequest>();
   command.add_option("STREAM", request->stream, "Name of the stream")->required();
-  command.add_option("--to", request->primary, "Default: the most advanced usable replica")
+  command
+      .add_option("--to", request->primary,
+                  "Default: the best replica by readiness, priority and position")
       ->type_name("NODE");
   command.add_flag("--trust-disk", request->trust_disk,
                    "Declare that the disk of a restarted primary or log host is current, while the "

@@ -115,13 +115,20 @@ TEST_F(ReplicaRemovalTest, ConcurrentResyncsLeaveOneReplicaActive) {
   const auto has_resynced = [&] {
     return get_node("east").clear_count > 0 && get_node("west").clear_count > 0;
   };
-  // A node with a restored snapshot can take over, although it serves no read until it is current.
-  const auto lacks_state = [&](const char* name) {
-    const auto& node = get_node(name);
-    return node.role == NodeRole::kLoading && (node.clear_count == 0 || node.records.empty());
+  const auto is_loading = [&](const char* name) {
+    return get_node(name).role == NodeRole::kLoading;
   };
   EXPECT_TRUE(
-      wait_until([&] { return has_resynced() || (lacks_state("east") && lacks_state("west")); }));
+      wait_until([&] { return has_resynced() || (is_loading("east") && is_loading("west")); }));
+  if (!has_resynced()) {
+    // A replica with its snapshot and an active slot can take over before it serves reads.
+    const size_t index = get_node("east").clear_count > 0 ? 0 : 1;
+    const auto& node = get_node(index == 0 ? "east" : "west");
+    EXPECT_GT(node.clear_count, 0);
+    EXPECT_FALSE(node.records.empty());
+    EXPECT_EQ(get_summary().replicas.at(index).status.slot.state, SlotState::kActive);
+    ASSERT_TRUE(wait_until(has_resynced));
+  }
   EXPECT_TRUE(has_resynced());
   expect_convergence();
 }
