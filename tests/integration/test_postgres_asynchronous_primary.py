@@ -1,5 +1,6 @@
 """A primary that commits without its witness must not be replaced by a standby."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -132,9 +133,11 @@ def test_promotion_stays_refused_until_the_witness_has_caught_up(start_postgres)
     lab.write_log(96)
     lab.commit_on_primary("CREATE TABLE beyond_cap ()")
     restore_module(lab)
+    stopped_standby = f"{EAST_NODE}: it does not answer: [^;]*; start it[^;]*"
+    expected_reason = re.compile(f"{stopped_standby}; primary {HOME_NODE} {REFUSAL}")
     lab.wait_for_stream(
-        "only the catch-up is missing",
-        lambda entry: entry["unprotected_reason"].startswith(f"primary {HOME_NODE} {REFUSAL}"),
+        "only the standby and the catch-up are missing",
+        lambda entry: expected_reason.match(entry["unprotected_reason"]),
     )
     later_time = lab.query(HOME_NODE, "SELECT now() + '3s'")[0]
     statement = (
@@ -206,7 +209,9 @@ def test_module_cannot_be_turned_off(start_postgres):
 
 def test_detach_refuses_promotions_before_it_changes_the_primary(start_postgres):
     lab, _ = start_postgres()
+    # Only another controller's session keeps the lock.
     with lab.connect(HOME_NODE) as connection:
+        connection.execute("SET application_name = walwitness_control")
         connection.execute("SELECT pg_advisory_lock(8602275989016047219)")
         with pytest.raises(CommandError, match="did not finish a request"):
             lab.run_walwitness("stream", "delete", STREAM)

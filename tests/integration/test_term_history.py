@@ -10,6 +10,7 @@ import redis
 
 from etcd_backup import run_etcdctl
 from lab import (
+    CONTROLLERS,
     EAST_NODE,
     HOME_NODE,
     LOG_HOST,
@@ -57,12 +58,15 @@ def test_upgrade_revives_a_stream_at_the_previous_releases_limit(start_previous_
     lab = start_previous_lab(Lab, "--capacity=64MiB", "--region-rtt=0ms")
     pad_configuration(lab, 500)
     write_count = 0
-    with pytest.raises(CommandError, match="the limit is 131072 bytes"):
+    with pytest.raises(CommandError) as failure:
         while write_count < 50:
             with contextlib.suppress(redis.RedisError):
                 write_count += lab.create_client(HOME_NODE, timeout_seconds=2).set(write_count, "")
             move_stream(lab, "--retry-timeout=2s")
     assert write_count > 1
+    # A controller can take over the command's unfinished term, and then meets the limit itself.
+    messages = [str(failure.value), *map(lab.read_log, CONTROLLERS)]
+    assert any("the limit is 131072 bytes" in message for message in messages)
 
     upgrade = Upgrade(lab, workload=None)
     upgrade.install_package()
