@@ -43,3 +43,30 @@ The other mistakes vary these, or undo one step of the deployment guides.
 | A standby admits only the present log host; or rejects every controller | Harmless; disabling | The lab's proxy hides the source address between zones. So the first rejected every host, and was wrongly reported as a defect, and the second rejected one controller | It rejects the hosts of its own zone: harmless. One controller: repairable |
 | Five of six log hosts are stopped; four have no free descriptor | Harmless | Declared before a new term needed [half of the hosts' votes](../docs/guarantees.md#rollback-of-etcd). 0.1.0 failed over, and 0.2.0 waits and says why | Disabling; repairable. The loss of one zone's hosts was added as harmless |
 | A replica's descriptor limit is its lowest free descriptor | Disabling | The process reused those that it closed, so the limit often had no effect | The limit is 3. Only for `walkv`, since PostgreSQL ends with a PANIC |
+
+## Runs
+
+Each run used 17 virtual machines of 8 vCPUs, with four labs at a time on each.
+
+| Commit | Cases | Failed | Shown as protected | Their failovers: median, longest (s) | Lost commits |
+|---|---|---|---|---|---|
+| 0.1.0, not counting its lack of `is_promotable` | 108 | 45 | 98 | 1.6, 19.4; none in 37 | 0 |
+| `e14a565`, with the wrong declarations above | 200 | 20 | 108 | 1.6, 19.5 | 0 |
+| `d29e401`, with the wrong `pg_hba.conf` rule | 200 | 5, all by that rule | 115 | 1.7, 3.1 | 0 |
+| `e311709` | 200 | 0 | 118 | 1.6, 3.0 | 0 |
+
+The last run expected 103 cases to be protected, 62 to be unprotected, and allowed either in 35. After a
+correction, 60 streams failed over in a median of 1.1 s, and in at most 4.4 s. 17 of the 82 unprotected streams failed
+over without one, for example with `fsync = off` or paused replay, so the status errs on the cautious side.
+
+The run on `e14a565` found three defects, which are fixed:
+
+- Log hosts without a free descriptor answered, but could not store a term. The stream showed as protected,
+  and its failover took 15 to 19 s and a dozen terms.
+- With the same mistake, `status` said unprotected while `stream_protected` stayed 1.
+- An ordinary role could still block the failover with the advisory lock.
+
+## Limits
+
+Only PostgreSQL 15 was used. The lab has no systemd, DNS or Patroni, and no certificate expires. Every mistake
+is made once and stays; none comes and goes.
