@@ -51,7 +51,7 @@ Each run used 17 virtual machines of 8 vCPUs, with four labs at a time on each.
 | Commit | Cases | Failed | Shown as protected | Their failovers: median, longest (s) | Lost commits |
 |---|---|---|---|---|---|
 | 0.1.0, not counting its lack of `is_promotable` | 108 | 45 | 98 | 1.6, 19.4; none in 37 | 0 |
-| `e14a565`, with the wrong declarations above | 200 | 20 | 108 | 1.6, 19.5 | 0 |
+| `e14a565`, with the wrong declarations above | 200 | 21 | 108 | 1.6, 19.5 | 0 |
 | `d29e401`, with the wrong `pg_hba.conf` rule | 200 | 5, all by that rule | 115 | 1.7, 3.1 | 0 |
 | `e311709` | 200 | 0 | 118 | 1.6, 3.0 | 0 |
 
@@ -62,7 +62,7 @@ over without one, for example with `fsync = off` or paused replay, so the status
 The run on `e14a565` found three defects, which are fixed:
 
 - Log hosts without a free descriptor answered, but could not store a term. The stream showed as protected,
-  and its failover took 15 to 19 s and a dozen terms.
+  and its failover took 15 to 19 s.
 - With the same mistake, `status` said unprotected while `stream_protected` stayed 1.
 - An ordinary role could still block the failover with the advisory lock.
 
