@@ -344,7 +344,7 @@ machines. The earlier one was no faster, so the machines explain the difference.
 
 The power loss discards the page cache, but keeps `O_DIRECT` writes and tears no block. It tests
 checkpoints, other buffered files and etcd. It cannot show that the journal's direct writes
-need `O_DSYNC`; only the simulated disk does. PostgreSQL was not part of these rounds.
+need `O_DSYNC`; only the simulated disk does. PostgreSQL has [rounds of its own](unattended-postgresql.md).
 
 ## Simulator
 

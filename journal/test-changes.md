@@ -42,3 +42,15 @@ had written none of them, and ran nothing. Added assertions and renames are not 
 | A standby that was promoted by hand | The old case remains as `frozen` |
 | Patroni | Two tests now use TLS |
 | `CompactionKeepsDamagedBytesUnreadable` | Writes more, only to start a compaction |
+
+## Later changes
+
+Model-reviewed in the same way, up to `e54291c`.
+
+| Subject | Change | Verdict |
+|---|---|---|
+| `ConcurrentResyncsLeaveOneReplicaActive` | Both replicas may answer `LOADING`, if the first has its snapshot and an active slot | Looser for reads, which are not promised. The first version did not assert the slot, and `90f6222` does |
+| `test_abandoned_attempt_promotes_nothing` | `--trust-disk` skips the readiness check | The assertions are unchanged |
+| `test_promotion_stays_refused_until_the_witness_has_caught_up` | The reason also names the stopped standby | As strict: the pattern admits no other reason before the refusal |
+| `test_detach_refuses_promotions_before_it_changes_the_primary` | The lock's holder uses a controller's `application_name` | The assertions are unchanged |
+| `test_upgrade_revives_a_stream_at_the_previous_releases_limit` | The limit may be reported by a controller instead of the command | Looser only in the set-up on 0.1.0, which must still report the limit |
