@@ -87,3 +87,10 @@ interval explains 75 µs of that. We suspect that the rest is a flush waiting fo
 
 Not tried: fewer writes in flight at light load, one write for the batches of several lanes, moving a stream between lanes
 by its load, a lane for bulk loads, and sending acknowledgements from another thread.
+
+## Forwarders
+
+All runs above had two. With TLS at 600,000/s they could not keep up: the replicas' p99 lag was 252 and 474 ms, against 8
+and 12 ms with three, for 0.5 more cores (alternating runs of 4 s). The default is therefore one per lane. 1,600,000 ledger
+commits/s is at the limit of three lanes on this disk: in runs of 20 s the p99 was 1,661, 3.9 and 998 ms, and 58, 28 and
+2.9 ms for 0.1.0. More lanes were not measured there.

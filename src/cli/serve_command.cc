@@ -56,7 +56,7 @@ Result<WitnessLoops> add_loops(Runtime& runtime, const ServeOptions& options) {
         loops.devices.emplace_back(),
         runtime.add_loop(fmt::format("journal-{}", index), Runtime::LoopRole::kBackground));
   }
-  const size_t forwarder_count = options.forwarder_count.value_or(lane_count * 2 / 3);
+  const size_t forwarder_count = options.forwarder_count.value_or(lane_count > 1 ? lane_count : 0);
   for (size_t index = 0; index < forwarder_count; ++index) {
     ASSIGN_OR_RETURN(
         loops.forwarders.emplace_back(),
@@ -149,10 +149,10 @@ void add_serve_command(CLI::App& program) {
                   "streams (default: 3 per data directory, and at most half of the cores)")
       ->check(CLI::Range(size_t{1}, kMaxLaneCount));
   command
-      .add_option(
-          "--forward-threads", options->forwarder_count,
-          "Threads that encrypt and send log to replicas (default: two thirds of --threads); "
-          "with 0, the streams' own threads do")
+      .add_option("--forward-threads", options->forwarder_count,
+                  "Threads that encrypt and send log to replicas (default: one per lane, if there "
+                  "are several); "
+                  "with 0, the streams' own threads do")
       ->check(CLI::Range(0, 256));
   add_size_option(command, "--max-write-rate", witness.max_write_rate,
                   "Log per second above which controllers move streams off this host");
