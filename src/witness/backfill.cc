@@ -6,7 +6,7 @@ namespace walwitness {
 
 void Backfill::update() {
   StreamLog& log = context_.log;
-  const Lsn commit_lsn = std::min(context_.metadata.commit_lsn, log.get_end_lsn());
+  const Lsn commit_lsn = context_.get_commit_lsn();
   for (const Lsn needed_lsn : handlers_.list_needed_lsns()) {
     std::optional<LsnRange> gap = log.find_gap({needed_lsn, commit_lsn});
     if (!gap) continue;

@@ -1,7 +1,7 @@
 #include "witness/log_appender.h"
 
 #include "base/check.h"
-#include "witness/stream_service.h"
+#include "witness/acknowledger.h"
 
 namespace walwitness {
 namespace {
@@ -11,8 +11,8 @@ constexpr size_t kMaxArrivalCount = 1024;
 
 }  // namespace
 
-LogAppender::LogAppender(StreamService& service, StreamContext context, Handlers handlers)
-    : service_(&service),
+LogAppender::LogAppender(Acknowledger& acknowledger, StreamContext context, Handlers handlers)
+    : acknowledger_(&acknowledger),
       context_(context),
       handlers_(std::move(handlers)),
       write_lsn_(context.log.get_end_lsn()),
@@ -20,17 +20,17 @@ LogAppender::LogAppender(StreamService& service, StreamContext context, Handlers
       scanner_(context.adapter.create_scanner(write_lsn_)) {}
 
 LogAppender::~LogAppender() {
-  if (service_) service_->remove_writer();
+  if (acknowledger_) acknowledger_->remove_writer();
 }
 
 Lsn LogAppender::get_cap_lsn() const {
-  return service_ ? service_->get_cap_lsn() : write_lsn_;
+  return acknowledger_ ? acknowledger_->get_cap_lsn() : write_lsn_;
 }
 
 Status LogAppender::append(Lsn begin_lsn, Bytes data) {
-  CHECK(service_, "append at begin_lsn={} on a closed writer", begin_lsn);
+  CHECK(acknowledger_, "append at begin_lsn={} on a closed writer", begin_lsn);
   const TimePoint now = context_.shard.loop.get_time();
-  service_->record_primary_message(now);
+  acknowledger_->record_primary_message(now);
   if (data.empty()) return {};
   if (begin_lsn != write_lsn_) {
     return make_error(begin_lsn > write_lsn_ ? ErrorCode::kLogGap : ErrorCode::kLogOverwrite,
@@ -42,13 +42,13 @@ Status LogAppender::append(Lsn begin_lsn, Bytes data) {
   if (record_end_lsn > record_end_lsn_ && arrivals_.size() < kMaxArrivalCount) {
     arrivals_.push_back({record_end_lsn, now});
   }
-  service_->store_log(std::move(data), std::exchange(record_end_lsn_, record_end_lsn),
-                      record_end_lsn);
+  acknowledger_->store_log(std::move(data), std::exchange(record_end_lsn_, record_end_lsn),
+                           record_end_lsn);
   return {};
 }
 
 Status LogAppender::advance_commit_lsn(Lsn commit_lsn) {
-  CHECK(service_, "commit_lsn={} on a closed writer", commit_lsn);
+  CHECK(acknowledger_, "commit_lsn={} on a closed writer", commit_lsn);
   if (commit_lsn > context_.log.get_end_lsn()) {
     return make_error(ErrorCode::kDataLoss,
                       "stream {}: the primary's commit_lsn={} exceeds the witness's flush_lsn={}",
@@ -56,7 +56,7 @@ Status LogAppender::advance_commit_lsn(Lsn commit_lsn) {
   }
   if (commit_lsn > context_.metadata.commit_lsn) {
     context_.metadata.commit_lsn = commit_lsn;
-    service_->schedule_update();
+    acknowledger_->report_commit();
   }
   return {};
 }
@@ -80,7 +80,7 @@ void LogAppender::notify_progress() {
 }
 
 void LogAppender::close(const Error& error) {
-  std::exchange(service_, nullptr)->remove_writer();
+  std::exchange(acknowledger_, nullptr)->remove_writer();
   std::exchange(handlers_.on_closed, {})(error);
 }
 

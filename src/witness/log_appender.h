@@ -7,12 +7,12 @@
 
 namespace walwitness {
 
-class StreamService;
+class Acknowledger;
 
 /// The witness's side of a StreamWriter: checks positions and records, and holds the credit.
 class LogAppender final : public StreamWriter {
  public:
-  LogAppender(StreamService& service, StreamContext context, Handlers handlers);
+  LogAppender(Acknowledger& acknowledger, StreamContext context, Handlers handlers);
   ~LogAppender() override;
 
   Lsn get_write_lsn() const override { return write_lsn_; }
@@ -30,8 +30,8 @@ class LogAppender final : public StreamWriter {
   /// Both may destroy this object.
   void notify_progress();
   void close(const Error& error);
-  /// Ends all use of the service, without notifying anyone.
-  void detach() { service_ = nullptr; }
+  /// Ends all use of the acknowledger, without notifying anyone.
+  void detach() { acknowledger_ = nullptr; }
 
  private:
   struct Arrival {
@@ -39,7 +39,7 @@ class LogAppender final : public StreamWriter {
     TimePoint time;
   };
 
-  StreamService* service_;
+  Acknowledger* acknowledger_;
   StreamContext context_;
   Handlers handlers_;
   Lsn write_lsn_;

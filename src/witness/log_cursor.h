@@ -6,13 +6,13 @@
 
 namespace walwitness {
 
-class StreamService;
+class LogForwarder;
 
 /// The witness's side of a StreamReader. Takes recent log from memory, and reads older log from
 /// disk one part ahead. At a gap it waits for the backfill, or for its slot to break.
 class LogCursor final : public StreamReader {
  public:
-  LogCursor(StreamService& service, StreamContext context, const ReaderRequest& request);
+  LogCursor(LogForwarder& forwarder, StreamContext context, const ReaderRequest& request);
   ~LogCursor() override;
 
   void set_handlers(Handlers handlers) override { handlers_ = std::move(handlers); }
@@ -27,14 +27,14 @@ class LogCursor final : public StreamReader {
   /// Both may destroy this object.
   void notify_if_readable();
   void close(const Error& error);
-  /// Ends all use of the service, without notifying anyone.
+  /// Ends all use of the forwarder, without notifying anyone.
   void detach();
 
  private:
   bool is_in_memory() const;
   void start_read();
 
-  StreamService* service_;
+  LogForwarder* forwarder_;
   StreamContext context_;
   std::string replica_;
   Handlers handlers_;

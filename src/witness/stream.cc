@@ -111,7 +111,7 @@ Status Stream::check_current_term(SessionKind kind) const {
 
 Result<std::unique_ptr<StreamWriter>> Stream::open_writer(StreamWriter::Handlers handlers) {
   RETURN_IF_ERROR(check_current_term(SessionKind::kWriter));
-  return service_->open_writer(std::move(handlers));
+  return service_->get_acknowledger().open_writer(std::move(handlers));
 }
 
 void Stream::open_reader(ReaderRequest request, Callback<std::unique_ptr<StreamReader>> on_done) {
@@ -121,7 +121,7 @@ void Stream::open_reader(ReaderRequest request, Callback<std::unique_ptr<StreamR
     Status status = check_session(SessionKind::kReader, system_id, term);
     if (status) status = check_current_term(SessionKind::kReader);
     if (!status) return on_done(make_error(status.error()));
-    service_->open_reader(request, on_done);
+    service_->get_slot_requests().open_reader(request, on_done);
   }));
 }
 
@@ -131,7 +131,7 @@ void Stream::begin_resync(BeginResync request, Callback<BeginResyncResponse> rep
         Status status = check_session(SessionKind::kReader, request.system_id, request.term);
         if (status) status = verified;
         if (!status) return reply(make_error(status.error()));
-        service_->begin_resync(request, reply);
+        service_->get_slot_requests().begin_resync(request, reply);
       });
 }
 
@@ -144,7 +144,7 @@ void Stream::record_busy_primary(ReportBusy request, Callback<EmptyResponse> rep
                             "stream {}: {} with incarnation={} is not the primary of term={}",
                             request.stream, request.primary, request.incarnation, request.term));
   }
-  service_->record_primary_message(shard_.loop.get_time());
+  service_->get_acknowledger().record_primary_message(shard_.loop.get_time());
   reply(EmptyResponse{});
 }
 
@@ -167,10 +167,7 @@ void Stream::set_primary_asynchronous(bool is_asynchronous) {
 }
 
 void Stream::read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
-  // Commits wait while a new primary or witness copies a sealed stream's log.
-  const bool is_sealed = metadata_.promised_term > metadata_.configuration.term;
-  log_.read(begin_lsn, max_bytes, is_sealed ? ReadPriority::kForeground : ReadPriority::kBackground,
-            std::move(on_done));
+  make_context().read_log(begin_lsn, max_bytes, ReadPriority::kBackground, std::move(on_done));
 }
 
 void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply) {

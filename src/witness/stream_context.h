@@ -31,6 +31,15 @@ struct StreamContext {
   StreamAdapter& adapter;
 
   const std::string& get_name() const { return metadata.configuration.stream; }
+  Lsn get_commit_lsn() const { return std::min(metadata.commit_lsn, log.get_end_lsn()); }
+  bool is_sealed() const { return metadata.promised_term > metadata.configuration.term; }
+  /// As StreamLog::read. A sealed stream's reads are never paced, because commits wait while a new
+  /// primary or witness copies its log.
+  void read_log(Lsn begin_lsn, size_t max_bytes, ReadPriority priority,
+                Callback<Bytes> on_done) const {
+    log.read(begin_lsn, max_bytes, is_sealed() ? ReadPriority::kForeground : priority,
+             std::move(on_done));
+  }
   /// Returns a source per member other than this witness, witnesses first.
   std::vector<std::unique_ptr<LogSource>> create_sources(const std::vector<Member>& witnesses,
                                                          const std::vector<Member>& databases,

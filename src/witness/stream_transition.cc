@@ -105,7 +105,7 @@ void Stream::prepare_removal(PrepareRemoval request, Callback<EmptyResponse> rep
     }
     if (status) status = check_session(SessionKind::kReader, base.system_id, base.term);
     if (!status) return reply(make_error(status.error()));
-    service_->prepare_removal(request.replica, reply);
+    service_->get_slot_requests().prepare_removal(request.replica, reply);
   });
 }
 

@@ -1,9 +1,8 @@
-// The parts of StreamService that report its state.
+#include "witness/service_reporter.h"
 
 #include <fmt/ranges.h>
 
 #include "base/units.h"
-#include "witness/stream_service.h"
 
 namespace walwitness {
 namespace {
@@ -16,10 +15,10 @@ constexpr size_t kMaxCauseBytes = kKiB;
 
 }  // namespace
 
-void StreamService::sample_rates(TimePoint now) {
+void ServiceReporter::sample_rates(TimePoint now) {
   if (now - rates_.time < kRateInterval) return;
   const double seconds = std::chrono::duration<double>(now - rates_.time).count();
-  const uint64_t ingest_bytes = get_commit_lsn() - rates_.commit_lsn;
+  const uint64_t ingest_bytes = context_.get_commit_lsn() - rates_.commit_lsn;
   rates_.ingest_bytes_per_second = static_cast<uint64_t>(ingest_bytes / seconds);
   rates_.lag_bytes_per_second.clear();
   for (const Slot& slot : slot_table_.slots) {
@@ -30,37 +29,39 @@ void StreamService::sample_rates(TimePoint now) {
     }
   }
   rates_.time = now;
-  rates_.commit_lsn = get_commit_lsn();
+  rates_.commit_lsn = context_.get_commit_lsn();
   rates_.slots = slot_table_.slots;
 }
 
-std::string StreamService::describe_throttle() const {
-  if (!may_acknowledge()) {
+std::string ServiceReporter::describe_throttle() const {
+  if (!acknowledger_.may_acknowledge()) {
     if (!context_.metadata.prepared_removals.empty())
       return "commits wait because no replica is usable";
     return has_active_slot(slot_table_.slots)
                ? "commits wait until the log that an active replica needs is stored"
                : "commits wait because no replica is active";
   }
-  if (writer_ && writer_->get_stall() == PrimaryStall::kRetention)
+  const LogAppender* writer = acknowledger_.find_writer();
+  if (writer && writer->get_stall() == PrimaryStall::kRetention)
     return "commits wait because the primary's log is full of records that no replica has";
-  if (!throttle_time_ || context_.shard.loop.get_time() - *throttle_time_ > kRateInterval)
-    return {};
-  const std::string_view cap_name = limits_.cap_bytes < limits_.host_cap_bytes ? "stream" : "host";
-  const Slot* slot = slot_table_.find_slot(throttling_replica_);
+  const auto& throttle = retention_.get_last_throttle();
+  if (!throttle || context_.shard.loop.get_time() - throttle->time > kRateInterval) return {};
+  const StreamLimits& limits = retention_.get_limits();
+  const std::string_view cap_name = limits.cap_bytes < limits.host_cap_bytes ? "stream" : "host";
+  const Slot* slot = slot_table_.find_slot(throttle->replica);
   if (!slot) {
     return fmt::format("the uncommitted log is near the {} cap of {}", cap_name,
-                       format_size(limits_.cap_bytes));
+                       format_size(limits.cap_bytes));
   }
   return fmt::format("replica {} lags by {}, near the {} cap of {}, and {}", slot->replica,
-                     format_size(get_commit_lsn() - slot->flush_lsn), cap_name,
-                     format_size(RetentionPolicy::get_slot_cap(slot_table_, *slot, limits_)),
+                     format_size(context_.get_commit_lsn() - slot->flush_lsn), cap_name,
+                     format_size(retention_.get_slot_cap(*slot)),
                      slot_table_.get_resync_count(slot->replica) > 0
                          ? "its resync must finish"
                          : "no other replica is connected and current");
 }
 
-std::string StreamService::describe_missing_protection() const {
+std::string ServiceReporter::describe_missing_protection() const {
   std::optional<Lsn> best_lsn;
   for (const Slot& slot : slot_table_.slots) {
     if (slot.state == SlotState::kActive)
@@ -68,7 +69,7 @@ std::string StreamService::describe_missing_protection() const {
   }
   if (!best_lsn) return "no replica is active, so none could replace the primary";
   if (const auto gap = context_.log.find_gap({*best_lsn, context_.log.get_end_lsn()})) {
-    const std::optional<Error>& error = backfill_.get_last_error();
+    const std::optional<Error>& error = retention_.get_backfill().get_last_error();
     return fmt::format("the log in [{}, {}) is damaged or missing, and no replica has it{}",
                        gap->begin_lsn, gap->end_lsn,
                        error ? "; " + error->message.substr(0, kMaxCauseBytes) : "");
@@ -76,16 +77,19 @@ std::string StreamService::describe_missing_protection() const {
   return context_.adapter.get_unprotected_reason();
 }
 
-void StreamService::fill_status(StreamStatus& status) const {
-  status.is_primary_connected = writer_ != nullptr;
-  status.is_primary_stalled = writer_ && (writer_->get_stall() == PrimaryStall::kDisk ||
-                                          writer_->get_stall() == PrimaryStall::kAdmission);
-  status.primary_silence = context_.shard.loop.get_time() - primary_message_time_;
-  const Lsn needed_lsn = std::min(get_floor_lsn(), archive_.get_needed_lsn());
-  status.is_backfilling = context_.log.find_gap({needed_lsn, get_commit_lsn()}).has_value();
+void ServiceReporter::fill_status(StreamStatus& status) const {
+  const LogAppender* writer = acknowledger_.find_writer();
+  status.is_primary_connected = writer != nullptr;
+  status.is_primary_stalled = writer && (writer->get_stall() == PrimaryStall::kDisk ||
+                                         writer->get_stall() == PrimaryStall::kAdmission);
+  status.primary_silence =
+      context_.shard.loop.get_time() - acknowledger_.get_primary_message_time();
+  const Lsn needed_lsn = retention_.get_needed_lsn();
+  status.is_backfilling =
+      context_.log.find_gap({needed_lsn, context_.get_commit_lsn()}).has_value();
   status.archive = context_.metadata.archive;
-  status.effective_cap_bytes = limits_.cap_bytes;
-  status.host_cap_bytes = limits_.host_cap_bytes;
+  status.effective_cap_bytes = retention_.get_limits().cap_bytes;
+  status.host_cap_bytes = retention_.get_limits().host_cap_bytes;
   status.ingest_bytes_per_second = rates_.ingest_bytes_per_second;
   status.throttle_reason = describe_throttle();
   const std::vector<std::string>& removals = context_.metadata.prepared_removals;
@@ -97,12 +101,12 @@ void StreamService::fill_status(StreamStatus& status) const {
   status.unprotected_reason = describe_missing_protection();
   for (SlotStatus& entry : status.slots) {
     const Slot& slot = entry.slot;
-    entry.is_connected = is_connected(slot);
-    if (entry.is_connected) entry.replay_lsn = find_reader(slot.replica)->get_replay_lsn();
+    entry.is_connected = slots_.is_connected(slot);
+    if (entry.is_connected)
+      entry.replay_lsn = forwarder_.find_reader(slot.replica)->get_replay_lsn();
     if (slot.state == SlotState::kBroken) continue;
-    entry.headroom_bytes = slot.flush_lsn +
-                           RetentionPolicy::get_slot_cap(slot_table_, slot, limits_) -
-                           get_commit_lsn();
+    entry.headroom_bytes =
+        slot.flush_lsn + retention_.get_slot_cap(slot) - context_.get_commit_lsn();
     if (const auto rate = rates_.lag_bytes_per_second.find(slot.replica);
         rate != rates_.lag_bytes_per_second.end()) {
       entry.headroom_duration = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(

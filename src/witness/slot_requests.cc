@@ -1,10 +1,6 @@
-// The parts of StreamService that open readers and change the state of slots.
+#include "witness/slot_requests.h"
 
-#include <algorithm>
-
-#include "base/check.h"
 #include "base/logging.h"
-#include "witness/stream_service.h"
 
 namespace walwitness {
 namespace {
@@ -18,68 +14,15 @@ auto make_missing_slot_error(const Configuration& configuration, const std::stri
 
 }  // namespace
 
-LogCursor* StreamService::find_reader(const std::string& replica) const {
-  const auto reader = std::ranges::find(readers_, replica, &LogCursor::get_replica);
-  return reader == readers_.end() ? nullptr : *reader;
-}
-
-bool StreamService::is_connected(const Slot& slot) const {
-  return find_reader(slot.replica) != nullptr;
-}
-
-Lsn StreamService::get_needed_lsn(const Slot& slot) const {
-  const LogCursor* reader = find_reader(slot.replica);
-  return std::min(context_.adapter.get_retained_lsn(slot.flush_lsn),
-                  reader ? reader->get_next_lsn() : kMaxLsn);
-}
-
-Lsn StreamService::get_floor_lsn() const {
-  Lsn floor_lsn = get_commit_lsn();
-  for (const Slot& slot : slot_table_.slots) {
-    if (slot.state != SlotState::kBroken) floor_lsn = std::min(floor_lsn, get_needed_lsn(slot));
-  }
-  return floor_lsn;
-}
-
-/// Connected replicas come first, and then those that need the least.
-std::vector<Lsn> StreamService::list_needed_lsns() const {
-  if (!context_.log.find_gap({get_floor_lsn(), get_commit_lsn()})) return {};
-  std::vector<Lsn> needed_lsns;
-  for (const bool is_connected_group : {true, false}) {
-    const size_t group_start = needed_lsns.size();
-    for (const Slot& slot : slot_table_.slots) {
-      if (slot.state != SlotState::kBroken && is_connected(slot) == is_connected_group) {
-        needed_lsns.push_back(get_needed_lsn(slot));
-      }
-    }
-    std::sort(needed_lsns.begin() + group_start, needed_lsns.end(), std::greater());
-  }
-  return needed_lsns;
-}
-
-void StreamService::break_slot(Slot& slot, std::string_view cause) {
-  log_warning("stream {}: slot {} at flush_lsn={} is broken: {}", context_.get_name(), slot.replica,
-              slot.flush_lsn, cause);
-  slot.state = SlotState::kBroken;
-  context_.store.save();
-}
-
-void StreamService::break_slots_below(Lsn lsn, const Error& error) {
-  for (Slot& slot : slot_table_.slots) {
-    if (slot.state != SlotState::kBroken && get_needed_lsn(slot) <= lsn) {
-      break_slot(slot, error.message);
-    }
-  }
-}
-
 /// Log from the floor is stored or being backfilled. A reader without a slot waits for neither.
-Status StreamService::check_reader_range(const ReaderRequest& request) const {
+Status SlotRequests::check_reader_range(const ReaderRequest& request) const {
   if (request.start_lsn > context_.log.get_end_lsn()) {
     return make_error(ErrorCode::kLogGap, "stream {}: start_lsn={} exceeds flush_lsn={}",
                       context_.get_name(), request.start_lsn, context_.log.get_end_lsn());
   }
-  const std::optional<LsnRange> gap = context_.log.find_gap(
-      {request.start_lsn, request.replica.empty() ? get_commit_lsn() : get_floor_lsn()});
+  const std::optional<LsnRange> gap =
+      context_.log.find_gap({request.start_lsn, request.replica.empty() ? context_.get_commit_lsn()
+                                                                        : slots_.get_floor_lsn()});
   if (!gap) return {};
   return make_error(ErrorCode::kLogNotRetained,
                     "stream {}: start_lsn={} needs the log in [{}, {}), which is not stored",
@@ -87,25 +30,25 @@ Status StreamService::check_reader_range(const ReaderRequest& request) const {
 }
 
 /// Updates the slot in memory. Succeeds also if the slot is broken. Idempotent.
-Status StreamService::move_slot_to_reader(const ReaderRequest& request) {
+Status SlotRequests::move_slot_to_reader(const ReaderRequest& request) {
   Slot* slot = slot_table_.find_slot(request.replica);
   if (!slot) return make_missing_slot_error(context_.metadata.configuration, request.replica);
   if (slot->state == SlotState::kBroken) return {};
   // A broken slot's removal needed no substitute, so it must not become the last usable replica.
-  if (slot->state != SlotState::kActive && is_removal_prepared(*slot)) {
+  if (slot->state != SlotState::kActive && slots_.is_removal_prepared(*slot)) {
     return make_error(ErrorCode::kUnavailable, "stream {}: replica {} is being removed",
                       context_.get_name(), slot->replica);
   }
-  LogCursor* earlier_reader = find_reader(request.replica);
+  LogCursor* earlier_reader = forwarder_.find_reader(request.replica);
   if (Status range = check_reader_range(request); !range) {
     if (!request.is_replica_position || range.error().code != ErrorCode::kLogNotRetained)
       return range;
     // While the replica has a live session, this request may be a late one from before it.
-    if (is_sealed() || earlier_reader) {
+    if (context_.is_sealed() || earlier_reader) {
       return make_error(ErrorCode::kUnavailable, "{}; the slot cannot break now",
                         range.error().message);
     }
-    break_slot(*slot, range.error().message);
+    slots_.break_slot(*slot, range.error().message);
     return {};
   }
   if (earlier_reader) {
@@ -116,13 +59,14 @@ Status StreamService::move_slot_to_reader(const ReaderRequest& request) {
              request.start_lsn);
   }
   slot->state = SlotState::kActive;
-  if (request.is_replica_position) slot->flush_lsn = std::min(request.start_lsn, get_commit_lsn());
+  if (request.is_replica_position)
+    slot->flush_lsn = std::min(request.start_lsn, context_.get_commit_lsn());
   return {};
 }
 
-void StreamService::open_reader(const ReaderRequest& request,
-                                Callback<std::unique_ptr<StreamReader>> on_done) {
-  if (request.replica.empty() && readers_.size() >= kMaxReaderCount) {
+void SlotRequests::open_reader(const ReaderRequest& request,
+                               Callback<std::unique_ptr<StreamReader>> on_done) {
+  if (request.replica.empty() && forwarder_.get_reader_count() >= kMaxReaderCount) {
     return on_done(make_error(ErrorCode::kLimitExceeded, "stream {}: the limit is {} readers",
                               context_.get_name(), kMaxReaderCount));
   }
@@ -144,17 +88,15 @@ void StreamService::open_reader(const ReaderRequest& request,
       return on_done(make_error(make_broken_slot_error(context_.get_name(), *slot)));
     }
   }
-  auto reader = std::make_unique<LogCursor>(*this, context_, request);
-  readers_.push_back(reader.get());
-  schedule_update();
-  on_done(std::unique_ptr<StreamReader>(std::move(reader)));
+  on_done(forwarder_.add_reader(request));
 }
 
-Status StreamService::check_dispensable(const Slot& slot) const {
-  const RetentionPolicyInput input = make_policy_input();
-  SlotSet substitutes = RetentionPolicy::find_usable_slots(slot_table_, input);
+Status SlotRequests::check_dispensable(const Slot& slot) const {
+  SlotSet substitutes = retention_.find_usable_slots();
   substitutes.reset(&slot - slot_table_.slots.data());
-  if (slot.state == SlotState::kBroken || !input.require_replica || substitutes.any()) return {};
+  if (slot.state == SlotState::kBroken || !context_.metadata.configuration.require_replica ||
+      substitutes.any())
+    return {};
   // A reconfiguration gives this state to an intact replica whose position no member knew.
   if (slot.state == SlotState::kResyncing) {
     return make_error(ErrorCode::kUnavailable,
@@ -168,25 +110,24 @@ Status StreamService::check_dispensable(const Slot& slot) const {
                     slot.replica, context_.get_name());
 }
 
-void StreamService::prepare_removal(const std::string& replica, Callback<EmptyResponse> on_done) {
+void SlotRequests::prepare_removal(const std::string& replica, Callback<EmptyResponse> on_done) {
   const Slot* slot = slot_table_.find_slot(replica);
   if (!slot) return on_done(make_missing_slot_error(context_.metadata.configuration, replica));
   if (const Status status = check_dispensable(*slot); !status) {
     return on_done(make_error(status.error()));
   }
-  if (!is_removal_prepared(*slot)) context_.metadata.prepared_removals.push_back(replica);
+  if (!slots_.is_removal_prepared(*slot)) context_.metadata.prepared_removals.push_back(replica);
   log_info("stream {}: the removal of slot {} is prepared", context_.get_name(), replica);
   context_.store.save([on_done](const Status& saved) {
     saved ? on_done(EmptyResponse{}) : on_done(make_error(saved.error()));
   });
 }
 
-void StreamService::begin_resync(const BeginResync& request,
-                                 Callback<BeginResyncResponse> on_done) {
+void SlotRequests::begin_resync(const BeginResync& request, Callback<BeginResyncResponse> on_done) {
   const std::string& replica = request.replica;
   Slot* slot = slot_table_.find_slot(replica);
   if (!slot) return on_done(make_missing_slot_error(context_.metadata.configuration, replica));
-  if (is_sealed()) {
+  if (context_.is_sealed()) {
     return on_done(
         make_error(ErrorCode::kUnavailable,
                    "stream {}: promised_term={} is not active yet, so no slot can change",
@@ -196,10 +137,10 @@ void StreamService::begin_resync(const BeginResync& request,
       !status) {
     return on_done(make_error(status.error()));
   }
-  if (LogCursor* reader = find_reader(replica)) {
+  if (LogCursor* reader = forwarder_.find_reader(replica)) {
     reader->close({ErrorCode::kUnavailable, "a resync of the replica began"});
   }
-  slot_table_.begin_resync(*slot, get_commit_lsn());
+  slot_table_.begin_resync(*slot, context_.get_commit_lsn());
   log_info("stream {}: slot {} is resyncing from pinned_lsn={}", context_.get_name(), replica,
            slot->flush_lsn);
   context_.store.save([pinned_lsn = slot->flush_lsn, on_done](const Status& saved) {

@@ -1,0 +1,77 @@
+#include "witness/acknowledger.h"
+
+#include <algorithm>
+
+namespace walwitness {
+
+Acknowledger::Acknowledger(StreamContext context, const SlotTracker& slots,
+                           StreamRetention& retention, LogQueue& tail, Task on_commit)
+    : context_(context),
+      slots_(slots),
+      retention_(retention),
+      tail_(tail),
+      on_commit_(std::move(on_commit)),
+      acknowledged_lsn_(context.adapter.is_durable_log_committed()
+                            ? context.metadata.configuration.history.back().start_lsn
+                            : context.get_commit_lsn()),
+      primary_message_time_(context.shard.loop.get_time()) {}
+
+Acknowledger::~Acknowledger() {
+  if (writer_) writer_->detach();
+}
+
+std::unique_ptr<StreamWriter> Acknowledger::open_writer(StreamWriter::Handlers handlers) {
+  close_writer({ErrorCode::kUnavailable, "a newer writer session replaced this one"});
+  auto writer = std::make_unique<LogAppender>(*this, context_, std::move(handlers));
+  writer_ = writer.get();
+  writer_->raise_progress(compute_progress());
+  primary_message_time_ = context_.shard.loop.get_time();
+  return writer;
+}
+
+void Acknowledger::close_writer(const Error& error) {
+  if (writer_) writer_->close(error);
+}
+
+void Acknowledger::remove_writer() {
+  writer_ = nullptr;
+  context_.log.drop_partial_record();
+  tail_.truncate(context_.log.get_end_lsn());
+}
+
+void Acknowledger::store_log(Bytes data, Lsn previous_record_end_lsn, Lsn record_end_lsn) {
+  retention_.record_boundary_step(previous_record_end_lsn, record_end_lsn);
+  tail_.append(data);
+  context_.log.find_head()->append(std::move(data), {record_end_lsn, context_.get_commit_lsn()});
+}
+
+bool Acknowledger::may_acknowledge() const {
+  return !context_.metadata.configuration.require_replica ||
+         (std::ranges::any_of(context_.metadata.slot_table.slots,
+                              [this](const Slot& slot) { return slots_.can_take_over(slot); }) &&
+          has_active_slot(context_.store.get_durable_slots()));
+}
+
+WriterProgress Acknowledger::compute_progress() {
+  const LogPositions& head = context_.log.find_head()->get_positions();
+  const Lsn limit_lsn =
+      retention_.apply_policy(writer_ ? writer_->get_record_end_lsn() : head.write_lsn);
+  if (may_acknowledge()) acknowledged_lsn_ = head.record_end_lsn;
+  return {acknowledged_lsn_, limit_lsn};
+}
+
+void Acknowledger::update() {
+  const WriterProgress progress = compute_progress();
+  if (!writer_) return;
+  const uint64_t partial_bytes = writer_->get_write_lsn() - writer_->get_record_end_lsn();
+  if (partial_bytes > retention_.get_limits().cap_bytes &&
+      !has_space_past_cap(context_.device.get_usage())) {
+    return writer_->close(
+        {ErrorCode::kNoSpace,
+         fmt::format("stream {}: the device is full after {} bytes of the record at lsn={}",
+                     context_.get_name(), partial_bytes, writer_->get_record_end_lsn())});
+  }
+  if (writer_->raise_progress(progress)) writer_->notify_progress();
+}
+
+}  // namespace walwitness

@@ -1,0 +1,92 @@
+#include "witness/slot_tracker.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+
+namespace walwitness {
+
+bool SlotTracker::is_connected(const Slot& slot) const {
+  return forwarder_.find_reader(slot.replica) != nullptr;
+}
+
+bool SlotTracker::is_removal_prepared(const Slot& slot) const {
+  return std::ranges::count(context_.metadata.prepared_removals, slot.replica) > 0;
+}
+
+bool SlotTracker::can_take_over(const Slot& slot) const {
+  return slot.state == SlotState::kActive && !is_removal_prepared(slot) &&
+         !context_.log.find_gap({slot.flush_lsn, context_.get_commit_lsn()});
+}
+
+Lsn SlotTracker::get_needed_lsn(const Slot& slot) const {
+  const LogCursor* reader = forwarder_.find_reader(slot.replica);
+  return std::min(context_.adapter.get_retained_lsn(slot.flush_lsn),
+                  reader ? reader->get_next_lsn() : kMaxLsn);
+}
+
+Lsn SlotTracker::get_floor_lsn() const {
+  Lsn floor_lsn = context_.get_commit_lsn();
+  for (const Slot& slot : slot_table_.slots) {
+    if (slot.state != SlotState::kBroken) floor_lsn = std::min(floor_lsn, get_needed_lsn(slot));
+  }
+  return floor_lsn;
+}
+
+/// Connected replicas come first, and then those that need the least.
+std::vector<Lsn> SlotTracker::list_needed_lsns() const {
+  if (!context_.log.find_gap({get_floor_lsn(), context_.get_commit_lsn()})) return {};
+  std::vector<Lsn> needed_lsns;
+  for (const bool is_connected_group : {true, false}) {
+    const size_t group_start = needed_lsns.size();
+    for (const Slot& slot : slot_table_.slots) {
+      if (slot.state != SlotState::kBroken && is_connected(slot) == is_connected_group) {
+        needed_lsns.push_back(get_needed_lsn(slot));
+      }
+    }
+    std::sort(needed_lsns.begin() + group_start, needed_lsns.end(), std::greater());
+  }
+  return needed_lsns;
+}
+
+ReadPriority SlotTracker::get_read_priority(const LogCursor& reader, uint64_t cap_bytes) const {
+  const bool has_better_replica = std::ranges::any_of(slot_table_.slots, [&](const Slot& slot) {
+    const LogCursor* other = forwarder_.find_reader(slot.replica);
+    return other && other != &reader && can_take_over(slot) &&
+           other->get_next_lsn() >= forwarder_.get_tail().get_start_lsn();
+  });
+  if (has_better_replica || reader.get_replica().empty()) return ReadPriority::kBackground;
+  // Commits are about to wait for this replica.
+  const bool is_near_cap = context_.get_commit_lsn() - reader.get_next_lsn() >= cap_bytes / 2;
+  return is_near_cap ? ReadPriority::kForeground : ReadPriority::kGuaranteed;
+}
+
+/// Compares the positions with their saved values. Without slots, commit_lsn alone frees log.
+bool SlotTracker::has_slot_advanced(uint64_t min_bytes) const {
+  const std::vector<Slot>& durable = context_.store.get_durable_slots();
+  const std::vector<Slot>& slots = slot_table_.slots;
+  bool has_pinning_slot = false;
+  for (size_t index = 0; index < std::min(slots.size(), durable.size()); ++index) {
+    if (slots[index].flush_lsn - durable[index].flush_lsn >= min_bytes) return true;
+    has_pinning_slot |= slots[index].state != SlotState::kBroken;
+  }
+  return !has_pinning_slot &&
+         context_.metadata.commit_lsn - context_.store.get_durable_commit_lsn() >= min_bytes;
+}
+
+void SlotTracker::break_slot(Slot& slot, std::string_view cause) {
+  log_warning("stream {}: slot {} at flush_lsn={} is broken: {}", context_.get_name(), slot.replica,
+              slot.flush_lsn, cause);
+  slot.state = SlotState::kBroken;
+  context_.store.save();
+}
+
+void SlotTracker::break_slots_below(Lsn lsn, const Error& error) {
+  for (Slot& slot : slot_table_.slots) {
+    if (slot.state != SlotState::kBroken && get_needed_lsn(slot) <= lsn) {
+      break_slot(slot, error.message);
+    }
+  }
+}
+
+}  // namespace walwitness

@@ -1,0 +1,157 @@
+#include "witness/stream_retention.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace walwitness {
+
+StreamRetention::StreamRetention(StreamContext context, SlotTracker& slots)
+    : context_(context),
+      slot_table_(context.metadata.slot_table),
+      slots_(slots),
+      policy_(context.shard.options),
+      archive_(context),
+      backfill_(context, {.list_needed_lsns =
+                              [this] {
+                                std::vector<Lsn> needed_lsns = slots_.list_needed_lsns();
+                                needed_lsns.push_back(archive_.get_needed_lsn());
+                                return needed_lsns;
+                              },
+                          .on_unavailable =
+                              [this](Lsn lsn, const Error& error) {
+                                slots_.break_slots_below(lsn, error);
+                                archive_.skip_missing_log(lsn);
+                              }}),
+      save_time_(context.shard.loop.get_time()) {}
+
+Lsn StreamRetention::get_cap_lsn() const {
+  if (!context_.metadata.configuration.require_replica) return kMaxLsn;
+  Lsn cap_lsn;
+  for (const Slot& slot : slot_table_.slots) {
+    if (slot.state != SlotState::kActive) continue;
+    cap_lsn = std::max(cap_lsn, slot.flush_lsn + get_slot_cap(slot));
+  }
+  return cap_lsn;
+}
+
+RetentionPolicyInput StreamRetention::make_policy_input() const {
+  const LogPositions& head = context_.log.find_head()->get_positions();
+  RetentionPolicyInput input{.limits = limits_,
+                             .require_replica = context_.metadata.configuration.require_replica,
+                             .is_sealed = context_.is_sealed(),
+                             .commit_lsn = context_.get_commit_lsn(),
+                             .record_end_lsn = head.write_lsn,
+                             .write_lsn = head.write_lsn,
+                             .now = context_.shard.loop.get_time()};
+  const std::vector<Slot>& slots = slot_table_.slots;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    input.connected_slots[index] =
+        slots_.is_connected(slots[index]) && slots_.can_take_over(slots[index]);
+  }
+  return input;
+}
+
+SlotSet StreamRetention::find_usable_slots() const {
+  return RetentionPolicy::find_usable_slots(slot_table_, make_policy_input());
+}
+
+Lsn StreamRetention::apply_policy(Lsn record_end_lsn) {
+  const Configuration& configuration = context_.metadata.configuration;
+  const LogPositions& head = context_.log.find_head()->get_positions();
+  const DeviceUsage usage = context_.device.get_usage();
+  context_.device.report_usage(usage);
+  limits_ = compute_stream_limits(context_.shard.options, usage, context_.log.get_stored_bytes(),
+                                  configuration.retention_cap_bytes);
+  RetentionPolicyInput input = make_policy_input();
+  input.record_end_lsn = record_end_lsn;
+  std::vector<Slot>& slots = slot_table_.slots;
+  RetentionPolicy::clear_finished_resyncs(slot_table_, input);
+  const RetentionDecision decision = policy_.evaluate(slot_table_, input);
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (!decision.slots_to_break[index]) continue;
+    Slot& slot = slots[index];
+    slots_.break_slot(slot, fmt::format("its lag={} exceeds the cap={}",
+                                        format_size(input.commit_lsn - slot.flush_lsn),
+                                        format_size(get_slot_cap(slot))));
+  }
+  evictable_slots_ = decision.evictable_slots;
+  evict_slots(decision.evictable_slots & ~decision.slots_to_break);
+  const Lsn window_end_lsn = head.flush_lsn + limits_.window_bytes;
+  if (decision.is_near_cap && decision.limit_lsn < window_end_lsn) {
+    last_throttle_ = {input.now,
+                      decision.limiting_slot ? slots[*decision.limiting_slot].replica : ""};
+  }
+  return std::min(window_end_lsn, decision.limit_lsn);
+}
+
+void StreamRetention::evict_slots(SlotSet evictable_slots) {
+  const Lsn eviction_lsn = context_.log.find_head()->take_eviction_lsn();
+  if (eviction_lsn == Lsn{}) return;
+  // Another evictable slot may be the substitute on which each of them relies.
+  const SlotSet usable = find_usable_slots();
+  std::vector<Slot>& slots = slot_table_.slots;
+  std::optional<size_t> best_index;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (usable[index] && (!best_index || slots[index].flush_lsn > slots[*best_index].flush_lsn))
+      best_index = index;
+  }
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (!evictable_slots[index] || index == best_index || slots[index].flush_lsn >= eviction_lsn)
+      continue;
+    slots_.break_slot(slots[index],
+                      fmt::format("its lag={} pins segments that the journal needs",
+                                  format_size(context_.get_commit_lsn() - slots[index].flush_lsn)));
+  }
+}
+
+void StreamRetention::update_retention_class(TimePoint now) {
+  LifetimeEstimator::Sample sample{.time = now,
+                                   .commit_lsn = context_.get_commit_lsn(),
+                                   .slot_lsn = context_.get_commit_lsn(),
+                                   .needed_lsn = get_needed_lsn()};
+  Lsn unevictable_lsn = std::min(sample.commit_lsn, archive_.get_needed_lsn());
+  for (size_t index = 0; index < slot_table_.slots.size(); ++index) {
+    const Slot& slot = slot_table_.slots[index];
+    if (slot.state == SlotState::kBroken) continue;
+    sample.slot_lsn = std::min(sample.slot_lsn, slot.flush_lsn);
+    if (!evictable_slots_[index]) unevictable_lsn = std::min(unevictable_lsn, slot.flush_lsn);
+    sample.has_disconnected_slot |= !slots_.is_connected(slot);
+  }
+  sample.is_evictable = unevictable_lsn - sample.slot_lsn > sample.commit_lsn - unevictable_lsn;
+  context_.log.find_head()->set_retention_class(lifetime_estimator_.classify(sample));
+}
+
+/// The next witness copies from the positions that Seal reported, so a sealed one frees nothing.
+void StreamRetention::release_log() {
+  if (context_.is_sealed()) return;
+  Lsn durable_lsn = context_.store.get_durable_commit_lsn();
+  for (const Slot& slot : context_.store.get_durable_slots()) {
+    if (slot.state != SlotState::kBroken) durable_lsn = std::min(durable_lsn, slot.flush_lsn);
+  }
+  archive_.enforce_cap(context_.get_commit_lsn(), limits_.cap_bytes);
+  context_.log.release(std::min(get_needed_lsn(), context_.adapter.get_retained_lsn(durable_lsn)));
+}
+
+void StreamRetention::save_advanced_slots() {
+  if (!context_.store.is_saving() && slots_.has_slot_advanced(limits_.save_bytes))
+    context_.store.save();
+}
+
+void StreamRetention::handle_saved() {
+  save_time_ = context_.shard.loop.get_time();
+  release_log();
+}
+
+void StreamRetention::handle_tick(TimePoint now) {
+  if (!context_.store.is_saving() &&
+      now - save_time_ >= context_.shard.options.slot_save_interval &&
+      slots_.has_slot_advanced(1)) {
+    context_.store.save();
+  }
+  release_log();
+  if (!context_.is_sealed()) backfill_.update();
+  update_retention_class(now);
+}
+
+}  // namespace walwitness
