@@ -30,6 +30,7 @@ def add_up_arguments(parser: ArgumentParser) -> None:
         ("--streams", 0, 1300, 1, "streams, each with its primary in home"),
         ("--replicas", 0, 32, 2, "replicas per stream, alternately in east and west"),
         ("--log-hosts", 1, 100, 2, "log hosts in home; east and west have up to 2"),
+        ("--witnesses", 1, 2, 1, "witnesses per stream"),
     ):
         add(
             flag,

@@ -54,6 +54,8 @@ def create_lab(directory: Path, options: Options) -> Lab:
         raise LabError("etcd is not on PATH; install the package etcd-server")
     if options.agents and options.database != "postgres":
         raise LabError("--agents needs --database postgres")
+    if options.log_hosts < options.witnesses:
+        raise LabError(f"--witnesses {options.witnesses} needs as many --log-hosts")
     options.proxy_all_links |= not can_cut_direct_links()
     lab = Lab(directory, secrets.token_hex(6), options)
     nodes.get_database(lab).adjust_options()
@@ -65,6 +67,7 @@ def create_lab(directory: Path, options: Options) -> Lab:
         nodes.get_database(lab).prepare_lab()
         start_servers(lab)
         create_streams(lab)
+        wait_for_witnesses(lab)
         wait_for_protection(lab)
         nodes.start_agents(lab, lab.nodes)
     except BaseException:
@@ -182,6 +185,17 @@ def create_streams(lab: Lab) -> None:
         list(executor.map(create_stream, range(lab.options.streams)))
     finally:
         executor.shutdown(wait=False, cancel_futures=True)
+
+
+def wait_for_witnesses(lab: Lab) -> None:
+    def check_witnesses() -> None:
+        for stream in json.loads(run_operator_command(lab, "status", "--json"))["streams"]:
+            count = sum(bool(witness["flush_lsn"]) for witness in stream["witnesses"])
+            if count < lab.options.witnesses:
+                raise LabError(f"{stream['name']} has log on {count} witnesses")
+
+    if lab.options.witnesses > 1:
+        wait_until_ready(lab, lab.select_nodes("controller")[0], check_witnesses)
 
 
 def wait_for_protection(lab: Lab) -> None:

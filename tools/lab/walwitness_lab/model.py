@@ -49,6 +49,7 @@ class Options:
     postgres_module: str | None = None
     agents: bool = False
     agent_flags: list[str] = field(default_factory=list)
+    witnesses: int = 1
 
 
 @dataclass

@@ -92,6 +92,8 @@ def run_walwitness(arguments: Sequence[str], unreported_arguments: Sequence[str]
 
 def get_placement_flags(lab: Lab, replicas: Sequence[Node], host: Node) -> list[str]:
     flags = [f"--log-host={host.name}"]
+    if lab.options.witnesses > 1:
+        flags.append(f"--witnesses={lab.options.witnesses}")
     if lab.options.stream_cap is not None:
         flags.append(f"--cap={lab.options.stream_cap}")
     if not replicas:
