@@ -1,8 +1,10 @@
 /// What the witness and walwitness.so agree on. Depends on neither's other headers.
 #pragma once
 
+#include <charconv>
 #include <cstdint>
 #include <cstring>
+#include <string_view>
 
 namespace walwitness::postgres {
 
@@ -16,11 +18,53 @@ constexpr uint64_t encode_end_lsn(uint64_t end_lsn, bool is_confirmed) {
   return is_confirmed ? end_lsn | kConfirmedEndFlag : end_lsn & ~kConfirmedEndFlag;
 }
 
+/// Begins the name of every slot and connection that this system creates on a database node.
+inline constexpr std::string_view kNamePrefix = "walwitness_";
+inline constexpr std::string_view kRevisionInfix = "revision_";
+
 /// Whether `application_name` is that of a connection which this system opens itself. The module
 /// sends such a connection all WAL, confirmed or not.
 inline bool is_internal_connection(const char* application_name) {
-  constexpr char kPrefix[] = "walwitness_";
-  return std::strncmp(application_name, kPrefix, sizeof(kPrefix) - 1) == 0;
+  return std::strncmp(application_name, kNamePrefix.data(), kNamePrefix.size()) == 0;
+}
+
+/// An element of synchronous_standby_names: walwitness_<term>, walwitness_<term>_<revision> for the
+/// witness that this revision added, or the marker walwitness_<term>_revision_<revision>.
+struct WitnessName {
+  /// 0 for any other text.
+  uint64_t term = 0;
+  uint64_t revision = 0;
+  /// No client has this name. It records the revision that the list belongs to.
+  bool is_marker = false;
+  bool operator==(const WitnessName&) const = default;
+};
+
+/// Removes a positive decimal number from the start of `text`. Returns 0 if there is none.
+inline uint64_t take_number(std::string_view& text) {
+  uint64_t number = 0;
+  if (text.empty() || text.front() == '0') return 0;
+  const char* end = std::from_chars(text.data(), text.data() + text.size(), number).ptr;
+  text.remove_prefix(static_cast<size_t>(end - text.data()));
+  return number;
+}
+
+inline bool take_prefix(std::string_view& text, std::string_view prefix) {
+  if (text.size() < prefix.size() || std::memcmp(text.data(), prefix.data(), prefix.size()) != 0) {
+    return false;
+  }
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+inline WitnessName decode_witness_name(std::string_view text) {
+  if (!take_prefix(text, kNamePrefix)) return {};
+  WitnessName name{.term = take_number(text)};
+  if (take_prefix(text, "_")) {
+    name.is_marker = take_prefix(text, kRevisionInfix);
+    name.revision = take_number(text);
+    if (name.revision == 0) return {};
+  }
+  return name.term != 0 && text.empty() ? name : WitnessName{};
 }
 
 /// The application_name of a standby that fetches the end of a sealed primary's log, to replace it.

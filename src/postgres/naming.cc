@@ -18,8 +18,9 @@ Status check_single_host(const Member& node) {
 
 }  // namespace
 
-std::string get_witness_name(Term term) {
-  return fmt::format("{}{}", kNamePrefix, term);
+std::string get_witness_name(Term term, uint64_t added_revision) {
+  if (added_revision == 0) return fmt::format("{}{}", kNamePrefix, term);
+  return fmt::format("{}{}_{}", kNamePrefix, term, added_revision);
 }
 
 std::string get_slot_name(std::string_view replica) {

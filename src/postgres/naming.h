@@ -3,13 +3,12 @@
 #include <string>
 #include <string_view>
 
+#include "postgres/module_protocol.h"
 #include "walwitness/configuration.h"
 
 /// The names and settings on which the witness, the controller and the PostgreSQL nodes agree.
 namespace walwitness::postgres {
 
-/// Begins the name of every slot and connection that this system creates on a database node.
-inline constexpr std::string_view kNamePrefix = "walwitness_";
 /// The slot on the primary that follows the slowest active standby.
 inline constexpr std::string_view kRetentionSlotName = "walwitness_retention";
 /// The slot on the primary that follows the confirmed position, while synchronized_standby_slots
@@ -18,9 +17,8 @@ inline constexpr std::string_view kConfirmedSlotName = "walwitness_confirmed";
 /// The application_name of a witness's connections that acknowledge nothing.
 inline constexpr std::string_view kAuxiliaryApplicationName = "walwitness_auxiliary";
 
-/// Returns "walwitness_<term>": the witness's application_name and slot name on the primary, and
-/// the primary's synchronous_standby_names.
-std::string get_witness_name(Term term);
+/// Returns a witness's application_name and slot name on the primary; see WitnessName.
+std::string get_witness_name(Term term, uint64_t added_revision = 0);
 
 /// Returns a standby's primary_slot_name on the witness: `replica` in lower case, with '.' and '-'
 /// replaced by '_'.

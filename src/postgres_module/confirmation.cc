@@ -1,13 +1,12 @@
 #include "postgres_module/confirmation.h"
 
+#include "postgres/module_protocol.h"
 #include "postgres_module/output.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shared_memory.h"
 
 namespace walwitness::postgres_module {
 namespace {
-
-constexpr char kWitnessNamePrefix[] = "walwitness_";
 
 /// Values of `unconfirmed_lsn` that are not log positions. After a start or a promotion, any commit
 /// in the log may be unconfirmed.
@@ -36,10 +35,19 @@ WitnessProgress& get_witness_progress() {
 }
 
 bool is_witness_name(const char* name) {
-  constexpr size_t kPrefixLength = sizeof(kWitnessNamePrefix) - 1;
-  if (strncmp(name, kWitnessNamePrefix, kPrefixLength) != 0) return false;
-  const char* term = name + kPrefixLength;
-  return term[0] != '\0' && term[strspn(term, "0123456789")] == '\0';
+  const postgres::WitnessName parsed = postgres::decode_witness_name(name);
+  return parsed.term != 0 && !parsed.is_marker;
+}
+
+/// Counts the elements of `synchronous_standby_names` that satisfy `predicate`.
+template <typename Predicate>
+int count_listed_names(Predicate predicate) {
+  int match_count = 0;
+  const char* name = SyncRepConfig->member_names;
+  for (int index = 0; index < SyncRepConfig->nmembers; ++index, name += strlen(name) + 1) {
+    if (predicate(name)) ++match_count;
+  }
+  return match_count;
 }
 
 /// Commits skip the server's wait until the checkpointer has reloaded and set this flag.
@@ -98,8 +106,11 @@ void end_session_without_reply(XLogRecPtr lsn) {
 }  // namespace
 
 bool is_witness_configured() {
-  return SyncRepConfig != nullptr && SyncRepConfig->nmembers == 1 &&
-         is_witness_name(SyncRepConfig->member_names);
+  if (SyncRepConfig == nullptr || SyncRepConfig->num_sync != 1) return false;
+  const uint64 term = postgres::decode_witness_name(SyncRepConfig->member_names).term;
+  return term != 0 && SyncRepConfig->nmembers == count_listed_names([term](const char* name) {
+                        return postgres::decode_witness_name(name).term == term;
+                      });
 }
 
 XLogRecPtr get_confirmed_lsn() {
@@ -154,7 +165,8 @@ XLogRecPtr write_marker_record() {
 }
 
 bool is_configured_witness(const char* name) {
-  return is_witness_configured() && strcmp(name, SyncRepConfig->member_names) == 0;
+  return is_witness_configured() && is_witness_name(name) &&
+         count_listed_names([name](const char* listed) { return strcmp(listed, name) == 0; }) > 0;
 }
 
 bool is_protected() {
@@ -166,9 +178,9 @@ void require_protection() {
   if (is_protected()) return;
   if (!is_witness_configured()) {
     ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
-            errmsg("synchronous_standby_names is \"%s\", but walwitness.enforce requires the "
-                   "single name %s<term>",
-                   SyncRepStandbyNames, kWitnessNamePrefix),
+            errmsg("synchronous_standby_names is \"%s\", but walwitness.enforce requires it to "
+                   "list only the witnesses of one term",
+                   SyncRepStandbyNames),
             errhint("Restore the setting. %s", kDetachHint));
   }
   if (unconfirmed_lsn == nullptr) {
@@ -184,7 +196,7 @@ void require_protection() {
     ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
             errmsg("witness %s has not confirmed the visible commits within "
                    "walwitness.confirmation_timeout (%d ms)",
-                   SyncRepConfig->member_names, settings.confirmation_timeout_ms),
+                   SyncRepStandbyNames, settings.confirmation_timeout_ms),
             errdetail("A failover could lose commits that this statement would see."),
             errhint("Check the stream with \"walwitness status\"."));
   }

@@ -9,10 +9,11 @@ namespace walwitness::postgres_module {
 /// How often a session that waits for the witness reads its position.
 inline constexpr long kPollIntervalMs = 2;
 
-/// Whether `synchronous_standby_names` is exactly the name of a witness.
+/// Whether `synchronous_standby_names` lets any one of a term's witnesses, and nothing else,
+/// release a commit.
 bool is_witness_configured();
 
-/// Whether `synchronous_standby_names` is exactly the witness `name`.
+/// Whether that holds, and the witness `name` is one of them.
 bool is_configured_witness(const char* name);
 
 /// Returns the highest position that a witness is known to have flushed while
@@ -39,7 +40,7 @@ XLogRecPtr write_marker_record();
 bool is_protected();
 
 /// Returns once commits wait for the witness alone and it has confirmed every visible commit.
-/// Raises an error if `synchronous_standby_names` does not name only the witness, if the statement
+/// Raises an error if `synchronous_standby_names` does not list only witnesses, if the statement
 /// is canceled, or after `walwitness.confirmation_timeout`. Requires that recovery has ended.
 void require_protection();
 

@@ -26,45 +26,66 @@ bool can_access_data(const volatile PgBackendStatus& entry) {
          strncmp(entry.st_appname, kPatroniName, sizeof(kPatroniName) - 1) != 0;
 }
 
+/// Results of `read_module_inode` that are no inode.
+constexpr uint64 kNoModule = 0;
+constexpr uint64 kNoProcess = PG_UINT64_MAX;
+
 /// The memory map also shows an earlier release of the module, which registers nowhere. That of a
 /// process which is exiting is missing or empty.
-bool lacks_module(pid_t pid) {
+uint64 read_module_inode(pid_t pid) {
   char line[MAXPGPATH];
   snprintf(line, sizeof(line), "/proc/%d/maps", pid);
   FILE* file = AllocateFile(line, "r");
-  if (file == nullptr) return errno != ENOENT && errno != ESRCH;
-  bool has_module = false;
-  while (!has_module && fgets(line, sizeof(line), file) != nullptr) {
-    has_module = strstr(line, "/walwitness.so") != nullptr;
+  if (file == nullptr) return errno == ENOENT || errno == ESRCH ? kNoProcess : kNoModule;
+  uint64 inode = kNoModule;
+  while (inode == kNoModule && fgets(line, sizeof(line), file) != nullptr) {
+    if (strstr(line, "/walwitness.so") == nullptr) continue;
+    // The fields are address range, permissions, offset, device and inode.
+    inode = strtoull(strchr(strchr(line, ':'), ' '), nullptr, 10);
   }
   const bool is_running = fseek(file, 0, SEEK_SET) == 0 && fgetc(file) != EOF;
   FreeFile(file);
-  return is_running && !has_module;
+  return is_running ? inode : kNoProcess;
+}
+
+/// Returns the PIDs of the first processes for which `is_listed(index, entry)` holds.
+template <typename Predicate>
+const char* list_processes(Predicate is_listed) {
+  static char text[kMaxListedCount * sizeof(" 2147483647")];
+  text[0] = '\0';
+  if (settings.covers_replication) return text;
+  const volatile PgBackendStatus* entries = get_status_array();
+  for (int index = 0, count = 0; index < MaxBackends && count < kMaxListedCount; ++index) {
+    const pid_t pid = entries[index].st_procpid;
+    if (pid == 0 || !is_listed(index, entries[index])) continue;
+    const size_t length = strlen(text);
+    snprintf(text + length, sizeof(text) - length, count++ == 0 ? "%d" : " %d", pid);
+  }
+  return text;
 }
 
 }  // namespace
 
 const char* list_uncovered_processes() {
-  static char text[kMaxListedCount * sizeof(" 2147483647")];
-  text[0] = '\0';
-  if (settings.covers_replication) return text;
   if (covered_start_times == nullptr) {
     covered_start_times = static_cast<TimestampTz*>(MemoryContextAllocZero(
         TopMemoryContext, static_cast<size_t>(MaxBackends) * sizeof(TimestampTz)));
   }
-  const volatile PgBackendStatus* entries = get_status_array();
-  for (int index = 0, count = 0; index < MaxBackends && count < kMaxListedCount; ++index) {
-    const TimestampTz start_time = entries[index].st_proc_start_timestamp;
-    const pid_t pid = entries[index].st_procpid;
-    if (start_time == covered_start_times[index] || !can_access_data(entries[index])) continue;
-    if (lacks_module(pid)) {
-      const size_t length = strlen(text);
-      snprintf(text + length, sizeof(text) - length, count++ == 0 ? "%d" : " %d", pid);
-    } else {
-      covered_start_times[index] = start_time;
-    }
-  }
-  return text;
+  return list_processes([](int index, const volatile PgBackendStatus& entry) {
+    const TimestampTz start_time = entry.st_proc_start_timestamp;
+    if (start_time == covered_start_times[index] || !can_access_data(entry)) return false;
+    if (read_module_inode(entry.st_procpid) == kNoModule) return true;
+    covered_start_times[index] = start_time;
+    return false;
+  });
+}
+
+const char* list_outdated_processes() {
+  const uint64 own_inode = read_module_inode(MyProcPid);
+  return list_processes([own_inode](int /*index*/, const volatile PgBackendStatus& entry) {
+    const uint64 inode = read_module_inode(entry.st_procpid);
+    return inode != own_inode && inode != kNoModule && inode != kNoProcess;
+  });
 }
 
 }  // namespace walwitness::postgres_module

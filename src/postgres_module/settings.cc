@@ -51,6 +51,13 @@ void define_settings() {
       &uncovered_processes, "", PGC_INTERNAL,
       GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr,
       list_uncovered_processes);
+  static char* outdated_processes = nullptr;
+  DefineCustomStringVariable(
+      "walwitness.outdated_processes",
+      "Shows the PIDs of some sessions that have another copy of the module.", nullptr,
+      &outdated_processes, "", PGC_INTERNAL,
+      GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr,
+      list_outdated_processes);
   DefineCustomEnumVariable("walwitness.enforce", "Requires the witness to confirm every commit.",
                            kDetachHint, &settings.enforce, kDefaults.enforce, kEnforcementOptions,
                            PGC_SIGHUP, 0, check_enforcement, nullptr, nullptr);

@@ -3,6 +3,7 @@ module, to show the behavior that the module prevents."""
 
 import os
 import re
+import shutil
 import signal
 import threading
 from concurrent import futures
@@ -249,6 +250,38 @@ def test_remote_apply_is_refused(server):
     with pytest.raises(errors.FeatureNotSupported, match="remote_apply"):
         server.connect_client("-c synchronous_commit=remote_apply").execute(INSERT)
     assert server.count_visible_rows() == 0
+
+
+@with_module
+@pytest.mark.parametrize("witness", [WITNESS, "walwitness_1_4"])
+def test_either_listed_witness_releases_a_canceled_commit(server, witness):
+    names = f"ANY 1 ({WITNESS}, walwitness_1_4, walwitness_1_revision_5)"
+    server.alter_system(NAMES, names)
+    server.start_receiver("walwitness_1_3")
+    client = server.connect_client()
+    commit = server.start_waiting(client, INSERT)
+    client.cancel()
+    server.complete_with_witness(commit, name=witness)
+    assert client.notices == []
+
+
+@with_module
+@pytest.mark.parametrize("names", [f"ANY 1 ({WITNESS}, walwitness_2)", f"ANY 2 ({WITNESS})"])
+def test_list_with_two_terms_or_another_quorum_is_refused(server, names):
+    server.alter_system(NAMES, names)
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match=NAMES):
+        server.connect_client().execute(INSERT)
+
+
+@pytest.mark.parametrize("server", ["session_preload_libraries"], indirect=True)
+def test_sessions_with_a_replaced_module_file_are_listed(server):
+    setting = "SHOW walwitness.outdated_processes"
+    old_session = server.connect_client()
+    assert query_value(server.connect("postgres"), setting) == ""
+    replacement = shutil.copy(server.module_path, server.directory / "replacement")
+    os.replace(replacement, server.module_path)
+    pids = query_value(server.connect("postgres"), setting).split()
+    assert str(old_session.info.backend_pid) in pids
 
 
 @pytest.mark.parametrize("names", ["", STANDBY, "*", f"{STANDBY}, {WITNESS}"])
