@@ -1,13 +1,13 @@
-#include "client/node.h"
-
 #include "base/check.h"
 #include "base/logging.h"
 #include "base/units.h"
+#include "client/registry_verifier.h"
+#include "client/request_server.h"
+#include "registry/node_registration.h"
 
 namespace walwitness {
 namespace {
 
-constexpr Duration kMaintenanceDelay = std::chrono::milliseconds(10);
 constexpr Duration kMinStallTimeout = std::chrono::milliseconds(100);
 
 Status validate_options(const DatabaseNodeOptions& options) {
@@ -28,6 +28,161 @@ Status validate_options(const DatabaseNodeOptions& options) {
   return {};
 }
 
+/// Creates and connects the parts of a database node, and passes the registry's records to them.
+class Node final : public DatabaseNode {
+ public:
+  Node(EventLoop& loop, StateMachine& state_machine, DatabaseNodeOptions options)
+      : loop_(loop),
+        state_machine_(state_machine),
+        options_(std::move(options)),
+        incarnation_{loop.generate_random() | 1} {}
+  Status open(Registry& registry);
+
+  Result<Lsn> append(std::string_view payload) override;
+  bool is_full() const override { return roles_->get_storage().is_full(); }
+  void confirm_term(Callback<void> on_done) override;
+  DatabaseNodeStatus get_status() const override;
+
+ private:
+  bool is_primary() {
+    return roles_->get_role() == NodeRole::kPrimary && roles_->get_primary().find_writer();
+  }
+  void receive_registry_entries(const std::vector<RegistryEntry>& entries);
+  void receive_stream_record(const StreamRecord& record);
+  void receive_verified_record(const StreamRecord& record);
+  void fail(const Error& error);
+
+  EventLoop& loop_;
+  StateMachine& state_machine_;
+  const DatabaseNodeOptions options_;
+  const Incarnation incarnation_;
+  std::unique_ptr<NodeLog> log_;
+  std::optional<AppliedState> state_;
+  std::optional<Membership> membership_;
+  /// Exists until the membership is verified.
+  std::optional<RegistryVerifier> verifier_;
+  std::optional<RoleCoordinator> roles_;
+  std::optional<RequestServer> requests_;
+  std::optional<NodeRegistration> registration_;
+  std::unique_ptr<RegistryWatch> watch_;
+  Lifetime lifetime_;
+};
+
+Status Node::open(Registry& registry) {
+  ASSIGN_OR_RETURN(log_, NodeLog::open(loop_, options_,
+                                       {.on_flushed = [this] { roles_->handle_flush(); },
+                                        .on_failed = [this](const Error& error) { fail(error); },
+                                        .on_damaged =
+                                            [this](Lsn begin_lsn, Lsn end_lsn) {
+                                              state_->record_log_damage(begin_lsn, end_lsn);
+                                            }}));
+  state_.emplace(loop_, options_, *log_, state_machine_,
+                 AppliedState::Handlers{.on_applied = [this] { roles_->handle_applied_records(); },
+                                        .on_changed = [this] { roles_->reconcile(); }});
+  RETURN_IF_ERROR(state_->recover());
+  membership_.emplace(options_, incarnation_, *log_);
+  const NodeContext context{loop_, options_, state_machine_, *log_, *state_, *membership_};
+  ASSIGN_OR_RETURN(auto background_loop, loop_.create_background_loop());
+  roles_.emplace(context, std::move(background_loop));
+
+  RpcServer& server = requests_.emplace(context, *roles_).get_server();
+  RETURN_IF_ERROR(server.listen(options_.listen_address));
+  const std::string address =
+      options_.advertise_address.empty() ? server.get_address() : options_.advertise_address;
+  registration_.emplace(loop_, registry, server,
+                        NodeRecord{options_.name, NodeKind::kDatabase, options_.zone, address,
+                                   options_.client_address, options_.stream},
+                        std::bind_front(&Node::fail, this));
+  verifier_.emplace(loop_, registry, options_.name, options_.stream,
+                    std::bind_front(&Node::receive_verified_record, this));
+  watch_ = registry.watch(kStreamKeyPrefix + options_.stream, Registry::Match::kKey,
+                          std::bind_front(&Node::receive_registry_entries, this));
+  const std::string unusable_reason = roles_->get_unusable_reason();
+  log_info("node {} of stream {} listens on {} with checkpoint_lsn={} and flush_lsn={}{}{}",
+           options_.name, options_.stream, address, state_->get_checkpoint_lsn(),
+           log_->get_positions().record_end_lsn,
+           unusable_reason.empty() ? "" : "; unusable: ", unusable_reason);
+  return {};
+}
+
+Result<Lsn> Node::append(std::string_view payload) {
+  if (!is_primary()) {
+    return make_error(ErrorCode::kNotPrimary, "node {} is not the primary of stream {}",
+                      options_.name, options_.stream);
+  }
+  RETURN_IF_ERROR(roles_->get_storage().check_record_size(payload.size()));
+  return roles_->get_primary().append(payload);
+}
+
+void Node::confirm_term(Callback<void> on_done) {
+  if (is_primary()) return roles_->get_primary().confirm_term(std::move(on_done));
+  loop_.defer(lifetime_.guard([this, on_done = std::move(on_done)] {
+    on_done(make_error(ErrorCode::kNotPrimary, "node {} is not the primary", options_.name));
+  }));
+}
+
+DatabaseNodeStatus Node::get_status() const {
+  return {roles_->get_role(), log_->get_active_term(), log_->get_positions().record_end_lsn,
+          state_->get_applied_lsn()};
+}
+
+void Node::receive_registry_entries(const std::vector<RegistryEntry>& entries) {
+  for (const RegistryEntry& entry : entries) {
+    if (entry.revision == 0 || membership_->failure) continue;
+    if (const auto record = decode_record<StreamRecord>(entry.value)) {
+      receive_stream_record(*record);
+    } else {
+      log_error("node {}: ignoring registry key {}: {}", options_.name, entry.key, record.error());
+    }
+  }
+  roles_->reconcile();
+}
+
+void Node::receive_stream_record(const StreamRecord& record) {
+  const NodeMetadata& metadata = log_->get_metadata();
+  if (record.is_deleted) {
+    if (record.active.system_id != metadata.system_id || membership_->is_deleted) return;
+    log_warning("node {}: stream {} was deleted; data_directory={} is kept", options_.name,
+                options_.stream, options_.data_directory);
+    membership_->is_deleted = true;
+    return roles_->raise_promised_term(record.claimed_term);
+  }
+  const Status status = roles_->accept_configuration(record.active, record.claimed_term);
+  if (status) {
+    if (verifier_) verifier_->request_record();
+    return roles_->adopt_configuration(record.active);
+  }
+  // The watch can lag behind a request that announced a new database of the same name.
+  const bool is_outdated =
+      membership_->configuration && record.claimed_term < metadata.promised_term;
+  if (status.error().code != ErrorCode::kWrongSystemId) {
+    log_error("node {}: ignoring the registry's configuration: {}", options_.name, status.error());
+  } else if (!is_outdated) {
+    fail(status.error());
+  }
+}
+
+/// If `record` is newer than the configuration, the watch will deliver it and request another read.
+void Node::receive_verified_record(const StreamRecord& record) {
+  const std::optional<Configuration>& configuration = membership_->configuration;
+  if (!configuration || configuration->system_id != record.active.system_id ||
+      is_newer(record.active, *configuration)) {
+    return;
+  }
+  membership_->is_verified = true;
+  verifier_.reset();
+  roles_->reconcile();
+}
+
+void Node::fail(const Error& error) {
+  if (membership_->failure) return;
+  log_error("node {} stops: {}", options_.name, error);
+  membership_->failure = error;
+  state_->invalidate(error.message);
+  roles_->reconcile();
+  loop_.defer(lifetime_.guard([this, error] { state_machine_.handle_failure(error); }));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<DatabaseNode>> open_database_node(EventLoop& loop, Registry& registry,
@@ -37,194 +192,6 @@ Result<std::unique_ptr<DatabaseNode>> open_database_node(EventLoop& loop, Regist
   auto node = std::make_unique<Node>(loop, state_machine, options);
   RETURN_IF_ERROR(node->open(registry));
   return std::unique_ptr<DatabaseNode>(std::move(node));
-}
-
-Node::Node(EventLoop& loop, StateMachine& state_machine, DatabaseNodeOptions options)
-    : loop_(loop),
-      state_machine_(state_machine),
-      options_(std::move(options)),
-      incarnation_{loop.generate_random() | 1},
-      maintenance_timer_(loop.create_timer([this] { maintain_log(); })),
-      stall_timer_(loop.create_timer([this] { detect_stall(); })),
-      replica_retry_timer_(loop.create_timer([this] { reconcile(); })),
-      server_(loop) {}
-
-Status Node::open(Registry& registry) {
-  ASSIGN_OR_RETURN(log_, NodeLog::open(loop_, options_,
-                                       {.on_flushed = [this] { handle_flush(); },
-                                        .on_failed = [this](const Error& error) { fail(error); },
-                                        .on_damaged =
-                                            [this](Lsn begin_lsn, Lsn end_lsn) {
-                                              state_->record_log_damage(begin_lsn, end_lsn);
-                                            }}));
-  state_.emplace(loop_, options_, *log_, state_machine_,
-                 NodeState::Handlers{.on_applied = [this] { handle_applied_records(); },
-                                     .on_changed = [this] { reconcile(); }});
-  RETURN_IF_ERROR(state_->recover());
-  snapshot_server_.emplace(loop_, *state_, options_.snapshot_part_bytes);
-  max_log_bytes_ = log_->get_usable_bytes() / 8 * 7;
-  max_record_bytes_ = log_->get_max_usable_bytes() / 16 * 7;
-  detect_stall();
-  ASSIGN_OR_RETURN(auto background_loop, loop_.create_background_loop());
-  if (background_loop)
-    busy_reporter_.emplace(loop_, std::move(background_loop), options_.busy_timeout);
-
-  add_request_handlers();
-  RETURN_IF_ERROR(server_.listen(options_.listen_address));
-  const std::string address =
-      options_.advertise_address.empty() ? server_.get_address() : options_.advertise_address;
-  registration_.emplace(loop_, registry, server_,
-                        NodeRecord{options_.name, NodeKind::kDatabase, options_.zone, address,
-                                   options_.client_address, options_.stream},
-                        std::bind_front(&Node::fail, this));
-  record_verifier_.emplace(loop_, registry, options_.name, options_.stream,
-                           std::bind_front(&Node::receive_verified_record, this));
-  watch_ = registry.watch(kStreamKeyPrefix + options_.stream, Registry::Match::kKey,
-                          std::bind_front(&Node::receive_registry_entries, this));
-  const std::string unusable_reason = get_unusable_reason();
-  log_info("node {} of stream {} listens on {} with checkpoint_lsn={} and flush_lsn={}{}{}",
-           options_.name, options_.stream, address, state_->get_checkpoint_lsn(),
-           log_->get_positions().record_end_lsn,
-           unusable_reason.empty() ? "" : "; unusable: ", unusable_reason);
-  return {};
-}
-
-Result<Lsn> Node::append(std::string_view payload) {
-  if (role_ != NodeRole::kPrimary || !writer_) {
-    return make_error(ErrorCode::kNotPrimary, "node {} is not the primary of stream {}",
-                      options_.name, options_.stream);
-  }
-  // A record is released only after it is applied, so a larger one could fill the log for good.
-  if (payload.size() > max_record_bytes_) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "record has size={}; the local log's capacity permits {} bytes",
-                      payload.size(), max_record_bytes_);
-  }
-  ASSIGN_OR_RETURN(appended_lsn_, writer_->append(payload));
-  return appended_lsn_;
-}
-
-bool Node::is_full() const {
-  const bool is_full = writer_ && (writer_->is_full() || writer_->is_at_cap() || is_log_full());
-  is_space_awaited_ |= is_full;
-  // max_log_bytes_ may date from a full file system, and an idle node has no other event.
-  if (is_full) schedule_maintenance();
-  return is_full;
-}
-
-void Node::confirm_term(Callback<void> on_done) {
-  if (role_ != NodeRole::kPrimary || !writer_) {
-    return loop_.defer(lifetime_.guard([this, on_done = std::move(on_done)] {
-      on_done(make_error(ErrorCode::kNotPrimary, "node {} is not the primary", options_.name));
-    }));
-  }
-  confirmations_.push_back(std::move(on_done));
-  // The writer confirms in order. If it fails, the role changes, which fails the callbacks.
-  writer_->confirm_term([this](const Status& status) {
-    if (!status || confirmed_lsns_.size() == confirmations_.size()) return;
-    confirmed_lsns_.push_back(state_->get_applier().get_commit_lsn());
-    complete_confirmations();
-  });
-}
-
-/// A replica can already show committed log that this node has not applied yet.
-void Node::complete_confirmations() {
-  while (!confirmed_lsns_.empty() && confirmed_lsns_.front() <= state_->get_applied_lsn()) {
-    const Callback<void> on_confirmed = std::move(confirmations_.front());
-    confirmations_.pop_front();
-    confirmed_lsns_.pop_front();
-    on_confirmed({});
-  }
-}
-
-DatabaseNodeStatus Node::get_status() const {
-  return {role_, log_->get_active_term(), log_->get_positions().record_end_lsn,
-          state_->get_applied_lsn()};
-}
-
-void Node::handle_flush() {
-  state_->get_applier().schedule_delivery();
-  if (receiver_) receiver_->handle_progress();
-  schedule_maintenance();
-}
-
-void Node::handle_applied_records() {
-  if (receiver_) receiver_->handle_progress();
-  if (role_ != NodeRole::kPrimary) update_role();
-  complete_confirmations();
-  report_available_space();
-  schedule_maintenance();
-}
-
-void Node::receive_slots(const std::vector<Slot>& slots) {
-  // A new term ends the sessions of the previous one.
-  slot_report_ = {configuration_->term, slots};
-  schedule_maintenance();
-}
-
-void Node::schedule_maintenance() const {
-  if (!maintenance_timer_->is_started()) maintenance_timer_->start(kMaintenanceDelay);
-}
-
-void Node::maintain_log() {
-  if (is_stopped() || !state_->get_invalid_reason().empty()) return;
-  state_->start_checkpoint_if_due();
-  const uint64_t usable_bytes = log_->get_usable_bytes();
-  max_log_bytes_ = usable_bytes / 8 * 7;
-  if (!configuration_) return;
-  const ReportedSlots empty_report{configuration_->term};
-  log_->get_store().release(
-      get_retention_lsn({.node_name = options_.name,
-                         .is_primary = configuration_->primary.name == options_.name,
-                         .term = configuration_->term,
-                         .report = configuration_->replicas.empty() ? empty_report : slot_report_,
-                         .checkpoint_lsn = state_->get_checkpoint_lsn(),
-                         .write_lsn = log_->get_positions().write_lsn,
-                         .usable_bytes = usable_bytes,
-                         .require_replica = configuration_->require_replica}));
-  report_available_space();
-  // The journal's usable space can grow without an event.
-  if (is_space_awaited_) schedule_maintenance();
-}
-
-bool Node::is_log_full() const {
-  return writer_ && appended_lsn_ - log_->get_positions().start_lsn > max_log_bytes_;
-}
-
-void Node::report_available_space() {
-  if (!is_space_awaited_ || is_full()) return;
-  is_space_awaited_ = false;
-  state_machine_.handle_space_available();
-}
-
-void Node::detect_stall() {
-  stall_timer_->start(options_.stall_timeout / StallDetector::kSampleCount);
-  // max_log_bytes_ may date from a full file system, and an idle node has no other event.
-  if (is_log_full()) maintain_log();
-  const LogPositions& positions = log_->get_positions();
-  const PrimaryStall previous_stall = stall_detector_.get_stall();
-  stall_detector_.record_sample(
-      {.write_lsn = positions.write_lsn,
-       .flush_lsn = positions.flush_lsn,
-       .is_log_full = is_log_full(),
-       .is_log_retained = positions.start_lsn < state_->get_checkpoint_lsn(),
-       .checkpoint_part_count = state_->get_checkpoint_part_count(),
-       .checkpoint_error = state_->get_checkpoint_error()});
-  const PrimaryStall stall = stall_detector_.get_stall();
-  if (writer_) writer_->set_stall(stall);
-  if (stall == PrimaryStall::kDisk && stall != previous_stall) {
-    log_error("node {}: the disk has made no progress for stall_timeout={}: {}", options_.name,
-              format_duration(options_.stall_timeout), stall_detector_.get_disk_problem());
-  }
-}
-
-void Node::fail(const Error& error) {
-  if (failure_) return;
-  log_error("node {} stops: {}", options_.name, error);
-  failure_ = error;
-  state_->invalidate(error.message);
-  reconcile();
-  loop_.defer(lifetime_.guard([this, error] { state_machine_.handle_failure(error); }));
 }
 
 }  // namespace walwitness

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "client/node_state.h"
+#include "client/applied_state.h"
 #include "client/snapshot_messages.h"
 
 namespace walwitness {
@@ -14,7 +14,7 @@ class SnapshotServer {
  public:
   static constexpr size_t kMaxSnapshotCount = 4;
 
-  SnapshotServer(EventLoop& loop, NodeState& state, size_t part_bytes)
+  SnapshotServer(EventLoop& loop, AppliedState& state, size_t part_bytes)
       : loop_(loop), state_(state), part_bytes_(part_bytes) {}
 
   void open_snapshot(const OpenSnapshot& request, Callback<OpenSnapshotResponse> reply);
@@ -39,7 +39,7 @@ class SnapshotServer {
   void close_transfer(const std::string& replica, const Error& error);
 
   EventLoop& loop_;
-  NodeState& state_;
+  AppliedState& state_;
   const size_t part_bytes_;
   /// By replica name.
   std::map<std::string, Transfer> transfers_;

@@ -1,4 +1,4 @@
-#include "client/record_verifier.h"
+#include "client/registry_verifier.h"
 
 #include <gtest/gtest.h>
 
@@ -28,9 +28,9 @@ class PendingRegistry final : public Registry {
   std::vector<Callback<Entries>> reads;
 };
 
-class RecordVerifierTest : public testing::Test {
+class RegistryVerifierTest : public testing::Test {
  protected:
-  RecordVerifierTest() {
+  RegistryVerifierTest() {
     witness_.add_request_handler<VerifyRecord>(
         [this](const Identity&, const VerifyRecord&, const auto& reply) { reply(verdict_); });
     EXPECT_TRUE(witness_.listen("host:1"));
@@ -52,12 +52,12 @@ class RecordVerifierTest : public testing::Test {
   Result<EmptyResponse> verdict_;
   RpcServer witness_{world_.add_machine("host").start_process().get_loop()};
   std::vector<Term> verified_terms_;
-  RecordVerifier verifier_{
+  RegistryVerifier verifier_{
       world_.add_machine("node").start_process().get_loop(), registry_, "node", "stream",
       [this](const StreamRecord& record) { verified_terms_.push_back(record.active.term); }};
 };
 
-TEST_F(RecordVerifierTest, RetriesUntilTheRollbackEndsAndThenSendsNoRequest) {
+TEST_F(RegistryVerifierTest, RetriesUntilTheRollbackEndsAndThenSendsNoRequest) {
   verdict_ = make_error(ErrorCode::kConflict, "rollback");
   verifier_.request_record();
   for (size_t read_count = 1; read_count < 10; ++read_count) complete_read(read_count, Term{1});
@@ -71,7 +71,7 @@ TEST_F(RecordVerifierTest, RetriesUntilTheRollbackEndsAndThenSendsNoRequest) {
   EXPECT_EQ(registry_.reads.size(), 10);
 }
 
-TEST_F(RecordVerifierTest, RequestsDuringAReadCauseOneMoreRead) {
+TEST_F(RegistryVerifierTest, RequestsDuringAReadCauseOneMoreRead) {
   verifier_.request_record();
   ASSERT_TRUE(world_.run_until([&] { return registry_.reads.size() == 1; }));
   verifier_.request_record();

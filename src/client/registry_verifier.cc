@@ -1,4 +1,4 @@
-#include "client/record_verifier.h"
+#include "client/registry_verifier.h"
 
 #include "base/logging.h"
 #include "registry/mark_poll.h"
@@ -11,8 +11,8 @@ constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
 
 }  // namespace
 
-RecordVerifier::RecordVerifier(EventLoop& loop, Registry& registry, std::string node_name,
-                               const std::string& stream, RecordHandler on_record)
+RegistryVerifier::RegistryVerifier(EventLoop& loop, Registry& registry, std::string node_name,
+                                   const std::string& stream, RecordHandler on_record)
     : loop_(loop),
       registry_(registry),
       node_name_(std::move(node_name)),
@@ -21,7 +21,7 @@ RecordVerifier::RecordVerifier(EventLoop& loop, Registry& registry, std::string 
       retry_delay_(kMinRetryDelay, kMaxRetryDelay),
       read_timer_(loop.create_timer([this] { start_read(); })) {}
 
-void RecordVerifier::request_record() {
+void RegistryVerifier::request_record() {
   retry_delay_.reset();
   is_read_requested_ = true;
   // The new record can name another log host than the one that has not answered.
@@ -29,14 +29,14 @@ void RecordVerifier::request_record() {
   if (!is_reading_) read_timer_->start({});
 }
 
-void RecordVerifier::start_read() {
+void RegistryVerifier::start_read() {
   is_reading_ = true;
   is_read_requested_ = false;
   registry_.read(key_, Registry::Match::kKey,
-                 lifetime_.guard(std::bind_front(&RecordVerifier::handle_entries, this)));
+                 lifetime_.guard(std::bind_front(&RegistryVerifier::handle_entries, this)));
 }
 
-void RecordVerifier::handle_entries(const Result<std::vector<RegistryEntry>>& entries) {
+void RegistryVerifier::handle_entries(const Result<std::vector<RegistryEntry>>& entries) {
   is_reading_ = false;
   if (!entries) return schedule_retry(entries.error());
   if (is_read_requested_) return read_timer_->start({});
@@ -60,7 +60,7 @@ void RecordVerifier::handle_entries(const Result<std::vector<RegistryEntry>>& en
                 });
 }
 
-void RecordVerifier::accept_record(const StreamRecord& record) {
+void RegistryVerifier::accept_record(const StreamRecord& record) {
   if (std::exchange(logged_error_code_, std::nullopt)) {
     log_info("node {}: key {} has passed the rollback check", node_name_, key_);
   }
@@ -68,7 +68,7 @@ void RecordVerifier::accept_record(const StreamRecord& record) {
   RecordHandler{on_record_}(record);
 }
 
-void RecordVerifier::schedule_retry(const Error& error) {
+void RegistryVerifier::schedule_retry(const Error& error) {
   if (std::exchange(logged_error_code_, error.code) != error.code) {
     log_warning("node {} serves no reads as a replica until key {} passes the rollback check: {}",
                 node_name_, key_, error);

@@ -8,7 +8,7 @@ namespace walwitness {
 
 /// Keeps a StateMachine equal to the result of a committed prefix of the local log: recovers it,
 /// applies the log, writes checkpoints and installs snapshots. Knows no network and no roles.
-class NodeState {
+class AppliedState {
  public:
   struct Handlers {
     std::function<void()> on_applied;
@@ -16,8 +16,8 @@ class NodeState {
     std::function<void()> on_changed;
   };
 
-  NodeState(EventLoop& loop, const DatabaseNodeOptions& options, NodeLog& log,
-            StateMachine& state_machine, Handlers handlers);
+  AppliedState(EventLoop& loop, const DatabaseNodeOptions& options, NodeLog& log,
+               StateMachine& state_machine, Handlers handlers);
 
   /// Restores the checkpoint, which blocks, and starts to replay the log. A corrupt or missing file
   /// is not an error, but can make the state invalid.

@@ -8,13 +8,13 @@ namespace walwitness {
 
 /// Reads a stream's record, and has its log host check that it is not rolled back. Retries with a
 /// growing delay while that fails, and otherwise sends no request until the next `request_record`.
-class RecordVerifier {
+class RegistryVerifier {
  public:
   /// Invoked for a record that exists and is not deleted. May destroy the verifier.
   using RecordHandler = std::function<void(const StreamRecord& record)>;
 
-  RecordVerifier(EventLoop& loop, Registry& registry, std::string node_name,
-                 const std::string& stream, RecordHandler on_record);
+  RegistryVerifier(EventLoop& loop, Registry& registry, std::string node_name,
+                   const std::string& stream, RecordHandler on_record);
 
   /// Ensures a read that starts after this call.
   void request_record();

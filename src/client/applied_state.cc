@@ -1,4 +1,4 @@
-#include "client/node_state.h"
+#include "client/applied_state.h"
 
 #include "base/check.h"
 #include "base/logging.h"
@@ -14,8 +14,8 @@ Term get_last_term(const History& history) {
 
 }  // namespace
 
-NodeState::NodeState(EventLoop& loop, const DatabaseNodeOptions& options, NodeLog& log,
-                     StateMachine& state_machine, Handlers handlers)
+AppliedState::AppliedState(EventLoop& loop, const DatabaseNodeOptions& options, NodeLog& log,
+                           StateMachine& state_machine, Handlers handlers)
     : loop_(loop),
       options_(options),
       log_(log),
@@ -33,7 +33,7 @@ NodeState::NodeState(EventLoop& loop, const DatabaseNodeOptions& options, NodeLo
       directory_(loop, options.data_directory),
       checkpoint_retry_timer_(loop.create_timer([this] { start_checkpoint_if_due(); })) {}
 
-Status NodeState::recover() {
+Status AppliedState::recover() {
   RETURN_IF_ERROR(directory_.remove_temporary_files());
   std::optional<CheckpointHeader> header;
   const auto parser = create_parser(header);
@@ -63,7 +63,7 @@ Status NodeState::recover() {
   return {};
 }
 
-std::shared_ptr<CheckpointParser> NodeState::create_parser(
+std::shared_ptr<CheckpointParser> AppliedState::create_parser(
     std::optional<CheckpointHeader>& header) {
   const auto on_header = [this, &header](const CheckpointHeader& parsed) -> Status {
     const SystemId system_id = log_.get_metadata().system_id;
@@ -82,7 +82,7 @@ std::shared_ptr<CheckpointParser> NodeState::create_parser(
 }
 
 /// The checkpoint is newer than the metadata if the journal was lost or is an old copy.
-Status NodeState::adopt_checkpoint_identity(const CheckpointHeader& header) {
+Status AppliedState::adopt_checkpoint_identity(const CheckpointHeader& header) {
   if (header.history.size() > NodeMetadata::kMaxTimelineCount) {
     return make_error(ErrorCode::kLimitExceeded, "the checkpoint has {} timelines; the limit is {}",
                       header.history.size(), NodeMetadata::kMaxTimelineCount);
@@ -94,7 +94,7 @@ Status NodeState::adopt_checkpoint_identity(const CheckpointHeader& header) {
   return {};
 }
 
-Status NodeState::check_recovered_checkpoint(const CheckpointHeader& header) {
+Status AppliedState::check_recovered_checkpoint(const CheckpointHeader& header) {
   const NodeMetadata& metadata = log_.get_metadata();
   const Term term = get_last_term(header.history);
   if (term < get_pruned_term(metadata.history) && term >= metadata.unbroken_term) {
@@ -106,7 +106,7 @@ Status NodeState::check_recovered_checkpoint(const CheckpointHeader& header) {
   return status;
 }
 
-Status NodeState::check_checkpoint(const CheckpointHeader& header) const {
+Status AppliedState::check_checkpoint(const CheckpointHeader& header) const {
   if (!contains_checkpoint(log_.get_metadata().history, header)) {
     return make_error(ErrorCode::kHistoryDiverged, "applied_lsn={} is on an abandoned branch",
                       header.applied_lsn);
@@ -114,14 +114,14 @@ Status NodeState::check_checkpoint(const CheckpointHeader& header) const {
   return check_log_start(header);
 }
 
-Status NodeState::check_log_start(const CheckpointHeader& header) const {
+Status AppliedState::check_log_start(const CheckpointHeader& header) const {
   if (header.applied_lsn < log_.get_positions().start_lsn) {
     return make_error(ErrorCode::kLogGap, "applied_lsn={} is below the log", header.applied_lsn);
   }
   return {};
 }
 
-void NodeState::resume_from_checkpoint(Lsn checkpoint_lsn, uint64_t checkpoint_bytes) {
+void AppliedState::resume_from_checkpoint(Lsn checkpoint_lsn, uint64_t checkpoint_bytes) {
   if (checkpoint_lsn > log_.get_positions().record_end_lsn) {
     log_.set_metadata(&NodeMetadata::is_log_intact, false);
     log_.get_store().reset(checkpoint_lsn);
@@ -132,7 +132,7 @@ void NodeState::resume_from_checkpoint(Lsn checkpoint_lsn, uint64_t checkpoint_b
   restart_applier(checkpoint_lsn);
 }
 
-void NodeState::restart_applier(Lsn applied_lsn) {
+void AppliedState::restart_applier(Lsn applied_lsn) {
   apply_error_.reset();
   applier_.restart(applied_lsn);
   applier_.advance_commit_lsn(log_.get_positions().commit_lsn);
@@ -140,14 +140,14 @@ void NodeState::restart_applier(Lsn applied_lsn) {
   if (!history.empty()) applier_.advance_commit_lsn(history.back().start_lsn);
 }
 
-void NodeState::invalidate(std::string reason) {
+void AppliedState::invalidate(std::string reason) {
   invalid_reason_ = std::move(reason);
   apply_error_.reset();
   applier_.stop();
   checkpoint_writer_.reset();
 }
 
-Lsn NodeState::adopt_history(const History& history) {
+Lsn AppliedState::adopt_history(const History& history) {
   if (!invalid_reason_.empty() ||
       find_divergence(log_.get_metadata().history, history) < get_applied_lsn()) {
     log_.set_metadata(&NodeMetadata::unbroken_term, get_last_term(history));
@@ -166,14 +166,14 @@ Lsn NodeState::adopt_history(const History& history) {
   return divergence_lsn;
 }
 
-void NodeState::record_log_damage(Lsn begin_lsn, Lsn end_lsn) {
+void AppliedState::record_log_damage(Lsn begin_lsn, Lsn end_lsn) {
   log_warning("node {}: the local log is damaged in [{}, {})", options_.name, begin_lsn, end_lsn);
   damage_begin_lsn_ = std::min(damage_begin_lsn_, begin_lsn);
   damage_end_lsn_ = std::max(damage_end_lsn_, end_lsn);
   start_checkpoint_if_due();
 }
 
-std::string NodeState::get_log_damage() const {
+std::string AppliedState::get_log_damage() const {
   if (apply_error_) {
     return fmt::format("the record at lsn={} is unreadable: {}", get_applied_lsn(), *apply_error_);
   }
@@ -183,7 +183,7 @@ std::string NodeState::get_log_damage() const {
   return fmt::format("the local log is damaged in [{}, {})", begin_lsn, end_lsn);
 }
 
-void NodeState::discard_unreadable_log() {
+void AppliedState::discard_unreadable_log() {
   const Lsn applied_lsn = get_applied_lsn();
   if (std::exchange(discarded_lsn_, applied_lsn) == applied_lsn) {
     return invalidate(get_log_damage());
@@ -194,13 +194,13 @@ void NodeState::discard_unreadable_log() {
   restart_applier(applied_lsn);
 }
 
-CheckpointEncoder NodeState::create_encoder() {
+CheckpointEncoder AppliedState::create_encoder() {
   const NodeMetadata& metadata = log_.get_metadata();
   return {{metadata.stream, metadata.system_id, metadata.history, get_applied_lsn()},
           state_machine_.create_snapshot()};
 }
 
-void NodeState::start_checkpoint_if_due() {
+void AppliedState::start_checkpoint_if_due() {
   if (!invalid_reason_.empty() || checkpoint_retry_timer_->is_started()) return;
   const Lsn applied_lsn = get_applied_lsn();
   const uint64_t replay_bytes = applied_lsn - checkpoint_lsn_;
@@ -210,14 +210,15 @@ void NodeState::start_checkpoint_if_due() {
   const bool is_replay_damaged = std::max(checkpoint_lsn_, damage_begin_lsn_) < damage_end_lsn_ &&
                                  damage_end_lsn_ <= applied_lsn;
   if (!checkpoint_writer_ && (replay_bytes > interval_bytes || is_replay_damaged)) {
-    checkpoint_writer_.emplace(loop_, directory_, create_encoder(), options_.snapshot_part_bytes,
-                               std::bind_front(&NodeState::finish_checkpoint, this, applied_lsn));
+    checkpoint_writer_.emplace(
+        loop_, directory_, create_encoder(), options_.snapshot_part_bytes,
+        std::bind_front(&AppliedState::finish_checkpoint, this, applied_lsn));
   }
   if (!checkpoint_writer_) checkpoint_error_.reset();
   if (checkpoint_writer_ && replay_bytes > usable_bytes / 2) checkpoint_writer_->disable_pacing();
 }
 
-void NodeState::finish_checkpoint(Lsn checkpoint_lsn, const Result<uint64_t>& size) {
+void AppliedState::finish_checkpoint(Lsn checkpoint_lsn, const Result<uint64_t>& size) {
   checkpoint_writer_.reset();
   if (!size) {
     log_warning("node {}: cannot write a checkpoint, retrying: {}", options_.name, size.error());
@@ -231,8 +232,8 @@ void NodeState::finish_checkpoint(Lsn checkpoint_lsn, const Result<uint64_t>& si
   handlers_.on_changed();
 }
 
-void NodeState::install_snapshot(std::unique_ptr<CheckpointFile> file, Lsn applied_lsn,
-                                 Callback<void> on_done) {
+void AppliedState::install_snapshot(std::unique_ptr<CheckpointFile> file, Lsn applied_lsn,
+                                    Callback<void> on_done) {
   invalidate(fmt::format("a snapshot at lsn={} is not installed yet", applied_lsn));
   installed_file_ = std::move(file);
   const auto finish = [this, on_done = std::move(on_done)](const Status& status) {
@@ -251,7 +252,7 @@ void NodeState::install_snapshot(std::unique_ptr<CheckpointFile> file, Lsn appli
   });
 }
 
-void NodeState::restore_snapshot(Callback<void> on_done) {
+void AppliedState::restore_snapshot(Callback<void> on_done) {
   state_machine_.clear_state();
   const auto parser = create_parser(installed_header_);
   directory_.load_in_background(parser, [this, parser, on_done](Status status) {

@@ -1,0 +1,101 @@
+#include "client/primary_role.h"
+
+#include "base/check.h"
+#include "base/logging.h"
+
+namespace walwitness {
+
+PrimaryRole::PrimaryRole(NodeContext context, std::unique_ptr<SystemLoop> background_loop,
+                         Handlers handlers)
+    : context_(context), handlers_(std::move(handlers)) {
+  if (!background_loop) return;
+  busy_reporter_.emplace(context.loop, std::move(background_loop), context.options.busy_timeout);
+}
+
+void PrimaryRole::reconcile(const std::string& resync_reason) {
+  const Membership& membership = context_.membership;
+  if (!membership.is_term_current() || !membership.is_configured_primary()) {
+    stop();
+  } else if (writer_term_ < membership.configuration->term) {
+    start_writer(resync_reason);
+  }
+  update_busy_reporter();
+}
+
+void PrimaryRole::start_writer(const std::string& resync_reason) {
+  const Configuration& configuration = *context_.membership.configuration;
+  writer_term_ = configuration.term;
+  const Lsn start_lsn = configuration.history.back().start_lsn;
+  const LogPositions& positions = context_.log.get_positions();
+  if (positions.record_end_lsn != start_lsn || positions.write_lsn != start_lsn ||
+      !resync_reason.empty() || context_.state.has_unreadable_record()) {
+    return log_error(
+        "node {}: cannot serve term={} with start_lsn={} and flush_lsn={}: {}",
+        context_.options.name, writer_term_, start_lsn, positions.record_end_lsn,
+        resync_reason.empty() ? "its log is unreadable or ends elsewhere" : resync_reason);
+  }
+  is_fenced_ = false;
+  writer_ = create_log_writer(
+      context_.loop, configuration, context_.log.get_store(), context_.options.writer,
+      {.on_commit = [this](Lsn lsn) { context_.state.get_applier().advance_commit_lsn(lsn); },
+       .on_fenced =
+           [this](const Error& error) {
+             log_info("node {}: the witness refuses term={}: {}", context_.options.name,
+                      writer_term_, error);
+             is_fenced_ = true;
+             handlers_.on_fenced();
+           },
+       .on_slots = handlers_.on_slots,
+       .on_below_cap = handlers_.on_below_cap});
+}
+
+void PrimaryRole::apply_revision() {
+  if (writer_) writer_->set_witness_address(context_.membership.configuration->witness.address);
+}
+
+void PrimaryRole::update_busy_reporter() {
+  if (!busy_reporter_) return;
+  if (!writer_) return busy_reporter_->set_target(std::nullopt);
+  const Configuration& configuration = *context_.membership.configuration;
+  busy_reporter_->set_target({{configuration.witness.address,
+                               {configuration.stream, configuration.system_id, writer_term_,
+                                configuration.primary.name, configuration.primary.incarnation}}});
+}
+
+Result<Lsn> PrimaryRole::append(std::string_view payload) {
+  ASSIGN_OR_RETURN(appended_lsn_, writer_->append(payload));
+  return appended_lsn_;
+}
+
+void PrimaryRole::confirm_term(Callback<void> on_done) {
+  confirmations_.push_back(std::move(on_done));
+  // The writer confirms in order. If it fails, the role changes, which fails the callbacks.
+  writer_->confirm_term([this](const Status& status) {
+    if (!status || confirmed_lsns_.size() == confirmations_.size()) return;
+    confirmed_lsns_.push_back(context_.state.get_commit_lsn());
+    complete_confirmations();
+  });
+}
+
+/// A replica can already show committed log that this node has not applied yet.
+void PrimaryRole::complete_confirmations() {
+  while (!confirmed_lsns_.empty() && confirmed_lsns_.front() <= context_.state.get_applied_lsn()) {
+    const Callback<void> on_confirmed = std::move(confirmations_.front());
+    confirmations_.pop_front();
+    confirmed_lsns_.pop_front();
+    on_confirmed({});
+  }
+}
+
+std::deque<Callback<void>> PrimaryRole::take_confirmations() {
+  confirmed_lsns_.clear();
+  return std::exchange(confirmations_, {});
+}
+
+void PrimaryRole::abandon_records(Lsn divergence_lsn) {
+  if (divergence_lsn >= appended_lsn_) return;
+  appended_lsn_ = divergence_lsn;
+  context_.state_machine.abandon_records(divergence_lsn);
+}
+
+}  // namespace walwitness

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+
+#include "client/busy_reporter.h"
+#include "client/membership.h"
+
+namespace walwitness {
+
+/// A database node's work as the primary: at most one LogWriter per term, and the confirmations
+/// that reads wait for.
+class PrimaryRole {
+ public:
+  struct Handlers {
+    /// is_serving has become false.
+    std::function<void()> on_fenced;
+    std::function<void(const std::vector<Slot>& slots)> on_slots;
+    std::function<void()> on_below_cap;
+  };
+
+  /// `background_loop` runs the BusyReporter, and may be nullptr.
+  PrimaryRole(NodeContext context, std::unique_ptr<SystemLoop> background_loop, Handlers handlers);
+
+  /// Returns nullptr if the node has no writer.
+  LogWriter* find_writer() const { return writer_.get(); }
+  bool is_serving() const { return writer_ && !is_fenced_; }
+  /// Returns the end of this incarnation's own records that were not abandoned.
+  Lsn get_appended_lsn() const { return appended_lsn_; }
+
+  /// Starts or stops the writer, as the membership requires. See ReplicaRole::get_resync_reason.
+  void reconcile(const std::string& resync_reason);
+  void stop() { writer_.reset(); }
+  /// Follows a new revision of the writer's term.
+  void apply_revision();
+
+  /// Both require a writer.
+  Result<Lsn> append(std::string_view payload);
+  void confirm_term(Callback<void> on_done);
+  /// Must be called when the applied position has advanced.
+  void complete_confirmations();
+  /// Returns the callbacks of the confirmations that are incomplete, and forgets them.
+  std::deque<Callback<void>> take_confirmations();
+
+  /// Tells the database which of its records a history that diverges at `divergence_lsn` omits.
+  void abandon_records(Lsn divergence_lsn);
+  void forget_records() { appended_lsn_ = {}; }
+
+ private:
+  void start_writer(const std::string& resync_reason);
+  void update_busy_reporter();
+
+  const NodeContext context_;
+  const Handlers handlers_;
+  std::optional<BusyReporter> busy_reporter_;
+  std::unique_ptr<LogWriter> writer_;
+  /// The last term that had a writer. A second writer could reuse the first one's positions.
+  Term writer_term_;
+  bool is_fenced_ = false;
+  Lsn appended_lsn_;
+  std::deque<Callback<void>> confirmations_;
+  /// The commit_lsn at which a witness answered, for the first elements of confirmations_.
+  std::deque<Lsn> confirmed_lsns_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,214 @@
+#include "client/request_server.h"
+
+#include "base/check.h"
+
+namespace walwitness {
+
+template <typename Request>
+void RequestServer::add_request_handler() {
+  server_.add_request_handler<Request>(
+      [this](const Identity& peer, Request request, Callback<typename Request::Response> reply) {
+        const Status status = handle_request(peer, std::move(request), reply);
+        if (!status) reply(make_error(status.error()));
+      });
+}
+
+RequestServer::RequestServer(NodeContext context, RoleCoordinator& roles)
+    : options_(context.options),
+      log_(context.log),
+      state_(context.state),
+      membership_(context.membership),
+      roles_(roles),
+      readiness_responder_(context.loop),
+      server_(context.loop) {
+  add_request_handler<GetDatabaseStatus>();
+  add_request_handler<CheckReadiness>();
+  add_request_handler<Seal>();
+  add_request_handler<Synchronize>();
+  add_request_handler<ApplyConfiguration>();
+  add_request_handler<GetConfiguration>();
+  add_request_handler<RequestResync>();
+  add_request_handler<ReadLog>();
+  add_request_handler<OpenSnapshot>();
+  add_request_handler<ReadSnapshot>();
+}
+
+Lsn RequestServer::get_commit_lsn() const {
+  const LogPositions& positions = log_.get_positions();
+  // An invalid state can have applied a branch that the log no longer follows.
+  if (!state_.get_invalid_reason().empty()) return positions.commit_lsn;
+  return std::min(state_.get_commit_lsn(), positions.record_end_lsn);
+}
+
+Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus request,
+                                     Callback<DatabaseStatus> reply) {
+  RETURN_IF_ERROR(authorize_read(peer, options_.stream));
+  RETURN_IF_ERROR(membership_.check_stream(request.stream));
+  const NodeMetadata& metadata = log_.get_metadata();
+  const LogWriter* writer = roles_.get_primary().find_writer();
+  const LogPositions& positions = log_.get_positions();
+  reply(DatabaseStatus{
+      .name = options_.name,
+      .system_id = metadata.system_id,
+      .incarnation = membership_.get_incarnation(),
+      .term = log_.get_active_term(),
+      .revision = membership_.configuration ? membership_.configuration->revision : 0,
+      .promised_term = metadata.promised_term,
+      .is_serving_primary = writer != nullptr,
+      .witness_silence = writer ? writer->get_witness_silence() : Duration{},
+      .unusable_reason = roles_.get_unusable_reason() + roles_.get_replica().describe_resync(),
+      .start_lsn = positions.start_lsn,
+      .flush_position = get_log_position(metadata.history, positions.record_end_lsn),
+      .commit_position = get_log_position(metadata.history, get_commit_lsn()),
+      .disk_problem = roles_.get_storage().get_disk_problem(),
+      .replay_lsn = state_.get_applier().get_applied_lsn()});
+  return {};
+}
+
+Status RequestServer::handle_request(const Identity& peer, CheckReadiness request,
+                                     Callback<NodeReadiness> reply) {
+  RETURN_IF_ERROR(authorize_control(peer));
+  RETURN_IF_ERROR(
+      membership_.check_system_id(request.configuration.stream, request.configuration.system_id));
+  if (request.primary.name != options_.name) {
+    return make_error(ErrorCode::kNotFound, "node {} answers at {}", options_.name,
+                      request.primary.address);
+  }
+  NodeReadiness findings{.problems = {roles_.get_unusable_reason(), state_.get_log_damage()},
+                         .replay_lsn = state_.get_applied_lsn()};
+  std::erase(findings.problems, "");
+  if (const std::string& problem = roles_.get_storage().get_disk_problem(); !problem.empty()) {
+    findings.problems.push_back(problem + "; check its disk");
+  }
+  // A new term begins with this write.
+  const auto write_metadata = [this](const Callback<void>& on_done) {
+    log_.put_metadata();
+    log_.get_store().flush(on_done);
+    return nullptr;
+  };
+  readiness_responder_.answer_request(request, std::move(findings), "write to its disk",
+                                      write_metadata, std::move(reply));
+  return {};
+}
+
+Status RequestServer::handle_request(const Identity& peer, Seal request,
+                                     Callback<SealResponse> reply) {
+  RETURN_IF_ERROR(authorize_control(peer));
+  RETURN_IF_ERROR(roles_.accept_configuration(request.base, request.term));
+  RETURN_IF_ERROR(membership_.check_claim(request.base, request.term));
+  roles_.raise_promised_term(request.term);
+  roles_.adopt_configuration(request.base);
+  roles_.reconcile();
+  log_.get_store().flush([this, request, reply](Status status) {
+    if (status) status = membership_.check_claim(request.base, request.term);
+    if (!status) return reply(make_error(status.error()));
+    const LogPositions& positions = log_.get_positions();
+    // Damaged log that the witness never received would make the end of the log unreachable.
+    const bool is_readable = state_.get_log_damage().empty();
+    reply(
+        SealResponse{.incarnation = membership_.get_incarnation(),
+                     .is_log_intact = log_.get_metadata().is_log_intact && is_readable,
+                     .start_lsn = positions.start_lsn,
+                     .flush_lsn = is_readable ? positions.record_end_lsn : state_.get_applied_lsn(),
+                     .commit_lsn = get_commit_lsn(),
+                     .slots = roles_.get_storage().get_slots()});
+  });
+  return {};
+}
+
+Status RequestServer::handle_request(const Identity& peer, Synchronize request,
+                                     Callback<SynchronizeResponse> reply) {
+  RETURN_IF_ERROR(authorize_control(peer));
+  RETURN_IF_ERROR(roles_.accept_configuration(request.base, request.term));
+  if (request.term != request.base.term) {
+    RETURN_IF_ERROR(membership_.check_claim(request.base, request.term));
+    roles_.raise_promised_term(request.term);
+  }
+  roles_.adopt_configuration(request.base);
+  roles_.reconcile();
+  RETURN_IF_ERROR(check_synchronize(request));
+  return roles_.synchronize(std::move(request), std::move(reply));
+}
+
+Status RequestServer::check_synchronize(const Synchronize& request) const {
+  const bool is_claimed = request.term != request.base.term;
+  if (request.base.term < log_.get_active_term()) {
+    return make_error(ErrorCode::kStaleTerm, "node {} has active term={}; the base has term={}",
+                      options_.name, log_.get_active_term(), request.base.term);
+  }
+  if (const std::string damage = state_.get_log_damage(); !damage.empty()) {
+    return make_error(ErrorCode::kCorruption, "node {} is unusable: {}", options_.name, damage);
+  }
+  // A consistent state that awaits a resync can be the last copy of the database. A claim may use
+  // it, and succeeds only if the sources still have the missing log.
+  const std::string reason =
+      is_claimed ? state_.get_invalid_reason() : roles_.get_replica().get_resync_reason();
+  if (!reason.empty()) {
+    return make_error(ErrorCode::kResyncRequired, "node {} is unusable: {}", options_.name, reason);
+  }
+  if (is_claimed && request.end_lsn < get_commit_lsn()) {
+    return make_error(ErrorCode::kDataLoss, "node {} has commit_lsn={}, above end_lsn={}",
+                      options_.name, get_commit_lsn(), request.end_lsn);
+  }
+  return {};
+}
+
+Status RequestServer::handle_request(const Identity& peer, ApplyConfiguration request,
+                                     Callback<EmptyResponse> reply) {
+  RETURN_IF_ERROR(authorize_control(peer));
+  RETURN_IF_ERROR(roles_.accept_configuration(request.configuration, request.configuration.term));
+  roles_.adopt_configuration(request.configuration);
+  roles_.reconcile();
+  roles_.wait_for_role(std::move(reply));
+  return {};
+}
+
+Status RequestServer::handle_request(const Identity& peer, GetConfiguration request,
+                                     Callback<GetConfigurationResponse> reply) {
+  RETURN_IF_ERROR(authorize_control(peer));
+  RETURN_IF_ERROR(membership_.check_stream(request.stream));
+  const Term promised_term = log_.get_metadata().promised_term;
+  reply(GetConfigurationResponse{membership_.configuration, promised_term,
+                                 membership_.is_deleted ? promised_term : Term{}});
+  return {};
+}
+
+Status RequestServer::handle_request(const Identity& peer, RequestResync request,
+                                     Callback<EmptyResponse> reply) {
+  RETURN_IF_ERROR(authorize_control(peer));
+  RETURN_IF_ERROR(membership_.check_stream(request.stream));
+  return roles_.request_resync(request, std::move(reply));
+}
+
+Status RequestServer::handle_request(const Identity& peer, ReadLog request,
+                                     Callback<ReadLogResponse> reply) {
+  RETURN_IF_ERROR(authorize_read(peer, options_.stream));
+  RETURN_IF_ERROR(membership_.check_system_id(request.stream, request.system_id));
+  serve_read_log(
+      std::move(request), [this]() -> const History& { return log_.get_metadata().history; },
+      std::bind_front(&LogStore::read, &log_.get_store()), std::move(reply));
+  return {};
+}
+
+Status RequestServer::handle_request(const Identity& peer, OpenSnapshot request,
+                                     Callback<OpenSnapshotResponse> reply) {
+  RETURN_IF_ERROR(validate_name("replica", request.replica));
+  RETURN_IF_ERROR(authorize_session(peer, options_.stream, request.replica));
+  RETURN_IF_ERROR(membership_.check_system_id(request.stream, request.system_id));
+  if (membership_.is_stopped() || !roles_.get_replica().get_resync_reason().empty()) {
+    return make_error(ErrorCode::kUnavailable, "node {} is unusable: {}", options_.name,
+                      roles_.get_unusable_reason());
+  }
+  roles_.get_snapshot_server().open_snapshot(request, std::move(reply));
+  return {};
+}
+
+Status RequestServer::handle_request(const Identity& peer, ReadSnapshot request,
+                                     Callback<ReadSnapshotResponse> reply) {
+  RETURN_IF_ERROR(validate_name("replica", request.replica));
+  RETURN_IF_ERROR(authorize_session(peer, options_.stream, request.replica));
+  roles_.get_snapshot_server().read_snapshot(request, std::move(reply));
+  return {};
+}
+
+}  // namespace walwitness

@@ -1,0 +1,105 @@
+#include "client/storage_monitor.h"
+
+#include "base/logging.h"
+#include "base/units.h"
+
+namespace walwitness {
+namespace {
+
+constexpr Duration kMaintenanceDelay = std::chrono::milliseconds(10);
+
+}  // namespace
+
+StorageMonitor::StorageMonitor(NodeContext context, const PrimaryRole& primary)
+    : context_(context),
+      primary_(primary),
+      max_log_bytes_(context.log.get_usable_bytes() / 8 * 7),
+      max_record_bytes_(context.log.get_max_usable_bytes() / 16 * 7),
+      maintenance_timer_(context.loop.create_timer([this] { maintain_log(); })),
+      stall_timer_(context.loop.create_timer([this] { detect_stall(); })) {
+  detect_stall();
+}
+
+bool StorageMonitor::is_full() const {
+  const LogWriter* writer = primary_.find_writer();
+  const bool is_full = writer && (writer->is_full() || writer->is_at_cap() || is_log_full());
+  is_space_awaited_ |= is_full;
+  // max_log_bytes_ may date from a full file system, and an idle node has no other event.
+  if (is_full) schedule_maintenance();
+  return is_full;
+}
+
+/// A record is released only after it is applied, so a larger one could fill the log for good.
+Status StorageMonitor::check_record_size(size_t size) const {
+  if (size <= max_record_bytes_) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "record has size={}; the local log's capacity permits {} bytes", size,
+                    max_record_bytes_);
+}
+
+void StorageMonitor::receive_slots(const std::vector<Slot>& slots) {
+  // A new term ends the sessions of the previous one.
+  slot_report_ = {context_.membership.configuration->term, slots};
+  schedule_maintenance();
+}
+
+void StorageMonitor::schedule_maintenance() const {
+  if (!maintenance_timer_->is_started()) maintenance_timer_->start(kMaintenanceDelay);
+}
+
+void StorageMonitor::maintain_log() {
+  if (context_.membership.is_stopped() || !context_.state.get_invalid_reason().empty()) return;
+  context_.state.start_checkpoint_if_due();
+  const uint64_t usable_bytes = context_.log.get_usable_bytes();
+  max_log_bytes_ = usable_bytes / 8 * 7;
+  if (!context_.membership.configuration) return;
+  const Configuration& configuration = *context_.membership.configuration;
+  const ReportedSlots empty_report{configuration.term};
+  context_.log.get_store().release(
+      get_retention_lsn({.node_name = context_.options.name,
+                         .is_primary = configuration.primary.name == context_.options.name,
+                         .term = configuration.term,
+                         .report = configuration.replicas.empty() ? empty_report : slot_report_,
+                         .checkpoint_lsn = context_.state.get_checkpoint_lsn(),
+                         .write_lsn = context_.log.get_positions().write_lsn,
+                         .usable_bytes = usable_bytes,
+                         .require_replica = configuration.require_replica}));
+  report_available_space();
+  // The journal's usable space can grow without an event.
+  if (is_space_awaited_) schedule_maintenance();
+}
+
+bool StorageMonitor::is_log_full() const {
+  return primary_.find_writer() &&
+         primary_.get_appended_lsn() - context_.log.get_positions().start_lsn > max_log_bytes_;
+}
+
+void StorageMonitor::report_available_space() {
+  if (!is_space_awaited_ || is_full()) return;
+  is_space_awaited_ = false;
+  context_.state_machine.handle_space_available();
+}
+
+void StorageMonitor::detect_stall() {
+  const DatabaseNodeOptions& options = context_.options;
+  stall_timer_->start(options.stall_timeout / StallDetector::kSampleCount);
+  // max_log_bytes_ may date from a full file system, and an idle node has no other event.
+  if (is_log_full()) maintain_log();
+  const LogPositions& positions = context_.log.get_positions();
+  const PrimaryStall previous_stall = stall_detector_.get_stall();
+  stall_detector_.record_sample(
+      {.write_lsn = positions.write_lsn,
+       .flush_lsn = positions.flush_lsn,
+       .is_log_full = is_log_full(),
+       .is_log_retained = positions.start_lsn < context_.state.get_checkpoint_lsn(),
+       .checkpoint_part_count = context_.state.get_checkpoint_part_count(),
+       .checkpoint_error = context_.state.get_checkpoint_error()});
+  const PrimaryStall stall = stall_detector_.get_stall();
+  if (LogWriter* writer = primary_.find_writer()) writer->set_stall(stall);
+  if (stall == PrimaryStall::kDisk && stall != previous_stall) {
+    log_error("node {}: the disk has made no progress for stall_timeout={}: {}", options.name,
+              format_duration(options.stall_timeout), stall_detector_.get_disk_problem());
+  }
+}
+
+}  // namespace walwitness
