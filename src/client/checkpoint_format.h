@@ -7,7 +7,7 @@
 #include "walwitness/database_node.h"
 
 /// The format of a checkpoint file, which is also that of a snapshot on the network. See
-/// docs/client-library.md.
+/// docs/disk-format.md.
 namespace walwitness {
 
 inline constexpr uint32_t kCheckpointVersion = 1;

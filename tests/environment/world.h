@@ -20,6 +20,14 @@
 ///   ASSERT_TRUE(world.run_until([&] { return server.is_ready(); }));
 ///   machine.lose_power();                               // Destroys `server`.
 ///
+/// A pause stops a process's loops while its kernel continues. After a crash nothing that it does,
+/// in destructors too, has an effect. The network is TCP with latency, bounded buffers and random
+/// segmentation; a partition delays bytes silently, and a machine without power sends no reset.
+/// A power loss clears tmpfs, and keeps or drops each unsynced 512-byte sector and directory
+/// operation. A failed sync marks pages clean without writing them. A registry request that
+/// reported an error can still take effect, even later.
+///
+/// A unit test needs `TEST_DEPENDS walwitness_environment`.
 /// A test may also hold the objects itself, and destroy them after the crash and before the world.
 /// Machines, processes and loops remain valid for the lifetime of the world.
 namespace walwitness::simulation {

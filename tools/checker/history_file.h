@@ -5,7 +5,9 @@
 
 namespace walwitness::checker {
 
-/// A history file holds one stream. See docs/benchmarking.md for the layout.
+/// A history file holds one stream: the magic "WWHISTRY", a u32 version (2), the CRC-32C of the
+/// rest, and the members of StreamHistory in order. Integers are little-endian, and each array or
+/// string starts with a u64 length.
 std::string encode_history(const StreamHistory& history);
 
 /// Fails with kUnsupportedVersion or kCorruption.
