@@ -59,7 +59,7 @@ and the simulator found. These remain, unmeasured:
 A stall timeout of 1 s for the copy cut this failover from over 10 s to 2.8 to 4.5 s. But on a loaded
 machine, repeated outages of 1.5 s then promoted a replica in another region, and the flapping-link
 test failed twice. The timeout is now 3 s: a rare failure takes 2 s longer, and a short outage keeps the
-primary. [separate-machines.md](separate-machines.md#with-a-revocation-list) has the pauses with the new value.
+primary. [separate-machines.md](separate-machines.md#a-primary-is-cut-off-from-every-log-host) has the pauses with the new value.
 
 ## Pauses before the blocking write path
 

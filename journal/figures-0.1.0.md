@@ -249,7 +249,7 @@ scripts/measure-performance.py failover
 | Switchover | `planned-changes` | 500 | 132 / 135 / 102 | 0.0 |
 | Switchover at 40,000 commits/s | `failover-peak` | 500 | 159 / 145 / 140 | 0.0 |
 
-On [separate machines](separate-machines.md#with-a-revocation-list), with mutual TLS and 1.4% steal time,
+On [separate machines](separate-machines.md#pauses), with mutual TLS and 1.4% steal time,
 seven power losses and pauses of one database machine or log host paused commits for 1.5 to 1.9 s.
 
 **A failover with lagging replicas misses the target.** Before commits resume, the new primary copies its lag from the old
@@ -259,7 +259,7 @@ paused for up to 10.4 / 9.8 / 9.8 / 10.1 s, with at most 0.5% steal time and **d
 
 **A failure that includes etcd's leader or the leading controller can miss the target.** These are power losses of the primary's
 machine, among the three of [deployment.md](../docs/deployment.md), with at most 1.7% steal time
-([method](separate-machines.md#third-walk-through)). The machine stays silent, so no connection is reset.
+([method](separate-machines.md#failovers-that-also-lose-a-leader)). The machine stays silent, so no connection is reset.
 
 | Also on that machine | Pause (s) |
 |---|---|
@@ -295,7 +295,7 @@ share one disk and, with 80 streams, most of the machine's CPU.
   them doubles, up to 30 s, so the longest pause was 4.3 / 4.2 / 4.3 s, with no steal time.
 - **A primary that reaches the controllers but no log host** misses the target. It is replaced only after
   other hosts have failed to copy its log, or to receive its appends. In 16 partitions of 10 s on
-  [separate machines](separate-machines.md#with-a-revocation-list), with 1.4% steal time, the
+  [separate machines](separate-machines.md#a-primary-is-cut-off-from-every-log-host), with 1.4% steal time, the
   longest pause was 5.0 to 9.1 s in twelve, and 10.1 to 10.7 s in four. In those four, a concurrent `promote` or `move`
   held the stream until about the end of the partition, so a longer partition may pause it for longer.
 - **No controller, then no etcd,** for 3 s each (`control-plane-loss`). No commit failed, and the longest

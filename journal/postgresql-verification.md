@@ -6,6 +6,11 @@ Each PostgreSQL test injected one fault into a new cluster and looked only for l
 standby during a fault, compared WAL across failovers, or let one fault meet what an earlier one left.
 This check was written from the promises alone, without reusing those tests' workload or checker.
 
+It was repeated after the module gained read confirmation and the standby's read floor, the witness refused a restarted
+primary, and an asynchronous primary forbade promotions. Each of these refuses something, so the check also asks whether
+a failure leaves a refusal in force for good. [test-changes.md](test-changes.md#postgresql) has the reviews of changed
+tests.
+
 ## Promises and their checks
 
 | Promise | Source | Evidence |
@@ -18,8 +23,11 @@ This check was written from the promises alone, without reusing those tests' wor
 | No gap; the witness serves the primary's bytes | postgresql-protocol.md | After each fault, `pg_wal` of the writer against each standby's, and `pg_waldump` |
 | A standby past its cap is `broken`; one command rejoins it, or an old primary | postgresql.md | After each fault, all nodes must be `active` and replay a new commit |
 | A link failure replaces the witness | architecture.md | Failovers per kind of fault, in the report |
-
-Attach, detach, authentication and the protocol's limits were left to their existing tests.
+| A primary's read is never stale | guarantees.md | `stale_read`, with a frozen or isolated primary |
+| A standby on an old disk never goes backward, also behind a replaced witness | postgresql-module.md | `restore_standby_behind_replaced_log_host` |
+| A restarted primary commits only in a new term | postgresql.md | `restore_primary_behind_replaced_log_host` |
+| Only an asynchronous primary blocks a failover | postgresql.md | `destroy_primary_after_reconnects` and `destroy_primary_after_restart` must fail over |
+| A standby that restarts without a primary answers after the failover | postgresql.md | `restart_standbys_while_primary_is_down`, and a test without load |
 
 ## Method
 
@@ -33,10 +41,48 @@ comparison therefore skips segments that a node has recycled, and a primary whos
 To cut a record, the campaign pauses the witness, lets the primary write 24 MiB in one record, and kills
 it while the socket buffers hold the start.
 
+Until 676e3fe, every recorded write had `RETURNING`, and pgbench uses transaction blocks, so no statement of the
+campaign had run before its confirmation. Each node now has two more clients, which use the simple and the extended
+protocol.
+
+| Client | Check |
+|---|---|
+| A writer without `RETURNING`. Half of its sessions have a `deferral_window` of 1 h, so that a deposed primary still defers | All checks of the other writers |
+| A probe with that window: an `INSERT` of no row, whose row count or division by zero shows whether the node has the last acknowledged transaction | `stale_write_reply` |
+
+### Not checked
+
+- Power loss. A killed process keeps its unsynced writes, and the simulator has no PostgreSQL.
+- Connections that stay half-open after a partition has healed, beyond one test of an idle handshake.
+- Patroni, `session_preload_libraries` and a real asynchronous primary under random faults. They have
+  only their own tests.
+- A primary whose clients use up `max_connections`. By the code, a new witness then cannot confirm its
+  term to a restarted standby, which refuses reads until a connection is free.
+- Under random faults: pipelines of several statements, fast-path calls, and a full or hanging disk under PostgreSQL.
+  The first two have their own tests.
+- Attach, detach, authentication and the protocol's limits, which were left to their existing tests.
+
+## The checks can fail
+
 Each check was made to fail. With `walwitness.enforce = off`, a real lab yields a lost transaction, a
 fenced acknowledgement, a commit without the witness, and unconfirmed, abandoned and stale reads. An inverted
 byte, an index without one row and a changed balance trip the node checks. Four synthetic histories
 cover the rest. `no_progress` fired in the runs below; `crash` has never fired.
+
+The first three changes were in one build, each with its own faults.
+
+| Change to the product | Fault | Violations |
+|---|---|---|
+| No read confirmation | `freeze_primary`, `isolate_primary` | `stale_read` |
+| No check of the primary's incarnation | `restore_primary_behind_replaced_log_host` | `lost_transaction`, `lost_pgbench_transaction`, `stale_read`, `abandoned_read`, `backward_read` |
+| Any sender's end of log is the read floor | `restore_standby_behind_replaced_log_host` | `backward_read` |
+| The witness confirms only term 1 to standbys | `kill_primary` | `no_progress`, from the new read of the rejoined node |
+
+| Change to the module | Violations, with `freeze_primary`, `isolate_primary` and `freeze_log_host` |
+|---|---|
+| A deferred write without WAL sends its row count unconfirmed | `stale_write_reply` |
+| A deferred write's error is not held | `stale_write_reply` |
+| A deferred write's commit is not protected | `lost_transaction`, `fenced_acknowledgement`, `commit_without_witness`, `unconfirmed_read`, `abandoned_read`, `stale_write_reply` |
 
 ## Findings
 
@@ -56,6 +102,9 @@ design.
 The review removed second copies of base64, the supported version range, the query for overridden
 `synchronous_commit` and the tests' choice of the server's user. It found one recommendation of the
 protocol research that is not built: a port per cluster. The user name alone selects the stream.
+
+`test_postgres_attach.py` once lost its port to another test. Since `d243b7e` a bound socket reserves
+it. Of 20,000 binds to port 0, 558 got one of 200 released ports, and none got one of 200 reserved ones.
 
 ## Runs
 
@@ -77,6 +126,35 @@ other jobs. Transactions are the acknowledged ones, of the recording clients and
 | `1d9d985` | 91 to 96, the last three with nine kinds; the first runs with `stale_read`, on 22,866 reads | 60 | 36 | 196,399 | 126,267 | 2.5 GB | 0 |
 | `175d4e4` | 901 to 903, run by a model that wrote none of the product; 33 kinds; `stale_read` on 29,861 reads | 80 | 51 | 278,236 | 166,202 | 3.5 GB | 0 |
 | `442746e` | 1201 and 1202, run by another such model; 29 kinds; `stale_read` on 14,243 reads | 42 | 28 | 112,442 | 83,165 | 1.8 GB | 0 |
+
+In the following runs, the servers had the module's default settings. So had pgbench, and one writer and one reader per
+node; the other clients turned `confirm_reads` off. The load average was 40 to 130, and the campaign has 33 kinds of
+fault. `a2ac676` has the product code of `a7b0e3e`.
+
+| Commit | Seeds and options | Faults | Failovers | Transactions | Reads | Checked for staleness | WAL compared | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `c2c24f7` | 201 and 202 | 129 | 80 | 408,254 | 242,209 | 42,093 | 5.2 GB | 0 |
+| `c2c24f7` | 203, `--tls` | 31 | 20 | 105,855 | 61,124 | 11,693 | 1.4 GB | 0 |
+| `a7b0e3e` | 204 | 33 | 21 | 88,467 | 56,782 | 9,929 | 1.3 GB | 0 |
+| `a7b0e3e` | 205, `--replicas=1`, 15 kinds | 31 | 20 | 77,418 | 32,864 | 9,047 | 0.5 GB | 0 |
+| `a7b0e3e` | 206, PostgreSQL 18.6 | 32 | 21 | 95,571 | 60,950 | 10,641 | 1.3 GB | 0 |
+| `a2ac676` | 207 | 18 | 12 | 54,120 | 33,039 | 6,153 | 0.8 GB | 0 |
+
+In seed 207, one `crash_backend` and one `restart_primary` ended in a failover, which loses nothing.
+
+The last runs had the clients for deferred confirmation. For each commit, another model that had written none of the
+product ran them, on e345f0e after the [last four fixes](design-review.md#review-of-the-four-fixes). Each drew all 33
+kinds of fault, at a load average of up to about 180 and 115. No run failed.
+
+| Commit | Seed and options | Faults | Failovers | Transactions | Without `RETURNING` | Reads | Checked for staleness | Probes | WAL compared | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `676e3fe` | 2101 | 42 | 25 | 173,526 | 19,154 | 88,867 | 15,072 | 15,642 | 1.8 GB | 0 |
+| `676e3fe` | 2102, `--tls` | 33 | 22 | 125,416 | 14,084 | 57,250 | 9,922 | 10,351 | 1.5 GB | 0 |
+| `676e3fe` | 2103, PostgreSQL 18.6 | 40 | 26 | 140,405 | 15,636 | 69,453 | 12,266 | 12,772 | 1.6 GB | 0 |
+| `676e3fe` | 2104 | 35 | 22 | 128,078 | 14,303 | 63,408 | 10,497 | 10,770 | 1.5 GB | 0 |
+| `e345f0e` | 3101 | 36 | 24 | 147,431 | 17,249 | 71,137 | 12,380 | 12,584 | 1.7 GB | 0 |
+| `e345f0e` | 3102, `--tls` | 40 | 24 | 163,849 | 19,057 | 85,657 | 13,557 | 13,848 | 1.7 GB | 0 |
+| `e345f0e` | 3103, PostgreSQL 18.6 | 37 | 24 | 146,176 | 16,952 | 70,837 | 12,109 | 12,308 | 1.6 GB | 0 |
 
 ## Failover times
 
@@ -104,6 +182,8 @@ primary's 277 MB of WAL and its 12.8 MB dump. So had the node that was promoted 
 was destroyed, and `pg_amcheck` was clean there. The dumps omit unlogged rows and sequence positions,
 which differ on any standby.
 
+On `c2c24f7`, all 221 passed again, and the nodes had the same 280 MB of WAL and 12.8 MB dump.
+
 ## Other versions
 
 Every lab test now asserts that its nodes report the version of the selected `postgres` program.
@@ -112,6 +192,10 @@ Every lab test now asserts that its nodes report the version of the selected `po
 |---|---|---|---|
 | `f1d7c41` | 193 of 193 | 192 of 193 | 192 of 193 |
 | `c5b4981` | 212 of 212 | 209 of 212 | 211 of 212 |
+| `c2c24f7` | 272 of 272 | 272 of 272 | 272 of 272 |
+| `676e3fe`, with the new clients | 327 of 327 | 327 of 327 | 327 of 327 |
+
+The last two rows passed at the first attempt, and so did all 272 on 15.20 with `4c46e8b` and `a2ac676`.
 
 The failures on `f1d7c41` were the paused primary above. Those on `c5b4981`:
 
@@ -120,123 +204,4 @@ The failures on `f1d7c41` were the paused primary above. Those on `c5b4981`:
   a run of five selected tests on `1764d93`, where the other four passed. Since `83006be` the test repeats
   a command that Patroni refuses, and it then passed once each on 17 and 18; 16 was not repeated.
 - On 17, once, a witness that was started right after its killed predecessor had been reaped found the
-  watermark file still locked, and exited. This is **neither explained nor fixed**.
-
-## Second check
-
-The module has since gained read confirmation and the standby's read floor, the witness refuses a
-restarted primary, and an asynchronous primary forbids promotions. Each of these refuses something, so
-this check also asked whether a failure leaves a refusal in force for good. It found no violation.
-
-| Added promise | Source | Evidence |
-|---|---|---|
-| A primary's read is never stale | guarantees.md | `stale_read`, with a frozen or isolated primary |
-| A standby on an old disk never goes backward, also behind a replaced witness | postgresql-module.md | `restore_standby_behind_replaced_log_host` |
-| A restarted primary commits only in a new term | postgresql.md | `restore_primary_behind_replaced_log_host` |
-| Only an asynchronous primary blocks a failover | postgresql.md | `destroy_primary_after_reconnects` and `destroy_primary_after_restart` must fail over |
-| A standby that restarts without a primary answers after the failover | postgresql.md | `restart_standbys_while_primary_is_down`, and a test without load |
-
-### Review of the changed tests
-
-| Change | Result |
-|---|---|
-| The writers of the campaign and of `PostgresWorkload` include sessions with `confirm_reads = off` | **Weaker.** Their commits satisfied every wait for progress. Since `4c46e8b` only default sessions count |
-| The campaign's repair check was unchanged | **Too weak** for the new refusals: it used administrative sessions and exempt statements. Since `4c46e8b` every node must answer a default session |
-| The cut record's test starts a new term | **Narrower.** A backend's crash still overwrites a cut record within one term. `crash_backend_in_record` now covers that |
-| The idle standby's test keeps its primary running | Follows the new behavior: a restarted standby needs a primary. The last row above covers the removed case |
-| `test_postgres_module.py` turns `confirm_reads` off | As strict: the commit's protection is tested without a second guard before it |
-| `test_campaign_fails_when_commits_do_not_wait` overrides the module after the partition | Stricter: the same five violations, and `stale_read` |
-| The clean restart's test starts a new term | Stricter: it first expects the refusal |
-| The rollback test copies all etcd members at one moment | The same assertions. Copies from different moments are now untested, and the runbook warns of them |
-| The simulator's clients never back off | Stricter: a write must also commit under the full load |
-
-`test_postgres_attach.py` once lost its port to another test. Since `d243b7e` a bound socket reserves
-it. Of 20,000 binds to port 0, 558 got one of 200 released ports, and none got one of 200 reserved ones.
-
-### The checks can fail
-
-The first three changes were in one build, each with its own faults.
-
-| Change to the product | Fault | Violations |
-|---|---|---|
-| No read confirmation | `freeze_primary`, `isolate_primary` | `stale_read` |
-| No check of the primary's incarnation | `restore_primary_behind_replaced_log_host` | `lost_transaction`, `lost_pgbench_transaction`, `stale_read`, `abandoned_read`, `backward_read` |
-| Any sender's end of log is the read floor | `restore_standby_behind_replaced_log_host` | `backward_read` |
-| The witness confirms only term 1 to standbys | `kill_primary` | `no_progress`, from the new read of the rejoined node |
-
-### Runs
-
-The servers had the module's default settings. So had pgbench, and one writer and one reader per node;
-the other clients turned `confirm_reads` off. PostgreSQL 15.20 unless stated, with a load average of 40
-to 130 on 32 cores. The campaign has 33 kinds of fault. `a2ac676` has the product code of `a7b0e3e`.
-
-| Commit | Seeds and options | Faults | Failovers | Transactions | Reads | Checked for staleness | WAL compared | Violations |
-|---|---|---|---|---|---|---|---|---|
-| `c2c24f7` | 201 and 202 | 129 | 80 | 408,254 | 242,209 | 42,093 | 5.2 GB | 0 |
-| `c2c24f7` | 203, `--tls` | 31 | 20 | 105,855 | 61,124 | 11,693 | 1.4 GB | 0 |
-| `a7b0e3e` | 204 | 33 | 21 | 88,467 | 56,782 | 9,929 | 1.3 GB | 0 |
-| `a7b0e3e` | 205, `--replicas=1`, 15 kinds | 31 | 20 | 77,418 | 32,864 | 9,047 | 0.5 GB | 0 |
-| `a7b0e3e` | 206, PostgreSQL 18.6 | 32 | 21 | 95,571 | 60,950 | 10,641 | 1.3 GB | 0 |
-| `a2ac676` | 207 | 18 | 12 | 54,120 | 33,039 | 6,153 | 0.8 GB | 0 |
-
-In seed 207, one `crash_backend` and one `restart_primary` ended in a failover, which loses nothing.
-
-All 272 PostgreSQL tests passed at the first attempt on 16.14, 17.10 and 18.6 with `c2c24f7`, and on
-15.20 with `4c46e8b` and `a2ac676`. The locked watermark file did not recur. On `c2c24f7`, all 221 tests
-of the regression suite passed, and the nodes had the same 280 MB of WAL and 12.8 MB dump.
-
-Not checked:
-
-- Power loss. A killed process keeps its unsynced writes, and the simulator has no PostgreSQL.
-- Connections that stay half-open after a partition has healed, beyond one test of an idle handshake.
-- Patroni, `session_preload_libraries` and a real asynchronous primary under random faults. They have
-  only their own tests.
-- A primary whose clients use up `max_connections`. By the code, a new witness then cannot confirm its
-  term to a restarted standby, which refuses reads until a connection is free.
-
-## Check of deferred confirmation, on 676e3fe
-
-Another model that had written none of the product repeated the campaign. Every recorded write had `RETURNING`,
-and pgbench uses transaction blocks, so no statement of the campaign had run before its confirmation. Each node
-now has two more clients, which use the simple and the extended protocol.
-
-| Client | Check |
-|---|---|
-| A writer without `RETURNING`. Half of its sessions have a `deferral_window` of 1 h, so that a deposed primary still defers | All checks of the other writers |
-| A probe with that window: an `INSERT` of no row, whose row count or division by zero shows whether the node has the last acknowledged transaction | `stale_write_reply` |
-
-| Change to the module | Violations, with `freeze_primary`, `isolate_primary` and `freeze_log_host` |
-|---|---|
-| A deferred write without WAL sends its row count unconfirmed | `stale_write_reply` |
-| A deferred write's error is not held | `stale_write_reply` |
-| A deferred write's commit is not protected | `lost_transaction`, `fenced_acknowledgement`, `commit_without_witness`, `unconfirmed_read`, `abandoned_read`, `stale_write_reply` |
-
-Since f910f1f, the session of `cut_record` turns `confirm_reads` off. That is as strict: the session only produces
-the record, its commit still waits, and the fault still requires that only the record's start was sent.
-
-Each run drew all 33 kinds of fault, at a load average of up to about 180 on 32 cores. No run failed.
-
-| Seed and options | Faults | Failovers | Transactions | Without `RETURNING` | Reads | Checked for staleness | Probes | WAL compared | Violations |
-|---|---|---|---|---|---|---|---|---|---|
-| 2101 | 42 | 25 | 173,526 | 19,154 | 88,867 | 15,072 | 15,642 | 1.8 GB | 0 |
-| 2102, `--tls` | 33 | 22 | 125,416 | 14,084 | 57,250 | 9,922 | 10,351 | 1.5 GB | 0 |
-| 2103, PostgreSQL 18.6 | 40 | 26 | 140,405 | 15,636 | 69,453 | 12,266 | 12,772 | 1.6 GB | 0 |
-| 2104 | 35 | 22 | 128,078 | 14,303 | 63,408 | 10,497 | 10,770 | 1.5 GB | 0 |
-
-Not checked under random faults: pipelines of several statements, fast-path calls, and a full or hanging disk
-under PostgreSQL. The first two have their own tests.
-
-All 327 PostgreSQL tests passed at the first attempt on 16.14, 17.10 and 18.6, with the product code of 676e3fe
-and these clients.
-
-## Check of the last fixes, on e345f0e
-
-Another model that had written none of the product repeated the campaign after the
-[last four fixes](design-review.md#review-of-the-four-fixes). Each run drew all 33 kinds of fault, at a load average of up
-to about 115 on 32 cores. No run failed.
-
-| Seed and options | Faults | Failovers | Transactions | Without `RETURNING` | Reads | Checked for staleness | Probes | WAL compared | Violations |
-|---|---|---|---|---|---|---|---|---|---|
-| 3101 | 36 | 24 | 147,431 | 17,249 | 71,137 | 12,380 | 12,584 | 1.7 GB | 0 |
-| 3102, `--tls` | 40 | 24 | 163,849 | 19,057 | 85,657 | 13,557 | 13,848 | 1.7 GB | 0 |
-| 3103, PostgreSQL 18.6 | 37 | 24 | 146,176 | 16,952 | 70,837 | 12,109 | 12,308 | 1.6 GB | 0 |
+  watermark file still locked, and exited. This is **neither explained nor fixed**. It did not recur.

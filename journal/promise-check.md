@@ -1,8 +1,9 @@
 # Independent check of the promises, for walkv
 
-The product's checker and its tests were written together with the product. This check was written
-afterwards, by a model that had written none of them, from the documents and with redis-py as the client.
-[postgresql-verification.md](postgresql-verification.md) covers PostgreSQL.
+The product's checker and its tests were written together with the product. This check was written afterwards, by a
+model that had written none of them, from the documents and with redis-py as the client. Five more such models repeated
+and extended it; a check is named by its commit. [postgresql-verification.md](postgresql-verification.md) covers
+PostgreSQL, and [test-changes.md](test-changes.md) the reviews of changed tests.
 
 ## Method
 
@@ -18,7 +19,16 @@ drain, resync, a replica past its cap, a cut commit link, an isolated region, a 
 the loss of a primary ahead of its replicas, a fault during a promotion, 30 steps of overlapping
 outages, and etcd's loss of quorum, of a member, or of its newest writes.
 
-## Promises
+The check of a7b0e3e followed rollback detection, removal and resync at the witness, etcd compaction and the new
+catch-up reads, and added 31 kinds. That of 676e3fe compared the documents with the faults, and added five kinds for
+promises that only unit tests or tests without load had reached. With those for the three findings on stalls and
+damaged journals, there are 82.
+
+`damage_host_journal` changes bytes of the segments, or of one or both manifests, of a running, killed or
+stopped log host that holds a backlog for every replica. The replicas must catch up without a resync. The
+host then crashes, so that recovery reads the journal, and the primary is lost.
+
+### Promises and their evidence
 
 | Promise | Evidence |
 |---|---|
@@ -37,49 +47,40 @@ outages, and etcd's loss of quorum, of a member, or of its newest writes.
 | An old copy of the primary; each file deleted; two moves, then the old hosts lost; a truncated primary; flipped bits | Already in `test_disks.py` |
 | Witness-only commits, a frozen primary, 20 missed promotions, the override flags | Already in `test_promotion.py` |
 
-Not checked here: the flushes, because killing a process keeps its unsynced writes; I/O errors and full
-file systems; throttling; access control; the client library other than through `walkv`; and all
-latency targets. The simulator, the other integration tests and the benchmarks cover those.
+These promises have faults of their own:
 
-## Results on 853c8e0
-
-The machine had 32 cores and a load average near 100.
-
-| Run | Size | Violations |
+| Promise | Faults | Evidence beyond the history |
 |---|---|---|
-| Seeds 101 to 120, 12 faults each | 240 faults, each kind at least 4 times; 245 terms; 871,989 commits, 587,206 refused writes, 21,653 unknown outcomes; 95,413 primary reads, 452,690 other reads | 0 |
-| 40 primaries and 80 replicas on one log host, at a low rate: host crash, all primaries wiped, the new host wiped | 160 terms, 4,813 commits, 16,268 reads | 0 |
-| The manual checks, `test_registry_recovery.py`, `test_disks.py`, `test_promotion.py` | 68 cases | 0 |
+| A restored etcd loses no commit | Restores with the old or a new token: under load, with only the old members running, and behind isolated nodes | A failover follows the recovery |
+| Nothing else is taken for a rollback | Members that lag, restart or are replaced; compaction behind paused nodes; the controllers' compaction; the quota alarm; no controller | `false_rollback`, and a failover with the failed machine kept away |
+| Promotion takes all log of the log host | The primary is wiped, also with every replica away | `short_promotion`: the term starts at the witness's `flush_lsn` or later |
+| The last usable replica stays | Racing `replica remove` and `resync`; a silent substitute; an abandoned removal; a stall at the cap | `last_replica_removed`, `last_replica_broken`, `cap_exceeded`; the other stream commits |
+| A replica within its cap catches up | Every replica is away for at least 6 s and 32 MiB of the host's log, with a host fault or a move, and a crash or promotion during the catch-up | `resync_within_cap` |
+| One damaged or full disk loses nothing | A damaged backlog on the primary; a full tmpfs under a host, a replica or a primary | Commits resume |
+| A node whose writes hang is replaced | `freeze_disk`: `fsfreeze` on a loop device under a primary or a log host | A new term while the disk is frozen, and `late_failover` |
+| A replica that starts after a rollback of etcd does not go backward | `restore_with_restarted_replica`, on an old and an empty disk | `backward_read` |
+| A primary accepts no writes while no slot is active | `deactivate_all_slots`: three new terms in that state | `commit_without_replica` |
 
-Runs on earlier commits, with 408 faults and 36 rounds of overlapping outages, also found none.
+### Not checked
 
-## The check can fail
-
-Each kind of violation has a synthetic history. Broken builds of `walkv` were also run:
-
-| Change | Result |
-|---|---|
-| Commit alone after 300 ms without the witness | `commit_without_log_host`. A first version passed; it had no timer to release the waiting commits |
-| Read without confirming the term | `stale_primary_read` |
-| A restarted replica serves at once | `backward_read` |
-| Commit what was only sent | The stream stalled before the first fault, which fails the test |
-| A restarted replica serves once it is connected | **Missed** in three runs, presumably because it is behind for only milliseconds. The simulator has this mutation as `read_floor` |
+No run checks the flushes, because killing a process keeps its unsynced writes. Neither does one check I/O errors,
+backlogs above about 200 MB, restores of etcd's files, latency, or the client library other than through `walkv`. Only
+one had more than two streams. Access control, renewal and revocation have only their own tests, without random faults.
+The first check also left out full file systems and throttling. The simulator, the other integration tests and the
+benchmarks cover those.
 
 ## Findings
 
-The random faults found nothing. These came from the runbook and from reading.
+The first check's random faults found nothing. Its findings came from the runbook and from reading.
 
-1. **A restored etcd revived the old primary.** Snapshot in term 1, failover to term 2, restore, and the
-   old primary and its wiped log host restart: a controller activated a second term 2, without the
-   later commit. With the old host intact, controllers claimed terms without end. The runbook's only
-   remedy was to copy the data to a new stream.
-2. **A retried `stream create` undid a `stream delete`.** A change to the simulator had avoided this
-   schedule. The command now fails.
-3. **Overload was undocumented.** In simulator seed 215 with a fixed client pause, `commit_lsn` advanced
-   for 120 s while no write succeeded. `docs/guarantees.md` now says that clients must back off.
-4. The runbook's removal of a host left its `drain` and `shutdown` keys behind.
+### A restored etcd
 
-### Options for the restored etcd
+- **A restored etcd revived the old primary.** Snapshot in term 1, failover to term 2, restore, and the
+  old primary and its wiped log host restart: a controller activated a second term 2, without the
+  later commit. With the old host intact, controllers claimed terms without end. The runbook's only
+  remedy was to copy the data to a new stream.
+- **A controller that was cut off during a restore never failed over again.** Found on 1f8de4c, fixed in
+  c2c24f7; see [etcd-client.md](etcd-client.md#silent-watches).
 
 | Option | Outcome |
 |---|---|
@@ -93,148 +94,13 @@ newer term was unreachable or slow, the old primary was still activated.
 [registry-rollback.md](registry-rollback.md) describes the detection that followed. The simulator and
 the Spin model do not roll the registry back.
 
-## Review of changed fault tests
-
-| Change | Judgement |
-|---|---|
-| No new damage while a deletion is pending | Correct. Seed 783424 had rolled back both copies |
-| At most 500 triggered faults | As strict in practice: 3 of 3,000 seeds reach it |
-| The oracle's handling of tombstones | Stricter |
-| A running creation is killed before a deletion | Needed, but it hid finding 2 |
-| The operator alternates its two `promote` commands | As strict |
-| Clients back off for up to 20 s | No safety check changed. The doubling acted in 17 of 3,000 seeds and cost 0.5% of the commits; without it, 2 seeds failed. **Weaker for liveness:** a stall that ends only when the clients pause now passes. Requiring `commit_lsn` to advance under load would close that |
-| Failover bound of 5.5 s instead of 3.5 s, for a primary that reaches no log host | A relaxed limit, equal to a deliberate 2 s increase of the product's timeout. The missed target is documented |
-
-## Second check, on a7b0e3e
-
-Another model that had written none of the product repeated the check after rollback detection, removal
-and resync at the witness, etcd compaction and the new catch-up reads. It added 31 kinds of fault, and
-kept the 35 and the history checks unchanged.
-
-| Promise | Faults | Evidence beyond the history |
-|---|---|---|
-| A restored etcd loses no commit | Restores with the old or a new token: under load, with only the old members running, and behind isolated nodes | A failover follows the recovery |
-| Nothing else is taken for a rollback | Members that lag, restart or are replaced; compaction behind paused nodes; the controllers' compaction; the quota alarm; no controller | `false_rollback`, and a failover with the failed machine kept away |
-| Promotion takes all log of the log host | The primary is wiped, also with every replica away | `short_promotion`: the term starts at the witness's `flush_lsn` or later |
-| The last usable replica stays | Racing `replica remove` and `resync`; a silent substitute; an abandoned removal; a stall at the cap | `last_replica_removed`, `last_replica_broken`, `cap_exceeded`; the other stream commits |
-| A replica within its cap catches up | Every replica is away for at least 6 s and 32 MiB of the host's log, with a host fault or a move, and a crash or promotion during the catch-up | `resync_within_cap` |
-| One damaged or full disk loses nothing | A damaged backlog on the primary; a full tmpfs under a host, a replica or a primary | Commits resume |
-
-### Results
-
-The machine had 32 cores and a load average of 50 to 95. These are the runs that reached the history check.
-
-| Commit | Runs (TLS, io_uring) | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
-|---|---|---|---|---|---|---|---|---|---|
-| c2c24f7 | 31 (8, 4) | 272 | 530 | 1,250,485 | 1,145,448 | 122,711 | 196,412 | 932,879 | 0 |
-| a7b0e3e | 15 (5, 4) | 138, all 66 kinds | 240 | 739,370 | 622,409 | 53,890 | 108,535 | 502,689 | 0 |
-
-No run failed on a7b0e3e. Six ended early on c2c24f7: finding 2, and five that are listed under the
-corrections. All 62 compared promotions started exactly at `flush_lsn`. The host had compacted by the end of
-34 of 49 backlogs. In a build with a counter, the catch-up faults made the journal change to asynchronous
-writes, which the simulator had not.
-
-### Findings
-
-1. **A controller that was cut off during a restore never failed over again.** Found on 1f8de4c, fixed in
-   c2c24f7; see [etcd-client.md](etcd-client.md#silent-watches).
-2. **The last intact copy of a backlog was deleted.** The simulator found this, with seed 530221.
-   `damage_backlog_on_primary` reproduces it with real processes on c2c24f7, and passes on a7b0e3e.
-3. **A primary with a full file system waits, with no failover and no alert.** Not fixed. Freeing space
-   and `promote` both end it without loss, and the runbook now says so.
-4. **The lag can exceed the cap**, after a lowered cap or a new term. The first was inferred from the code.
-   In the second, a new term added 3.2 MB to a stream that had stalled at a cap of 2 MiB. Both are bounded,
-   and `docs/retention.md` now has them.
-
-### Corrections to the new faults
-
-The author of the faults made these. The [third check](#third-check-on-175d4e4) reviewed them.
-
-| First version | Failed runs | Now |
-|---|---|---|
-| A primary with a full disk must be replaced automatically | 1, on de1ec7c | It must commit after either remedy of finding 3. **Weaker**, but no document had promised the failover |
-| The lag never exceeds the cap by more than a record | 3 | A new term follows the lowered cap, and past the cap nothing may commit beyond a term's start. The three seeds then passed |
-| A stream commits while its replicas are away | 1, with a backlog of 196 MB at a cap of 201 MB | It commits, or is throttled above 3/4 of its cap |
-| The log host is killed before a restarted primary has a new term | 1 | The first fault is repaired first. That double failure waits by design |
-
-### Broken builds
-
-| Change | Result |
-|---|---|
-| The witness permits every removal and resync | `last_replica_removed` |
-| The last replica breaks at its cap | `last_replica_broken` |
-| No throttling | `cap_exceeded`. A first version missed this and the previous row, because it stopped at 3/4 of the cap |
-| Slots break at 1/64 of the cap | `resync_within_cap` |
-| Promotion ends at the replica's position | `short_promotion`. A first version compared with `commit_lsn`, and missed it |
-| A restarted replica serves once it is connected | `backward_read`, with `return_below_slot`. The first check had missed this |
-| Read without confirming the term | `stale_primary_read` |
-| No rollback detection | The nodes ended with different contents |
-| A false rollback | The failover timed out, before the `false_rollback` assertion |
-| Commit without the witness | Only a crash and a stall, so the first check's build remains the evidence |
-| A new host acknowledges before it has the backlog | **Missed** in three faults, presumably because the copy ends first |
-
-Not checked: the flushes, I/O errors, backlogs above about 200 MB, more than two streams, restores of etcd's
-files, access control, and latency.
-
-## Third check, on 175d4e4
-
-A third model that had written none of the product repeated the second check with new seeds between 9100
-and 9702, at a load average of up to about 120 on 32 cores. Four more runs never started a lab, because of
-an invalid lab flag.
-
-| Runs (TLS, io_uring) | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
-|---|---|---|---|---|---|---|---|---|
-| 22 (8, 3) | 170, 61 of the 66 kinds | 314 | 966,767 | 800,101 | 67,053 | 137,866 | 671,959 | 0 |
-
-All 36 compared promotions started exactly at `flush_lsn`. These runs did not find the defect of simulator
-seed 22531121, which this commit has; see [simulation.md](simulation.md).
-
-### Review of the last four product commits
-
-This was by reading. It found no way to lose a commit.
-
-| Commit | Result |
-|---|---|
-| 23240db, I/O budget | Changes only when reads start. It also lowered a unit test's minimum ratio by 0.01; that test passes on 175d4e4 with the old limit |
-| a7b0e3e, `skip_missing_log` | Releases less log. **Stalls longer:** if the primary's backlog is damaged and the old witness never returns, commits wait for `backfill_timeout` (1 h) or `resync --force`. Before, the replica resynced at once. `docs/retention.md` has this wait |
-| f68f662, `take_over` | A replica that returns on an old disk during a reconfiguration lowers its slot, and the new term raises it again. The witness can then release log that the replica needs, which costs a resync. The same disk would cost that just after the reconfiguration. Not reproduced |
-| 175d4e4, `LogCopy` | Repeating a range for longer than the stall timeout now fails the attempt. The next attempt starts with a new maximum |
-
-### Review of the corrected tests
-
-| Correction | Judgement |
-|---|---|
-| A primary with a full disk | **Weaker**, as stated above. It matches the runbook |
-| The lag past the cap | **Weaker.** A cap that is lowered within a term is no longer checked, and nothing asserts that a new term adds at most `max_uncommitted_bytes` |
-| Commits while the replicas are away | **Weaker.** A complete stall above 3/4 of the cap passes, although commits should only slow down there |
-| The first fault is repaired first | As strict. It adds a wait for commits, and removes only an accidental double failure |
-| `test_idle_standby_at_a_segment_boundary_answers` | As strict in practice. It pauses the background writer where it first killed the primary, but does not assert that the log stays at the boundary. That assertion, added temporarily, held in 3 of 3 runs |
-
-## Fourth check, on 442746e
-
-A fourth model that had written none of the product ran 15 new seeds between 12100 and 12401, without TLS,
-at a load average of up to about 100 on 32 cores. Of the faults, 14 restored an old disk, 17 wiped one and
-5 damaged the primary's backlog. None damages a witness's journal, so the runs do not target this commit.
-
-| Runs | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
-|---|---|---|---|---|---|---|---|---|
-| 17 | 94, 39 of the 66 kinds | 139 | 318,907 | 306,638 | 24,144 | 53,260 | 247,393 | 0 |
-
-The review of `StreamLog::drop_unproven_tails` used temporary unit tests with native streams.
-
-| Case | Result |
-|---|---|
-| A term starts below the run's commit mark, as after an override that loses commits, and its truncation is damaged | **Not fixed**, reproduced. The search skips that timeline, and `ReadLog` serves the abandoned bytes under the new history |
-| Another stream makes the journal short, and the commit mark has not passed the term's start | Reproduced: 5,000 acknowledged, undamaged bytes are discarded. Such a witness already could not fix the end of the log, but `--allow-data-loss` and backfill now find less there |
-| An archive run that was a head, but only ever fetched | It has no commit mark and is skipped. By reading; not reproduced |
-| A second crash during the recovery, after 0 to 29 disk mutations | The abandoned tail did not return |
-
-## The three weakened faults, made strict
-
 ### A primary with a full disk
 
-The first expectation is back: a failover without an operator, while the disk stays full. It fails on
-b72e7c5. The primary kept sending keepalives, so neither its log host nor a controller suspected it.
+- **A primary with a full file system waits, with no failover and no alert.** It was not fixed at first. Freeing space
+  and `promote` both end it without loss, and the runbook now says so.
+
+The fault was weakened to match, and later made strict again: a failover without an operator, while the disk stays full.
+That fails on b72e7c5. The primary kept sending keepalives, so neither its log host nor a controller suspected it.
 
 | Option | Outcome |
 |---|---|
@@ -250,9 +116,13 @@ refused from then on. `fill_database_disks` permits one such failover per replic
 
 ### The lag past the cap
 
-The first assertion is back unchanged, within the term in which the cap is lowered, and now also across two
-more terms. It fails on b72e7c5. Finding 4 had called the excess bounded, but the bound was per term: each
-new term committed what waited, and the primary then accepted `max_uncommitted_bytes` again.
+- **The lag can exceed the cap**, after a lowered cap or a new term. The first was inferred from the code.
+  In the second, a new term added 3.2 MB to a stream that had stalled at a cap of 2 MiB. Both are bounded,
+  and `docs/retention.md` now has them.
+
+This assertion too was weakened, and is back unchanged, within the term in which the cap is lowered, and now also across
+two more terms. It fails on b72e7c5. The finding had called the excess bounded, but the bound was per term: each new
+term committed what waited, and the primary then accepted `max_uncommitted_bytes` again.
 
 | Option | Outcome |
 |---|---|
@@ -269,40 +139,55 @@ second version accepted a stall anywhere above 3/4 of the cap. Now the stream mu
 a replica must have less headroom than one record. `stall_at_cap` asserts the same at every stall, also
 with a cap of 16 MiB, where 3/4 of the cap and the cap are several records apart.
 
-### A damaged journal
+### Damaged log
 
-`damage_host_journal` changes bytes of the segments, or of one or both manifests, of a running, killed or
-stopped log host that holds a backlog for every replica. The replicas must catch up without a resync. The
-host then crashes, so that recovery reads the journal, and the primary is lost.
+- **The last intact copy of a backlog was deleted.** The simulator found this, with seed 530221.
+  `damage_backlog_on_primary` reproduces it with real processes on c2c24f7, and passes on a7b0e3e.
 
-### Results with the strict faults
+On 442746e, a review of `StreamLog::drop_unproven_tails` used temporary unit tests with native streams.
 
-The author of the two fixes ran these, at a load average of up to about 250 on 32 cores. No run failed.
+| Case | Result |
+|---|---|
+| A term starts below the run's commit mark, as after an override that loses commits, and its truncation is damaged | **Not fixed**, reproduced. The search skips that timeline, and `ReadLog` serves the abandoned bytes under the new history |
+| Another stream makes the journal short, and the commit mark has not passed the term's start | Reproduced: 5,000 acknowledged, undamaged bytes are discarded. Such a witness already could not fix the end of the log, but `--allow-data-loss` and backfill now find less there |
+| An archive run that was a head, but only ever fetched | It has no commit mark and is skipped. By reading; not reproduced |
+| A second crash during the recovery, after 0 to 29 disk mutations | The abandoned tail did not return |
 
-| Runs | Minutes | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
+### Commands and documents
+
+- **A retried `stream create` undid a `stream delete`.** A change to the simulator had avoided this
+  schedule. The command now fails.
+- **Overload was undocumented.** In simulator seed 215 with a fixed client pause, `commit_lsn` advanced
+  for 120 s while no write succeeded. `docs/guarantees.md` now says that clients must back off.
+- The runbook's removal of a host left its `drain` and `shutdown` keys behind.
+
+### The last four product commits before 175d4e4
+
+This review was by reading. It found no way to lose a commit.
+
+| Commit | Result |
+|---|---|
+| 23240db, I/O budget | Changes only when reads start. It also lowered a unit test's minimum ratio by 0.01; that test passes on 175d4e4 with the old limit |
+| a7b0e3e, `skip_missing_log` | Releases less log. **Stalls longer:** if the primary's backlog is damaged and the old witness never returns, commits wait for `backfill_timeout` (1 h) or `resync --force`. Before, the replica resynced at once. `docs/retention.md` has this wait |
+| f68f662, `take_over` | A replica that returns on an old disk during a reconfiguration lowers its slot, and the new term raises it again. The witness can then release log that the replica needs, which costs a resync. The same disk would cost that just after the reconfiguration. Not reproduced |
+| 175d4e4, `LogCopy` | Repeating a range for longer than the stall timeout now fails the attempt. The next attempt starts with a new maximum |
+
+## Runs
+
+The machine had 32 cores. No run that reached the history check had a violation.
+
+| Commit | Load average | Runs (TLS, io_uring) | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads |
 |---|---|---|---|---|---|---|---|---|---|
-| 16 | 32 | 66 | 173 | 451,990 | 391,929 | 29,162 | 73,322 | 338,438 | 0 |
+| 853c8e0, seeds 101 to 120 | Near 100 | 20 | 240, each kind at least 4 times | 245 | 871,989 | 587,206 | 21,653 | 95,413 | 452,690 |
+| c2c24f7 | 50 to 95 | 31 (8, 4) | 272 | 530 | 1,250,485 | 1,145,448 | 122,711 | 196,412 | 932,879 |
+| a7b0e3e | 50 to 95 | 15 (5, 4) | 138, all 66 kinds | 240 | 739,370 | 622,409 | 53,890 | 108,535 | 502,689 |
+| 175d4e4, seeds 9100 to 9702 | Up to 120 | 22 (8, 3) | 170, 61 of the 66 kinds | 314 | 966,767 | 800,101 | 67,053 | 137,866 | 671,959 |
+| 442746e, 15 seeds from 12100 to 12401 | Up to 100 | 17, without TLS | 94, 39 of the 66 kinds | 139 | 318,907 | 306,638 | 24,144 | 53,260 | 247,393 |
+| With the strict faults, by the author of the two fixes; 32 minutes | Up to 250 | 16 | 66 | 173 | 451,990 | 391,929 | 29,162 | 73,322 | 338,438 |
+| 676e3fe, seeds 21001 to 21403; 32 minutes | Up to 180 | 14 (9, 4) | 237, all 82 kinds | 486 | 1,177,078 | 1,207,901 | 138,563 | 223,118 | 1,040,736 |
+| e345f0e, after the [last four fixes](design-review.md#review-of-the-four-fixes); seeds 31001 to 31401; 13 minutes | Up to 115 | 7 (5, 1) | 130, all 82 kinds | 245 | 792,408 | 668,173 | 67,293 | 111,787 | 558,380 |
 
-All 9 kinds of journal damage ran, and the host's metrics showed the damage in each of the 13 faults. Each
-full primary disk caused one failover, and so did three full disks. A build whose throttle grants nothing
-above 3/4 of the cap fails with `stall_below_cap`. In 3,000 simulator seeds without a failure, 73 activated
-a term for `primary_stalled`. With only the default `stall_timeout`, none had.
-
-## Fifth check, on 676e3fe
-
-A fifth model that had written none of the product compared the documents with the faults, and added five
-kinds for promises that only unit tests or tests without load had reached.
-
-| Promise | Fault | Evidence |
-|---|---|---|
-| A node whose writes hang is replaced | `freeze_disk`: `fsfreeze` on a loop device under a primary or a log host | A new term while the disk is frozen, and `late_failover` |
-| A replica that starts after a rollback of etcd does not go backward | `restore_with_restarted_replica`, on an old and an empty disk | `backward_read` |
-| A primary accepts no writes while no slot is active | `deactivate_all_slots`: three new terms in that state | `commit_without_replica` |
-
-### Results
-
-The seeds were between 21001 and 21403, at a load average of up to about 180 on 32 cores. The runs took 32
-minutes and drew all 82 kinds. Where io_uring ran, the log hosts used it.
+The runs of 676e3fe by group, where io_uring ran on the log hosts:
 
 | Group | Runs (TLS, io_uring) | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
 |---|---|---|---|---|---|---|---|---|---|
@@ -311,19 +196,78 @@ minutes and drew all 82 kinds. Where io_uring ran, the log hosts used it.
 | `slot_faults` | 3 (2, 1) | 54 | 149 | 333,420 | 299,426 | 80,839 | 67,713 | 300,057 | 0 |
 | `journal_faults` | 2 (1, 0) | 18 | 72 | 115,279 | 143,663 | 21,981 | 29,467 | 143,044 | 0 |
 | `disk_faults` | 3 (2, 1) | 21 | 66 | 146,337 | 196,323 | 5,622 | 35,121 | 164,755 | 0 |
-| All | 14 (9, 4) | 237 | 486 | 1,177,078 | 1,207,901 | 138,563 | 223,118 | 1,040,736 | 0 |
 
-Of 33 compared promotions, 32 started exactly at `flush_lsn`. In the other, the status was read after the
-failover; the log host's log shows the same equality. The host's metrics showed the damage in 15 of the 18
-journal faults. The other three were sparse, and presumably changed no byte that was read.
+Further runs on 853c8e0:
 
-**Two more runs failed**, with seeds 21201 and 21202, and did not reach the history check. In `stall_at_cap`
+| Run | Size | Violations |
+|---|---|---|
+| 40 primaries and 80 replicas on one log host, at a low rate: host crash, all primaries wiped, the new host wiped | 160 terms, 4,813 commits, 16,268 reads | 0 |
+| The manual checks, `test_registry_recovery.py`, `test_disks.py`, `test_promotion.py` | 68 cases | 0 |
+
+Runs on earlier commits, with 408 faults and 36 rounds of overlapping outages, also found none.
+
+### What the runs reached
+
+- **Promotions** started exactly at the witness's `flush_lsn`: all 62 that were compared on c2c24f7 and a7b0e3e, all 36
+  on 175d4e4, all 11 on e345f0e, and 32 of 33 on 676e3fe. In the other, the status was read after the failover; the log
+  host's log shows the same equality.
+- **Backlogs.** On c2c24f7 and a7b0e3e, the host had compacted by the end of 34 of 49. In a build with a counter, the
+  catch-up faults made the journal change to asynchronous writes, which the simulator had not.
+- **Damage.** On 442746e, 14 faults restored an old disk, 17 wiped one and 5 damaged the primary's backlog. None damaged
+  a witness's journal, so those runs do not target that commit. With the strict faults, all 9 kinds of journal damage
+  ran, and the host's metrics showed the damage in each of the 13 faults. On 676e3fe they showed it in 15 of 18. The
+  other three were sparse, and presumably changed no byte that was read.
+- **Stalls.** With the strict faults, each full primary disk caused one failover, and so did three full disks. In 3,000
+  simulator seeds without a failure, 73 activated a term for `primary_stalled`. With only the default `stall_timeout`,
+  none had.
+- **A miss.** The runs on 175d4e4 did not find the defect of simulator seed 22531121, which that commit has; see
+  [simulation.md](simulation.md).
+
+### Runs that failed
+
+Six runs on c2c24f7 ended early: one with the deleted backlog, and five because the new faults were wrong. The author of
+the faults corrected them, and [test-changes.md](test-changes.md#the-promise-check) has the review.
+
+| First version | Failed runs | Now |
+|---|---|---|
+| A primary with a full disk must be replaced automatically | 1, on de1ec7c | It must commit after either [remedy](#a-primary-with-a-full-disk). **Weaker**, but no document had promised the failover |
+| The lag never exceeds the cap by more than a record | 3 | A new term follows the lowered cap, and past the cap nothing may commit beyond a term's start. The three seeds then passed |
+| A stream commits while its replicas are away | 1, with a backlog of 196 MB at a cap of 201 MB | It commits, or is throttled above 3/4 of its cap |
+| The log host is killed before a restarted primary has a new term | 1 | The first fault is repaired first. That double failure waits by design |
+
+Four more runs on 175d4e4 never started a lab, because of an invalid lab flag.
+
+**Two runs on 676e3fe failed**, with seeds 21201 and 21202, and did not reach the history check. In `stall_at_cap`
 with 16 MiB, the slow stream's clients wrote 10 and 5 MB within the 90 s timeout, at about the rate that they had
 before the fault. The stream was committing and not yet throttled, so the test had depended on the machine's speed.
 With a timeout for each MiB, both seeds passed, and are in the table. That change was
-[weaker, and has been replaced](#review-of-the-fifth-checks-changes).
+[weaker, and has been replaced](test-changes.md#the-timeout-of-stall_at_cap).
 
-### Broken builds
+## The check can fail
+
+Each kind of violation has a synthetic history. These broken builds were also run.
+
+| Check | Change | Result |
+|---|---|---|
+| 853c8e0 | Commit alone after 300 ms without the witness | `commit_without_log_host`. A first version passed; it had no timer to release the waiting commits |
+| 853c8e0 | Read without confirming the term | `stale_primary_read` |
+| 853c8e0 | A restarted replica serves at once | `backward_read` |
+| 853c8e0 | Commit what was only sent | The stream stalled before the first fault, which fails the test |
+| 853c8e0 | A restarted replica serves once it is connected | **Missed** in three runs, presumably because it is behind for only milliseconds. The simulator has this mutation as `read_floor` |
+| a7b0e3e | The witness permits every removal and resync | `last_replica_removed` |
+| a7b0e3e | The last replica breaks at its cap | `last_replica_broken` |
+| a7b0e3e | No throttling | `cap_exceeded`. A first version missed this and the previous row, because it stopped at 3/4 of the cap |
+| a7b0e3e | Slots break at 1/64 of the cap | `resync_within_cap` |
+| a7b0e3e | Promotion ends at the replica's position | `short_promotion`. A first version compared with `commit_lsn`, and missed it |
+| a7b0e3e | A restarted replica serves once it is connected | `backward_read`, with `return_below_slot`. The first check had missed this |
+| a7b0e3e | Read without confirming the term | `stale_primary_read` |
+| a7b0e3e | No rollback detection | The nodes ended with different contents |
+| a7b0e3e | A false rollback | The failover timed out, before the `false_rollback` assertion |
+| a7b0e3e | Commit without the witness | Only a crash and a stall, so the first check's build remains the evidence |
+| a7b0e3e | A new host acknowledges before it has the backlog | **Missed** in three faults, presumably because the copy ends first |
+| Strict faults | The throttle grants nothing above 3/4 of the cap | `stall_below_cap` |
+
+On 676e3fe, each with one fault:
 
 | Change | Fault | Result |
 |---|---|---|
@@ -334,50 +278,3 @@ With a timeout for each MiB, both seeds passed, and are in the table. That chang
 | No `cap_lsn` | `stall_at_cap 2` | `cap_exceeded` |
 | No `cap_lsn` while no slot is active | `deactivate_all_slots` | `commit_without_replica` |
 | A replica follows a record that has not passed the rollback check | `restore_with_restarted_replica` | `backward_read`, in 3 of 3 runs. A first version **missed** 1 of 2, presumably because the old host had uncommitted log, so that the replica never reached its read floor. The clients now pause before that host is killed |
-
-### Review of the changed tests
-
-| Change | Judgement |
-|---|---|
-| 8064ee0, a primary with a full disk | Stricter. Recovery by freeing space moved to `fill_database_disks` |
-| 8064ee0, the lag past the cap | Stricter: no exception for a new term, and the cap is lowered within a term |
-| 8064ee0, commits while the replicas are away | Stricter. At a cap of 2 MiB the slack exceeds a quarter of the cap, so only the 16 MiB case detects a stall at 3/4 |
-| 9c316fd, `PreparedRemovalLastsUntilTheNextConfiguration` | Keeps every assertion, and adds the refusal. **Narrower:** it had been the test of a removal without a substitute, and no witness or controller unit test failed when a broken slot needed one too. `BrokenSlotIsRemovedWithoutASubstitute` now does |
-| 0dd2ac7, `FaultInjector::heal` | As strict, by reading. It repeats the deletion of drain keys, writes nothing if there is none, and moves no deadline |
-| fae405e, the two cases of `tls_test.cc` | As strict, by reading. Only the set-up changed, because the loader now refuses those files. The peer must still reject the handshake for the same reason |
-
-Not checked here: the flushes, I/O errors, backlogs above about 200 MB, restores of etcd's files, and latency.
-Access control, renewal and revocation have only their own tests, without random faults.
-
-### Review of the fifth check's changes
-
-A model that had written none of them read every change to `tests/` from 676e3fe to e345f0e.
-
-| Change | Judgement |
-|---|---|
-| 8866562, deferrable writes | Stricter. It adds two clients and three checks, and the old writers draw the same random numbers |
-| 16574ca, five new faults | Stricter. The full-disk faults moved unchanged, and only a new fault suspends the writers |
-| 8482455, a timeout for each MiB | **Weaker.** The assertions stayed, but a stream had 90 s for each MiB instead of 90 s for the whole cap, so a much slower throttle could pass |
-| 13b6359, e00f632 and e345f0e | Each adds a test to `test_postgres_attach.py`, and changes none |
-
-`wait_for_stall` has its single timeout again, and writes records of up to 1 MB until 2 MiB of the cap remain.
-The case with a cap of 2 MiB is thus the original one, and the case with 16 MiB needs no more from the
-recording clients than that one. Seed 21202 passed both cases in one run, on a lightly loaded machine. A build whose
-throttle grants 32 KiB/s failed with `stall_below_cap`, after 34 s. It also failed with 8482455, after 87 s,
-presumably when a client drew a rare large record, so that build does not separate the two versions.
-
-## Sixth check, on e345f0e
-
-A sixth model that had written none of the product repeated the check after the
-[last four fixes](design-review.md#review-of-the-four-fixes). The seeds were between 31001 and 31401, at a load average
-of up to about 115 on 32 cores. The runs took 13 minutes and drew all 82 kinds of the five groups. No run failed.
-
-| Runs (TLS, io_uring) | Faults | Terms | Commits | Refused | Unknown | Primary reads | Other reads | Violations |
-|---|---|---|---|---|---|---|---|---|
-| 7 (5, 1) | 130 | 245 | 792,408 | 668,173 | 67,293 | 111,787 | 558,380 | 0 |
-
-All 11 compared promotions started exactly at `flush_lsn`.
-
-`wait_for_stall` of bb0a1b9 is **as strict** as before 8482455, by reading: the same three assertions, and the same 90 s
-for the whole cap. The case with 2 MiB writes no added record. With 16 MiB, the throttle's range from 12 to 14 MiB now
-gets mostly large records, so small records alone exercise only the last 2 MiB. Both cases passed under this load, with TLS.

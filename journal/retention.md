@@ -166,7 +166,7 @@ segments in advance (`--spare-size`) would test that explanation; it was not tri
 
 ## A failover behind the budget
 
-[On separate machines](separate-machines.md#after-the-fix-of-the-stall-timeout), three promotions took 7 to 10 s to copy a few MiB. A partition had
+[On separate machines](separate-machines.md#one-machine-fails), three promotions took 7 to 10 s to copy a few MiB. A partition had
 just left a replica of each stream behind. The copy reads the old witness through the budget, like any catch-up. A sealed log has no appends and so adds nothing to the
 floor, and the surplus can fall to 8 MiB/s for the whole device, with 48 KiB charged for each read.
 

@@ -1,56 +1,126 @@
-# Changes to existing tests since 0.1.0
+# Changes to existing tests
 
-A changed test can hide a regression. Each change to an existing test, check or fault up to commit
-f396e49, and those that come with the journal's lanes, was model-reviewed by reading its diff. The model
-had written none of them, and ran nothing. Added assertions and renames are not listed.
-`tools/checker` did not change.
+A changed test can hide a regression. Each change below was model-reviewed by a model that had not written it. The first
+column gives the commit that was reviewed, or the pass of the [design review](design-review.md#what-was-read).
 
-## Weakened
+The reviews of f396e49 and e54291c cover every change to an existing test, check or fault from 0.1.0 to there, with
+those for the journal's lanes. They read the diffs and ran nothing. Added assertions and renames are not listed, and
+`tools/checker` did not change. The review of e345f0e read every change to `tests/` since 676e3fe.
 
-| Subject | Loss | State at the review |
+## The simulator
+
+| Review | Change | Judgement |
 |---|---|---|
-| The benchmark accepts the broken slot of an offline replica | The catch-up test passed with a wrongly broken slot, and a failed catch-up had an end time | Repaired: every test asserts `broken_slots` |
-| The simulator's rollback of etcd, a new fault | After one failing seed it was skipped until every stream had committed in its term, which excludes more than the documented manual repair | A condition that matches [the guarantees](../docs/guarantees.md) was being written. A rollback during a pending term stays outside the simulator |
-| `record_verifier_test.cc` was deleted | Its class remains, and a request during a read was untested | Being restored |
-| `test_registry_recovery.py` | Nodes now register again without a restart, so nothing asserts the message "has no node record" | Open. The checks of the recovered state are unchanged |
-| `HostCapBreaksTheLargestStreamAndKeepsSpaceFree` | One burst became ten steps with pauses | The test is restored. The product now reacts to growth at once |
-| `TornWriteTest` | It cuts only version 1 batches at every sector. Version 2 has the random power losses of the model test | `LaneTest` cuts two lanes' writes at every sector |
+| 853c8e0 | No new damage while a deletion is pending | Correct. Seed 783424 had rolled back both copies |
+| 853c8e0 | At most 500 triggered faults | As strict in practice: 3 of 3,000 seeds reach it |
+| 853c8e0 | The oracle's handling of tombstones | Stricter |
+| 853c8e0 | A running creation is killed before a deletion | Needed, but it hid that a retried creation undid a deletion |
+| 853c8e0 | The operator alternates its two `promote` commands | As strict |
+| 853c8e0 | Clients back off for up to 20 s | No safety check changed. The doubling acted in 17 of 3,000 seeds and cost 0.5% of the commits; without it, 2 seeds failed. **Weaker for liveness:** a stall that ends only when the clients pause now passes. Requiring `commit_lsn` to advance under load would close that |
+| a7b0e3e | The simulator's clients never back off | Stricter: a write must also commit under the full load |
+| Pass 4 | The simulator's progress check | Stricter. The same acknowledgement is due within the same 120 s. The load, which clients could drop at any time, now stops only after a new write has committed under it |
+| Pass 4 | The slot oracle keeps its slots across edits | Stricter |
+| Pass 6 | The simulator cancels drains again after the longest registry delay | As strict. Since b72e7c5, no oracle or deadline of the simulator changed |
+| 676e3fe | 0dd2ac7, `FaultInjector::heal` | As strict, by reading. It repeats the deletion of drain keys, writes nothing if there is none, and moves no deadline |
+| f396e49 | The simulator's rollback of etcd, a new fault | **Weakened.** After one failing seed it was skipped until every stream had committed in its term, which excludes more than the documented manual repair. A condition that matches [the guarantees](../docs/guarantees.md) was being written. A rollback during a pending term stays outside the simulator |
+| f396e49 | The simulator's `capacity_exceeded` | Allows 8 KiB more. Looser by the two mark files, which are documented as outside the capacity |
+| f396e49 | `check_mutations.py` | The same seeds. A crash of the simulator is now an error, and CI runs it |
 
-## Changed with the product's behavior
+## The promise check
 
-| Subject | Change | Verdict |
+[promise-check.md](promise-check.md#runs-that-failed) has the first versions of three faults that were weakened, and
+then made strict again.
+
+| Review | Change | Judgement |
 |---|---|---|
-| The simulator's `capacity_exceeded` | Allows 8 KiB more | Looser by the two mark files, which are documented as outside the capacity |
-| `PerformsNoWriteWhileIdle` | 8 MiB of disk instead of 6 | Looser by the segments that a journal now allocates at its start. It still allows no write |
-| `HoldsTenThousandStreams` | Allows one readiness check per replica | Any other request still fails it |
-| `test_registry_rollback.py`, and the tests of the rollback guard | Marks replace the evidence inside etcd | Stricter for copied files. Four labs instead of six, and none in which only a controller keeps running |
-| `test_bad_input.py` | The limit is 8 connections instead of 32 | As strict: an exact value, with the same flood |
-| `test_monitoring.py`, `test_postgres_attach.py` | A stream without replicas, or with sessions that lack the module, is unprotected | The old expectations were wrong |
-| `test_postgres_asynchronous_primary.py`, `test_fixtures.py` | `--trust-disk`, and more log hosts | They pass a new precondition. The assertions are unchanged |
-| The archive's skipped timeline | Loses the log host instead of refusing its login, and needs `--allow-data-loss` | The same assertion, but no longer after an automatic failover |
-| `IoBudgetTest` | Rewritten for the latency objective | The minimum ratio is now asserted only for a stream without a current replica |
-| The lagging log cache, per-stream flushes, several writes in flight | Deleted with their features | The new test of retained log is stricter: it allows no compaction |
-| The report of a stalled write | Polled each second, with a 1 s timeout instead of none | As strict, and it now has a second lane that progresses |
+| 175d4e4 | A primary with a full disk | **Weaker**: it no longer required a failover. That matched the runbook |
+| 676e3fe | 8064ee0, a primary with a full disk | Stricter. Recovery by freeing space moved to `fill_database_disks` |
+| 175d4e4 | The lag past the cap | **Weaker.** A cap that is lowered within a term is no longer checked, and nothing asserts that a new term adds at most `max_uncommitted_bytes` |
+| 676e3fe | 8064ee0, the lag past the cap | Stricter: no exception for a new term, and the cap is lowered within a term |
+| 175d4e4 | Commits while the replicas are away | **Weaker.** A complete stall above 3/4 of the cap passes, although commits should only slow down there |
+| Pass 6 | Commits while the replicas are away: 20 commits, or an active replica with less headroom than one record | As strict as the promises, which let commits wait at the cap. The first version required more than they do. With no substitute every slot is protected, so any replica's cap counts. A stall on the primary's full log, which the promises permit, fails the check. It trusts the reported headroom, and does not check the rate below 3/4 of the cap |
+| 676e3fe | 8064ee0, commits while the replicas are away | Stricter. At a cap of 2 MiB the slack exceeds a quarter of the cap, so only the 16 MiB case detects a stall at 3/4 |
+| 175d4e4 | The first fault is repaired first | As strict. It adds a wait for commits, and removes only an accidental double failure |
+| e345f0e | 16574ca, five new faults | Stricter. The full-disk faults moved unchanged, and only a new fault suspends the writers |
+| f396e49 | `test_promises.py` | The default run draws the same six faults from the same seed. CI now also injects every fault once, divided among labs |
 
-## As strict or stricter
+### The timeout of `stall_at_cap`
 
-| Subject | Reason |
-|---|---|
-| `test_promises.py` | The default run draws the same six faults from the same seed. CI now also injects every fault once, divided among labs |
-| `postgres_stream.py` | Replicas have real addresses, which the check of a slot's owner needs. No assertion changed |
-| `check_mutations.py` | The same seeds. A crash of the simulator is now an error, and CI runs it |
-| A standby that was promoted by hand | The old case remains as `frozen` |
-| Patroni | Two tests now use TLS |
-| `CompactionKeepsDamagedBytesUnreadable` | Writes more, only to start a compaction |
-
-## Later changes
-
-Model-reviewed in the same way, up to `e54291c`.
-
-| Subject | Change | Verdict |
+| Review | Change | Judgement |
 |---|---|---|
-| `ConcurrentResyncsLeaveOneReplicaActive` | Both replicas may answer `LOADING`, if the first has its snapshot and an active slot | Looser for reads, which are not promised. The first version did not assert the slot, and `90f6222` does |
-| `test_abandoned_attempt_promotes_nothing` | `--trust-disk` skips the readiness check | The assertions are unchanged |
-| `test_promotion_stays_refused_until_the_witness_has_caught_up` | The reason also names the stopped standby | As strict: the pattern admits no other reason before the refusal |
-| `test_detach_refuses_promotions_before_it_changes_the_primary` | The lock's holder uses a controller's `application_name` | The assertions are unchanged |
-| `test_upgrade_revives_a_stream_at_the_previous_releases_limit` | The limit may be reported by a controller instead of the command | Looser only in the set-up on 0.1.0, which must still report the limit |
+| e345f0e | 8482455, a timeout for each MiB | **Weaker.** The assertions stayed, but a stream had 90 s for each MiB instead of 90 s for the whole cap, so a much slower throttle could pass |
+
+`wait_for_stall` has its single timeout again, and writes records of up to 1 MB until 2 MiB of the cap remain.
+The case with a cap of 2 MiB is thus the original one, and the case with 16 MiB needs no more from the
+recording clients than that one. Seed 21202 passed both cases in one run, on a lightly loaded machine. A build whose
+throttle grants 32 KiB/s failed with `stall_below_cap`, after 34 s. It also failed with 8482455, after 87 s,
+presumably when a client drew a rare large record, so that build does not separate the two versions.
+
+`wait_for_stall` of bb0a1b9 is **as strict** as before 8482455, by reading: the same three assertions, and the same 90 s
+for the whole cap. The case with 2 MiB writes no added record. With 16 MiB, the throttle's range from 12 to 14 MiB now
+gets mostly large records, so small records alone exercise only the last 2 MiB. Both cases passed with TLS, at a load
+average of up to 115.
+
+## Journal and retention
+
+| Review | Change | Judgement |
+|---|---|---|
+| 676e3fe | 9c316fd, `PreparedRemovalLastsUntilTheNextConfiguration` | Keeps every assertion, and adds the refusal. **Narrower:** it had been the test of a removal without a substitute, and no witness or controller unit test failed when a broken slot needed one too. `BrokenSlotIsRemovedWithoutASubstitute` now does |
+| f396e49 | The benchmark accepts the broken slot of an offline replica | **Weakened.** The catch-up test passed with a wrongly broken slot, and a failed catch-up had an end time. Repaired: every test asserts `broken_slots` |
+| f396e49 | `HostCapBreaksTheLargestStreamAndKeepsSpaceFree` | **Weakened.** One burst became ten steps with pauses. The test is restored. The product now reacts to growth at once |
+| f396e49 | `TornWriteTest` | **Weakened.** It cuts only version 1 batches at every sector. Version 2 has the random power losses of the model test. `LaneTest` cuts two lanes' writes at every sector |
+| f396e49 | `PerformsNoWriteWhileIdle` | 8 MiB of disk instead of 6. Looser by the segments that a journal now allocates at its start. It still allows no write |
+| f396e49 | `IoBudgetTest` | Rewritten for the latency objective. The minimum ratio is now asserted only for a stream without a current replica |
+| f396e49 | The lagging log cache, per-stream flushes, several writes in flight | Deleted with their features. The new test of retained log is stricter: it allows no compaction |
+| f396e49 | The report of a stalled write | Polled each second, with a 1 s timeout instead of none. As strict, and it now has a second lane that progresses |
+| f396e49 | `CompactionKeepsDamagedBytesUnreadable` | Writes more, only to start a compaction |
+| e54291c | `ConcurrentResyncsLeaveOneReplicaActive` | Both replicas may answer `LOADING`, if the first has its snapshot and an active slot. Looser for reads, which are not promised. The first version did not assert the slot, and `90f6222` does |
+
+## Controller and registry
+
+| Review | Change | Judgement |
+|---|---|---|
+| 853c8e0 | Failover bound of 5.5 s instead of 3.5 s, for a primary that reaches no log host | A relaxed limit, equal to a deliberate 2 s increase of the product's timeout. The missed target is documented |
+| a7b0e3e | The rollback test copies all etcd members at one moment | The same assertions. Copies from different moments are now untested, and the runbook warns of them |
+| Pass 4 | The rollback test copies all etcd members at one moment | As strict for the promise, with the same assertions. Copies from different moments are no longer tested, and the runbook warns of them |
+| f396e49 | `record_verifier_test.cc` was deleted | **Weakened.** Its class remains, and a request during a read was untested. Restored, in `registry_verifier_test.cc` |
+| f396e49 | `test_registry_recovery.py` | **Weakened.** Nodes now register again without a restart, so nothing asserted the message "has no node record". `RecoveryNamesAMemberThatHasNoNodeRecord` now does. The checks of the recovered state are unchanged |
+| f396e49 | `test_registry_rollback.py`, and the tests of the rollback guard | Marks replace the evidence inside etcd. Stricter for copied files. Four labs instead of six, and none in which only a controller keeps running |
+| f396e49 | `HoldsTenThousandStreams` | Allows one readiness check per replica. Any other request still fails it |
+| e54291c | `test_abandoned_attempt_promotes_nothing` | `--trust-disk` skips the readiness check. The assertions are unchanged |
+| e54291c | `test_upgrade_revives_a_stream_at_the_previous_releases_limit` | The limit may be reported by a controller instead of the command. Looser only in the set-up on 0.1.0, which must still report the limit |
+
+## Limits, TLS and status
+
+| Review | Change | Judgement |
+|---|---|---|
+| 676e3fe | fae405e, the two cases of `tls_test.cc` | As strict, by reading. Only the set-up changed, because the loader now refuses those files. The peer must still reject the handshake for the same reason |
+| f396e49 | `test_bad_input.py` | The limit is 8 connections instead of 32. As strict: an exact value, with the same flood |
+| f396e49 | `test_monitoring.py`, `test_postgres_attach.py` | A stream without replicas, or with sessions that lack the module, is unprotected. The old expectations were wrong |
+
+## PostgreSQL
+
+| Review | Change | Judgement |
+|---|---|---|
+| a7b0e3e | The writers of the campaign and of `PostgresWorkload` include sessions with `confirm_reads = off` | **Weaker.** Their commits satisfied every wait for progress. Since `4c46e8b` only default sessions count |
+| a7b0e3e | The campaign's repair check was unchanged | **Too weak** for the new refusals: it used administrative sessions and exempt statements. Since `4c46e8b` every node must answer a default session |
+| a7b0e3e | `test_postgres_module.py` turns `confirm_reads` off | As strict: the commit's protection is tested without a second guard before it |
+| Pass 4 | PostgreSQL workloads and module tests turn `confirm_reads` off | As strict. Those sessions behave as before, and the workloads have further ones with it on |
+| a7b0e3e | `test_campaign_fails_when_commits_do_not_wait` overrides the module after the partition | Stricter: the same five violations, and `stale_read` |
+| Pass 4 | The campaign's self-check overrides the module after the partition | As strict. It requires the same violations, and `stale_read` |
+| a7b0e3e | The clean restart's test starts a new term | Stricter: it first expects the refusal |
+| Pass 4 | Tests that restart a primary start a new term; a standby without a witness is refused | As strict. The old expectations were the defects |
+| a7b0e3e | The cut record's test starts a new term | **Narrower.** A backend's crash still overwrites a cut record within one term. `crash_backend_in_record` now covers that |
+| 676e3fe | Since f910f1f, the session of `cut_record` turns `confirm_reads` off | As strict: the session only produces the record, its commit still waits, and the fault still requires that only the record's start was sent |
+| a7b0e3e | The idle standby's test keeps its primary running | Follows the new behavior: a restarted standby needs a primary. `restart_standbys_while_primary_is_down` covers the removed case |
+| Pass 4 | The idle standby at a segment boundary keeps its primary | **Weaker**: the primary's periodic record could move the end off the boundary within the timeout. The test now suspends the background writer |
+| 175d4e4 | `test_idle_standby_at_a_segment_boundary_answers` | As strict in practice. It pauses the background writer where it first killed the primary, but does not assert that the log stays at the boundary. That assertion, added temporarily, held in 3 of 3 runs |
+| e345f0e | 8866562, deferrable writes | Stricter. It adds two clients and three checks, and the old writers draw the same random numbers |
+| e345f0e | 13b6359, e00f632 and e345f0e | Each adds a test to `test_postgres_attach.py`, and changes none |
+| f396e49 | `test_postgres_asynchronous_primary.py`, `test_fixtures.py` | `--trust-disk`, and more log hosts. They pass a new precondition. The assertions are unchanged |
+| f396e49 | The archive's skipped timeline | Loses the log host instead of refusing its login, and needs `--allow-data-loss`. The same assertion, but no longer after an automatic failover |
+| f396e49 | `postgres_stream.py` | Replicas have real addresses, which the check of a slot's owner needs. No assertion changed |
+| f396e49 | A standby that was promoted by hand | The old case remains as `frozen` |
+| f396e49 | Patroni | Two tests now use TLS |
+| e54291c | `test_promotion_stays_refused_until_the_witness_has_caught_up` | The reason also names the stopped standby. As strict: the pattern admits no other reason before the refusal |
+| e54291c | `test_detach_refuses_promotions_before_it_changes_the_primary` | The lock's holder uses a controller's `application_name`. The assertions are unchanged |
