@@ -1,17 +1,18 @@
 #!/usr/bin/env bash
-# Usage: check-model.sh PROPERTY|none [-DNAME=VALUE]...
-# Searches the model's state space. Succeeds if the first violation is that of PROPERTY, or if
-# there is none and PROPERTY is "none".
+# Usage: check-model.sh MODEL PROPERTY|none [-DNAME=VALUE]...
+# Searches the state space of MODEL.pml. Succeeds if the first violation is that of PROPERTY, or
+# if there is none and PROPERTY is "none".
 set -euo pipefail
 
-expected_property=$1
-shift
+model_file=$1.pml
+expected_property=$2
+shift 2
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cp "$(dirname "$0")"/*.pml "$work_directory"
 cd "$work_directory"
 
-spin "$@" -a reconfiguration.pml
+spin "$@" -a "$model_file"
 # A counterexample is found in less time than an optimized build takes.
 [[ $expected_property == none ]] && optimization=-O1 || optimization=-O0
 gcc "$optimization" -w -DSAFETY -DNOREDUCE -DNOFAIR -DMEMLIM="${MEMORY_LIMIT_MIB:-1024}" -o pan pan.c
@@ -23,6 +24,6 @@ if [[ $expected_property == none ]]; then
     exit 1
   fi
 else
-  spin "$@" -t -p reconfiguration.pml | grep -E '^ *[0-9]+:' | cut -c 1-160 | tail -n 400
+  spin "$@" -t -p "$model_file" | grep -E '^ *[0-9]+:' | cut -c 1-160 | tail -n 400
   grep -q "assertion violated $expected_property " report.txt
 fi

@@ -1,5 +1,7 @@
 /* Bounds, safeguards, state and properties of the model. See README.md. */
 
+#include "checks.pml"
+
 #ifndef MAX_TERM
 #define MAX_TERM 3
 #endif
@@ -7,7 +9,7 @@
 #define MAX_LSN 2
 #endif
 
-/* -DREMOVED=NAME removes one safeguard. */
+/* Safeguards. */
 #define WITNESS_ACKNOWLEDGEMENT 1
 #define PRIMARY_FLUSH 2
 #define WITNESS_FENCE 3
@@ -26,10 +28,6 @@
 #define TERM_CONFIRMATION 16
 #define REGISTRY_VIEW 17
 #define COMMIT_BOUND 18
-#ifndef REMOVED
-#define REMOVED 0
-#endif
-#define HAS(safeguard) (REMOVED != safeguard)
 
 /* Nodes 0 and 1 are databases. Nodes 2 and 3 are witnesses. */
 #define NODE_COUNT 4
@@ -93,10 +91,9 @@ byte committed_lsn;
 
 hidden byte lsn, common_lsn, slot;
 
-/* A counterexample names the property that it violates. */
+/* Properties. */
 hidden byte commits_survive, log_is_unique, replica_shows_commits, primary_read_is_current;
 hidden byte replica_read_is_monotonic, last_term_is_unreachable;
-#define REQUIRE(property, condition) property = (condition); assert(property)
 
 inline record_commit(position, record) {
   REQUIRE(log_is_unique, position >= committed_lsn || committed_log[position] == record);
