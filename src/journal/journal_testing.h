@@ -22,6 +22,16 @@ class JournalTest : public testing::Test, public SimulatedJournal {
   }
 };
 
+/// Returns the byte ranges that a torn write of [begin, end) can lack: for each sector boundary,
+/// the sectors after it, the sectors before it, and the one sector that follows it.
+inline std::vector<std::pair<uint64_t, uint64_t>> list_torn_ranges(uint64_t begin, uint64_t end) {
+  std::vector<std::pair<uint64_t, uint64_t>> ranges;
+  for (uint64_t cut = begin; cut <= end; cut += simulation::kSectorBytes) {
+    ranges.insert(ranges.end(), {{cut, end}, {begin, cut}, {cut, cut + simulation::kSectorBytes}});
+  }
+  return ranges;
+}
+
 template <typename T>
 testing::AssertionResult has_error(const Result<T>& result, ErrorCode expected_code) {
   if (result) return testing::AssertionFailure() << "the operation succeeded";

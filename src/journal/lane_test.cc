@@ -6,7 +6,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using simulation::DiskImage;
-using simulation::kSectorBytes;
 using simulation::PowerLossMode;
 
 /// Logs 1 and 2 are on different lanes. The write of log 1 is in flight, and was placed first.
@@ -75,32 +74,29 @@ TEST_F(LaneTest, RecoversEachLanesWriteWithBothCutAtEverySector) {
   const std::string new_content = get_disk().read_file(path);
   const uint64_t first_offset = align_down(offset);
   const uint64_t end_offset = first_offset + 2 * kBlockBytes;
-  for (uint64_t cut = first_offset; cut <= end_offset; cut += kSectorBytes) {
-    for (const auto& [lost_begin, lost_end] :
-         {std::pair(cut, end_offset), {first_offset, cut}, {cut, cut + kSectorBytes}}) {
-      SCOPED_TRACE(fmt::format("lost=[{}, {})", lost_begin, lost_end));
-      DiskImage image = old_image;
-      std::string content = new_content;
-      std::fill(&content[lost_begin], &content[lost_end], 0);
-      image.files[path].write(0, content);
-      image.files[path].sync();
-      lose_power();
-      get_disk().restore_image(image);
-      start();
-      ASSERT_FALSE(journal->was_recovered_short());
-      for (const uint64_t id : {1, 2}) {
-        const uint64_t begin = first_offset + (id - 1) * kBlockBytes;
-        const bool is_intact =
-            content.compare(begin, kBlockBytes, new_content, begin, kBlockBytes) == 0;
-        const Lsn expected_lsn{is_intact ? 4000U : 1000U};
-        ASSERT_EQ(get_flush_lsn(id), expected_lsn);
-        ASSERT_TRUE(has_appended_bytes(id));
-        append_record(get_log(id), 77, 3000);
-        ASSERT_TRUE(flush(id));
-        restart();
-        ASSERT_TRUE(read(id, expected_lsn, get_flush_lsn(id)).value_or("") ==
-                    generate_bytes(77, expected_lsn, 3000));
-      }
+  for (const auto& [lost_begin, lost_end] : list_torn_ranges(first_offset, end_offset)) {
+    SCOPED_TRACE(fmt::format("lost=[{}, {})", lost_begin, lost_end));
+    DiskImage image = old_image;
+    std::string content = new_content;
+    std::fill(&content[lost_begin], &content[lost_end], 0);
+    image.files[path].write(0, content);
+    image.files[path].sync();
+    lose_power();
+    get_disk().restore_image(image);
+    start();
+    ASSERT_FALSE(journal->was_recovered_short());
+    for (const uint64_t id : {1, 2}) {
+      const uint64_t begin = first_offset + (id - 1) * kBlockBytes;
+      const bool is_intact =
+          content.compare(begin, kBlockBytes, new_content, begin, kBlockBytes) == 0;
+      const Lsn expected_lsn{is_intact ? 4000U : 1000U};
+      ASSERT_EQ(get_flush_lsn(id), expected_lsn);
+      ASSERT_TRUE(has_appended_bytes(id));
+      append_record(get_log(id), 77, 3000);
+      ASSERT_TRUE(flush(id));
+      restart();
+      ASSERT_TRUE(read(id, expected_lsn, get_flush_lsn(id)).value_or("") ==
+                  generate_bytes(77, expected_lsn, 3000));
     }
   }
 }

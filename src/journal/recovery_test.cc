@@ -99,38 +99,34 @@ TEST_P(TornWriteTest, RecoversAPrefixOfVersion1WithTheLastWritesCutAtEverySector
     new_content.replace(header_offset, sizeof header, view_as_bytes(header));
   }
 
-  // A cut leaves the sectors before it, the sectors after it, or all but one sector.
-  for (uint64_t cut = first_offset; cut <= end_offset; cut += kSectorBytes) {
-    for (const auto& [lost_begin, lost_end] :
-         {std::pair(cut, end_offset), {first_offset, cut}, {cut, cut + kSectorBytes}}) {
-      SCOPED_TRACE(fmt::format("lost=[{}, {})", lost_begin, lost_end));
-      DiskImage image = old_image;
-      std::string content = new_content;
-      image.files[path].read(lost_begin, {&content[lost_begin], lost_end - lost_begin});
-      image.files[path].write(0, content);
-      image.files[path].sync();
-      const auto is_intact = [&](uint64_t begin, uint64_t payload_bytes) {
-        const uint64_t size = sizeof(BatchHeader) + payload_bytes + sizeof(Entry);
-        return content.compare(begin, size, new_content, begin, size) == 0;
-      };
-      Lsn expected_lsn{1000};
-      if (is_intact(first_offset, 9000))
-        expected_lsn += is_intact(second_offset, 5000) ? 14'000 : 9000;
+  for (const auto& [lost_begin, lost_end] : list_torn_ranges(first_offset, end_offset)) {
+    SCOPED_TRACE(fmt::format("lost=[{}, {})", lost_begin, lost_end));
+    DiskImage image = old_image;
+    std::string content = new_content;
+    image.files[path].read(lost_begin, {&content[lost_begin], lost_end - lost_begin});
+    image.files[path].write(0, content);
+    image.files[path].sync();
+    const auto is_intact = [&](uint64_t begin, uint64_t payload_bytes) {
+      const uint64_t size = sizeof(BatchHeader) + payload_bytes + sizeof(Entry);
+      return content.compare(begin, size, new_content, begin, size) == 0;
+    };
+    Lsn expected_lsn{1000};
+    if (is_intact(first_offset, 9000))
+      expected_lsn += is_intact(second_offset, 5000) ? 14'000 : 9000;
 
-      start_from(image);
-      ASSERT_EQ(get_flush_lsn(1), expected_lsn);
-      ASSERT_TRUE(has_appended_bytes(1));
-      ASSERT_FALSE(journal->was_recovered_short());
+    start_from(image);
+    ASSERT_EQ(get_flush_lsn(1), expected_lsn);
+    ASSERT_TRUE(has_appended_bytes(1));
+    ASSERT_FALSE(journal->was_recovered_short());
 
-      // The intact batch behind a torn one must not come back after further writes and crashes.
-      append_record(get_log(1), 77, 9000);
-      ASSERT_TRUE(flush(1));
-      restart();
-      ASSERT_EQ(get_flush_lsn(1), expected_lsn + 9000);
-      ASSERT_TRUE(read(1, expected_lsn, expected_lsn + 9000).value_or("") ==
-                  generate_bytes(77, expected_lsn, 9000));
-      ASSERT_TRUE(damaged_ranges.empty());
-    }
+    // The intact batch behind a torn one must not come back after further writes and crashes.
+    append_record(get_log(1), 77, 9000);
+    ASSERT_TRUE(flush(1));
+    restart();
+    ASSERT_EQ(get_flush_lsn(1), expected_lsn + 9000);
+    ASSERT_TRUE(read(1, expected_lsn, expected_lsn + 9000).value_or("") ==
+                generate_bytes(77, expected_lsn, 9000));
+    ASSERT_TRUE(damaged_ranges.empty());
   }
 }
 
