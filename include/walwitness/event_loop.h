@@ -91,10 +91,7 @@ inline Result<std::unique_ptr<SystemLoop>> EventLoop::create_background_loop() {
 
 class TlsContext;
 
-enum class IoBackend : uint8_t { kEpoll, kIoUring };
-
 struct LoopOptions {
-  IoBackend backend = IoBackend::kEpoll;
   /// How long a busy loop polls for further events before it sleeps. It lowers the latency and
   /// takes a whole core, so only a witness with spare cores sets it; see
   /// journal/thread-layout.md.

@@ -1,2 +1,1 @@
-add_component(io DEPENDS walwitness_protocol OpenSSL::SSL PkgConfig::URING
-              TEST_DEPENDS walwitness_environment)
+add_component(io DEPENDS walwitness_protocol OpenSSL::SSL TEST_DEPENDS walwitness_environment)

@@ -11,15 +11,12 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-/// Parameters: the backend, and whether TLS is on.
-class ConnectionTest : public testing::TestWithParam<std::tuple<IoBackend, bool>> {
+/// The parameter turns TLS on.
+class ConnectionTest : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
-    options_.backend = std::get<IoBackend>(GetParam());
-    if (std::get<bool>(GetParam())) options_.tls = certificates_.load_context("witness:a");
-    Result<std::unique_ptr<SystemLoop>> loop = create_system_loop(options_);
-    if (get_error_code(loop) == ErrorCode::kUnavailable) GTEST_SKIP() << loop.error().message;
-    loop_ = get_value(std::move(loop));
+    if (GetParam()) options_.tls = certificates_.load_context("witness:a");
+    loop_ = get_value(create_system_loop(options_));
     listener_ = get_value(loop_->get_network().listen(
         "127.0.0.1:0", [this](auto connection) { accepted_.push_back(std::move(connection)); }));
   }
@@ -231,13 +228,8 @@ TEST_P(ConnectionTest, RetainedSlicesOfBulkTransferMerge) {
   EXPECT_GE(std::ranges::max(parts, {}, &Bytes::size).size(), 256 * kKiB);
 }
 
-INSTANTIATE_TEST_SUITE_P(, ConnectionTest,
-                         testing::Combine(testing::Values(IoBackend::kEpoll, IoBackend::kIoUring),
-                                          testing::Bool()),
-                         [](const auto& info) {
-                           return get_backend_name(std::get<IoBackend>(info.param)) +
-                                  (std::get<bool>(info.param) ? "_tls" : "_plain");
-                         });
+INSTANTIATE_TEST_SUITE_P(, ConnectionTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "tls" : "plain"; });
 
 }  // namespace
 }  // namespace walwitness

@@ -5,10 +5,6 @@
 
 namespace walwitness {
 
-inline std::string get_backend_name(IoBackend backend) {
-  return backend == IoBackend::kEpoll ? "epoll" : "io_uring";
-}
-
 /// Records what a connection reports.
 struct Endpoint {
   void attach(std::unique_ptr<Connection> new_connection) {

@@ -33,7 +33,7 @@ inline std::string describe_errno(int error_number = errno) {
   return std::generic_category().message(error_number);
 }
 
-/// Converts the return value of a system call to a count or a negated errno, as io_uring does.
+/// Converts the return value of a system call to a count or a negated errno.
 inline ssize_t fold_errno(ssize_t return_value) {
   return return_value < 0 ? -errno : return_value;
 }

@@ -1,5 +1,9 @@
 #include "io/socket_scheduler.h"
 
+#include <span>
+
+#include "base/check.h"
+
 namespace walwitness {
 
 WatchId SocketScheduler::add_socket(ScheduledSocket& socket) {
@@ -29,43 +33,44 @@ void SocketScheduler::schedule_socket(WatchId watch_id, bool is_send) {
   scheduled_[is_send].push_back(watch_id);
 }
 
-void SocketScheduler::dispatch_events(std::span<const ReadinessEvent> events) {
-  for (const ReadinessEvent& event : events) {
-    if (ScheduledSocket* socket = find_socket(event.watch_id)) {
-      socket->handle_readiness(event.flags);
-    }
+Status SocketScheduler::watch(int descriptor, uint32_t flags, WatchId watch_id) {
+  epoll_event event{.events = flags | EPOLLET, .data = {.u64 = watch_id}};
+  if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0) return {};
+  return make_error(ErrorCode::kUnavailable, "epoll_ctl failed: {}", describe_errno());
+}
+
+void SocketScheduler::unwatch(int descriptor) {
+  ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+size_t SocketScheduler::wait_for_events(Duration timeout) {
+  timespec limit{timeout.count() / std::nano::den, timeout.count() % std::nano::den};
+  int event_count = 0;
+  // SIGCONT interrupts the wait. What arrived during the stop must precede the expired timers.
+  while ((event_count =
+              ::epoll_pwait2(epoll_.get(), events_.data(), events_.size(), &limit, nullptr)) < 0) {
+    CHECK(errno == EINTR, "epoll_pwait2, which needs Linux 5.11, failed: {}", describe_errno());
+    limit = {};
+  }
+  return event_count;
+}
+
+void SocketScheduler::dispatch_events(size_t event_count) {
+  for (const epoll_event& event : std::span(events_).first(event_count)) {
+    if (ScheduledSocket* socket = find_socket(event.data.u64))
+      socket->handle_readiness(event.events);
   }
 }
 
 void SocketScheduler::run_scheduled_sockets(bool is_send) {
   running_.swap(scheduled_[is_send]);
-  const size_t batch_size = driver_.get_batch_size();
-  for (size_t index = 0; index < running_.size(); index += batch_size) {
-    run_batch(std::span(running_).subspan(index, std::min(batch_size, running_.size() - index)),
-              is_send);
-  }
-  running_.clear();
-}
-
-void SocketScheduler::run_batch(std::span<const WatchId> batch, bool is_send) {
-  transfers_.clear();
-  transfer_owners_.clear();
-  for (const WatchId watch_id : batch) {
+  for (const WatchId watch_id : running_) {
     ScheduledSocket* socket = find_socket(watch_id);
     if (socket == nullptr) continue;
     slots_[get_slot_index(watch_id)].is_scheduled[is_send] = false;
-    if (SocketTransfer transfer{.is_send = is_send}; socket->prepare_transfer(transfer)) {
-      transfers_.push_back(transfer);
-      transfer_owners_.push_back(socket);
-    }
+    socket->run_transfer(is_send);
   }
-  if (!transfers_.empty()) driver_.run_transfers(transfers_);
-  for (size_t index = 0; index < transfers_.size(); ++index) {
-    transfer_owners_[index]->finish_transfer(transfers_[index]);
-  }
-  for (const WatchId watch_id : batch) {
-    if (ScheduledSocket* socket = find_socket(watch_id)) socket->run_handlers(is_send);
-  }
+  running_.clear();
 }
 
 }  // namespace walwitness

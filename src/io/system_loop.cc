@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "io/posix_file.h"
 #include "io/posix_file_system.h"
 #include "io/tcp_network.h"
 #include "io/timer_queue.h"
@@ -18,6 +19,8 @@
 namespace walwitness {
 namespace {
 
+constexpr size_t kMaxWriterThreadCount = 64;
+constexpr size_t kMaxReaderThreadCount = 8;
 constexpr size_t kMaxBlockingThreadCount = 16;
 constexpr size_t kMaxResolverThreadCount = 4;
 /// Bounds a chain of deferred tasks, so that it cannot starve the sockets.
@@ -60,13 +63,12 @@ class DuplicateWatch final : public DescriptorWatch, public ScheduledSocket {
         on_ready_(std::make_shared<Task>(std::move(on_ready))),
         watch_id_(sockets.add_socket(*this)) {}
   ~DuplicateWatch() override {
-    sockets_.get_driver().unwatch(duplicate_.get(), watch_id_);
+    sockets_.unwatch(duplicate_.get());
     sockets_.remove_socket(watch_id_);
   }
 
   Status start() {
-    return sockets_.get_driver().watch(duplicate_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP,
-                                       watch_id_);
+    return sockets_.watch(duplicate_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, watch_id_);
   }
   void handle_readiness(uint32_t) override { (*std::shared_ptr(on_ready_))(); }
 
@@ -79,20 +81,22 @@ class DuplicateWatch final : public DescriptorWatch, public ScheduledSocket {
 
 class LinuxLoop final : public SystemLoop {
  public:
-  LinuxLoop(std::unique_ptr<TaskInbox> inbox, std::unique_ptr<IoDriver> driver,
-            const LoopOptions& options)
+  LinuxLoop(std::unique_ptr<TaskInbox> inbox, SocketScheduler sockets, const LoopOptions& options)
       : poll_duration_(options.poll_duration),
         tls_context_(options.tls),
         inbox_(std::move(inbox)),
-        driver_(std::move(driver)),
-        sockets_(*driver_),
+        sockets_(std::move(sockets)),
+        writers_("file-writer", kMaxWriterThreadCount, *inbox_,
+                 std::max(options.poll_duration, options.writer_poll_duration)),
+        readers_("file-reader", kMaxReaderThreadCount, *inbox_),
         workers_("worker", kMaxBlockingThreadCount, *inbox_),
         resolvers_("resolver", kMaxResolverThreadCount, *inbox_),
         plain_network_(*this, sockets_, resolvers_),
         tls_network_(options.tls ? create_tls_network(*this, options.tls) : nullptr) {}
 
   ~LinuxLoop() override {
-    driver_->finish_file_transfers();
+    writers_.join_threads();
+    readers_.join_threads();
     workers_.join_threads();
     resolvers_.join_threads();
     // Tasks that never ran can own connections and timers, whose destructors use this loop.
@@ -106,10 +110,10 @@ class LinuxLoop final : public SystemLoop {
   void run() override {
     ::prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
     for (bool should_stop = false; !should_stop;) {
-      wait_for_events();
-      sockets_.dispatch_events(events_);
+      const size_t event_count = wait_for_events();
+      sockets_.dispatch_events(event_count);
       should_stop = inbox_->take_tasks(running_tasks_);
-      has_had_activity_ = !events_.empty() || !running_tasks_.empty();
+      has_had_activity_ = event_count > 0 || !running_tasks_.empty();
       if (!running_tasks_.empty()) {
         // Posted tasks complete earlier requests, so their replies precede new input.
         run_tasks();
@@ -146,7 +150,7 @@ class LinuxLoop final : public SystemLoop {
 
   void write_file(std::shared_ptr<File> file, uint64_t offset, std::vector<Bytes> parts,
                   Callback<void> on_done) override {
-    driver_->start_file_transfer(
+    start_file_transfer(
         std::make_shared<OwningFileTransfer>(std::move(file), FileTransfer::Direction::kWrite,
                                              offset, std::move(parts)),
         [on_done = std::move(on_done)](Result<size_t> byte_count) {
@@ -157,7 +161,7 @@ class LinuxLoop final : public SystemLoop {
   void read_file(std::shared_ptr<File> file, uint64_t offset, size_t size,
                  Callback<Bytes> on_done) override {
     const Bytes target = Buffer(size).share(0, size);
-    driver_->start_file_transfer(
+    start_file_transfer(
         std::make_shared<OwningFileTransfer>(std::move(file), FileTransfer::Direction::kRead,
                                              offset, std::vector{target}),
         [target, on_done = std::move(on_done)](Result<size_t> byte_count) {
@@ -193,7 +197,19 @@ class LinuxLoop final : public SystemLoop {
   }
 
  private:
-  void wait_for_events() {
+  /// Runs `transfer`, releases it, and posts `on_done` with its result.
+  void start_file_transfer(std::shared_ptr<FileTransfer> transfer, Callback<size_t> on_done) {
+    FileTransfer& state = *transfer;
+    (state.is_write() ? writers_ : readers_)
+        .submit([&state] { state.run(); },
+                [transfer = std::move(transfer), on_done = std::move(on_done)]() mutable {
+                  Result<size_t> result = transfer->get_result();
+                  transfer.reset();
+                  on_done(std::move(result));
+                });
+  }
+
+  size_t wait_for_events() {
     const TimePoint now = get_time();
     if (has_had_activity_) {
       const bool is_busy = now - std::exchange(activity_time_, now) < kBusyFactor * poll_duration_;
@@ -206,8 +222,9 @@ class LinuxLoop final : public SystemLoop {
     const bool can_sleep = timeout > Duration::zero() && now >= poll_deadline_ &&
                            deferred_tasks_.empty() && !sockets_.has_scheduled_sockets() &&
                            inbox_->prepare_sleep();
-    driver_->wait_for_events(can_sleep ? timeout : Duration::zero(), events_);
+    const size_t event_count = sockets_.wait_for_events(can_sleep ? timeout : Duration::zero());
     if (can_sleep) inbox_->finish_sleep();
+    return event_count;
   }
 
   void finish_output() {
@@ -226,14 +243,15 @@ class LinuxLoop final : public SystemLoop {
   const Duration poll_duration_;
   const std::shared_ptr<TlsContext> tls_context_;
   std::unique_ptr<TaskInbox> inbox_;
-  std::unique_ptr<IoDriver> driver_;
   SocketScheduler sockets_;
   TimerQueue timers_;
+  /// Separate pools, so that a slow read never delays a write.
+  WorkerPool writers_;
+  WorkerPool readers_;
   WorkerPool workers_;
   WorkerPool resolvers_;
   TcpNetwork plain_network_;
   std::unique_ptr<Network> tls_network_;
-  std::vector<ReadinessEvent> events_;
   std::vector<Task> running_tasks_;
   std::vector<Task> deferred_tasks_;
   bool has_had_activity_ = false;
@@ -254,13 +272,13 @@ Result<std::unique_ptr<SystemLoop>> create_system_loop(const LoopOptions& option
     return make_error(ErrorCode::kIoError, "eventfd failed: {}", describe_errno());
   }
   auto inbox = std::make_unique<TaskInbox>(std::move(wakeup));
-  ASSIGN_OR_RETURN(std::unique_ptr<IoDriver> driver,
-                   options.backend == IoBackend::kIoUring
-                       ? create_uring_driver(*inbox)
-                       : create_epoll_driver(*inbox, std::max(options.poll_duration,
-                                                              options.writer_poll_duration)));
-  RETURN_IF_ERROR(driver->watch(inbox->get_descriptor(), EPOLLIN, kInboxWatchId));
-  return std::make_unique<LinuxLoop>(std::move(inbox), std::move(driver), options);
+  FileDescriptor epoll(::epoll_create1(EPOLL_CLOEXEC));
+  if (!epoll.is_open()) {
+    return make_error(ErrorCode::kIoError, "epoll_create1 failed: {}", describe_errno());
+  }
+  SocketScheduler sockets(std::move(epoll));
+  RETURN_IF_ERROR(sockets.watch(inbox->get_descriptor(), EPOLLIN, kInboxWatchId));
+  return std::make_unique<LinuxLoop>(std::move(inbox), std::move(sockets), options);
 }
 
 }  // namespace walwitness

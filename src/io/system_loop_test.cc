@@ -1,9 +1,5 @@
 #include <gmock/gmock.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
 
 #include <future>
 #include <thread>
@@ -17,14 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-class SystemLoopTest : public testing::TestWithParam<IoBackend> {
+class SystemLoopTest : public testing::Test {
  protected:
-  void SetUp() override {
-    Result<std::unique_ptr<SystemLoop>> loop = create_system_loop({.backend = GetParam()});
-    if (get_error_code(loop) == ErrorCode::kUnavailable) GTEST_SKIP() << loop.error().message;
-    loop_ = get_value(std::move(loop));
-  }
-
   std::shared_ptr<File> open_file(OpenOptions options) {
     return get_value(loop_->get_file_system().open_file(directory_.get_path("file"), options));
   }
@@ -38,11 +28,11 @@ class SystemLoopTest : public testing::TestWithParam<IoBackend> {
   }
 
   TemporaryDirectory directory_;
-  std::unique_ptr<SystemLoop> loop_;
+  std::unique_ptr<SystemLoop> loop_ = get_value(create_system_loop());
 };
 
-TEST_P(SystemLoopTest, PollingLoopRunsPostedTasksAndTimers) {
-  loop_ = get_value(create_system_loop({.backend = GetParam(), .poll_duration = 1h}));
+TEST_F(SystemLoopTest, PollingLoopRunsPostedTasksAndTimers) {
+  loop_ = get_value(create_system_loop({.poll_duration = 1h}));
   constexpr int kTaskCount = 100;
   int task_count = 0;
   const auto timer = loop_->create_timer([&] { loop_->stop(); });
@@ -54,7 +44,7 @@ TEST_P(SystemLoopTest, PollingLoopRunsPostedTasksAndTimers) {
   EXPECT_EQ(task_count, kTaskCount);
 }
 
-TEST_P(SystemLoopTest, TimersFireInOrderOfTheirLatestDeadlines) {
+TEST_F(SystemLoopTest, TimersFireInOrderOfTheirLatestDeadlines) {
   std::vector<int> order;
   std::vector<std::unique_ptr<Timer>> timers(5);
   for (int index = 0; index < 5; ++index) {
@@ -75,7 +65,7 @@ TEST_P(SystemLoopTest, TimersFireInOrderOfTheirLatestDeadlines) {
   EXPECT_GE(loop_->get_time() - start_time, 20ms);
 }
 
-TEST_P(SystemLoopTest, EndlessTimerAndDeferralChainsDoNotStarvePostedTasks) {
+TEST_F(SystemLoopTest, EndlessTimerAndDeferralChainsDoNotStarvePostedTasks) {
   Task defer_again = [&] { loop_->defer(defer_again); };
   std::unique_ptr<Timer> timer = loop_->create_timer([&] { timer->start(-1s); });
   timer->start({});
@@ -85,7 +75,7 @@ TEST_P(SystemLoopTest, EndlessTimerAndDeferralChainsDoNotStarvePostedTasks) {
   EXPECT_TRUE(run_until(*loop_, [&] { return has_finished; }));
 }
 
-TEST_P(SystemLoopTest, PostWakesSleepingLoopAndPrecedesStop) {
+TEST_F(SystemLoopTest, PostWakesSleepingLoopAndPrecedesStop) {
   for (int round = 0; round < 3; ++round) {
     std::jthread thread([&] { loop_->run(); });
     for (int count = 0; count < 2000; ++count) {
@@ -102,15 +92,15 @@ TEST_P(SystemLoopTest, PostWakesSleepingLoopAndPrecedesStop) {
   }
 }
 
-TEST_P(SystemLoopTest, PollingLoopRunsTasksAndWrites) {
-  loop_ = get_value(create_system_loop({.backend = GetParam(), .poll_duration = 1ms}));
+TEST_F(SystemLoopTest, PollingLoopRunsTasksAndWrites) {
+  loop_ = get_value(create_system_loop({.poll_duration = 1ms}));
   const std::shared_ptr<File> file = open_file({.create = true});
   for (uint64_t offset = 0; offset < 20; ++offset)
     ASSERT_TRUE(write_file(file, offset, {Bytes("x")}));
   EXPECT_EQ(get_value(file->get_size()), 20);
 }
 
-TEST_P(SystemLoopTest, DirectWriteConcatenatesManyPartsAndReleasesThem) {
+TEST_F(SystemLoopTest, DirectWriteConcatenatesManyPartsAndReleasesThem) {
   const std::shared_ptr<File> file = open_file({.create = true, .direct = true});
   const Buffer buffer(1500 * Buffer::kAlignment);
   std::string expected;
@@ -132,7 +122,7 @@ TEST_P(SystemLoopTest, DirectWriteConcatenatesManyPartsAndReleasesThem) {
   EXPECT_TRUE(get_value(read_file(file, Buffer::kAlignment, 2 * buffer.size())).view() == expected);
 }
 
-TEST_P(SystemLoopTest, ReadIsShortAtUnalignedEndOfFile) {
+TEST_F(SystemLoopTest, ReadIsShortAtUnalignedEndOfFile) {
   ASSERT_TRUE(write_file(open_file({.create = true}), 0, {Bytes("abc"), Bytes("de")}));
   EXPECT_TRUE(write_file(open_file({}), 0, {}));
   for (const bool is_direct : {false, true}) {
@@ -142,14 +132,14 @@ TEST_P(SystemLoopTest, ReadIsShortAtUnalignedEndOfFile) {
   }
 }
 
-TEST_P(SystemLoopTest, FailedWriteNamesTheFile) {
+TEST_F(SystemLoopTest, FailedWriteNamesTheFile) {
   open_file({.create = true});
   const Status status = write_file(open_file({.read_only = true}), 0, {Bytes("data")});
   ASSERT_EQ(get_error_code(status), ErrorCode::kIoError);
   EXPECT_THAT(status.error().message, testing::HasSubstr(directory_.get_path("file")));
 }
 
-TEST_P(SystemLoopTest, BlockedJobsDoNotDelayWrites) {
+TEST_F(SystemLoopTest, BlockedJobsDoNotDelayWrites) {
   std::promise<void> release;
   const std::shared_future<void> released = release.get_future();
   int finished_count = 0;
@@ -162,7 +152,7 @@ TEST_P(SystemLoopTest, BlockedJobsDoNotDelayWrites) {
   EXPECT_TRUE(run_until(*loop_, [&] { return finished_count == 100; }));
 }
 
-TEST_P(SystemLoopTest, DestructionFinishesWritesAndReleasesPendingTasks) {
+TEST_F(SystemLoopTest, DestructionFinishesWritesAndReleasesPendingTasks) {
   const std::shared_ptr<File> file = open_file({.create = true});
   loop_->write_file(file, 0, {Bytes("data")}, [](const Status&) { ADD_FAILURE(); });
   loop_->post([listener = std::shared_ptr(
@@ -172,7 +162,7 @@ TEST_P(SystemLoopTest, DestructionFinishesWritesAndReleasesPendingTasks) {
   EXPECT_EQ(file.use_count(), 1);
 }
 
-TEST_P(SystemLoopTest, AcceptResumesAfterDescriptorsRunOut) {
+TEST_F(SystemLoopTest, AcceptResumesAfterDescriptorsRunOut) {
 #ifdef __SANITIZE_ADDRESS__
   GTEST_SKIP() << "the sanitizer needs free descriptors for its type checks";
 #endif
@@ -189,26 +179,6 @@ TEST_P(SystemLoopTest, AcceptResumesAfterDescriptorsRunOut) {
   EXPECT_EQ(accepted_count, 0);
   EXPECT_TRUE(run_until(*loop_, [&] { return accepted_count == 1; }));
 }
-
-TEST(UringDriverTest, ExplainsDeniedSetup) {
-  Result<std::unique_ptr<SystemLoop>> loop;
-  // The filter, like that of a container runtime, applies only to this thread.
-  std::thread([&] {
-    sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
-                                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-                                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
-    const sock_fprog filter{std::size(instructions), instructions};
-    ASSERT_EQ(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
-    ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
-    loop = create_system_loop({.backend = IoBackend::kIoUring});
-  }).join();
-  ASSERT_EQ(get_error_code(loop), ErrorCode::kUnavailable);
-  EXPECT_THAT(loop.error().message, testing::HasSubstr("use the epoll backend"));
-}
-
-INSTANTIATE_TEST_SUITE_P(, SystemLoopTest, testing::Values(IoBackend::kEpoll, IoBackend::kIoUring),
-                         [](const auto& info) { return get_backend_name(info.param); });
 
 }  // namespace
 }  // namespace walwitness

@@ -4,6 +4,8 @@
 
 #include <climits>
 
+#include "io/posix_file.h"
+
 namespace walwitness {
 namespace {
 
@@ -62,10 +64,8 @@ void TcpConnection::send_copy(std::string_view data) {
 }
 
 void TcpConnection::flush() {
-  SocketTransfer transfer{.is_send = true};
-  if (!TcpConnection::prepare_transfer(transfer)) return;
-  transfer.run();
-  finish_send(transfer.result);
+  if (!can_send()) return;
+  send_output();
   schedule_transfers();
 }
 
@@ -100,15 +100,15 @@ void TcpConnection::attach_to_network(TcpNetwork& network) {
 
 void TcpConnection::detach_from_network() {
   SocketScheduler& scheduler = std::exchange(network_, nullptr)->get_scheduler();
-  if (socket_.is_open()) scheduler.get_driver().unwatch(socket_.get(), watch_id_);
+  if (socket_.is_open()) scheduler.unwatch(socket_.get());
   scheduler.remove_socket(watch_id_);
   slabs_.set_loop(nullptr);
   lifetime_.reset();
 }
 
 void TcpConnection::watch_socket() {
-  const Status status = network_->get_scheduler().get_driver().watch(
-      socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, watch_id_);
+  const Status status =
+      network_->get_scheduler().watch(socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP, watch_id_);
   if (!status) fail_connect(status.error().message);
 }
 
@@ -213,36 +213,14 @@ void TcpConnection::schedule_transfers() {
   if (can_send() || (has_unreported_send_ && handlers_)) scheduler.schedule_socket(watch_id_, true);
 }
 
-bool TcpConnection::prepare_transfer(SocketTransfer& transfer) {
-  if (transfer.is_send ? !can_send() : !can_receive()) return false;
-  transfer.descriptor = socket_.get();
-  if (!transfer.is_send) {
-    const std::span<char> memory = slabs_.reserve();
-    receive_part_ = {memory.data(), std::min(memory.size(), kMaxReceiveBytes)};
-    transfer.message = {.msg_iov = &receive_part_, .msg_iovlen = 1};
-    return true;
-  }
-  send_parts_.clear();
-  size_t remaining_bytes = kMaxSendBytes;
-  for (const Bytes& part : output_.get_parts()) {
-    send_parts_.push_back(make_iovec(part.view().substr(0, remaining_bytes)));
-    remaining_bytes -= send_parts_.back().iov_len;
-    if (remaining_bytes == 0 || send_parts_.size() == IOV_MAX) break;
-  }
-  transfer.message = {.msg_iov = send_parts_.data(), .msg_iovlen = send_parts_.size()};
-  return true;
-}
-
-void TcpConnection::finish_transfer(const SocketTransfer& transfer) {
-  if (transfer.is_send) return finish_send(transfer.result);
-  finish_receive(transfer.result);
-}
-
-void TcpConnection::finish_receive(ssize_t result) {
+void TcpConnection::receive_input() {
+  const std::span<char> memory = slabs_.reserve();
+  const size_t size = std::min(memory.size(), kMaxReceiveBytes);
+  const ssize_t result = fold_errno(::recv(socket_.get(), memory.data(), size, MSG_DONTWAIT));
   if (result > 0) {
     input_ = slabs_.commit(result);
     // A short read emptied the socket, which saves the call that would return EAGAIN.
-    is_readable_ = input_.size() == receive_part_.iov_len || is_peer_shut_down_;
+    is_readable_ = input_.size() == size || is_peer_shut_down_;
   } else if (result == -EAGAIN && !failure_) {
     is_readable_ = false;
   } else if (result != -EINTR) {
@@ -251,7 +229,17 @@ void TcpConnection::finish_receive(ssize_t result) {
   }
 }
 
-void TcpConnection::finish_send(ssize_t result) {
+void TcpConnection::send_output() {
+  send_parts_.clear();
+  size_t remaining_bytes = kMaxSendBytes;
+  for (const Bytes& part : output_.get_parts()) {
+    send_parts_.push_back(make_iovec(part.view().substr(0, remaining_bytes)));
+    remaining_bytes -= send_parts_.back().iov_len;
+    if (remaining_bytes == 0 || send_parts_.size() == IOV_MAX) break;
+  }
+  const msghdr message{.msg_iov = send_parts_.data(), .msg_iovlen = send_parts_.size()};
+  const ssize_t result =
+      fold_errno(::sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
   if (result >= 0) {
     output_.remove_prefix(result);
     has_unreported_send_ = true;
@@ -271,7 +259,9 @@ void TcpConnection::record_socket_error(int error_number) {
   schedule_transfers();
 }
 
-void TcpConnection::run_handlers(bool is_send) {
+void TcpConnection::run_transfer(bool is_send) {
+  if (is_send && can_send()) send_output();
+  if (!is_send && can_receive()) receive_input();
   // A handler may destroy or move the connection, so each branch calls it last.
   const std::shared_ptr<Handlers> handlers = handlers_;
   if (is_send) {

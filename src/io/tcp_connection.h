@@ -8,7 +8,7 @@
 
 namespace walwitness {
 
-/// A TCP socket on either driver. Readiness is edge-triggered, so the connection remembers it and
+/// A TCP socket. Readiness is edge-triggered, so the connection remembers it and
 /// schedules itself for as long as it can make progress.
 class TcpConnection final : public Connection, ScheduledSocket {
  public:
@@ -30,9 +30,7 @@ class TcpConnection final : public Connection, ScheduledSocket {
   enum class State : uint8_t { kResolving, kConnecting, kConnected, kFailedToConnect };
 
   void handle_readiness(uint32_t flags) override;
-  bool prepare_transfer(SocketTransfer& transfer) override;
-  void finish_transfer(const SocketTransfer& transfer) override;
-  void run_handlers(bool is_send) override;
+  void run_transfer(bool is_send) override;
 
   void attach_to_network(TcpNetwork& network);
   void detach_from_network();
@@ -48,8 +46,8 @@ class TcpConnection final : public Connection, ScheduledSocket {
   bool can_receive() const;
   bool can_send() const;
   bool can_report_close() const;
-  void finish_receive(ssize_t result);
-  void finish_send(ssize_t result);
+  void receive_input();
+  void send_output();
   void record_socket_error(int error_number);
   void schedule_transfers();
 
@@ -65,7 +63,6 @@ class TcpConnection final : public Connection, ScheduledSocket {
   std::shared_ptr<Handlers> handlers_;
 
   SlabAllocator slabs_;
-  iovec receive_part_{};
   /// Received, but not yet delivered.
   Bytes input_;
   bool is_readable_ = false;

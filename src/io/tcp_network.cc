@@ -25,14 +25,14 @@ class TcpListener final : public Listener, ScheduledSocket {
         retry_timer_(network.get_loop().create_timer([this] { accept_connections(); })) {}
 
   ~TcpListener() override {
-    network_.get_scheduler().get_driver().unwatch(socket_.get(), watch_id_);
+    network_.get_scheduler().unwatch(socket_.get());
     network_.get_scheduler().remove_socket(watch_id_);
-    // Frees the port even while io_uring or a forked child still refers to the socket.
+    // Frees the port even while a forked child still refers to the socket.
     ::shutdown(socket_.get(), SHUT_RDWR);
   }
 
   Status start_watching() {
-    return network_.get_scheduler().get_driver().watch(socket_.get(), EPOLLIN, watch_id_);
+    return network_.get_scheduler().watch(socket_.get(), EPOLLIN, watch_id_);
   }
 
   std::string get_address() const override { return get_local_address(socket_.get()); }

@@ -64,7 +64,7 @@ void raise_open_file_limit() {
 Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) {
   raise_open_file_limit();
   auto runtime = std::make_unique<Runtime>();
-  runtime->loop_options_ = {.backend = options.io_backend, .poll_duration = options.poll_duration};
+  runtime->loop_options_ = {.poll_duration = options.poll_duration};
   EtcdOptions etcd_options{.urls = options.etcd_urls,
                            .require_authentication = !options.is_insecure};
   const TlsFiles& tls = options.tls;

@@ -15,7 +15,6 @@ struct RuntimeOptions {
   std::vector<std::string> etcd_urls;
   TlsFiles tls;
   bool is_insecure = false;
-  IoBackend io_backend = IoBackend::kEpoll;
   Duration poll_duration{};
 };
 
@@ -27,7 +26,7 @@ struct ServerOptions : RuntimeOptions {
 
 /// Adds --etcd, --tls-*, --insecure and --log-level.
 void add_runtime_options(CLI::App& command, RuntimeOptions& options);
-/// Also adds --config, --name, --zone, --io-backend and --poll-duration.
+/// Also adds --config, --name, --zone and --poll-duration.
 void add_server_options(CLI::App& command, ServerOptions& options);
 
 bool is_loopback_address(const std::string& address);

@@ -61,9 +61,6 @@ void add_server_options(CLI::App& command, ServerOptions& options) {
       ->check(create_name_validator("zone"))
       ->capture_default_str();
   add_runtime_options(command, options);
-  add_choice_option<IoBackend>(
-      command, "--io-backend", [&options](IoBackend backend) { options.io_backend = backend; },
-      {{"epoll", IoBackend::kEpoll}, {"io_uring", IoBackend::kIoUring}}, "Kernel I/O interface");
   add_duration_option(command, "--poll-duration", options.poll_duration,
                       "How long a busy event loop polls before it sleeps");
 }

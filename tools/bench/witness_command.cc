@@ -184,9 +184,6 @@ void add_host_options(CLI::App& command, WitnessOptions& options) {
   add_size_option(command, "--stream-cap", options.group.cap_bytes, "Retention cap per stream");
   add_runtime_options(command, options.runtime);
   command.remove_option(command.get_option("--etcd"));
-  add_choice_option<IoBackend>(
-      command, "--io-backend", [&options](IoBackend value) { options.runtime.io_backend = value; },
-      {{"epoll", IoBackend::kEpoll}, {"io_uring", IoBackend::kIoUring}}, "Of the load threads");
   add_duration_option(command, "--poll-duration", options.runtime.poll_duration,
                       "How long a load thread polls before it sleeps");
 }
