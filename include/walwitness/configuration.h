@@ -11,13 +11,25 @@ namespace walwitness {
 
 enum class DatabaseKind : uint8_t { kNative, kPostgres };
 
+/// A membership only advances: joining, counted, leaving, dropped. A seal includes a witness in
+/// each state. The values are part of the wire format.
+enum class WitnessState : uint8_t {
+  kCounted = 0,  ///< The primary sends it log, and its acknowledgement suffices for a commit.
+  kJoining = 1,
+  kLeaving = 2,
+};
+
 struct Member {
   std::string name;
   /// HOST:PORT at which other nodes reach this one.
   std::string address;
-  /// The incarnation that may serve the term. Set only for the primary and the witness.
+  /// The incarnation that may serve the term. Set only for the primary and the listed witnesses.
   Incarnation incarnation;
-  WALWITNESS_FIELDS(name, address, incarnation)
+  /// For a witness: the revision that listed it, which is 0 for the first one of the term.
+  uint64_t added_revision = 0;
+  WitnessState state = WitnessState::kCounted;
+  WALWITNESS_FIELDS(name, address, incarnation, added_revision, state)
+  bool operator==(const Member&) const = default;
 };
 
 /// One stream's members and limits. (term, revision) orders a stream's configurations.
@@ -26,9 +38,10 @@ struct Configuration {
   DatabaseKind database = DatabaseKind::kNative;
   SystemId system_id;
   Term term;
-  /// Rises with each edit that needs no new term: replicas, addresses and limits.
+  /// Rises with each edit that needs no new term: witnesses, replicas, addresses and limits.
   uint64_t revision = 0;
   Member primary;
+  /// The owner: the witness that feeds the replicas and changes their slots.
   Member witness;
   std::vector<Member> replicas;
   /// Earlier witnesses, newest first, that keep their log until the witness no longer needs it.
@@ -41,8 +54,13 @@ struct Configuration {
   bool require_replica = true;
   /// Settings of the database adapter. Never secrets.
   std::map<std::string, std::string> settings;
+  /// The other listed witnesses. They store the log, and follow the owner's slots.
+  std::vector<Member> mirrors;
+  /// The number of witnesses that controllers maintain.
+  uint64_t witness_count = 1;
   WALWITNESS_FIELDS(stream, database, system_id, term, revision, primary, witness, replicas,
-                    previous_witnesses, history, retention_cap_bytes, require_replica, settings)
+                    previous_witnesses, history, retention_cap_bytes, require_replica, settings,
+                    mirrors, witness_count)
 };
 
 /// Why a primary's own storage keeps its commits waiting. The values are part of the wire format.
@@ -67,6 +85,9 @@ struct Slot {
 
 inline constexpr size_t kMaxNameBytes = 63;
 inline constexpr size_t kMaxReplicaCount = 32;
+inline constexpr size_t kMaxWitnessCount = 2;
+/// A move lists one witness above witness_count.
+inline constexpr size_t kMaxMirrorCount = kMaxWitnessCount;
 
 /// Names of streams, nodes and zones have 1 to kMaxNameBytes characters of [A-Za-z0-9._-] and
 /// start with a letter or digit. `role` names the value in the error message.
@@ -81,6 +102,17 @@ bool is_newer(const Configuration& left, const Configuration& right);
 /// Returns nullptr if `members` has no member of that name.
 const Member* find_member(const std::vector<Member>& members, std::string_view name);
 
+/// Returns the owner followed by the mirrors. A stream with term 0 has none.
+std::vector<Member> list_witnesses(const Configuration& configuration);
+std::vector<Member> list_counted_witnesses(const Configuration& configuration);
+
+/// Returns nullptr unless `name` is the owner or a mirror.
+const Member* find_witness(const Configuration& configuration, std::string_view name);
+
+/// Returns true if a node that knows only one witness per term would misread `configuration`.
+bool uses_mirrors(const Configuration& configuration);
+
+std::string_view get_witness_state_name(WitnessState state);
 std::string_view get_slot_state_name(SlotState state);
 
 }  // namespace walwitness

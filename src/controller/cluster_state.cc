@@ -35,7 +35,9 @@ Status ClusterState::apply_entry(const RegistryEntry& entry) {
     set_draining(entry.key.substr(kDrainKeyPrefix.size()), !is_deleted);
   } else if (entry.key == kLeaderKey) {
     const Result<LeaderRecord> leader = decode_record<LeaderRecord>(entry.value);
-    leader_feature_level_ = leader && leader->checks_readiness ? kFeatureLevel : 0;
+    leader_feature_level_ = leader && leader->checks_readiness
+                                ? std::max(leader->feature_level, kPruningFeatureLevel)
+                                : 0;
   } else if (entry.key.starts_with(kNodeKeyPrefix)) {
     if (is_deleted) {
       erase_node(entry.key.substr(kNodeKeyPrefix.size()));

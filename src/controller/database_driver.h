@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "base/logging.h"
 #include "controller/database_rules.h"
 #include "protocol/readiness_messages.h"
 #include "protocol/status_messages.h"
@@ -80,6 +81,13 @@ class DatabaseDriver {
   /// witness reports the node as disconnected.
   virtual void apply_configuration(const Member& node, const Configuration& configuration,
                                    Duration timeout, Callback<void> on_done) = 0;
+
+  /// Sent to the primary before a leaving witness is dropped. Only a driver whose nodes report
+  /// DatabaseStatus::supports_mirrors needs it.
+  virtual void fence_witnesses(const Configuration& configuration, Duration /*timeout*/,
+                               Callback<FenceWitnessesResponse> /*on_done*/) {
+    log_error("stream {}: its driver cannot remove a witness", configuration.stream);
+  }
 
   virtual void request_resync(const Member& node, const Configuration& configuration,
                               bool requires_substitute, Duration timeout,

@@ -180,7 +180,7 @@ void set_sources(Synchronize& request, const SealedLog& log, const std::string& 
                              [&](const Member& node) { return ranges.at(node.name).end_lsn; });
     return nodes;
   };
-  request.witness_sources = select_sources(list_witnesses(log.base));
+  request.witness_sources = select_sources(list_log_hosts(log.base));
   request.database_sources = select_sources(list_database_nodes(log.base));
 }
 
@@ -189,7 +189,7 @@ void deactivate_slots_below_start(Synchronize& request, const SealedLog& log) {
     return log.responses.contains(witness.name) || (log.snapshot.witnesses.contains(witness.name) &&
                                                     !log.snapshot.find_error(witness.name));
   };
-  if (!std::ranges::all_of(list_witnesses(log.base), has_answered)) return;
+  if (!std::ranges::all_of(list_log_hosts(log.base), has_answered)) return;
   for (Slot& slot : request.slots) {
     if (slot.state != SlotState::kBroken && slot.flush_lsn < request.start_lsn) {
       slot = {slot.replica, SlotState::kResyncing, request.start_lsn};

@@ -70,8 +70,8 @@ void LeaderElection::reconcile_key() {
   if (is_writing_ || (!must_acquire && !must_release)) return;
   RegistryWrite request{.key = kLeaderKey, .expected_revision = owned_revision_};
   if (must_acquire) {
-    request.value = encode_record(
-        LeaderRecord{name_, static_cast<uint64_t>(lease_id_), /*checks_readiness=*/true});
+    request.value = encode_record(LeaderRecord{name_, static_cast<uint64_t>(lease_id_),
+                                               /*checks_readiness=*/true, kFeatureLevel});
     request.lease_id = lease_id_;
   }
   is_writing_ = true;

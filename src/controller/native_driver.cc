@@ -39,6 +39,11 @@ class NativeDriver final : public DatabaseDriver {
                 discard_value<EmptyResponse>(std::move(on_done)));
   }
 
+  void fence_witnesses(const Configuration& configuration, Duration timeout,
+                       Callback<FenceWitnessesResponse> on_done) override {
+    nodes_.call(configuration.primary, FenceWitnesses{configuration}, timeout, std::move(on_done));
+  }
+
   void request_resync(const Member& node, const Configuration& configuration,
                       bool requires_substitute, Duration timeout, Callback<void> on_done) override {
     nodes_.call(node, RequestResync{configuration.stream, configuration.term, requires_substitute},

@@ -28,10 +28,10 @@ std::vector<Member> list_database_nodes(const Configuration& configuration) {
   return nodes;
 }
 
-std::vector<Member> list_witnesses(const Configuration& configuration) {
-  std::vector<Member> witnesses = configuration.previous_witnesses;
-  witnesses.insert(witnesses.begin(), configuration.witness);
-  return witnesses;
+std::vector<Member> list_log_hosts(const Configuration& configuration) {
+  std::vector<Member> hosts = list_witnesses(configuration);
+  std::ranges::copy(configuration.previous_witnesses, std::back_inserter(hosts));
+  return hosts;
 }
 
 bool is_serving(const Configuration& configuration, const StatusSnapshot& snapshot) {

@@ -26,8 +26,8 @@ struct StatusSnapshot {
 /// Returns the primary followed by the replicas.
 std::vector<Member> list_database_nodes(const Configuration& configuration);
 
-/// Returns the active witness followed by the previous ones.
-std::vector<Member> list_witnesses(const Configuration& configuration);
+/// Returns the listed witnesses followed by the previous ones.
+std::vector<Member> list_log_hosts(const Configuration& configuration);
 
 /// Returns true if both members answered, with their configured incarnations, that they serve.
 bool is_serving(const Configuration& configuration, const StatusSnapshot& snapshot);

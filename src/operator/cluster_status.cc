@@ -131,7 +131,7 @@ Result<ClusterStatus> filter_status(ClusterStatus status, const std::vector<std:
   std::erase_if(status.hosts, [&](const HostSummary& host) {
     const bool is_listed_problem = names.empty() && host.state != "up";
     return !is_listed_problem && std::ranges::none_of(status.streams, [&](const auto& stream) {
-      return find_member(list_witnesses(stream.record.active), host.node.name) != nullptr;
+      return find_member(list_log_hosts(stream.record.active), host.node.name) != nullptr;
     });
   });
   status.is_filtered = true;

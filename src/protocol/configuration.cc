@@ -46,8 +46,28 @@ Status validate_configuration(const Configuration& configuration) {
       (history.empty() ? Term{} : history.back().term) != configuration.term) {
     return refuse("the history is not ordered or does not end with that term");
   }
+  if (configuration.witness_count < 1 || configuration.witness_count > kMaxWitnessCount) {
+    return refuse(fmt::format("witness_count={} is not between 1 and {}",
+                              configuration.witness_count, kMaxWitnessCount));
+  }
+  if (configuration.mirrors.size() > (configuration.term == Term{} ? 0 : kMaxMirrorCount)) {
+    return refuse(fmt::format("mirror_count={} is too high", configuration.mirrors.size()));
+  }
   if (configuration.term == Term{}) return {};
-  return validate_name("witness", configuration.witness.name);
+  std::set<std::string> witness_names;
+  std::set<uint64_t> added_revisions;
+  for (const Member& witness : list_witnesses(configuration)) {
+    RETURN_IF_ERROR(validate_name("witness", witness.name));
+    if (!witness_names.insert(witness.name).second ||
+        !added_revisions.insert(witness.added_revision).second ||
+        witness.added_revision > configuration.revision || witness.state > WitnessState::kLeaving) {
+      return refuse(
+          fmt::format("witness {} is listed twice, or has an invalid added_revision={} or state={}",
+                      witness.name, witness.added_revision, static_cast<int>(witness.state)));
+    }
+  }
+  if (list_counted_witnesses(configuration).empty()) return refuse("no witness is counted");
+  return {};
 }
 
 bool is_newer(const Configuration& left, const Configuration& right) {
@@ -57,6 +77,36 @@ bool is_newer(const Configuration& left, const Configuration& right) {
 const Member* find_member(const std::vector<Member>& members, std::string_view name) {
   const auto member = std::ranges::find(members, name, &Member::name);
   return member == members.end() ? nullptr : &*member;
+}
+
+std::vector<Member> list_witnesses(const Configuration& configuration) {
+  if (configuration.term == Term{}) return {};
+  std::vector<Member> witnesses = {configuration.witness};
+  witnesses.insert(witnesses.end(), configuration.mirrors.begin(), configuration.mirrors.end());
+  return witnesses;
+}
+
+std::vector<Member> list_counted_witnesses(const Configuration& configuration) {
+  std::vector<Member> witnesses = list_witnesses(configuration);
+  std::erase_if(witnesses,
+                [](const Member& witness) { return witness.state != WitnessState::kCounted; });
+  return witnesses;
+}
+
+const Member* find_witness(const Configuration& configuration, std::string_view name) {
+  if (configuration.term == Term{}) return nullptr;
+  return configuration.witness.name == name ? &configuration.witness
+                                            : find_member(configuration.mirrors, name);
+}
+
+bool uses_mirrors(const Configuration& configuration) {
+  return !configuration.mirrors.empty() || configuration.witness_count > 1 ||
+         configuration.witness.added_revision > 0;
+}
+
+std::string_view get_witness_state_name(WitnessState state) {
+  if (state == WitnessState::kCounted) return "counted";
+  return state == WitnessState::kJoining ? "joining" : "leaving";
 }
 
 std::string_view get_slot_state_name(SlotState state) {

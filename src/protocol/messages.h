@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,6 +26,7 @@ enum class MessageType : uint8_t {
   kBeginResync = 17,
   kReadLog = 18,
   kUpdateArchive = 19,
+  kGetSlotTable = 20,
   kGetHostStatus = 30,
   kGetDatabaseStatus = 31,
   kSeal = 32,
@@ -37,6 +39,7 @@ enum class MessageType : uint8_t {
   kReportReadiness = 39,
   kOpenSnapshot = 40,
   kReadSnapshot = 41,
+  kFenceWitnesses = 42,
   kCheckMark = 45,
   kListMarks = 46,
   kVerifyRecord = 47,
@@ -90,7 +93,12 @@ struct OpenWriter {
   Term term;
   std::string primary;
   Incarnation incarnation;
-  WALWITNESS_FIELDS(stream, system_id, term, primary, incarnation)
+  /// Of the membership to which the writer connects.
+  uint64_t added_revision = 0;
+  /// The oldest log that the writer can send: a committed record boundary. A witness whose log ends
+  /// below it continues there, and backfills the gap.
+  Lsn start_lsn;
+  WALWITNESS_FIELDS(stream, system_id, term, primary, incarnation, added_revision, start_lsn)
 };
 
 /// The frame's payload is the log from begin_lsn, cut anywhere. It is empty in a keepalive.
@@ -183,6 +191,30 @@ struct BeginResync {
   /// As in OpenReader.
   Incarnation incarnation;
   WALWITNESS_FIELDS(stream, system_id, term, replica, requires_substitute, incarnation)
+};
+
+/// The durable state of the owner that a mirror follows.
+struct GetSlotTableResponse {
+  /// Of the owner's configuration. If that shows it as leaving, no slot changes its state any more.
+  uint64_t revision = 0;
+  std::vector<Slot> slots;
+  std::vector<std::string> connected_replicas;
+  std::map<std::string, uint32_t> resync_counts;
+  std::vector<std::string> prepared_removals;
+  ArchiveState archive;
+  std::string adapter_metadata;
+  WALWITNESS_FIELDS(revision, slots, connected_replicas, resync_counts, prepared_removals, archive,
+                    adapter_metadata)
+};
+
+/// Fails unless the witness is the owner and serves `term`.
+struct GetSlotTable {
+  static constexpr MessageType kType = MessageType::kGetSlotTable;
+  using Response = GetSlotTableResponse;
+  std::string stream;
+  SystemId system_id;
+  Term term;
+  WALWITNESS_FIELDS(stream, system_id, term)
 };
 
 // Requests that witnesses and database nodes both answer.
@@ -286,8 +318,11 @@ struct Synchronize {
   /// local log need not hold the whole range.
   Lsn commit_lsn;
   ArchiveState archive;
+  /// With term == base.term: the witness also keeps slots, adapter_metadata and archive, and serves
+  /// once a revision of that term lists it.
+  bool is_joining = false;
   WALWITNESS_FIELDS(base, term, start_lsn, end_lsn, witness_sources, database_sources, slots,
-                    adapter_metadata, commit_lsn, archive)
+                    adapter_metadata, commit_lsn, archive, is_joining)
 };
 
 /// Announces a configuration that is or was active, as the registry also does. Older ones are
@@ -295,6 +330,23 @@ struct Synchronize {
 struct ApplyConfiguration {
   static constexpr MessageType kType = MessageType::kApplyConfiguration;
   using Response = EmptyResponse;
+  Configuration configuration;
+  WALWITNESS_FIELDS(configuration)
+};
+
+struct FenceWitnessesResponse {
+  /// Covers every commit, and every position that a witness may forward, that rests on a witness
+  /// which is not counted. A counted witness reaches it even if the primary is idle.
+  Lsn barrier_lsn;
+  WALWITNESS_FIELDS(barrier_lsn)
+};
+
+/// Makes the primary adopt `configuration`, so that only its counted witnesses get log, commit and
+/// confirm reads. Fails unless the node serves the term with its configured incarnation, and with
+/// kConflict if it has a newer revision, or other witnesses in this one.
+struct FenceWitnesses {
+  static constexpr MessageType kType = MessageType::kFenceWitnesses;
+  using Response = FenceWitnessesResponse;
   Configuration configuration;
   WALWITNESS_FIELDS(configuration)
 };

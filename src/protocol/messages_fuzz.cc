@@ -34,7 +34,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   check_messages<Error, OpenWriter, OpenWriterResponse, Append, SlotReport, OpenReader, ReadLog,
                  Seal, SealResponse, Synchronize, HostStatus, DatabaseStatus, PrepareRemoval,
                  CheckReadiness, NodeReadiness, ReportReadiness, GetConfigurationResponse,
-                 CheckMark, CheckMarkResponse, ListMarksResponse, VerifyRecord>(input);
+                 CheckMark, CheckMarkResponse, ListMarksResponse, VerifyRecord,
+                 GetSlotTableResponse, FenceWitnesses>(input);
   if (const Result<Identity> identity = parse_identity(input)) {
     CHECK(input.find('/') == std::string::npos, "identity '{}' contains a slash", input);
   }

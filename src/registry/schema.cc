@@ -15,6 +15,9 @@ using Json = nlohmann::ordered_json;
 constexpr auto get_enumerator_names(DatabaseKind) {
   return std::to_array<std::string_view>({"native", "postgres"});
 }
+constexpr auto get_enumerator_names(WitnessState) {
+  return std::to_array<std::string_view>({"counted", "joining", "leaving"});
+}
 constexpr auto get_enumerator_names(NodeKind) {
   return std::to_array<std::string_view>({"witness", "database"});
 }
@@ -97,6 +100,7 @@ std::string encode_record(const Record& record) {
   json["version"] = kRegistryVersion;
   if constexpr (std::is_same_v<Record, StreamRecord>) {
     if (has_failover_policy(record.active)) json["version"] = kExtendedStreamVersion;
+    if (uses_mirrors(record.active)) json["version"] = kMirroredStreamVersion;
   }
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
@@ -113,7 +117,8 @@ Result<Record> decode_record(std::string_view value) {
     uint64_t version = 0;
     convert_from_json(json.at("version"), version);
     const bool is_extended =
-        std::is_same_v<Record, StreamRecord> && version == kExtendedStreamVersion;
+        std::is_same_v<Record, StreamRecord> &&
+        (version == kExtendedStreamVersion || version == kMirroredStreamVersion);
     if (version != kRegistryVersion && !is_extended) {
       return make_error(ErrorCode::kUnsupportedVersion,
                         "registry value has version={}, expected {}", version, kRegistryVersion);

@@ -14,8 +14,13 @@ namespace walwitness {
 inline constexpr int kRegistryVersion = 1;
 /// Of a StreamRecord that release 0.1.0 must refuse, because it would ignore a part of it.
 inline constexpr int kExtendedStreamVersion = 2;
-/// Says which optional formats a node reads: 0 for release 0.1.0, and 1 with pruned histories.
-inline constexpr uint64_t kFeatureLevel = 1;
+/// Of a StreamRecord whose configuration uses mirrors.
+inline constexpr int kMirroredStreamVersion = 3;
+
+/// A feature level says which optional formats a process reads. It is 0 for release 0.1.0.
+inline constexpr uint64_t kPruningFeatureLevel = 1;
+inline constexpr uint64_t kMirrorFeatureLevel = 2;
+inline constexpr uint64_t kFeatureLevel = kPruningFeatureLevel;
 
 /// Every key of the schema starts with this.
 inline const std::string kRootKeyPrefix = "/walwitness/";
@@ -116,7 +121,8 @@ struct LeaderRecord {
   uint64_t lease_id = 0;
   /// False for release 0.1.0, from which log hosts must expect no ReportReadiness.
   bool checks_readiness = false;
-  WALWITNESS_FIELDS(controller, lease_id, checks_readiness)
+  uint64_t feature_level = 0;
+  WALWITNESS_FIELDS(controller, lease_id, checks_readiness, feature_level)
 };
 
 struct RollbackRecord {

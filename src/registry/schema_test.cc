@@ -41,6 +41,15 @@ TEST(SchemaTest, RoundTripsEveryRecordType) {
   expect_round_trip(LeaderRecord{"controller"});
 }
 
+TEST(SchemaTest, RaisesTheVersionOnlyForAStreamThatUsesMirrors) {
+  StreamRecord record = make_stream_record();
+  EXPECT_THAT(encode_record(record), testing::EndsWith(R"("version":1})"));
+  record.active.revision = 4;
+  record.active.mirrors = {{"mirror", "host:3", Incarnation{6}, 4, WitnessState::kJoining}};
+  EXPECT_THAT(encode_record(record), testing::EndsWith(R"("version":3})"));
+  expect_round_trip(record);
+}
+
 TEST(SchemaTest, IgnoresUnknownFieldsAndDefaultsMissingOnes) {
   const NodeRecord node = get_value(decode_record<NodeRecord>(
       "\xef\xbb\xbf{\"version\": 1,\r\n\"name\": \"a\", \"future\": [1]}"));
@@ -68,6 +77,10 @@ TEST(SchemaTest, RejectsInvalidConfigurations) {
       [](Configuration& edited) { edited.stream = "../stream"; },
       [](Configuration& edited) { edited.witness = {}; },
       [](Configuration& edited) { edited.replicas.push_back(edited.primary); },
+      [](Configuration& edited) { edited.witness_count = 3; },
+      [](Configuration& edited) { edited.mirrors = {edited.witness}; },
+      [](Configuration& edited) { edited.mirrors = {{.name = "mirror", .added_revision = 1}}; },
+      [](Configuration& edited) { edited.witness.state = WitnessState::kLeaving; },
       [](Configuration& edited) { edited.history.pop_back(); },
       [](Configuration& edited) { edited.history.front().start_lsn = Lsn{100}; }};
   for (const auto& edit : edits) {

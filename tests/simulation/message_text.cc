@@ -77,6 +77,8 @@ MessageFormat get_message_format(MessageType type) {
       {kSlotReport, {"SlotReport", describe_body<SlotReport>}},
       {kBeginResync, {"BeginResync", describe_body<BeginResync>}},
       {kReadLog, {"ReadLog", describe_body<ReadLog>}},
+      {kGetSlotTable, {"GetSlotTable", describe_body<GetSlotTable>}},
+      {kFenceWitnesses, {"FenceWitnesses", describe_body<FenceWitnesses>}},
       {kGetHostStatus, {"GetHostStatus", describe_body<GetHostStatus>}},
       {kGetDatabaseStatus, {"GetDatabaseStatus", describe_body<GetDatabaseStatus>}},
       {kSeal, {"Seal", describe_body<Seal>}},
