@@ -61,12 +61,12 @@ bool Batch::stage_log_bytes(const SharedLogPointer& log, Mutation& mutation, uin
     const Entry* last = entries_.empty() ? nullptr : &entries_.back().entry;
     const bool can_extend = last != nullptr && last->log_id == log->id && last->has_log_bytes() &&
                             last->payload_bytes < kMaxPayloadBytes;
-    const uint64_t room = subtract_saturating(
+    const uint64_t available_bytes = subtract_saturating(
         std::min(subtract_saturating(share_bytes, get_log_bytes(*log)), get_free_bytes()),
         can_extend ? 0 : kEntryOverheadBytes);
-    if (room == 0) return false;
+    if (available_bytes == 0) return false;
     const Entry& entry = can_extend ? *last : add_entry(log, EntryType::kAppend, mutation.lsn);
-    add_payload(*log, mutation, std::min(room, kMaxPayloadBytes - entry.payload_bytes));
+    add_payload(*log, mutation, std::min(available_bytes, kMaxPayloadBytes - entry.payload_bytes));
   }
   return true;
 }

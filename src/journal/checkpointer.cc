@@ -44,7 +44,7 @@ void Checkpointer::write_snapshot(const RecordPointer& snapshot, bool is_file_sy
   const uint64_t file_bytes = manifest_->get_file_bytes();
   std::vector<std::string> evicted_paths;
   while (std::exchange(is_file_system_full, false) ||
-         required_bytes > std::max(file_bytes, pool_.get_manifest_room())) {
+         required_bytes > std::max(file_bytes, pool_.get_max_manifest_bytes())) {
     std::optional<std::string> path = pool_.evict_for_manifest();
     if (!path) {
       return context_.fail(
@@ -57,7 +57,7 @@ void Checkpointer::write_snapshot(const RecordPointer& snapshot, bool is_file_sy
   // Room for changes of half the snapshot's size bounds both the restart time and the rewrites.
   const uint64_t preferred_bytes =
       std::min(std::max(align_up(required_bytes * 3 / 2), context_.limits.min_manifest_bytes),
-               pool_.get_manifest_room());
+               pool_.get_max_manifest_bytes());
   pool_.set_manifest_bytes(std::max(file_bytes, preferred_bytes));
   context_.run_blocking<void>(
       true,

@@ -94,7 +94,7 @@ void Compactor::continue_job() {
       if (job_->sources.empty()) return batch_.entries.empty() ? finish_job() : write_batch();
       return read_source();
     }
-    if (get_entry_room() > 0) {
+    if (get_entry_capacity() > 0) {
       add_entry();
     } else if (!batch_.entries.empty()) {
       return write_batch();
@@ -146,12 +146,12 @@ void Compactor::handle_read(const Result<RawRead>& read) {
   context_.loop.post(context_.guard([this] { continue_job(); }));
 }
 
-uint64_t Compactor::get_entry_room() const {
+uint64_t Compactor::get_entry_capacity() const {
   if (output_id_ == kNoSegment) return 0;
   const Segment& output = context_.catalog.get_segment(output_id_);
   const uint64_t capacity_bytes =
-      std::min(kStepBytes, compute_batch_room(context_.limits.segment_bytes, output.data_bytes,
-                                              output.index->get_entries().size()));
+      std::min(kStepBytes, compute_batch_capacity(context_.limits.segment_bytes, output.data_bytes,
+                                                  output.index->get_entries().size()));
   const uint64_t used_bytes = sizeof(BatchHeader) + batch_.payload_bytes +
                               (batch_.entries.size() + 1) * kEntryOverheadBytes;
   return std::min(capacity_bytes - std::min(capacity_bytes, used_bytes), kMaxPayloadBytes);
@@ -159,7 +159,7 @@ uint64_t Compactor::get_entry_room() const {
 
 void Compactor::add_entry() {
   const auto& [log_id, source] = job_->sources.front();
-  const std::string_view payload = job_->data.view().substr(0, get_entry_room());
+  const std::string_view payload = job_->data.view().substr(0, get_entry_capacity());
   const auto size = static_cast<uint32_t>(payload.size());
   const uint64_t position = sizeof(BatchHeader) + batch_.payload_bytes;
   if (batch_.entries.empty()) batch_.buffer = Buffer(kStepBytes);

@@ -51,7 +51,7 @@ class Compactor {
   void read_source();
   void handle_read(const Result<RawRead>& read);
   /// Returns the payload bytes that the batch's next entry can have.
-  uint64_t get_entry_room() const;
+  uint64_t get_entry_capacity() const;
   void add_entry();
   void record_relocation(const Extent& target);
   void write_batch();

@@ -76,7 +76,8 @@ std::optional<std::vector<Entry>> parse_entries(const BatchHeader& header, std::
   return entries;
 }
 
-uint64_t compute_batch_room(uint64_t segment_bytes, uint64_t offset, uint64_t index_entry_count) {
+uint64_t compute_batch_capacity(uint64_t segment_bytes, uint64_t offset,
+                                uint64_t index_entry_count) {
   // The batch and the index are padded separately, which costs at most one more block.
   const uint64_t used_bytes =
       offset + align_up(index_entry_count * sizeof(IndexEntry)) + kBlockBytes;

@@ -139,7 +139,8 @@ std::optional<std::vector<Entry>> parse_entries(const BatchHeader& header, std::
 
 /// Returns the bytes that a batch at `offset` may take, counting kEntryOverheadBytes per entry, so
 /// that the index still fits in the segment.
-uint64_t compute_batch_room(uint64_t segment_bytes, uint64_t offset, uint64_t index_entry_count);
+uint64_t compute_batch_capacity(uint64_t segment_bytes, uint64_t offset,
+                                uint64_t index_entry_count);
 
 /// Returns `data` in aligned memory, padded with zeros to a block boundary.
 Bytes copy_to_blocks(std::string_view data);

@@ -50,7 +50,7 @@ Head* HeadTable::find_or_open_head(size_t index) {
 }
 
 uint64_t HeadTable::get_free_bytes(const Head& head) const {
-  return compute_batch_room(limits_.segment_bytes, head.offset, head.index_entry_count);
+  return compute_batch_capacity(limits_.segment_bytes, head.offset, head.index_entry_count);
 }
 
 void HeadTable::add_batch(Head& head, uint64_t sequence, uint64_t size,

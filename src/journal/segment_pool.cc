@@ -385,7 +385,7 @@ void SegmentPool::finish_checkpoint() {
   publish_supply();
 }
 
-uint64_t SegmentPool::get_manifest_room() const {
+uint64_t SegmentPool::get_max_manifest_bytes() const {
   const Limits& limits = context_.limits;
   const uint64_t pool_bytes = segment_count_ * limits.segment_bytes;
   return align_down((limits.capacity_bytes - std::min(limits.capacity_bytes, pool_bytes)) / 2);

@@ -61,7 +61,7 @@ class SegmentPool {
   void finish_checkpoint();
 
   /// Returns the size that each manifest copy can have beside the existing segments.
-  uint64_t get_manifest_room() const;
+  uint64_t get_max_manifest_bytes() const;
   void set_manifest_bytes(uint64_t file_bytes);
   /// Takes a segment out of the pool during a checkpoint, and returns the path to remove.
   std::optional<std::string> evict_for_manifest();

@@ -75,7 +75,7 @@ bool Sequencer::finish_batch(size_t lane_index, DurableBatch batch) {
   lanes_[lane_index].writing_sequence = 0;
   lanes_[lane_index].durable_sequence = sequence;
   writing_bytes_ -= size;
-  watermark_file_.advance(get_durable_sequence(), lane_index, sequence);
+  watermark_file_.store_sequences(get_durable_sequence(), lane_index, sequence);
   statistics_.appended_bytes += batch.header.payload_bytes - batch.metadata.size();
   statistics_.written_bytes += size;
   statistics_.flush_latency_ns.record(batch.write_latency.count());

@@ -46,7 +46,8 @@ void WatermarkFile::store(const Watermark& watermark) {
   store_word(kVersion, kWatermarkVersion);
 }
 
-void WatermarkFile::advance(uint64_t batch_sequence, size_t lane_index, uint64_t lane_sequence) {
+void WatermarkFile::store_sequences(uint64_t batch_sequence, size_t lane_index,
+                                    uint64_t lane_sequence) {
   store_word(kFirstLane + lane_index, lane_sequence);
   store_word(kBatchSequence, batch_sequence);
 }

@@ -22,7 +22,7 @@ class WatermarkFile {
   /// watermark.batch_sequence must not be below any stored sequence.
   void store(const Watermark& watermark);
   /// Requires an earlier store.
-  void advance(uint64_t batch_sequence, size_t lane_index, uint64_t lane_sequence);
+  void store_sequences(uint64_t batch_sequence, size_t lane_index, uint64_t lane_sequence);
 
  private:
   enum Word : size_t { kVersion, kIncarnation, kBatchSequence, kFirstLane };

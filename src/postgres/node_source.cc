@@ -20,7 +20,7 @@ class NodeSource final : public LogSource {
         name_(std::move(name)),
         options_(std::move(options)),
         metadata_(std::move(metadata)),
-        start_timer_(loop.create_timer([this] { advance(); })),
+        start_timer_(loop.create_timer([this] { serve_reads(); })),
         progress_timer_(loop.create_timer([this] {
           fail_reads({ErrorCode::kTimeout, fmt::format("the node sent no WAL for {}",
                                                        format_duration(kProgressTimeout))});
@@ -41,7 +41,7 @@ class NodeSource final : public LogSource {
     Callback<Bytes> on_done;
   };
 
-  void advance() {
+  void serve_reads() {
     const std::weak_ptr<void> token = lifetime_.get_token();
     while (!reads_.empty()) {
       const Result<bool> is_available = prepare_read(reads_.front());
@@ -78,7 +78,7 @@ class NodeSource final : public LogSource {
     query_node_identity(*connection_, metadata_->history_files, [this](Result<NodeIdentity> node) {
       if (!node) return fail_reads(node.error());
       identity_ = std::move(*node);
-      advance();
+      serve_reads();
     });
   }
 
@@ -97,7 +97,7 @@ class NodeSource final : public LogSource {
     connection_->send_copy_data(encode_status({}));
     received_.append(std::move(data));
     progress_timer_->start(kProgressTimeout);
-    advance();
+    serve_reads();
   }
 
   Bytes take_received(Lsn end_lsn) {
