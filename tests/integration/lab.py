@@ -1,5 +1,6 @@
 """Drives a cluster through the walwitness-lab and walwitness commands."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -87,6 +88,13 @@ class Lab:
         """Repeats a command that is refused until a restarted or healed node is ready."""
         wait_until(lambda: [self.run_walwitness(*arguments)], f"{arguments} succeeds")
 
+    def race_walwitness(self, *arguments):
+        """Runs a command that a controller's own reconfiguration may supersede."""
+        try:
+            self.run_walwitness(*arguments)
+        except CommandError as error:
+            print(error)
+
     def start_cluster(self, *flags):
         print(f"logs: {self.directory}/logs")
         self.run_lab("up", *flags)
@@ -128,6 +136,17 @@ class Lab:
         self.run_lab("start", *names)
         self.expected_dead_nodes.difference_update(names)
 
+    @contextlib.contextmanager
+    def pause_nodes(self, *names):
+        self.run_lab("pause", *names)
+        yield
+        self.run_lab("resume", *names)
+
+    def find_spare_host(self, primary, log_host):
+        """Returns a log host in the region of `primary`, other than `log_host`."""
+        region = self.nodes[primary]["region"]
+        return min({f"host-{region}-0", f"host-{region}-1"} - {log_host})
+
     def read_log(self, name):
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
 
@@ -143,13 +162,18 @@ class Lab:
 
     def copy_data_directory(self, name):
         """Takes a crash-consistent copy, as a disk snapshot would."""
-        self.run_lab("pause", name)
-        shutil.copytree(self.get_data_directory(name), self.directory / "copies" / name)
-        self.run_lab("resume", name)
+        with self.pause_nodes(name):
+            shutil.copytree(self.get_data_directory(name), self.directory / "copies" / name)
 
     def restore_data_directory(self, name):
         shutil.rmtree(self.get_data_directory(name), ignore_errors=True)
         shutil.copytree(self.directory / "copies" / name, self.get_data_directory(name))
+
+    def revert_to_copy(self, name, wipe):
+        """Kills the node, and replaces its data directory with the copy, which is then deleted."""
+        self.kill_nodes(name, wipe=wipe)
+        self.restore_data_directory(name)
+        shutil.rmtree(self.directory / "copies" / name)
 
     def get_port(self, name, field="address"):
         return int(self.nodes[name][field].rpartition(":")[2])

@@ -3,7 +3,6 @@ the campaign: it heals the network, resumes paused nodes and starts dead ones.""
 
 import contextlib
 import os
-import shutil
 import signal
 import time
 
@@ -40,24 +39,9 @@ class Faults:
         self.clients.wait_for_commit()
         self.clients.wait_for_reads(entry["primary"])
 
-    @contextlib.contextmanager
-    def pause_nodes(self, *names):
-        self.lab.run_lab("pause", *names)
-        yield
-        self.lab.run_lab("resume", *names)
-
-    def run_racing_command(self, *arguments):
-        """A controller's own reconfiguration can supersede the command."""
-        try:
-            self.lab.run_walwitness(*arguments)
-        except CommandError as error:
-            print(error)
-
     def restart_from_copy(self, name):
-        self.lab.kill_nodes(name, wipe=True)
-        self.lab.restore_data_directory(name)
+        self.lab.revert_to_copy(name, wipe=True)
         self.restored_nodes.add(name)
-        shutil.rmtree(self.lab.directory / "copies")
         self.lab.start_nodes(name)
 
     def restart_from_old_disk(self, name):
@@ -69,7 +53,7 @@ class Faults:
 
     def restore_behind_replaced_log_host(self, name):
         """The node's old disk meets the replaced witness, which still has the old term."""
-        with self.pause_nodes(*CONTROLLERS):
+        with self.lab.pause_nodes(*CONTROLLERS):
             for peer in (*CONTROLLERS, *ETCD_MEMBERS):
                 self.lab.run_lab("partition", self.log_host, peer)
             self.lab.run_lab("pause", self.log_host)
@@ -77,7 +61,7 @@ class Faults:
         self.wait_for_new_term()
         for standby in self.standbys:
             self.wait_for_catch_up(standby)
-        with self.pause_nodes(*CONTROLLERS):
+        with self.lab.pause_nodes(*CONTROLLERS):
             self.restart_from_copy(name)
             self.lab.run_lab("resume", self.log_host)
             time.sleep(4)
@@ -110,14 +94,14 @@ class Faults:
 
     def freeze_primary(self):
         """The controllers cannot reach it after it wakes, so it keeps receiving transactions."""
-        with self.pause_nodes(self.primary):
+        with self.lab.pause_nodes(self.primary):
             self.wait_for_failover()
             for name in CONTROLLERS:
                 self.lab.run_lab("partition", self.primary, name)
         time.sleep(2)
 
     def wake_primary_during_promotion(self):
-        with self.pause_nodes(self.primary):
+        with self.lab.pause_nodes(self.primary):
             self.lab.wait_for_stream(
                 "a term is claimed", lambda new: new["pending"] or new["term"] > self.entry["term"]
             )
@@ -137,7 +121,7 @@ class Faults:
         # The statement must run while the paused witness confirms nothing.
         options = "-c walwitness.confirm_reads=off"
         with contextlib.closing(self.lab.connect(self.primary, options)) as connection:
-            with self.pause_nodes(*CONTROLLERS, self.log_host):
+            with self.lab.pause_nodes(*CONTROLLERS, self.log_host):
                 (lsn,) = self.lab.query(self.primary, "SELECT pg_current_wal_flush_lsn()")
                 connection.pgconn.send_query(f"SELECT {message}".encode())
                 retry_sql(
@@ -178,7 +162,7 @@ class Faults:
         self.destroy_primary()
 
     def restore_primary_from_old_disk(self):
-        with self.pause_nodes(*CONTROLLERS):
+        with self.lab.pause_nodes(*CONTROLLERS):
             self.restart_from_old_disk(self.primary)
         self.wait_for_failover()
 
@@ -188,7 +172,7 @@ class Faults:
 
     def restart_standbys_while_primary_is_down(self):
         """The standbys refuse reads until a new primary confirms the witness's term."""
-        with self.pause_nodes(*CONTROLLERS):
+        with self.lab.pause_nodes(*CONTROLLERS):
             self.lab.kill_nodes(self.primary, wipe=True)
             self.lab.kill_nodes(*self.standbys)
             self.lab.start_nodes(*self.standbys)
@@ -198,7 +182,7 @@ class Faults:
 
     def destroy_primary_after_reconnects(self):
         """What the witness's old connections leave must not make the primary asynchronous."""
-        with self.pause_nodes(*CONTROLLERS):
+        with self.lab.pause_nodes(*CONTROLLERS):
             for _ in range(3):
                 self.lab.run_lab("partition", self.primary, self.log_host)
                 self.sleep_up_to(4)
@@ -217,20 +201,19 @@ class Faults:
             self.destroy_primary()
 
     def switch_over_without_log_host(self):
-        with self.pause_nodes(*CONTROLLERS):
+        with self.lab.pause_nodes(*CONTROLLERS):
             self.lab.kill_nodes(self.log_host, wipe=True)
             self.switch_over()
 
     def switch_over(self):
-        self.run_racing_command("promote", STREAM, "--to", self.standbys[0])
+        self.lab.race_walwitness("promote", STREAM, "--to", self.standbys[0])
 
     def move_stream(self):
-        region = self.lab.nodes[self.primary]["region"]
-        hosts = {f"host-{region}-{index}" for index in range(2)} - {self.log_host}
-        self.run_racing_command("move", STREAM, "--to", min(hosts))
+        spare_host = self.lab.find_spare_host(self.primary, self.log_host)
+        self.lab.race_walwitness("move", STREAM, "--to", spare_host)
 
     def restart_primary(self):
-        with self.pause_nodes(*CONTROLLERS):
+        with self.lab.pause_nodes(*CONTROLLERS):
             self.lab.kill_nodes(self.primary)
             self.lab.start_nodes(self.primary)
             self.sleep_up_to(1)
@@ -243,7 +226,7 @@ class Faults:
         """Crash recovery keeps the term, and overwrites the rest of the record that is cut."""
         message = f"pg_logical_emit_message(true, 'cut', repeat('x', {2 * CUT_RECORD_BYTES}))"
         with contextlib.closing(self.lab.connect(self.primary)) as connection:
-            with self.pause_nodes(*CONTROLLERS), self.lab.connect(self.primary) as observer:
+            with self.lab.pause_nodes(*CONTROLLERS), self.lab.connect(self.primary) as observer:
                 (lsn,) = observer.execute("SELECT pg_current_wal_flush_lsn()").fetchone()
                 connection.pgconn.send_query(f"SELECT {message}".encode())
                 statement = f"SELECT pg_current_wal_flush_lsn() - '{lsn}' > 4e6"
@@ -273,8 +256,8 @@ class Faults:
 
     def freeze_log_host(self):
         """Nothing replaces the witness, so every commit waits and its client cancels it."""
-        with self.pause_nodes(*CONTROLLERS):
-            with self.pause_nodes(self.lab.get_stream()["log_host"]):
+        with self.lab.pause_nodes(*CONTROLLERS):
+            with self.lab.pause_nodes(self.lab.get_stream()["log_host"]):
                 begin_time = time.monotonic()
                 time.sleep(2)
                 self.clients.history.witness_outages.append((begin_time, time.monotonic()))
@@ -286,7 +269,7 @@ class Faults:
             name, region = self.generator.choice(names), self.generator.choice(REGIONS)
             action = self.generator.choice(("isolate", "one_way", "region", "pause", "heal"))
             if action == "pause":
-                with contextlib.suppress(CommandError), self.pause_nodes(name):
+                with contextlib.suppress(CommandError), self.lab.pause_nodes(name):
                     self.sleep_up_to(2)
             elif action == "heal":
                 self.lab.run_lab("heal")

@@ -1,12 +1,10 @@
 """Random faults within the limits of docs/guarantees.md. Each ends with every node running."""
 
-import contextlib
-import shutil
 import threading
 import time
 
 from etcd_backup import restore_snapshot, save_snapshot
-from lab import CONTROLLERS, ETCD_MEMBERS, REGIONS, CommandError, get_replica_states
+from lab import CONTROLLERS, ETCD_MEMBERS, REGIONS, get_replica_states
 from promise_history import Outage
 
 ROLES = ("primary", "log_host", "replica")
@@ -95,16 +93,13 @@ class FaultInjector:
         self.clients.wait_for_commits()
         # The pause for the copy may have caused a failover, which has to be complete.
         self.lab.wait_for_replicas(self.stream)
-        self.lab.kill_nodes(node, wipe=self.generator.random() < 0.5)
-        self.lab.restore_data_directory(node)
-        shutil.rmtree(self.lab.directory / "copies")
+        self.lab.revert_to_copy(node, wipe=self.generator.random() < 0.5)
         self.record_outage(node)
         self.lab.start_nodes(node)
 
     def pause(self, node):
-        self.lab.run_lab("pause", node)
-        self.record_outage(node)
-        self.lab.run_lab("resume", node)
+        with self.lab.pause_nodes(node):
+            self.record_outage(node)
 
     def partition(self, *arguments, unreachable_nodes=()):
         self.lab.run_lab("partition", *arguments)
@@ -127,9 +122,8 @@ class FaultInjector:
         self.lab.retry_walwitness("promote", self.stream, "--to", self.replica)
 
     def move_stream(self):
-        region = self.lab.nodes[self.primary]["region"]
-        hosts = sorted({f"host-{region}-0", f"host-{region}-1"} - {self.log_host})
-        self.lab.retry_walwitness("move", self.stream, "--to", hosts[0])
+        spare_host = self.lab.find_spare_host(self.primary, self.log_host)
+        self.lab.retry_walwitness("move", self.stream, "--to", spare_host)
 
     def drain_host(self):
         self.lab.retry_walwitness("drain", self.log_host)
@@ -140,26 +134,21 @@ class FaultInjector:
         self.lab.retry_walwitness("resync", self.stream, self.replica)
 
     def exceed_cap(self):
-        self.lab.run_lab("pause", self.replica)
-        self.lab.wait_for_replica_state(self.replica, "broken")
-        self.lab.run_lab("resume", self.replica)
+        with self.lab.pause_nodes(self.replica):
+            self.lab.wait_for_replica_state(self.replica, "broken")
 
     def reboot_both_members(self):
         self.reboot(self.primary, self.log_host)
 
     def lose_primary_ahead_of_replicas(self):
-        self.lab.run_lab("pause", *self.replicas)
-        time.sleep(self.generator.choice(OUTAGE_SECONDS))
-        self.lab.kill_nodes(self.primary, wipe=True)
-        self.lab.run_lab("resume", *self.replicas)
+        with self.lab.pause_nodes(*self.replicas):
+            time.sleep(self.generator.choice(OUTAGE_SECONDS))
+            self.lab.kill_nodes(self.primary, wipe=True)
         self.lab.start_nodes(self.primary)
 
     def start_promotion(self, node):
-        def promote():
-            with contextlib.suppress(CommandError):
-                self.lab.run_walwitness("promote", self.stream, "--to", node)
-
-        thread = threading.Thread(target=promote)
+        arguments = ("promote", self.stream, "--to", node)
+        thread = threading.Thread(target=self.lab.race_walwitness, args=arguments)
         thread.start()
         return thread
 

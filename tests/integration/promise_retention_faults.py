@@ -4,7 +4,6 @@ import contextlib
 import os
 import random
 import re
-import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -142,9 +141,7 @@ class RetentionFaultInjector(FaultInjector):
         with self.disconnect_nodes(self.replicas[1]):
             self.lab.copy_data_directory(self.replica)
             self.wait_for_backlog()
-            self.lab.kill_nodes(self.replica)
-            self.lab.restore_data_directory(self.replica)
-            shutil.rmtree(self.lab.directory / "copies")
+            self.lab.revert_to_copy(self.replica, wipe=False)
             self.lab.start_nodes(self.replica)
             self.clients.wait_for_commits()
 
@@ -189,9 +186,8 @@ class RetentionFaultInjector(FaultInjector):
             time.sleep(SILENCE_SECONDS)
             paths = (self.lab.get_data_directory(self.primary) / "log").glob("*segment*")
             damage_files(paths, DAMAGE_INTERVAL_BYTES, DAMAGE_INTERVAL_BYTES)
-            self.lab.run_lab("pause", self.log_host)
-            self.wait_for_status("a new host", lambda entry: entry["log_host"] != self.log_host)
-            self.lab.run_lab("resume", self.log_host)
+            with self.lab.pause_nodes(self.log_host):
+                self.wait_for_status("a new host", lambda entry: entry["log_host"] != self.log_host)
             self.clients.wait_for_commits(10)
             self.replace_primary(disconnection)
 
