@@ -98,6 +98,14 @@ std::vector<Node*> Cluster::list_members(const Stream& stream) {
   return members;
 }
 
+std::vector<Node*> Cluster::list_witness_hosts(const Stream& stream) {
+  std::vector<Node*> hosts;
+  for (const Member& witness : list_witnesses(stream.record.active)) {
+    hosts.push_back(find_node(witness.name));
+  }
+  return hosts;
+}
+
 void Cluster::supervise_nodes() {
   for (Node& node : nodes_) {
     if (!node.is_running() && node.restart_time <= world_.get_time()) start_node(node);

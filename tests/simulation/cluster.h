@@ -62,6 +62,10 @@ struct Stream {
   Term served_term;
   /// The log hosts that have stored the claim of each term.
   std::map<Term, std::set<std::string>> marking_hosts;
+  /// The same for the marks that adds and removals store, by term and revision.
+  std::map<std::pair<Term, uint64_t>, std::set<std::string>> edit_marking_hosts;
+  /// When each log host last acknowledged log.
+  std::map<std::string, TimePoint> acknowledgement_times;
   /// True once the operator began to delete the stream.
   bool is_retired = false;
   checker::StreamHistory history;
@@ -93,6 +97,8 @@ class Cluster {
   Stream& add_stream(const std::string& name);
   /// Returns the primary and the replicas of the active configuration.
   std::vector<Node*> list_members(const Stream& stream);
+  /// Returns the hosts of its listed witnesses, the owner first.
+  std::vector<Node*> list_witness_hosts(const Stream& stream);
 
   /// Ends the process as SIGTERM does, then runs `on_stopped`.
   void stop_node(Node& node, Task on_stopped);

@@ -146,7 +146,7 @@ void DamageInjector::copy_registry() {
 }
 
 /// Excludes the two cases of docs/guarantees.md: a term that no log host has stored needs a manual
-/// repair, and a claim that only half of the votes have stored can be missed by the other half.
+/// repair, and a mark that only half of the votes have stored can be missed by the other half.
 bool DamageInjector::is_rollback_covered(const RegistryServer::Image& image) const {
   std::vector<Voter> voters;
   for (const Node* host : cluster_.list_nodes(NodeType::kWitness)) {
@@ -160,6 +160,11 @@ bool DamageInjector::is_rollback_covered(const RegistryServer::Image& image) con
   }
   return std::ranges::all_of(cluster_.list_live_streams(), [&](Stream* stream) {
     const Term term = stream->record.active.term;
+    const auto& edits = stream->edit_marking_hosts;
+    if (!edits.empty() && edits.rbegin()->first.first == term &&
+        count_votes(voters, edits.rbegin()->second) != VoteShare::kMajority) {
+      return false;
+    }
     return stream->served_term == term &&
            count_votes(voters, stream->marking_hosts[term]) == VoteShare::kMajority;
   });
@@ -207,8 +212,13 @@ bool DamageInjector::is_repaired() {
   // The checks still apply to a stream whose deletion is pending.
   if (cluster_.list_live_streams().size() < cluster_.get_scenario().stream_count) return false;
   bool is_repaired = true;
-  for (const Stream* stream : cluster_.list_live_streams()) {
+  for (Stream* stream : cluster_.list_live_streams()) {
     if (stream->last_commit_time <= exposure_time_) return false;
+    // Commits continue through another witness, but a promotion needs every listed one.
+    if (find_witness(stream->record.active, damaged_node_->get_name()) != nullptr &&
+        stream->acknowledgement_times[damaged_node_->get_name()] <= exposure_time_) {
+      return false;
+    }
     for (const Node* node : cluster_.list_members(*stream)) {
       if (node->get_database() == nullptr) return false;
       const DatabaseNodeStatus status = node->get_database()->get_status();

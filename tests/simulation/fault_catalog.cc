@@ -152,7 +152,9 @@ std::vector<FaultInjector::Fault> FaultInjector::list_damage_faults() {
              const bool is_primary = member->get_name() == active.primary.name;
              if (is_primary || random_.draw_bool()) kill_node(*member, 2 * duration, true);
            }
-           kill_node(*cluster_.find_node(active.witness.name), 2 * duration, true);
+           for (Node* host : cluster_.list_witness_hosts(*stream)) {
+             if (random_.draw_bool(0.8)) kill_node(*host, 2 * duration, true);
+           }
            for (Node* controller : cluster_.list_nodes(NodeType::kController)) {
              kill_node(*controller, {}, false);
            }
@@ -179,8 +181,8 @@ void FaultInjector::roll_back_unnoticed(Stream& stream) {
   for (Node* node : {replica, witness}) kill_node(*node, kAbsence, false);
   world_.schedule(kAbsence - 1ms, [=, this, &stream] {
     if (!is_active_ || !stream.is_active() || damage_.get_lost_node() != nullptr) return;
-    std::vector<Node*> nodes = stream.nodes;
-    nodes.push_back(cluster_.find_node(stream.record.active.witness.name));
+    std::vector<Node*> nodes = cluster_.list_witness_hosts(stream);
+    nodes.insert(nodes.end(), stream.nodes.begin(), stream.nodes.end());
     for (Node* node : nodes) {
       if (node != replica && node != witness) kill_node(*node, 2 * kAbsence, true);
     }
@@ -242,6 +244,71 @@ std::vector<FaultInjector::Fault> FaultInjector::list_operator_commands() {
            console_.recreate_stream(stream);
          }
        })},
+  };
+}
+
+Node& FaultInjector::delay_witness(const Stream& stream, Duration duration) {
+  Node& host = *random_.draw_element(cluster_.list_witness_hosts(stream));
+  block_link(*cluster_.find_node(stream.record.active.primary.name), host, duration);
+  return host;
+}
+
+/// Each starts while some commits are on only one witness, and before a controller reacts to that.
+std::vector<FaultInjector::Fault> FaultInjector::list_witness_faults() {
+  using Action = std::function<void(Stream&, Node & delayed_host, Duration)>;
+  const auto after_delay = [this](Action run_action) {
+    return [this, run_action = std::move(run_action)](Node& node, Duration duration) {
+      Stream* stream = draw_stream(node);
+      if (stream == nullptr || stream->record.active.mirrors.empty()) return;
+      const Duration lag = random_.draw_duration({10ms, 300ms});
+      Node& host = delay_witness(*stream, lag + random_.draw_duration({{}, duration}));
+      world_.schedule(lag, [=, this, &host] {
+        if (is_active_ && !stream->is_retired) run_action(*stream, host, duration);
+      });
+    };
+  };
+  const auto get_primary = [this](const Stream& stream) -> Node& {
+    return *cluster_.find_node(stream.record.active.primary.name);
+  };
+  return {
+      {"fault of the primary while a witness lags", 3,
+       after_delay([=, this](Stream& stream, Node&, Duration duration) {
+         Node& primary = get_primary(stream);
+         if (&primary == damage_.get_lost_node()) return;
+         const uint64_t choice = random_.draw_below(4);
+         if (choice == 0) damage_.restore_old_disk(primary, duration);
+         if (choice == 1) damage_.erase_disk(primary, duration);
+         if (choice == 2) kill_node(primary, duration, random_.draw_bool());
+         if (choice == 3) inject_fault(primary);
+       })},
+      {"fault of a witness while another lags", 3,
+       after_delay([this](Stream& stream, Node& delayed_host, Duration) {
+         for (Node* host : cluster_.list_witness_hosts(stream)) {
+           if (host != &delayed_host) return inject_fault(*host);
+         }
+       })},
+      {"removal while a witness lags", 2,
+       after_delay([this](Stream& stream, Node&, Duration duration) {
+         console_.drain_host(*random_.draw_element(cluster_.list_witness_hosts(stream)));
+         schedule_undo(duration, [this] { console_.cancel_commands(); });
+       })},
+      {"alternating lag", 2,
+       [this](Node& node, Duration duration) {
+         const Stream* stream = draw_stream(node);
+         for (Duration offset{}; stream != nullptr && offset < duration;) {
+           const Duration lag = random_.draw_duration({20ms, 300ms});
+           world_.schedule(std::exchange(offset, offset + lag), [=, this] {
+             if (is_active_ && !stream->record.active.mirrors.empty()) delay_witness(*stream, lag);
+           });
+         }
+       }},
+      {"partition between witnesses", 1,
+       [this](Node& node, Duration duration) {
+         const Stream* stream = draw_stream(node);
+         if (stream == nullptr || stream->record.active.mirrors.empty()) return;
+         const std::vector<Node*> hosts = cluster_.list_witness_hosts(*stream);
+         block_link(*hosts[0], *hosts[1], duration);
+       }},
   };
 }
 

@@ -17,7 +17,7 @@ FaultInjector::FaultInjector(Cluster& cluster, OperatorConsole& console, DamageI
   while (faults_.empty()) {
     for (const std::vector<Fault>& group :
          {list_process_faults(), list_network_faults(), list_disk_faults(), list_registry_faults(),
-          list_damage_faults(), list_operator_commands()}) {
+          list_damage_faults(), list_operator_commands(), list_witness_faults()}) {
       for (const Fault& fault : group) {
         if (random_.draw_bool(probability)) faults_.insert(faults_.end(), fault.weight, fault);
       }
@@ -56,13 +56,29 @@ void FaultInjector::handle_step(Node& source, Node& target) {
   }
   if (!is_active_ || !random_.draw_bool(cluster_.get_scenario().triggered_fault_probability))
     return;
+  trigger_fault(*random_.draw_element({&source, &target, &target, &draw_node()}),
+                "total: faults during a reconfiguration or resync");
+}
+
+void FaultInjector::handle_edit(Stream& stream, Node& host) {
+  if (!is_active_) return;
+  // The registry has not finished its write yet.
+  if (random_.draw_bool(0.2)) world_.schedule({}, [this] { damage_.copy_registry(); });
+  if (!random_.draw_bool(cluster_.get_scenario().edit_fault_probability)) return;
+  Node* primary = cluster_.find_node(stream.record.active.primary.name);
+  Node* witness = random_.draw_element(cluster_.list_witness_hosts(stream));
+  Node* controller = random_.draw_element(cluster_.list_nodes(NodeType::kController));
+  trigger_fault(*random_.draw_element({primary, primary, &host, witness, controller}),
+                "total: faults during an add or a removal");
+}
+
+void FaultInjector::trigger_fault(Node& node, std::string_view counter) {
   // A command's messages are steps too, so triggered commands could multiply without end.
   if (++triggered_fault_count_ > kMaxTriggeredFaultCount) return;
-  Node& node = *random_.draw_element({&source, &target, &target, &draw_node()});
   const Duration max_delay = random_.draw_element<Duration>({100us, 3ms, 30ms});
-  world_.schedule(random_.draw_duration({{}, max_delay}), [this, &node] {
+  world_.schedule(random_.draw_duration({{}, max_delay}), [this, &node, counter] {
     if (!is_active_) return;
-    cluster_.get_report().add_count("total: faults during a reconfiguration or resync");
+    cluster_.get_report().add_count(std::string(counter));
     inject_fault(node);
   });
 }
@@ -85,8 +101,8 @@ Node& FaultInjector::draw_node() {
     return cluster_.get_nodes()[random_.draw_below(cluster_.get_nodes().size())];
   }
   if (choice == 1) return *random_.draw_element(stream.nodes);
-  const Configuration& active = stream.record.active;
-  return *cluster_.find_node(choice == 2 ? active.primary.name : active.witness.name);
+  if (choice == 2) return *cluster_.find_node(stream.record.active.primary.name);
+  return *random_.draw_element(cluster_.list_witness_hosts(stream));
 }
 
 Node& FaultInjector::draw_peer(const Node& node) {

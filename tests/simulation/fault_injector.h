@@ -17,6 +17,9 @@ class FaultInjector {
   void heal();
   /// May inject a fault at one of the two nodes of a step.
   void handle_step(Node& source, Node& target);
+  /// May inject a fault at the primary, a witness or a controller, after an edit that adds or
+  /// removes the witness on `host`.
+  void handle_edit(Stream& stream, Node& host);
 
  private:
   static constexpr size_t kMaxTriggeredFaultCount = 500;
@@ -34,8 +37,11 @@ class FaultInjector {
   std::vector<Fault> list_registry_faults();
   std::vector<Fault> list_damage_faults();
   std::vector<Fault> list_operator_commands();
+  std::vector<Fault> list_witness_faults();
 
   void inject_periodically();
+  /// Injects a fault shortly, unless too many have been triggered.
+  void trigger_fault(Node& node, std::string_view counter);
   void inject_fault(Node& node);
   /// Prefers primaries and their witnesses.
   Node& draw_node();
@@ -45,6 +51,8 @@ class FaultInjector {
   void kill_node(Node& node, Duration downtime, bool is_power_lost);
   void remove_replica_slowly(const Stream& stream, Duration duration);
   void roll_back_unnoticed(Stream& stream);
+  /// Cuts one listed witness off from the primary, so that the others alone receive the log.
+  Node& delay_witness(const Stream& stream, Duration duration);
   void delay_restart(Node& node, Duration downtime);
   void block_link(const Node& source, const Node& target, Duration duration);
   /// Runs `undo` after `duration`, or in `heal` if that is earlier.

@@ -18,7 +18,8 @@ bool has_active_slot(const std::vector<Slot>& slots) {
 
 }  // namespace
 
-LogOracle::LogOracle(Cluster& cluster) : cluster_(cluster), report_(cluster.get_report()) {
+LogOracle::LogOracle(Cluster& cluster, EditHandler on_edit)
+    : cluster_(cluster), report_(cluster.get_report()), on_edit_(std::move(on_edit)) {
   cluster.get_world().get_registry_server().on_change =
       std::bind_front(&LogOracle::observe_registry_change, this);
 }
@@ -44,11 +45,12 @@ void LogOracle::observe_registry_change(const RegistryEntry& entry) {
     stream.record.is_deleted = true;
     return;
   }
+  observe_edit(stream, record->active);
   if (stream.is_rolled_back) {
     // The stream keeps its newest configuration, so that the next activation is compared with it.
     stream.is_rolled_back = record->claimed_term < Term{previous.claimed_term.value +
                                                         RecordRecovery::kSkippedTermCount / 2};
-    if (stream.is_rolled_back && record->active.term <= previous.active.term) return;
+    if (stream.is_rolled_back && !is_newer(record->active, previous.active)) return;
   } else if (record->claimed_term < previous.claimed_term ||
              is_newer(previous.active, record->active)) {
     report_.add_violation("registry_rollback", "{} went from term={} to {}, claimed_term={} to {}",
@@ -61,6 +63,7 @@ void LogOracle::observe_registry_change(const RegistryEntry& entry) {
     report_.add_count("claim: supersedes a pending claim", previous.pending.has_value());
   }
   if (record->active.term > previous.active.term) observe_activation(stream, record->active);
+  if (record->active.witness.name != previous.active.witness.name) states_[&stream].slots.clear();
   stream.record = *record;
 }
 
@@ -77,78 +80,155 @@ void LogOracle::observe_activation(Stream& stream, const Configuration& configur
     check_term_end(stream, stream.record.active.term);
   }
   Node* primary = cluster_.find_node(configuration.primary.name);
-  Node* witness = cluster_.find_node(configuration.witness.name);
-  state.terms[configuration.term] = {witness, state.claim_time, kMaxLsn, end_lsn,
-                                     configuration.witness.incarnation};
+  TermState& term_state = state.terms[configuration.term] = {state.claim_time};
+  term_state.witnesses.apply_configuration(cluster_, configuration, state.claim_time);
+  term_state.witnesses
+      .find_membership(*cluster_.find_node(configuration.witness.name),
+                       configuration.witness.added_revision)
+      ->acknowledged_lsn = end_lsn;
   state.commit_lsn = end_lsn;
   state.slots.clear();
   state.log.resize(end_lsn.value);
   state.is_byte_known.resize(end_lsn.value);
   check_durability(stream, *primary, end_lsn);
-  check_durability(stream, *witness, end_lsn);
   const auto node_index = std::ranges::find(stream.nodes, primary) - stream.nodes.begin();
   stream.history.promotions.push_back(
       {configuration.term, static_cast<uint64_t>(node_index), cluster_.get_world().get_time()});
   report_.add_count("total: activations");
 }
 
-/// The next term must include all that the witness acknowledged, before or after the activation.
-void LogOracle::check_term_end(const Stream& stream, Term term) {
-  const TermState& state = states_[&stream].terms.at(term);
-  if (state.acknowledged_lsn <= state.end_lsn || state.witness->damage_time >= state.claim_time) {
+void LogOracle::observe_edit(Stream& stream, const Configuration& configuration) {
+  const auto term = states_[&stream].terms.find(configuration.term);
+  if (term == states_[&stream].terms.end() || configuration.term != stream.record.active.term) {
     return;
   }
-  report_.add_violation("unfenced_acknowledgement",
-                        "{} acknowledged flush_lsn={} in term={} of {}, which ends at lsn={}",
-                        state.witness->get_name(), state.acknowledged_lsn, term, stream.name,
-                        state.end_lsn);
+  TermWitnesses& witnesses = term->second.witnesses;
+  for (const auto& [step, membership] :
+       witnesses.apply_configuration(cluster_, configuration, cluster_.get_world().get_time())) {
+    report_.add_count(fmt::format("total: witnesses {}", step));
+    if (membership->is_dropped) check_drop(stream, witnesses, *membership);
+    on_edit_(stream, *membership->host);
+  }
 }
 
-void LogOracle::check_durability(const Stream& stream, Node& node, Lsn end_lsn) {
-  if (end_lsn == Lsn{} || node.damage_time >= states_[&stream].terms.rbegin()->second.claim_time) {
-    return;
+/// From now on, the dropped witness's acknowledgements count only as far as another one has the
+/// log.
+void LogOracle::check_drop(const Stream& stream, TermWitnesses& witnesses,
+                           const Membership& dropped) {
+  const Lsn durable_lsn = find_durable_witness_end(stream, witnesses);
+  witnesses.keep_acknowledgement(std::min(dropped.acknowledged_lsn, durable_lsn));
+  const Lsn commit_lsn = std::max(states_[&stream].commit_lsn, states_[&stream].visible_lsn);
+  if (durable_lsn >= commit_lsn) return;
+  report_.add_violation("dropped_only_copy",
+                        "{} has commit_lsn={}, but without {} its witnesses have flush_lsn={}",
+                        stream.name, commit_lsn, dropped.host->get_name(), durable_lsn);
+}
+
+/// The next term must include all that a listed witness acknowledged, before or after the
+/// activation.
+void LogOracle::check_term_end(const Stream& stream, Term term) {
+  const TermState& state = states_[&stream].terms.at(term);
+  for (const Membership& witness : state.witnesses.get_memberships()) {
+    if (witness.is_dropped || witness.acknowledged_lsn <= state.end_lsn || witness.is_damaged()) {
+      continue;
+    }
+    report_.add_violation("unfenced_acknowledgement",
+                          "{} acknowledged flush_lsn={} in term={} of {}, which ends at lsn={}",
+                          witness.host->get_name(), witness.acknowledged_lsn, term, stream.name,
+                          state.end_lsn);
   }
-  const Lsn durable_lsn = find_durable_end(cluster_.get_scenario(), node, stream.name);
-  report_.add_count("total: durability checks");
-  if (durable_lsn >= end_lsn) return;
-  report_.add_violation("commit_not_durable",
-                        "{} has commit_lsn={}, but a power loss on {} would leave flush_lsn={}",
-                        stream.name, end_lsn, node.get_name(), durable_lsn);
+}
+
+void LogOracle::check_durability(const Stream& stream, Node& primary, Lsn end_lsn) {
+  if (end_lsn == Lsn{}) return;
+  const TermState& term_state = states_[&stream].terms.rbegin()->second;
+  const auto check_end = [&](std::string_view nodes, Lsn durable_lsn) {
+    report_.add_count("total: durability checks");
+    if (durable_lsn >= end_lsn) return;
+    report_.add_violation("commit_not_durable",
+                          "{} has commit_lsn={}, but a power loss on {} would leave flush_lsn={}",
+                          stream.name, end_lsn, nodes, durable_lsn);
+  };
+  if (primary.damage_time < term_state.claim_time) {
+    check_end(primary.get_name(), find_durable_end(cluster_.get_scenario(), primary, stream.name));
+  }
+  check_end("its witnesses", find_durable_witness_end(stream, term_state.witnesses));
+}
+
+Lsn LogOracle::find_durable_witness_end(const Stream& stream, const TermWitnesses& witnesses) {
+  const std::vector<const Membership*> memberships = witnesses.list_current();
+  if (std::ranges::any_of(memberships, &Membership::is_damaged)) return kMaxLsn;
+  Lsn end_lsn;
+  for (const Membership* witness : memberships) {
+    end_lsn =
+        std::max(end_lsn, find_durable_end(cluster_.get_scenario(), *witness->host, stream.name));
+  }
+  return end_lsn;
+}
+
+const Node* LogOracle::find_lagging_witness(const Stream& stream, Lsn end_lsn) const {
+  for (const Membership* witness :
+       states_.at(&stream).terms.rbegin()->second.witnesses.list_current()) {
+    if (witness->acknowledged_lsn < end_lsn) return witness->host;
+  }
+  return nullptr;
 }
 
 void LogOracle::observe_append(Stream& stream, Term term, Lsn begin_lsn, std::string_view data) {
   if (term == stream.record.active.term) compare_log(stream, begin_lsn, data);
 }
 
-void LogOracle::observe_acknowledgement(Stream& stream, Term term, Lsn flush_lsn) {
-  const auto found = states_[&stream].terms.find(term);
+void LogOracle::observe_acknowledgement(Stream& stream, const WriterSession& session,
+                                        Lsn flush_lsn) {
+  const auto found = states_[&stream].terms.find(session.term);
   if (found == states_[&stream].terms.end()) {
     return report_.add_violation("inactive_term", "term={} of {} is served, but was never active",
-                                 term, stream.name);
+                                 session.term, stream.name);
   }
-  stream.served_term = std::max(stream.served_term, term);
-  found->second.acknowledged_lsn = std::max(found->second.acknowledged_lsn, flush_lsn);
-  check_term_end(stream, term);
+  Membership* witness =
+      found->second.witnesses.find_membership(*session.host, session.added_revision);
+  if (witness == nullptr || !witness->was_counted) {
+    return report_.add_violation(
+        "uncounted_witness", "{} with added_revision={} acknowledges term={} of {} uncounted",
+        session.host->get_name(), session.added_revision, session.term, stream.name);
+  }
+  stream.served_term = std::max(stream.served_term, session.term);
+  stream.acknowledgement_times[session.host->get_name()] = cluster_.get_world().get_time();
+  witness->acknowledged_lsn = std::max(witness->acknowledged_lsn, flush_lsn);
+  check_term_end(stream, session.term);
 }
 
-void LogOracle::observe_writer_start(const Stream& stream, Term term, Lsn write_lsn) {
-  const Lsn acknowledged_lsn = states_[&stream].terms[term].acknowledged_lsn;
-  if (write_lsn >= acknowledged_lsn) return;
+void LogOracle::observe_writer_start(const Stream& stream, const WriterSession& session,
+                                     Lsn write_lsn) {
+  const Membership* witness = states_[&stream].terms[session.term].witnesses.find_membership(
+      *session.host, session.added_revision);
+  if (witness == nullptr || write_lsn >= witness->acknowledged_lsn) return;
   report_.add_violation("forgotten_acknowledgement",
-                        "term={} of {} continues at lsn={}, below acknowledged_lsn={}", term,
-                        stream.name, write_lsn, acknowledged_lsn);
+                        "term={} of {} continues at lsn={}, below acknowledged_lsn={} of {}",
+                        session.term, stream.name, write_lsn, witness->acknowledged_lsn,
+                        session.host->get_name());
 }
 
 void LogOracle::observe_commit(Stream& stream, Term term, Lsn commit_lsn) {
   StreamState& state = states_[&stream];
   const TermState& term_state = state.terms[term];
-  if (commit_lsn > std::min(term_state.acknowledged_lsn, term_state.end_lsn)) {
+  const Lsn acknowledged_lsn = term_state.witnesses.get_acknowledged_lsn();
+  if (commit_lsn > std::min(acknowledged_lsn, term_state.end_lsn)) {
     report_.add_violation("commit_without_witness",
                           "term={} of {} has commit_lsn={}, acknowledged_lsn={} and end_lsn={}",
-                          term, stream.name, commit_lsn, term_state.acknowledged_lsn,
-                          term_state.end_lsn);
+                          term, stream.name, commit_lsn, acknowledged_lsn, term_state.end_lsn);
   }
   state.commit_lsn = std::max(state.commit_lsn, commit_lsn);
+}
+
+void LogOracle::observe_reader_start(const Stream& stream, Term term, const Node& host) {
+  if (std::ranges::any_of(
+          states_[&stream].terms[term].witnesses.get_memberships(),
+          [&](const Membership& witness) { return witness.host == &host && witness.was_owner; })) {
+    return;
+  }
+  report_.add_violation("mirror_feeds_replica", "{} serves a reader of {}, but never owned term={}",
+                        host.get_name(), stream.name, term);
 }
 
 void LogOracle::observe_forwarding(Stream& stream, Lsn begin_lsn, std::string_view data) {
@@ -202,12 +282,15 @@ void LogOracle::observe_slots(Stream& stream, Term term, const std::vector<Slot>
 }
 
 /// A witness with another incarnation may have forgotten a seal, so it must not serve.
-void LogOracle::observe_stream_status(const StreamStatus& status) {
+void LogOracle::observe_stream_status(const Node& host, const StreamStatus& status) {
   for (const Stream* stream : cluster_.list_live_streams()) {
     if (stream->name != status.stream || status.role != WitnessRole::kServing) continue;
     const auto term = states_[stream].terms.find(status.term);
-    if (term == states_[stream].terms.end() || term->second.witness == nullptr ||
-        term->second.witness_incarnation == status.incarnation) {
+    const auto is_reporter = [&](const Membership& witness) {
+      return witness.host == &host && witness.incarnation == status.incarnation;
+    };
+    if (term == states_[stream].terms.end() ||
+        std::ranges::any_of(term->second.witnesses.get_memberships(), is_reporter)) {
       continue;
     }
     report_.add_violation("stale_witness_serves", "term={} of {} is served by incarnation={}",
@@ -222,18 +305,16 @@ void LogOracle::observe_client_reply(Node& node) {
   const DatabaseNodeStatus status = node.get_database()->get_status();
   if (status.role == NodeRole::kLoading || status.applied_lsn <= state.visible_lsn) return;
   state.visible_lsn = status.applied_lsn;
-  const TermState& term_state = state.terms.rbegin()->second;
-  if (status.applied_lsn > term_state.acknowledged_lsn) {
+  const Lsn acknowledged_lsn = state.terms.rbegin()->second.witnesses.get_acknowledged_lsn();
+  if (status.applied_lsn > acknowledged_lsn) {
     report_.add_violation("commit_without_witness",
-                          "{} has applied_lsn={}, above flush_lsn={} of {}", node.get_name(),
-                          status.applied_lsn, term_state.acknowledged_lsn,
-                          term_state.witness->get_name());
+                          "{} has applied_lsn={}, above acknowledged_lsn={}", node.get_name(),
+                          status.applied_lsn, acknowledged_lsn);
   }
   const bool is_sampled = cluster_.get_world().get_random().draw_bool(kDurabilityCheckProbability);
   if (!is_sampled || stream.record.pending || stream.record.is_deleted) return;
   check_durability(stream, *cluster_.find_node(stream.record.active.primary.name),
                    status.applied_lsn);
-  check_durability(stream, *term_state.witness, status.applied_lsn);
 }
 
 }  // namespace walwitness::simulation

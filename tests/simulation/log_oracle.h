@@ -2,23 +2,34 @@
 
 #include <map>
 
-#include "tests/simulation/cluster.h"
+#include "tests/simulation/term_witnesses.h"
 
 namespace walwitness::simulation {
+
+/// The witness's side of a writer session.
+struct WriterSession {
+  Term term;
+  Node* host = nullptr;
+  uint64_t added_revision = 0;
+};
 
 /// Knows each stream's true log, from the registry, the network and the disks, and checks every
 /// activation, acknowledgement and forwarded byte against it.
 class LogOracle {
  public:
-  explicit LogOracle(Cluster& cluster);
+  /// Invoked for each edit that adds or removes a witness, with that witness's host.
+  using EditHandler = std::function<void(Stream& stream, Node& host)>;
+
+  LogOracle(Cluster& cluster, EditHandler on_edit);
 
   void observe_append(Stream& stream, Term term, Lsn begin_lsn, std::string_view data);
-  void observe_acknowledgement(Stream& stream, Term term, Lsn flush_lsn);
-  void observe_writer_start(const Stream& stream, Term term, Lsn write_lsn);
+  void observe_acknowledgement(Stream& stream, const WriterSession& session, Lsn flush_lsn);
+  void observe_writer_start(const Stream& stream, const WriterSession& session, Lsn write_lsn);
   void observe_commit(Stream& stream, Term term, Lsn commit_lsn);
+  void observe_reader_start(const Stream& stream, Term term, const Node& host);
   void observe_forwarding(Stream& stream, Lsn begin_lsn, std::string_view data);
   void observe_slots(Stream& stream, Term term, const std::vector<Slot>& slots);
-  void observe_stream_status(const StreamStatus& status);
+  void observe_stream_status(const Node& host, const StreamStatus& status);
   /// `node` is sending bytes to a Redis client.
   void observe_client_reply(Node& node);
 
@@ -26,16 +37,15 @@ class LogOracle {
   TimePoint get_claim_time(const Stream& stream) const {
     return states_.at(&stream).terms.rbegin()->second.claim_time;
   }
+  /// Returns a listed witness that has not acknowledged `end_lsn`, or nullptr.
+  const Node* find_lagging_witness(const Stream& stream, Lsn end_lsn) const;
 
  private:
   struct TermState {
-    Node* witness = nullptr;
     TimePoint claim_time;
     /// The next active term's start.
     Lsn end_lsn = kMaxLsn;
-    /// The witness's highest acknowledgement, or the term's start.
-    Lsn acknowledged_lsn;
-    Incarnation witness_incarnation;
+    TermWitnesses witnesses;
   };
 
   struct StreamState {
@@ -48,18 +58,25 @@ class LogOracle {
     /// The surviving log. A byte that never crossed the network in a session is not known.
     std::string log;
     std::vector<bool> is_byte_known;
-    /// The last slot report of the active term.
+    /// The last slot report of the active term's owner.
     std::vector<Slot> slots;
   };
 
   void observe_registry_change(const RegistryEntry& entry);
   void observe_activation(Stream& stream, const Configuration& configuration);
+  void observe_edit(Stream& stream, const Configuration& configuration);
+  void check_drop(const Stream& stream, TermWitnesses& witnesses, const Membership& dropped);
   void compare_log(Stream& stream, Lsn begin_lsn, std::string_view data);
   void check_term_end(const Stream& stream, Term term);
-  void check_durability(const Stream& stream, Node& node, Lsn end_lsn);
+  /// The primary and one witness of the newest term must have the log through `end_lsn`.
+  void check_durability(const Stream& stream, Node& primary, Lsn end_lsn);
+  /// Returns the longest log that a power loss would leave on a witness, or kMaxLsn if damage may
+  /// have destroyed it.
+  Lsn find_durable_witness_end(const Stream& stream, const TermWitnesses& witnesses);
 
   Cluster& cluster_;
   Report& report_;
+  EditHandler on_edit_;
   /// Never iterated.
   std::map<const Stream*, StreamState> states_;
 };

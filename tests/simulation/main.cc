@@ -12,12 +12,12 @@ struct ProgramOptions {
   uint64_t seed = 0;
   std::string seed_range;
   BatchOptions batch;
-  bool is_tracing = false;
+  SimulationOptions simulation;
   bool prints_coverage = false;
 };
 
 Status run_one_seed(const ProgramOptions& options) {
-  const SeedResult result = run_simulation(options.seed, options.is_tracing);
+  const SeedResult result = run_simulation(options.seed, options.simulation);
   if (options.prints_coverage) {
     for (const auto& [name, count] : result.counters) fmt::print("{:>12} {}\n", count, name);
   }
@@ -35,8 +35,8 @@ Status run_seed_range(ProgramOptions options) {
   }
   options.batch.first_seed = std::stoull(bounds[1]);
   options.batch.last_seed = std::stoull(bounds[2]);
-  const BatchResult result =
-      run_batch(options.batch, [](uint64_t seed) { return run_simulation(seed); });
+  const BatchResult result = run_batch(
+      options.batch, [&](uint64_t seed) { return run_simulation(seed, options.simulation); });
   fmt::print("{:>12} {:>8}\n", "count", "seeds");
   for (const auto& [name, total] : result.counters) {
     if (!options.prints_coverage && !name.starts_with("total: ")) continue;
@@ -45,8 +45,9 @@ Status run_seed_range(ProgramOptions options) {
   fmt::print("{} seeds, {} failed, {:.3f} CPU seconds per seed\n", result.seed_count,
              result.failures.size(), result.cpu_seconds / static_cast<double>(result.seed_count));
   if (result.failures.empty()) return {};
-  return make_error(ErrorCode::kDataLoss, "replay the first failure with --seed {} --trace",
-                    result.failures.begin()->first);
+  return make_error(ErrorCode::kDataLoss, "replay the first failure with --seed {} --trace{}",
+                    result.failures.begin()->first,
+                    options.simulation.uses_two_witnesses ? " --two-witnesses" : "");
 }
 
 void add_options(CLI::App& program) {
@@ -63,7 +64,9 @@ void add_options(CLI::App& program) {
                   "Starts no further seed after this many failures")
       ->check(CLI::PositiveNumber)
       ->needs(seeds);
-  program.add_flag("--trace", options->is_tracing, "Prints every fault, frame and log message")
+  program
+      .add_flag("--trace", options->simulation.is_tracing,
+                "Prints every fault, frame and log message")
       ->needs(seed);
   program.add_flag("--coverage", options->prints_coverage,
                    "Prints how often each fault, error and log statement occurred");

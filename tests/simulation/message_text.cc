@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/archive_messages.h"
 #include "protocol/mark_messages.h"
 #include "protocol/status_messages.h"
 
@@ -77,6 +78,9 @@ MessageFormat get_message_format(MessageType type) {
       {kSlotReport, {"SlotReport", describe_body<SlotReport>}},
       {kBeginResync, {"BeginResync", describe_body<BeginResync>}},
       {kReadLog, {"ReadLog", describe_body<ReadLog>}},
+      {kUpdateArchive, {"UpdateArchive", describe_body<UpdateArchive>}},
+      {kReportBusy, {"ReportBusy", describe_body<ReportBusy>}},
+      {kGetProcessIdentity, {"GetProcessIdentity", describe_body<GetProcessIdentity>}},
       {kGetSlotTable, {"GetSlotTable", describe_body<GetSlotTable>}},
       {kFenceWitnesses, {"FenceWitnesses", describe_body<FenceWitnesses>}},
       {kGetHostStatus, {"GetHostStatus", describe_body<GetHostStatus>}},

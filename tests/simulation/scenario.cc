@@ -65,12 +65,15 @@ ControllerOptions draw_controller_options(Random& random) {
 
 }  // namespace
 
-Scenario draw_scenario(Random& random) {
+Scenario draw_scenario(Random& random, bool uses_two_witnesses) {
   Scenario scenario;
   scenario.zone_count = random.draw_between(1, 3);
   scenario.host_count = random.draw_element({1, 1, 2});
   scenario.controller_count = random.draw_between(1, 3);
   scenario.stream_count = random.draw_element({1, 1, 1, 2, 2, 3});
+  scenario.two_witness_probability = uses_two_witnesses ? 1 : random.draw_element({0.0, 0.5, 1.0});
+  // A second witness needs a host, and so does its replacement.
+  if (random.draw_bool(scenario.two_witness_probability / 2)) scenario.host_count = 2;
   scenario.shard_count = random.draw_between(1, 2);
   scenario.is_witness_loop_shared = random.draw_bool(0.2);
   scenario.cross_zone_latency =
@@ -92,6 +95,7 @@ Scenario draw_scenario(Random& random) {
   scenario.fault_phase_duration = random.draw_duration({3s, 14s});
   scenario.fault_interval = random.draw_element({200ms, 600ms, 1500ms});
   scenario.triggered_fault_probability = random.draw_element({0.0, 0.03, 0.15});
+  scenario.edit_fault_probability = random.draw_element({0.0, 0.15, 0.5});
   return scenario;
 }
 

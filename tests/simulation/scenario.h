@@ -17,6 +17,8 @@ struct Scenario {
   size_t host_count = 0;
   size_t controller_count = 0;
   size_t stream_count = 0;
+  /// Probability that a stream is created with two witnesses.
+  double two_witness_probability = 0;
   size_t shard_count = 0;
   /// If true, one loop fills every role of a witness.
   bool is_witness_loop_shared = false;
@@ -40,9 +42,11 @@ struct Scenario {
   Duration fault_interval{};
   /// Probability that a step of a reconfiguration or resync triggers a further fault.
   double triggered_fault_probability = 0;
+  /// The same for an edit that adds or removes a witness.
+  double edit_fault_probability = 0;
 };
 
-Scenario draw_scenario(Random& random);
+Scenario draw_scenario(Random& random, bool uses_two_witnesses);
 
 /// Returns a stream's retention cap. 0 leaves it to the host.
 uint64_t draw_retention_cap(Random& random);

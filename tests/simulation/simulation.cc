@@ -22,7 +22,8 @@ constexpr Duration kOverloadDuration = 30s;
 
 class Simulation {
  public:
-  Simulation(uint64_t seed, bool is_tracing) : world_(seed), report_(world_, is_tracing) {}
+  Simulation(uint64_t seed, SimulationOptions options)
+      : options_(options), world_(seed), report_(world_, options.is_tracing) {}
   ~Simulation() {
     // The components hold callbacks into the members below.
     for (Node& node : cluster_.get_nodes()) node.machine.lose_power();
@@ -116,6 +117,10 @@ class Simulation {
     const Configuration& active = stream.record.active;
     if (!stream.is_active() || stream.record.pending) return "a configuration is pending";
     if (!active.previous_witnesses.empty()) return "a previous witness is still listed";
+    if (list_counted_witnesses(active).size() != active.witness_count ||
+        active.mirrors.size() >= active.witness_count) {
+      return fmt::format("the witnesses do not match witness_count={}", active.witness_count);
+    }
     for (const Node* node : cluster_.list_members(stream)) {
       if (node->get_database() == nullptr) return node->get_name() + " is not running";
       const DatabaseNodeStatus status = node->get_database()->get_status();
@@ -138,7 +143,8 @@ class Simulation {
       return fmt::format("{} has applied_lsn={}, expected {}", node->get_name(), applied_lsn,
                          end_lsn);
     }
-    return "";
+    const Node* host = oracle_.find_lagging_witness(stream, end_lsn);
+    return host ? fmt::format("{} has not acknowledged lsn={}", host->get_name(), end_lsn) : "";
   }
 
   /// Runs until `check` accepts every stream, and reports `violation` if that does not happen.
@@ -164,11 +170,16 @@ class Simulation {
   void assist_stream(const Stream& stream) {
     if (!stream.is_active()) return;
     const Node* primary = cluster_.find_node(stream.record.active.primary.name);
-    const Node* witness = cluster_.find_node(stream.record.active.witness.name);
+    const std::vector<Node*> hosts = cluster_.list_witness_hosts(stream);
     const Node* lost_node = damage_.get_lost_node();
-    if (lost_node == primary || lost_node == witness) {
-      const Node* survivor = lost_node == primary ? witness : primary;
-      if (oracle_.get_claim_time(stream) > survivor->start_time) return;
+    const auto has_restarted = [&](const Node* node) {
+      return node->start_time >= oracle_.get_claim_time(stream);
+    };
+    if (lost_node == primary || std::ranges::count(hosts, lost_node) > 0) {
+      if (lost_node == primary ? std::ranges::none_of(hosts, has_restarted)
+                               : !has_restarted(primary)) {
+        return;
+      }
       console_.promote(
           {stream.name, lost_node == primary ? "" : primary->get_name(), /*trust_disk=*/true});
     } else if (!scenario_.controller.is_auto_failover_enabled) {
@@ -196,10 +207,11 @@ class Simulation {
         std::make_unique<Workload>(cluster_, stream, client_process_.get_loop())));
   }
 
+  const SimulationOptions options_;
   World world_;
   Random& random_ = world_.get_random();
   Report report_;
-  const Scenario scenario_ = draw_scenario(random_);
+  const Scenario scenario_ = draw_scenario(random_, options_.uses_two_witnesses);
   Cluster cluster_{world_, report_, scenario_};
   Process& client_process_ = cluster_.get_client_machine().start_process();
   std::vector<Workload*> workloads_;
@@ -207,14 +219,14 @@ class Simulation {
   OperatorConsole console_{cluster_, std::bind_front(&Simulation::add_workload, this)};
   DamageInjector damage_{cluster_, console_};
   FaultInjector faults_{cluster_, console_, damage_};
-  LogOracle oracle_{cluster_};
+  LogOracle oracle_{cluster_, std::bind_front(&FaultInjector::handle_edit, &faults_)};
   WireMonitor monitor_{cluster_, oracle_, std::bind_front(&FaultInjector::handle_step, &faults_)};
 };
 
 }  // namespace
 
-SeedResult run_simulation(uint64_t seed, bool is_tracing) {
-  return Simulation(seed, is_tracing).run();
+SeedResult run_simulation(uint64_t seed, SimulationOptions options) {
+  return Simulation(seed, options).run();
 }
 
 }  // namespace walwitness::simulation

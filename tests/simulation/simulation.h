@@ -4,8 +4,14 @@
 
 namespace walwitness::simulation {
 
+struct SimulationOptions {
+  /// Prints every fault, frame, registry change and log message to standard output.
+  bool is_tracing = false;
+  /// Creates every stream with two witnesses. Otherwise the seed decides.
+  bool uses_two_witnesses = false;
+};
+
 /// Runs the whole system under the workload and faults that `seed` determines, and checks it.
-/// `is_tracing` prints every fault, frame, registry change and log message to standard output.
-SeedResult run_simulation(uint64_t seed, bool is_tracing = false);
+SeedResult run_simulation(uint64_t seed, SimulationOptions options = {});
 
 }  // namespace walwitness::simulation

@@ -27,7 +27,7 @@ TEST(SimulationTest, SeedReplaysExactly) {
 
 TEST(SimulationTest, TracingDoesNotChangeTheRun) {
   testing::internal::CaptureStdout();
-  const SeedResult traced = run_simulation(1, true);
+  const SeedResult traced = run_simulation(1, {.is_tracing = true});
   EXPECT_THAT(testing::internal::GetCapturedStdout(), HasSubstr("OpenWriter response {write_lsn="));
   EXPECT_EQ(traced.trace_hash, run_simulation(1).trace_hash);
 }

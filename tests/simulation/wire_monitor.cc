@@ -17,7 +17,7 @@ bool is_procedure_step(MessageType type) {
   using enum MessageType;
   return type == kSeal || type == kSynchronize || type == kApplyConfiguration ||
          type == kPrepareRemoval || type == kBeginResync || type == kOpenSnapshot ||
-         type == kReadSnapshot || type == kReadLog;
+         type == kReadSnapshot || type == kReadLog || type == kFenceWitnesses;
 }
 
 }  // namespace
@@ -67,6 +67,8 @@ void WireMonitor::observe_request(Session& session, const Frame& frame) {
     const auto request = decode_body<OpenWriter>(frame);
     session.stream = cluster_.find_stream(request.system_id);
     session.term = request.term;
+    session.added_revision = request.added_revision;
+    oracle_.observe_commit(*session.stream, request.term, request.start_lsn);
   } else if (frame.type == MessageType::kOpenReader) {
     const auto request = decode_body<OpenReader>(frame);
     session.stream = cluster_.find_stream(request.system_id);
@@ -95,26 +97,39 @@ void WireMonitor::observe_response(Session& session, MessageType request_type, c
       !decode_body<CheckMarkResponse>(frame).conflict) {
     for (Stream* stream : cluster_.list_live_streams()) {
       if (stream->name != stored.mapped().subject) continue;
-      stream->marking_hosts[stored.mapped().claimed_term].insert(session.server->get_name());
+      const RegistryMark& mark = stored.mapped();
+      stream->marking_hosts[mark.claimed_term].insert(session.server->get_name());
+      if (mark.claimed_term != mark.term && mark.attempt_id != 0) continue;
+      stream->edit_marking_hosts[{mark.term, mark.revision}].insert(session.server->get_name());
     }
   }
   if (frame.type == MessageType::kResponse && request_type == MessageType::kOpenWriter) {
     const auto response = decode_body<OpenWriterResponse>(frame);
-    oracle_.observe_acknowledgement(*session.stream, session.term, response.progress.flush_lsn);
-    oracle_.observe_writer_start(*session.stream, session.term, response.write_lsn);
+    oracle_.observe_acknowledgement(*session.stream, session.get_writer(),
+                                    response.progress.flush_lsn);
+    oracle_.observe_writer_start(*session.stream, session.get_writer(), response.write_lsn);
+  }
+  if (frame.type == MessageType::kResponse && request_type == MessageType::kOpenReader) {
+    oracle_.observe_reader_start(*session.stream, session.term, *session.server);
   }
   if (frame.type == MessageType::kResponse && request_type == MessageType::kGetHostStatus) {
     const auto host = decode_body<HostStatus>(frame);
-    for (const StreamStatus& status : host.streams) oracle_.observe_stream_status(status);
+    for (const StreamStatus& status : host.streams) {
+      oracle_.observe_stream_status(*session.server, status);
+    }
   }
 }
 
 void WireMonitor::observe_notification(Session& session, const Frame& frame) {
   if (frame.type == MessageType::kAcknowledge) {
-    oracle_.observe_acknowledgement(*session.stream, session.term,
+    oracle_.observe_acknowledgement(*session.stream, session.get_writer(),
                                     decode_body<Acknowledge>(frame).flush_lsn);
   } else if (frame.type == MessageType::kSlotReport) {
-    if (session.client->get_name() != session.stream->record.active.primary.name) return;
+    const Configuration& active = session.stream->record.active;
+    if (session.client->get_name() != active.primary.name ||
+        session.server->get_name() != active.witness.name) {
+      return;
+    }
     oracle_.observe_slots(*session.stream, session.term, decode_body<SlotReport>(frame).slots);
   } else if (frame.type == MessageType::kLogData) {
     const Lsn begin_lsn = decode_body<LogData>(frame).begin_lsn + frame.payload_offset;

@@ -11,13 +11,16 @@ namespace walwitness::simulation {
 /// Parses every frame that a node sends, and passes the ones that carry a promise to the oracle.
 class WireMonitor {
  public:
-  /// Invoked for each request that is a step of a reconfiguration or a resync, and for its answer.
+  /// Invoked for each request that is a step of a reconfiguration, a change of the witnesses or a
+  /// resync, and for its answer.
   using StepHandler = std::function<void(Node& source, Node& target)>;
 
   WireMonitor(Cluster& cluster, LogOracle& oracle, StepHandler on_step);
 
  private:
   struct Session {
+    WriterSession get_writer() const { return {term, server, added_revision}; }
+
     Node* client = nullptr;
     Node* server = nullptr;
     FrameParser request_parser;
@@ -28,6 +31,7 @@ class WireMonitor {
     /// Set by OpenWriter or OpenReader.
     Stream* stream = nullptr;
     Term term;
+    uint64_t added_revision = 0;
     /// Where the next LogData must start.
     Lsn forwarded_lsn;
   };
