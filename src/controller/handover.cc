@@ -5,7 +5,7 @@
 namespace walwitness {
 namespace {
 
-std::map<std::string, LogRange> list_source_ranges(const SealedLog& log) {
+std::map<std::string, AvailableLog> list_source_ranges(const SealedLog& log) {
   return list_sealed_ranges(log.base, log.responses, log.snapshot, log.outcome.end_lsn);
 }
 
@@ -49,7 +49,7 @@ std::optional<Slot> find_reported_slot(const SealedLog& log, const std::string& 
 /// A replica with an old or empty disk can be far below its slot. The sealed positions cannot show
 /// that, because every node has advanced and released log since the snapshot.
 bool can_catch_up(const SealedLog& log, Lsn probed_lsn) {
-  const std::map<std::string, LogRange> ranges = list_log_ranges(log.base, log.snapshot);
+  const std::map<std::string, AvailableLog> ranges = list_log_ranges(log.base, log.snapshot);
   const Lsn reachable_lsn = find_reachable_end(probed_lsn, ranges);
   return std::ranges::all_of(
       ranges, [&](const auto& entry) { return entry.second.end_lsn <= reachable_lsn; });
@@ -171,7 +171,7 @@ Synchronize plan_first_synchronization(const Configuration& base, Lsn start_lsn,
 }
 
 void set_sources(Synchronize& request, const SealedLog& log, const std::string& target) {
-  const std::map<std::string, LogRange> ranges = list_source_ranges(log);
+  const std::map<std::string, AvailableLog> ranges = list_source_ranges(log);
   const auto select_sources = [&](std::vector<Member> nodes) {
     std::erase_if(nodes, [&](const Member& node) {
       return node.name == target || !ranges.contains(node.name);

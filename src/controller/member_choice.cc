@@ -213,7 +213,7 @@ class MemberChooser {
   const StatusSnapshot& snapshot_;
   const ClusterState& cluster_;
   Lsn end_lsn_;
-  std::map<std::string, LogRange> ranges_;
+  std::map<std::string, AvailableLog> ranges_;
 };
 
 }  // namespace

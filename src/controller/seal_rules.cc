@@ -190,10 +190,11 @@ Status check_promotion(const Configuration& base, const SealResponses& responses
   return make_error(ErrorCode::kUnavailable, "{}", describe_asynchronous_primary(base));
 }
 
-std::map<std::string, LogRange> list_sealed_ranges(const Configuration& base,
-                                                   const SealResponses& responses,
-                                                   const StatusSnapshot& snapshot, Lsn end_lsn) {
-  std::map<std::string, LogRange> ranges = list_log_ranges(base, snapshot);
+std::map<std::string, AvailableLog> list_sealed_ranges(const Configuration& base,
+                                                       const SealResponses& responses,
+                                                       const StatusSnapshot& snapshot,
+                                                       Lsn end_lsn) {
+  std::map<std::string, AvailableLog> ranges = list_log_ranges(base, snapshot);
   for (const auto& [name, response] : responses) {
     ranges[name] = {response.start_lsn, response.flush_lsn};
   }

@@ -61,9 +61,9 @@ Status check_promotion(const Configuration& base, const SealResponses& responses
                        const StatusSnapshot& snapshot, const std::string& primary);
 
 /// Returns the log that each sealed or probed node holds below `end_lsn`.
-std::map<std::string, LogRange> list_sealed_ranges(const Configuration& base,
-                                                   const SealResponses& responses,
-                                                   const StatusSnapshot& snapshot, Lsn end_lsn);
+std::map<std::string, AvailableLog> list_sealed_ranges(const Configuration& base,
+                                                       const SealResponses& responses,
+                                                       const StatusSnapshot& snapshot, Lsn end_lsn);
 
 /// Returns what the nodes in `snapshot` would answer to a Seal.
 SealResponses predict_seal_responses(const Configuration& base, const StatusSnapshot& snapshot);

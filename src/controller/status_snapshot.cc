@@ -85,9 +85,9 @@ Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseSta
   return is_on_branch ? node.commit_position.lsn : node.flush_position.lsn;
 }
 
-std::map<std::string, LogRange> list_log_ranges(const Configuration& configuration,
-                                                const StatusSnapshot& snapshot) {
-  std::map<std::string, LogRange> ranges;
+std::map<std::string, AvailableLog> list_log_ranges(const Configuration& configuration,
+                                                    const StatusSnapshot& snapshot) {
+  std::map<std::string, AvailableLog> ranges;
   for (const auto& [name, status] : snapshot.databases) {
     if (!status) continue;
     if (const Result<Lsn> end_lsn = get_usable_end(configuration, *status)) {
@@ -104,7 +104,7 @@ std::map<std::string, LogRange> list_log_ranges(const Configuration& configurati
   return ranges;
 }
 
-Lsn find_reachable_end(Lsn end_lsn, const std::map<std::string, LogRange>& ranges) {
+Lsn find_reachable_end(Lsn end_lsn, const std::map<std::string, AvailableLog>& ranges) {
   std::multimap<Lsn, Lsn> ordered_ranges;
   for (const auto& [name, range] : ranges) ordered_ranges.emplace(range.begin_lsn, range.end_lsn);
   for (const auto& [range_begin_lsn, range_end_lsn] : ordered_ranges) {

@@ -41,16 +41,16 @@ Status check_record_current(const StreamRecord& record, const StatusSnapshot& sn
 Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseStatus& node);
 
 /// The log that one node can supply.
-struct LogRange {
+struct AvailableLog {
   Lsn begin_lsn;
   Lsn end_lsn;
 };
 
 /// Returns the log of every node that answered, by node name.
-std::map<std::string, LogRange> list_log_ranges(const Configuration& configuration,
-                                                const StatusSnapshot& snapshot);
+std::map<std::string, AvailableLog> list_log_ranges(const Configuration& configuration,
+                                                    const StatusSnapshot& snapshot);
 
 /// Returns how far a log that ends at `end_lsn` can be extended from `ranges` without a gap.
-Lsn find_reachable_end(Lsn end_lsn, const std::map<std::string, LogRange>& ranges);
+Lsn find_reachable_end(Lsn end_lsn, const std::map<std::string, AvailableLog>& ranges);
 
 }  // namespace walwitness

@@ -63,7 +63,7 @@ std::span<const iovec> FileTransfer::get_parts() const {
                                    std::min<size_t>(parts_.size() - part_index_, IOV_MAX));
 }
 
-bool FileTransfer::advance(ssize_t call_result) {
+bool FileTransfer::record_result(ssize_t call_result) {
   if (call_result == -EINTR) return false;
   if (call_result <= 0) {
     const bool is_stalled = call_result == 0 && is_write() && !parts_.empty();
@@ -87,7 +87,7 @@ void FileTransfer::run() {
   const auto transfer_parts = is_write() ? ::pwritev : ::preadv;
   for (bool has_ended = false; !has_ended;) {
     const std::span<const iovec> parts = get_parts();
-    has_ended = advance(
+    has_ended = record_result(
         fold_errno(transfer_parts(get_descriptor(), parts.data(), parts.size(), get_offset())));
   }
 }

@@ -50,7 +50,7 @@ class FileTransfer {
   std::span<const iovec> get_parts() const;
 
   /// Records a call's byte count or negated errno. Returns true if the transfer has ended.
-  bool advance(ssize_t call_result);
+  bool record_result(ssize_t call_result);
   /// Blocks until the transfer has ended.
   void run();
   /// Returns the byte count of a transfer that has ended.

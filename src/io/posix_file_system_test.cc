@@ -76,12 +76,12 @@ TEST_F(PosixFileSystemTest, TransferContinuesAfterPartialWriteAndReportsFullDisk
   const PosixFile file(FileDescriptor(), "path", false);
   FileTransfer transfer(file, FileTransfer::Direction::kWrite, 10,
                         {make_iovec("abc"), make_iovec("defg")});
-  EXPECT_FALSE(transfer.advance(-EINTR));
-  EXPECT_FALSE(transfer.advance(4));
+  EXPECT_FALSE(transfer.record_result(-EINTR));
+  EXPECT_FALSE(transfer.record_result(4));
   EXPECT_EQ(transfer.get_offset(), 14);
   ASSERT_EQ(transfer.get_parts().size(), 1);
   EXPECT_STREQ(static_cast<const char*>(transfer.get_parts()[0].iov_base), "efg");
-  EXPECT_TRUE(transfer.advance(-ENOSPC));
+  EXPECT_TRUE(transfer.record_result(-ENOSPC));
   EXPECT_EQ(get_error_code(transfer.get_result()), ErrorCode::kNoSpace);
 }
 
