@@ -35,9 +35,13 @@ that a file was queued, and only a `.done` beside the marker counts. A vanished 
 
 The reported position is up to 1 s old, so the new primary repeats some files. The manual's example
 command, `test ! -f ... && cp`, fails on those forever and blocks all later ones. An exit status cannot
-tell that from an outage, but the success of other files can. The first design counted a round whenever a
-file was set aside. That was wrong: `XLogArchiveCheckDone` queues a file without a status at each
-checkpoint, so a long outage would have used up the rounds. A round now counts only at a later success.
+tell that from an outage. Two designs guessed from the success of other files, and counted a file as a
+duplicate after three failures between successes. An archive that failed on one file got a silent gap.
+
+No record of the old primary's can decide either: it can die between the copy and the record. Only a
+read of the archive is exact. So a refused file now stays unarchived, retained and reported, and is retried
+whenever the archiver is idle. With `walwitness.restore_command`, a controller compares it and ends the
+report. A standby may not have `restore_command` itself, because it would replay unconfirmed commits.
 
 With a promotion every 30 s and an archive that took 1 s and refused duplicates, the second design
 archived nothing new for nine minutes. One undecided duplicate held the position, so each new primary
@@ -54,3 +58,23 @@ A skipped ID needs a file on the candidate. An empty one would stop a restart ("
 server's history"), so it describes an empty timeline that forks at the end of the log. The server does
 switch its target to it, and then promotes from the real timeline. These files are archived too, because a
 recovery to `latest` stops its search at the first missing ID.
+
+### Restored copies
+
+A copy that is restored with `archive_mode=on` writes the lowest free ID to the stream's archive.
+
+| Option | Fault |
+|---|---|
+| Read the archive before a promotion | Needs a read command, and makes a failover wait for the archive |
+| Claim the ID by running `archive_command` | The same wait, and a command that overwrites detects nothing |
+| Reserve the next history file in advance | Its fork position is not known yet |
+| A distant ID | `findNewestTimeLine` stops at the first missing ID, so `latest` would end at the old timeline |
+| Promote again after a refusal | The segments already written collide with the copy's |
+| Skip seven IDs and archive empty timelines for them | Covers seven copies between two promotions |
+
+The last one needs no setting, so it is the default. With a read command, a controller also looks for
+newer timelines every 10 s, reports them, and the next promotion skips seven more. An eighth copy without a
+read command shows as a refused history file. If the archive command overwrites as well, nothing can see it.
+
+A standby fetches every history file between two timelines, and the witness stores 100. It derives older
+ones from the newest, and so does a primary whose base backup lacks some that are not archived yet.

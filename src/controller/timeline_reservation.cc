@@ -17,15 +17,19 @@ void reserve_timeline(Configuration& next, const Configuration& base,
                       const SealResponses& responses, const StatusSnapshot& snapshot) {
   if (next.database == DatabaseKind::kNative || next.primary.name == base.primary.name) return;
   uint32_t used_timeline = get_reserved_timeline(base);
+  bool has_archive = false;
   for (const auto& [name, status] : snapshot.databases) {
     if (status && status->system_id == base.system_id) {
       used_timeline = std::max(used_timeline, status->newest_timeline);
+      has_archive |= status->has_archive;
     }
   }
   for (const auto& [name, response] : responses) {
     used_timeline = std::max(used_timeline, response.archive.foreign_timeline);
+    has_archive |= response.archive.archived_lsn.has_value();
   }
-  next.settings[kTimelineSetting] = std::to_string(used_timeline + 1);
+  next.settings[kTimelineSetting] =
+      std::to_string(used_timeline + 1 + (has_archive ? kSkippedTimelineCount : 0));
 }
 
 }  // namespace walwitness

@@ -7,6 +7,11 @@ namespace walwitness {
 /// A key of Configuration::settings: the timeline ID of the last promotion.
 inline const std::string kTimelineSetting = "timeline";
 
+/// A server that is restored from the archive takes the lowest free timeline ID, and can write it
+/// there unnoticed. So a promotion of a stream with an archive leaves this many IDs to such
+/// servers.
+inline constexpr uint32_t kSkippedTimelineCount = 7;
+
 /// Returns 0 without a valid kTimelineSetting.
 uint32_t get_reserved_timeline(const Configuration& configuration);
 

@@ -257,6 +257,20 @@ std::vector<TimelineEnd> get_ancestors(const ClusterMetadata& metadata) {
   return std::move(*ancestors);
 }
 
+std::string get_history_file(const ClusterMetadata& metadata, TimelineId timeline) {
+  const auto file = metadata.history_files.find(timeline);
+  if (file != metadata.history_files.end()) return file->second;
+  const std::string& newest = metadata.history_files.at(metadata.timeline);
+  size_t prefix_bytes = 0;
+  for (size_t offset = 0; offset < newest.size();) {
+    std::string_view line = std::string_view(newest).substr(offset);
+    line = line.substr(0, line.find('\n'));
+    offset += line.size() + 1;
+    if (parse_timeline_id(take_word(line)).value_or(timeline) < timeline) prefix_bytes = offset;
+  }
+  return newest.substr(0, prefix_bytes);
+}
+
 std::optional<TimelineRange> find_timeline(const ClusterMetadata& metadata, TimelineId timeline) {
   const std::vector<TimelineRange> ranges = get_timeline_ranges(metadata);
   const auto range = std::ranges::find(ranges, timeline, &TimelineRange::timeline);

@@ -67,6 +67,11 @@ bool has_space_for_promotions(std::string_view encoded);
 /// Returns the ancestors of metadata.timeline, oldest first.
 std::vector<TimelineEnd> get_ancestors(const ClusterMetadata& metadata);
 
+/// Returns the content of the history file of a `timeline` from 2 to metadata.timeline. A file that
+/// `metadata` lacks is derived from the newest one, so a timeline that is no ancestor appears
+/// empty.
+std::string get_history_file(const ClusterMetadata& metadata, TimelineId timeline);
+
 /// The part of the log that one timeline wrote.
 struct TimelineRange {
   TimelineId timeline = 0;

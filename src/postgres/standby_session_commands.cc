@@ -88,13 +88,12 @@ StandbySession::CommandResult StandbySession::show_setting(const std::string& na
 
 StandbySession::CommandResult StandbySession::send_history_file(TimelineId timeline,
                                                                 const ClusterMetadata& metadata) {
-  const auto file = metadata.history_files.find(timeline);
-  if (file == metadata.history_files.end() || timeline > cluster_.get_served_timeline()) {
+  if (timeline == 1 || timeline > std::min(metadata.timeline, cluster_.get_served_timeline())) {
     return make_command_error(sqlstate::kUndefinedFile, "the witness has no file \"{}\"",
                               get_history_file_name(timeline));
   }
-  send_result("TIMELINE_HISTORY",
-              {{"filename", get_history_file_name(timeline)}, {"content", file->second}});
+  send_result("TIMELINE_HISTORY", {{"filename", get_history_file_name(timeline)},
+                                   {"content", get_history_file(metadata, timeline)}});
   return {};
 }
 

@@ -41,11 +41,14 @@ Result<Lsn> write_wal_files(FileSystem& file_system, const std::string& director
   const auto get_timeline_before = [&](Lsn lsn) {
     return get_timeline_at(metadata, Lsn{lsn.value - 1}).timeline;
   };
-  for (const auto& entry : metadata.history_files) {
-    if (entry.first > get_timeline_before(end_lsn)) break;
-    RETURN_IF_ERROR(write_named_file(file_system,
-                                     directory + "/" + get_history_file_name(entry.first),
-                                     [&](File& file) { return file.write(0, entry.second); }));
+  const TimelineId first_timeline = std::max(2U, get_timeline_at(metadata, first_lsn).timeline);
+  const TimelineId stored_timeline =
+      metadata.history_files.empty() ? first_timeline : metadata.history_files.begin()->first;
+  for (TimelineId id = std::min(first_timeline, stored_timeline);
+       id <= get_timeline_before(end_lsn); ++id) {
+    RETURN_IF_ERROR(write_named_file(
+        file_system, directory + "/" + get_history_file_name(id),
+        [&](File& file) { return file.write(0, get_history_file(metadata, id)); }));
   }
   for (Lsn lsn = first_lsn; lsn < end_lsn; lsn += segment_bytes) {
     const Lsn data_end_lsn = std::min(lsn + segment_bytes, end_lsn);

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kReportInterval = std::chrono::seconds(1);
 /// While the primary has inherited files.
 constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
+/// Between reads of the archive, which can be a remote service.
+constexpr Duration kReadInterval = std::chrono::seconds(10);
 constexpr Duration kRequestTimeout = std::chrono::seconds(10);
 /// Allows for the copy of one segment of the largest size.
 constexpr Duration kRoundTimeout = std::chrono::minutes(3);
@@ -34,7 +36,9 @@ SELECT last_archived_time > coalesce(last_failed_time, '-infinity'),
   last_failed_wal,
   (SELECT min(pid) FROM pg_stat_activity WHERE backend_type = 'archiver'),
   (SELECT string_agg(name, '/') FROM pg_ls_dir('pg_wal/archive_status') AS name),
-  (SELECT string_agg(name, '/') FROM pg_ls_dir('pg_wal') AS name)
+  (SELECT string_agg(name, '/') FROM pg_ls_dir('pg_wal') AS name),
+  coalesce(nullif(current_setting('walwitness.restore_command', true), ''),
+    current_setting('restore_command'))
 FROM pg_stat_archiver)";
 
 /// PostgreSQL removes files with this prefix after a crash.
@@ -51,7 +55,7 @@ std::set<std::string> split_names(const std::string& text) {
 class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
  public:
   ArchiveRound(NodeSession& session, NodeClient& witnesses, uint64_t round_id,
-               Configuration configuration, const StreamStatus& witness,
+               Configuration configuration, const StreamStatus& witness, bool may_read_archive,
                Callback<std::optional<Duration>> on_done)
       : session_(session),
         witnesses_(witnesses),
@@ -59,6 +63,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
         configuration_(std::move(configuration)),
         archive_(witness.archive),
         commit_lsn_(witness.commit_lsn),
+        may_read_archive_(may_read_archive),
         on_done_(std::move(on_done)) {}
 
   void start() {
@@ -105,6 +110,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
                                  .status_files = split_names(rows.get_text(0, 3)),
                                  .failed_file = rows.get_text(0, 1),
                                  .has_succeeded = rows.get_text(0, 0) == "t"};
+    restore_command_ = rows.get_text(0, 5);
     plan_ = plan_archiving(state_, listing, archive_, kMaxQueuedBytes);
     // The primary can archive log that it has not sent, and that a promotion then drops.
     plan_.report.truncate(get_segment_start(commit_lsn_, state_.metadata.segment_bytes));
@@ -119,17 +125,19 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
     }
     session_.run_statements(std::move(statements), keep_alive([this] {
                               log_findings();
-                              send_report([this] { copy_segment(0); });
+                              send_report([this] { read_archive(); });
                             }));
   }
 
+  void read_archive() {
+    if (!may_read_archive_ || restore_command_.empty()) return copy_segment(0);
+    const std::vector<std::string> commands =
+        plan_archive_reads(plan_, state_.metadata.timeline, restore_command_, temporary_path_);
+    session_.run_statements({make_program_statement("sh -e", commands)},
+                            keep_alive([this] { copy_segment(0); }));
+  }
+
   void log_findings() const {
-    for (const std::string& file : plan_.duplicate_files) {
-      log_warning(
-          "stream {}: the archive keeps refusing {} and takes other files, so it counts as "
-          "archived by an earlier primary",
-          configuration_.stream, file);
-    }
     const ArchiveState& report = plan_.report;
     if (report.has_gap() && (report.gap_begin_lsn < archive_.gap_begin_lsn ||
                              report.gap_end_lsn > archive_.gap_end_lsn)) {
@@ -144,6 +152,8 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
     if (report.archived_lsn == archive_.archived_lsn && !report.has_gap() &&
         report.archived_ranges == archive_.archived_ranges &&
         report.archived_timelines == archive_.archived_timelines &&
+        report.refused_file == archive_.refused_file &&
+        report.superseding_timeline == archive_.superseding_timeline &&
         report.is_disabled == archive_.is_disabled) {
       return on_done();
     }
@@ -207,8 +217,10 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
   const Configuration configuration_;
   const ArchiveState archive_;
   const Lsn commit_lsn_;
+  const bool may_read_archive_;
   const Callback<std::optional<Duration>> on_done_;
   bool is_archiving_ = false;
+  std::string restore_command_;
   NodeState state_;
   ArchivePlan plan_;
 };
@@ -222,8 +234,12 @@ void ArchiveKeeper::start_round(const Configuration& configuration, const Stream
   NodeSession& session =
       sessions_.open_session(std::move(options), kRoundTimeout,
                              [on_done](Error error) { on_done(make_error(std::move(error))); });
+  const TimePoint now = loop_.get_time();
+  std::erase_if(read_times_,
+                [&](const auto& entry) { return entry.second + kReadInterval <= now; });
+  const bool may_read_archive = read_times_.try_emplace(configuration.stream, now).second;
   std::make_shared<ArchiveRound>(session, witnesses_, loop_.generate_random(), configuration,
-                                 witness, std::move(on_done))
+                                 witness, may_read_archive, std::move(on_done))
       ->start();
 }
 

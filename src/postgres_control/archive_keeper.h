@@ -20,6 +20,8 @@ class ArchiveKeeper {
   EventLoop& loop_;
   SessionPool& sessions_;
   NodeClient& witnesses_;
+  /// By stream: the start of the last round that could read the archive.
+  std::map<std::string, TimePoint> read_times_;
 };
 
 }  // namespace walwitness::postgres

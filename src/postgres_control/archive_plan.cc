@@ -1,17 +1,25 @@
 #include "postgres_control/archive_plan.h"
 
 #include <algorithm>
+#include <ranges>
 #include <regex>
+
+#include "io/base64.h"
+#include "postgres_control/timeline_plan.h"
 
 namespace walwitness::postgres {
 namespace {
 
 /// A predecessor can have archived a file after the last report, and many archive commands refuse a
-/// file that exists. That looks like an outage, except that other files succeed. So a file that
-/// fails is deferred until another one has succeeded, and is a duplicate after this many rounds.
-/// The archiver makes three attempts in each.
-constexpr int kDuplicateRoundCount = 3;
+/// file that exists. No exit status tells that from a failure, so the file stays unarchived, and is
+/// deferred to let others pass. It is queued again after each success up to this many times, and
+/// then only while the archiver is idle.
+constexpr int kMaxEagerRetryCount = 3;
+/// Bounds the files and the timelines that one round reads from the archive.
+constexpr size_t kMaxReadCount = 8;
 
+/// Followed by the name of a history file that the archive holds.
+constexpr std::string_view kSupersedingPrefix = "walwitness_superseding_";
 constexpr std::string_view kPositionPrefix = "walwitness_position_";
 constexpr std::string_view kQueued = "queued";
 constexpr std::string_view kDeferred = "deferred";
@@ -75,10 +83,15 @@ class ArchivePlanner {
     report.archived_lsn = unarchived_lsn_;
     std::erase_if(report.archived_ranges,
                   [&](const ArchivedRange& range) { return range.end_lsn <= unarchived_lsn_; });
-    if (has_status(get_history_file_name(metadata_.timeline), "done")) {
+    const std::string history_file = get_history_file_name(metadata_.timeline);
+    if (has_status(history_file, "done")) {
       report.archived_timelines.push_back(metadata_.timeline);
+    } else if (is_failing(history_file)) {
+      // It is never deferred: if another server has this ID, the segments must not join its own.
+      plan_.refused_files.insert(plan_.refused_files.begin(), history_file);
     }
-    const size_t max_count = unarchived_lsn_ > fork_lsn_ ? 0 : ArchiveState::kMaxListLength;
+    if (!plan_.refused_files.empty()) report.refused_file = plan_.refused_files.front();
+    const size_t max_count = unarchived_lsn_ > fork_lsn_ ? 0 : ArchiveState::kMaxTimelineCount;
     report.archived_timelines.resize(std::min(report.archived_timelines.size(), max_count));
   }
 
@@ -105,6 +118,15 @@ class ArchivePlanner {
     }
   }
 
+  void read_superseding_file(const std::string& name) {
+    static const std::regex kPattern(std::string(kSupersedingPrefix) + R"(([0-9A-F]{8})\.history)");
+    std::smatch match;
+    if (!std::regex_match(name, match, kPattern)) return;
+    const auto timeline = static_cast<TimelineId>(std::stoul(match[1], nullptr, 16));
+    if (timeline <= metadata_.timeline) return plan_.commands.push_back("rm -f " + name);
+    plan_.report.superseding_timeline = std::max(plan_.report.superseding_timeline, timeline);
+  }
+
   /// Only names that match these patterns reach a shell command.
   void read_status_files() {
     static const std::regex kPattern(
@@ -112,6 +134,7 @@ class ArchivePlanner {
         R"(\.(?:ready|walwitness_([0-9A-F]{8})_([a-z]+)(\d)))");
     for (const std::string& name : listing_.status_files) {
       if (name.starts_with(kPositionPrefix)) read_position_file(name);
+      if (name.starts_with(kSupersedingPrefix)) read_superseding_file(name);
       std::smatch match;
       if (name.ends_with(".done") || !std::regex_match(name, match, kPattern)) continue;
       if (!match[2].matched) {
@@ -163,11 +186,14 @@ class ArchivePlanner {
           index + 1 < ancestors.size() ? ancestors[index + 1].timeline : metadata_.timeline - 1;
       for (TimelineId id = ancestors[index].timeline + 1; id <= last_timeline; ++id) {
         const std::string name = get_history_file_name(id);
-        if (!listing_.wal_files.contains(name)) continue;
         if (std::ranges::count(archive_.archived_timelines, id) > 0 || plan_inherited_file(name)) {
           plan_.report.archived_timelines.push_back(id);
-        } else {
-          unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
+          continue;
+        }
+        unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
+        // A base backup copies only the newest history file.
+        if (!listing_.wal_files.contains(name)) {
+          plan_.commands.push_back(make_history_file_command(id, get_history_file(metadata_, id)));
         }
       }
     }
@@ -244,12 +270,17 @@ class ArchivePlanner {
       return true;
     }
     if (!listing_.wal_files.contains(file)) return false;
-    if (marker.state == kDeferred && listing_.has_succeeded) {
-      // No file of this timeline is a duplicate, so its failure shows an unreliable archive.
-      const bool is_unreliable = listing_.failed_file.starts_with(own_prefix_);
-      const int round_count = is_unreliable ? 0 : marker.round_count + 1;
-      if (round_count >= kDuplicateRoundCount) return skip_duplicate(file);
-      set_marker(file, {std::string(kQueued), round_count});
+    if (marker.state == kDeferred || marker.round_count > 0 || is_failing(file)) {
+      // A recovery reads neither a partial segment nor a backup history file.
+      const bool is_needed = !file.ends_with(".partial") && !file.ends_with(".backup");
+      if (is_needed ? is_reset() : marker.round_count >= kMaxEagerRetryCount) {
+        return abandon_file(file);
+      }
+      if (is_needed) plan_.refused_files.push_back(file);
+    }
+    if (marker.state == kDeferred && listing_.has_succeeded &&
+        marker.round_count < kMaxEagerRetryCount) {
+      set_marker(file, {std::string(kQueued), marker.round_count + 1});
       plan_.commands.push_back(fmt::format(": > {}.ready", file));
     } else if (!is_ready && (marker.state == kQueued || ready_files_.empty())) {
       plan_.commands.push_back(fmt::format(": > {}.ready", file));
@@ -260,8 +291,12 @@ class ArchivePlanner {
     return false;
   }
 
-  bool skip_duplicate(const std::string& file) {
-    plan_.duplicate_files.push_back(file);
+  /// The operator has a base backup of this timeline, which needs no inherited file.
+  bool is_reset() const {
+    return archive_.reset_lsn > find_timeline(metadata_, metadata_.timeline)->begin_lsn;
+  }
+
+  bool abandon_file(const std::string& file) {
     plan_.commands.push_back(fmt::format(": > {0}.done; rm -f {0}.ready", file));
     set_marker(file, {std::string(kArchived)});
     return true;
@@ -291,7 +326,50 @@ class ArchivePlanner {
   ArchivePlan plan_;
 };
 
+/// Returns a shell command that succeeds only if it has copied `file` from the archive to `path`.
+std::string make_read_command(const std::string& restore_command, const std::string& file,
+                              const std::string& path) {
+  const std::map<char, std::string> values{
+      {'f', file}, {'p', path}, {'r', std::string(24, '0')}, {'%', "%"}};
+  std::string command;
+  for (size_t index = 0; index < restore_command.size(); ++index) {
+    const bool is_placeholder =
+        restore_command[index] == '%' && values.contains(restore_command[index + 1]);
+    command +=
+        is_placeholder ? values.at(restore_command[++index]) : restore_command.substr(index, 1);
+  }
+  return fmt::format(
+      R"sh(rm -f {0} && timeout 45 sh -c "$(echo {1} | base64 -d)" </dev/null >/dev/null 2>&1 && )sh"
+      "test -s {0}",
+      path, encode_base64(command));
+}
+
 }  // namespace
+
+std::vector<std::string> plan_archive_reads(const ArchivePlan& plan, TimelineId timeline,
+                                            const std::string& restore_command,
+                                            const std::string& temporary_path) {
+  std::vector<std::string> commands{fmt::format("trap 'rm -f {}' EXIT", temporary_path)};
+  for (const std::string& file : plan.refused_files | std::views::take(kMaxReadCount)) {
+    // Of the history files below its target, a recovery tests only that they exist.
+    const bool is_content_read =
+        !file.ends_with(".history") || file == get_history_file_name(timeline);
+    commands.push_back(fmt::format(
+        "if {0} && {1}; then : > {2}.done; rm -f {2}.ready; fi",
+        make_read_command(restore_command, file, temporary_path),
+        is_content_read ? fmt::format("cmp -s {} pg_wal/{}", temporary_path, file) : "true",
+        "pg_wal/archive_status/" + file));
+  }
+  const TimelineId first_id = std::max(timeline + 1, plan.report.superseding_timeline);
+  for (TimelineId id = first_id; id - first_id < kMaxReadCount; ++id) {
+    const std::string file = get_history_file_name(id);
+    commands.push_back(
+        fmt::format("if {0}; then : > {1}; else rm -f {1}; exit 0; fi",
+                    make_read_command(restore_command, file, temporary_path),
+                    fmt::format("pg_wal/archive_status/{}{}", kSupersedingPrefix, file)));
+  }
+  return commands;
+}
 
 ArchivePlan plan_archiving(const NodeState& primary, const ArchiveListing& listing,
                            const ArchiveState& archive, uint64_t max_queued_bytes) {

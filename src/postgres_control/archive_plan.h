@@ -32,8 +32,8 @@ struct ArchivePlan {
   std::vector<std::string> commands;
   /// Segments that the witness must supply. A later plan queues them.
   std::vector<SegmentCopy> copies;
-  /// Files that count as archived from now on, because the archive refuses them and takes others.
-  std::vector<std::string> duplicate_files;
+  /// Files on which the archiver fails. The archive may hold them, which only a read can show.
+  std::vector<std::string> refused_files;
   bool has_inherited_files = false;
   /// The archiver sleeps for up to a minute after a failure, and does not notice new status files.
   bool should_wake_archiver = false;
@@ -45,6 +45,13 @@ struct ArchivePlan {
 /// by copies only up to `max_queued_bytes`.
 ArchivePlan plan_archiving(const NodeState& primary, const ArchiveListing& listing,
                            const ArchiveState& archive, uint64_t max_queued_bytes);
+
+/// Returns shell commands for the data directory that read the archive with `restore_command`. They
+/// mark each of plan.refused_files that it holds as archived, and record its timelines above
+/// `timeline` for the next plan.
+std::vector<std::string> plan_archive_reads(const ArchivePlan& plan, TimelineId timeline,
+                                            const std::string& restore_command,
+                                            const std::string& temporary_path);
 
 /// Returns the start of the first segment of metadata.timeline.
 Lsn get_fork_segment_start(const ClusterMetadata& metadata);

@@ -7,7 +7,9 @@
 namespace walwitness::postgres {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr uint64_t kSegmentBytes = 16 * kMiB;
@@ -32,6 +34,7 @@ class ArchivePlanTest : public testing::Test {
       listing_.wal_files.insert(file);
       listing_.status_files.insert(file + ".done");
     }
+    archive_.archived_timelines = {2};
     archive_.archived_lsn = archive_.retained_lsn = get_lsn(3);
   }
 
@@ -88,6 +91,9 @@ TEST_F(ArchivePlanTest, AdvancesOnlyOverFilesThatThisPrimaryArchived) {
 
 TEST_F(ArchivePlanTest, ArchivesTheHistoryFileOfASkippedTimeline) {
   archive_.archived_lsn = get_lsn(5);
+  archive_.archived_timelines.clear();
+  EXPECT_THAT(plan_archiving(primary_, listing_, archive_, kGiB).commands,
+              Contains(HasSubstr("../00000002.history")));
   listing_.wal_files.insert("00000002.history");
   EXPECT_EQ(run_round().report.archived_lsn, get_lsn(5));
   EXPECT_TRUE(is_ready("00000002.history"));
@@ -114,7 +120,7 @@ TEST_F(ArchivePlanTest, ReportsAGapOnlyBelowTheWitnessLogAndBoundsTheCopies) {
 }
 
 TEST_F(ArchivePlanTest, QueuesEveryInheritedSegmentIfThePositionIsLost) {
-  archive_ = {};
+  archive_ = {.archived_timelines = {2}};
   EXPECT_EQ(run_round().report.archived_lsn, get_lsn(3));
   EXPECT_TRUE(is_ready(get_name(1, 3)));
 }
@@ -122,7 +128,7 @@ TEST_F(ArchivePlanTest, QueuesEveryInheritedSegmentIfThePositionIsLost) {
 TEST_F(ArchivePlanTest, RepeatsNothingAfterTheLossOfTheWitness) {
   archive_.archived_lsn = get_lsn(6);
   run_round();
-  archive_ = {};
+  archive_ = {.archived_timelines = {2}};
   EXPECT_EQ(run_round().report.archived_lsn, get_lsn(6));
   EXPECT_FALSE(is_ready(get_name(1, 3)));
 }
@@ -144,46 +150,59 @@ TEST_F(ArchivePlanTest, NextPrimaryRepeatsOnlyTheFileThatLagged) {
   }
 }
 
-TEST_F(ArchivePlanTest, NeverSkipsAFileDuringAnOutage) {
+TEST_F(ArchivePlanTest, DefersAFailingFileUntilAnotherSucceeds) {
   const std::string file = get_name(1, 3);
   run_round();
   for (int round = 0; round < 10; ++round) {
     // A checkpoint queues a file without a status again.
     listing_.status_files.insert(file + ".ready");
     fail_file(file);
-    EXPECT_THAT(run_round().duplicate_files, IsEmpty());
+    EXPECT_EQ(run_round().report.archived_lsn, get_lsn(3));
     EXPECT_FALSE(is_ready(file));
   }
   archive_file(get_name(1, 4));
-  EXPECT_THAT(run_round().duplicate_files, IsEmpty());
+  EXPECT_EQ(run_round().report.archived_lsn, get_lsn(3));
   EXPECT_TRUE(is_ready(file));
 }
 
-TEST_F(ArchivePlanTest, SkipsAFileThatFailsBetweenSuccesses) {
+TEST_F(ArchivePlanTest, NeverCountsAFileThatFailsBetweenSuccesses) {
   const std::string file = get_name(1, 3);
-  ArchivePlan plan = run_round();
-  for (int round = 0; round < 3; ++round) {
-    ASSERT_THAT(plan.duplicate_files, IsEmpty());
+  run_round();
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(is_ready(file));
     listing_.status_files.insert(get_name(3, 6) + ".ready");
     fail_file(file);
     run_round();
+    ASSERT_FALSE(is_ready(file));
     archive_file(get_name(1, 4));
-    plan = run_round();
+    archive_file(get_name(3, 6));
+    const ArchivePlan plan = run_round();
+    ASSERT_EQ(plan.report.archived_lsn, get_lsn(3));
+    ASSERT_THAT(plan.refused_files, ElementsAre(file));
+    ASSERT_THAT(plan.report.describe_problem(), HasSubstr(file));
   }
-  EXPECT_THAT(plan.duplicate_files, ElementsAre(file));
+  archive_file(file);
+  const ArchivePlan plan = run_round();
   EXPECT_EQ(plan.report.archived_lsn, get_lsn(6));
+  EXPECT_THAT(plan.report.describe_problem(), IsEmpty());
 }
 
-TEST_F(ArchivePlanTest, NeverSkipsAFileWhileTheArchiveAlsoRefusesNewOnes) {
+TEST_F(ArchivePlanTest, AbandonsARefusedFileOnlyAfterAResetInThisTimeline) {
   run_round();
-  for (int round = 0; round < 10; ++round) {
-    listing_.status_files.insert(get_name(3, 6) + ".ready");
-    fail_file(get_name(1, 3));
-    run_round();
-    fail_file(get_name(3, 6));
-    archive_file(get_name(3, 6));
-    EXPECT_THAT(run_round().duplicate_files, IsEmpty());
-  }
+  archive_file(get_name(1, 4));
+  fail_file(get_name(1, 3));
+  archive_.reset_lsn = get_lsn(5) + 0x100;
+  EXPECT_EQ(run_round().report.archived_lsn, get_lsn(3));
+  archive_.reset_lsn = get_lsn(6);
+  EXPECT_EQ(run_round().report.archived_lsn, get_lsn(6));
+}
+
+TEST_F(ArchivePlanTest, ReportsTheRefusalOfItsOwnHistoryFileAndKeepsItQueued) {
+  listing_.status_files.insert("00000003.history.ready");
+  fail_file("00000003.history");
+  run_round();
+  EXPECT_EQ(run_round().report.refused_file, "00000003.history");
+  EXPECT_TRUE(is_ready("00000003.history"));
 }
 
 TEST_F(ArchivePlanTest, IgnoresNamesThatAreNotWalFiles) {

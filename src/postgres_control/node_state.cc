@@ -60,7 +60,8 @@ SELECT is_standby,
   current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication
     WHERE NOT starts_with(application_name, 'walwitness_')),
   strpos(pg_read_file('postmaster.pid'), E'\nstopping') > 0,
-  lower(current_setting('walwitness.enforce', true)) IN ('detached', 'allow_data_loss')
+  lower(current_setting('walwitness.enforce', true)) IN ('detached', 'allow_data_loss'),
+  current_setting('archive_mode') <> 'off'
 FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
@@ -195,6 +196,7 @@ Result<NodeState> parse_state(const PqResult& result) {
   ASSIGN_OR_RETURN(state.available_sender_count, parse_unsigned("WAL senders", take_column()));
   state.is_shutting_down = take_column() == "t";
   state.is_module_disabled = take_column() == "t";
+  state.has_archive = take_column() == "t";
   return state;
 }
 

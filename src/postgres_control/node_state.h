@@ -51,6 +51,8 @@ struct NodeState {
   bool is_end_exact = false;
   /// False also if the session has not loaded the module, since it can predate the attachment.
   bool is_module_disabled = false;
+  /// archive_mode is not off.
+  bool has_archive = false;
 
   /// True if commits on this node wait for a witness, or would after a promotion.
   bool is_attached() const { return required_term != Term{}; }

@@ -39,6 +39,7 @@ class PostgresDriver final : public DatabaseDriver {
     session.read_state([=, this, &session](const NodeState& state) {
       DatabaseStatus status = make_database_status(configuration, node.name, state);
       status.newest_timeline = state.newest_metadata.timeline;
+      status.has_archive = state.has_archive;
       if (status.is_serving_primary) {
         status.witness_silence = measure_silence(configuration.stream, state.witness_reply_time);
       }

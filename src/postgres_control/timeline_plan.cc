@@ -10,19 +10,22 @@ Statements plan_timeline_skip(const Configuration& configuration, const NodeStat
   const ClusterMetadata& metadata = state.metadata;
   const TimelineId reserved_timeline = get_reserved_timeline(configuration);
   if (!state.is_in_recovery || reserved_timeline <= metadata.timeline + 1) return {};
-  std::string content;
-  for (const TimelineEnd& ancestor : get_ancestors(metadata)) {
-    content += fmt::format("{}\t{}\n", ancestor.timeline, format_lsn(ancestor.end_lsn));
-  }
-  content += fmt::format("{}\t{}\treserved by an unfinished promotion\n", metadata.timeline,
-                         format_lsn(configuration.history.back().start_lsn));
+  // The same bytes as in the new timeline's file, from which get_history_file derives this one.
+  const std::string content = fmt::format(
+      "{}{}\t{}\tno recovery target specified\n",
+      metadata.timeline == 1 ? "" : get_history_file(metadata, metadata.timeline) + "\n",
+      metadata.timeline, format_lsn(configuration.history.back().start_lsn));
   std::vector<std::string> commands;
   for (TimelineId id = metadata.timeline + 1; id < reserved_timeline; ++id) {
-    commands.push_back(
-        fmt::format("test -e {0} || {{ echo {1} | base64 -d > {2}; sync {2}; mv {2} {0}; }}",
-                    get_history_file_name(id), encode_base64(content), "xlogtemp.walwitness"));
+    commands.push_back(make_history_file_command(id, content));
   }
-  return {make_program_statement("cd pg_wal && sh -e", commands)};
+  return {make_program_statement("cd pg_wal/archive_status && sh -e", commands)};
+}
+
+std::string make_history_file_command(TimelineId timeline, const std::string& content) {
+  return fmt::format("test -e ../{0} || {{ echo {1} | base64 -d > {2}; sync {2}; mv {2} ../{0}; }}",
+                     get_history_file_name(timeline), encode_base64(content),
+                     "../xlogtemp.walwitness.$$");
 }
 
 }  // namespace walwitness::postgres

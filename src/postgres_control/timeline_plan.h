@@ -9,4 +9,7 @@ namespace walwitness::postgres {
 /// that of an empty timeline, which leaves the node able to restart.
 Statements plan_timeline_skip(const Configuration& configuration, const NodeState& state);
 
+/// Returns a shell command for pg_wal/archive_status that creates a history file, unless it exists.
+std::string make_history_file_command(TimelineId timeline, const std::string& content);
+
 }  // namespace walwitness::postgres

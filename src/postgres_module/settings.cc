@@ -87,6 +87,12 @@ void define_settings() {
       "Sets how many microseconds a process polls for a confirmation before it sleeps.",
       "It polls only while confirmations are that fast.", &settings.poll_duration_us,
       kDefaults.poll_duration_us, 0, 10'000, PGC_SUSET, 0, nullptr, nullptr, nullptr);
+  static char* restore_command = nullptr;
+  DefineCustomStringVariable("walwitness.restore_command",
+                             "Sets the shell command with which controllers read the archive.",
+                             "It has the syntax of restore_command, but no recovery uses it.",
+                             &restore_command, "", PGC_SIGHUP, GUC_SUPERUSER_ONLY, nullptr, nullptr,
+                             nullptr);
   MarkGUCPrefixReserved("walwitness");
 }
 

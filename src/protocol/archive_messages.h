@@ -11,9 +11,9 @@ struct UpdateArchive {
   using Response = EmptyResponse;
   /// The numeric values are part of the wire format.
   enum class Action : uint8_t {
-    kReportProgress = 0,  ///< Takes archived_lsn and is_disabled from `state`, and adds its gap.
+    kReportProgress = 0,  ///< Takes the primary's findings from `state`, and adds its gap.
     kReportTimeline = 1,  ///< Raises foreign_timeline to that of `state`.
-    kReset = 2,           ///< Forgets the gap, and the backlog of a primary that does not archive.
+    kReset = 2,  ///< Forgets the gap, refused files, and the backlog of a disabled archiver.
   };
   std::string stream;
   SystemId system_id;

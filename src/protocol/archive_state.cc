@@ -16,7 +16,7 @@ void ArchiveState::add_archived_range(Lsn begin_lsn, Lsn end_lsn) {
   if (begin_lsn >= end_lsn) return;
   if (!archived_ranges.empty() && archived_ranges.back().end_lsn == begin_lsn) {
     archived_ranges.back().end_lsn = end_lsn;
-  } else if (archived_ranges.size() < kMaxListLength) {
+  } else if (archived_ranges.size() < kMaxRangeCount) {
     archived_ranges.push_back({begin_lsn, end_lsn});
   }
 }
@@ -31,6 +31,7 @@ void ArchiveState::truncate(Lsn end_lsn) {
   for (ArchivedRange& range : archived_ranges) range.end_lsn = std::min(range.end_lsn, end_lsn);
   if (archived_lsn) archived_lsn = std::min(*archived_lsn, end_lsn);
   retained_lsn = std::min(retained_lsn, end_lsn);
+  reset_lsn = std::min(reset_lsn, end_lsn);
 }
 
 std::string ArchiveState::describe_problem() const {
@@ -43,6 +44,19 @@ std::string ArchiveState::describe_problem() const {
   if (is_disabled) {
     return "the primary has archive_mode=off, but its predecessor archived; set it to 'on' and "
            "restart, or run 'walwitness postgres reset-archive'";
+  }
+  if (superseding_timeline != 0) {
+    return fmt::format(
+        "the archive has timeline {} of another server, and a recovery to 'latest' follows it; "
+        "stop that server's archiver, then remove its files or promote another node",
+        superseding_timeline);
+  }
+  if (!refused_file.empty()) {
+    return fmt::format(
+        "the archive refuses {}, and may lack it or hold another server's; repair the archiver, "
+        "set walwitness.restore_command to compare the file, or take a base backup and run "
+        "'walwitness postgres reset-archive'",
+        refused_file);
   }
   if (!archived_lsn || retained_lsn <= *archived_lsn) return "";
   return fmt::format(

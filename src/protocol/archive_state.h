@@ -34,20 +34,30 @@ struct ArchiveState {
   /// lags would otherwise make each new primary repeat all later ones.
   std::vector<ArchivedRange> archived_ranges;
   std::vector<uint32_t> archived_timelines;
-  static constexpr size_t kMaxListLength = 32;
+  /// The oldest file of a promotion on which the primary's archiver has failed and not succeeded.
+  std::string refused_file;
+  /// A timeline above the primary's that the archive holds, or 0.
+  uint32_t superseding_timeline = 0;
+  /// The end of the log when an operator last declared the refused files unnecessary.
+  Lsn reset_lsn;
+  static constexpr size_t kMaxRangeCount = 32;
+  static constexpr size_t kMaxTimelineCount = 128;
+  static constexpr size_t kMaxFileNameBytes = 64;
   WALWITNESS_FIELDS(archived_lsn, retained_lsn, gap_begin_lsn, gap_end_lsn, is_disabled,
-                    foreign_timeline, archived_ranges, archived_timelines)
+                    foreign_timeline, archived_ranges, archived_timelines, refused_file,
+                    superseding_timeline, reset_lsn)
   bool operator==(const ArchiveState&) const = default;
 
   bool has_gap() const { return gap_begin_lsn < gap_end_lsn; }
   /// Widens the gap to cover [begin_lsn, end_lsn).
   void add_gap(Lsn begin_lsn, Lsn end_lsn);
-  /// Requires a range above all earlier ones. Does nothing past kMaxListLength.
+  /// Requires a range above all earlier ones. Does nothing past kMaxRangeCount.
   void add_archived_range(Lsn begin_lsn, Lsn end_lsn);
   bool has_archived_range(Lsn begin_lsn, Lsn end_lsn) const;
   /// Adapts the positions to a history that ends at `end_lsn`.
   void truncate(Lsn end_lsn);
-  /// Returns an empty string unless the archive has a gap, or would have one after a promotion.
+  /// Returns an empty string unless a recovery from the archive is at risk, now or after a
+  /// promotion.
   std::string describe_problem() const;
 };
 

@@ -118,9 +118,11 @@ struct DatabaseStatus {
   Lsn replay_lsn;
   /// The highest timeline ID that the node knows, if its database numbers its own timelines.
   uint32_t newest_timeline = 0;
+  /// The node writes its log to an archive while it is the primary.
+  bool has_archive = false;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
-                    is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline)
+                    is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline, has_archive)
 };
 
 struct GetDatabaseStatus {

@@ -6,11 +6,14 @@ namespace walwitness {
 
 void ArchiveRetention::apply_update(const UpdateArchive& request, Callback<EmptyResponse> on_done) {
   const ArchiveState& report = request.state;
-  if (std::max(report.archived_ranges.size(), report.archived_timelines.size()) >
-      ArchiveState::kMaxListLength) {
-    return on_done(make_error(ErrorCode::kLimitExceeded,
-                              "UpdateArchive has a list of more than {} entries",
-                              ArchiveState::kMaxListLength));
+  if (report.archived_ranges.size() > ArchiveState::kMaxRangeCount ||
+      report.archived_timelines.size() > ArchiveState::kMaxTimelineCount ||
+      report.refused_file.size() > ArchiveState::kMaxFileNameBytes) {
+    return on_done(
+        make_error(ErrorCode::kLimitExceeded,
+                   "UpdateArchive exceeds {} ranges, {} timelines or {} bytes of refused_file",
+                   ArchiveState::kMaxRangeCount, ArchiveState::kMaxTimelineCount,
+                   ArchiveState::kMaxFileNameBytes));
   }
   switch (request.action) {
     case UpdateArchive::Action::kReportProgress:
@@ -21,6 +24,7 @@ void ArchiveRetention::apply_update(const UpdateArchive& request, Callback<Empty
       break;
     case UpdateArchive::Action::kReset:
       state_.gap_begin_lsn = state_.gap_end_lsn = {};
+      if (!state_.refused_file.empty()) state_.reset_lsn = context_.log.get_end_lsn();
       if (std::exchange(state_.is_disabled, false)) state_.archived_lsn.reset();
       break;
     default:
@@ -43,6 +47,9 @@ void ArchiveRetention::apply_progress(const ArchiveState& report) {
   state_.is_disabled = report.is_disabled;
   state_.archived_ranges = report.archived_ranges;
   state_.archived_timelines = report.archived_timelines;
+  state_.refused_file = report.refused_file;
+  state_.superseding_timeline = report.superseding_timeline;
+  state_.foreign_timeline = std::max(state_.foreign_timeline, report.superseding_timeline);
   if (!report.archived_lsn) return state_.archived_lsn.reset();
   const Lsn lsn = *report.archived_lsn;
   if (!state_.archived_lsn || lsn < *state_.archived_lsn) state_.retained_lsn = lsn;

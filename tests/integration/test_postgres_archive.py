@@ -1,5 +1,8 @@
 """The WAL archive after promotions, checked by point-in-time recovery."""
 
+import shutil
+import signal
+
 import pytest
 
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, WEST_NODE, wait_until
@@ -11,7 +14,7 @@ from walwitness_lab.postgres_programs import give_to_server_user
 class Archive:
     """An archive directory for every node of a lab, and a base backup that precedes all faults."""
 
-    def __init__(self, lab, server, refuses_duplicates):
+    def __init__(self, lab, server, on_duplicate):
         self.lab = lab
         self.server = server
         self.directory = server.directory / "archive"
@@ -21,17 +24,30 @@ class Archive:
         self.row_count = 0
         target = f"{self.directory}/%f"
         temporary_path = f"{server.directory}/$$"
-        command = f"test ! -e {target} && cp %p {temporary_path} && mv {temporary_path} {target}"
-        if not refuses_duplicates:
-            command = f"cmp -s %p {target} || {{ {command}; }}"
-        for name in lab.list_database_nodes():
-            lab.alter_system(
-                name, "archive_command", f"test ! -e {self.outage_path} && {{ {command}; }}"
-            )
+        copy = f"cp %p {temporary_path} && mv {temporary_path} {target}"
+        command = {
+            "overwrite": copy,
+            "refuse": f"test ! -e {target} && {copy}",
+            "compare": f"cmp -s %p {target} || {{ test ! -e {target} && {copy}; }}",
+        }[on_duplicate]
+        faults = f"test ! -e {self.outage_path} && test ! -e {self.outage_path}.%f"
+        self.alter_nodes("archive_command", f"{faults} && {{ {command}; }}")
         lab.commit_on_primary("CREATE TABLE payment (id int PRIMARY KEY)")
         source = f"--dbname={lab.get_conninfo(HOME_NODE)}"
         server.run_program(
             "pg_basebackup", source, "--checkpoint=fast", "--no-sync", "-D", server.data_directory
+        )
+
+    def alter_nodes(self, setting, value):
+        for name in self.lab.list_database_nodes():
+            self.lab.alter_system(name, setting, value)
+
+    def allow_reads(self):
+        self.alter_nodes("walwitness.restore_command", f"cp {self.directory}/%f %p")
+
+    def wait_for_problem(self, text):
+        return self.lab.wait_for_stream(
+            f"archive_problem has '{text}'", lambda entry: text in entry["archive_problem"]
         )
 
     def write_segments(self, segment_count):
@@ -56,25 +72,31 @@ class Archive:
         retry_sql(is_removed, f"{standby} removes {segment}")
 
     def wait_until_complete(self):
-        """A file that the archive refuses counts as a duplicate only after later ones succeed."""
-        for _ in range(20):
-            segment = self.write_segments(1)
-            wait_until((self.directory / segment).exists, f"{segment} is archived")
-            end_lsn = (int(segment[8:16], 16) << 32) + (int(segment[16:], 16) + 1 << 24)
-            if wait_until(lambda: self.get_outcome(end_lsn), "the archiver settles") == "complete":
-                return
-        pytest.fail("the archiver keeps failing")
+        segment = self.write_segments(1)
+        end_lsn = (int(segment[8:16], 16) << 32) + (int(segment[16:], 16) + 1 << 24)
+        self.lab.wait_for_stream(
+            f"{segment} is archived", lambda entry: (entry["archived_lsn"] or 0) >= end_lsn
+        )
 
-    def get_outcome(self, end_lsn):
-        entry = self.lab.get_stream()
-        if (entry["archived_lsn"] or 0) >= end_lsn:
-            return "complete"
-        failure_query = "SELECT last_failed_time > last_archived_time FROM pg_stat_archiver"
-        return self.lab.query(entry["primary"], failure_query)[0]
+    def has_passed(self, lsn):
+        return (self.lab.get_stream()["archived_lsn"] or 0) > lsn
 
-    def recover_row_count(self):
+    def run_restored_copy(self):
+        """Recovers a copy of the backup, which then archives a timeline of its own."""
+        backup_directory = self.server.directory / "backup"
+        shutil.copytree(self.server.data_directory, backup_directory)
+        self.recover_row_count(archive_mode="on")
+        self.server.admin.execute("DELETE FROM payment")
+        segment = query_value(self.server.admin, "SELECT pg_walfile_name(pg_switch_wal())")
+        wait_until((self.directory / segment).exists, f"the copy archives {segment}")
+        self.server.stop_server(signal.SIGQUIT)
+        shutil.rmtree(self.server.data_directory)
+        backup_directory.rename(self.server.data_directory)
+        give_to_server_user(self.server.data_directory, is_recursive=True)
+
+    def recover_row_count(self, **settings):
         """Recovers the base backup to the end of the archive."""
-        settings = {
+        settings |= {
             "walwitness.enforce": "detached",
             "synchronous_standby_names": "",
             "listen_addresses": "",
@@ -101,9 +123,9 @@ class Archive:
 def start_archive(start_lab):
     server = StandalonePostgres()
 
-    def start(*flags, refuses_duplicates=False):
+    def start(*flags, on_duplicate="compare"):
         lab = start_lab("--database-flags=--archive_mode=on", *flags, lab_type=PostgresLab)
-        return lab, Archive(lab, server, refuses_duplicates)
+        return lab, Archive(lab, server, on_duplicate)
 
     yield start
     server.log_path.touch()
@@ -141,8 +163,8 @@ def test_two_failovers_archive_segments_that_no_database_node_has(start_archive)
     archive.verify_recovery()
 
 
-def test_archive_that_refuses_duplicates_does_not_block_the_new_primary(start_archive):
-    lab, archive = start_archive(refuses_duplicates=True)
+def test_refused_duplicate_is_reported_until_a_read_finds_it(start_archive):
+    lab, archive = start_archive(on_duplicate="refuse")
     archive.wait_until_complete()
     # The witness learns nothing of the next segment, so the new primary archives it again.
     lab.run_lab("pause", *CONTROLLERS)
@@ -154,8 +176,73 @@ def test_archive_that_refuses_duplicates_does_not_block_the_new_primary(start_ar
     archive.outage_path.unlink()
     lab.run_lab("resume", *CONTROLLERS)
     lab.wait_for_new_primary(HOME_NODE)
+    segment = archive.write_segments(1)
+    wait_until((archive.directory / segment).exists, f"{segment} is archived")
+    archive.wait_for_problem(f"refuses {duplicate}")
+    lab.alter_system(
+        lab.get_stream()["primary"], "walwitness.restore_command", f"cp {archive.directory}/%f %p"
+    )
     archive.verify_recovery()
-    assert f"refusing {duplicate}" in "".join(map(lab.read_log, CONTROLLERS))
+
+
+def test_file_that_fails_between_successes_never_counts_as_archived(start_archive):
+    lab, archive = start_archive()
+    archive.allow_reads()
+    archive.wait_until_complete()
+    archived_lsn = lab.get_stream()["archived_lsn"]
+    archive.outage_path.touch()
+    failing_segment = archive.write_segments(1)
+    fault_path = archive.outage_path.with_suffix(f".{failing_segment}")
+    fault_path.touch()
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    archive.outage_path.unlink()
+    for _ in range(6):
+        segment = archive.write_segments(1)
+        wait_until((archive.directory / segment).exists, f"{segment} is archived")
+        query = "SELECT failed_count FROM pg_stat_archiver"
+        counts = lab.query(EAST_NODE, query)
+        wait_until(
+            lambda: lab.query(EAST_NODE, query) != counts or archive.has_passed(archived_lsn),
+            f"{failing_segment} is tried again",
+        )
+    assert not archive.has_passed(archived_lsn)
+    entry = archive.wait_for_problem(f"refuses {failing_segment}")
+    metrics = lab.read_metrics(entry["log_host"])
+    assert metrics[f'walwitness_stream_archive_problem{{stream="{STREAM}"}}'] == 1
+    fault_path.unlink()
+    archive.verify_recovery()
+
+
+@pytest.mark.parametrize("on_duplicate", ["overwrite", "refuse"])
+def test_promotion_avoids_the_timelines_of_restored_copies(start_archive, on_duplicate):
+    lab, archive = start_archive(on_duplicate=on_duplicate)
+    archive.wait_until_complete()
+    archive.run_restored_copy()
+    archive.run_restored_copy()
+    fail_primary(lab)
+    segment = archive.write_segments(2)
+    assert int(segment[:8], 16) > 3
+    if on_duplicate == "overwrite":
+        return archive.verify_recovery()
+    wait_until((archive.directory / segment).exists, f"{segment} is archived")
+    archive.wait_for_problem("refuses 00000002.history")
+    assert archive.recover_row_count() == archive.row_count
+    lab.run_walwitness("postgres", "reset-archive", STREAM)
+    archive.wait_until_complete()
+    assert lab.get_stream()["archive_problem"] == ""
+
+
+def test_readable_archive_reveals_any_number_of_foreign_timelines(start_archive):
+    lab, archive = start_archive()
+    archive.wait_until_complete()
+    for timeline in range(2, 11):
+        (archive.directory / f"{timeline:08X}.history").write_text("1\t0/3000000\ta copy\n")
+    archive.allow_reads()
+    archive.wait_for_problem("has timeline 10 of another server")
+    fail_primary(lab)
+    assert int(archive.write_segments(1)[:8], 16) > 10
+    archive.verify_recovery()
 
 
 def test_backlog_past_the_cap_is_reported_and_then_becomes_a_gap(start_archive):
@@ -187,16 +274,17 @@ def test_backlog_past_the_cap_is_reported_and_then_becomes_a_gap(start_archive):
 
 def test_promotion_skips_the_timeline_that_only_the_archive_knows(start_archive):
     lab, archive = start_archive()
+    archive.allow_reads()
     archive.write_segments(1)
     end_lsn = lab.commit_marker(HOME_NODE)
     wait_until(lambda: lab.has_replayed(WEST_NODE, end_lsn), f"{WEST_NODE} replays")
     lab.run_lab("partition", WEST_NODE)
     lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
     lab.wait_until_stopped(HOME_NODE)
-    wait_until((archive.directory / "00000002.history").exists, "timeline 2 is archived")
+    wait_until((archive.directory / "00000009.history").exists, "timeline 9 is archived")
     lab.kill_nodes(EAST_NODE, lab.get_stream()["log_host"], wipe=True)
     lab.run_lab("heal")
     lab.retry_walwitness("promote", STREAM, "--to", WEST_NODE, "--allow-data-loss")
     lab.start_nodes(EAST_NODE)
-    assert archive.write_segments(1).startswith("00000003")
+    assert archive.write_segments(1).startswith("00000011")
     archive.verify_recovery()
