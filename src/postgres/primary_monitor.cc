@@ -20,20 +20,21 @@ uint64_t get_retention_limit(const Configuration& configuration) {
       .value_or(*parse_size(kPrimaryRetentionSetting.default_value));
 }
 
-/// Keeps `slot` at `lsn` while the SQL condition `is_needed` holds. The slot is created only beside
-/// the acknowledging slot of `term`, so that a witness does not undo the cleanup of a node that was
-/// detached or demoted.
+/// Keeps `slot` at the SQL expression `lsn` while the condition `is_needed` holds. The slot is
+/// created only beside the acknowledging slot of `term`, so that a witness does not undo the
+/// cleanup of a node that was detached or demoted.
 std::string build_slot_commands(std::string_view slot, std::string_view is_needed, Term term,
-                                Lsn lsn) {
+                                std::string_view lsn) {
   return fmt::format(
       R"(SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
            WHERE slot_name = '{0}' AND (restart_lsn IS NULL OR wal_status = 'lost' OR NOT ({3}));
          SELECT pg_create_physical_replication_slot('{0}', true) FROM pg_replication_slots
            WHERE slot_name = '{1}' AND ({3})
              AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{0}');
-         SELECT pg_replication_slot_advance(slot_name, '{2}') FROM pg_replication_slots
-           WHERE slot_name = '{0}' AND restart_lsn < '{2}';)",
-      slot, get_witness_name(term), format_lsn(lsn), is_needed);
+         SELECT pg_replication_slot_advance(slot_name, lsn)
+           FROM pg_replication_slots, (SELECT ({2})::pg_lsn) AS target (lsn)
+           WHERE slot_name = '{0}' AND restart_lsn < lsn;)",
+      slot, get_witness_name(term), lsn, is_needed);
 }
 
 }  // namespace
@@ -77,9 +78,16 @@ std::string PrimaryMonitor::build_retention_commands() const {
   const std::string is_listed =
       fmt::format("coalesce(current_setting('synchronized_standby_slots', true), '') ~ '{}'",
                   kConfirmedSlotName);
-  return build_slot_commands(kRetentionSlotName, "true", term,
-                             std::max(cluster_.get_standby_floor_lsn(), limit_lsn)) +
-         build_slot_commands(kConfirmedSlotName, is_listed, term, stream.get_commit_lsn());
+  const std::string commit_lsn = fmt::format("'{}'", format_lsn(stream.get_commit_lsn()));
+  // pg_rewind needs this node's WAL from the last confirmed checkpoint. A deposed primary makes
+  // further checkpoints, for example when it restarts, and those would remove it.
+  const std::string retained_lsn = fmt::format(
+      R"(SELECT greatest('{}', least('{}',
+           CASE WHEN checkpoint_lsn < {} THEN redo_lsn ELSE '0/0' END))
+         FROM pg_control_checkpoint())",
+      format_lsn(limit_lsn), format_lsn(cluster_.get_standby_floor_lsn()), commit_lsn);
+  return build_slot_commands(kRetentionSlotName, "true", term, retained_lsn) +
+         build_slot_commands(kConfirmedSlotName, is_listed, term, commit_lsn);
 }
 
 void PrimaryMonitor::finish_check(const Result<PqResult>& result) {

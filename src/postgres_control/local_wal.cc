@@ -4,8 +4,10 @@
 #include <set>
 
 #include "base/check.h"
+#include "io/base64.h"
 #include "io/local_files.h"
 #include "postgres/wal_scanner.h"
+#include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -14,6 +16,7 @@ namespace filesystem = std::filesystem;
 
 constexpr size_t kSegmentNameBytes = 24;
 constexpr size_t kRecordAlignment = 8;
+constexpr uint64_t kFileChunkBytes = 16 * kMiB;
 
 std::set<TimelineId> list_segment_timelines(const filesystem::path& wal_directory) {
   std::set<TimelineId> timelines;
@@ -38,9 +41,7 @@ Result<bool> has_record_after(const filesystem::path& wal_directory, const Clust
   Lsn segment_lsn = get_segment_start(lsn, segment_bytes);
   WalScanner scanner(get_layout(node), segment_lsn);
   for (;; segment_lsn += segment_bytes) {
-    const TimelineId timeline = get_timeline_at(node, segment_lsn + (segment_bytes - 1)).timeline;
-    const filesystem::path path =
-        wal_directory / get_segment_file_name(timeline, segment_lsn, segment_bytes);
+    const filesystem::path path = wal_directory / get_replayed_file_name(node, segment_lsn);
     if (!filesystem::exists(path)) return false;
     ASSIGN_OR_RETURN(const std::string file, read_file(path));
     // An error hides the records that the same call has passed.
@@ -50,6 +51,18 @@ Result<bool> has_record_after(const filesystem::path& wal_directory, const Clust
       if (!end_lsn || *end_lsn > lsn) return end_lsn.has_value();
     }
   }
+}
+
+Result<std::string> read_witness_log(ClusterClient& client, const Configuration& active,
+                                     Lsn begin_lsn, Lsn end_lsn) {
+  std::string bytes;
+  for (Lsn lsn = begin_lsn; lsn < end_lsn; lsn += ReadLog::kMaxBytes) {
+    const ReadLog request{active.stream, active.system_id, active.history, lsn,
+                          std::min(lsn + ReadLog::kMaxBytes, end_lsn)};
+    ASSIGN_OR_RETURN(const ReadLogResponse log, client.call_witness(active, request));
+    bytes += log.data;
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -76,31 +89,67 @@ Result<bool> has_diverged_wal(const filesystem::path& wal_directory, const Clust
 }
 
 Status fetch_missing_wal(ClusterClient& client, const Configuration& active,
-                         const std::string& node, const NodeState& primary,
+                         const NodeState& primary, Lsn fork_lsn,
                          const filesystem::path& wal_directory) {
-  ASSIGN_OR_RETURN(const SlotStatus slot, client.get_slot_status(active, node));
   ASSIGN_OR_RETURN(const StreamStatus witness, client.get_stream_status(active));
   const uint64_t segment_bytes = primary.metadata.segment_bytes;
-  for (Lsn begin_lsn =
-           get_segment_start(std::min(slot.slot.flush_lsn, primary.end_lsn), segment_bytes);
-       begin_lsn < witness.commit_lsn; begin_lsn += segment_bytes) {
-    const TimelineId timeline =
-        get_timeline_at(primary.metadata, begin_lsn + (segment_bytes - 1)).timeline;
-    const filesystem::path path =
-        wal_directory / get_segment_file_name(timeline, begin_lsn, segment_bytes);
-    if (begin_lsn + segment_bytes <= primary.end_lsn && filesystem::exists(path)) continue;
-    const Lsn end_lsn = std::min(begin_lsn + segment_bytes, witness.commit_lsn);
-    std::string segment;
-    for (Lsn lsn = begin_lsn; lsn < end_lsn; lsn += ReadLog::kMaxBytes) {
-      const ReadLog request{active.stream, active.system_id, active.history, lsn,
-                            std::min(lsn + ReadLog::kMaxBytes, end_lsn)};
-      ASSIGN_OR_RETURN(const ReadLogResponse log, client.call_witness(active, request));
-      segment += log.data;
+  for (Lsn begin_lsn = get_segment_start(fork_lsn, segment_bytes); begin_lsn < witness.commit_lsn;
+       begin_lsn += segment_bytes) {
+    const std::string name = get_replayed_file_name(primary.metadata, begin_lsn);
+    if (begin_lsn + segment_bytes <= primary.end_lsn && filesystem::exists(wal_directory / name)) {
+      continue;
     }
-    segment.resize(segment_bytes);
-    RETURN_IF_ERROR(write_file(path, segment));
+    const Lsn end_lsn = std::min(begin_lsn + segment_bytes, witness.commit_lsn);
+    Result<std::string> segment = read_witness_log(client, active, begin_lsn, end_lsn);
+    if (!segment && segment.error().code == ErrorCode::kLogNotRetained) {
+      segment = read_primary_file(client, active, "pg_wal/" + name, end_lsn - begin_lsn);
+    }
+    RETURN_IF_ERROR(segment);
+    segment->resize(segment_bytes);
+    RETURN_IF_ERROR(write_file(wal_directory / name, *segment));
   }
   return {};
+}
+
+Status fetch_primary_segments(ClusterClient& client, const Configuration& active,
+                              const ClusterMetadata& metadata, Lsn begin_lsn, Lsn end_lsn,
+                              const filesystem::path& wal_directory) {
+  const uint64_t segment_bytes = metadata.segment_bytes;
+  for (Lsn lsn = get_segment_start(begin_lsn, segment_bytes); lsn + segment_bytes <= end_lsn;
+       lsn += segment_bytes) {
+    const std::string name = get_replayed_file_name(metadata, lsn);
+    if (filesystem::exists(wal_directory / name)) continue;
+    ASSIGN_OR_RETURN(const std::string segment,
+                     read_primary_file(client, active, "pg_wal/" + name, segment_bytes));
+    RETURN_IF_ERROR(write_file(wal_directory / name, segment));
+  }
+  return {};
+}
+
+std::string get_replayed_file_name(const ClusterMetadata& metadata, Lsn lsn) {
+  const uint64_t segment_bytes = metadata.segment_bytes;
+  const Lsn last_lsn = get_segment_start(lsn, segment_bytes) + (segment_bytes - 1);
+  return get_segment_file_name(get_timeline_at(metadata, last_lsn).timeline, lsn, segment_bytes);
+}
+
+Result<std::string> read_primary_file(ClusterClient& client, const Configuration& active,
+                                      const std::string& path, uint64_t max_bytes) {
+  std::string bytes;
+  for (bool has_more = true; has_more;) {
+    const uint64_t chunk_bytes = std::min(kFileChunkBytes, max_bytes - bytes.size());
+    const std::string query = fmt::format(
+        R"(SELECT replace(encode(chunk, 'base64'), E'\n', '')
+           FROM pg_read_binary_file({}, {}, {}, true) AS chunk WHERE chunk IS NOT NULL)",
+        quote_literal(path), bytes.size(), chunk_bytes);
+    ASSIGN_OR_RETURN(const PqResult result, client.run_query(active, active.primary, query));
+    const std::optional<std::string> chunk = decode_base64(result.get_text(0, 0));
+    if (result.rows.empty() || !chunk) {
+      return make_error(ErrorCode::kNotFound, "{} does not have {}", active.primary.name, path);
+    }
+    bytes += *chunk;
+    has_more = chunk->size() == chunk_bytes && bytes.size() < max_bytes;
+  }
+  return bytes;
 }
 
 }  // namespace walwitness::postgres

@@ -12,11 +12,24 @@ namespace walwitness::postgres {
 Result<bool> has_diverged_wal(const std::filesystem::path& wal_directory,
                               const ClusterMetadata& control, const ClusterMetadata& primary);
 
-/// Copies the committed log that replica `node` lacks after pg_rewind from the witness. A server
-/// accepts no connection until it has replayed that, so no controller could repoint it if the
-/// witness moved first. `primary` is the primary's state before pg_rewind began.
+/// Copies the committed log that a node lacks after pg_rewind, from the witness or else the
+/// primary. A server accepts no connection until it has replayed that, so no controller could
+/// repoint it if the witness moved first. `primary` is the primary's state before pg_rewind began.
 Status fetch_missing_wal(ClusterClient& client, const Configuration& active,
-                         const std::string& node, const NodeState& primary,
+                         const NodeState& primary, Lsn fork_lsn,
                          const std::filesystem::path& wal_directory);
+
+/// Copies each segment that `wal_directory` lacks from the primary, from the one that contains
+/// `begin_lsn` to the last one that is complete at `end_lsn`.
+Status fetch_primary_segments(ClusterClient& client, const Configuration& active,
+                              const ClusterMetadata& metadata, Lsn begin_lsn, Lsn end_lsn,
+                              const std::filesystem::path& wal_directory);
+
+/// Returns the file that replay reads for `lsn`: the one of the segment's newest timeline.
+std::string get_replayed_file_name(const ClusterMetadata& metadata, Lsn lsn);
+
+/// Returns up to `max_bytes` of a file in the primary's data directory, or kNotFound.
+Result<std::string> read_primary_file(ClusterClient& client, const Configuration& active,
+                                      const std::string& path, uint64_t max_bytes = UINT64_MAX);
 
 }  // namespace walwitness::postgres

@@ -9,7 +9,9 @@
 #include "io/file_descriptor.h"
 #include "io/local_files.h"
 #include "postgres/naming.h"
+#include "postgres/rewind_protocol.h"
 #include "postgres_control/copy_monitor.h"
+#include "postgres_control/failover_slots.h"
 #include "postgres_control/local_wal.h"
 #include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
@@ -45,6 +47,16 @@ void link_or_copy_file(const filesystem::path& source, const filesystem::path& t
   std::error_code error;
   filesystem::create_hard_link(source, target, error);
   if (error) filesystem::copy_file(source, target);
+}
+
+/// The server removes the status file of an archived segment only together with that segment.
+void remove_orphaned_status_files(const filesystem::path& wal_directory) {
+  for (const auto& entry : filesystem::directory_iterator(wal_directory / "archive_status")) {
+    const filesystem::path& path = entry.path();
+    if (path.extension() == ".done" && !filesystem::exists(wal_directory / path.stem())) {
+      filesystem::remove(path);
+    }
+  }
 }
 
 /// Keeps the node's configuration files in a work directory beside the data directory until the
@@ -83,6 +95,7 @@ class Rejoin {
     RETURN_IF_ERROR(check_directory());
     RETURN_IF_ERROR(restore_data());
     RETURN_IF_ERROR(configure_standby());
+    if (is_incomplete()) copy_slots();
     filesystem::remove(work_directory_ / kIncompleteMarker);
     RETURN_IF_ERROR(sync_path(work_directory_));
     filesystem::remove_all(work_directory_);
@@ -191,12 +204,15 @@ class Rejoin {
   }
 
   Status restore_data() {
-    ASSIGN_OR_RETURN(const bool is_broken, is_slot_broken());
     const bool was_incomplete = is_incomplete();
     if (!was_incomplete) RETURN_IF_ERROR(save_local_files());
-    if (!request_.needs_base_backup && !is_broken && !was_incomplete && !directory_.is_empty()) {
+    if (!request_.needs_base_backup && !was_incomplete && !directory_.is_empty()) {
       Status status = reuse_data();
-      if (status) return is_incomplete() ? finish_rewind() : Status{};
+      if (status && is_incomplete()) {
+        RETURN_IF_ERROR(confirm_copied_log());
+        status = complete_rewound_log();
+      }
+      if (status) return {};
       // A copy of the whole database is no remedy for a primary that does not answer.
       const ErrorCode code = status.error().code;
       if (code == ErrorCode::kTimeout || code == ErrorCode::kUnavailable ||
@@ -204,18 +220,34 @@ class Rejoin {
         return status;
       report_progress("the existing data cannot be reused: " + status.error().message);
     }
+    ASSIGN_OR_RETURN(const bool is_broken, is_slot_broken());
     if (is_broken) RETURN_IF_ERROR(begin_resync());
     return replace_data();
   }
 
-  Status finish_rewind() {
-    RETURN_IF_ERROR(confirm_copied_log());
-    const Status status = fetch_missing_wal(client_, active_, request_.node, primary_,
-                                            directory_.get_path() / "pg_wal");
+  /// The slot stays at the fork until the server has replayed its local WAL. If it could break
+  /// meanwhile, a resync moves it to the end of the log, and the node gets the WAL up to there now.
+  Status complete_rewound_log() {
+    ASSIGN_OR_RETURN(const StreamStatus witness, client_.get_stream_status(active_));
+    ASSIGN_OR_RETURN(const SlotStatus own, client_.get_slot_status(active_, request_.node));
+    const bool is_near_cap =
+        own.slot.flush_lsn + witness.effective_cap_bytes / 4 < witness.commit_lsn;
+    const bool may_break = std::ranges::any_of(witness.slots, [](const SlotStatus& other) {
+      return other.is_connected && other.slot.state == SlotState::kActive;
+    });
+    const bool needs_resync = own.slot.state == SlotState::kBroken || (is_near_cap && may_break);
+    if (needs_resync) RETURN_IF_ERROR(begin_resync());
+    Status status =
+        fetch_missing_wal(client_, active_, primary_, fork_lsn_, directory_.get_path() / "pg_wal");
+    if (status || needs_resync || own.slot.state == SlotState::kResyncing) return status;
     // The rewound data is valid without it, and a failure would cost a base backup.
-    if (!status)
-      report_progress("the server must stream WAL before it opens: " + status.error().message);
+    report_progress("the server must stream WAL before it opens: " + status.error().message);
     return {};
+  }
+
+  void copy_slots() {
+    const Status status = copy_failover_slots(client_, active_, primary_.metadata, directory_);
+    if (!status) report_progress("a failover slot was not copied: " + status.error().message);
   }
 
   Result<bool> is_slot_broken() {
@@ -290,6 +322,9 @@ class Rejoin {
 
   Status reuse_data() {
     ASSIGN_OR_RETURN(ControlData data, directory_.read_control_data());
+    fork_lsn_ = find_timeline_divergence(data.metadata, primary_.metadata);
+    ASSIGN_OR_RETURN(const bool is_broken, is_slot_broken());
+    if (is_broken) RETURN_IF_ERROR(check_fork_segment(data));
     if (!data.was_standby && !data.is_shut_down) {
       if (directory_.has_file("backup_label")) {
         return make_error(ErrorCode::kCorruption, "it is a backup that has not been recovered");
@@ -303,20 +338,33 @@ class Rejoin {
       report_progress("the node is already a standby on the stream's history");
       return {};
     }
-    const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
-    RETURN_IF_ERROR(check_common_log(data.metadata, fork_lsn));
+    RETURN_IF_ERROR(check_common_log(data.metadata, fork_lsn_));
+    if (is_broken) RETURN_IF_ERROR(begin_resync());
     // Before a checkpoint, pg_rewind 15 can read the primary's previous timeline.
     RETURN_IF_ERROR(client_.run_query(active_, active_.primary, "CHECKPOINT", request_.timeout));
     ASSIGN_OR_RETURN(
         ConnectionParameters login,
         make_login(active_, active_.primary.address, get_setting(active_, kAdminUserSetting)));
     login["dbname"] = get_setting(active_, kDatabaseSetting);
-    login["options"] = "-c walwitness.administrative=on";
+    login["options"] =
+        fmt::format("-c walwitness.administrative=on -c {}={}", kRewindSegmentSetting,
+                    fork_lsn_.value / data.metadata.segment_bytes);
     RETURN_IF_ERROR(mark_incomplete());
-    return rewind_and_keep_log(format_conninfo(login), data.metadata, fork_lsn);
+    return rewind_and_keep_log(format_conninfo(login), data.metadata, fork_lsn_);
   }
 
-  /// pg_rewind deletes the segments that the primary has recycled, even those after the redo
+  /// With a broken slot, only a rewind can supply the missing WAL, and only from the primary.
+  Status check_fork_segment(const ControlData& data) {
+    ASSIGN_OR_RETURN(const bool is_on_history, is_standby_on_history(data));
+    if (is_on_history || fork_lsn_ == kMaxLsn) {
+      return make_error(ErrorCode::kLogNotRetained, "its slot is broken");
+    }
+    const std::string path = "pg_wal/" + get_replayed_file_name(primary_.metadata, fork_lsn_);
+    RETURN_IF_ERROR(read_primary_file(client_, active_, path, /*max_bytes=*/1));
+    return {};
+  }
+
+  /// pg_rewind deletes the segments that the primary does not list, even those after the redo
   /// position of the last common checkpoint, where the node's replay starts.
   Status rewind_and_keep_log(const std::string& conninfo, const ClusterMetadata& metadata,
                              Lsn fork_lsn) {
@@ -341,28 +389,19 @@ class Rejoin {
       if (filesystem::exists(wal_directory / name)) continue;
       link_or_copy_file(kept_directory / name, wal_directory / name);
     }
-    RETURN_IF_ERROR(check_replay_log(fork_lsn));
+    RETURN_IF_ERROR(fetch_replay_log(fork_lsn));
+    remove_orphaned_status_files(wal_directory);
     return directory_.sync_files();
   }
 
   /// Without the WAL from its redo position, a rewound server would wait forever.
-  Status check_replay_log(Lsn fork_lsn) const {
+  Status fetch_replay_log(Lsn fork_lsn) {
     constexpr std::string_view kPrefix = "START WAL LOCATION: ";
     ASSIGN_OR_RETURN(const std::string label, read_file(directory_.get_path() / "backup_label"));
     const std::string location = label.substr(std::min(kPrefix.size(), label.size()));
     ASSIGN_OR_RETURN(const Lsn redo_lsn, parse_lsn(location.substr(0, location.find(' '))));
-    const ClusterMetadata& metadata = primary_.metadata;
-    const uint64_t segment_bytes = metadata.segment_bytes;
-    for (Lsn lsn = get_segment_start(redo_lsn, segment_bytes); lsn + segment_bytes <= fork_lsn;
-         lsn += segment_bytes) {
-      const TimelineId timeline = get_timeline_at(metadata, lsn + (segment_bytes - 1)).timeline;
-      const std::string name = get_segment_file_name(timeline, lsn, segment_bytes);
-      if (!directory_.has_file("pg_wal/" + name)) {
-        return make_error(ErrorCode::kLogNotRetained, "neither node has {}, which its replay needs",
-                          name);
-      }
-    }
-    return {};
+    return fetch_primary_segments(client_, active_, primary_.metadata, redo_lsn, fork_lsn,
+                                  directory_.get_path() / "pg_wal");
   }
 
   /// pg_rewind trusts timeline IDs, and would corrupt a node whose log forked before `fork_lsn`.
@@ -482,6 +521,8 @@ class Rejoin {
   filesystem::path work_directory_;
   Configuration active_;
   NodeState primary_;
+  /// Where the node's history leaves the primary's. Set by reuse_data.
+  Lsn fork_lsn_;
 };
 
 }  // namespace

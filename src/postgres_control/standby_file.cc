@@ -33,6 +33,10 @@ Result<std::string> make_standby_file(const Configuration& configuration, const 
   }
   const WalSource source = make_witness_source(configuration, witness_address, node);
   ASSIGN_OR_RETURN(auto settings, make_standby_settings(configuration, node, source, old_conninfo));
+  // Slot synchronization needs a database, and a former primary may have had no primary_conninfo.
+  ConnectionParameters parameters = parse_conninfo(settings["primary_conninfo"]);
+  parameters.try_emplace("dbname", get_setting(configuration, kDatabaseSetting));
+  settings["primary_conninfo"] = format_conninfo(parameters);
   settings["synchronous_standby_names"] = get_witness_name(configuration.term);
   for (const auto& [name, value] : settings) {
     // A configuration file has the escapes of an E'' literal.

@@ -7,6 +7,7 @@
 #include "postgres_module/interrupts.h"
 #include "postgres_module/output.h"
 #include "postgres_module/replay.h"
+#include "postgres_module/rewind_filter.h"
 #include "postgres_module/routing.h"
 #include "postgres_module/sender.h"
 #include "postgres_module/server_headers.h"
@@ -205,6 +206,7 @@ void start_executor(QueryDesc* query, int flags) {
 template <typename... Arguments>
 void run_executor(QueryDesc* query, Arguments... arguments) {
   set_error_exemption(is_exempt_statement(is_data_plan(query->plannedstmt)));
+  install_rewind_filter(query);
   next_executor_run(query, arguments...);
   // statement_timeout still applies here.
   if (has_overlapped_read) confirm_output();

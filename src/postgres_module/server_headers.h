@@ -15,6 +15,7 @@ extern "C" {
 #include <access/xact.h>
 #include <access/xlog.h>
 #include <access/xlog_internal.h>
+#include <access/xlogarchive.h>
 #include <access/xloginsert.h>
 #include <access/xlogrecovery.h>
 #include <catalog/objectaccess.h>

@@ -102,6 +102,58 @@ def test_rewind_needs_the_wal_of_a_checkpoint_that_spans_segments(start_postgres
     assert lab.count_base_backups() == int(is_removed)
 
 
+def get_wal_file_name(lab, name):
+    return lab.query(name, "SELECT pg_walfile_name(pg_current_wal_lsn())")[0]
+
+
+def test_deposed_primary_keeps_the_wal_for_a_rewind_across_its_checkpoints(start_postgres):
+    lab, workload = start_postgres()
+    lab.write_log(40)
+    lab.wait_for_stream("the log is released", lambda entry: entry["start_lsn"] >= 48 << 20)
+    lab.run_lab("partition", HOME_NODE)
+    lab.wait_for_new_primary(HOME_NODE)
+    lab.query(HOME_NODE, "CHECKPOINT")
+    lab.kill_nodes(HOME_NODE)
+    lab.run_lab("heal")
+    lab.start_nodes(HOME_NODE)
+    workload.verify_nodes()
+    assert lab.count_base_backups() == 0
+
+
+def test_rewind_does_not_copy_recycled_segments(start_postgres):
+    lab, workload = start_postgres()
+    lab.kill_nodes(HOME_NODE)
+    primary = lab.wait_for_new_primary(HOME_NODE)
+    workload.wait_for_commits()
+    future_name = get_wal_file_name(lab, primary)[:-2] + "F0"
+    (lab.get_data_directory(primary) / "pg_wal" / future_name).write_bytes(bytes(16 << 20))
+    lab.start_nodes(HOME_NODE)
+    assert not (lab.get_data_directory(HOME_NODE) / "pg_wal" / future_name).exists()
+    workload.verify_nodes()
+    assert lab.count_base_backups() == 0
+
+
+@pytest.mark.parametrize("is_wal_kept", [True, False], ids=["kept", "removed"])
+def test_former_primary_with_a_broken_slot_is_rewound_if_the_primary_has_the_wal(
+    start_postgres, is_wal_kept
+):
+    lab, workload = start_postgres("--stream-cap=32MiB")
+    lab.kill_nodes(HOME_NODE)
+    primary = lab.wait_for_new_primary(HOME_NODE)
+    workload.wait_for_commits()
+    fork_path = lab.get_data_directory(primary) / "pg_wal" / get_wal_file_name(lab, primary)
+    lab.alter_system(primary, "wal_keep_size", "1GB" if is_wal_kept else "0")
+    lab.write_log(64)
+    lab.wait_for_replica_state(HOME_NODE, "broken")
+    wait_until(
+        lambda: lab.query(primary, "CHECKPOINT") or fork_path.exists() == is_wal_kept,
+        f"{primary} removes unneeded WAL",
+    )
+    lab.start_nodes(HOME_NODE)
+    workload.verify_nodes()
+    assert lab.count_base_backups() == int(not is_wal_kept)
+
+
 def test_rejoin_that_is_killed_after_each_program_finishes(
     start_postgres, server_directory, monkeypatch
 ):

@@ -238,7 +238,12 @@ def test_retention_slot_follows_the_slowest_standby_within_its_limit(postgres_st
         wait_until(lambda: is_expected(get_retained_lsn()), "the retention slot moves")
 
     stream.commit_rows(20000)
+    primary.admin.execute("CHECKPOINT")
+    redo_lsn = parse_lsn(primary.query("SELECT redo_lsn::text FROM pg_control_checkpoint()"))
+    stream.commit_rows(20000)
     end_lsn = stream.wait_until_current()
+    wait_for_retained_lsn(lambda lsn: lsn == redo_lsn)
+    primary.admin.execute("CHECKPOINT")
     wait_for_retained_lsn(lambda lsn: lsn == get_segment_start(end_lsn))
     standby.stop_server(signal.SIGINT)
     stream.commit_rows(60000)

@@ -1,0 +1,10 @@
+/// What `rejoin` and walwitness.so agree on. Depends on neither's other headers.
+#pragma once
+
+namespace walwitness::postgres {
+
+/// The number of the first WAL segment that a pg_rewind session needs. The name is outside the
+/// module's reserved prefix, so that a server with an older module accepts it too.
+inline constexpr char kRewindSegmentSetting[] = "walwitness_rewind.first_segment";
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,164 @@
+#include "postgres_control/failover_slots.h"
+
+#include <fmt/ranges.h>
+
+#include <cstring>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/units.h"
+#include "io/local_files.h"
+#include "postgres_control/local_wal.h"
+#include "postgres_control/statements.h"
+
+namespace walwitness::postgres {
+namespace {
+
+namespace filesystem = std::filesystem;
+
+constexpr std::string_view kUsableSlotQuery = R"(
+SELECT slot_name::text FROM pg_replication_slots AS slot
+WHERE to_jsonb(slot) @> '{"failover": true, "temporary": false, "invalidation_reason": null}')";
+
+constexpr std::string_view kLostSlotFormat = R"(
+SELECT format('its promotion would lose the failover slot %s; %s', name, CASE
+    WHEN current_setting('wal_level') <> 'logical' THEN 'set wal_level = logical and restart it'
+    WHEN NOT current_setting('hot_standby_feedback')::bool THEN 'set hot_standby_feedback = on'
+    WHEN NOT current_setting('sync_replication_slots')::bool THEN 'set sync_replication_slots = on'
+    WHEN current_setting('primary_conninfo') !~ 'dbname' THEN 'add dbname to primary_conninfo'
+    ELSE 'let the slot''s consumer advance, and see the server''s log' END)
+FROM unnest(ARRAY[{}]::text[]) AS name WHERE name NOT IN ({}))";
+
+/// A slot that needs more WAL is left to PostgreSQL, because the copy would delay the repair.
+constexpr uint64_t kMaxSlotLagBytes = kGiB;
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(5);
+
+/// The file pg_replslot/NAME/state of versions 17 and 18.
+struct SlotFile {
+  static constexpr uint32_t kVersion = 5;
+
+  uint32_t magic;
+  /// Covers the following fields.
+  uint32_t checksum;
+  uint32_t version;
+  char identity_and_horizons[84];
+  uint64_t restart_lsn;
+  uint32_t invalidation_cause;
+  uint32_t padding;
+  uint64_t confirmed_flush_lsn;
+  char decoding_options[73];
+  bool is_synchronized;
+  char end[6];
+
+  std::string_view get_bytes() const {
+    return {reinterpret_cast<const char*>(this), sizeof(*this)};
+  }
+  uint32_t compute_own_checksum() const {
+    return compute_checksum(get_bytes().substr(offsetof(SlotFile, version)));
+  }
+};
+static_assert(sizeof(SlotFile) == 200 && offsetof(SlotFile, is_synchronized) == 193);
+
+Result<SlotFile> read_slot_file(ClusterClient& client, const Configuration& active,
+                                const std::string& name) {
+  const std::string path = fmt::format("pg_replslot/{}/state", name);
+  ASSIGN_OR_RETURN(const std::string bytes, read_primary_file(client, active, path));
+  SlotFile file{};
+  std::memcpy(&file, bytes.data(), std::min(bytes.size(), sizeof(file)));
+  if (bytes.size() == sizeof(file) && file.version == SlotFile::kVersion &&
+      file.checksum == file.compute_own_checksum()) {
+    return file;
+  }
+  return make_error(ErrorCode::kCorruption, "{} has an unknown format (size={}, version={})", path,
+                    bytes.size(), file.version);
+}
+
+/// Decoding that starts at `restart_lsn` without the snapshot of that position can skip
+/// transactions. A slot that has never advanced has none, and needs none.
+Status copy_snapshot(ClusterClient& client, const Configuration& active, const std::string& name,
+                     Lsn restart_lsn, const DataDirectory& directory) {
+  const std::string path =
+      fmt::format("pg_logical/snapshots/{:X}-{:X}.snap", restart_lsn.value >> 32,
+                  static_cast<uint32_t>(restart_lsn.value));
+  const Result<std::string> bytes = read_primary_file(client, active, path);
+  if (bytes) return write_file(directory.get_path() / path, *bytes);
+  if (bytes.error().code != ErrorCode::kNotFound) return make_error(bytes.error());
+  const std::string query =
+      fmt::format("SELECT FROM pg_replication_slots WHERE slot_name = {} AND restart_lsn = '{}'",
+                  quote_literal(name), format_lsn(restart_lsn));
+  ASSIGN_OR_RETURN(const PqResult result, client.run_query(active, active.primary, query));
+  if (!result.rows.empty()) return {};
+  return make_error(ErrorCode::kConflict, "slot {} has advanced, and {} is gone", name, path);
+}
+
+Status copy_slot(ClusterClient& client, const Configuration& active,
+                 const ClusterMetadata& metadata, const DataDirectory& directory,
+                 const std::string& name) {
+  ASSIGN_OR_RETURN(SlotFile file, read_slot_file(client, active, name));
+  const Lsn restart_lsn{file.restart_lsn};
+  RETURN_IF_ERROR(copy_snapshot(client, active, name, restart_lsn, directory));
+  Lsn commit_lsn;
+  RETURN_IF_ERROR(client.wait_until(kConfirmationTimeout, [&]() -> Status {
+    ASSIGN_OR_RETURN(const StreamStatus witness, client.get_stream_status(active));
+    commit_lsn = witness.commit_lsn;
+    if (commit_lsn >= Lsn{file.confirmed_flush_lsn}) return {};
+    return make_error(ErrorCode::kTimeout, "slot {} is ahead of the witness", name);
+  }));
+  if (commit_lsn - restart_lsn > kMaxSlotLagBytes) {
+    return make_error(ErrorCode::kNoSpace, "slot {} needs more than {} of WAL", name,
+                      format_size(kMaxSlotLagBytes));
+  }
+  RETURN_IF_ERROR(fetch_primary_segments(client, active, metadata, restart_lsn, commit_lsn,
+                                         directory.get_path() / "pg_wal"));
+  file.is_synchronized = true;
+  file.checksum = file.compute_own_checksum();
+  // The server deletes a directory with this suffix when it starts.
+  const filesystem::path slot_directory = directory.get_path() / "pg_replslot" / name;
+  const filesystem::path temporary_directory = slot_directory.string() + ".tmp";
+  filesystem::create_directory(temporary_directory, directory.get_path());
+  RETURN_IF_ERROR(write_file(temporary_directory / "state", file.get_bytes()));
+  filesystem::rename(temporary_directory, slot_directory);
+  return sync_path(slot_directory.parent_path());
+}
+
+/// With other settings the server would not start, or the copies would retain WAL forever.
+Result<bool> can_synchronize_slots(const DataDirectory& directory, size_t slot_count) {
+  for (const auto& [setting, required_value] : {std::pair{"sync_replication_slots", "on"},
+                                                {"hot_standby_feedback", "on"},
+                                                {"wal_level", "logical"}}) {
+    ASSIGN_OR_RETURN(const std::string value, directory.read_setting(setting));
+    if (value != required_value) return false;
+  }
+  ASSIGN_OR_RETURN(const std::string limit, directory.read_setting("max_replication_slots"));
+  return slot_count <= parse_unsigned("max_replication_slots", limit).value_or(0);
+}
+
+}  // namespace
+
+std::string_view get_usable_slot_query() {
+  return kUsableSlotQuery;
+}
+
+std::string make_lost_slot_query(const std::vector<std::string>& names) {
+  std::vector<std::string> literals;
+  literals.reserve(names.size());
+  for (const std::string& name : names) literals.push_back(quote_literal(name));
+  return fmt::format(kLostSlotFormat, fmt::join(literals, ", "), kUsableSlotQuery);
+}
+
+Status copy_failover_slots(ClusterClient& client, const Configuration& active,
+                           const ClusterMetadata& metadata, const DataDirectory& directory) {
+  ASSIGN_OR_RETURN(const PqResult slots,
+                   client.run_query(active, active.primary, std::string(kUsableSlotQuery)));
+  if (slots.rows.empty()) return {};
+  ASSIGN_OR_RETURN(const bool can_synchronize, can_synchronize_slots(directory, slots.rows.size()));
+  Status first_failure;
+  for (size_t row_index = 0; can_synchronize && row_index < slots.rows.size(); ++row_index) {
+    const Status status =
+        copy_slot(client, active, metadata, directory, slots.get_text(row_index, 0));
+    if (first_failure) first_failure = status;
+  }
+  return first_failure;
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,23 @@
+/// Logical slots with `failover = true`, which PostgreSQL 17 and later copy to the standbys.
+#pragma once
+
+#include "postgres_control/cluster_client.h"
+#include "postgres_control/data_directory.h"
+
+namespace walwitness::postgres {
+
+/// Returns the name of each failover slot that is usable on a primary, or would be after a
+/// standby's promotion. Runs on every version.
+std::string_view get_usable_slot_query();
+
+/// Returns a query for a standby, with a row for each of `names` that its promotion would lose.
+std::string make_lost_slot_query(const std::vector<std::string>& names);
+
+/// pg_rewind and a base backup leave a node without slots, and PostgreSQL discards a new copy at a
+/// promotion until the slot's consumer has advanced. So this gives the stopped node a usable copy
+/// of each slot, if its configuration synchronizes them. The node's data must be older than the
+/// call. A failure leaves only complete copies.
+Status copy_failover_slots(ClusterClient& client, const Configuration& active,
+                           const ClusterMetadata& metadata, const DataDirectory& directory);
+
+}  // namespace walwitness::postgres
