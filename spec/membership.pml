@@ -7,8 +7,9 @@
 #define ACTIVE_PRIMARY primaries[registry.term]
 #define MAY_EDIT \
   (registry.revision < MAX_REVISION && registry.term < MAX_TERM && \
-   (!is_claimed || !HAS(EDIT_FENCE)) && \
-   (PASSES_POLL || is_poll_outdated || !HAS(POLL_BEFORE_EDIT)))
+   (!is_claimed || !HAS(EDIT_FENCE)))
+#define HAS_POLLED (PASSES_POLL || is_poll_outdated)
+#define MAY_CONSUME_TERM (MAY_EDIT && (HAS_POLLED || !HAS(POLL_BEFORE_EDIT)))
 #define HAS_OTHER_COUNTED \
   (registry.states[(host + 1) % HOST_COUNT] == COUNTED || \
    registry.states[(host + LAST_HOST) % HOST_COUNT] == COUNTED)
@@ -25,6 +26,14 @@ inline finish_edit() {
   :: HAS(DROP_COMPARE) -> clear_removal()
   :: else
   fi
+}
+
+inline consume_term() {
+  if
+  :: ROLLBACK && HAS(CONSUMED_TERM) -> registry.claimed_term++; registry.claim_id = has_rolled_back
+  :: else
+  fi;
+  finish_edit()
 }
 
 inline join_host() {
@@ -52,8 +61,8 @@ proctype run_membership(byte host) {
   do
   /* The copy before the first edit may be empty: a gap is the worse case. */
   :: d_step {
-       MAY_EDIT && STATE == ABSENT ->
-       join_host(); STATE = JOINING; registry.is_current[host] = true; finish_edit();
+       MAY_CONSUME_TERM && STATE == ABSENT ->
+       join_host(); STATE = JOINING; registry.is_current[host] = true; consume_term();
        HOST.added_revision = (ROLLBACK -> registry.revision : 0)
      }
   :: d_step {
@@ -61,8 +70,8 @@ proctype run_membership(byte host) {
        STATE = COUNTED; finish_edit()
      }
   :: d_step {
-       MAY_EDIT && (STATE == JOINING || STATE == COUNTED) && HAS_OTHER_COUNTED ->
-       STATE = LEAVING; finish_edit()
+       MAY_CONSUME_TERM && (STATE == JOINING || STATE == COUNTED) && HAS_OTHER_COUNTED ->
+       STATE = LEAVING; consume_term()
      }
   /* FenceWitnesses. */
   :: d_step {
@@ -116,9 +125,11 @@ proctype run_marks() {
   do
   :: d_step {
        ROLLBACK && PASSES_POLL && !is_claimed ->
-       mark_revision = registry.revision; mark_digest = DIGEST
+       mark_claimed_term = registry.claimed_term;
+       mark_claim_id = registry.claim_id;
+       mark_revision = registry.revision
      }
-  /* An edit of the replicas or the limits. */
+  /* An edit of the replicas or the limits, which needs no poll. */
   :: d_step { ROLLBACK && MAY_EDIT -> finish_edit() }
   od
 }
@@ -220,9 +231,10 @@ inline start_term(host, end_lsn) {
 proctype run_attempts() {
   byte end_lsn, witness;
   do
+  /* The claim is claimed_term + 1, and its mark must be stored before the seal. */
   :: d_step {
-       !is_claimed && registry.term < MAX_TERM &&
-       (PASSES_POLL || (is_poll_outdated && !HAS(CLAIM_MARK))) ->
+       !is_claimed && registry.term < MAX_TERM && HAS_POLLED &&
+       registry.claimed_term >= mark_claimed_term ->
        is_claimed = true;
        for (cursor : 0 .. LAST_HOST) {
          answers.is_awaited[cursor] =
@@ -300,7 +312,6 @@ init {
        }
     :: skip
     fi;
-    mark_digest = (ROLLBACK -> DIGEST : 0);
     for (host : 0 .. LAST_HOST) { run run_host(host); run run_membership(host) }
     for (host : 1 .. MAX_TERM - 1) { run run_primary(host) }
     run run_registry();

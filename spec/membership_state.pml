@@ -60,8 +60,8 @@
 #define MARK_BEFORE_COUNT 27
 #define SEAL_JOINING 28
 #define POLL_BEFORE_EDIT 29
-#define MARK_DIGEST 30
-#define CLAIM_MARK 31
+#define CLAIM_ID 30
+#define CONSUMED_TERM 31
 #define BARRIER_COMPARE 32
 #define MARK_BEFORE_BARRIER 33
 #define LEAVING_GIVES_NO_FLOOR 34
@@ -74,6 +74,9 @@
 typedef Configuration {
   byte term;
   byte revision;
+  /* Both are tracked only with ROLLBACK. An ID differs between the two histories of the registry. */
+  byte claimed_term;
+  bool claim_id;
   byte owner;
   byte states[HOST_COUNT];
   /* The host still has the incarnation that the configuration names. */
@@ -122,8 +125,9 @@ Configuration registry;
 bool is_claimed;
 /* An earlier value of `registry`, in a delayed message or in a backup. Its term is 0 if unused. */
 Configuration old_record;
-/* The record that a quorum of hosts has stored. */
-byte mark_revision, mark_digest;
+/* The highest mark that a quorum of hosts has stored. */
+byte mark_claimed_term, mark_revision;
+bool mark_claim_id;
 bool has_rolled_back;
 /* A controller polled the record before the rollback restored it, and has not acted yet. */
 bool is_poll_outdated;
@@ -153,21 +157,22 @@ hidden byte scenario_is_unreachable;
   (old_term == registry.term || end_lsn <= start_lsns[old_term + 1])
 
 #define LAST_HOST (HOST_COUNT - 1)
-#define DIGEST \
-  (16 * registry.states[0] + 4 * registry.states[1] + registry.states[LAST_HOST] + \
-   64 * registry.owner)
+#define HAS_MARKED_CLAIM \
+  (registry.claimed_term == mark_claimed_term && \
+   (registry.claim_id == mark_claim_id || !HAS(CLAIM_ID)))
 #define PASSES_POLL \
-  (registry.revision > mark_revision || \
-   (registry.revision == mark_revision && (!HAS(MARK_DIGEST) || DIGEST == mark_digest)) || \
-   !ROLLBACK)
+  (!ROLLBACK || registry.claimed_term > mark_claimed_term || \
+   (HAS_MARKED_CLAIM && registry.revision >= mark_revision))
 /* A controller may have stored the mark before a rollback, so a higher one counts too. */
 #define IS_MARKED \
-  (!ROLLBACK || (registry.revision == mark_revision && PASSES_POLL) || \
+  (!ROLLBACK || (HAS_MARKED_CLAIM && registry.revision == mark_revision) || \
    (is_poll_outdated && registry.revision <= mark_revision))
 
 inline copy_record(target, origin) {
   target.term = origin.term;
   target.revision = origin.revision;
+  target.claimed_term = origin.claimed_term;
+  target.claim_id = origin.claim_id;
   target.owner = origin.owner;
   for (cursor : 0 .. LAST_HOST) {
     target.states[cursor] = origin.states[cursor];
