@@ -62,6 +62,16 @@ TEST(CommandsTest, AppliesConditionalAndMultiKeyWrites) {
             "ERR wrong number of arguments for 'mset' command");
 }
 
+TEST(ReplyTest, BecomesOneErrorBeyondItsLimit) {
+  Reply reply;
+  reply.limit_size(13).add_array(2).add_string("abc");
+  EXPECT_EQ(reply.get_text(), "*2\r\n$3\r\nabc\r\n");
+  reply.add_null().add_integer(1);
+  EXPECT_EQ(reply.get_text(),
+            "-ERR the request was executed, but its reply exceeds the 13 bytes that "
+            "--client-memory leaves for it\r\n");
+}
+
 TEST(KeyStoreTest, SnapshotIgnoresLaterWrites) {
   std::mt19937 random(1);
   KeyStore store(16);

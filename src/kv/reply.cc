@@ -4,8 +4,31 @@
 
 namespace walwitness::kv {
 
+Reply Reply::create_discarded() {
+  Reply reply;
+  reply.is_closed_ = true;
+  return reply;
+}
+
+Reply& Reply::limit_size(size_t max_bytes) {
+  max_bytes_ = max_bytes;
+  return *this;
+}
+
+bool Reply::try_grow(size_t byte_count) {
+  if (!is_closed_ && text_.size() + byte_count > max_bytes_) {
+    is_closed_ = true;
+    text_ = fmt::format(
+        "-ERR the request was executed, but its reply exceeds the {} bytes that --client-memory "
+        "leaves for it\r\n",
+        max_bytes_);
+    text_.shrink_to_fit();
+  }
+  return !is_closed_;
+}
+
 Reply& Reply::add_line(char prefix, std::string_view content) {
-  text_.append(1, prefix).append(content).append("\r\n");
+  if (try_grow(content.size() + 3)) text_.append(1, prefix).append(content).append("\r\n");
   return *this;
 }
 
@@ -25,20 +48,18 @@ Reply& Reply::add_integer(int64_t value) {
 }
 
 Reply& Reply::add_string(std::string_view value) {
-  if (text_.size() + value.size() > kMaxBytes) {
-    return add_error(fmt::format("ERR the reply exceeds {} bytes", kMaxBytes));
-  }
-  add_line('$', std::to_string(value.size()));
-  text_.append(value).append("\r\n");
+  return add_sized('$', value);
+}
+
+Reply& Reply::add_sized(char prefix, std::string_view content) {
+  add_line(prefix, std::to_string(content.size()));
+  if (try_grow(content.size() + 2)) text_.append(content).append("\r\n");
   return *this;
 }
 
 Reply& Reply::add_verbatim_text(std::string_view text) {
   if (protocol_ == Protocol::kResp2) return add_string(text);
-  const std::string content = fmt::format("txt:{}", text);
-  add_line('=', std::to_string(content.size()));
-  text_.append(content).append("\r\n");
-  return *this;
+  return add_sized('=', fmt::format("txt:{}", text));
 }
 
 Reply& Reply::add_null() {

@@ -14,9 +14,11 @@ enum class Protocol : uint8_t { kResp2 = 2, kResp3 = 3 };
 class Reply {
  public:
   explicit Reply(Protocol protocol = Protocol::kResp2) : protocol_(protocol) {}
+  /// Returns a reply that stays empty, for commands whose result nobody awaits.
+  static Reply create_discarded();
 
-  /// A value that would make the reply exceed this size is replaced by an error.
-  static constexpr size_t kMaxBytes = 512 * kMiB;
+  /// A reply that grows beyond `max_bytes` becomes a single error.
+  Reply& limit_size(size_t max_bytes);
 
   Reply& add_status(std::string_view status);
   /// Control characters in `message` are replaced, since it can quote a client's text.
@@ -37,8 +39,14 @@ class Reply {
 
  private:
   Reply& add_line(char prefix, std::string_view content);
+  Reply& add_sized(char prefix, std::string_view content);
+  /// Returns false, and replaces the reply, if `byte_count` more bytes exceed the limit.
+  bool try_grow(size_t byte_count);
 
   Protocol protocol_;
+  size_t max_bytes_ = SIZE_MAX;
+  /// Further values are dropped.
+  bool is_closed_ = false;
   std::string text_;
 };
 

@@ -52,27 +52,29 @@ void Server::record_memory_usage(uint64_t session_id, size_t byte_count) {
 void Server::apply_record(Lsn end_lsn, std::string_view payload) {
   if (has_failed_) return;
   const bool is_awaited = !appended_writes_.empty() && appended_writes_.front().end_lsn == end_lsn;
-  Reply reply(is_awaited ? appended_writes_.front().protocol : Protocol::kResp2);
+  Session* session = is_awaited ? find_session(appended_writes_.front().session_id) : nullptr;
+  Reply reply = session != nullptr ? session->begin_write_reply(appended_writes_.front().write_index)
+                                   : Reply::create_discarded();
   if (const Status status = execute_commands(store_, payload, reply); !status) {
     return handle_failure(
         {status.error().code, fmt::format("cannot apply the record that ends at lsn={}: {}",
                                           end_lsn, status.error().message)});
   }
-  if (!is_awaited) return;
-  complete_write(appended_writes_.front(), reply, true);
-  appended_writes_.pop_front();
+  if (session != nullptr) session->complete_write(appended_writes_.front().write_index, reply);
+  if (is_awaited) appended_writes_.pop_front();
 }
 
-void Server::complete_write(const AppendedWrite& write, const Reply& reply, bool is_executed) {
-  const auto session = sessions_.find(write.session_id);
-  if (session != sessions_.end())
-    session->second->complete_write(write.write_index, reply, is_executed);
+Session* Server::find_session(uint64_t session_id) const {
+  const auto session = sessions_.find(session_id);
+  return session != sessions_.end() ? session->second.get() : nullptr;
 }
 
 void Server::fail_writes_above(Lsn end_lsn, std::string_view message) {
   for (; !appended_writes_.empty() && appended_writes_.back().end_lsn > end_lsn;
        appended_writes_.pop_back()) {
-    complete_write(appended_writes_.back(), Reply().add_error(message), false);
+    if (Session* session = find_session(appended_writes_.back().session_id)) {
+      session->complete_write(appended_writes_.back().write_index, Reply().add_error(message));
+    }
   }
 }
 

@@ -27,6 +27,7 @@ struct ServerOptions {
   /// At most half of the spare descriptors apply.
   size_t max_connection_count = 10000;
   /// For the requests and replies of all clients. Beyond it, the largest client is disconnected.
+  /// One reply may have half of it.
   uint64_t client_memory_bytes = 256 * kMiB;
 };
 
@@ -52,7 +53,6 @@ class Server final : private StateMachine {
     Lsn end_lsn;
     uint64_t session_id = 0;
     uint64_t write_index = 0;
-    Protocol protocol = Protocol::kResp2;
   };
 
   Server(EventLoop& loop, ServerOptions options, std::function<void(const Error&)> on_failed);
@@ -67,7 +67,7 @@ class Server final : private StateMachine {
   Status restore_chunk(std::string_view chunk) override { return store_.restore_chunk(chunk); }
 
   void accept_connection(std::unique_ptr<Connection> connection);
-  void complete_write(const AppendedWrite& write, const Reply& reply, bool is_executed);
+  Session* find_session(uint64_t session_id) const;
   void fail_writes_above(Lsn end_lsn, std::string_view message);
   void wake_sessions();
   void remove_session(uint64_t session_id);

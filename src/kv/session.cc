@@ -1,5 +1,6 @@
 #include "kv/session.h"
 
+#include "base/arithmetic.h"
 #include "base/check.h"
 #include "base/logging.h"
 
@@ -9,9 +10,10 @@ namespace {
 /// A connection is not read while it has more than this waiting to start, or waiting to be sent.
 constexpr size_t kMaxWaitingRequestCount = 4096;
 constexpr size_t kMaxWaitingRequestBytes = 4 * kMiB;
-constexpr size_t kMaxOutputBytes = 256 * kMiB;
 constexpr size_t kMaxHeldOutputBytes = 4 * kMiB;
 constexpr size_t kMaxPendingWriteCount = 65536;
+/// A status or a number always fits.
+constexpr size_t kMinReplyLimitBytes = 256;
 /// A silent client of another stream must not keep one of the limited connections. This is longer
 /// than the TLS handshake timeout, so the peer's name is known by then.
 constexpr Duration kAuthorizationTimeout = std::chrono::seconds(11);
@@ -48,7 +50,7 @@ void Session::schedule_processing() {
 
 /// May destroy the session.
 void Session::process_requests() {
-  while (!requests_.empty() && connection_->get_queued_bytes() < kMaxOutputBytes &&
+  while (!requests_.empty() && !is_output_full() &&
          held_output_bytes_ < kMaxHeldOutputBytes && try_start_request(requests_.front())) {
     request_bytes_ -= requests_.front().held_bytes;
     requests_.pop_front();
@@ -59,7 +61,7 @@ void Session::process_requests() {
   if (!pending_writes_.empty() || !requests_.empty()) {
     const TimePoint deadline =
         pending_writes_.empty() ? requests_.front().deadline : pending_writes_.front().deadline;
-    if (!deadline_timer_->is_started() && connection_->get_queued_bytes() < kMaxOutputBytes) {
+    if (!deadline_timer_->is_started() && !is_output_full()) {
       deadline_timer_->start(deadline - server_.loop_.get_time());
     }
   } else if (is_closing_ && connection_->get_queued_bytes() == 0) {
@@ -73,6 +75,18 @@ size_t Session::count_held_bytes() const {
          (transaction_ ? transaction_->commands.size() : 0) + request_bytes_ +
          pending_writes_.size() * sizeof(PendingWrite) + held_output_bytes_ +
          connection_->get_queued_bytes();
+}
+
+bool Session::is_output_full() const {
+  return connection_->get_queued_bytes() >= server_.options_.client_memory_bytes / 2;
+}
+
+/// The replies of a connection never exceed client_memory_bytes, even if it is the only one.
+size_t Session::get_reply_limit() const {
+  const uint64_t total_bytes = server_.options_.client_memory_bytes;
+  const uint64_t free_bytes =
+      subtract_saturating(total_bytes, connection_->get_queued_bytes() + held_output_bytes_);
+  return std::max(kMinReplyLimitBytes, std::min(total_bytes / 2, free_bytes));
 }
 
 /// The client would take the error for the outcome of a pending write, which can still commit.
@@ -108,9 +122,9 @@ bool Session::try_append_write(Request& request) {
     return true;
   }
   server_.appended_writes_.push_back({*end_lsn, session_id_,
-                                      first_write_index_ + pending_writes_.size(),
-                                      request.reply.get_protocol()});
-  pending_writes_.push_back({request.deadline, request.command_count});
+                                      first_write_index_ + pending_writes_.size()});
+  pending_writes_.push_back(
+      {request.deadline, request.command_count, request.reply.get_protocol()});
   return true;
 }
 
@@ -139,6 +153,7 @@ bool Session::try_expire_request(const Request& request, std::string_view messag
 }
 
 void Session::execute_request(Request& request) {
+  request.reply.limit_size(get_reply_limit());
   if (request.command_count) request.reply.add_array(*request.command_count);
   const Status status = execute_commands(server_.store_, request.commands, request.reply);
   CHECK(status, "a validated command failed: {}", status.error());
@@ -164,16 +179,21 @@ void Session::send_reply(const Reply& reply) {
   held_output_bytes_ += reply.get_text().size();
 }
 
-void Session::complete_write(uint64_t write_index, const Reply& reply, bool is_executed) {
+Reply Session::begin_write_reply(uint64_t write_index) const {
+  if (write_index < first_write_index_) return Reply::create_discarded();
+  const PendingWrite& write = pending_writes_.at(write_index - first_write_index_);
+  Reply reply(write.protocol);
+  reply.limit_size(get_reply_limit());
+  if (write.command_count) reply.add_array(*write.command_count);
+  return reply;
+}
+
+void Session::complete_write(uint64_t write_index, const Reply& reply) {
   if (write_index < first_write_index_) return;
   PendingWrite& write = pending_writes_.at(write_index - first_write_index_);
   write.is_complete = true;
-  const size_t previous_size = write.output.size();
   write.output.insert(0, reply.get_text());
-  if (is_executed && write.command_count) {
-    write.output.insert(0, Reply().add_array(*write.command_count).get_text());
-  }
-  held_output_bytes_ += write.output.size() - previous_size;
+  held_output_bytes_ += reply.get_text().size();
   for (; !pending_writes_.empty() && pending_writes_.front().is_complete; ++first_write_index_) {
     held_output_bytes_ -= pending_writes_.front().output.size();
     connection_->send_copy(pending_writes_.front().output);
@@ -186,8 +206,7 @@ void Session::handle_deadline() {
   while (!pending_writes_.empty() && pending_writes_.front().deadline <= server_.loop_.get_time()) {
     complete_write(first_write_index_,
                    Reply().add_error("TIMEOUT the write is not yet durable on both the primary and "
-                                     "the witness; its outcome is unknown"),
-                   false);
+                                     "the witness; its outcome is unknown"));
   }
   process_requests();
 }

@@ -13,9 +13,10 @@ class Session {
  public:
   Session(Server& server, uint64_t session_id, std::unique_ptr<Connection> connection);
 
-  /// Answers the write, unless it has timed out. `is_executed` is false if `reply` is one error
-  /// for the whole request.
-  void complete_write(uint64_t write_index, const Reply& reply, bool is_executed);
+  /// Returns the reply to which the write's commands add their results.
+  Reply begin_write_reply(uint64_t write_index) const;
+  /// Answers the write, unless it has timed out.
+  void complete_write(uint64_t write_index, const Reply& reply);
   /// Continues with the waiting requests later in this loop iteration.
   void schedule_processing();
   /// Precedes the destruction of a session whose client has not closed it.
@@ -40,6 +41,7 @@ class Session {
   struct PendingWrite {
     TimePoint deadline;
     std::optional<size_t> command_count;
+    Protocol protocol = Protocol::kResp2;
     bool is_complete = false;
     /// Its reply once complete, followed by the replies of later requests that needed no waiting.
     std::string output;
@@ -57,6 +59,9 @@ class Session {
 
   void process_requests();
   size_t count_held_bytes() const;
+  /// Returns true if the client must read before a further request starts.
+  bool is_output_full() const;
+  size_t get_reply_limit() const;
   /// These return false if the request has to wait.
   bool try_start_request(Request& request);
   bool try_append_write(Request& request);

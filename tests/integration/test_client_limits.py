@@ -10,8 +10,9 @@ from pathlib import Path
 
 import psycopg
 import pytest
+import redis
 
-from lab import HOME_NODE, LOG_HOST, TIMEOUT_SECONDS, wait_until
+from lab import EAST_NODE, HOME_NODE, LOG_HOST, TIMEOUT_SECONDS, wait_until
 from postgres_stream import format_address
 
 MIB = 1 << 20
@@ -83,6 +84,25 @@ def test_walkv_disconnects_its_largest_clients(start_lab, connect, request_bytes
     small_client.sendall(b"EXEC\r\n")
     wait_until(lambda: client.get("small") == b"1", "the small client's transaction commits")
     assert read_peak_rss_bytes(primary) - initial_bytes < 600 * MIB
+
+
+def test_replies_of_one_walkv_client_hold_bounded_memory(start_lab, connect):
+    lab = start_lab(*LAB_FLAGS, "--database-flags=--client-memory=16MiB")
+    client = lab.create_client(HOME_NODE)
+    value = os.urandom(MIB)
+    client.set("large", value)
+    initial_bytes = {name: read_peak_rss_bytes(lab.nodes[name]) for name in (HOME_NODE, EAST_NODE)}
+    assert client.mget(["large"] * 7) == [value] * 7
+    with pytest.raises(redis.ResponseError, match="reply exceeds the 8388608 bytes"):
+        client.mget(["large"] * 500)
+    with pytest.raises(redis.ResponseError, match="was executed"):
+        client.pipeline().incr("count").mget(["large"] * 500).execute()
+    transaction = b"MULTI\r\nINCR count\r\nMGET" + b" large" * 7 + b"\r\nEXEC\r\n"
+    connect(lab.nodes[HOME_NODE]["address"], transaction * 100)
+    wait_until(lambda: client.get("count") == b"101", "the unread transactions commit")
+    lab.wait_for_replicas()
+    for name, byte_count in initial_bytes.items():
+        assert read_peak_rss_bytes(lab.nodes[name]) - byte_count < 400 * MIB
 
 
 def test_connections_leave_descriptors_for_the_log(start_lab, connect):
