@@ -75,6 +75,8 @@ struct DatabaseNodeOptions {
   /// up to this long without returning to the loop.
   Duration busy_timeout = std::chrono::minutes(2);
   LogWriterOptions writer;
+  /// How long the database's clients wait for a write. It bounds the backlog of an overload.
+  Duration commit_timeout = std::chrono::seconds(5);
 };
 
 struct DatabaseNodeStatus {
@@ -92,8 +94,11 @@ class DatabaseNode {
   virtual ~DatabaseNode() = default;
 
   /// Appends one record and returns its end; apply_record reports the commit. Fails with
-  /// kNotPrimary unless the role is kPrimary.
-  virtual Result<Lsn> append(std::string_view payload) = 0;
+  /// kNotPrimary unless the role is kPrimary, and with kOverloaded while more writes keep arriving
+  /// than can commit within commit_timeout. `wait_duration` is how long the write has waited.
+  virtual Result<Lsn> append(std::string_view payload, Duration wait_duration = {}) = 0;
+  /// Returns true if writes should wait for handle_space_available. In an overload it returns
+  /// false, and `append` refuses them.
   virtual bool is_full() const = 0;
   /// Succeeds if this node was the primary at some time after the call, and has applied what was
   /// committed then, so that a read of the applied state is linearizable. Fails with kNotPrimary

@@ -36,7 +36,8 @@ enum class ErrorCode : uint16_t {
   kHistoryDiverged,
   kResyncRequired,
   kNotPrimary,
-  kDataLoss,  ///< The operation could lose committed log.
+  kDataLoss,    ///< The operation could lose committed log.
+  kOverloaded,  ///< The write was refused, and has no effect. Retry after a delay.
 };
 
 std::string_view get_error_name(ErrorCode code);

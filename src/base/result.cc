@@ -13,8 +13,8 @@ std::string_view get_error_name(ErrorCode code) {
        "conflict",          "wrong_system_id",  "stale_term",
        "wrong_incarnation", "log_gap",          "log_overwrite",
        "log_not_retained",  "history_diverged", "resync_required",
-       "not_primary",       "data_loss"});
-  static_assert(kNames.size() == static_cast<size_t>(ErrorCode::kDataLoss) + 1);
+       "not_primary",       "data_loss",        "overloaded"});
+  static_assert(kNames.size() == static_cast<size_t>(ErrorCode::kOverloaded) + 1);
   const auto index = static_cast<size_t>(code);
   return index < kNames.size() ? kNames[index] : "unknown_error";
 }

@@ -25,6 +25,10 @@ Status validate_options(const DatabaseNodeOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "stall_timeout={} is below {}",
                       format_duration(options.stall_timeout), format_duration(kMinStallTimeout));
   }
+  if (options.commit_timeout <= Duration::zero()) {
+    return make_error(ErrorCode::kInvalidArgument, "commit_timeout={} is not positive",
+                      format_duration(options.commit_timeout));
+  }
   return {};
 }
 
@@ -38,7 +42,7 @@ class Node final : public DatabaseNode {
         incarnation_{loop.generate_random() | 1} {}
   Status open(Registry& registry);
 
-  Result<Lsn> append(std::string_view payload) override;
+  Result<Lsn> append(std::string_view payload, Duration wait_duration) override;
   bool is_full() const override { return roles_->get_storage().is_full(); }
   void confirm_term(Callback<void> on_done) override;
   DatabaseNodeStatus get_status() const override;
@@ -105,13 +109,16 @@ Status Node::open(Registry& registry) {
   return {};
 }
 
-Result<Lsn> Node::append(std::string_view payload) {
+Result<Lsn> Node::append(std::string_view payload, Duration wait_duration) {
   if (!is_primary()) {
     return make_error(ErrorCode::kNotPrimary, "node {} is not the primary of stream {}",
                       options_.name, options_.stream);
   }
   RETURN_IF_ERROR(roles_->get_storage().check_record_size(payload.size()));
-  return roles_->get_primary().append(payload);
+  if (roles_->get_storage().must_refuse_write()) {
+    return make_error(roles_->get_primary().get_admission().refuse_write());
+  }
+  return roles_->get_primary().append(payload, wait_duration);
 }
 
 void Node::confirm_term(Callback<void> on_done) {

@@ -35,6 +35,7 @@ void PrimaryRole::start_writer(const std::string& resync_reason) {
         resync_reason.empty() ? "its log is unreadable or ends elsewhere" : resync_reason);
   }
   is_fenced_ = false;
+  admission_ = std::make_unique<AdmissionControl>(context_.options.commit_timeout, start_lsn);
   writer_ = create_log_writer(
       context_.loop, configuration, context_.log.get_store(), context_.options.writer,
       {.on_commit = [this](Lsn lsn) { context_.state.get_applier().advance_commit_lsn(lsn); },
@@ -62,8 +63,9 @@ void PrimaryRole::update_busy_reporter() {
                                 configuration.primary.name, configuration.primary.incarnation}}});
 }
 
-Result<Lsn> PrimaryRole::append(std::string_view payload) {
+Result<Lsn> PrimaryRole::append(std::string_view payload, Duration wait_duration) {
   ASSIGN_OR_RETURN(appended_lsn_, writer_->append(payload));
+  admission_->record_append(context_.loop.get_time(), appended_lsn_, wait_duration);
   return appended_lsn_;
 }
 
@@ -75,6 +77,12 @@ void PrimaryRole::confirm_term(Callback<void> on_done) {
     confirmed_lsns_.push_back(context_.state.get_commit_lsn());
     complete_confirmations();
   });
+}
+
+void PrimaryRole::handle_progress() {
+  if (writer_)
+    admission_->record_progress(context_.loop.get_time(), context_.state.get_applied_lsn());
+  complete_confirmations();
 }
 
 /// A replica can already show committed log that this node has not applied yet.

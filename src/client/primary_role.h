@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/admission_control.h"
 #include "client/busy_reporter.h"
 #include "client/membership.h"
 
@@ -33,11 +34,12 @@ class PrimaryRole {
   /// Follows a new revision of the writer's term.
   void apply_revision();
 
-  /// Both require a writer.
-  Result<Lsn> append(std::string_view payload);
+  /// These require a writer.
+  AdmissionControl& get_admission() const { return *admission_; }
+  Result<Lsn> append(std::string_view payload, Duration wait_duration);
   void confirm_term(Callback<void> on_done);
   /// Must be called when the applied position has advanced.
-  void complete_confirmations();
+  void handle_progress();
   /// Returns the callbacks of the confirmations that are incomplete, and forgets them.
   std::deque<Callback<void>> take_confirmations();
 
@@ -48,11 +50,13 @@ class PrimaryRole {
  private:
   void start_writer(const std::string& resync_reason);
   void update_busy_reporter();
+  void complete_confirmations();
 
   const NodeContext context_;
   const Handlers handlers_;
   std::optional<BusyReporter> busy_reporter_;
   std::unique_ptr<LogWriter> writer_;
+  std::unique_ptr<AdmissionControl> admission_;
   /// The last term that had a writer. A second writer could reuse the first one's positions.
   Term writer_term_;
   bool is_fenced_ = false;

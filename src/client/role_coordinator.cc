@@ -223,7 +223,7 @@ void RoleCoordinator::handle_flush() {
 void RoleCoordinator::handle_applied_records() {
   replica_.handle_progress();
   if (role_ != NodeRole::kPrimary) update_role();
-  primary_.complete_confirmations();
+  primary_.handle_progress();
   storage_.report_available_space();
   storage_.schedule_maintenance();
 }

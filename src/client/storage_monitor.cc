@@ -20,9 +20,18 @@ StorageMonitor::StorageMonitor(NodeContext context, const PrimaryRole& primary)
   detect_stall();
 }
 
-bool StorageMonitor::is_full() const {
+bool StorageMonitor::is_blocked() const {
   const LogWriter* writer = primary_.find_writer();
-  const bool is_full = writer && (writer->is_full() || writer->is_at_cap() || is_log_full());
+  return writer && (writer->is_full() || writer->is_at_cap() || is_log_full() ||
+                    primary_.get_admission().is_congested(context_.loop.get_time()));
+}
+
+bool StorageMonitor::is_overloaded() const {
+  return primary_.find_writer() && primary_.get_admission().is_overloaded(context_.loop.get_time());
+}
+
+bool StorageMonitor::is_full() const {
+  const bool is_full = is_blocked() && !is_overloaded();
   is_space_awaited_ |= is_full;
   // max_log_bytes_ may date from a full file system, and an idle node has no other event.
   if (is_full) schedule_maintenance();

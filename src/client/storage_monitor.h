@@ -14,6 +14,8 @@ class StorageMonitor {
 
   /// See DatabaseNode::is_full.
   bool is_full() const;
+  /// Returns true if a write can neither be appended nor wait, because of an overload.
+  bool must_refuse_write() const { return is_overloaded() && is_blocked(); }
   Status check_record_size(size_t size) const;
   /// See StallDetector::get_disk_problem.
   const std::string& get_disk_problem() const { return stall_detector_.get_disk_problem(); }
@@ -28,6 +30,8 @@ class StorageMonitor {
 
  private:
   void maintain_log();
+  bool is_blocked() const;
+  bool is_overloaded() const;
   bool is_log_full() const;
   void detect_stall();
 

@@ -62,7 +62,8 @@ void add_options(CLI::App& program) {
       program, "--busy-timeout", node.busy_timeout,
       "How long a primary may compute without answering before it counts as failed");
   add_duration_option(program, "--commit-timeout", options->server.commit_timeout,
-                      "How long a request waits before it is answered with TIMEOUT");
+                      "How long a request waits before it is answered with TIMEOUT. In a lasting "
+                      "overload, writes are refused with OVERLOADED instead");
   add_duration_option(program, "--stall-timeout", node.stall_timeout,
                       "How long a primary's disk may block commits before it requests a failover");
   set_action(program, [options] { return run_server(*options); });

@@ -23,6 +23,7 @@ Result<std::unique_ptr<Server>> Server::open(EventLoop& loop, Registry& registry
                                 std::bind_front(&Server::accept_connection, server.get())));
   DatabaseNodeOptions node_options = options.node;
   if (node_options.client_address.empty()) node_options.client_address = server->get_address();
+  node_options.commit_timeout = options.commit_timeout;
   StateMachine& state_machine = *server;
   ASSIGN_OR_RETURN(server->node_, open_database_node(loop, registry, state_machine, node_options));
   return server;
@@ -53,8 +54,9 @@ void Server::apply_record(Lsn end_lsn, std::string_view payload) {
   if (has_failed_) return;
   const bool is_awaited = !appended_writes_.empty() && appended_writes_.front().end_lsn == end_lsn;
   Session* session = is_awaited ? find_session(appended_writes_.front().session_id) : nullptr;
-  Reply reply = session != nullptr ? session->begin_write_reply(appended_writes_.front().write_index)
-                                   : Reply::create_discarded();
+  Reply reply = session != nullptr
+                    ? session->begin_write_reply(appended_writes_.front().write_index)
+                    : Reply::create_discarded();
   if (const Status status = execute_commands(store_, payload, reply); !status) {
     return handle_failure(
         {status.error().code, fmt::format("cannot apply the record that ends at lsn={}: {}",

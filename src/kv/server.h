@@ -17,7 +17,7 @@ inline bool is_primary(NodeRole role) {
 }
 
 struct ServerOptions {
-  /// node.client_address defaults to the listener's address.
+  /// node.client_address defaults to the listener's address. node.commit_timeout is replaced.
   DatabaseNodeOptions node;
   /// Listener for Redis clients.
   std::string listen_address = "127.0.0.1:6379";

@@ -21,6 +21,12 @@ constexpr Duration kAuthorizationTimeout = std::chrono::seconds(11);
 constexpr std::string_view kNotPrimaryError =
     "READONLY this node is not the primary; the command was not executed";
 
+std::string format_append_error(const Error& error) {
+  if (error.code == ErrorCode::kNotPrimary) return std::string(kNotPrimaryError);
+  if (error.code == ErrorCode::kOverloaded) return "OVERLOADED " + error.message;
+  return fmt::format("ERR {}", error);
+}
+
 }  // namespace
 
 Session::Session(Server& server, uint64_t session_id, std::unique_ptr<Connection> connection)
@@ -50,8 +56,8 @@ void Session::schedule_processing() {
 
 /// May destroy the session.
 void Session::process_requests() {
-  while (!requests_.empty() && !is_output_full() &&
-         held_output_bytes_ < kMaxHeldOutputBytes && try_start_request(requests_.front())) {
+  while (!requests_.empty() && !is_output_full() && held_output_bytes_ < kMaxHeldOutputBytes &&
+         try_start_request(requests_.front())) {
     request_bytes_ -= requests_.front().held_bytes;
     requests_.pop_front();
     ++first_request_index_;
@@ -114,15 +120,15 @@ bool Session::try_append_write(Request& request) {
     server_.is_space_awaited_ = true;
     return try_expire_request(request, "TIMEOUT earlier writes are not committing");
   }
-  const Result<Lsn> end_lsn = server_.node_->append(request.commands);
+  const TimePoint arrival_time = request.deadline - server_.options_.commit_timeout;
+  const Result<Lsn> end_lsn =
+      server_.node_->append(request.commands, server_.loop_.get_time() - arrival_time);
   if (!end_lsn) {
-    send_reply(end_lsn.error().code == ErrorCode::kNotPrimary
-                   ? Reply().add_error(kNotPrimaryError)
-                   : Reply().add_error(fmt::format("ERR {}", end_lsn.error())));
+    send_reply(Reply().add_error(format_append_error(end_lsn.error())));
     return true;
   }
-  server_.appended_writes_.push_back({*end_lsn, session_id_,
-                                      first_write_index_ + pending_writes_.size()});
+  server_.appended_writes_.push_back(
+      {*end_lsn, session_id_, first_write_index_ + pending_writes_.size()});
   pending_writes_.push_back(
       {request.deadline, request.command_count, request.reply.get_protocol()});
   return true;

@@ -17,8 +17,6 @@ constexpr Duration kStatisticsInterval = 1s;
 constexpr Duration kRecoveryTimeout = 120s;
 /// After this long without progress, the operator does what the documentation prescribes.
 constexpr Duration kOperatorDelay = 10s;
-/// After this long with commits but no acknowledgement, the stream counts as overloaded.
-constexpr Duration kOverloadDuration = 30s;
 
 class Simulation {
  public:
@@ -43,10 +41,8 @@ class Simulation {
       recover_cluster();
     }
     report_.add_trace("phase: quiescence");
-    for (Workload* workload : workloads_) workload->set_probing(true);
-    wait_for_streams("no_progress", [start_time = world_.get_time()](const Stream& stream) {
-      return stream.last_commit_time > start_time ? "" : "no write was acknowledged after the load";
-    });
+    for (Workload* workload : workloads_) workload->start_probing();
+    wait_for_streams("no_progress", create_progress_check());
     for (const auto& workload : workloads_) workload->stop();
     world_.run_for(kPollInterval);
     wait_for_streams("no_convergence", std::bind_front(&Simulation::find_difference, this));
@@ -94,22 +90,10 @@ class Simulation {
                                             scenario_.controller.is_auto_failover_enabled);
   }
 
-  /// A new write must commit under the full load, and a new write must be acknowledged. An
-  /// overloaded primary commits every write after its timeout, so once the first condition holds,
-  /// the load may stop for the second.
+  /// A new write must be acknowledged.
   StreamCheck create_progress_check() {
-    for (Workload* workload : workloads_) workload->set_probing(false);
-    return [this, start_time = world_.get_time()](const Stream& stream) {
-      Workload& workload = **std::ranges::find(
-          workloads_, &stream, [](const Workload* entry) { return &entry->get_stream(); });
-      if (stream.last_commit_time > start_time) {
-        workload.set_probing(false);
-        return "";
-      }
-      if (workload.find_applied_send_time() <= start_time)
-        return "no new write committed under load";
-      if (world_.get_time() - start_time > kOverloadDuration) workload.set_probing(true);
-      return "no write was acknowledged, even without load";
+    return [start_time = world_.get_time()](const Stream& stream) {
+      return stream.last_commit_time > start_time ? "" : "no new write was acknowledged";
     };
   }
 

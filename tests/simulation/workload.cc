@@ -24,19 +24,9 @@ Workload::Workload(Cluster& cluster, Stream& stream, EventLoop& loop)
   timer_->start({});
 }
 
-void Workload::set_probing(bool is_probing) {
-  if (std::exchange(is_probing_, is_probing) != is_probing) timer_->start({});
-}
-
-std::optional<TimePoint> Workload::find_applied_send_time() const {
-  if (!stream_.is_active()) return std::nullopt;
-  const kv::Server* primary =
-      cluster_.find_node(stream_.record.active.primary.name)->get_database();
-  if (primary == nullptr) return std::nullopt;
-  const checker::WriteId write_id = checker::parse_counter(
-      checker::Value(primary->get_store().find_value(key_space_.get_last_key())));
-  if (write_id == 0) return std::nullopt;
-  return stream_.history.writes.at(write_id - 1).send_time;
+void Workload::start_probing() {
+  is_probing_ = true;
+  timer_->start({});
 }
 
 void Workload::send_probe() {
@@ -147,7 +137,8 @@ void Workload::send_read(size_t node_index, Purpose purpose) {
 void Workload::report_error(size_t node_index, const std::string& error) {
   cluster_.get_report().add_count("reply: " + get_message_template(error));
   const auto is_prefix = [&](const char* prefix) { return error.starts_with(prefix); };
-  if (std::ranges::any_of(std::array{"READONLY", "LOADING", "TIMEOUT"}, is_prefix)) return;
+  if (std::ranges::any_of(std::array{"READONLY", "LOADING", "OVERLOADED", "TIMEOUT"}, is_prefix))
+    return;
   cluster_.get_report().add_violation("undocumented_error", "{} replied with {}",
                                       stream_.nodes[node_index]->get_name(), error);
 }

@@ -14,12 +14,9 @@ class Workload {
  public:
   Workload(Cluster& cluster, Stream& stream, EventLoop& loop);
 
-  const Stream& get_stream() const { return stream_; }
   void stop() { timer_->cancel(); }
-  /// While probing, the load is replaced by one write at a time, each on a new connection.
-  void set_probing(bool is_probing);
-  /// Returns when the last write that the primary has applied was sent, if there is one.
-  std::optional<TimePoint> find_applied_send_time() const;
+  /// Replaces the load by one write at a time, each on a new connection.
+  void start_probing();
 
   /// Checks the history. Unless the stream was deleted, all its members must be running.
   void check_history();

@@ -32,9 +32,10 @@ double WeightedChoice::get_probability(size_t index) const {
 }
 
 ArrivalSchedule::ArrivalSchedule(TimePoint start_time, double rate, uint64_t seed,
-                                 double burst_factor, Duration burst_period)
+                                 double burst_factor, Duration burst_period, Surge surge)
     : random_(seed),
       start_time_(start_time),
+      surge_(surge),
       mean_gap_(1e9 / std::max(rate * burst_factor, 1e-30)),
       period_(static_cast<double>(burst_period.count())),
       burst_length_(period_ / burst_factor),
@@ -47,7 +48,12 @@ void ArrivalSchedule::advance() {
   constexpr double kMaxOffset = 1e18;
   on_time_ -= mean_gap_ * std::log(1 - random_.draw_fraction());
   const double idle_time = std::floor(on_time_ / burst_length_) * (period_ - burst_length_);
-  const double offset = on_time_ + idle_time - phase_;
+  double offset = on_time_ + idle_time - phase_;
+  // A surge compresses the arrivals of a longer interval into its duration.
+  const double surge_time =
+      std::clamp(offset - static_cast<double>(surge_.start_offset.count()), 0.0,
+                 surge_.factor * static_cast<double>(surge_.duration.count()));
+  offset -= surge_time - surge_time / surge_.factor;
   next_time_ =
       offset < kMaxOffset ? start_time_ + Duration(static_cast<int64_t>(offset)) : TimePoint::max();
 }

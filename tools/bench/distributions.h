@@ -42,9 +42,9 @@ class WeightedChoice {
 /// The scheduled times of a Poisson process that is either always on, or on in periodic bursts.
 class ArrivalSchedule {
  public:
-  /// `rate` is the mean per second.
+  /// `rate` is the mean per second. The offset of `surge` counts from `start_time`.
   ArrivalSchedule(TimePoint start_time, double rate, uint64_t seed, double burst_factor = 1,
-                  Duration burst_period = std::chrono::seconds(1));
+                  Duration burst_period = std::chrono::seconds(1), Surge surge = {});
 
   /// Returns TimePoint::max() if there is no further arrival.
   TimePoint get_next_time() const { return next_time_; }
@@ -54,6 +54,7 @@ class ArrivalSchedule {
   Random random_;
   TimePoint start_time_;
   TimePoint next_time_;
+  Surge surge_;
   /// All in nanoseconds. on_time_ counts only the time inside bursts.
   double mean_gap_;
   double period_;

@@ -7,8 +7,8 @@ namespace walwitness::bench {
 namespace {
 
 bool is_refusal(const KvReply& reply) {
-  return reply.is_error &&
-         (reply.text->starts_with("READONLY") || reply.text->starts_with("LOADING"));
+  return reply.is_error && (reply.text->starts_with("READONLY") ||
+                            reply.text->starts_with("LOADING") || reply.is_overloaded());
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ struct KvReply {
   checker::Value text;
   /// An error among the elements makes the whole reply that error.
   std::vector<checker::Value> elements;
+
+  bool is_overloaded() const { return is_error && text->starts_with("OVERLOADED"); }
 };
 
 /// Consumes one reply from `input`. Returns nullopt, and consumes nothing, if it is incomplete.

@@ -16,7 +16,9 @@ LoadGenerator::LoadGenerator(EventLoop& loop, const StreamLoad& load, StreamMete
       is_closed_loop_(load.group->arrival == Arrival::kClosed),
       arrivals_(schedule_.start_time, load.rate, load.seed,
                 load.group->arrival == Arrival::kBursty ? load.group->burst_factor : 1,
-                load.group->burst_period),
+                load.group->burst_period,
+                {load.group->surge.factor, schedule_.timing.warmup + load.group->surge.start_offset,
+                 load.group->surge.duration}),
       slot_times_(is_closed_loop_ ? load.group->concurrency : 0, schedule_.start_time),
       timer_(loop.create_timer([this] { send_due(); })) {
   timer_->start(schedule_.start_time - loop.get_time());

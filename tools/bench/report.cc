@@ -44,6 +44,34 @@ void add_stream_figures(const Measurement& measurement, const Group* group, Json
   output["longest_commit_gap_us"] = convert_to_microseconds(longest_gap);
 }
 
+/// The load has recovered from the first window after which no commit fails, and no median exceeds
+/// twice that of the windows before the surge.
+void add_surge_figures(const Surge& surge, const std::vector<CommitStatistics>& windows,
+                       Duration window_length, Json& output) {
+  const Duration end_offset = surge.start_offset + surge.duration;
+  CommitStatistics before;
+  CommitStatistics during;
+  Duration offset{};
+  Duration measured_duration{};
+  Duration recovery_offset = end_offset;
+  for (const CommitStatistics& window : windows) {
+    offset += window_length;
+    if (offset <= surge.start_offset) {
+      before.merge(window);
+    } else if (offset <= end_offset) {
+      during.merge(window);
+      measured_duration += window_length;
+    } else if (window.failed_count > 0 || window.get_latency(0.5) > 2 * before.get_latency(0.5)) {
+      recovery_offset = offset;
+    }
+  }
+  if (measured_duration == Duration{}) return;
+  output["surge_commits_per_s"] = round_figure(static_cast<double>(during.completed_count) /
+                                               convert_to_seconds(measured_duration));
+  output["surge_recovery_s"] =
+      recovery_offset < offset ? Json(convert_to_seconds(recovery_offset - end_offset)) : Json();
+}
+
 void add_group_tables(const Measurement& measurement, Json& report) {
   const Workload& workload = measurement.get_workload();
   const Timing& timing = workload.timing;
@@ -51,9 +79,11 @@ void add_group_tables(const Measurement& measurement, Json& report) {
     const Group& group = workload.groups[group_index];
     Json row = {{"name", group.name}, {"streams", group.stream_count}};
     add_stream_figures(measurement, &group, row);
+    const std::vector<CommitStatistics> windows = measurement.merge_windows(group_index);
+    add_surge_figures(group.surge, windows, timing.window, row);
     report["groups"].push_back(row);
     Duration offset{};
-    for (const CommitStatistics& window : measurement.merge_windows(group_index)) {
+    for (const CommitStatistics& window : windows) {
       row = {{"group", group.name}, {"start_s", convert_to_seconds(offset)}};
       add_commit_figures(window, std::min(timing.window, timing.duration - offset), row);
       report["windows"].push_back(row);

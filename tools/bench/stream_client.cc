@@ -169,7 +169,10 @@ void StreamClient::send_write(Link& link, const std::optional<Commit>& commit) {
       [this, &link, id, commit, byte_count = value.size()](const Result<KvReply>& reply) {
         const WriteOutcome outcome =
             context_.recorder.record_write_reply(id, loop_.get_time(), reply);
-        if (commit) complete_commit(link, *commit, outcome, byte_count);
+        // Resending it would prolong the overload.
+        const bool has_failed = reply && reply->is_overloaded();
+        if (!commit) return;
+        complete_commit(link, *commit, has_failed ? WriteOutcome::kUnknown : outcome, byte_count);
       });
 }
 

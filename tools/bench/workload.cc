@@ -43,6 +43,9 @@ Status validate_group(const Group& group) {
   RETURN_IF_ERROR(check_range("keys", group.key_count, 1, 10'000'000));
   RETURN_IF_ERROR(check_range("burst_factor", group.burst_factor, 1, 1000));
   RETURN_IF_ERROR(check_range("burst_period", group.burst_period, 1ms, 1h));
+  RETURN_IF_ERROR(check_range("surge_factor", group.surge.factor, 1, 1000));
+  RETURN_IF_ERROR(check_range("surge_at", group.surge.start_offset, 0ms, 24h));
+  RETURN_IF_ERROR(check_range("surge_duration", group.surge.duration, 0ms, 24h));
   RETURN_IF_ERROR(check_range("concurrency", group.concurrency, 1, 65536));
   RETURN_IF_ERROR(check_range("connections", group.connection_count, 1, 1024));
   RETURN_IF_ERROR(check_range("primary_read_rate", group.primary_read_rate, 0, 1e6));

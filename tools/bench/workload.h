@@ -28,6 +28,14 @@ struct SizeClass {
   double weight = 1;
 };
 
+/// An interval in which a group's rate is multiplied.
+struct Surge {
+  double factor = 1;
+  /// Time after the warm-up.
+  Duration start_offset{};
+  Duration duration{};
+};
+
 /// Streams that share a traffic pattern and are reported together.
 struct Group {
   std::string name = "main";
@@ -42,6 +50,7 @@ struct Group {
   /// A bursty stream runs at burst_factor times its mean rate for 1/burst_factor of each period.
   double burst_factor = 5;
   Duration burst_period = std::chrono::milliseconds(200);
+  Surge surge;
   /// Outstanding commits per closed-loop stream.
   uint64_t concurrency = 1;
   std::vector<SizeClass> sizes = {{1500}};

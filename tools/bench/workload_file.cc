@@ -150,6 +150,9 @@ void read_group(TableReader& reader, Group& group) {
   reader.read_choice("arrival", group.arrival, kArrivalNames);
   reader.read_number("burst_factor", group.burst_factor);
   reader.read_parsed("burst_period", group.burst_period, parse_duration);
+  reader.read_number("surge_factor", group.surge.factor);
+  reader.read_parsed("surge_at", group.surge.start_offset, parse_duration);
+  reader.read_parsed("surge_duration", group.surge.duration, parse_duration);
   reader.read_number("concurrency", group.concurrency);
   reader.read_parsed("record_size", group.sizes, parse_size_mixture);
   reader.read_choice("payload", group.payload, kPayloadNames);

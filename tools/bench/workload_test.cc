@@ -84,6 +84,15 @@ TEST(ArrivalScheduleTest, BurstsKeepTheMeanRate) {
   EXPECT_EQ(ArrivalSchedule(TimePoint{}, 0, 1).get_next_time(), TimePoint::max());
 }
 
+TEST(ArrivalScheduleTest, SurgeMultipliesTheRateOnlyDuringItsInterval) {
+  ArrivalSchedule arrivals(TimePoint{}, 10000, 5, 1, 1s, {5, 1s, 2s});
+  std::array<double, 4> counts{};
+  for (; arrivals.get_next_time() < TimePoint(4s); arrivals.advance()) {
+    counts.at(arrivals.get_next_time().time_since_epoch() / 1s) += 1e-4;
+  }
+  EXPECT_THAT(counts, testing::Pointwise(testing::DoubleNear(0.1), {1.0, 5.0, 5.0, 1.0}));
+}
+
 double measure_compression_ratio(PayloadKind kind) {
   const PayloadPool pool({.payload = kind}, 1);
   PayloadSequence payloads(pool, 1);

@@ -30,7 +30,7 @@ inline constexpr uint64_t kWritesPerWord = 62;
 enum class WriteOutcome : uint16_t {
   kUnknown,  ///< No reply, or TIMEOUT.
   kAcknowledged,
-  kRefused,  ///< READONLY or LOADING.
+  kRefused,  ///< READONLY, LOADING or OVERLOADED.
 };
 
 struct WriteOperation {
