@@ -203,8 +203,10 @@ struct GetSlotTableResponse {
   std::vector<std::string> prepared_removals;
   ArchiveState archive;
   std::string adapter_metadata;
+  /// No later resync pins older log.
+  Lsn commit_lsn;
   WALWITNESS_FIELDS(revision, slots, connected_replicas, resync_counts, prepared_removals, archive,
-                    adapter_metadata)
+                    adapter_metadata, commit_lsn)
 };
 
 /// Fails unless the witness is the owner and serves `term`.

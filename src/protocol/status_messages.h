@@ -58,11 +58,15 @@ struct StreamStatus {
   ArchiveState archive;
   /// nullopt if the host or the leading controller is of release 0.1.0.
   std::optional<StreamReadiness> readiness;
+  /// On a mirror: the revision of the last GetSlotTableResponse that it has stored.
+  uint64_t slot_revision = 0;
+  bool is_mirror = false;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
                     unprotected_reason, host_cap_bytes, has_prepared_removal,
-                    is_primary_asynchronous, is_primary_stalled, archive, readiness)
+                    is_primary_asynchronous, is_primary_stalled, archive, readiness, slot_revision,
+                    is_mirror)
 };
 
 struct HostStatus {
@@ -101,7 +105,7 @@ struct DatabaseStatus {
   uint64_t revision = 0;
   Term promised_term;
   bool is_serving_primary = false;
-  /// For a serving primary: time since the witness's last message.
+  /// For a serving primary: time since the last message of any counted witness.
   Duration witness_silence{};
   /// Empty if the node has a consistent state that log alone can bring up to date.
   std::string unusable_reason;
@@ -120,9 +124,14 @@ struct DatabaseStatus {
   uint32_t newest_timeline = 0;
   /// The node writes its log to an archive while it is the primary.
   bool has_archive = false;
+  /// As a primary, the node can commit through one more witness than it counts now.
+  bool supports_mirrors = false;
+  /// Why it cannot, if the node knows.
+  std::string mirror_problem;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
-                    is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline, has_archive)
+                    is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline, has_archive,
+                    supports_mirrors, mirror_problem)
 };
 
 struct GetDatabaseStatus {

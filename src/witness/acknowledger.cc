@@ -33,6 +33,21 @@ void Acknowledger::close_writer(const Error& error) {
   if (writer_) writer_->close(error);
 }
 
+void Acknowledger::skip_log(Lsn start_lsn) {
+  close_writer({ErrorCode::kUnavailable, "a newer writer session replaced this one"});
+  skipped_end_lsn_ = get_durable_end_lsn();
+  ++unsaved_skip_count_;
+  context_.skip_log(start_lsn);
+  tail_ = LogQueue(start_lsn);
+  context_.log.flush(lifetime_.guard([this](const Status& flushed) {
+    if (!flushed) return;
+    context_.store.save(lifetime_.guard([this](const Status& saved) {
+      if (saved) --unsaved_skip_count_;
+      on_commit_();
+    }));
+  }));
+}
+
 void Acknowledger::remove_writer() {
   writer_ = nullptr;
   context_.log.drop_partial_record();
@@ -56,7 +71,7 @@ WriterProgress Acknowledger::compute_progress() {
   const LogPositions& head = context_.log.find_head()->get_positions();
   const Lsn limit_lsn =
       retention_.apply_policy(writer_ ? writer_->get_record_end_lsn() : head.write_lsn);
-  if (may_acknowledge()) acknowledged_lsn_ = head.record_end_lsn;
+  if (may_acknowledge()) acknowledged_lsn_ = get_durable_end_lsn();
   return {acknowledged_lsn_, limit_lsn};
 }
 

@@ -8,7 +8,7 @@ namespace walwitness {
 /// Stores the log of a stream's writer, and decides what that writer is told.
 class Acknowledger {
  public:
-  /// `on_commit` is called when the writer has raised commit_lsn.
+  /// `on_commit` is called when commit_lsn has risen.
   Acknowledger(StreamContext context, const SlotTracker& slots, StreamRetention& retention,
                LogQueue& tail, Task on_commit);
   ~Acknowledger();
@@ -16,6 +16,12 @@ class Acknowledger {
   /// Requires that the stream is not sealed.
   std::unique_ptr<StreamWriter> open_writer(StreamWriter::Handlers handlers);
   void close_writer(const Error& error);
+  /// Closes the writer, and calls StreamContext::skip_log.
+  void skip_log(Lsn start_lsn);
+  /// Returns the end of the log that a restart would recover.
+  Lsn get_durable_end_lsn() const {
+    return unsaved_skip_count_ > 0 ? skipped_end_lsn_ : context_.log.get_end_lsn();
+  }
   /// Applies the retention policy, and notifies the writer of its progress.
   void update();
   bool may_acknowledge() const;
@@ -40,7 +46,11 @@ class Acknowledger {
   Task on_commit_;
   LogAppender* writer_ = nullptr;
   Lsn acknowledged_lsn_;
+  /// While a new head run is not listed durably, the log counts as ending at skipped_end_lsn_.
+  size_t unsaved_skip_count_ = 0;
+  Lsn skipped_end_lsn_;
   TimePoint primary_message_time_;
+  Lifetime lifetime_;
 };
 
 }  // namespace walwitness

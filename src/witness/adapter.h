@@ -100,6 +100,7 @@ class AdapterStream {
   /// Returns the loop that sends to this stream's replicas, or nullptr if get_loop does.
   virtual EventLoop* find_forwarder_loop() = 0;
   virtual const StreamOptions& get_options() const = 0;
+  virtual const std::string& get_host_name() const = 0;
   /// Has term 0 until the first activation.
   virtual const Configuration& get_configuration() const = 0;
   virtual WitnessRole get_role() const = 0;
@@ -124,10 +125,14 @@ class AdapterStream {
   virtual void set_primary_asynchronous(bool is_asynchronous) = 0;
 
   /// Succeeds if a peer of that database and term may open such a session now. Fails with
-  /// kUnavailable if the term is not applied here yet.
+  /// kUnavailable if the term is not applied here yet, and, unless it is sealed, on a leaving
+  /// witness and for a reader on a mirror.
   virtual Status check_session(SessionKind kind, SystemId system_id, Term term) const = 0;
   /// Closes any earlier writer, from inside this call. Fails unless the role is kServing.
   virtual Result<std::unique_ptr<StreamWriter>> open_writer(StreamWriter::Handlers handlers) = 0;
+  /// If the log ends below `start_lsn`, a committed record boundary, closes any writer and
+  /// continues the log there. The gap is backfilled. Fails unless the stream has mirrors.
+  virtual Status skip_log(Lsn start_lsn) = 0;
   /// Replaces the replica's earlier reader and makes a resyncing slot active. Completes once the
   /// slot's state is durable. A sealed witness accepts readers; a stale or retired one does not.
   virtual void open_reader(ReaderRequest request,

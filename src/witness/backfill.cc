@@ -43,8 +43,9 @@ void Backfill::start_fetch(LsnRange gap) {
         const Configuration& configuration = context_.metadata.configuration;
         std::vector<Member> databases = configuration.replicas;
         databases.insert(databases.begin(), configuration.primary);
-        return context_.create_sources(configuration.previous_witnesses, databases,
-                                       context_.metadata.adapter_metadata);
+        std::vector<Member> witnesses = list_witnesses(configuration);
+        std::ranges::copy(configuration.previous_witnesses, std::back_inserter(witnesses));
+        return context_.create_sources(witnesses, databases, context_.metadata.adapter_metadata);
       },
       [this, gap](const Status& status) { finish_fetch(gap, status); });
 }

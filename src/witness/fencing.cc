@@ -28,6 +28,52 @@ bool is_synchronized_for(const StreamMetadata& metadata, const Configuration& ne
          metadata.pending->end_lsn == next.history.back().start_lsn;
 }
 
+/// Returns true if the completed Synchronize was for the membership that `next` begins.
+bool is_synchronized_as(const StreamMetadata& metadata, const Configuration& next,
+                        const Member& member) {
+  if (!metadata.runs.head || !metadata.pending || metadata.pending->term != next.term) return false;
+  if (next.term == metadata.configuration.term) return member.added_revision > 0;
+  return member.added_revision == 0 && is_synchronized_for(metadata, next);
+}
+
+bool has_conflicting_witness(const Configuration& left, const Configuration& right) {
+  for (const Member& first : list_witnesses(left)) {
+    for (const Member& second : list_witnesses(right)) {
+      if (first.added_revision == second.added_revision &&
+          (first.name != second.name || first.incarnation != second.incarnation)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+/// Ends the witness's membership, and begins the one that `next` lists, if any.
+void begin_membership(StreamMetadata& metadata, const Configuration& next,
+                      std::string_view witness_name) {
+  const Member* member = find_witness(next, witness_name);
+  const bool is_new_term = next.term != metadata.configuration.term;
+  if (is_new_term) {
+    metadata.commit_lsn = next.history.back().start_lsn;
+    metadata.is_primary_asynchronous = false;
+  }
+  metadata.is_synchronized = member && is_synchronized_as(metadata, next, *member);
+  // A mirror's copy is no newer than the slots that it is given.
+  if (!metadata.is_synchronized || metadata.configuration.witness.name != witness_name)
+    metadata.slot_table = {};
+  if (metadata.is_synchronized) {
+    SynchronizedTerm& pending = *metadata.pending;
+    metadata.commit_lsn = std::max(metadata.commit_lsn, pending.end_lsn);
+    metadata.slot_table.take_over(std::move(pending.slots), pending.end_lsn);
+    metadata.adapter_metadata = std::move(pending.adapter_metadata);
+    metadata.archive = pending.archive;
+  } else {
+    metadata.is_log_complete = false;
+  }
+  metadata.pending.reset();
+  metadata.has_final_slots = false;
+}
+
 auto make_stale_term_error(const StreamMetadata& metadata, Term term) {
   return make_error(
       ErrorCode::kStaleTerm,
@@ -63,6 +109,11 @@ Status validate_request(const Synchronize& request) {
         request.base.stream, request.term, request.base.term, request.start_lsn, request.end_lsn,
         kMaxStreamLsn);
   }
+  if (request.is_joining && request.term != request.base.term) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "stream {}: a joining Synchronize has term={}, not base.term={}",
+                      request.base.stream, request.term, request.base.term);
+  }
   const size_t source_count = request.witness_sources.size() + request.database_sources.size();
   if (request.adapter_metadata.size() > AdapterStream::kMaxAdapterMetadataBytes ||
       source_count > kMaxSourceCount) {
@@ -85,21 +136,30 @@ Status validate_request(const PrepareRemoval& request) {
 }
 
 bool is_configured_witness(const StreamMetadata& metadata, std::string_view witness_name) {
-  return metadata.configuration.term != Term{} &&
-         metadata.configuration.witness.name == witness_name;
+  return find_witness(metadata.configuration, witness_name) != nullptr;
+}
+
+bool changes_membership(const StreamMetadata& metadata, const Configuration& next,
+                        std::string_view witness_name) {
+  const auto find_added_revision = [&](const Configuration& configuration) {
+    const Member* member = find_witness(configuration, witness_name);
+    return member ? std::optional(member->added_revision) : std::nullopt;
+  };
+  return next.term != metadata.configuration.term ||
+         find_added_revision(next) != find_added_revision(metadata.configuration);
 }
 
 WitnessRole compute_role(const StreamMetadata& metadata, const WitnessIdentity& witness) {
   const Configuration& configuration = metadata.configuration;
-  const bool is_configured = is_configured_witness(metadata, witness.name);
-  if (is_configured && (witness.has_failed_device || !metadata.is_synchronized ||
-                        configuration.witness.incarnation != witness.incarnation)) {
+  const Member* member = find_witness(configuration, witness.name);
+  if (member && (witness.has_failed_device || !metadata.is_synchronized ||
+                 member->incarnation != witness.incarnation)) {
     return WitnessRole::kStale;
   }
   if (metadata.promised_term > std::max(configuration.term, metadata.deleted_term)) {
     return WitnessRole::kSealed;
   }
-  return is_configured ? WitnessRole::kServing : WitnessRole::kRetired;
+  return member ? WitnessRole::kServing : WitnessRole::kRetired;
 }
 
 Status check_session_term(const StreamMetadata& metadata, const WitnessIdentity& witness,
@@ -117,7 +177,8 @@ Status check_session_term(const StreamMetadata& metadata, const WitnessIdentity&
                       "stream {}: term={} is not applied here yet (term={})", configuration.stream,
                       term, configuration.term);
   }
-  if (!is_configured_witness(metadata, witness.name)) {
+  const Member* member = find_witness(configuration, witness.name);
+  if (!member) {
     return make_error(ErrorCode::kNotFound, "stream {}: the witness of term={} is {}, not {}",
                       configuration.stream, term, configuration.witness.name, witness.name);
   }
@@ -130,7 +191,16 @@ Status check_session_term(const StreamMetadata& metadata, const WitnessIdentity&
                       "stream {}: witness {} cannot serve term={}: it has incarnation={} (expected "
                       "{}) and is_synchronized={}",
                       configuration.stream, witness.name, term, witness.incarnation,
-                      configuration.witness.incarnation, metadata.is_synchronized);
+                      member->incarnation, metadata.is_synchronized);
+  }
+  const bool is_mirror = member != &configuration.witness;
+  const bool is_sealed = metadata.promised_term > term;
+  if (!is_sealed &&
+      (member->state == WitnessState::kLeaving || (is_mirror && kind == SessionKind::kReader))) {
+    return make_error(ErrorCode::kUnavailable, "stream {}: witness {} is {} in revision={}",
+                      configuration.stream, witness.name,
+                      member->state == WitnessState::kLeaving ? "leaving" : "a mirror",
+                      configuration.revision);
   }
   return {};
 }
@@ -149,8 +219,23 @@ Status check_claim(const StreamMetadata& metadata, const Configuration& newest,
   if (is_same_stream && base.system_id != newest.system_id) {
     return make_system_id_error(newest, base.system_id);
   }
-  if (!is_creation) RETURN_IF_ERROR(should_adopt(metadata, newest, base));
+  if (is_creation) return {};
+  RETURN_IF_ERROR(should_adopt(metadata, newest, base));
+  // Only a rolled-back registry grants such a claim, and its base may omit a witness.
+  if (is_fencing && is_newer(newest, base)) {
+    return make_error(ErrorCode::kStaleTerm,
+                      "stream {}: term={} has a base of revision={}, below revision={}",
+                      base.stream, term, base.revision, newest.revision);
+  }
   return {};
+}
+
+Status check_join(const StreamMetadata& metadata, const Configuration& newest,
+                  std::string_view witness_name) {
+  if (metadata.promised_term > newest.term) return make_stale_term_error(metadata, newest.term);
+  if (!find_witness(newest, witness_name)) return {};
+  return make_error(ErrorCode::kConflict, "stream {}: revision={} already lists witness {}",
+                    newest.stream, newest.revision, witness_name);
 }
 
 Result<bool> should_adopt(const StreamMetadata& metadata, const Configuration& newest,
@@ -162,10 +247,10 @@ Result<bool> should_adopt(const StreamMetadata& metadata, const Configuration& n
     }
     const auto tie_fenced_fields = [](const Configuration& configuration) {
       return std::tie(configuration.database, configuration.history, configuration.primary.name,
-                      configuration.primary.incarnation, configuration.witness.name,
-                      configuration.witness.incarnation);
+                      configuration.primary.incarnation);
     };
-    if (tie_fenced_fields(announced) != tie_fenced_fields(newest)) {
+    if (tie_fenced_fields(announced) != tie_fenced_fields(newest) ||
+        has_conflicting_witness(announced, newest)) {
       return make_error(ErrorCode::kConflict,
                         "stream {}: term={} already has another database kind, history, primary or "
                         "witness; such a change needs a new term",
@@ -188,22 +273,14 @@ std::optional<Lsn> find_truncation_lsn(const StreamMetadata& metadata, const Con
 
 void install_configuration(StreamMetadata& metadata, Configuration next,
                            std::string_view witness_name) {
-  if (next.term != metadata.configuration.term) {
-    const Lsn start_lsn = next.history.back().start_lsn;
-    metadata.is_synchronized = next.witness.name == witness_name && metadata.runs.head &&
-                               is_synchronized_for(metadata, next);
-    if (metadata.is_synchronized) {
-      metadata.slot_table.take_over(std::move(metadata.pending->slots), start_lsn);
-      metadata.adapter_metadata = std::move(metadata.pending->adapter_metadata);
-      metadata.archive = metadata.pending->archive;
-    } else {
-      metadata.slot_table = {};
-      metadata.is_log_complete = false;
-    }
-    metadata.pending.reset();
-    metadata.commit_lsn = start_lsn;
-    metadata.is_primary_asynchronous = false;
-  }
+  const bool takes_over = next.witness.name == witness_name && next.witness.added_revision > 0 &&
+                          metadata.configuration.witness.name != witness_name;
+  if (changes_membership(metadata, next, witness_name))
+    begin_membership(metadata, next, witness_name);
+  if (takes_over && !metadata.has_final_slots)
+    metadata.slot_table.reopen_broken_slots(metadata.commit_lsn);
+  if (next.witness != metadata.configuration.witness) metadata.has_final_slots = false;
+  metadata.version = uses_mirrors(next) ? StreamMetadata::kMirrorVersion : StreamMetadata::kVersion;
   metadata.is_primary_asynchronous |= is_marked_asynchronous(next);
   if (metadata.is_synchronized)
     metadata.slot_table.match_replicas(next.replicas, metadata.commit_lsn);

@@ -28,6 +28,9 @@ Status validate_request(const ApplyConfiguration& request);
 Status validate_request(const PrepareRemoval& request);
 
 bool is_configured_witness(const StreamMetadata& metadata, std::string_view witness_name);
+/// Returns true if `next` has another term, or adds or drops the witness.
+bool changes_membership(const StreamMetadata& metadata, const Configuration& next,
+                        std::string_view witness_name);
 WitnessRole compute_role(const StreamMetadata& metadata, const WitnessIdentity& witness);
 
 /// See AdapterStream::check_session.
@@ -37,6 +40,10 @@ Status check_session_term(const StreamMetadata& metadata, const WitnessIdentity&
 /// Succeeds if a Seal or Synchronize with `base` and `term` may proceed.
 Status check_claim(const StreamMetadata& metadata, const Configuration& newest,
                    const Configuration& base, Term term);
+
+/// Succeeds if a Synchronize with is_joining may proceed.
+Status check_join(const StreamMetadata& metadata, const Configuration& newest,
+                  std::string_view witness_name);
 
 /// Returns true if `announced` must replace `newest`, and false if it is obsolete. Fails if the two
 /// have the same term but differ in a field that only a new term may change.

@@ -28,8 +28,21 @@ struct SessionRequest final : IncomingSession {
 };
 
 Status check_request(const AdapterStream& stream, const OpenWriter& request) {
-  RETURN_IF_ERROR(stream.check_session(SessionKind::kWriter, request.system_id, request.term));
-  const Member& primary = stream.get_configuration().primary;
+  const Configuration& configuration = stream.get_configuration();
+  const Status session =
+      stream.check_session(SessionKind::kWriter, request.system_id, request.term);
+  const Member* member = find_witness(configuration, stream.get_host_name());
+  // The state of another membership says nothing about the requested one.
+  if (request.term == configuration.term &&
+      (member ? member->added_revision != request.added_revision : request.added_revision > 0) &&
+      (session || session.error().code != ErrorCode::kStaleTerm)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "stream {}: revision={} does not list witness {} with added_revision={}",
+                      request.stream, configuration.revision, stream.get_host_name(),
+                      request.added_revision);
+  }
+  RETURN_IF_ERROR(session);
+  const Member& primary = configuration.primary;
   if (request.primary != primary.name) {
     return make_error(ErrorCode::kNotPrimary, "stream {}: the primary of term={} is {}, not {}",
                       request.stream, request.term, primary.name, request.primary);
@@ -124,8 +137,9 @@ class NativeStreamAdapter final : public StreamAdapter {
           stream_, std::move(request.channel), request.request_id, on_ended,
           ReaderRequest{message->replica, message->position.lsn});
     } else {
-      *entry = std::make_unique<NativeWriterSession>(stream_, std::move(request.channel),
-                                                     request.request_id, on_ended);
+      *entry = std::make_unique<NativeWriterSession>(
+          stream_, std::move(request.channel), request.request_id, on_ended,
+          std::get<OpenWriter>(request.message).start_lsn);
     }
     (*entry)->open();
   }

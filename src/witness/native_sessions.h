@@ -58,7 +58,10 @@ class NativeSession {
 
 class NativeWriterSession final : public NativeSession {
  public:
-  using NativeSession::NativeSession;
+  NativeWriterSession(AdapterStream& stream, std::unique_ptr<Channel> channel, uint32_t request_id,
+                      Task on_ended, Lsn start_lsn)
+      : NativeSession(stream, std::move(channel), request_id, std::move(on_ended)),
+        start_lsn_(start_lsn) {}
   void open() override;
 
  private:
@@ -67,6 +70,8 @@ class NativeWriterSession final : public NativeSession {
   void send_pending() override;
   Acknowledge make_acknowledge() const;
 
+  /// See OpenWriter::start_lsn.
+  const Lsn start_lsn_;
   std::unique_ptr<StreamWriter> writer_;
   PayloadPacker packer_;
   Term term_;

@@ -43,8 +43,7 @@ void RegistryFollower::forward_record(const std::string& name) {
   missing_streams_.erase(name);
   if (const StreamDirectory::Location* location = directory_.find_location(name)) {
     directory_.post_to_stream(*location, [record](Stream& stream) { stream.apply_record(record); });
-  } else if (record && !record->is_deleted && record->active.term != Term{} &&
-             record->active.witness.name == witness_name_) {
+  } else if (record && !record->is_deleted && find_witness(record->active, witness_name_)) {
     missing_streams_.insert(name);
   }
 }

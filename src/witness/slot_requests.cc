@@ -44,7 +44,7 @@ Status SlotRequests::move_slot_to_reader(const ReaderRequest& request) {
     if (!request.is_replica_position || range.error().code != ErrorCode::kLogNotRetained)
       return range;
     // While the replica has a live session, this request may be a late one from before it.
-    if (context_.is_sealed() || earlier_reader) {
+    if (context_.is_frozen() || earlier_reader) {
       return make_error(ErrorCode::kUnavailable, "{}; the slot cannot break now",
                         range.error().message);
     }
@@ -120,6 +120,27 @@ void SlotRequests::prepare_removal(const std::string& replica, Callback<EmptyRes
   log_info("stream {}: the removal of slot {} is prepared", context_.get_name(), replica);
   context_.store.save([on_done](const Status& saved) {
     saved ? on_done(EmptyResponse{}) : on_done(make_error(saved.error()));
+  });
+}
+
+void SlotRequests::report_table(Callback<GetSlotTableResponse> on_done) {
+  const StreamMetadata& metadata = context_.metadata;
+  // Every change other than an advancing position starts a save.
+  const bool is_saving = context_.store.is_saving();
+  GetSlotTableResponse table{
+      .revision = metadata.configuration.revision,
+      .slots = is_saving ? slot_table_.slots : context_.store.get_durable_slots(),
+      .resync_counts = slot_table_.resync_counts,
+      .prepared_removals = metadata.prepared_removals,
+      .archive = metadata.archive,
+      .adapter_metadata = metadata.adapter_metadata,
+      .commit_lsn = context_.get_commit_lsn()};
+  for (const Slot& slot : slot_table_.slots) {
+    if (slots_.is_connected(slot)) table.connected_replicas.push_back(slot.replica);
+  }
+  if (!is_saving) return on_done(std::move(table));
+  context_.store.save([table = std::move(table), on_done](const Status& saved) {
+    saved ? on_done(table) : on_done(make_error(saved.error()));
   });
 }
 

@@ -4,7 +4,8 @@
 
 namespace walwitness {
 
-/// Serves the requests that change the state of a slot. Each may complete from inside the call.
+/// Serves the requests that read or change the state of a slot. Each may complete from inside the
+/// call.
 class SlotRequests {
  public:
   SlotRequests(StreamContext context, SlotTracker& slots, const StreamRetention& retention,
@@ -18,6 +19,7 @@ class SlotRequests {
   void open_reader(const ReaderRequest& request, Callback<std::unique_ptr<StreamReader>> on_done);
   void begin_resync(const BeginResync& request, Callback<BeginResyncResponse> on_done);
   void prepare_removal(const std::string& replica, Callback<EmptyResponse> on_done);
+  void report_table(Callback<GetSlotTableResponse> on_done);
 
  private:
   /// Fails if `slot` is active and no other replica could replace it.

@@ -1,6 +1,7 @@
 #include "witness/slot_table.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "base/check.h"
 
@@ -42,6 +43,19 @@ void SlotTable::take_over(std::vector<Slot> transferred, Lsn start_lsn) {
     slot.flush_lsn = std::min(slot.flush_lsn, start_lsn);
   }
   slots = std::move(transferred);
+}
+
+void SlotTable::reopen_broken_slots(Lsn commit_lsn) {
+  std::optional<Lsn> active_lsn;
+  for (const Slot& slot : slots) {
+    if (slot.state == SlotState::kActive)
+      active_lsn = std::max(active_lsn.value_or(Lsn{}), slot.flush_lsn);
+  }
+  for (Slot& slot : slots) {
+    if (slot.state != SlotState::kBroken) continue;
+    slot = {slot.replica, SlotState::kResyncing, active_lsn.value_or(commit_lsn)};
+    resync_counts.erase(slot.replica);
+  }
 }
 
 void SlotTable::begin_resync(Slot& slot, Lsn commit_lsn) {

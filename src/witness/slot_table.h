@@ -26,6 +26,10 @@ struct SlotTable {
   /// newer than its copy in `transferred`, unless the controller has made that copy unusable, or
   /// both are active and the copy is further.
   void take_over(std::vector<Slot> transferred, Lsn start_lsn);
+  /// Prepares a mirror's copy for use by the owner. A replica whose slot it shows as broken may
+  /// have resynced since and replaced the others, so that slot becomes resyncing, and pins the log
+  /// from the most advanced active slot, or from `commit_lsn` without one.
+  void reopen_broken_slots(Lsn commit_lsn);
   /// Makes `slot` resyncing, whatever its state, and pins the log from `commit_lsn`.
   void begin_resync(Slot& slot, Lsn commit_lsn);
 };

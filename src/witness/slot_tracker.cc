@@ -7,7 +7,19 @@
 namespace walwitness {
 
 bool SlotTracker::is_connected(const Slot& slot) const {
+  if (context_.is_mirror()) return follower_.is_connected(slot);
   return forwarder_.find_reader(slot.replica) != nullptr;
+}
+
+bool SlotTracker::is_retained(const Slot& slot) const {
+  return slot.state != SlotState::kBroken &&
+         !(released_slots_[&slot - slot_table_.slots.data()] && context_.is_mirror());
+}
+
+Lsn SlotTracker::get_unreported_lsn(uint64_t cap_bytes) const {
+  if (slot_table_.slots.empty() || !context_.is_mirror()) return kMaxLsn;
+  return std::max(follower_.get_owner_commit_lsn(),
+                  Lsn{context_.get_commit_lsn() - Lsn{cap_bytes}});
 }
 
 bool SlotTracker::is_removal_prepared(const Slot& slot) const {
@@ -15,7 +27,7 @@ bool SlotTracker::is_removal_prepared(const Slot& slot) const {
 }
 
 bool SlotTracker::can_take_over(const Slot& slot) const {
-  return slot.state == SlotState::kActive && !is_removal_prepared(slot) &&
+  return slot.state == SlotState::kActive && is_retained(slot) && !is_removal_prepared(slot) &&
          !context_.log.find_gap({slot.flush_lsn, context_.get_commit_lsn()});
 }
 
@@ -28,7 +40,7 @@ Lsn SlotTracker::get_needed_lsn(const Slot& slot) const {
 Lsn SlotTracker::get_floor_lsn() const {
   Lsn floor_lsn = context_.get_commit_lsn();
   for (const Slot& slot : slot_table_.slots) {
-    if (slot.state != SlotState::kBroken) floor_lsn = std::min(floor_lsn, get_needed_lsn(slot));
+    if (is_retained(slot)) floor_lsn = std::min(floor_lsn, get_needed_lsn(slot));
   }
   return floor_lsn;
 }
@@ -40,7 +52,7 @@ std::vector<Lsn> SlotTracker::list_needed_lsns() const {
   for (const bool is_connected_group : {true, false}) {
     const size_t group_start = needed_lsns.size();
     for (const Slot& slot : slot_table_.slots) {
-      if (slot.state != SlotState::kBroken && is_connected(slot) == is_connected_group) {
+      if (is_retained(slot) && is_connected(slot) == is_connected_group) {
         needed_lsns.push_back(get_needed_lsn(slot));
       }
     }
@@ -68,13 +80,17 @@ bool SlotTracker::has_slot_advanced(uint64_t min_bytes) const {
   bool has_pinning_slot = false;
   for (size_t index = 0; index < std::min(slots.size(), durable.size()); ++index) {
     if (slots[index].flush_lsn - durable[index].flush_lsn >= min_bytes) return true;
-    has_pinning_slot |= slots[index].state != SlotState::kBroken;
+    has_pinning_slot |= is_retained(slots[index]);
   }
   return !has_pinning_slot &&
          context_.metadata.commit_lsn - context_.store.get_durable_commit_lsn() >= min_bytes;
 }
 
 void SlotTracker::break_slot(Slot& slot, std::string_view cause) {
+  if (context_.is_mirror()) {
+    released_slots_.set(&slot - slot_table_.slots.data());
+    return;
+  }
   log_warning("stream {}: slot {} at flush_lsn={} is broken: {}", context_.get_name(), slot.replica,
               slot.flush_lsn, cause);
   slot.state = SlotState::kBroken;
@@ -82,6 +98,7 @@ void SlotTracker::break_slot(Slot& slot, std::string_view cause) {
 }
 
 void SlotTracker::break_slots_below(Lsn lsn, const Error& error) {
+  if (context_.is_mirror()) return;
   for (Slot& slot : slot_table_.slots) {
     if (slot.state != SlotState::kBroken && get_needed_lsn(slot) <= lsn) {
       break_slot(slot, error.message);

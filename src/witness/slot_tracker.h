@@ -1,16 +1,24 @@
 #pragma once
 
 #include "witness/log_forwarder.h"
+#include "witness/retention_policy.h"
+#include "witness/slot_follower.h"
 
 namespace walwitness {
 
 /// Relates a stream's slots to their readers and to the stored log.
 class SlotTracker {
  public:
-  SlotTracker(StreamContext context, const LogForwarder& forwarder)
-      : context_(context), slot_table_(context.metadata.slot_table), forwarder_(forwarder) {}
+  SlotTracker(StreamContext context, const LogForwarder& forwarder, const SlotFollower& follower)
+      : context_(context),
+        slot_table_(context.metadata.slot_table),
+        forwarder_(forwarder),
+        follower_(follower) {}
 
+  /// Returns true if the replica is connected to the owner.
   bool is_connected(const Slot& slot) const;
+  /// Returns true unless the slot is broken, or this witness is a mirror that has given up its log.
+  bool is_retained(const Slot& slot) const;
   bool is_removal_prepared(const Slot& slot) const;
   /// Returns true if the slot is active, its removal is not prepared, and all committed log after
   /// it is stored here.
@@ -22,8 +30,15 @@ class SlotTracker {
   ReadPriority get_read_priority(const LogCursor& reader, uint64_t cap_bytes) const;
   bool has_slot_advanced(uint64_t min_bytes) const;
 
+  /// Returns the first position that a slot can need whose pin has not reached this mirror yet.
+  Lsn get_unreported_lsn(uint64_t cap_bytes) const;
+
+  /// A mirror leaves the state to the owner, and only stops retaining the slot's log.
   void break_slot(Slot& slot, std::string_view cause);
+  /// Does nothing on a mirror.
   void break_slots_below(Lsn lsn, const Error& error);
+  /// Retains the log of every slot again, except those of `dispensable_slots`.
+  void retain_slots_except(SlotSet dispensable_slots) { released_slots_ &= dispensable_slots; }
 
  private:
   Lsn get_needed_lsn(const Slot& slot) const;
@@ -31,6 +46,8 @@ class SlotTracker {
   StreamContext context_;
   SlotTable& slot_table_;
   const LogForwarder& forwarder_;
+  const SlotFollower& follower_;
+  SlotSet released_slots_;
 };
 
 }  // namespace walwitness

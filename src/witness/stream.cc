@@ -70,7 +70,7 @@ void Stream::handle_device_failure(const Error& error) {
 }
 
 void Stream::update_role() {
-  if (is_changing_term_) return;
+  if (is_changing_membership_) return;
   if (adapter_kind_ != metadata_.configuration.database) {
     adapter_kind_ = metadata_.configuration.database;
     adapter_ = shard_.adapters.at(adapter_kind_)->create_stream_adapter(*this);
@@ -94,7 +94,7 @@ void Stream::stop_activity(const Error& error) {
 }
 
 Status Stream::check_session(SessionKind kind, SystemId system_id, Term term) const {
-  if (is_changing_term_) {
+  if (is_changing_membership_) {
     return make_error(ErrorCode::kUnavailable, "stream {}: term={} is being applied",
                       metadata_.configuration.stream, get_newest_configuration().term);
   }
@@ -107,6 +107,23 @@ Status Stream::check_current_term(SessionKind kind) const {
   if (service_) return {};
   return make_error(ErrorCode::kUnavailable, "stream {} is not served",
                     metadata_.configuration.stream);
+}
+
+Status Stream::check_owner(SystemId system_id, Term term) const {
+  const Configuration& configuration = metadata_.configuration;
+  if (!service_ || role_ != WitnessRole::kServing || configuration.system_id != system_id ||
+      configuration.term != term) {
+    RETURN_IF_ERROR(check_session(SessionKind::kWriter, system_id, term));
+    return check_current_term(SessionKind::kWriter);
+  }
+  if (configuration.witness.name == identity_.name) return {};
+  return make_error(ErrorCode::kUnavailable, "stream {}: witness {} is a mirror in revision={}",
+                    configuration.stream, identity_.name, configuration.revision);
+}
+
+Status Stream::skip_log(Lsn start_lsn) {
+  RETURN_IF_ERROR(check_current_term(SessionKind::kWriter));
+  return service_->skip_log(start_lsn);
 }
 
 Result<std::unique_ptr<StreamWriter>> Stream::open_writer(StreamWriter::Handlers handlers) {
@@ -146,6 +163,12 @@ void Stream::record_busy_primary(ReportBusy request, Callback<EmptyResponse> rep
   }
   service_->get_acknowledger().record_primary_message(shard_.loop.get_time());
   reply(EmptyResponse{});
+}
+
+void Stream::report_slot_table(GetSlotTable request, Callback<GetSlotTableResponse> reply) {
+  const Status status = check_owner(request.system_id, request.term);
+  if (!status) return reply(make_error(status.error()));
+  service_->get_slot_requests().report_table(std::move(reply));
 }
 
 void Stream::put_adapter_metadata(std::string metadata, Callback<void> on_durable) {
@@ -271,6 +294,7 @@ std::optional<StreamStatus> Stream::get_status() const {
     const Slot* durable = find_slot(store_.get_durable_slots(), slot.replica);
     status.slots.push_back({durable && durable->state != slot.state ? *durable : slot});
   }
+  status.is_mirror = find_member(configuration.mirrors, identity_.name) != nullptr;
   if (service_) service_->fill_status(status);
   if (role_ == WitnessRole::kStale) {
     const Status session = check_current_term(SessionKind::kReader);

@@ -45,6 +45,7 @@ class Stream final : public AdapterStream {
   void begin_resync(BeginResync request, Callback<BeginResyncResponse> reply);
   void record_busy_primary(ReportBusy request, Callback<EmptyResponse> reply);
   void prepare_removal(PrepareRemoval request, Callback<EmptyResponse> reply);
+  void report_slot_table(GetSlotTable request, Callback<GetSlotTableResponse> reply);
   void accept_session(DatabaseKind database, std::unique_ptr<IncomingSession> session);
   void handle_tick(TimePoint now);
   void review_space();
@@ -56,6 +57,7 @@ class Stream final : public AdapterStream {
   EventLoop& get_loop() override { return shard_.loop; }
   EventLoop* find_forwarder_loop() override { return shard_.forwarder_loop; }
   const StreamOptions& get_options() const override { return shard_.options; }
+  const std::string& get_host_name() const override { return identity_.name; }
   const Configuration& get_configuration() const override { return metadata_.configuration; }
   WitnessRole get_role() const override { return role_; }
   Lsn get_start_lsn() const override { return log_.get_start_lsn(); }
@@ -68,6 +70,7 @@ class Stream final : public AdapterStream {
   void set_primary_asynchronous(bool is_asynchronous) override;
   Status check_session(SessionKind kind, SystemId system_id, Term term) const override;
   Result<std::unique_ptr<StreamWriter>> open_writer(StreamWriter::Handlers handlers) override;
+  Status skip_log(Lsn start_lsn) override;
   void open_reader(ReaderRequest request, Callback<std::unique_ptr<StreamReader>> on_done) override;
   void read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) override;
 
@@ -75,6 +78,8 @@ class Stream final : public AdapterStream {
   StreamContext make_context() { return {shard_, device_, store_, metadata_, log_, *adapter_}; }
   const Configuration& get_newest_configuration() const;
   Status check_current_term(SessionKind kind) const;
+  /// Succeeds if this witness is the owner of the slots of `term`, leaving or not.
+  Status check_owner(SystemId system_id, Term term) const;
   void handle_saved();
   void handle_device_failure(const Error& error);
   void update_role();
@@ -119,8 +124,8 @@ class Stream final : public AdapterStream {
   std::optional<Configuration> adopting_;
   std::vector<Callback<void>> next_waiters_;
   std::vector<Callback<void>> current_waiters_;
-  /// True from step 2 of a transition to a new term until its end.
-  bool is_changing_term_ = false;
+  /// True from step 2 of a transition that changes the membership until its end.
+  bool is_changing_membership_ = false;
 
   std::shared_ptr<const StreamRecord> record_;
   TimePoint last_use_time_;

@@ -31,9 +31,11 @@ History trim_history(const History& history, Lsn start_lsn) {
 
 Result<StreamMetadata> decode_stream_metadata(std::string_view encoded) {
   const Result<MetadataPrefix> prefix = decode_struct<MetadataPrefix>(encoded);
-  if (prefix && prefix->version != StreamMetadata::kVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "stream metadata has version={}, expected {}",
-                      prefix->version, StreamMetadata::kVersion);
+  if (prefix && prefix->version != StreamMetadata::kVersion &&
+      prefix->version != StreamMetadata::kMirrorVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "stream metadata has version={}, expected {} or {}", prefix->version,
+                      StreamMetadata::kVersion, StreamMetadata::kMirrorVersion);
   }
   Result<StreamMetadata> metadata = decode_struct<StreamMetadata>(encoded);
   if (!metadata || !validate_name("stream", metadata->configuration.stream) ||

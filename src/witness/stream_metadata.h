@@ -25,7 +25,8 @@ constexpr RunId get_run_id(LogId log_id) {
   return static_cast<RunId>(log_id.value);
 }
 
-/// The result of a completed Synchronize, which takes effect if its term becomes active.
+/// The result of a completed Synchronize, which takes effect if its term becomes active. If that is
+/// active already, it takes effect when a revision lists the witness.
 struct SynchronizedTerm {
   Term term;
   Lsn end_lsn;
@@ -50,6 +51,8 @@ struct RunList {
 struct StreamMetadata {
   /// Also the version of the runs' metadata.
   static constexpr uint32_t kVersion = 2;
+  /// Replaces kVersion while the configuration uses mirrors.
+  static constexpr uint32_t kMirrorVersion = 3;
   uint32_t version = kVersion;
   /// The newest configuration applied. Every stored byte follows its history.
   Configuration configuration;
@@ -58,7 +61,7 @@ struct StreamMetadata {
   Term deleted_term;
   /// The newest term in which the stream's creation was attempted. Lower terms are obsolete.
   Term created_term;
-  /// True if this witness was synchronized for configuration.term.
+  /// True if this witness was synchronized for its membership in `configuration`.
   bool is_synchronized = false;
   std::optional<SynchronizedTerm> pending;
   /// False if the end of the log is known to be missing.
@@ -73,9 +76,12 @@ struct StreamMetadata {
   /// See StreamStatus::is_primary_asynchronous.
   bool is_primary_asynchronous = false;
   ArchiveState archive;
+  /// On a mirror: the slots were copied from a leaving owner, so their states are final.
+  bool has_final_slots = false;
   WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
                     is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
-                    adapter_metadata, runs, prepared_removals, is_primary_asynchronous, archive)
+                    adapter_metadata, runs, prepared_removals, is_primary_asynchronous, archive,
+                    has_final_slots)
 };
 
 /// Fails with kUnsupportedVersion or kCorruption.

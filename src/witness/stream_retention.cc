@@ -39,7 +39,7 @@ RetentionPolicyInput StreamRetention::make_policy_input() const {
   const LogPositions& head = context_.log.find_head()->get_positions();
   RetentionPolicyInput input{.limits = limits_,
                              .require_replica = context_.metadata.configuration.require_replica,
-                             .is_sealed = context_.is_sealed(),
+                             .is_sealed = context_.is_frozen(),
                              .commit_lsn = context_.get_commit_lsn(),
                              .record_end_lsn = head.write_lsn,
                              .write_lsn = head.write_lsn,
@@ -68,8 +68,9 @@ Lsn StreamRetention::apply_policy(Lsn record_end_lsn) {
   std::vector<Slot>& slots = slot_table_.slots;
   RetentionPolicy::clear_finished_resyncs(slot_table_, input);
   const RetentionDecision decision = policy_.evaluate(slot_table_, input);
+  slots_.retain_slots_except(decision.slots_to_break | decision.evictable_slots);
   for (size_t index = 0; index < slots.size(); ++index) {
-    if (!decision.slots_to_break[index]) continue;
+    if (!decision.slots_to_break[index] || !slots_.is_retained(slots[index])) continue;
     Slot& slot = slots[index];
     slots_.break_slot(slot, fmt::format("its lag={} exceeds the cap={}",
                                         format_size(input.commit_lsn - slot.flush_lsn),
@@ -113,7 +114,7 @@ void StreamRetention::update_retention_class(TimePoint now) {
   Lsn unevictable_lsn = std::min(sample.commit_lsn, archive_.get_needed_lsn());
   for (size_t index = 0; index < slot_table_.slots.size(); ++index) {
     const Slot& slot = slot_table_.slots[index];
-    if (slot.state == SlotState::kBroken) continue;
+    if (!slots_.is_retained(slot)) continue;
     sample.slot_lsn = std::min(sample.slot_lsn, slot.flush_lsn);
     if (!evictable_slots_[index]) unevictable_lsn = std::min(unevictable_lsn, slot.flush_lsn);
     sample.has_disconnected_slot |= !slots_.is_connected(slot);
@@ -122,15 +123,24 @@ void StreamRetention::update_retention_class(TimePoint now) {
   context_.log.find_head()->set_retention_class(lifetime_estimator_.classify(sample));
 }
 
-/// The next witness copies from the positions that Seal reported, so a sealed one frees nothing.
+/// The next witness copies from the positions that Seal reported, so a frozen one frees nothing.
 void StreamRetention::release_log() {
-  if (context_.is_sealed()) return;
+  if (context_.is_frozen()) return;
   Lsn durable_lsn = context_.store.get_durable_commit_lsn();
   for (const Slot& slot : context_.store.get_durable_slots()) {
-    if (slot.state != SlotState::kBroken) durable_lsn = std::min(durable_lsn, slot.flush_lsn);
+    const Slot* current = slot_table_.find_slot(slot.replica);
+    const bool is_released =
+        current && current->state != SlotState::kBroken && !slots_.is_retained(*current);
+    if (slot.state != SlotState::kBroken && !is_released)
+      durable_lsn = std::min(durable_lsn, slot.flush_lsn);
   }
+  durable_lsn = std::min(durable_lsn, slots_.get_unreported_lsn(limits_.cap_bytes));
   archive_.enforce_cap(context_.get_commit_lsn(), limits_.cap_bytes);
   context_.log.release(std::min(get_needed_lsn(), context_.adapter.get_retained_lsn(durable_lsn)));
+}
+
+void StreamRetention::update_backfill() {
+  if (!context_.is_frozen()) backfill_.update();
 }
 
 void StreamRetention::save_advanced_slots() {
@@ -150,7 +160,7 @@ void StreamRetention::handle_tick(TimePoint now) {
     context_.store.save();
   }
   release_log();
-  if (!context_.is_sealed()) backfill_.update();
+  update_backfill();
   update_retention_class(now);
 }
 

@@ -31,6 +31,7 @@ class StreamRetention {
   void advance_throttle(Lsn granted_lsn, Duration elapsed) {
     policy_.advance_throttle(granted_lsn, elapsed);
   }
+  void update_backfill();
   void save_advanced_slots();
   void handle_saved();
   void handle_tick(TimePoint now);

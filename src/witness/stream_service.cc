@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
+#include "witness/fencing.h"
+
 namespace walwitness {
 
 StreamService::StreamService(StreamContext context)
@@ -18,7 +21,8 @@ StreamService::StreamService(StreamContext context)
   ++context_.device.stream_count;
   ++context_.device.host_stream_count;
   update();
-  if (!context_.is_sealed()) retention_.get_backfill().update();
+  retention_.update_backfill();
+  follower_.apply_revision();
 }
 
 StreamService::~StreamService() {
@@ -34,6 +38,43 @@ void StreamService::seal(const Error& error) {
 void StreamService::close(const Error& error) {
   seal(error);
   forwarder_.close_readers(error);
+}
+
+void StreamService::apply_revision() {
+  follower_.apply_revision();
+  schedule_update();
+  if (!context_.is_leaving()) return;
+  seal({ErrorCode::kUnavailable, fmt::format("stream {}: witness {} is leaving",
+                                             context_.get_name(), context_.shard.witness_name)});
+}
+
+Status StreamService::skip_log(Lsn start_lsn) {
+  const Lsn end_lsn = context_.log.get_end_lsn();
+  if (start_lsn <= end_lsn) return {};
+  const size_t run_count = context_.metadata.runs.archives.size();
+  // The backfill needs the other witnesses, and the other half of the runs.
+  if (context_.metadata.configuration.mirrors.empty() || start_lsn > kMaxStreamLsn ||
+      run_count >= kMaxArchiveRunCount / 2) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "stream {}: cannot skip from flush_lsn={} to start_lsn={} with mirror_count={} "
+        "and run_count={}",
+        context_.get_name(), end_lsn, start_lsn, context_.metadata.configuration.mirrors.size(),
+        run_count);
+  }
+  log_info("stream {}: skipping from flush_lsn={} to start_lsn={}", context_.get_name(), end_lsn,
+           start_lsn);
+  acknowledger_.skip_log(start_lsn);
+  follower_.request_table();
+  retention_.update_backfill();
+  return {};
+}
+
+void StreamService::fill_status(StreamStatus& status) const {
+  reporter_.fill_status(status);
+  status.flush_lsn = acknowledger_.get_durable_end_lsn();
+  status.commit_lsn = std::min(status.commit_lsn, status.flush_lsn);
+  if (context_.is_mirror()) status.slot_revision = follower_.get_durable_revision();
 }
 
 void StreamService::schedule_update() {
@@ -52,6 +93,7 @@ void StreamService::update() {
   acknowledger_.update();
   forwarder_.update(retention_.get_limits());
   retention_.save_advanced_slots();
+  follower_.handle_progress(retention_.get_limits().save_bytes);
 }
 
 void StreamService::handle_saved() {
@@ -67,6 +109,7 @@ void StreamService::handle_tick(TimePoint now) {
   }
   update();
   retention_.handle_tick(now);
+  follower_.handle_tick(now);
   reporter_.sample_rates(now);
 }
 

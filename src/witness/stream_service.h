@@ -6,7 +6,7 @@
 namespace walwitness {
 
 /// Serves one term of one stream, by connecting acknowledgement, retention and forwarding. Exists
-/// while the witness is the term's witness, sealed or not.
+/// while the configuration lists the witness, sealed or not.
 class StreamService {
  public:
   explicit StreamService(StreamContext context);
@@ -17,6 +17,11 @@ class StreamService {
   /// Also closes the readers. Must precede destruction, unless the whole stream is destroyed.
   void close(const Error& error);
 
+  /// Acts on a new revision, which can make the witness leave, or make it the owner.
+  void apply_revision();
+  /// See AdapterStream::skip_log.
+  Status skip_log(Lsn start_lsn);
+
   Acknowledger& get_acknowledger() { return acknowledger_; }
   SlotRequests& get_slot_requests() { return slot_requests_; }
   ArchiveRetention& get_archive() { return retention_.get_archive(); }
@@ -25,14 +30,15 @@ class StreamService {
   void update();
   void handle_saved();
   void handle_tick(TimePoint now);
-  void fill_status(StreamStatus& status) const { reporter_.fill_status(status); }
+  void fill_status(StreamStatus& status) const;
 
  private:
   void schedule_update();
 
   StreamContext context_;
   LogForwarder forwarder_;
-  SlotTracker slots_{context_, forwarder_};
+  SlotFollower follower_{context_, [this] { schedule_update(); }};
+  SlotTracker slots_{context_, forwarder_, follower_};
   StreamRetention retention_{context_, slots_};
   Acknowledger acknowledger_{context_, slots_, retention_, forwarder_.get_tail(),
                              [this] { schedule_update(); }};

@@ -50,6 +50,8 @@ void Stream::synchronize(Synchronize request, Callback<SynchronizeResponse> repl
       [this, request = std::move(request), reply = std::move(reply)](Status status) {
         if (status)
           status = check_claim(metadata_, get_newest_configuration(), request.base, request.term);
+        if (status && request.is_joining)
+          status = check_join(metadata_, get_newest_configuration(), identity_.name);
         if (!status) return reply(make_error(status.error()));
         start_synchronizer(request, reply);
       });
@@ -58,15 +60,18 @@ void Stream::synchronize(Synchronize request, Callback<SynchronizeResponse> repl
 void Stream::start_synchronizer(const Synchronize& request, Callback<SynchronizeResponse> reply) {
   const Term running_term =
       synchronizer_ && synchronizer_->is_running() ? synchronizer_->get_term() : Term{};
-  if (running_term == request.term) return synchronizer_->add_waiter(request, std::move(reply));
+  if (running_term == request.term && (synchronizer_->is_joining() || !request.is_joining))
+    return synchronizer_->add_waiter(request, std::move(reply));
   const std::optional<SynchronizedTerm>& pending = metadata_.pending;
   const bool is_fencing = request.term > request.base.term;
-  if (!is_fencing && (service_ || running_term > request.term || pending)) {
+  const bool is_claim_synchronized = pending && pending->term > metadata_.configuration.term;
+  if (!is_fencing && (service_ || running_term > request.term || is_claim_synchronized)) {
     const Lsn flush_lsn = log_.get_end_lsn();
     return reply(
         SynchronizeResponse{identity_.incarnation, flush_lsn >= request.end_lsn, flush_lsn});
   }
-  if (pending && pending->term == request.term && pending->end_lsn != request.end_lsn) {
+  if (is_fencing && pending && pending->term == request.term &&
+      pending->end_lsn != request.end_lsn) {
     return reply(make_error(ErrorCode::kConflict, "stream {}: term={} has end_lsn={}, not {}",
                             request.base.stream, request.term, pending->end_lsn, request.end_lsn));
   }
@@ -110,7 +115,7 @@ void Stream::prepare_removal(PrepareRemoval request, Callback<EmptyResponse> rep
 }
 
 void Stream::update_archive(UpdateArchive request, Callback<EmptyResponse> reply) {
-  Status status = check_session(SessionKind::kWriter, request.system_id, request.term);
+  Status status = check_owner(request.system_id, request.term);
   if (status) status = check_current_term(SessionKind::kWriter);
   if (!status) return reply(make_error(status.error()));
   service_->get_archive().apply_update(request, std::move(reply));
@@ -137,7 +142,7 @@ void Stream::apply_record(std::shared_ptr<const StreamRecord> record) {
   }
   const Configuration& active = record_->active;
   const bool is_involved =
-      role_ != WitnessRole::kRetired || !log_.is_empty() || active.witness.name == identity_.name;
+      role_ != WitnessRole::kRetired || !log_.is_empty() || find_witness(active, identity_.name);
   if (!is_involved || !shard_.adapters.contains(active.database)) return;
   if (const Status status = announce_configuration(active); !status) {
     return log_warning("ignoring the registry's configuration: {}", status.error());
@@ -181,7 +186,7 @@ void Stream::reset_stream(Configuration configuration) {
   log_.clear();
   announced_.reset();
   adopting_.reset();
-  is_changing_term_ = false;
+  is_changing_membership_ = false;
   metadata_ = {.configuration = std::move(configuration),
                .promised_term = metadata_.promised_term,
                .deleted_term = metadata_.deleted_term,
@@ -204,8 +209,12 @@ void Stream::start_transition() {
 }
 
 void Stream::truncate_for_transition() {
-  if (adopting_ && adopting_->term != metadata_.configuration.term) {
-    is_changing_term_ = true;
+  is_changing_membership_ = adopting_ && changes_membership(metadata_, *adopting_, identity_.name);
+  if (is_changing_membership_ && adopting_->term == metadata_.configuration.term) {
+    stop_activity({ErrorCode::kUnavailable,
+                   fmt::format("stream {}: revision={} adds or drops witness {}", adopting_->stream,
+                               adopting_->revision, identity_.name)});
+  } else if (is_changing_membership_) {
     stop_activity(make_term_end_error(adopting_->term));
     if (const std::optional<Lsn> end_lsn = find_truncation_lsn(metadata_, *adopting_)) {
       log_.truncate(*end_lsn);
@@ -224,11 +233,12 @@ void Stream::install_for_transition() {
   if (!adopting_) return finish_transition({});
   install_configuration(metadata_, *std::exchange(adopting_, std::nullopt), identity_.name);
   store_.save([this](const Status& status) { finish_transition(status); });
+  if (service_) service_->apply_revision();
 }
 
 void Stream::finish_transition(const Status& status) {
   adopting_.reset();
-  is_changing_term_ = false;
+  is_changing_membership_ = false;
   if (!status) handle_device_failure(status.error());
   update_role();
   const Status result = device_failure_ ? Status(make_error(*device_failure_)) : Status();

@@ -25,8 +25,17 @@ void Synchronizer::prepare_log(bool is_log_current) {
   if (metadata.pending && metadata.pending->term != request_.term) metadata.pending.reset();
   if (is_fencing()) log.truncate(request_.end_lsn);
   if (!log.find_head() || (log.get_end_lsn() < request_.start_lsn && !is_log_current)) {
-    metadata.is_log_complete = false;
-    log.start_head(request_.start_lsn);
+    if (request_.is_joining) {
+      context_.skip_log(request_.start_lsn);
+    } else {
+      metadata.is_log_complete = false;
+      if (!is_fencing()) metadata.pending.reset();
+      log.start_head(request_.start_lsn);
+    }
+  } else if (const Lsn skip_lsn = std::min(request_.start_lsn, request_.commit_lsn);
+             log.get_end_lsn() < skip_lsn && !metadata.configuration.mirrors.empty()) {
+    // The sources may have released the log at which a lagging witness stopped.
+    context_.skip_log(skip_lsn);
   }
   request_.start_lsn = std::min(request_.start_lsn, log.get_end_lsn());
 }
@@ -38,7 +47,7 @@ void Synchronizer::copy_next_gap() {
   if (!gap && head_end_lsn < request_.end_lsn) gap = {head_end_lsn, request_.end_lsn};
   if (!gap) {
     return context_.log.flush(lifetime_.guard([this](const Status& status) {
-      if (!status || !is_fencing()) return finish(status);
+      if (!status || !(is_fencing() || is_joining())) return finish(status);
       save_result();
     }));
   }

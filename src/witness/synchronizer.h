@@ -11,11 +11,12 @@ namespace walwitness {
 /// request.term and installed request.base, both durably.
 class Synchronizer {
  public:
-  /// If `is_log_current`, the stored log is known to reach the committed end, so it is extended
-  /// rather than restarted at request.start_lsn.
+  /// If `is_log_current`, the stored log holds all that the witness has acknowledged, so it is
+  /// restarted at request.start_lsn only as far as that is committed.
   Synchronizer(StreamContext context, Synchronize request, bool is_log_current);
 
   Term get_term() const { return request_.term; }
+  bool is_joining() const { return request_.is_joining; }
   bool is_running() const { return is_running_; }
 
   /// Answers a request of the same term when the copy ends or after Synchronize::kReplyInterval.

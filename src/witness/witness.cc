@@ -90,6 +90,7 @@ class LogHost final : public Witness, private AdapterHost {
   Result<const Location*> route_request(const Identity& identity, const ReportBusy& request);
   Result<const Location*> route_request(const Identity& identity, const PrepareRemoval& request);
   Result<const Location*> route_request(const Identity& identity, const UpdateArchive& request);
+  Result<const Location*> route_request(const Identity& identity, const GetSlotTable& request);
   template <typename Request>
   Result<const Location*> route_claim(const Identity& identity, const Request& request);
   Status check_running() const;
@@ -186,6 +187,7 @@ void LogHost::add_request_handlers() {
   add_stream_handler(&Stream::record_busy_primary);
   add_stream_handler(&Stream::prepare_removal);
   add_stream_handler(&Stream::update_archive);
+  add_stream_handler(&Stream::report_slot_table);
   server_->add_request_handler<GetHostStatus>(
       [this](const Identity& identity, const GetHostStatus& request, Callback<HostStatus> reply) {
         if (const Status status = authorize_status(identity, request.stream); !status) {
@@ -281,7 +283,7 @@ Result<const Location*> LogHost::route_request(const Identity& identity,
   RETURN_IF_ERROR(validate_request(request));
   const Configuration& configuration = request.configuration;
   RETURN_IF_ERROR(check_adapter(configuration));
-  if (configuration.witness.name == options_.name) return locate_stream(configuration.stream);
+  if (find_witness(configuration, options_.name)) return locate_stream(configuration.stream);
   return directory_.find_location(configuration.stream);
 }
 
@@ -326,6 +328,13 @@ Result<const Location*> LogHost::route_request(const Identity& identity,
                                                const UpdateArchive& request) {
   RETURN_IF_ERROR(authorize_control(identity));
   RETURN_IF_ERROR(validate_name("stream", request.stream));
+  return locate_stream(request.stream);
+}
+
+Result<const Location*> LogHost::route_request(const Identity& identity,
+                                               const GetSlotTable& request) {
+  RETURN_IF_ERROR(validate_name("stream", request.stream));
+  RETURN_IF_ERROR(authorize_read(identity, request.stream));
   return locate_stream(request.stream);
 }
 
