@@ -32,8 +32,9 @@ class LogReader {
 
   /// Returns the end of the last delivered record.
   virtual Lsn get_applied_lsn() const = 0;
-  /// Follows a revision of the configuration that changes the witness's address.
-  virtual void set_witness_address(const std::string& address) = 0;
+  /// Follows a revision of the configuration that changes the owner or its address. Ignores other
+  /// terms and older revisions.
+  virtual void set_configuration(const Configuration& configuration) = 0;
 };
 
 /// `log` is a prefix of configuration.history, and records are delivered from `applied_lsn`. The

@@ -19,20 +19,23 @@ struct LogWriterOptions {
   Compression compression = Compression::kNone;
   /// is_full returns true while more than this many bytes are uncommitted.
   uint64_t max_uncommitted_bytes = 32 * kMiB;
+  /// Committed log that is kept in memory for a witness that lags behind another. Beyond it, that
+  /// witness skips to commit_lsn and backfills the gap.
+  uint64_t max_lag_bytes = 32 * kMiB;
 };
 
 /// The primary's side of the commit path, for one term: writes each record to the local log and to
-/// the witness at the same time. Reconnects by itself. Used only on its loop's thread; handlers are
-/// never invoked from inside a method, and may destroy the writer.
+/// every counted witness at the same time. Reconnects by itself. Used only on its loop's thread;
+/// handlers are never invoked from inside a method, and may destroy the writer.
 class LogWriter {
  public:
   struct Handlers {
-    /// Records that end at or below `commit_lsn` are durable locally and on the witness.
+    /// Records that end at or below `commit_lsn` are durable locally and on a counted witness.
     std::function<void(Lsn commit_lsn)> on_commit;
-    /// The witness refuses this term for good, or its log contradicts its acknowledgements
-    /// (kDataLoss). Nothing more commits.
+    /// A witness has promised a higher term, or every counted one refuses this term for good or
+    /// has a log that contradicts its acknowledgements (kDataLoss). Nothing more commits.
     std::function<void(Error error)> on_fenced;
-    /// Optional. The witness reported the replicas' positions.
+    /// Optional. The owner reported the replicas' positions.
     std::function<void(const std::vector<Slot>& slots)> on_slots;
     /// Optional. The local log failed. Nothing more commits.
     std::function<void(Error error)> on_failed;
@@ -48,20 +51,21 @@ class LogWriter {
   /// Returns true if the caller should wait for on_commit before it appends more.
   virtual bool is_full() const = 0;
   /// Returns true if the log has reached the last usable replica's cap, if the stream requires a
-  /// replica and none is active, or if the witness has not answered yet. A further record would
+  /// replica and none is active, or if no witness has answered yet. A further record would
   /// wait, but a new term would commit it.
   virtual bool is_at_cap() const = 0;
   virtual Lsn get_commit_lsn() const = 0;
 
-  /// Succeeds once the witness has confirmed, after this call, that the term is current. Waits
-  /// while the witness is unreachable. Concurrent calls share a round trip.
+  /// Succeeds once a counted witness has confirmed, after this call, that the term is current.
+  /// Waits while none is reachable. Concurrent calls share a round trip.
   virtual void confirm_term(Callback<void> on_done) = 0;
-  /// Returns the time since the last message from the witness, or since creation.
+  /// Returns the time since the last message from a counted witness, or since creation.
   virtual Duration get_witness_silence() const = 0;
-  /// Sends `stall` to the witness with every later message. kDisk requests a failover.
+  /// Sends `stall` to the witnesses with every later message. kDisk requests a failover.
   virtual void set_stall(PrimaryStall stall) = 0;
-  /// Follows a revision of the configuration that changes the witness's address.
-  virtual void set_witness_address(const std::string& address) = 0;
+  /// Follows a revision of the configuration that changes the witnesses. From now on, only those
+  /// that it counts get log, commit and confirm. Ignores other terms and older revisions.
+  virtual void set_configuration(const Configuration& configuration) = 0;
 };
 
 /// `configuration` is active, and `log` is durable exactly through the start of its last timeline.

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+
 namespace walwitness {
 namespace {
 
@@ -52,7 +54,7 @@ void BusyReporter::check_database_thread() {
   std::unique_lock lock(mutex_);
   const SharedState state = shared_;
   lock.unlock();
-  if (!state.target) return client_.reset();
+  if (!state.target) return clients_.clear();
   check_timer_->start(kKeepaliveInterval);
   const Duration previous_cpu_time = std::exchange(cpu_time_, read_cpu_time(state.cpu_clock));
   const Duration busy_duration = background_loop_->get_time() - state.tick_time;
@@ -60,10 +62,15 @@ void BusyReporter::check_database_thread() {
       cpu_time_ <= previous_cpu_time) {
     return;
   }
-  if (!client_ || client_->get_address() != state.target->witness_address) {
-    client_.emplace(*background_loop_, state.target->witness_address);
+  const std::vector<Member>& witnesses = state.target->witnesses;
+  std::erase_if(clients_, [&](const auto& entry) {
+    return std::ranges::count(witnesses, entry.first, &Member::address) == 0;
+  });
+  for (const Member& witness : witnesses) {
+    clients_.try_emplace(witness.address, *background_loop_, witness.address)
+        .first->second.call(state.target->request, kSessionTimeout,
+                            [](const Result<EmptyResponse>&) {});
   }
-  client_->call(state.target->request, kSessionTimeout, [](const Result<EmptyResponse>&) {});
 }
 
 }  // namespace walwitness

@@ -7,13 +7,13 @@
 
 namespace walwitness {
 
-/// Tells the witness, from a thread of its own, that the primary is alive while the database's
+/// Tells the witnesses, from a thread of its own, that the primary is alive while the database's
 /// thread computes for too long to send keepalives. It sends nothing for a thread that is blocked,
 /// or that has been busy for `busy_timeout`, so that a hung primary is still replaced.
 class BusyReporter {
  public:
   struct Target {
-    std::string witness_address;
+    std::vector<Member> witnesses;
     ReportBusy request;
   };
 
@@ -44,7 +44,8 @@ class BusyReporter {
   // Used by the background thread while it runs.
   std::unique_ptr<SystemLoop> background_loop_;
   std::unique_ptr<Timer> check_timer_;
-  std::optional<RpcClient> client_;
+  /// By address.
+  std::map<std::string, RpcClient> clients_;
   Duration cpu_time_{};
   std::jthread thread_;
 };

@@ -30,7 +30,7 @@ class BusyReporterTest : public testing::Test {
 
   void start_reporter(Duration busy_timeout) {
     reporter_.emplace(*loop_, get_value(loop_->create_background_loop()), busy_timeout);
-    reporter_->set_target(BusyReporter::Target{address_, {}});
+    reporter_->set_target(BusyReporter::Target{{{"witness", address_}}, {}});
   }
   void compute_until(const std::function<bool()>& is_done) {
     const TimePoint deadline = loop_->get_time() + 60s;

@@ -36,8 +36,8 @@ class NativeLogReader final : public LogReader {
     return applier_ ? applier_->get_applied_lsn() : applied_lsn_;
   }
 
-  void set_witness_address(const std::string& address) override {
-    if (receiver_) receiver_->set_witness_address(address);
+  void set_configuration(const Configuration& configuration) override {
+    if (receiver_) receiver_->set_configuration(configuration);
   }
 
  private:

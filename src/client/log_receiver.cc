@@ -19,6 +19,8 @@ LogReceiver::LogReceiver(EventLoop& loop, const Configuration& configuration,
                     {},
                     incarnation},
       history_(configuration.history),
+      revision_(configuration.revision),
+      owner_(configuration.witness),
       log_(log),
       applier_(applier),
       handlers_(std::move(handlers)),
@@ -35,6 +37,14 @@ WitnessSession::Handlers LogReceiver::create_session_handlers() {
           .on_frame = [this](const Frame& frame) { return receive_frame(frame); },
           .on_keepalive = [this] { send_progress(); },
           .on_refused = handlers_.on_stopped};
+}
+
+void LogReceiver::set_configuration(const Configuration& configuration) {
+  if (configuration.term != open_request_.term || configuration.revision < revision_) return;
+  revision_ = configuration.revision;
+  const Member previous_owner = std::exchange(owner_, configuration.witness);
+  session_.set_address(owner_.address);
+  if (owner_.added_revision != previous_owner.added_revision) session_.reconnect();
 }
 
 void LogReceiver::handle_progress() {
@@ -54,6 +64,9 @@ void LogReceiver::send_open_request(Channel& channel) {
 
 Status LogReceiver::open_session(const Frame& frame) {
   ASSIGN_OR_RETURN(const auto response, decode_response<OpenReaderResponse>(frame));
+  // The flush_lsn of a leaving owner is no read floor: it receives no log.
+  if (owner_.state == WitnessState::kLeaving)
+    return make_error(ErrorCode::kUnavailable, "witness {} is leaving", owner_.name);
   applier_.advance_commit_lsn(response.commit_lsn);
   handlers_.on_connected(response.flush_lsn);
   return {};

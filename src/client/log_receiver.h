@@ -28,7 +28,8 @@ class LogReceiver {
 
   /// Must be called when the log's durable position or the applied position has advanced.
   void handle_progress();
-  void set_witness_address(const std::string& address) { session_.set_address(address); }
+  /// See LogReader::set_configuration.
+  void set_configuration(const Configuration& configuration);
 
  private:
   WitnessSession::Handlers create_session_handlers();
@@ -41,6 +42,8 @@ class LogReceiver {
 
   OpenReader open_request_;
   const History history_;
+  uint64_t revision_;
+  Member owner_;
   LogStore& log_;
   LogApplier& applier_;
   Handlers handlers_;

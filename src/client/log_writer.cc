@@ -1,15 +1,16 @@
 #include "walwitness/log_writer.h"
 
+#include <algorithm>
 #include <deque>
+#include <list>
 
 #include "base/check.h"
-#include "client/record_buffer.h"
-#include "client/witness_session.h"
+#include "base/logging.h"
+#include "client/witness_link.h"
 
 namespace walwitness {
 namespace {
 
-constexpr uint64_t kMaxAppendBytes = kMiB;
 /// How long a new commit_lsn waits for an Append with records before it is sent alone.
 constexpr Duration kCommitNoticeDelay = std::chrono::milliseconds(1);
 
@@ -24,26 +25,17 @@ class NativeLogWriter final : public LogWriter {
   NativeLogWriter(EventLoop& loop, const Configuration& configuration, LogStore& log,
                   const LogWriterOptions& options, Handlers handlers)
       : loop_(loop),
-        open_request_{configuration.stream, configuration.system_id, configuration.term,
-                      configuration.primary.name, configuration.primary.incarnation},
         log_(log),
         options_(options),
         handlers_(std::make_shared<Handlers>(std::move(handlers))),
-        commit_lsn_(configuration.history.back().start_lsn),
-        witness_flush_lsn_(commit_lsn_),
-        submitted_lsn_(commit_lsn_),
-        sent_lsn_(commit_lsn_),
-        records_(commit_lsn_),
-        commit_timer_(loop.create_timer([this] { send_appends(true); })),
-        send_timer_(loop.create_timer([this] { send_appends(false); })),
-        session_(loop, fmt::format("stream {}: writer", configuration.stream),
-                 configuration.witness.address,
-                 {ErrorCode::kStaleTerm, ErrorCode::kWrongSystemId, ErrorCode::kWrongIncarnation,
-                  ErrorCode::kDataLoss},
-                 create_session_handlers()) {
-    CHECK(log.get_positions().write_lsn == commit_lsn_,
+        term_(configuration.term),
+        outgoing_(configuration.history.back().start_lsn),
+        commit_timer_(loop.create_timer([this] { send_commit_notices(); })),
+        send_timer_(loop.create_timer([this] { send_appends(); })) {
+    CHECK(log.get_positions().write_lsn == outgoing_.commit_lsn,
           "write_lsn={} differs from start_lsn={} of term={}", log.get_positions().write_lsn,
-          commit_lsn_, configuration.term);
+          outgoing_.commit_lsn, configuration.term);
+    set_configuration(configuration);
     log.set_handlers({.on_flushed = lifetime_.guard([this] { schedule_iteration(); }),
                       .on_failed = lifetime_.guard(
                           [this](const Error& error) { stop(error, handlers_->on_failed); })});
@@ -57,22 +49,41 @@ class NativeLogWriter final : public LogWriter {
                         payload.size(), kMaxRecordBytes);
     }
     if (stop_error_) return make_error(*stop_error_);
-    records_.append_record(payload, options_.compression);
+    outgoing_.records.append_record(payload, options_.compression);
     schedule_iteration();
-    return records_.get_end_lsn();
+    return outgoing_.records.get_end_lsn();
   }
 
   bool is_full() const override {
-    return records_.get_end_lsn() - commit_lsn_ > options_.max_uncommitted_bytes;
+    return outgoing_.records.get_end_lsn() - outgoing_.commit_lsn > options_.max_uncommitted_bytes;
   }
-  bool is_at_cap() const override { return records_.get_end_lsn() >= cap_lsn_; }
-  Lsn get_commit_lsn() const override { return commit_lsn_; }
-  Duration get_witness_silence() const override { return session_.get_silence(); }
-  void set_stall(PrimaryStall stall) override { stall_ = stall; }
-  void set_witness_address(const std::string& address) override { session_.set_address(address); }
+  bool is_at_cap() const override { return outgoing_.records.get_end_lsn() >= cap_lsn_; }
+  Lsn get_commit_lsn() const override { return outgoing_.commit_lsn; }
+  void set_stall(PrimaryStall stall) override { outgoing_.stall = stall; }
+
+  Duration get_witness_silence() const override {
+    return std::ranges::min_element(links_, {}, &WitnessLink::get_silence)->get_silence();
+  }
+
+  void set_configuration(const Configuration& configuration) override {
+    if (configuration.term != term_ || configuration.revision < revision_ || stop_error_) return;
+    revision_ = configuration.revision;
+    owner_added_revision_ = configuration.witness.added_revision;
+    const std::vector<Member> counted = list_counted_witnesses(configuration);
+    CHECK(!counted.empty(), "stream {} has no counted witness", configuration.stream);
+    std::erase_if(links_, [&](const WitnessLink& link) {
+      return std::ranges::count(counted, link.get_added_revision(), &Member::added_revision) == 0;
+    });
+    for (const Member& witness : counted) {
+      const auto link =
+          std::ranges::find(links_, witness.added_revision, &WitnessLink::get_added_revision);
+      link == links_.end() ? add_link(configuration, witness) : link->set_address(witness.address);
+    }
+    handle_message();
+  }
 
   void confirm_term(Callback<void> on_done) override {
-    confirmations_.push_back({sent_sequence_ + 1, std::move(on_done)});
+    confirmations_.push_back({outgoing_.confirm_sequence + 1, std::move(on_done)});
     schedule_iteration();
   }
 
@@ -82,62 +93,36 @@ class NativeLogWriter final : public LogWriter {
     Callback<void> on_done;
   };
 
-  WitnessSession::Handlers create_session_handlers() {
-    return {.on_connecting =
-                [this](Channel& channel) {
-                  channel.send(open_request_, WitnessSession::kOpenRequestId);
-                },
-            .on_open_response = [this](const Frame& frame) { return open_session(frame); },
-            .on_frame = [this](const Frame& frame) { return receive_frame(frame); },
-            .on_keepalive =
-                [this] {
-                  records_.free_idle_slabs();
-                  send_appends(true);
-                },
-            .on_refused = [this](const Error& error) { stop(error, handlers_->on_fenced); }};
+  void add_link(const Configuration& configuration, const Member& witness) {
+    const auto on_refused = [this, stream = configuration.stream,
+                             name = witness.name](const Error& error) {
+      if (error.code == ErrorCode::kStaleTerm ||
+          std::ranges::all_of(links_, &WitnessLink::is_refused))
+        return stop(error, handlers_->on_fenced);
+      log_warning("stream {}: committing without witness {}: {}", stream, name, error);
+    };
+    links_.emplace_back(loop_, configuration, witness, outgoing_,
+                        WitnessLink::Handlers{.on_message = [this] { handle_message(); },
+                                              .on_keepalive = [this] { send_keepalive(); },
+                                              .on_refused = on_refused});
   }
 
-  Status open_session(const Frame& frame) {
-    ASSIGN_OR_RETURN(const auto response, decode_response<OpenWriterResponse>(frame));
-    if (response.write_lsn < witness_flush_lsn_ || response.write_lsn > submitted_lsn_) {
-      return make_error(ErrorCode::kDataLoss,
-                        "stream {}: the witness has write_lsn={}, but it acknowledged {} and the "
-                        "primary wrote {}",
-                        open_request_.stream, response.write_lsn, witness_flush_lsn_,
-                        submitted_lsn_);
-    }
-    sent_lsn_ = response.write_lsn;
-    limit_lsn_ = {};
-    is_append_due_ = true;
-    return accept_progress(
-        {response.progress.flush_lsn, response.progress.limit_lsn, 0, response.progress.cap_lsn});
+  /// Returns the highest value that a counted witness has acknowledged.
+  template <typename Value>
+  Value get_acknowledged(Value Acknowledge::* field) const {
+    Value value{};
+    for (const WitnessLink& link : links_) value = std::max(value, link.get_progress().*field);
+    return value;
   }
 
-  Status receive_frame(const Frame& frame) {
-    if (frame.type == Acknowledge::kType) {
-      ASSIGN_OR_RETURN(const auto progress, decode_struct<Acknowledge>(frame.body));
-      return accept_progress(progress);
-    }
-    if (frame.type != SlotReport::kType) return refuse_frame(frame);
-    ASSIGN_OR_RETURN(slot_report_, decode_struct<SlotReport>(frame.body));
-    schedule_iteration();
-    return {};
-  }
-
-  Status accept_progress(const Acknowledge& progress) {
-    if (progress.flush_lsn > sent_lsn_ || progress.confirm_sequence > sent_sequence_) {
-      return make_error(ErrorCode::kProtocolError,
-                        "the witness acknowledged flush_lsn={} and confirm_sequence={}, but only "
-                        "{} and {} were sent",
-                        progress.flush_lsn, progress.confirm_sequence, sent_lsn_, sent_sequence_);
-    }
-    witness_flush_lsn_ = std::max(witness_flush_lsn_, progress.flush_lsn);
-    limit_lsn_ = std::max(limit_lsn_, progress.limit_lsn);
+  void handle_message() {
     was_at_cap_ |= is_at_cap();
-    cap_lsn_ = progress.cap_lsn;
-    confirmed_sequence_ = std::max(confirmed_sequence_, progress.confirm_sequence);
+    // The cap of a witness that is not connected can be out of date.
+    const auto rank_cap = [](const WitnessLink& link) {
+      return std::pair(link.is_open(), link.get_progress().cap_lsn);
+    };
+    cap_lsn_ = std::ranges::max_element(links_, {}, rank_cap)->get_progress().cap_lsn;
     schedule_iteration();
-    return {};
   }
 
   void schedule_iteration() {
@@ -146,7 +131,7 @@ class NativeLogWriter final : public LogWriter {
       is_iteration_scheduled_ = false;
       if (!invoke_handlers()) return;
       append_to_log();
-      send_appends(std::exchange(is_append_due_, false));
+      send_appends();
     }));
   }
 
@@ -154,15 +139,18 @@ class NativeLogWriter final : public LogWriter {
   bool invoke_handlers() {
     const std::weak_ptr<void> token = lifetime_.get_token();
     const auto handlers = handlers_;
-    const Lsn commit_lsn = std::min(witness_flush_lsn_, log_.get_positions().record_end_lsn);
-    if (commit_lsn > commit_lsn_ && !stop_error_) {
-      commit_lsn_ = commit_lsn;
-      records_.get_queue().release(commit_lsn);
+    const Lsn witness_flush_lsn = get_acknowledged(&Acknowledge::flush_lsn);
+    const Lsn commit_lsn = std::min(witness_flush_lsn, log_.get_positions().record_end_lsn);
+    const bool has_committed = commit_lsn > outgoing_.commit_lsn && !stop_error_;
+    if (has_committed) outgoing_.commit_lsn = commit_lsn;
+    release_records();
+    if (has_committed) {
       handlers->on_commit(commit_lsn);
       if (token.expired()) return false;
     }
     while (!confirmations_.empty() &&
-           (stop_error_ || confirmations_.front().sequence <= confirmed_sequence_)) {
+           (stop_error_ ||
+            confirmations_.front().sequence <= get_acknowledged(&Acknowledge::confirm_sequence))) {
       const Callback<void> on_done = std::move(confirmations_.front().on_done);
       confirmations_.pop_front();
       on_done(stop_error_ ? Status(make_error(*stop_error_)) : Status());
@@ -172,94 +160,107 @@ class NativeLogWriter final : public LogWriter {
       handlers->on_below_cap();
       if (token.expired()) return false;
     }
-    if (const auto report = std::exchange(slot_report_, {}); report && handlers->on_slots) {
+    const auto owner =
+        std::ranges::find(links_, owner_added_revision_, &WitnessLink::get_added_revision);
+    if (owner == links_.end()) return true;
+    if (const auto report = owner->take_slot_report(); report && handlers->on_slots) {
       handlers->on_slots(report->slots);
     }
     return !token.expired();
   }
 
+  void release_records() {
+    const Lsn min_lsn = std::max(outgoing_.records.get_start_lsn(),
+                                 Lsn{outgoing_.commit_lsn - Lsn{options_.max_lag_bytes}});
+    Lsn start_lsn = outgoing_.commit_lsn;
+    for (const WitnessLink& link : links_)
+      start_lsn = std::min(start_lsn, link.get_needed_lsn(min_lsn));
+    outgoing_.records.get_queue().release(start_lsn);
+  }
+
   void append_to_log() {
-    const LogQueue& queue = records_.get_queue();
-    while (submitted_lsn_ < queue.get_end_lsn()) {
+    const LogQueue& queue = outgoing_.records.get_queue();
+    Lsn& submitted_lsn = outgoing_.submitted_lsn;
+    while (submitted_lsn < queue.get_end_lsn()) {
       // Every slice of the queue ends at a record boundary.
-      Bytes data = queue.get_slice(submitted_lsn_, SIZE_MAX);
-      submitted_lsn_ += data.size();
-      log_.append(std::move(data), {.record_end_lsn = submitted_lsn_, .commit_lsn = commit_lsn_});
+      Bytes data = queue.get_slice(submitted_lsn, SIZE_MAX);
+      submitted_lsn += data.size();
+      log_.append(std::move(data),
+                  {.record_end_lsn = submitted_lsn, .commit_lsn = outgoing_.commit_lsn});
     }
   }
 
-  /// Sends the records that the window permits. `is_due` sends an Append even without records.
-  void send_appends(bool is_due) {
-    Channel* channel = session_.get_open_channel();
-    if (channel == nullptr) return;
-    if (!confirmations_.empty() && confirmations_.back().sequence > sent_sequence_) {
-      ++sent_sequence_;
-      is_due = true;
+  void send_keepalive() {
+    if (const TimePoint now = loop_.get_time(); now >= next_idle_check_time_) {
+      next_idle_check_time_ = now + kKeepaliveInterval;
+      outgoing_.records.free_idle_slabs();
     }
-    const Lsn end_lsn = std::max(sent_lsn_, std::min(submitted_lsn_, limit_lsn_));
-    if (!is_due && sent_lsn_ == end_lsn) {
-      if (sent_commit_lsn_ < commit_lsn_ && !commit_timer_->is_started()) {
-        commit_timer_->start(kCommitNoticeDelay);
+    send_appends();
+  }
+
+  void send_commit_notices() {
+    for (WitnessLink& link : links_) {
+      if (link.has_unsent_commit()) link.request_append();
+    }
+    send_appends();
+  }
+
+  void send_appends() {
+    if (!confirmations_.empty() && confirmations_.back().sequence > outgoing_.confirm_sequence) {
+      ++outgoing_.confirm_sequence;
+    }
+    const bool is_due = std::ranges::any_of(links_, &WitnessLink::is_append_due);
+    if (is_due || std::ranges::any_of(links_, &WitnessLink::has_unsent_log)) {
+      const TimePoint now = loop_.get_time();
+      if (!is_due && now < next_send_time_ && is_log_in_flight()) {
+        if (!send_timer_->is_started()) send_timer_->start(next_send_time_ - now);
+        return;
       }
-      return;
+      next_send_time_ = now + kSendInterval;
+      send_timer_->cancel();
+      for (WitnessLink& link : links_) link.send_appends();
     }
-    const TimePoint now = loop_.get_time();
-    if (!is_due && witness_flush_lsn_ < sent_lsn_ && now < next_send_time_) {
-      if (!send_timer_->is_started()) send_timer_->start(next_send_time_ - now);
-      return;
-    }
-    next_send_time_ = now + kSendInterval;
-    send_timer_->cancel();
-    do {
-      const Append message{open_request_.term, sent_lsn_, commit_lsn_, sent_sequence_, stall_};
-      sent_lsn_ = std::min(end_lsn, sent_lsn_ + kMaxAppendBytes);
-      records_.get_queue().collect_slices(message.begin_lsn, sent_lsn_, slices_);
-      channel->send_with_payload(message, slices_);
-      slices_.clear();
-    } while (sent_lsn_ < end_lsn);
-    sent_commit_lsn_ = commit_lsn_;
-    commit_timer_->cancel();
+    if (!std::ranges::any_of(links_, &WitnessLink::has_unsent_commit))
+      return commit_timer_->cancel();
+    if (!commit_timer_->is_started()) commit_timer_->start(kCommitNoticeDelay);
+  }
+
+  /// Returns true if log was sent that no witness has acknowledged.
+  bool is_log_in_flight() const {
+    const Lsn flush_lsn = get_acknowledged(&Acknowledge::flush_lsn);
+    return std::ranges::any_of(
+        links_, [&](const WitnessLink& link) { return link.get_sent_lsn() > flush_lsn; });
   }
 
   void stop(const Error& error, std::function<void(Error)> on_stopped) {
     if (stop_error_) return;
     stop_error_ = error;
-    session_.stop();
+    for (WitnessLink& link : links_) link.stop();
     schedule_iteration();
     if (on_stopped) on_stopped(error);
   }
 
   EventLoop& loop_;
-  const OpenWriter open_request_;
   LogStore& log_;
   const LogWriterOptions options_;
   /// Shared, so that a running handler survives the writer.
   const std::shared_ptr<Handlers> handlers_;
-  /// Invariant: commit_lsn_ <= witness_flush_lsn_ <= sent_lsn_ <= submitted_lsn_.
-  Lsn commit_lsn_;
-  Lsn witness_flush_lsn_;
-  /// End of the records that were passed to the local log.
-  Lsn submitted_lsn_;
-  Lsn sent_lsn_;
-  Lsn sent_commit_lsn_;
-  Lsn limit_lsn_;
+  const Term term_;
+  uint64_t revision_ = 0;
+  /// Identifies the witness whose slots count.
+  uint64_t owner_added_revision_ = 0;
+  OutgoingLog outgoing_;
   Lsn cap_lsn_;
   bool was_at_cap_ = false;
-  /// Holds the log from commit_lsn_.
-  RecordBuffer records_;
-  std::vector<Bytes> slices_;
   std::deque<Confirmation> confirmations_;
-  uint64_t sent_sequence_ = 0;
-  uint64_t confirmed_sequence_ = 0;
-  PrimaryStall stall_ = PrimaryStall::kNone;
-  std::optional<SlotReport> slot_report_;
   std::optional<Error> stop_error_;
   bool is_iteration_scheduled_ = false;
-  bool is_append_due_ = false;
   TimePoint next_send_time_;
+  TimePoint next_idle_check_time_;
   std::unique_ptr<Timer> commit_timer_;
   std::unique_ptr<Timer> send_timer_;
-  WitnessSession session_;
+  /// One per counted witness.
+  std::list<WitnessLink> links_;
   Lifetime lifetime_;
 };
 

@@ -167,10 +167,12 @@ TEST_F(LogWriterTest, SendsKeepalivesAndReconnectsAfterSessionTimeout) {
 }
 
 TEST_F(LogWriterTest, FollowsNewWitnessAddress) {
-  writer_->set_witness_address("witness:2");
+  Configuration moved = configuration_;
+  moved.witness.address = "witness:2";
+  writer_->set_configuration(moved);
   world_.run_for(1s);
   EXPECT_EQ(open_request_count_, 0);
-  writer_->set_witness_address("witness:1");
+  writer_->set_configuration(configuration_);
   run_briefly();
   EXPECT_EQ(open_request_count_, 1);
 }

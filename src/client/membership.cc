@@ -45,6 +45,12 @@ Status Membership::check_claim(const Configuration& base, Term term) const {
                       "base of term={}",
                       options_.name, promised_term, log_.get_active_term(), term, base.term);
   }
+  // Only a rolled-back registry grants such a claim, and its base may omit a witness.
+  if (configuration && is_newer(*configuration, base)) {
+    return make_error(ErrorCode::kStaleTerm,
+                      "node {} has revision={}; received term={} with a base of revision={}",
+                      options_.name, configuration->revision, term, base.revision);
+  }
   return {};
 }
 

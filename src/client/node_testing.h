@@ -107,6 +107,7 @@ class ListDatabase final : public StateMachine {
 class NodeTest : public testing::Test {
  protected:
   static constexpr uint64_t kLogCapacityBytes = 8 * kMiB;
+  static constexpr uint64_t kMaxLagBytes = 64 * kKiB;
 
   explicit NodeTest(uint64_t seed = 1) : world_(seed) {
     set_log_level(std::getenv("WALWITNESS_TEST_LOG") ? LogLevel::kDebug : LogLevel::kOff);
@@ -285,7 +286,8 @@ class NodeTest : public testing::Test {
                                           .log_capacity_bytes = kLogCapacityBytes,
                                           .log_spare_bytes = 256 * kKiB,
                                           .checkpoint_interval_bytes = 32 * kKiB,
-                                          .snapshot_part_bytes = 16 * kKiB};
+                                          .snapshot_part_bytes = 16 * kKiB,
+                                          .writer = {.max_lag_bytes = kMaxLagBytes}};
   ListDatabase first_{world_.add_machine("first"), node_options_};
   ListDatabase second_{world_.add_machine("second"), node_options_};
   ListDatabase third_{world_.add_machine("third"), node_options_};

@@ -51,14 +51,14 @@ void PrimaryRole::start_writer(const std::string& resync_reason) {
 }
 
 void PrimaryRole::apply_revision() {
-  if (writer_) writer_->set_witness_address(context_.membership.configuration->witness.address);
+  if (writer_) writer_->set_configuration(*context_.membership.configuration);
 }
 
 void PrimaryRole::update_busy_reporter() {
   if (!busy_reporter_) return;
   if (!writer_) return busy_reporter_->set_target(std::nullopt);
   const Configuration& configuration = *context_.membership.configuration;
-  busy_reporter_->set_target({{configuration.witness.address,
+  busy_reporter_->set_target({{list_counted_witnesses(configuration),
                                {configuration.stream, configuration.system_id, writer_term_,
                                 configuration.primary.name, configuration.primary.incarnation}}});
 }

@@ -14,6 +14,7 @@ class RecordBuffer {
  public:
   explicit RecordBuffer(Lsn start_lsn) : queue_(start_lsn), end_lsn_(start_lsn) {}
 
+  Lsn get_start_lsn() const { return queue_.get_start_lsn(); }
   Lsn get_end_lsn() const { return end_lsn_; }
   /// Requires payload.size() <= kMaxRecordBytes.
   void append_record(std::string_view payload, Compression compression);

@@ -57,7 +57,17 @@ void ReplicaRole::reconcile(bool is_log_busy) {
 }
 
 void ReplicaRole::apply_revision() {
-  if (receiver_) receiver_->set_witness_address(context_.membership.configuration->witness.address);
+  if (receiver_) receiver_->set_configuration(*context_.membership.configuration);
+}
+
+/// With mirrors, the copy can pass the owner's log, so a later incarnation would find no read floor
+/// that covers it. A new session proves that the owner has reached the copy.
+void ReplicaRole::begin_copy() {
+  receiver_.reset();
+  if (context_.membership.configuration->mirrors.empty()) return;
+  read_floor_lsn_.reset();
+  is_readable_ = false;
+  handlers_.on_read_floor();
 }
 
 void ReplicaRole::begin_term() {

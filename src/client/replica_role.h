@@ -13,7 +13,7 @@ class ReplicaRole {
   struct Handlers {
     /// `reconcile` must be called.
     std::function<void()> on_changed;
-    /// is_readable may have become true.
+    /// is_readable may have changed.
     std::function<void()> on_read_floor;
     std::function<void(const std::vector<Slot>& slots)> on_slots;
     /// Nothing else may append to the log from now on.
@@ -43,6 +43,8 @@ class ReplicaRole {
   void stop_resync() { resync_.reset(); }
   /// Follows a new revision of the same term.
   void apply_revision();
+  /// A Synchronization is about to append to the log.
+  void begin_copy();
   /// Forgets what held only for the previous term.
   void begin_term();
   /// Must be called when the log's durable position or the applied position has advanced.

@@ -26,6 +26,7 @@ RequestServer::RequestServer(NodeContext context, RoleCoordinator& roles)
   add_request_handler<Seal>();
   add_request_handler<Synchronize>();
   add_request_handler<ApplyConfiguration>();
+  add_request_handler<FenceWitnesses>();
   add_request_handler<GetConfiguration>();
   add_request_handler<RequestResync>();
   add_request_handler<ReadLog>();
@@ -61,7 +62,8 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
       .flush_position = get_log_position(metadata.history, positions.record_end_lsn),
       .commit_position = get_log_position(metadata.history, get_commit_lsn()),
       .disk_problem = roles_.get_storage().get_disk_problem(),
-      .replay_lsn = state_.get_applier().get_applied_lsn()});
+      .replay_lsn = state_.get_applier().get_applied_lsn(),
+      .supports_mirrors = true});
   return {};
 }
 
@@ -160,6 +162,35 @@ Status RequestServer::handle_request(const Identity& peer, ApplyConfiguration re
   roles_.adopt_configuration(request.configuration);
   roles_.reconcile();
   roles_.wait_for_role(std::move(reply));
+  return {};
+}
+
+Status RequestServer::handle_request(const Identity& peer, FenceWitnesses request,
+                                     Callback<FenceWitnessesResponse> reply) {
+  const Configuration& requested = request.configuration;
+  RETURN_IF_ERROR(authorize_control(peer));
+  RETURN_IF_ERROR(roles_.accept_configuration(requested, requested.term));
+  roles_.adopt_configuration(requested);
+  roles_.reconcile();
+  if (const Term promised_term = log_.get_metadata().promised_term;
+      requested.term < promised_term) {
+    return make_error(ErrorCode::kStaleTerm, "node {} has promised_term={}; received term={}",
+                      options_.name, promised_term, requested.term);
+  }
+  if (!roles_.get_primary().is_serving()) {
+    return make_error(membership_.is_configured_primary() ? ErrorCode::kUnavailable
+                                                          : ErrorCode::kWrongIncarnation,
+                      "node {} with incarnation={} is not the serving primary of term={}",
+                      options_.name, membership_.get_incarnation(), requested.term);
+  }
+  const Configuration& adopted = *membership_.configuration;
+  if (adopted.revision != requested.revision ||
+      list_witnesses(adopted) != list_witnesses(requested)) {
+    return make_error(ErrorCode::kConflict,
+                      "node {} has other witnesses in revision={} than revision={}", options_.name,
+                      adopted.revision, requested.revision);
+  }
+  reply(FenceWitnessesResponse{roles_.get_primary().find_writer()->get_commit_lsn()});
   return {};
 }
 

@@ -30,6 +30,8 @@ class RequestServer {
                         Callback<SynchronizeResponse> reply);
   Status handle_request(const Identity& peer, ApplyConfiguration request,
                         Callback<EmptyResponse> reply);
+  Status handle_request(const Identity& peer, FenceWitnesses request,
+                        Callback<FenceWitnessesResponse> reply);
   Status handle_request(const Identity& peer, GetConfiguration request,
                         Callback<GetConfigurationResponse> reply);
   Status handle_request(const Identity& peer, RequestResync request, Callback<EmptyResponse> reply);

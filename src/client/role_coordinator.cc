@@ -175,9 +175,9 @@ void RoleCoordinator::start_synchronization(Synchronize request) {
   const Appender appender = primary_.find_writer()    ? Appender::kWriter
                             : replica_.is_receiving() ? Appender::kReceiver
                                                       : Appender::kNone;
-  synchronization_.emplace(
-      context_.loop, context_.log.get_store(), std::move(request), membership_.get_incarnation(),
-      appender, Synchronization::Handlers{[this] { replica_.stop_receiver(); }, on_done});
+  synchronization_.emplace(context_.loop, context_.log.get_store(), std::move(request),
+                           membership_.get_incarnation(), appender,
+                           Synchronization::Handlers{[this] { replica_.begin_copy(); }, on_done});
 }
 
 Status RoleCoordinator::request_resync(const RequestResync& request,

@@ -49,18 +49,20 @@ class StallableLogStore final : public LogStore {
   bool is_stalled_ = false;
 };
 
-/// A client's machine, and a witness that records what it receives and sends what the test says.
-class SessionTest : public testing::Test {
- protected:
-  SessionTest() {
+/// A witness that records what it receives and sends what the test says.
+class ScriptedWitness {
+ public:
+  ScriptedWitness(simulation::World& world, const std::string& name)
+      : simulation_(world), witness_loop_(world.add_machine(name).start_process().get_loop()) {
     listener_ = witness_loop_.get_network()
-                    .listen("witness:1", std::bind_front(&SessionTest::accept_connection, this))
+                    .listen(name + ":1", std::bind_front(&ScriptedWitness::accept_connection, this))
                     .value();
   }
 
   /// Runs until the next session has sent its open request.
   void wait_for_open_request() {
-    ASSERT_TRUE(world_.run_until([&] { return open_request_count_ > answered_request_count_; }));
+    ASSERT_TRUE(
+        simulation_.run_until([&] { return open_request_count_ > answered_request_count_; }));
     answered_request_count_ = open_request_count_;
   }
   template <typename Response>
@@ -83,28 +85,8 @@ class SessionTest : public testing::Test {
     return decode_struct<Message>(last_bodies_.at(Message::kType)).value();
   }
   /// Runs for longer than a round trip and for less than kKeepaliveInterval.
-  void run_briefly() { world_.run_for(std::chrono::milliseconds(20)); }
+  void run_briefly() { simulation_.run_for(std::chrono::milliseconds(20)); }
 
-  static std::string encode_records(Lsn begin_lsn, const std::vector<std::string>& payloads) {
-    std::string log;
-    for (const std::string& payload : payloads) {
-      const size_t offset = log.size();
-      log.resize(offset + get_max_record_size(payload.size()));
-      encode_log_record(begin_lsn + offset, payload, Compression::kNone, log.data() + offset);
-    }
-    return log;
-  }
-
-  simulation::World world_;
-  EventLoop& witness_loop_ = world_.add_machine("witness").start_process().get_loop();
-  EventLoop& loop_ = world_.add_machine("client").start_process().get_loop();
-  const Configuration configuration_{.stream = "stream",
-                                     .system_id = SystemId{7},
-                                     .term = Term{1},
-                                     .primary = {"primary", "", Incarnation{9}},
-                                     .witness = {"witness", "witness:1"},
-                                     .history = {{Term{1}, Lsn{}}}};
-  StallableLogStore log_{loop_};
   std::unique_ptr<Channel> channel_;
   size_t open_request_count_ = 0;
   /// Both cover the current connection.
@@ -126,9 +108,40 @@ class SessionTest : public testing::Test {
                             .on_closed = [](const Error&) {}});
   }
 
+  simulation::World& simulation_;
+  EventLoop& witness_loop_;
   std::unique_ptr<Listener> listener_;
   size_t answered_request_count_ = 0;
   std::map<MessageType, std::string> last_bodies_;
+};
+
+struct WorldOwner {
+  simulation::World world_;
+};
+
+/// A client's machine and one witness.
+class SessionTest : public testing::Test, protected WorldOwner, protected ScriptedWitness {
+ protected:
+  SessionTest() : ScriptedWitness(world_, "witness") {}
+
+  static std::string encode_records(Lsn begin_lsn, const std::vector<std::string>& payloads) {
+    std::string log;
+    for (const std::string& payload : payloads) {
+      const size_t offset = log.size();
+      log.resize(offset + get_max_record_size(payload.size()));
+      encode_log_record(begin_lsn + offset, payload, Compression::kNone, log.data() + offset);
+    }
+    return log;
+  }
+
+  EventLoop& loop_ = world_.add_machine("client").start_process().get_loop();
+  const Configuration configuration_{.stream = "stream",
+                                     .system_id = SystemId{7},
+                                     .term = Term{1},
+                                     .primary = {"primary", "", Incarnation{9}},
+                                     .witness = {"witness", "witness:1"},
+                                     .history = {{Term{1}, Lsn{}}}};
+  StallableLogStore log_{loop_};
 };
 
 }  // namespace walwitness

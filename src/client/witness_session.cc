@@ -26,7 +26,12 @@ WitnessSession::WitnessSession(EventLoop& loop, std::string description, std::st
 }
 
 void WitnessSession::set_address(const std::string& address) {
-  if (std::exchange(address_, address) == address || !timer_->is_started()) return;
+  if (std::exchange(address_, address) != address) reconnect();
+}
+
+void WitnessSession::reconnect() {
+  if (!timer_->is_started()) return;
+  retry_delay_.reset();
   stop();
   timer_->start({});
 }

@@ -38,6 +38,8 @@ class WitnessSession {
 
   /// Reconnects if `address` differs from the current one.
   void set_address(const std::string& address);
+  /// Starts a new connection at once, unless the session has stopped.
+  void reconnect();
   /// The session does not time out while reading is paused. A new connection is not paused.
   void set_reading_paused(bool is_paused);
   /// Closes the connection for good.
