@@ -12,8 +12,8 @@ from dataclasses import dataclass
 import redis
 from etcd_gateway import EtcdGateway, encode_base64
 from lab import CommandError, wait_until
-from promise_history import Observation, Outcome, Read, TimedHistory, Write
-from workload import read_contents
+from promise_history import Observation, Outcome, Read, TimedHistory
+from workload import record_final_state, wait_for_contents, write_row
 
 CLIENT_TIMEOUT_SECONDS = 8
 WRITER_COUNT_PER_NODE = 3
@@ -85,18 +85,9 @@ class RecordingClients:
 
     def record_final_state(self):
         """Requires stopped threads. Waits until every node has the primary's contents."""
-        self.lab.set_on_primary("payload:0", "after every unknown outcome", self.stream)
-
-        def read_primary():
-            primary = self.lab.get_stream(self.stream)["primary"]
-            return read_contents(self.lab.create_client(primary))
-
-        contents = wait_until(read_primary, "the primary is readable")
-        self.history.final_rows = {key for key in contents if key.startswith(b"row:")}
-        self.history.final_sequence = int(contents[b"sequence"])
+        _, contents = record_final_state(self.lab, self.stream, self.history)
         for node in self.nodes:
-            client = self.lab.create_client(node, readonly=True)
-            wait_until(lambda: read_contents(client) == contents, f"{node} equals the primary")
+            wait_for_contents(self.lab, node, contents)
 
     def _write_rows(self, node, writer_index):
         client = self.lab.create_client(node, timeout_seconds=CLIENT_TIMEOUT_SECONDS)
@@ -106,23 +97,11 @@ class RecordingClients:
             self._write_event.wait()
             size = generator.choices(list(weights), weights.values())[0]
             row = f"row:{node}:{writer_index}:{row_index}".encode()
-            transaction = client.pipeline(transaction=True)
-            transaction.incrby("sequence", 1).get("last_row").mset({"last_row": row, row: 1})
-            transaction.set(f"payload:{generator.randrange(8)}", generator.randbytes(size))
-            write = Write(node, row, time.monotonic(), 0, Outcome.UNKNOWN)
-            try:
-                write.sequence, write.previous_row = transaction.execute()[:2]
-                write.outcome = Outcome.ACKNOWLEDGED
-                self.commit_count += 1
-            except (redis.ReadOnlyError, redis.BusyLoadingError):
-                write.outcome = Outcome.REFUSED
-            except redis.ResponseError as error:
-                assert str(error).startswith("TIMEOUT")
-            except (redis.ConnectionError, redis.TimeoutError):
-                pass
-            write.reply_time = time.monotonic()
+            payload_key = f"payload:{generator.randrange(8)}"
+            write = write_row(client, node, row, payload_key, generator.randbytes(size))
             self.history.writes.append(write)
             is_acknowledged = write.outcome == Outcome.ACKNOWLEDGED
+            self.commit_count += is_acknowledged
             delay_seconds = self._load.interval_seconds if is_acknowledged else RETRY_SECONDS
             if self._stop_event.wait(delay_seconds):
                 return

@@ -35,7 +35,8 @@ class Read:
     reply_time: float
     sequence: int
     last_row: bytes | None
-    row_count: int
+    row_count: int | None
+    """None if the read did not count the rows."""
     is_linearizable: bool
     """The node reported role:primary, and the connection was not READONLY."""
 
@@ -100,7 +101,7 @@ def find_divergence_violations(history):
         ):
             yield "diverged_history", operation
     for read in history.reads:
-        if read.row_count != read.sequence:
+        if read.row_count not in (None, read.sequence):
             yield "gap", read
 
 

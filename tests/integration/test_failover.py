@@ -166,8 +166,8 @@ def test_commits_continue_without_etcd_and_controllers(start_lab, start_workload
     lab.kill_nodes(LOG_HOST)
     lab.start_nodes(LOG_HOST)
     workload.wait_for_commits()
-    commit_count, reads = workload.get_commit_count(), workload.history.reads[EAST_NODE]
-    wait_until(lambda: reads[-1][0] >= commit_count, "the replica follows")
+    commit_count = workload.get_commit_count()
+    wait_until(lambda: workload.read_sequences[EAST_NODE] >= commit_count, "the replica follows")
     assert lab.get_info(HOME_NODE)["term"] == term
 
     lab.start_nodes(*ETCD_MEMBERS, *CONTROLLERS)

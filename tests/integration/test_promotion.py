@@ -167,13 +167,13 @@ def test_offline_replica_follows_twenty_promotions(lab):
 
 def test_replica_reads_never_go_backward_across_restarts(lab, start_workload):
     workload = start_workload(lab, interval_seconds=0)
-    reads = workload.history.reads[WEST_NODE]
+    sequences = workload.read_sequences
     for primary in (EAST_NODE, HOME_NODE, EAST_NODE, HOME_NODE):
         lab.kill_nodes(WEST_NODE)
         commit_count = workload.get_commit_count()
         lab.start_nodes(WEST_NODE)
         lab.run_walwitness("promote", STREAM, "--to", primary)
-        wait_until(lambda: reads and reads[-1][0] > commit_count, "the replica shows new commits")
+        wait_until(lambda: sequences[WEST_NODE] > commit_count, "the replica shows new commits")
     workload.verify_history()
 
 

@@ -76,7 +76,7 @@ def verify_refusal_and_recovery(lab, workload, stopped_nodes):
     wait_until(is_decided, "the controllers refuse the record, or activate it")
     if not lab.get_info(HOME_NODE)["loading"]:
         rows = set(lab.create_client(HOME_NODE).scan_iter("row:*", count=10000))
-        lost_row_count = len(workload.history.acknowledged_rows.keys() - rows)
+        lost_row_count = len(workload.acknowledged_rows - rows)
         pytest.fail(f"the old primary serves, with lost_row_count={lost_row_count}")
 
     def is_promotion_refused():

@@ -1,46 +1,40 @@
-"""Writes to a stream and reads from all of its nodes, and checks the record against the promises.
+"""Writes to a stream and reads from all of its nodes, and checks the record with promise_history.
 
-Each transaction inserts a unique row, increments `row_count` and names its row in `last_row`. The
-pair (row_count, last_row) therefore identifies a position in one history.
+The writers search for the primary, and other clients may add keys, so reads do not count rows.
 """
 
 import itertools
 import random
 import threading
-from dataclasses import dataclass, field
+import time
 
 import redis
 from lab import get_replica_states, wait_until
+from promise_history import Outcome, Read, TimedHistory, Write, find_violations
 
 CLIENT_TIMEOUT_SECONDS = 3
 PAYLOAD_KEY_COUNT = 64
 
 
-@dataclass
-class History:
-    acknowledged_rows: dict = field(default_factory=dict)
-    """The row_count that each acknowledged transaction returned, by row."""
-    refused_rows: set = field(default_factory=set)
-    """Rows that got READONLY or LOADING, and so must not exist."""
-    reads: dict = field(default_factory=dict)
-    """The (row_count, last_row) pairs that each node returned, in order."""
-
-
-def check_history(history, contents):
-    """Checks `history` against the final keys and values of the primary."""
-    rows = {key for key in contents if key.startswith(b"row:")}
-    lost_rows = history.acknowledged_rows.keys() - rows
-    assert not lost_rows, "acknowledged commits are lost"
-    assert not history.refused_rows & rows, "refused transactions were executed"
-    assert int(contents[b"row_count"]) == len(rows), "a transaction was applied in part or twice"
-    row_by_count = {count: row for row, count in history.acknowledged_rows.items()}
-    assert len(row_by_count) == len(history.acknowledged_rows), "two commits share one position"
-    for name, reads in history.reads.items():
-        for earlier, later in itertools.pairwise(reads):
-            assert earlier[0] <= later[0], f"reads on {name} went backward"
-        for count, row in reads:
-            is_in_history = row in rows and row_by_count.setdefault(count, row) == row
-            assert count == 0 or is_in_history, f"{name} showed an abandoned history"
+def write_row(client, node, row, payload_key, payload):
+    """Runs the transaction that promise_history describes, and returns its Write."""
+    transaction = client.pipeline(transaction=True)
+    transaction.incrby("sequence", 1).get("last_row").mset({"last_row": row, row: 1})
+    transaction.set(payload_key, payload)
+    write = Write(node, row, time.monotonic(), 0, Outcome.UNKNOWN)
+    try:
+        write.sequence, write.previous_row = transaction.execute()[:2]
+        write.outcome = Outcome.ACKNOWLEDGED
+    except (redis.ReadOnlyError, redis.BusyLoadingError):
+        write.outcome = Outcome.REFUSED
+    except redis.ResponseError as error:
+        assert str(error).startswith(("TIMEOUT", "OVERLOADED"))
+        if str(error).startswith("OVERLOADED"):
+            write.outcome = Outcome.REFUSED
+    except (redis.ConnectionError, redis.TimeoutError):
+        pass
+    write.reply_time = time.monotonic()
+    return write
 
 
 def read_contents(client):
@@ -48,11 +42,34 @@ def read_contents(client):
     return dict(zip(keys, client.mget(keys))) if keys else {}
 
 
+def record_final_state(lab, stream, history):
+    """Requires stopped clients. Returns the primary's status entry and its contents."""
+    # This write commits after all writes whose outcome is unknown.
+    lab.set_on_primary("payload:0", "barrier", stream)
+
+    def read_primary():
+        entry = lab.get_stream(stream)
+        return entry, read_contents(lab.create_client(entry["primary"]))
+
+    entry, contents = wait_until(read_primary, "the primary is readable")
+    history.final_rows = {key for key in contents if key.startswith(b"row:")}
+    history.final_sequence = int(contents[b"sequence"])
+    return entry, contents
+
+
+def wait_for_contents(lab, name, contents):
+    client = lab.create_client(name, readonly=True)
+    wait_until(lambda: read_contents(client) == contents, f"{name} equals the primary")
+
+
 class Workload:
     def __init__(self, lab, stream, payload_bytes=100, interval_seconds=0.01, writer_count=2):
         self.lab = lab
         self.stream = stream
-        self.history = History()
+        self.history = TimedHistory()
+        self.acknowledged_rows = set()
+        self.read_sequences = {}
+        """The sequence that each node showed last."""
         self.failed_write_count = 0
         self._payload_bytes = payload_bytes
         self._interval_seconds = interval_seconds
@@ -64,10 +81,11 @@ class Workload:
             self.add_reader(name)
 
     def add_reader(self, name):
-        self._start_thread(self._read_positions, name, self.history.reads.setdefault(name, []))
+        self.read_sequences.setdefault(name, 0)
+        self._start_thread(self._read_positions, name)
 
     def get_commit_count(self):
-        return len(self.history.acknowledged_rows)
+        return len(self.acknowledged_rows)
 
     def wait_for_commits(self, commit_count=20):
         expected_count = self.get_commit_count() + commit_count
@@ -99,18 +117,11 @@ class Workload:
         """Ends the workload once it commits. Every replica must then converge to the primary."""
         self.wait_for_commits()
         self.stop_threads()
-        # This write commits after all writes whose outcome is unknown.
-        self.lab.set_on_primary("barrier", 1, self.stream)
-
-        def read_primary():
-            entry = self.lab.get_stream(self.stream)
-            return entry, read_contents(self.lab.create_client(entry["primary"]))
-
-        entry, contents = wait_until(read_primary, "the primary is readable")
-        check_history(self.history, contents)
+        entry, contents = record_final_state(self.lab, self.stream, self.history)
+        violations = find_violations(self.history)
+        assert not violations, violations
         for name in get_replica_states(entry).keys() - offline_nodes:
-            client = self.lab.create_client(name, readonly=True)
-            wait_until(lambda: read_contents(client) == contents, f"{name} equals the primary")
+            wait_for_contents(self.lab, name, contents)
             self.lab.wait_for_replica_state(name, "active")
 
     def _list_node_names(self):
@@ -128,33 +139,25 @@ class Workload:
             name = names[attempt % len(names)]
             client = self.lab.create_client(name, timeout_seconds=CLIENT_TIMEOUT_SECONDS)
             while not self._stop_event.wait(self._interval_seconds):
-                if not self._write_row(client, next(rows), generator):
+                payload_key = f"payload:{generator.randrange(PAYLOAD_KEY_COUNT)}"
+                payload = generator.randbytes(self._payload_bytes)
+                write = write_row(client, name, next(rows), payload_key, payload)
+                self.history.writes.append(write)
+                if write.outcome != Outcome.ACKNOWLEDGED:
                     self.failed_write_count += 1
                     break
+                self.acknowledged_rows.add(write.row)
             if self._stop_event.wait(0.02):
                 return
 
-    def _write_row(self, client, row, generator):
-        transaction = client.pipeline(transaction=True)
-        transaction.incrby("row_count", 1).mset({row: 1, "last_row": row})
-        payload_key = f"payload:{generator.randrange(PAYLOAD_KEY_COUNT)}"
-        transaction.set(payload_key, generator.randbytes(self._payload_bytes))
-        try:
-            self.history.acknowledged_rows[row] = transaction.execute()[0]
-            return True
-        except (redis.ReadOnlyError, redis.BusyLoadingError):
-            self.history.refused_rows.add(row)
-        except redis.ResponseError as error:
-            assert str(error).startswith("TIMEOUT")
-        except (redis.ConnectionError, redis.TimeoutError):
-            pass
-        return False
-
-    def _read_positions(self, name, reads):
+    def _read_positions(self, name):
         client = self.lab.create_client(name, readonly=True, timeout_seconds=CLIENT_TIMEOUT_SECONDS)
         while not self._stop_event.wait(0.01):
+            send_time = time.monotonic()
             try:
-                count, row = client.mget("row_count", "last_row")
-                reads.append((int(count or 0), row))
+                sequence, row = client.mget("sequence", "last_row")
             except (redis.ConnectionError, redis.TimeoutError):
                 continue
+            read = Read(name, send_time, time.monotonic(), int(sequence or 0), row, None, False)
+            self.history.reads.append(read)
+            self.read_sequences[name] = read.sequence
