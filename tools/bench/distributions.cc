@@ -41,10 +41,10 @@ ArrivalSchedule::ArrivalSchedule(TimePoint start_time, double rate, uint64_t see
       burst_length_(period_ / burst_factor),
       phase_(random_.draw_fraction() * period_),
       on_time_(std::min(phase_, burst_length_)) {
-  advance();
+  schedule_next_arrival();
 }
 
-void ArrivalSchedule::advance() {
+void ArrivalSchedule::schedule_next_arrival() {
   constexpr double kMaxOffset = 1e18;
   on_time_ -= mean_gap_ * std::log(1 - random_.draw_fraction());
   const double idle_time = std::floor(on_time_ / burst_length_) * (period_ - burst_length_);

@@ -48,7 +48,7 @@ class ArrivalSchedule {
 
   /// Returns TimePoint::max() if there is no further arrival.
   TimePoint get_next_time() const { return next_time_; }
-  void advance();
+  void schedule_next_arrival();
 
  private:
   Random random_;

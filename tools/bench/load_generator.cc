@@ -34,12 +34,12 @@ void LoadGenerator::record_arrival() {
   if (!std::exchange(is_arrival_recorded_, true)) meter_.record_arrival(get_next_time());
 }
 
-void LoadGenerator::advance() {
+void LoadGenerator::schedule_next_arrival() {
   is_arrival_recorded_ = false;
   if (is_closed_loop_) {
     slot_times_.pop_front();
   } else {
-    arrivals_.advance();
+    arrivals_.schedule_next_arrival();
   }
 }
 
@@ -58,7 +58,7 @@ void LoadGenerator::send_due() {
     } else if (deadline > blocked_time_) {
       meter_.record_send_delay(deadline, now);
     }
-    advance();
+    schedule_next_arrival();
   }
   if (deadline == TimePoint::max() || (timer_->is_started() && deadline == timer_deadline_)) return;
   timer_deadline_ = deadline;
@@ -71,7 +71,7 @@ bool LoadGenerator::is_finished() const {
 
 void LoadGenerator::finish() {
   timer_->cancel();
-  for (; get_next_time() != TimePoint::max(); advance()) {
+  for (; get_next_time() != TimePoint::max(); schedule_next_arrival()) {
     record_arrival();
     meter_.record_failure(get_next_time());
   }

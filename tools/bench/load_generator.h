@@ -32,7 +32,7 @@ class LoadGenerator {
  private:
   TimePoint get_next_time() const;
   void record_arrival();
-  void advance();
+  void schedule_next_arrival();
 
   EventLoop& loop_;
   StreamMeter& meter_;

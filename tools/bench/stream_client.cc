@@ -231,10 +231,10 @@ void StreamClient::send_read(Link& link) {
 
 void StreamClient::send_due_reads() {
   const TimePoint now = loop_.get_time();
-  for (; primary_reads_.get_next_time() <= now; primary_reads_.advance()) {
+  for (; primary_reads_.get_next_time() <= now; primary_reads_.schedule_next_arrival()) {
     if (!primary_links_.empty()) send_read(primary_links_.front());
   }
-  for (; replica_reads_.get_next_time() <= now; replica_reads_.advance()) {
+  for (; replica_reads_.get_next_time() <= now; replica_reads_.schedule_next_arrival()) {
     for (Link& link : replica_links_) send_read(link);
   }
   const TimePoint next = std::min(primary_reads_.get_next_time(), replica_reads_.get_next_time());

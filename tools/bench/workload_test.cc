@@ -68,7 +68,8 @@ double measure_occupancy(double burst_factor) {
   ArrivalSchedule arrivals(TimePoint{}, kRate, 5, burst_factor, 100ms);
   std::set<int64_t> slots;
   double arrival_count = 0;
-  for (TimePoint previous; arrivals.get_next_time() < TimePoint(10s); arrivals.advance()) {
+  for (TimePoint previous; arrivals.get_next_time() < TimePoint(10s);
+       arrivals.schedule_next_arrival()) {
     EXPECT_GE(arrivals.get_next_time(), previous);
     previous = arrivals.get_next_time();
     slots.insert(previous.time_since_epoch() / 1ms);
@@ -87,7 +88,7 @@ TEST(ArrivalScheduleTest, BurstsKeepTheMeanRate) {
 TEST(ArrivalScheduleTest, SurgeMultipliesTheRateOnlyDuringItsInterval) {
   ArrivalSchedule arrivals(TimePoint{}, 10000, 5, 1, 1s, {5, 1s, 2s});
   std::array<double, 4> counts{};
-  for (; arrivals.get_next_time() < TimePoint(4s); arrivals.advance()) {
+  for (; arrivals.get_next_time() < TimePoint(4s); arrivals.schedule_next_arrival()) {
     counts.at(arrivals.get_next_time().time_since_epoch() / 1s) += 1e-4;
   }
   EXPECT_THAT(counts, testing::Pointwise(testing::DoubleNear(0.1), {1.0, 5.0, 5.0, 1.0}));
