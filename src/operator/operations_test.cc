@@ -145,6 +145,18 @@ TEST_F(OperationsTest, PromotionKeepsCommitsThatOnlyTheWitnessHolds) {
   expect_convergence();
 }
 
+TEST_F(OperationsTest, PromotionEndsOnlyWhenTheNewPrimaryServes) {
+  create_streams();
+  simulation::Process& process = *get_node("east").process;
+  world_.get_registry_server().on_change = [&](const RegistryEntry&) {
+    if (get_active().term != Term{2} || process.is_paused()) return;
+    process.pause();
+    world_.schedule(5s, [&] { process.resume(); });
+  };
+  ASSERT_TRUE(promote({"s0", "s0-east"}));
+  EXPECT_EQ(get_node("east").role, NodeRole::kPrimary);
+}
+
 TEST_F(OperationsTest, PromotionNeedsNoLogFromAPrimaryThatOnlyTheOperatorReaches) {
   create_streams();
   isolate("s0-home");

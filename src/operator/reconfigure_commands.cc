@@ -27,6 +27,8 @@ class ReconfigureCommand : public Command {
   /// configuration that the command found when it began.
   virtual bool is_goal_reached(const Configuration& first, const Configuration& active) const = 0;
   virtual Result<ReconfigurationRequest> make_request(const StreamRecord& record) const = 0;
+  /// Returns true if the command lasts until the primary of `active` accepts writes.
+  virtual bool awaits_primary(const Configuration& /*active*/) const { return false; }
 
   ClusterState cluster_;
 
@@ -34,6 +36,7 @@ class ReconfigureCommand : public Command {
   void review_stream(const StoredStream& stream) {
     const StreamRecord& record = stream.record;
     if (!first_configuration_) first_configuration_ = record.active;
+    if (!activated_primary_.empty()) return wait_for_primary(record.active);
     if (is_competitor_running(stream)) {
       // Superseding each other in turn, two attempts might never finish.
       return retry_or_fail({ErrorCode::kConflict, fmt::format("stream {} is being reconfigured "
@@ -42,7 +45,7 @@ class ReconfigureCommand : public Command {
                            on_done_);
     }
     if (!is_goal_reached(*first_configuration_, record.active)) return reconfigure(stream);
-    if (record.active.term != first_configuration_->term) return finish(record.active);
+    if (record.active.term != first_configuration_->term) return wait_for_primary(record.active);
     if (record.pending) return reconfigure(stream);
     Configuration active = record.active;
     cluster_.refresh_addresses(active);
@@ -75,7 +78,7 @@ class ReconfigureCommand : public Command {
   void handle_result(ReconfigurationResult result) {
     if (result.configuration) {
       report_progress(result.summary);
-      return finish(std::move(result.configuration));
+      return wait_for_primary(*result.configuration);
     }
     const Error& error = result.configuration.error();
     was_superseded_ = error.code == ErrorCode::kConflict;
@@ -84,11 +87,41 @@ class ReconfigureCommand : public Command {
     retry_or_fail(error, on_done_);
   }
 
+  /// An activation ends even if the primary has failed to apply it, or is slow to.
+  void wait_for_primary(Configuration active) {
+    if (activated_primary_.empty()) {
+      if (!awaits_primary(active)) return finish(active);
+      activated_primary_ = active.primary.name;
+      extend_retry_deadline();
+    }
+    if (active.primary.name != activated_primary_) {
+      return finish(make_error(ErrorCode::kConflict, "{} was promoted, but {} has replaced it",
+                               activated_primary_, active.primary.name));
+    }
+    cluster_.refresh_addresses(active);
+    auto on_status = [this, active](const Result<DatabaseStatus>& status) {
+      if (status && status->is_serving_primary && status->term >= active.term)
+        return finish(active);
+      const Error error{
+          ErrorCode::kUnavailable,
+          fmt::format("{} is the primary of term {}, but does not serve yet{}", active.primary.name,
+                      active.term, status ? "" : ": " + status.error().message)};
+      // No controller may be running to repeat the configuration.
+      context_.nodes.apply_configuration(
+          active.primary, active, context_.options.request_timeout,
+          lifetime_.guard([this, error](const Status&) { retry_or_fail(error, on_done_); }));
+    };
+    context_.nodes.get_database_status(active, active.primary, context_.options.probe_timeout,
+                                       lifetime_.guard(on_status));
+  }
+
   void finish(Result<Configuration> result) { std::exchange(on_done_, {})(std::move(result)); }
 
   std::string name_;
   Callback<Configuration> on_done_;
   std::optional<Configuration> first_configuration_;
+  /// Set once the goal is reached, after which the command starts no reconfiguration.
+  std::string activated_primary_;
   bool was_superseded_ = false;
   int64_t seen_revision_ = 0;
   TimePoint seen_time_;
@@ -108,6 +141,11 @@ class PromoteCommand final : public ReconfigureCommand {
   bool is_goal_reached(const Configuration& first, const Configuration& active) const override {
     return request_.primary.empty() ? active.primary.name != first.primary.name
                                     : active.primary.name == request_.primary;
+  }
+
+  /// A cluster manager promotes the node only after its hook, this command, has returned.
+  bool awaits_primary(const Configuration& active) const override {
+    return !has_external_leader(active);
   }
 
   Result<ReconfigurationRequest> make_request(const StreamRecord& record) const override {
