@@ -1,11 +1,13 @@
 #include "postgres_module/status_query.h"
 
+#include <string_view>
+
 namespace walwitness::postgres_module {
 namespace {
 
-/// The statistics views join the first two, pg_rewind reads the third and the witness the fourth.
-constexpr Oid kStatusCatalogs[] = {AuthIdRelationId, DatabaseRelationId, TableSpaceRelationId,
-                                   DbRoleSettingRelationId};
+/// The statistics views look up names in the first two, and pg_rewind locations in the third.
+constexpr Oid kLookupCatalogs[] = {AuthIdRelationId, DatabaseRelationId, TableSpaceRelationId};
+static_assert(Anum_pg_authid_oid == 1 && Anum_pg_database_oid == 1 && Anum_pg_tablespace_oid == 1);
 
 /// The allowed built-in functions that are not immutable. A final `*` matches any suffix.
 // clang-format off
@@ -13,7 +15,7 @@ constexpr const char* kStatusFunctions[] = {
     // Sessions, settings and statistics.
     "current_database", "current_setting", "current_user", "inet_client_*", "inet_server_*",
     "pg_backend_pid", "pg_blocking_pids", "pg_cancel_backend", "pg_conf_load_time",
-    "pg_get_userbyid", "pg_hba_file_rules", "pg_lock_status", "pg_postmaster_start_time",
+    "pg_hba_file_rules", "pg_lock_status", "pg_postmaster_start_time",
     "pg_reload_conf", "pg_show_all_*", "pg_sleep*", "pg_stat_*", "pg_terminate_backend",
     "session_user", "set_config", "version",
     // WAL, recovery and replication slots.
@@ -37,11 +39,84 @@ bool is_user_object(Oid object) {
   return object >= FirstNormalObjectId;
 }
 
-bool is_data_relation(const RangeTblEntry* entry) {
+/// Returns the column that `node` reads or casts, or nullptr.
+const Var* find_column(const void* node) {
+  if (IsA(node, RelabelType)) return find_column(static_cast<const RelabelType*>(node)->arg);
+  if (IsA(node, CoerceViaIO)) return find_column(static_cast<const CoerceViaIO*>(node)->arg);
+  return IsA(node, Var) ? static_cast<const Var*>(node) : nullptr;
+}
+
+/// Whether `node`, a condition or a part of the join tree of `query`, leaves of the catalog at
+/// `catalog_index` only rows whose OID comes from something other than a table.
+bool restricts_to_lookup(const Query* query, const void* node, int catalog_index) {
+  if (node == nullptr) return false;
+  const auto restricts = [&](const void* child) {
+    return restricts_to_lookup(query, child, catalog_index);
+  };
+  switch (nodeTag(node)) {
+    case T_List:
+      for (int index = 0; index < list_length(static_cast<const List*>(node)); ++index) {
+        if (restricts(list_nth(static_cast<const List*>(node), index))) return true;
+      }
+      return false;
+    case T_FromExpr: {
+      const auto* from = static_cast<const FromExpr*>(node);
+      return restricts(from->fromlist) || restricts(from->quals);
+    }
+    case T_JoinExpr: {
+      const auto* join = static_cast<const JoinExpr*>(node);
+      const bool is_filtered =
+          join->jointype == JOIN_INNER ||
+          (join->jointype == JOIN_LEFT && IsA(join->rarg, RangeTblRef) &&
+           reinterpret_cast<const RangeTblRef*>(join->rarg)->rtindex == catalog_index);
+      return restricts(join->larg) || restricts(join->rarg) ||
+             (is_filtered && restricts(join->quals));
+    }
+    case T_BoolExpr:
+      return is_andclause(node) && restricts(static_cast<const BoolExpr*>(node)->args);
+    case T_OpExpr: {
+      const auto* operation = static_cast<const OpExpr*>(node);
+      if (strcmp(get_opname(operation->opno), "=") != 0) return false;
+      const auto is_lookup = [&](const Var* key, const Var* source) {
+        if (key == nullptr || source == nullptr || key->varlevelsup != 0) return false;
+        return key->varno == catalog_index && key->varattno == 1 &&
+               (source->varlevelsup != 0 ||
+                static_cast<RangeTblEntry*>(list_nth(query->rtable, source->varno - 1))->rtekind !=
+                    RTE_RELATION);
+      };
+      const Var* left = find_column(linitial(operation->args));
+      const Var* right = find_column(llast(operation->args));
+      return is_lookup(left, right) || is_lookup(right, left);
+    }
+    default:
+      return false;
+  }
+}
+
+/// What the walk of a statement has found so far.
+struct QueryTraits {
+  bool lists_databases = false;
+  bool reads_database_statistics = false;
+};
+
+bool is_data_relation(const Query* query, int relation_index, QueryTraits& traits) {
+  const auto* entry = static_cast<RangeTblEntry*>(list_nth(query->rtable, relation_index - 1));
   if (is_user_object(entry->relid)) return true;
-  if (entry->rtekind != RTE_RELATION || entry->relkind == RELKIND_VIEW) return false;
-  for (const Oid catalog : kStatusCatalogs) {
-    if (entry->relid == catalog) return false;
+  if (entry->relkind == RELKIND_VIEW) {
+    traits.reads_database_statistics |=
+        std::string_view(get_rel_name(entry->relid)).starts_with("pg_stat_database");
+    return false;
+  }
+  if (entry->rtekind != RTE_RELATION) return false;
+  // A witness checks this catalog before it confirms anything.
+  if (entry->relid == DbRoleSettingRelationId) {
+    return !std::string_view(application_name).starts_with("walwitness_");
+  }
+  for (const Oid catalog : kLookupCatalogs) {
+    if (entry->relid != catalog) continue;
+    if (restricts_to_lookup(query, query->jointree, relation_index)) return false;
+    traits.lists_databases |= catalog == DatabaseRelationId;
+    return catalog != DatabaseRelationId;
   }
   return true;
 }
@@ -94,8 +169,8 @@ bool accesses_data(Node* node, void* context) {
   }
   auto* query = reinterpret_cast<Query*>(node);
   if (query->commandType != CMD_SELECT || query->rowMarks != NIL) return true;
-  for (int index = 0; index < list_length(query->rtable); ++index) {
-    if (is_data_relation(static_cast<RangeTblEntry*>(list_nth(query->rtable, index)))) return true;
+  for (int index = 1; index <= list_length(query->rtable); ++index) {
+    if (is_data_relation(query, index, *static_cast<QueryTraits*>(context))) return true;
   }
   return query_tree_walker(query, walker, context, 0);
 }
@@ -103,7 +178,9 @@ bool accesses_data(Node* node, void* context) {
 }  // namespace
 
 bool is_status_query(Query* query) {
-  return !accesses_data(reinterpret_cast<Node*>(query), nullptr);
+  QueryTraits traits;
+  return !accesses_data(reinterpret_cast<Node*>(query), &traits) &&
+         (!traits.lists_databases || traits.reads_database_statistics);
 }
 
 void mark_data_plan(PlannedStmt* plan) {

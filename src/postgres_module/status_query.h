@@ -6,9 +6,10 @@
 
 namespace walwitness::postgres_module {
 
-/// Whether `query` is a SELECT that uses only system views, the catalogs of roles, databases and
-/// tablespaces, and built-in functions and types that read no other catalog and no transaction's
-/// status. Covers the definition of a view only if the rewriter has expanded it.
+/// Whether `query` is a SELECT that uses only system views, and built-in functions and types that
+/// read no catalog and no transaction's status. It may look up the role, database or tablespace of
+/// a session, slot or file, but list only the databases, with their statistics. Covers the
+/// definition of a view only if the rewriter has expanded it.
 bool is_status_query(Query* query);
 
 /// Records in `plan`, which a session can cache, that its query is no status query.

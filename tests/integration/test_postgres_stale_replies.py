@@ -32,15 +32,27 @@ DATA_QUERIES = [
     "SELECT get_fee()",
     "EXECUTE echo(pg_xact_status('3'))",
     "UPDATE pg_database SET datconnlimit = 1 WHERE false",
+    *(f"TABLE pg_{name}" for name in ("roles", "user", "database", "tablespace", "db_role_setting")),
+    "SELECT rolcanlogin FROM pg_authid WHERE rolname = 'application'",
+    "SELECT rolname FROM pg_authid WHERE oid = '16384'",
+    "SELECT rolname FROM pg_authid LEFT JOIN pg_stat_activity ON oid = usesysid",
+    "SELECT rolname FROM pg_authid, pg_stat_activity WHERE oid = usesysid OR rolcanlogin",
+    "SELECT rolname FROM pg_authid JOIN pg_stat_activity ON oid <> usesysid",
+    "SELECT pg_get_userbyid(16384)",
 ]
 STATUS_QUERIES = [
     "SELECT 1",
     "EXECUTE echo('text')",
     "SELECT pg_is_in_recovery(), now() - pg_last_xact_replay_timestamp(), version()",
-    "SELECT datname, age(datfrozenxid), pg_database_size(oid) FROM pg_database",
+    "SELECT datname, age(datfrozenxid), pg_database_size(oid) FROM pg_database"
+    " JOIN pg_stat_database USING (datname)",
     "SELECT json_agg(slot) FROM pg_replication_slots AS slot",
-    "SELECT pg_tablespace_location(oid), pg_read_binary_file('PG_VERSION') FROM pg_tablespace",
-    *(f"TABLE pg_{name}" for name in ("settings", "file_settings", "locks", "roles")),
+    # Patroni runs the next two, and pg_rewind the third.
+    "SELECT (SELECT rolname FROM pg_authid WHERE oid = usesysid) FROM pg_stat_get_activity(NULL)",
+    "SELECT datname FROM pg_get_replication_slots() JOIN pg_database ON datoid = oid",
+    "SELECT pg_tablespace_location(oid), pg_read_binary_file('PG_VERSION') FROM pg_ls_dir('.') AS name"
+    " LEFT JOIN pg_tablespace ON name <> '' AND oid::text = name",
+    *(f"TABLE pg_{name}" for name in ("settings", "file_settings", "locks")),
     *(f"TABLE pg_stat_{name}" for name in ("activity", "replication", "wal_receiver", "database")),
     *(f"TABLE pg_stat_{name}" for name in ("archiver", "bgwriter", "wal", "replication_slots")),
 ]
