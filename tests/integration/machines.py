@@ -34,6 +34,15 @@ read -r _
 SYSTEMCTL_SCRIPT = """#!/bin/bash
 unit=${!#}
 [[ $1 == *restart ]] || exit 0
+if [[ $unit =~ @(.*)[.]path ]]; then
+  cluster=${BASH_REMATCH[1]}
+  while sleep 0.1; do
+    [[ -e /run/postgresql/$cluster.start ]] || continue
+    pg_ctlcluster "$cluster" start
+    rm "/run/postgresql/$cluster.start"
+  done </dev/null >>"/run/$unit.log" 2>&1 &
+  exit
+fi
 text=$(cat {/usr,}/lib/systemd/system/"${unit/@*/@}".service \
   /etc/systemd/system/"$unit".service.d/* 2>/dev/null | sed "s/%i/${unit#*@}/; s/%p/$unit/")
 get_values() { sed -n "s/^$1=-\\?//p" <<<"$text"; }
