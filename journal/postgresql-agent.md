@@ -34,8 +34,8 @@ node would hold every cluster's superuser password.
 
 - On separate machines, 7 of about 90 rewound nodes never became consistent: their `pg_wal` began after
   the redo position. The likely cause is that the deposed primary had been started first, and its
-  checkpoint removed those segments. `rejoin` now checks for them and takes a base backup. Holding the
-  retention slot at the last redo position would avoid that copy, but keeps up to twice the WAL; not built.
+  checkpoint removed those segments. `rejoin` now checks for them, and the primary
+  [keeps them](postgresql-repair.md).
 - A syntax error in `postgresql.conf` made crash recovery fail, which `rejoin` took for unusable data. It
   now parses the configuration first.
 - The progress of a base backup that waited for its checkpoint never reached the registry, because the
