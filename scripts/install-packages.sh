@@ -5,7 +5,7 @@ set -euo pipefail
 declare -A group_packages=(
   [build]="g++ make cmake ninja-build ccache mold pkg-config python3 libexpected-dev
     libfmt-dev libspdlog-dev libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libisal-dev
-    libssl-dev liblz4-dev libcurl4-openssl-dev libpq-dev zlib1g-dev libgtest-dev
+    libssl-dev liblz4-dev libzstd-dev libcurl4-openssl-dev libpq-dev zlib1g-dev libgtest-dev
     libgmock-dev libjemalloc-dev postgresql-server-dev-15 etcd-server openssl dpkg-dev file"
   [test]="etcd-client postgresql-15 redis-tools python3-redis python3-pytest python3-pytest-xdist
     python3-pytest-timeout python3-psycopg spin prometheus git patroni python3-etcd haproxy

@@ -30,7 +30,8 @@ class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  /// Applies a committed record, on primaries and replicas alike. Must be deterministic.
+  /// Applies a committed record, on primaries and replicas alike. Must be deterministic. `end_lsn`
+  /// is what `append` returned.
   virtual void apply_record(Lsn end_lsn, std::string_view payload) = 0;
   /// The records that this node appended and that end above `end_lsn` will never commit. The others
   /// are still applied, and later records can reuse the abandoned positions.
@@ -93,9 +94,10 @@ class DatabaseNode {
  public:
   virtual ~DatabaseNode() = default;
 
-  /// Appends one record and returns its end; apply_record reports the commit. Fails with
-  /// kNotPrimary unless the role is kPrimary, and with kOverloaded while more writes keep arriving
-  /// than can commit within commit_timeout. `wait_duration` is how long the write has waited.
+  /// Appends one record and returns its position, as in LogWriter; apply_record reports the commit.
+  /// Fails with kNotPrimary unless the role is kPrimary, and with kOverloaded while more writes
+  /// keep arriving than can commit within commit_timeout. `wait_duration` is how long the write has
+  /// waited.
   virtual Result<Lsn> append(std::string_view payload, Duration wait_duration = {}) = 0;
   /// Returns true if writes should wait for handle_space_available. In an overload it returns
   /// false, and `append` refuses them.

@@ -17,7 +17,9 @@ namespace walwitness {
 class LogReader {
  public:
   struct Handlers {
-    /// Delivers each record once, in order, when it is committed and durable locally.
+    /// Delivers each record once, in order, when it is committed and durable locally. The
+    /// records of a block follow each other at once, and only the last one's `end_lsn` is a
+    /// boundary, from which another reader can continue.
     std::function<void(Lsn end_lsn, std::string_view payload)> on_record;
     /// Optional. A session was opened. No node has applied more than `witness_flush_lsn`.
     std::function<void(Lsn witness_flush_lsn)> on_connected;
@@ -30,7 +32,7 @@ class LogReader {
 
   virtual ~LogReader() = default;
 
-  /// Returns the end of the last delivered record.
+  /// Returns the last boundary below which every record was delivered.
   virtual Lsn get_applied_lsn() const = 0;
   /// Follows a revision of the configuration that changes the owner or its address. Ignores other
   /// terms and older revisions.

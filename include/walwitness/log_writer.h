@@ -13,10 +13,19 @@ namespace walwitness {
 /// Largest payload of one record.
 inline constexpr size_t kMaxRecordBytes = 128 * kMiB;
 
-enum class Compression : uint8_t { kNone, kLz4 };
+/// A block holds the records that are appended between two sends while earlier ones are
+/// uncommitted, and is stored and forwarded as it is. See journal/compression.md.
+enum class Compression : uint8_t {
+  kNone,
+  kLz4,  ///< As kAuto, and compresses each record outside a block too.
+  /// Blocks are 40% smaller than with LZ4, for three times the CPU on the database's thread. Choose
+  /// it if retained log or traffic between regions costs more than latency.
+  kZstd,
+  kAuto,  ///< Blocks with LZ4, while they shrink.
+};
 
 struct LogWriterOptions {
-  Compression compression = Compression::kNone;
+  Compression compression = Compression::kAuto;
   /// is_full returns true while more than this many bytes are uncommitted.
   uint64_t max_uncommitted_bytes = 32 * kMiB;
   /// Committed log that is kept in memory for a witness that lags behind another. Beyond it, that
@@ -45,9 +54,12 @@ class LogWriter {
 
   virtual ~LogWriter() = default;
 
-  /// Appends one record and returns its end. Fails with kLimitExceeded above kMaxRecordBytes, and
-  /// after on_fenced or on_failed with their error.
+  /// Appends one record and returns its end, or in a block a unique position inside that block.
+  /// Fails with kLimitExceeded above kMaxRecordBytes, and after on_fenced or on_failed with their
+  /// error.
   virtual Result<Lsn> append(std::string_view payload) = 0;
+  /// Blocks are off at first, because a replica of release 0.1.0 cannot apply them.
+  virtual void allow_blocks(bool is_allowed) = 0;
   /// Returns true if the caller should wait for on_commit before it appends more.
   virtual bool is_full() const = 0;
   /// Returns true if the log has reached the last usable replica's cap, if the stream requires a

@@ -84,7 +84,7 @@ bool LogApplier::deliver_bytes(const Bytes& data) {
     if (!record) fail(record.error());
     if (!record || !record->has_value()) return record.has_value();
     applied_lsn_ = (*record)->end_lsn;
-    handlers->on_record(applied_lsn_, (*record)->payload);
+    handlers->on_record((*record)->position, (*record)->payload);
   }
   return false;
 }

@@ -11,7 +11,8 @@ namespace walwitness {
 class LogApplier {
  public:
   struct Handlers {
-    std::function<void(Lsn end_lsn, std::string_view payload)> on_record;
+    /// The payloads of a block are delivered in one run, and only the last raises applied_lsn.
+    std::function<void(Lsn position, std::string_view payload)> on_record;
     /// Follows each run of on_record.
     std::function<void()> on_progress;
     /// The next record is unreadable, and the applier has stopped.

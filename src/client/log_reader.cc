@@ -19,9 +19,13 @@ class NativeLogReader final : public LogReader {
               .on_failed = [this](const Error& error) { stop(error); }}) {
     applier_.emplace(
         loop, log_, applied_lsn,
-        LogApplier::Handlers{.on_record = handlers_.on_record,
-                             .on_progress = [this] { receiver_->handle_progress(); },
-                             .on_failed = [this](const Error& error) { stop(error); }});
+        LogApplier::Handlers{
+            .on_record =
+                [this, on_record = handlers_.on_record](Lsn position, std::string_view payload) {
+                  on_record(std::max(position, get_applied_lsn()), payload);
+                },
+            .on_progress = [this] { receiver_->handle_progress(); },
+            .on_failed = [this](const Error& error) { stop(error); }});
     applier_->advance_commit_lsn(
         std::max(log.get_positions().commit_lsn, configuration.history.back().start_lsn));
     receiver_.emplace(

@@ -41,7 +41,7 @@ class NativeLogWriter final : public LogWriter {
                           [this](const Error& error) { stop(error, handlers_->on_failed); })});
   }
 
-  ~NativeLogWriter() override { append_to_log(); }
+  ~NativeLogWriter() override { close_block(); }
 
   Result<Lsn> append(std::string_view payload) override {
     if (payload.size() > kMaxRecordBytes) {
@@ -49,10 +49,15 @@ class NativeLogWriter final : public LogWriter {
                         payload.size(), kMaxRecordBytes);
     }
     if (stop_error_) return make_error(*stop_error_);
-    outgoing_.records.append_record(payload, options_.compression);
     schedule_iteration();
-    return outgoing_.records.get_end_lsn();
+    // A lone commit is not delayed by compression.
+    const bool is_busy = outgoing_.records.get_end_lsn() > outgoing_.commit_lsn;
+    was_at_cap_ |= is_at_cap();
+    return outgoing_.records.append_record(payload, options_.compression,
+                                           are_blocks_allowed_ && is_busy);
   }
+
+  void allow_blocks(bool is_allowed) override { are_blocks_allowed_ = is_allowed; }
 
   bool is_full() const override {
     return outgoing_.records.get_end_lsn() - outgoing_.commit_lsn > options_.max_uncommitted_bytes;
@@ -190,6 +195,12 @@ class NativeLogWriter final : public LogWriter {
     }
   }
 
+  void close_block() {
+    was_at_cap_ |= is_at_cap();
+    outgoing_.records.close_block();
+    append_to_log();
+  }
+
   void send_keepalive() {
     if (const TimePoint now = loop_.get_time(); now >= next_idle_check_time_) {
       next_idle_check_time_ = now + kKeepaliveInterval;
@@ -210,7 +221,8 @@ class NativeLogWriter final : public LogWriter {
       ++outgoing_.confirm_sequence;
     }
     const bool is_due = std::ranges::any_of(links_, &WitnessLink::is_append_due);
-    if (is_due || std::ranges::any_of(links_, &WitnessLink::has_unsent_log)) {
+    if (is_due || outgoing_.records.has_open_block() ||
+        std::ranges::any_of(links_, &WitnessLink::has_unsent_log)) {
       const TimePoint now = loop_.get_time();
       if (!is_due && now < next_send_time_ && is_log_in_flight()) {
         if (!send_timer_->is_started()) send_timer_->start(next_send_time_ - now);
@@ -218,6 +230,7 @@ class NativeLogWriter final : public LogWriter {
       }
       next_send_time_ = now + kSendInterval;
       send_timer_->cancel();
+      close_block();
       for (WitnessLink& link : links_) link.send_appends();
     }
     if (!std::ranges::any_of(links_, &WitnessLink::has_unsent_commit))
@@ -252,6 +265,7 @@ class NativeLogWriter final : public LogWriter {
   OutgoingLog outgoing_;
   Lsn cap_lsn_;
   bool was_at_cap_ = false;
+  bool are_blocks_allowed_ = false;
   std::deque<Confirmation> confirmations_;
   std::optional<Error> stop_error_;
   bool is_iteration_scheduled_ = false;

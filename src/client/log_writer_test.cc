@@ -50,6 +50,22 @@ TEST_F(LogWriterTest, CommitsOnlyWhatIsDurableOnBothSides) {
   EXPECT_EQ(get_last_message<Append>().commit_lsn, second_lsn);
 }
 
+TEST_F(LogWriterTest, PacksTheRecordsBehindAnUncommittedOneIntoABlock) {
+  accept_writer();
+  writer_->allow_blocks(true);
+  const std::string payload(1000, 'x');
+  const Lsn first_lsn = writer_->append(payload).value();
+  EXPECT_EQ(first_lsn.value, get_max_record_size(payload.size()));
+  EXPECT_EQ(writer_->append(payload).value(), first_lsn + 1);
+  EXPECT_EQ(append_record(payload), first_lsn + 2);
+
+  const Lsn end_lsn = log_.get_positions().record_end_lsn;
+  EXPECT_LT(end_lsn, first_lsn + 100);
+  EXPECT_EQ(received_payload_.size(), end_lsn.value);
+  send_message(Acknowledge{end_lsn, kMaxLsn});
+  EXPECT_EQ(commit_lsn_, end_lsn);
+}
+
 TEST_F(LogWriterTest, SendsRecordsOfOneIterationInOneFrame) {
   accept_writer();
   const std::vector<std::string> payloads(300, std::string(100, 'x'));

@@ -250,7 +250,8 @@ TEST_F(NodeRecoveryTest, EmptyReplicaResyncsFromOtherReplicaUnderLoad) {
   wait_for_convergence();
 
   EXPECT_EQ(third_.clear_count, 1);
-  EXPECT_EQ(fabric_.get_sent_bytes(first_.machine, third_.machine), 0);
+  // The primary sent only its status, which is smaller than one of the snapshot's records.
+  EXPECT_LT(fabric_.get_sent_bytes(first_.machine, third_.machine), 2000);
   EXPECT_EQ(get_slot(third_).state, SlotState::kActive);
 }
 

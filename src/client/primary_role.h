@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/admission_control.h"
+#include "client/block_support_check.h"
 #include "client/busy_reporter.h"
 #include "client/membership.h"
 
@@ -50,11 +51,13 @@ class PrimaryRole {
  private:
   void start_writer(const std::string& resync_reason);
   void update_busy_reporter();
+  void update_block_support();
   void complete_confirmations();
 
   const NodeContext context_;
   const Handlers handlers_;
   std::optional<BusyReporter> busy_reporter_;
+  BlockSupportCheck block_support_;
   std::unique_ptr<LogWriter> writer_;
   std::unique_ptr<AdmissionControl> admission_;
   /// The last term that had a writer. A second writer could reuse the first one's positions.

@@ -63,7 +63,8 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
       .commit_position = get_log_position(metadata.history, get_commit_lsn()),
       .disk_problem = roles_.get_storage().get_disk_problem(),
       .replay_lsn = state_.get_applier().get_applied_lsn(),
-      .supports_mirrors = true});
+      .supports_mirrors = true,
+      .supports_blocks = true});
   return {};
 }
 

@@ -2,6 +2,7 @@
 #include "base/logging.h"
 #include "kv/server.h"
 #include "program/runtime.h"
+#include "replication/record_format.h"
 
 namespace walwitness {
 namespace {
@@ -54,7 +55,9 @@ void add_options(CLI::App& program) {
                   "Least amount of log between checkpoints");
   add_choice_option<Compression>(
       program, "--compression", [&node](Compression choice) { node.writer.compression = choice; },
-      {{"none", Compression::kNone}, {"lz4", Compression::kLz4}}, "Compression of log records");
+      get_compression_names(),
+      "auto (default): LZ4 for the commits that arrive while others are in flight; zstd: the same "
+      "with zstd; lz4: also for a lone commit");
   add_size_option(program, "--client-memory", options->server.client_memory_bytes,
                   "Memory for all clients' requests and replies; beyond it, the largest client is "
                   "disconnected");

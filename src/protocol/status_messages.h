@@ -128,10 +128,12 @@ struct DatabaseStatus {
   bool supports_mirrors = false;
   /// Why it cannot, if the node knows.
   std::string mirror_problem;
+  /// The node can apply the native log's blocks.
+  bool supports_blocks = false;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
                     is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline, has_archive,
-                    supports_mirrors, mirror_problem)
+                    supports_mirrors, mirror_problem, supports_blocks)
 };
 
 struct GetDatabaseStatus {

@@ -26,7 +26,7 @@ Result<size_t> get_content_size(const RecordHeader& header, Lsn begin_lsn) {
     return make_error(ErrorCode::kLimitExceeded, "record at lsn={} has size={}; the limit is {}",
                       begin_lsn, size, kMaxRecordBytes);
   }
-  if (header.size_and_flags & ~(RecordHeader::kSizeMask | RecordHeader::kLz4Flag)) {
+  if (header.size_and_flags & ~(RecordHeader::kSizeMask | RecordHeader::kCompressedFlag)) {
     return make_error(ErrorCode::kUnsupportedVersion, "record at lsn={} has unknown flags in {:#x}",
                       begin_lsn, header.size_and_flags);
   }
@@ -38,6 +38,16 @@ Status verify_checksum(const RecordHeader& header, uint32_t checksum, Lsn begin_
   return make_error(ErrorCode::kCorruption,
                     "record at lsn={} has checksum={:#010x}, expected {:#010x}", begin_lsn,
                     header.checksum, mask_checksum(checksum, begin_lsn));
+}
+
+/// Completes the record whose content is in `target`, and returns its size.
+size_t write_header(Lsn begin_lsn, uint32_t size_and_flags, char* target) {
+  const size_t record_size = sizeof(RecordHeader) + (size_and_flags & RecordHeader::kSizeMask);
+  std::memcpy(target + kChecksumBytes, &size_and_flags, sizeof size_and_flags);
+  const uint32_t checksum = mask_checksum(
+      compute_checksum({target + kChecksumBytes, record_size - kChecksumBytes}), begin_lsn);
+  std::memcpy(target, &checksum, sizeof checksum);
+  return record_size;
 }
 
 void clear_buffer(std::string& buffer) {
@@ -109,16 +119,16 @@ size_t encode_log_record(Lsn begin_lsn, std::string_view payload, Compression co
   uint32_t size_and_flags = payload_size;
   if (block_size > 0) {
     std::memcpy(content, &payload_size, sizeof payload_size);
-    size_and_flags = (sizeof payload_size + block_size) | RecordHeader::kLz4Flag;
+    size_and_flags = (sizeof payload_size + block_size) | RecordHeader::kCompressedFlag;
   } else {
     payload.copy(content, payload_size);
   }
-  const size_t record_size = sizeof(RecordHeader) + (size_and_flags & RecordHeader::kSizeMask);
-  std::memcpy(target + kChecksumBytes, &size_and_flags, sizeof size_and_flags);
-  const uint32_t checksum = mask_checksum(
-      compute_checksum({target + kChecksumBytes, record_size - kChecksumBytes}), begin_lsn);
-  std::memcpy(target, &checksum, sizeof checksum);
-  return record_size;
+  return write_header(begin_lsn, size_and_flags, target);
+}
+
+size_t encode_block_record(Lsn begin_lsn, BlockEncoder& block, BlockCodec codec, char* target) {
+  const size_t size = block.encode(codec, target + sizeof(RecordHeader));
+  return write_header(begin_lsn, size | RecordHeader::kCompressedFlag, target);
 }
 
 std::unique_ptr<RecordScanner> create_native_scanner(Lsn begin_lsn) {
@@ -145,7 +155,14 @@ Result<std::string_view> RecordDecoder::take_record(std::string_view& input) {
   return is_partial_record_complete_ ? partial_record_ : std::string_view();
 }
 
+RecordDecoder::Record RecordDecoder::take_block_payload() {
+  const Lsn position = get_payload_position(block_lsn_, block_.get_taken_count());
+  const std::string_view payload = block_.take_payload();
+  return {position, block_.has_payload() ? block_lsn_ : next_lsn_, payload};
+}
+
 Result<std::optional<RecordDecoder::Record>> RecordDecoder::decode_next(std::string_view& input) {
+  if (block_.has_payload()) return take_block_payload();
   clear_buffer(decompressed_);
   ASSIGN_OR_RETURN(const std::string_view record, take_record(input));
   if (record.empty()) return std::nullopt;
@@ -155,12 +172,21 @@ Result<std::optional<RecordDecoder::Record>> RecordDecoder::decode_next(std::str
         verify_checksum(header, compute_checksum(record.substr(kChecksumBytes)), next_lsn_));
   }
   std::string_view payload = record.substr(sizeof header);
-  if (header.size_and_flags & RecordHeader::kLz4Flag) {
+  const bool is_compressed = header.size_and_flags & RecordHeader::kCompressedFlag;
+  if (is_compressed && is_block(payload)) {
+    if (const Status status = block_.decode(payload); !status) {
+      return make_error(status.error().code, "record at lsn={}: {}", next_lsn_,
+                        status.error().message);
+    }
+    block_lsn_ = std::exchange(next_lsn_, next_lsn_ + record.size());
+    return take_block_payload();
+  }
+  if (is_compressed) {
     RETURN_IF_ERROR(decompress_content(payload, next_lsn_, decompressed_));
     payload = decompressed_;
   }
   next_lsn_ += record.size();
-  return Record{next_lsn_, payload};
+  return Record{next_lsn_, next_lsn_, payload};
 }
 
 }  // namespace walwitness

@@ -21,10 +21,13 @@ class NativePrimary final : public SyntheticPrimary {
     const auto on_commit = [this](Lsn commit_lsn) {
       log_->release(commit_lsn);
       acknowledge_commits(commit_lsn.value);
+      // The last commit's position can lie inside a block.
+      get_stream().committed_bytes.store(commit_lsn.value, std::memory_order_relaxed);
     };
     writer_ = create_log_writer(
         get_loop(), get_stream().configuration, *log_, {.compression = compression_},
         {.on_commit = on_commit, .on_fenced = [this](const Error& error) { record_error(error); }});
+    writer_->allow_blocks(true);
   }
 
  private:
