@@ -165,17 +165,24 @@ Status FaultInjector::hold_fault(FaultRecord& record) const {
   const TimePoint begin_time = get_time();
   const TimePoint deadline =
       std::min(schedule_.end_time, begin_time + fault.duration.value_or(schedule_.timing.duration));
-  bool is_witness_down = fault.role == Role::kLogHost && fault.action != FaultAction::kPartition;
-  while (is_witness_down && get_time() < deadline) {
-    // A read that still shows the old term proves that no other witness was active when it began.
+  std::map<size_t, StreamView> stopped_streams;
+  if (fault.role == Role::kLogHost && fault.action != FaultAction::kPartition)
+    stopped_streams = record.targets.affected_streams;
+  const auto is_target = [&](const Member& witness) {
+    return std::ranges::count(record.targets.names, witness.name) > 0;
+  };
+  while (!stopped_streams.empty() && get_time() < deadline) {
+    // A read that still shows the old term, and only targets as its witnesses, proves that no other
+    // witness was active when it began.
     const TimePoint read_time = get_time();
-    if (Result<std::map<std::string, Term>> terms = cluster_.topology.read_terms()) {
-      is_witness_down = false;
-      for (const auto& [index, view] : record.targets.affected_streams) {
-        if ((*terms)[view.stream] != view.term) continue;
+    if (auto configurations = cluster_.topology.read_configurations()) {
+      std::erase_if(stopped_streams, [&](const auto& entry) {
+        const Configuration& active = (*configurations)[entry.second.stream];
+        return active.term != entry.second.term ||
+               !std::ranges::all_of(list_witnesses(active), is_target);
+      });
+      for (const auto& [index, view] : stopped_streams)
         record.outages[index] = {begin_time, read_time};
-        is_witness_down = true;
-      }
     }
     RETURN_IF_ERROR(sleep_within_run(std::min(deadline, read_time + kOutagePollInterval)));
   }

@@ -33,6 +33,8 @@ std::optional<Duration> find_claim_to_commit(const std::vector<Reconfiguration>&
 Json describe_fault(const Cluster& cluster, const Measurement& measurement,
                     const FaultRecord& record, const Interval& interval) {
   FaultEffect effect;
+  const Interval first_second{record.begin_time, record.begin_time + std::chrono::seconds(1)};
+  CommitStatistics first_commits;
   for (size_t index = 0; index < cluster.streams.size(); ++index) {
     const StreamMeter& meter = measurement.get_meter(index);
     if (!record.targets.affected_streams.contains(index)) {
@@ -40,6 +42,10 @@ Json describe_fault(const Cluster& cluster, const Measurement& measurement,
         if (interval.contains(sample.scheduled_time)) effect.add_unaffected_commit(sample.latency);
       }
       continue;
+    }
+    for (const CommitSample& sample : meter.get_samples()) {
+      if (first_second.contains(sample.scheduled_time))
+        first_commits.record_latency(sample.latency);
     }
     effect.add_affected_stream(
         cluster.streams[index], find_longest_gap(meter, interval),
@@ -52,6 +58,7 @@ Json describe_fault(const Cluster& cluster, const Measurement& measurement,
               {"action", get_name(kFaultActionNames, record.fault.action)},
               {"role", get_name(kRoleNames, record.fault.role)},
               {"targets", record.targets.names}};
+  row["first_second_p99_us"] = convert_to_microseconds(first_commits.get_latency(0.99));
   effect.add_figures(row);
   return row;
 }

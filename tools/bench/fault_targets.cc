@@ -7,7 +7,7 @@ namespace {
 
 std::vector<std::string> list_members(const StreamView& view, Role role) {
   if (role == Role::kPrimary) return {view.primary.name};
-  if (role == Role::kLogHost) return {view.witness};
+  if (role == Role::kLogHost) return view.witnesses;
   std::vector<std::string> names;
   if (role != Role::kReplica) return names;
   for (const Endpoint& replica : view.replicas) names.push_back(replica.name);
@@ -79,7 +79,8 @@ Result<std::string> select_move_destination(const Cluster& cluster, const Stream
   const std::string zone = nodes[view.primary.name].zone;
   std::optional<std::string> destination;
   for (const auto& [name, node] : nodes) {
-    if (node.kind != NodeKind::kWitness || name == view.witness || busy_names.contains(name))
+    if (node.kind != NodeKind::kWitness || std::ranges::count(view.witnesses, name) > 0 ||
+        busy_names.contains(name))
       continue;
     if (node.zone == zone) return name;
     destination = name;

@@ -73,7 +73,7 @@ void HistoryRecorder::record_term(const StreamView& view, TimePoint time) {
   history_.promotions.push_back({.term = view.term,
                                  .node_index = get_node_index(view.primary.name),
                                  .completion_time = time,
-                                 .witness_index = get_node_index(view.witness),
+                                 .witness_index = get_node_index(view.witnesses.front()),
                                  .claim_time = view.claim_time});
 }
 

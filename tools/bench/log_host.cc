@@ -1,6 +1,7 @@
 #include "tools/bench/log_host.h"
 
 #include <algorithm>
+#include <csignal>
 #include <set>
 
 #include "base/check.h"
@@ -22,6 +23,19 @@ Result<std::string> find_free_address(EventLoop& loop) {
                      loop.get_plain_network().listen("127.0.0.1:0", [](auto) {}));
     return listener->get_address();
   });
+}
+
+Status prepare_streams(std::span<Configuration* const> configurations,
+                       const std::function<Status(Configuration&)>& prepare_stream) {
+  std::vector<Status> statuses(configurations.size());
+  run_in_parallel(configurations.size(), kConcurrentRequestCount,
+                  [&](size_t index) { statuses[index] = prepare_stream(*configurations[index]); });
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index]) continue;
+    return make_error(statuses[index].error().code, "cannot create stream {}: {}",
+                      configurations[index]->stream, statuses[index].error().message);
+  }
+  return {};
 }
 
 }  // namespace
@@ -96,36 +110,54 @@ Status LogHost::wait_until_ready() {
   return failure;
 }
 
-Status LogHost::create_stream(Configuration& configuration, Lsn start_lsn) {
-  RETURN_IF_ERROR(validate_configuration(configuration));
-  Synchronize request{
-      .base = configuration, .term = Term{1}, .start_lsn = start_lsn, .end_lsn = start_lsn};
-  for (const Member& replica : configuration.replicas) {
-    request.slots.push_back({.replica = replica.name, .flush_lsn = start_lsn});
+Result<Member> LogHost::synchronize(Synchronize request) {
+  for (const Member& replica : request.base.replicas) {
+    request.slots.push_back({.replica = replica.name, .flush_lsn = request.start_lsn});
   }
   SynchronizeResponse response;
   while (!response.is_complete) {
     RETURN_IF_ERROR(sleep_until({}));
     ASSIGN_OR_RETURN(response, call(request));
   }
+  return Member{witness_.name, witness_.address, response.incarnation};
+}
+
+Status LogHost::create_stream(Configuration& configuration, Lsn start_lsn) {
+  RETURN_IF_ERROR(validate_configuration(configuration));
+  const Synchronize request{
+      .base = configuration, .term = Term{1}, .start_lsn = start_lsn, .end_lsn = start_lsn};
+  ASSIGN_OR_RETURN(configuration.witness, synchronize(request));
   configuration.term = request.term;
   configuration.history = {{request.term, start_lsn}};
-  configuration.witness = {witness_.name, witness_.address, response.incarnation};
   RETURN_IF_ERROR(call(ApplyConfiguration{configuration}));
   return {};
 }
 
-Status LogHost::create_streams(std::span<Configuration* const> configurations, Lsn start_lsn) {
-  std::vector<Status> statuses(configurations.size());
-  run_in_parallel(configurations.size(), kConcurrentRequestCount, [&](size_t index) {
-    statuses[index] = create_stream(*configurations[index], start_lsn);
-  });
-  for (size_t index = 0; index < statuses.size(); ++index) {
-    if (statuses[index]) continue;
-    return make_error(statuses[index].error().code, "cannot create stream {}: {}",
-                      configurations[index]->stream, statuses[index].error().message);
-  }
+Status LogHost::join_stream(Configuration& configuration, LogHost& owner) {
+  const Lsn start_lsn = configuration.history.back().start_lsn;
+  const Synchronize request{.base = configuration,
+                            .term = configuration.term,
+                            .start_lsn = start_lsn,
+                            .end_lsn = start_lsn,
+                            .is_joining = true};
+  ASSIGN_OR_RETURN(Member mirror, synchronize(request));
+  mirror.added_revision = ++configuration.revision;
+  configuration.mirrors.push_back(std::move(mirror));
+  for (LogHost* host : {&owner, this})
+    RETURN_IF_ERROR(host->call(ApplyConfiguration{configuration}));
   return {};
+}
+
+Status LogHost::create_streams(std::span<Configuration* const> configurations, Lsn start_lsn) {
+  return prepare_streams(configurations, [&](Configuration& configuration) {
+    return create_stream(configuration, start_lsn);
+  });
+}
+
+Status LogHost::join_streams(std::span<Configuration* const> configurations, LogHost& owner) {
+  return prepare_streams(configurations, [&](Configuration& configuration) {
+    return join_stream(configuration, owner);
+  });
 }
 
 Status LogHost::wait_for_sessions(std::span<Configuration* const> configurations) {
@@ -147,9 +179,14 @@ Status LogHost::wait_for_sessions(std::span<Configuration* const> configurations
   });
 }
 
-Status LogHost::restart_process() {
+void LogHost::set_frozen(bool is_frozen) const {
+  ::kill(process_->get_pid(), is_frozen ? SIGSTOP : SIGCONT);
+}
+
+Status LogHost::restart_process(TimePoint start_time) {
   earlier_usage_ = *read_usage();
   process_.reset();
+  RETURN_IF_ERROR(sleep_until(start_time));
   ASSIGN_OR_RETURN(process_, start_server(command_));
   return {};
 }

@@ -27,10 +27,13 @@ class LogHost {
 
   /// Creates empty streams, and sets the term, witness and history of their configurations.
   Status create_streams(std::span<Configuration* const> configurations, Lsn start_lsn);
-  /// Waits until every primary and replica of the streams is connected.
+  /// Lists this host as a counted mirror of the empty streams, here and on their `owner`.
+  Status join_streams(std::span<Configuration* const> configurations, LogHost& owner);
+  /// Waits until the primary of each stream is connected, and every replica to its owner.
   Status wait_for_sessions(std::span<Configuration* const> configurations);
-  /// Kills the process and starts it again, without waiting for its recovery.
-  Status restart_process();
+  /// Kills the process and starts it again at `start_time`, without waiting for its recovery.
+  Status restart_process(TimePoint start_time = {});
+  void set_frozen(bool is_frozen) const;
   /// Kills the process, unless the witness was already running.
   void stop_process() { process_.reset(); }
 
@@ -48,6 +51,9 @@ class LogHost {
   Status start_process(const LogHostOptions& options);
   Status wait_until_ready();
   Status create_stream(Configuration& configuration, Lsn start_lsn);
+  Status join_stream(Configuration& configuration, LogHost& owner);
+  /// Repeats `request`, with an active slot per replica, until it is complete.
+  Result<Member> synchronize(Synchronize request);
 
   EventLoop& loop_;
   Member witness_;

@@ -1,5 +1,7 @@
 #include "tools/bench/term_monitor.h"
 
+#include <set>
+
 namespace walwitness::bench {
 namespace {
 
@@ -9,11 +11,16 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(100);
 
 void TermMonitor::start(const Topology& topology) {
   thread_ = std::jthread([this, &topology](const std::stop_token& stop_token) {
+    std::set<std::pair<std::string, Term>> mirrored_terms;
     while (!stop_token.stop_requested() && sleep_until(get_time() + kPollInterval)) {
       const TimePoint read_time = get_time();
-      const Result<std::map<std::string, Term>> terms = topology.read_terms();
-      if (!terms) continue;
-      for (const auto& [stream, term] : *terms) confirmation_times_[{stream, term}] = read_time;
+      const auto configurations = topology.read_configurations();
+      if (!configurations) continue;
+      for (const auto& [stream, active] : *configurations) {
+        if (uses_mirrors(active)) mirrored_terms.emplace(stream, active.term);
+        if (!mirrored_terms.contains({stream, active.term}))
+          confirmation_times_[{stream, active.term}] = read_time;
+      }
     }
   });
 }

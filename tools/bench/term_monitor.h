@@ -7,7 +7,8 @@
 
 namespace walwitness::bench {
 
-/// Proves until when each term was active. A watch cannot, because its events may be late.
+/// Proves until when each term was active with only its first witness. A watch cannot, because its
+/// events may be late.
 class TermMonitor {
  public:
   /// Polls the registry on a thread of its own, until stop().

@@ -52,10 +52,11 @@ StreamView Topology::build_view(const std::string& stream) const {
   StreamView view{.stream = stream,
                   .term = record.active.term,
                   .primary = get_endpoint(record.active.primary),
-                  .witness = record.active.witness.name,
                   .is_reconfiguring = record.pending.has_value()};
   const std::vector<Reconfiguration>& reconfigurations = streams_.at(stream).reconfigurations;
   if (!reconfigurations.empty()) view.claim_time = reconfigurations.back().claim_time;
+  for (const Member& witness : list_witnesses(record.active))
+    view.witnesses.push_back(witness.name);
   for (const Member& replica : record.active.replicas)
     view.replicas.push_back(get_endpoint(replica));
   return view;
@@ -99,16 +100,16 @@ void Topology::set_subscriber(Subscriber subscriber) {
   for (const auto& [name, state] : streams_) subscriber_(build_view(name));
 }
 
-Result<std::map<std::string, Term>> Topology::read_terms() const {
+Result<std::map<std::string, Configuration>> Topology::read_configurations() const {
   ASSIGN_OR_RETURN(const auto entries, await_on<std::vector<RegistryEntry>>(loop_, [&](auto done) {
                      registry_.read(kStreamKeyPrefix, Registry::Match::kPrefix, done);
                    }));
-  std::map<std::string, Term> terms;
+  std::map<std::string, Configuration> configurations;
   for (const RegistryEntry& entry : entries) {
     ASSIGN_OR_RETURN(const auto record, decode_record<StreamRecord>(entry.value));
-    terms[record.active.stream] = record.active.term;
+    configurations[record.active.stream] = record.active;
   }
-  return terms;
+  return configurations;
 }
 
 }  // namespace walwitness::bench

@@ -21,7 +21,8 @@ struct StreamView {
   Term term;
   Endpoint primary;
   std::vector<Endpoint> replicas;
-  std::string witness;
+  /// The listed ones, the owner first.
+  std::vector<std::string> witnesses;
   bool is_reconfiguring = false;
   /// When this process saw the first claim of the reconfiguration that activated `term`.
   TimePoint claim_time;
@@ -51,8 +52,8 @@ class Topology {
   /// Replaces the subscriber, which gets the current views and later ones, and must not block.
   void set_subscriber(Subscriber subscriber);
 
-  /// Blocks on a linearizable read, and returns each stream's active term.
-  Result<std::map<std::string, Term>> read_terms() const;
+  /// Blocks on a linearizable read, and returns each stream's active configuration.
+  Result<std::map<std::string, Configuration>> read_configurations() const;
 
  private:
   struct StreamState {

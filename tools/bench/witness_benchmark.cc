@@ -18,9 +18,11 @@ constexpr Duration kStatusInterval = std::chrono::milliseconds(100);
 
 class WitnessBenchmark {
  public:
-  WitnessBenchmark(Harness& harness, LogHost& host, const WitnessBenchmarkOptions& options)
+  WitnessBenchmark(Harness& harness, std::span<const std::unique_ptr<LogHost>> hosts,
+                   const WitnessBenchmarkOptions& options)
       : harness_(harness),
-        host_(host),
+        hosts_(hosts),
+        host_(*hosts.front()),
         options_(options),
         payloads_(create_payload_pools(options.workload)),
         facts_{.labels = options.labels},
@@ -36,9 +38,10 @@ class WitnessBenchmark {
       RETURN_IF_ERROR(finish_load());
     }
     // It would otherwise report the loss of each node.
-    host_.stop_process();
+    for (const auto& host : hosts_) host->stop_process();
     Json report = build_report(*measurement_, facts_);
     add_volume_figures(report);
+    add_host_fault_figures(options_.fault, *measurement_, report);
     slot_monitor_.add_figures(report);
     add_catch_up_figures(*measurement_, collect_catch_up_facts(), report);
     return report;
@@ -65,9 +68,24 @@ class WitnessBenchmark {
     RETURN_IF_ERROR(create_nodes());
     RETURN_IF_ERROR(
         host_.create_streams(configurations, options_.postgres ? WalGenerator::kBeginLsn : Lsn{}));
+    for (const auto& mirror : hosts_.subspan(1))
+      RETURN_IF_ERROR(mirror->join_streams(configurations, host_));
     nodes_.primaries->visit(&SyntheticPrimary::connect);
     nodes_.replicas->visit(&SyntheticReplica::connect);
-    return host_.wait_for_sessions(configurations);
+    for (const auto& host : hosts_) RETURN_IF_ERROR(host->wait_for_sessions(configurations));
+    return {};
+  }
+
+  /// Returns the sum over all hosts.
+  std::optional<ProcessUsage> read_usage() const {
+    std::optional<ProcessUsage> usage = host_.read_usage();
+    for (const auto& mirror : hosts_.subspan(1)) usage->merge(*mirror->read_usage());
+    return usage;
+  }
+
+  Status check_running() const {
+    for (const auto& host : hosts_) RETURN_IF_ERROR(host->check_running());
+    return {};
   }
 
   Status create_nodes() {
@@ -171,17 +189,19 @@ class WitnessBenchmark {
     std::optional<ProcessUsage> start_usage;
     uint64_t start_bytes = 0;
     const auto on_start = [&]() -> Status {
-      start_usage = host_.read_usage();
+      start_usage = read_usage();
       start_bytes = sum_committed_bytes();
+      RETURN_IF_ERROR(
+          apply_host_fault(options_.fault, *hosts_[options_.fault.host_index], schedule));
       if (options_.restart_offset == Duration{}) return {};
       RETURN_IF_ERROR(sleep_until(schedule.measure_time + options_.restart_offset));
       return host_.restart_process();
     };
     const auto on_end = [&] {
-      if (start_usage) facts_.witness_usage = host_.read_usage()->subtract(*start_usage);
+      if (start_usage) facts_.witness_usage = read_usage()->subtract(*start_usage);
       measured_log_bytes_ = sum_committed_bytes() - start_bytes;
       loaded_catch_up_bytes_ = sum_catch_ups().received_bytes;
-      return host_.check_running();
+      return check_running();
     };
     return observe_interval(schedule, facts_, on_start, on_end);
   }
@@ -190,8 +210,10 @@ class WitnessBenchmark {
     RETURN_IF_ERROR(nodes_.finish_load(options_.workload.timing.commit_timeout,
                                        options_.catch_up_timeout, !options_.postgres, facts_));
     check_usable_replicas();
-    check_replica_lag(*measurement_, options_.max_replica_lag, facts_);
-    return host_.check_running();
+    // No controller replaces a failed owner, so its replicas wait until it returns.
+    if (options_.fault.kind == HostFaultKind::kNone || options_.fault.host_index > 0)
+      check_replica_lag(*measurement_, options_.max_replica_lag, facts_);
+    return check_running();
   }
 
   void check_usable_replicas() {
@@ -248,6 +270,8 @@ class WitnessBenchmark {
   }
 
   Harness& harness_;
+  const std::span<const std::unique_ptr<LogHost>> hosts_;
+  /// The owner of every stream.
   LogHost& host_;
   const WitnessBenchmarkOptions& options_;
   const std::vector<PayloadPool> payloads_;
@@ -262,9 +286,10 @@ class WitnessBenchmark {
 
 }  // namespace
 
-Result<Json> run_witness_benchmark(Harness& harness, LogHost& host,
+Result<Json> run_witness_benchmark(Harness& harness,
+                                   std::span<const std::unique_ptr<LogHost>> hosts,
                                    const WitnessBenchmarkOptions& options) {
-  return WitnessBenchmark(harness, host, options).run();
+  return WitnessBenchmark(harness, hosts, options).run();
 }
 
 }  // namespace walwitness::bench

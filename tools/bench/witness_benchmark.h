@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tools/bench/log_host.h"
+#include "tools/bench/host_fault.h"
 #include "tools/bench/postgres_nodes.h"
 #include "tools/bench/report.h"
 #include "walwitness/log_writer.h"
@@ -21,6 +21,7 @@ struct WitnessBenchmarkOptions {
   OfflinePlan offline_plan;
   /// Time after the warm-up at which the witness is killed and restarted. 0 is never.
   Duration restart_offset{};
+  HostFault fault;
   /// How far the replicas' p99 lag may exceed the commits' p99.9 in a valid run.
   Duration max_replica_lag{};
   /// How long replicas may take, after the load, to receive the rest of the log.
@@ -33,8 +34,10 @@ struct WitnessBenchmarkOptions {
   std::vector<std::string> labels;
 };
 
-/// Creates new streams on `host`, runs the workload on them and returns the report.
-Result<Json> run_witness_benchmark(Harness& harness, LogHost& host,
+/// Creates new streams on `hosts`, of which the first is their owner, runs the workload on them and
+/// returns the report.
+Result<Json> run_witness_benchmark(Harness& harness,
+                                   std::span<const std::unique_ptr<LogHost>> hosts,
                                    const WitnessBenchmarkOptions& options);
 
 }  // namespace walwitness::bench

@@ -16,6 +16,8 @@ namespace {
 struct WitnessOptions : LoadOptions {
   RuntimeOptions runtime;
   LogHostOptions host;
+  size_t witness_count = 1;
+  std::vector<std::string> mirror_directories;
   WitnessBenchmarkOptions benchmark;
   Group idle_group{.name = "idle", .stream_count = 0};
   double idle_stream_rate = 1;
@@ -58,6 +60,16 @@ Status validate_options(const WitnessOptions& options) {
   }
   if (options.group.stream_count == 0) return refuse("--streams must be at least 1");
   if (benchmark.restart_offset >= duration) return refuse("--restart-at must be below --duration");
+  const HostFault& fault = benchmark.fault;
+  if (fault.kind != HostFaultKind::kNone && fault.start_offset + fault.duration >= duration) {
+    return refuse("--fault-at plus --fault-for must be below --duration");
+  }
+  if (options.witness_count == 1 && (fault.host_index > 0 || !options.mirror_directories.empty())) {
+    return refuse("--fault-host mirror and --mirror-directory need --witnesses 2");
+  }
+  if (options.witness_count > 1 && (!options.host.address.empty() || !options.wal_path.empty())) {
+    return refuse("--witnesses 2 excludes --address and --postgres-wal");
+  }
   if (benchmark.offline_stream_count > options.group.stream_count) {
     return refuse("--offline-streams must be at most --streams");
   }
@@ -100,11 +112,23 @@ void add_witness_arguments(WitnessOptions& options) {
   }
 }
 
+/// Without a registry, nothing compares a host's name with its certificate.
+LogHostOptions make_mirror_options(const WitnessOptions& options) {
+  LogHostOptions mirror = options.host;
+  if (!options.mirror_directories.empty()) mirror.directories = options.mirror_directories;
+  std::ranges::replace(mirror.arguments, std::string("bench"), std::string("mirror"));
+  return mirror;
+}
+
 std::vector<std::string> list_labels(const WitnessOptions& options) {
   std::vector<std::string> labels = {"primaries and replicas without a local disk"};
   if (std::ranges::any_of(options.host.directories, is_on_tmpfs)) {
     labels.emplace_back("witness on tmpfs");
   }
+  if (std::ranges::any_of(options.mirror_directories, is_on_tmpfs))
+    labels.emplace_back("mirror on tmpfs");
+  if (options.witness_count > 1 && options.mirror_directories.empty())
+    labels.emplace_back("both witnesses on one device");
   if (!options.host.address.empty()) labels.emplace_back("external witness on unknown storage");
   if (!options.runtime.tls.ca_file.empty()) labels.emplace_back("TLS");
   if (options.benchmark.compression == Compression::kLz4) labels.emplace_back("LZ4");
@@ -150,11 +174,16 @@ Status run_witness(WitnessOptions& options) {
   const auto coordinate = [&](Harness& harness) -> Status {
     benchmark.labels = list_labels(options);
     const auto run_trial = [&](double rate) -> Result<Json> {
-      ASSIGN_OR_RETURN(const auto host, LogHost::open(harness.control_loop, options.host));
-      if (benchmark.postgres) benchmark.postgres->standby_address = host->get_standby_address();
+      std::vector<std::unique_ptr<LogHost>> hosts(options.witness_count);
+      ASSIGN_OR_RETURN(hosts[0], LogHost::open(harness.control_loop, options.host));
+      if (hosts.size() > 1) {
+        ASSIGN_OR_RETURN(hosts[1],
+                         LogHost::open(harness.control_loop, make_mirror_options(options)));
+      }
+      if (benchmark.postgres) benchmark.postgres->standby_address = hosts[0]->get_standby_address();
       benchmark.workload.groups = list_groups(options, rate);
       benchmark.stream_prefix = fmt::format("{}-{:08x}", prefix, std::random_device()());
-      return run_witness_benchmark(harness, *host, benchmark);
+      return run_witness_benchmark(harness, hosts, benchmark);
     };
     ASSIGN_OR_RETURN(const Json report, search_rate(options.search, options.group.rate, run_trial));
     return print_report(report, options.is_json);
@@ -188,6 +217,31 @@ void add_host_options(CLI::App& command, WitnessOptions& options) {
                       "How long a load thread polls before it sleeps");
 }
 
+void add_fault_options(CLI::App& command, WitnessOptions& options) {
+  command
+      .add_option("--witnesses", options.witness_count, "Log hosts, each a witness of every stream")
+      ->check(CLI::Range(size_t{1}, kMaxWitnessCount));
+  command
+      .add_option("--mirror-directory", options.mirror_directories,
+                  "Replaces --directory for the second log host")
+      ->default_str("");
+  HostFault& fault = options.benchmark.fault;
+  add_choice_option<HostFaultKind>(
+      command, "--fault", [&fault](HostFaultKind kind) { fault.kind = kind; },
+      {{"none", HostFaultKind::kNone},
+       {"kill", HostFaultKind::kKill},
+       {"freeze", HostFaultKind::kFreeze},
+       {"slow", HostFaultKind::kSlow}},
+      "Kill one log host, stop it, or let it run for 5 of every 50 ms")
+      ->excludes("--address", "--restart-at");
+  add_choice_option<size_t>(
+      command, "--fault-host", [&fault](size_t index) { fault.host_index = index; },
+      {{"owner", 0}, {"mirror", 1}}, "The log host that fails");
+  add_duration_option(command, "--fault-at", fault.start_offset,
+                      "When it fails, after the warm-up");
+  add_duration_option(command, "--fault-for", fault.duration, "It recovers after this time");
+}
+
 void add_offline_options(CLI::App& command, WitnessOptions& options) {
   WitnessBenchmarkOptions& benchmark = options.benchmark;
   command.add_option("--offline-streams", benchmark.offline_stream_count,
@@ -215,6 +269,7 @@ void add_witness_command(CLI::App& program) {
   command.preparse_callback([](size_t) { set_log_level(LogLevel::kError); });
   add_load_options(command, *options);
   add_host_options(command, *options);
+  add_fault_options(command, *options);
   add_offline_options(command, *options);
   add_choice_option<Compression>(
       command, "--compression",

@@ -213,9 +213,9 @@ void read_cluster(TableReader& reader, std::vector<std::string>& arguments) {
       arguments.push_back(fmt::format("--{}={}", flag, value));
     }
   };
-  read_arguments(
-      {"log_hosts", "replicas", "capacity", "stream_cap", "region_bandwidth", "zone_bandwidth"},
-      parse_size);
+  read_arguments({"log_hosts", "witnesses", "replicas", "capacity", "stream_cap",
+                  "region_bandwidth", "zone_bandwidth"},
+                 parse_size);
   read_arguments({"region_rtt", "zone_rtt", "region_jitter", "zone_jitter", "timeout"},
                  parse_duration);
   read_arguments({"database_directory", "replica_directory", "witness_directory", "witness_flags",
