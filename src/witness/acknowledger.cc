@@ -37,6 +37,13 @@ void Acknowledger::skip_log(Lsn start_lsn) {
   close_writer({ErrorCode::kUnavailable, "a newer writer session replaced this one"});
   skipped_end_lsn_ = get_durable_end_lsn();
   ++unsaved_skip_count_;
+  const bool has_earlier_gap =
+      context_.log
+          .find_gap(
+              {std::max(skipped_range_.begin_lsn, slots_.get_floor_lsn()), skipped_range_.end_lsn})
+          .has_value();
+  skipped_range_ = {has_earlier_gap ? skipped_range_.begin_lsn : context_.log.get_end_lsn(),
+                    start_lsn};
   context_.skip_log(start_lsn);
   tail_ = LogQueue(start_lsn);
   context_.log.flush(lifetime_.guard([this](const Status& flushed) {
@@ -60,10 +67,20 @@ void Acknowledger::store_log(Bytes data, Lsn previous_record_end_lsn, Lsn record
   context_.log.find_head()->append(std::move(data), {record_end_lsn, context_.get_commit_lsn()});
 }
 
+/// A promotion needs every listed witness, so skipped log need not be here while another is listed.
+/// Waiting for its backfill would pause commits when that other witness fails.
+bool Acknowledger::protects_slot(const Slot& slot) const {
+  if (slots_.can_take_over(slot)) return true;
+  return !context_.metadata.configuration.mirrors.empty() && slots_.is_dependable(slot) &&
+         !context_.log.find_gap({slot.flush_lsn, skipped_range_.begin_lsn}) &&
+         !context_.log.find_gap(
+             {std::max(slot.flush_lsn, skipped_range_.end_lsn), context_.get_commit_lsn()});
+}
+
 bool Acknowledger::may_acknowledge() const {
   return !context_.metadata.configuration.require_replica ||
          (std::ranges::any_of(context_.metadata.slot_table.slots,
-                              [this](const Slot& slot) { return slots_.can_take_over(slot); }) &&
+                              [this](const Slot& slot) { return protects_slot(slot); }) &&
           has_active_slot(context_.store.get_durable_slots()));
 }
 

@@ -37,6 +37,7 @@ class Acknowledger {
   void remove_writer();
 
  private:
+  bool protects_slot(const Slot& slot) const;
   WriterProgress compute_progress();
 
   StreamContext context_;
@@ -49,6 +50,8 @@ class Acknowledger {
   /// While a new head run is not listed durably, the log counts as ending at skipped_end_lsn_.
   size_t unsaved_skip_count_ = 0;
   Lsn skipped_end_lsn_;
+  /// Encloses the gaps that skips have left. Another witness has acknowledged that log.
+  LsnRange skipped_range_;
   TimePoint primary_message_time_;
   Lifetime lifetime_;
 };

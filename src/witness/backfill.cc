@@ -1,5 +1,7 @@
 #include "witness/backfill.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 
 namespace walwitness {
@@ -38,16 +40,24 @@ void Backfill::start_fetch(LsnRange gap) {
   }
   is_fetching_ = true;
   context_.log.fetch(
-      gap,
-      [this] {
-        const Configuration& configuration = context_.metadata.configuration;
-        std::vector<Member> databases = configuration.replicas;
-        databases.insert(databases.begin(), configuration.primary);
-        std::vector<Member> witnesses = list_witnesses(configuration);
-        std::ranges::copy(configuration.previous_witnesses, std::back_inserter(witnesses));
-        return context_.create_sources(witnesses, databases, context_.metadata.adapter_metadata);
-      },
+      gap, [this] { return create_sources(); },
       [this, gap](const Status& status) { finish_fetch(gap, status); });
+}
+
+/// A leaving witness comes last: it has often failed, and its removal waits for this copy.
+std::vector<std::unique_ptr<LogSource>> Backfill::create_sources() const {
+  const Configuration& configuration = context_.metadata.configuration;
+  std::vector<Member> witnesses;
+  std::vector<Member> leaving;
+  for (const Member& witness : list_witnesses(configuration)) {
+    (witness.state == WitnessState::kLeaving ? leaving : witnesses).push_back(witness);
+  }
+  std::ranges::copy(configuration.previous_witnesses, std::back_inserter(witnesses));
+  std::vector<Member> databases = configuration.replicas;
+  databases.insert(databases.begin(), configuration.primary);
+  auto sources = context_.create_sources(witnesses, databases, context_.metadata.adapter_metadata);
+  std::ranges::move(context_.create_sources(leaving, {}, {}), std::back_inserter(sources));
+  return sources;
 }
 
 void Backfill::finish_fetch(LsnRange gap, const Status& status) {

@@ -8,7 +8,7 @@
 namespace walwitness {
 
 /// Fetches committed log that slots need and the witness lacks: log from before the witness took
-/// over the stream, and damaged ranges. Fills one gap at a time.
+/// over the stream, skipped log and damaged ranges. Fills one gap at a time.
 class Backfill {
  public:
   struct Handlers {
@@ -30,6 +30,7 @@ class Backfill {
 
  private:
   void start_fetch(LsnRange gap);
+  std::vector<std::unique_ptr<LogSource>> create_sources() const;
   void finish_fetch(LsnRange gap, const Status& status);
 
   StreamContext context_;

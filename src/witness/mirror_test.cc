@@ -198,7 +198,7 @@ TEST_F(MirrorTest, KeepsLogThatLaggingOwnerCanPin) {
   EXPECT_EQ(get_status(stream_, mirror_).start_lsn, owner_lsn);
 }
 
-TEST_F(MirrorTest, SkipsAndAcknowledgesOnceGapIsBackfilled) {
+TEST_F(MirrorTest, SkipsAndAcknowledgesBeforeGapIsBackfilled) {
   add_mirror();
   mirror_writer_.reset();
   const Lsn skip_lsn = commit_records(stream_, *owner_writer_, 50000);
@@ -210,11 +210,27 @@ TEST_F(MirrorTest, SkipsAndAcknowledgesOnceGapIsBackfilled) {
   world_.run_for(500ms);
   EXPECT_EQ(get_status(stream_, mirror_).flush_lsn, stream_.get_end_lsn());
   EXPECT_EQ(get_status(stream_, mirror_).start_lsn, skip_lsn);
-  EXPECT_LT(mirror_writer_->progress.flush_lsn, skip_lsn);
+  EXPECT_EQ(mirror_writer_->progress.flush_lsn, stream_.get_end_lsn());
 
   owner_.process->resume();
+  poll_until([&] { return has_log(mirror_, {}, stream_.get_end_lsn()); });
+}
+
+TEST_F(MirrorTest, WithholdsAcknowledgementsForGapOnceItIsTheOnlyWitness) {
+  add_mirror();
+  mirror_writer_.reset();
+  const Lsn skip_lsn = commit_records(stream_, *owner_writer_, 50000);
+  stream_.start_lsn = kMaxLsn;
+  owner_.process->pause();
+  mirror_writer_ = open_mirror_writer(skip_lsn);
+  configuration_.previous_witnesses = {configuration_.witness};
+  drop_owner();
+
+  stream_.add_records(1000);
+  world_.run_for(1s);
+  EXPECT_LE(mirror_writer_->progress.flush_lsn, skip_lsn);
+  stream_.start_lsn = {};
   wait_until([&] { return mirror_writer_->commit_lsn == stream_.get_end_lsn(); });
-  EXPECT_TRUE(has_log(mirror_, {}, stream_.get_end_lsn()));
 }
 
 TEST_F(MirrorTest, KeepsAcknowledgedLogThroughCrashAfterSkip) {

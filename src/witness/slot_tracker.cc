@@ -26,9 +26,12 @@ bool SlotTracker::is_removal_prepared(const Slot& slot) const {
   return std::ranges::count(context_.metadata.prepared_removals, slot.replica) > 0;
 }
 
+bool SlotTracker::is_dependable(const Slot& slot) const {
+  return is_retained(slot) && !is_removal_prepared(slot) && slot.state == SlotState::kActive;
+}
+
 bool SlotTracker::can_take_over(const Slot& slot) const {
-  return slot.state == SlotState::kActive && is_retained(slot) && !is_removal_prepared(slot) &&
-         !context_.log.find_gap({slot.flush_lsn, context_.get_commit_lsn()});
+  return is_dependable(slot) && !context_.log.find_gap({slot.flush_lsn, context_.get_commit_lsn()});
 }
 
 Lsn SlotTracker::get_needed_lsn(const Slot& slot) const {

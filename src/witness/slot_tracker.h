@@ -20,8 +20,9 @@ class SlotTracker {
   /// Returns true unless the slot is broken, or this witness is a mirror that has given up its log.
   bool is_retained(const Slot& slot) const;
   bool is_removal_prepared(const Slot& slot) const;
-  /// Returns true if the slot is active, its removal is not prepared, and all committed log after
-  /// it is stored here.
+  /// Returns true if the slot is active and retained, and its removal is not prepared.
+  bool is_dependable(const Slot& slot) const;
+  /// Returns true if the slot is dependable, and all committed log after it is stored here.
   bool can_take_over(const Slot& slot) const;
   /// Returns the first position that any slot needs, which is at most commit_lsn.
   Lsn get_floor_lsn() const;
