@@ -11,7 +11,7 @@ struct WitnessBenchmarkOptions {
   Workload workload;
   std::string stream_prefix;
   uint64_t replica_count = 0;
-  Compression compression = Compression::kNone;
+  Compression compression = LogWriterOptions().compression;
   /// If set, the nodes speak PostgreSQL's protocol.
   std::optional<PostgresNodeOptions> postgres;
   /// The first offline_replica_count replicas of this many streams follow offline_plan. These

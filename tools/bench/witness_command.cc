@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/units.h"
 #include "program/runtime.h"
+#include "replication/record_format.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/witness_benchmark.h"
 
@@ -131,7 +132,10 @@ std::vector<std::string> list_labels(const WitnessOptions& options) {
     labels.emplace_back("both witnesses on one device");
   if (!options.host.address.empty()) labels.emplace_back("external witness on unknown storage");
   if (!options.runtime.tls.ca_file.empty()) labels.emplace_back("TLS");
-  if (options.benchmark.compression == Compression::kLz4) labels.emplace_back("LZ4");
+  if (options.benchmark.compression != LogWriterOptions().compression) {
+    labels.push_back("compression: " +
+                     get_name(get_compression_names(), options.benchmark.compression));
+  }
   if (const auto& postgres = options.benchmark.postgres) {
     labels.push_back(fmt::format("PostgreSQL's protocol, with WAL that repeats after {}",
                                  format_size(postgres->sample.records.size())));
@@ -274,7 +278,7 @@ void add_witness_command(CLI::App& program) {
   add_choice_option<Compression>(
       command, "--compression",
       [&benchmark = options->benchmark](Compression value) { benchmark.compression = value; },
-      {{"none", Compression::kNone}, {"lz4", Compression::kLz4}}, "Compression by the writer");
+      get_compression_names(), "Compression by the writer");
   command
       .add_option("--postgres-wal", options->wal_path,
                   "Speak PostgreSQL's protocol, with the records in this file of WAL segments")
