@@ -57,6 +57,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Stream {{ $labels.stream }} would not survive the loss of its primary"
+      - alert: WalwitnessWitnessMissing
+        expr: >-
+          max by (stream) (walwitness_controller_stream_witnesses)
+          < max by (stream) (walwitness_controller_stream_configured_witnesses)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Stream {{ $labels.stream }} has fewer log hosts than it should"
       - alert: WalwitnessAutoFailoverDisabled
         expr: max by (stream) (walwitness_stream_auto_failover) == 0
         for: 15m

@@ -13,6 +13,10 @@ tests:
         values: 1x54 stale
       - series: walwitness_controller_stream_term{instance="c",stream="s",cause="primary_failed"}
         values: _x55 2x15
+      - series: walwitness_controller_stream_witnesses{instance="c",stream="s"}
+        values: 2x29 1x30
+      - series: walwitness_controller_stream_configured_witnesses{instance="c",stream="s"}
+        values: 2x60
       - series: walwitness_stream_auto_failover{instance="h",stream="s"}
         values: 1x29 0x30
       - series: walwitness_replica_connected{instance="h",stream="s",replica="paused"}
@@ -86,6 +90,7 @@ tests:
           - {labels: '{alertname="WalwitnessStreamsNotServed"}', value: 1}
           - {labels: '{alertname="WalwitnessPrimaryStalled"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamUnprotected"}', value: 1}
+          - {labels: '{alertname="WalwitnessWitnessMissing"}', value: 1}
           - {labels: '{alertname="WalwitnessAutoFailoverDisabled"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamThrottled"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNotPromotable"}', value: 1}

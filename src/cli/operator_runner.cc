@@ -65,8 +65,11 @@ Callback<Configuration> print_configuration(Callback<void> on_done) {
     if (!active) return on_done(make_error(active.error()));
     std::vector<std::string> replicas;
     for (const Member& replica : active->replicas) replicas.push_back(replica.name);
-    fmt::print("stream={} term={} primary={} log_host={} replicas={}\n", active->stream,
-               active->term, active->primary.name, active->witness.name, fmt::join(replicas, ","));
+    std::string mirrors;
+    for (const Member& mirror : active->mirrors) mirrors += " mirror=" + mirror.name;
+    fmt::print("stream={} term={} primary={} log_host={} replicas={}{}\n", active->stream,
+               active->term, active->primary.name, active->witness.name, fmt::join(replicas, ","),
+               mirrors);
     on_done({});
   };
 }

@@ -31,9 +31,15 @@ void add_move_command(CLI::App& program) {
   auto host = std::make_shared<std::string>();
   command.add_option("STREAM", *stream, "Name of the stream")->required();
   command.add_option("--to", *host, "Name of the log host")->type_name("HOST")->required();
-  set_operator_action(command, [stream, host](Operator& commands, Callback<void> on_done) {
-    commands.move_stream(*stream, *host, print_configuration(std::move(on_done)));
-  });
+  const CLI::Option* new_term =
+      command.add_flag("--new-term")
+          ->description("Seal the current term instead of changing it, which pauses commits");
+  set_operator_action(
+      command, [stream, host, new_term](Operator& commands, Callback<void> on_done) {
+        const auto move =
+            new_term->as<bool>() ? &Operator::move_stream_in_new_term : &Operator::move_stream;
+        (commands.*move)(*stream, *host, print_configuration(std::move(on_done)));
+      });
 }
 
 void add_drain_command(CLI::App& program) {

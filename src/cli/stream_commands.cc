@@ -11,6 +11,13 @@ constexpr const char* kRequireReplicaFlags = "--require-replica,!--no-require-re
 constexpr const char* kRequireReplicaDescription =
     "Whether commits wait while no replica is usable (default: they do)";
 
+CLI::Option* add_witnesses_option(CLI::App& command, uint64_t& witness_count) {
+  return command
+      .add_option("--witnesses", witness_count,
+                  "Log hosts per stream. With 2, a commit needs either one (default: 1)")
+      ->check(CLI::Range(size_t{1}, kMaxWitnessCount));
+}
+
 void add_create_command(CLI::App& group) {
   CLI::App& command =
       *group.add_subcommand("create", "Create a stream, and wait until it is active");
@@ -38,15 +45,18 @@ void add_set_command(CLI::App& group) {
   const CLI::Option* auto_failover =
       command.add_flag("--auto-failover,!--no-auto-failover")
           ->description("Whether controllers promote a replica (default: they do)");
+  const CLI::Option* witnesses = add_witnesses_option(command, values->witness_count);
   set_operator_action(command, [=](Operator& commands, Callback<void> on_done) {
-    if (cap->empty() && require_replica->empty() && auto_failover->empty()) {
-      return on_done(make_error(ErrorCode::kInvalidArgument,
-                                "pass --cap, --[no-]require-replica or --[no-]auto-failover"));
+    if (cap->empty() && require_replica->empty() && auto_failover->empty() && witnesses->empty()) {
+      return on_done(
+          make_error(ErrorCode::kInvalidArgument,
+                     "pass --cap, --witnesses, --[no-]require-replica or --[no-]auto-failover"));
     }
     SetStreamRequest request{values->stream};
     if (!cap->empty()) request.retention_cap_bytes = values->retention_cap_bytes;
     if (!require_replica->empty()) request.require_replica = values->require_replica;
     if (!auto_failover->empty()) request.is_auto_failover_enabled = auto_failover->as<bool>();
+    if (!witnesses->empty()) request.witness_count = values->witness_count;
     commands.set_stream(request, print_configuration(std::move(on_done)));
   });
 }
@@ -109,6 +119,7 @@ void add_resync_command(CLI::App& program) {
 void add_stream_options(CLI::App& command, CreateStreamRequest& request) {
   command.add_option("--log-host", request.log_host,
                      "Default: the least loaded host in the primary's zone");
+  add_witnesses_option(command, request.witness_count);
   add_size_option(command, "--cap", request.retention_cap_bytes, kCapDescription);
   command.add_flag(kRequireReplicaFlags, request.require_replica, kRequireReplicaDescription);
 }

@@ -1,6 +1,7 @@
 #include "controller/attempt.h"
 
-#include "base/units.h"
+#include <algorithm>
+
 #include "protocol/position_format.h"
 #include "protocol/protection.h"
 
@@ -10,36 +11,26 @@ namespace {
 /// A copy that is slower than the stream's writes would never catch up.
 constexpr int kMaxPrecopyRoundCount = 8;
 
-std::string_view get_step_name(Step step) {
-  constexpr auto kNames = std::to_array<std::string_view>(
-      {"probe", "authorize", "origin", "precopy", "verify", "recheck", "claim", "mark", "fence",
-       "seal", "synchronize", "activate", "notify"});
-  return kNames.at(static_cast<size_t>(step));
-}
-
 }  // namespace
 
 Attempt::Attempt(const ReconfigurationOptions& options, const DatabaseRules& rules,
                  const ClusterState& cluster, StreamRecord record, ReconfigurationRequest request,
                  uint64_t attempt_id, TimePoint now)
-    : options_(options),
+    : Procedure(cluster, std::move(record), now),
+      options_(options),
       rules_(rules),
-      cluster_(cluster),
-      record_(std::move(record)),
       request_(std::move(request)),
-      attempt_id_(attempt_id),
-      base_(record_.active),
-      now_(now),
-      step_start_time_(now) {
-  cluster_.refresh_addresses(base_);
+      attempt_id_(attempt_id) {
   // A claim from a rolled-back record would hide the rollback, by raising claimed_term again.
   actions_.emplace_back(action::PollMarks{{make_stream_mark(record_)}});
   actions_.emplace_back(action::ProbeNodes{request_.unreachable_nodes});
 }
 
-void Attempt::handle_event(TimePoint now, AttemptEvent event) {
-  now_ = now;
-  std::visit([this](auto& alternative) { apply_event(alternative); }, event);
+void Attempt::dispatch_event(AttemptEvent& event) {
+  const auto apply = [this](auto& alternative) {
+    if constexpr (requires { this->apply_event(alternative); }) apply_event(alternative);
+  };
+  std::visit(apply, event);
 }
 
 void Attempt::apply_event(const event::TimerExpired&) {
@@ -92,10 +83,7 @@ void Attempt::review_snapshot() {
 
 bool Attempt::can_choose_early() const {
   // After both members have restarted, only a replica may be able to show that the record is old.
-  const SealResponses responses = predict_seal_responses(base_, snapshot_);
-  if (!has_current_log(base_.primary, responses) && !has_current_log(base_.witness, responses)) {
-    return false;
-  }
+  if (list_complete_members(base_, predict_seal_responses(base_, snapshot_)).empty()) return false;
   // These causes mean that the primary has just answered, so a slow answer must not depose it.
   const bool is_primary_expected = request_.cause == Cause::kLinkFailed ||
                                    request_.cause == Cause::kNotServing ||
@@ -158,7 +146,7 @@ void Attempt::start_precopy() {
                               ? snapshot_.find_database(primary)->replay_lsn
                               : responses.at(primary).flush_lsn;
   const bool is_primary_behind = commit_lsn - std::min(primary_lsn, commit_lsn) > max_bytes;
-  const bool is_witness_new = choice_.witness.name != base_.witness.name;
+  const bool is_witness_new = !find_witness(base_, choice_.witness.name);
   const bool is_witness_behind =
       is_witness_new && commit_lsn - std::max(request.start_lsn, precopied_lsn_) > max_bytes;
   std::vector<Member> targets;
@@ -322,13 +310,14 @@ void Attempt::start_seal() {
     return start_synchronization();
   }
   enter_step(Step::kSeal);
-  std::vector<Member> nodes = {base_.witness, base_.primary};
+  std::vector<Member> nodes = list_witnesses(base_);
+  nodes.push_back(base_.primary);
   if (request_.policy.allow_data_loss) {
     nodes.insert(nodes.end(), base_.replicas.begin(), base_.replicas.end());
   }
   for (const Member& node : nodes) {
     if (snapshot_.find_error(node.name)) continue;
-    send_seal(node, options_.request_timeout, node.name == base_.witness.name);
+    send_seal(node, options_.request_timeout, find_witness(base_, node.name) != nullptr);
   }
   review_seal();
 }
@@ -347,7 +336,7 @@ void Attempt::record_seal(const event::NodeSealed& event) {
     report_progress(fmt::format("cannot seal {}: {}", name, event.response.error().message));
     // The node is still finding the end of its log, which must not be dropped.
     if (event.response.error().code == ErrorCode::kDataLoss && rules_.synchronizes_by_replay() &&
-        name != base_.witness.name) {
+        !find_witness(base_, name)) {
       return send_seal(event.node, options_.request_timeout, false);
     }
   }
@@ -361,10 +350,10 @@ void Attempt::review_seal() {
       !decide_log_end(base_, seal_responses_, snapshot_, {})) {
     return;
   }
-  // One member's log is current. The other gets a short wait only if it has answered its probe.
-  const std::string& other = *awaited_nodes_.begin();
-  const bool has_answered =
-      snapshot_.databases.contains(other) || snapshot_.witnesses.contains(other);
+  // The end of the log is known. Another member gets a short wait only if it answered its probe.
+  const bool has_answered = std::ranges::any_of(awaited_nodes_, [&](const std::string& other) {
+    return snapshot_.databases.contains(other) || snapshot_.witnesses.contains(other);
+  });
   has_answered ? set_timer(options_.straggler_timeout) : end_seal();
 }
 
@@ -443,7 +432,7 @@ void Attempt::start_activation() {
                                    outcome_.end_lsn);
   rules_.amend_configuration(next_, {base_, snapshot_, seal_responses_, outcome_});
   next_.history = plan_history(next_, witness_request_.slots, options_.history_limits,
-                               cluster_.get_feature_level(next_) > 0);
+                               cluster_.supports_pruning(next_));
   actions_.emplace_back(action::ActivateTerm{
       next_, choice_.is_placement_temporary,
       fmt::format("cause={} [{}]", get_cause_name(request_.cause), result_.step_durations)});
@@ -456,8 +445,7 @@ void Attempt::apply_event(const event::TermActivated& event) {
 }
 
 void Attempt::apply_event(const event::MembersNotified& event) {
-  record_duration(get_step_name(Step::kNotify), event.serving_time);
-  has_ended_ = true;
+  succeed(event.serving_time);
 }
 
 // Every step
@@ -474,36 +462,6 @@ void Attempt::start_copy(const Member& node, Synchronize request) {
   actions_.emplace_back(action::CopyLog{
       node, is_witness ? DatabaseKind::kNative : base_.database, std::move(request),
       is_link_suspected ? options_.link_copy_stall_timeout : options_.copy_stall_timeout});
-}
-
-void Attempt::report_progress(std::string message) {
-  actions_.emplace_back(action::ReportProgress{std::move(message)});
-}
-
-void Attempt::set_timer(std::optional<Duration> delay) {
-  is_timer_started_ = delay.has_value();
-  actions_.emplace_back(action::SetTimer{delay});
-}
-
-void Attempt::enter_step(Step step) {
-  record_duration(get_step_name(std::exchange(result_.step, step)), now_);
-  awaited_nodes_.clear();
-  is_timer_started_ = false;
-  actions_.emplace_back(action::CancelRequests{});
-}
-
-void Attempt::record_duration(std::string_view name, TimePoint end_time) {
-  result_.end_time = end_time;
-  result_.step_durations +=
-      fmt::format("{}{}={}", result_.step_durations.empty() ? "" : " ", name,
-                  format_duration(end_time - std::exchange(step_start_time_, end_time)));
-}
-
-void Attempt::fail(Error error, std::string failed_node) {
-  record_duration(fmt::format("failed_{}", get_step_name(get_step())), now_);
-  result_.status = make_error(std::move(error));
-  result_.failed_node = std::move(failed_node);
-  has_ended_ = true;
 }
 
 }  // namespace walwitness

@@ -6,7 +6,7 @@
 #include "controller/readiness.h"
 #include "controller/status_snapshot.h"
 
-/// What an Attempt asks for, and what it is told. Each action names the event that answers it.
+/// What a Procedure asks for, and what it is told. Each action names the event that answers it.
 namespace walwitness {
 
 namespace action {
@@ -73,6 +73,21 @@ struct ActivateTerm {
 struct NotifyMembers {
   Configuration next;
 };
+/// Sends the configuration to `nodes`, and waits for no answer.
+struct AnnounceConfiguration {
+  Configuration configuration;
+  std::vector<Member> nodes;
+};
+/// SlotTableRead, from the owner.
+struct ReadSlotTable {};
+/// RecordEdited. `edit` may run on several versions of the record, and returns false to keep one.
+struct EditRecord {
+  std::function<bool(StreamRecord&)> edit;
+};
+/// PrimaryFenced.
+struct FencePrimary {
+  Configuration configuration;
+};
 
 }  // namespace action
 
@@ -113,22 +128,35 @@ struct TermActivated {
   Status status;
 };
 struct MembersNotified {
-  /// When the primary and the witness had both answered.
+  /// When the primary and the owner had both answered.
   TimePoint serving_time;
+};
+struct SlotTableRead {
+  Result<GetSlotTableResponse> table;
+};
+struct RecordEdited {
+  /// As it is stored, whether or not the edit has changed it.
+  Result<StreamRecord> record;
+};
+struct PrimaryFenced {
+  Result<FenceWitnessesResponse> response;
 };
 
 }  // namespace event
 
-using AttemptAction = std::variant<action::CancelRequests, action::ReportProgress, action::SetTimer,
-                                   action::ProbeNodes, action::PollMarks, action::ReserveHost,
-                                   action::AuthorizePrimary, action::ChooseOrigin,
-                                   action::CheckCandidate, action::ClaimTerm, action::SealNode,
-                                   action::CopyLog, action::ActivateTerm, action::NotifyMembers>;
+using AttemptAction =
+    std::variant<action::CancelRequests, action::ReportProgress, action::SetTimer,
+                 action::ProbeNodes, action::PollMarks, action::ReserveHost,
+                 action::AuthorizePrimary, action::ChooseOrigin, action::CheckCandidate,
+                 action::ClaimTerm, action::SealNode, action::CopyLog, action::ActivateTerm,
+                 action::NotifyMembers, action::AnnounceConfiguration, action::ReadSlotTable,
+                 action::EditRecord, action::FencePrimary>;
 
 using AttemptEvent =
     std::variant<event::TimerExpired, event::SnapshotChanged, event::MarksPolled,
                  event::PrimaryAuthorized, event::OriginChosen, event::CandidateChecked,
                  event::TermClaimed, event::ClaimLost, event::NodeSealed, event::LogCopied,
-                 event::TermActivated, event::MembersNotified>;
+                 event::TermActivated, event::MembersNotified, event::SlotTableRead,
+                 event::RecordEdited, event::PrimaryFenced>;
 
 }  // namespace walwitness

@@ -3,15 +3,14 @@
 namespace walwitness {
 
 AttemptRunner::AttemptRunner(const ControlContext& context, ClusterState& cluster,
-                             StoredStream stream, ReconfigurationRequest request,
+                             StoredStream stream, std::unique_ptr<Procedure> procedure,
                              ProgressHandler on_progress, ResultHandler on_done)
     : context_(context),
       cluster_(cluster),
       stream_(std::move(stream)),
       on_progress_(std::move(on_progress)),
       on_done_(std::move(on_done)),
-      attempt_(context.options, get_driver().get_rules(), cluster, stream_.record,
-               std::move(request), context.loop.generate_random() | 1, context.loop.get_time()),
+      procedure_(std::move(procedure)),
       timer_(context.loop.create_timer([this] { deliver_event(event::TimerExpired{}); })) {
   execute_actions();
 }
@@ -31,14 +30,14 @@ auto AttemptRunner::make_callback(Fields... fields) {
 }
 
 void AttemptRunner::deliver_event(AttemptEvent event) {
-  attempt_.handle_event(context_.loop.get_time(), std::move(event));
+  procedure_->handle_event(context_.loop.get_time(), std::move(event));
   execute_actions();
-  if (const AttemptResult* result = attempt_.find_result()) finish(*result);
+  if (const AttemptResult* result = procedure_->find_result()) finish(*result);
 }
 
 /// No action delivers its event before it returns.
 void AttemptRunner::execute_actions() {
-  for (const AttemptAction& action : attempt_.take_actions()) {
+  for (const AttemptAction& action : procedure_->take_actions()) {
     std::visit([this](const auto& alternative) { execute_action(alternative); }, action);
   }
 }
@@ -75,7 +74,7 @@ void AttemptRunner::execute_action(const action::SetTimer& action) {
 
 void AttemptRunner::execute_action(const action::ProbeNodes& action) {
   collector_ = std::make_unique<StatusCollector>(
-      context_, cluster_, attempt_.get_base(), action.unreachable_nodes, [this] {
+      context_, cluster_, procedure_->get_base(), action.unreachable_nodes, [this] {
         deliver_event(
             event::SnapshotChanged{collector_->get_snapshot(), collector_->is_complete()});
       });
@@ -93,19 +92,19 @@ void AttemptRunner::execute_action(const action::ReserveHost& action) {
 
 void AttemptRunner::execute_action(const action::AuthorizePrimary& action) {
   const Callback<void> on_done = make_callback<event::PrimaryAuthorized>();
-  if (!get_driver().authorize_primary(attempt_.get_base(), action.name, action.is_forced,
+  if (!get_driver().authorize_primary(procedure_->get_base(), action.name, action.is_forced,
                                       on_done)) {
     context_.loop.defer([on_done] { on_done({}); });
   }
 }
 
 void AttemptRunner::execute_action(const action::ChooseOrigin&) {
-  get_driver().choose_origin(attempt_.get_base(), context_.options.request_timeout,
+  get_driver().choose_origin(procedure_->get_base(), context_.options.request_timeout,
                              make_callback<event::OriginChosen>());
 }
 
 void AttemptRunner::execute_action(const action::CheckCandidate& action) {
-  candidate_check_ = std::make_unique<CandidateCheck>(context_, cluster_, attempt_.get_base(),
+  candidate_check_ = std::make_unique<CandidateCheck>(context_, cluster_, procedure_->get_base(),
                                                       action.primary, action.host, action.timeout,
                                                       make_callback<event::CandidateChecked>());
 }
@@ -123,7 +122,7 @@ void AttemptRunner::execute_action(const action::ClaimTerm& action) {
 
 void AttemptRunner::execute_action(const action::SealNode& action) {
   context_.nodes.get_driver(action.kind)
-      .seal(action.node, {attempt_.get_base(), action.term}, action.timeout,
+      .seal(action.node, {procedure_->get_base(), action.term}, action.timeout,
             make_callback<event::NodeSealed>(action.node));
 }
 
@@ -142,6 +141,38 @@ void AttemptRunner::execute_action(const action::NotifyMembers& action) {
   notification_ = std::make_unique<Notification>(context_, action.next, [this] {
     deliver_event(event::MembersNotified{notification_->get_serving_time()});
   });
+}
+
+void AttemptRunner::execute_action(const action::AnnounceConfiguration& action) {
+  for (const Member& node : action.nodes) {
+    context_.nodes.apply_configuration(node, action.configuration, context_.options.request_timeout,
+                                       [](const Status&) {});
+  }
+}
+
+void AttemptRunner::execute_action(const action::ReadSlotTable&) {
+  const Configuration& base = procedure_->get_base();
+  context_.nodes.call(base.witness, GetSlotTable{base.stream, base.system_id, base.term},
+                      context_.options.request_timeout, make_callback<event::SlotTableRead>());
+}
+
+void AttemptRunner::execute_action(const action::EditRecord& action) {
+  auto on_updated = [this](const Result<StoredStream>& updated) {
+    if (!updated) return deliver_event(event::RecordEdited{make_error(updated.error())});
+    if (updated->revision != 0) {
+      cluster_.store_stream(*updated, stream_.revision);
+      stream_ = *updated;
+    }
+    deliver_event(event::RecordEdited{updated->record});
+  };
+  update_ = std::make_unique<StreamUpdate>(
+      context_, stream_.record.active.stream, stream_,
+      [edit = action.edit](StoredStream& stream) { return edit(stream.record); }, on_updated);
+}
+
+void AttemptRunner::execute_action(const action::FencePrimary& action) {
+  get_driver().fence_witnesses(action.configuration, context_.options.request_timeout,
+                               make_callback<event::PrimaryFenced>());
 }
 
 }  // namespace walwitness

@@ -1,22 +1,23 @@
 #pragma once
 
-#include "controller/attempt.h"
 #include "controller/log_copy.h"
 #include "controller/notification.h"
+#include "controller/procedure.h"
 #include "controller/status_collector.h"
 #include "controller/term_claim.h"
 #include "registry/mark_poll.h"
 
 namespace walwitness {
 
-/// Executes the actions of one Attempt, and decides nothing. Destruction abandons it at any step.
+/// Executes the actions of one Procedure, and decides nothing. Destruction abandons it at any step.
 class AttemptRunner {
  public:
   /// Receives the newest record that the attempt knows. May destroy the runner.
   using ResultHandler = std::function<void(AttemptResult result, StoredStream stream)>;
 
   AttemptRunner(const ControlContext& context, ClusterState& cluster, StoredStream stream,
-                ReconfigurationRequest request, ProgressHandler on_progress, ResultHandler on_done);
+                std::unique_ptr<Procedure> procedure, ProgressHandler on_progress,
+                ResultHandler on_done);
   ~AttemptRunner();
 
  private:
@@ -42,13 +43,17 @@ class AttemptRunner {
   void execute_action(const action::CopyLog& action);
   void execute_action(const action::ActivateTerm& action);
   void execute_action(const action::NotifyMembers& action);
+  void execute_action(const action::AnnounceConfiguration& action);
+  void execute_action(const action::ReadSlotTable& action);
+  void execute_action(const action::EditRecord& action);
+  void execute_action(const action::FencePrimary& action);
 
   ControlContext context_;
   ClusterState& cluster_;
-  const StoredStream stream_;
+  StoredStream stream_;
   ProgressHandler on_progress_;
   ResultHandler on_done_;
-  Attempt attempt_;
+  std::unique_ptr<Procedure> procedure_;
   std::unique_ptr<TermClaim> claim_;
 
   // The requests of the current step.
@@ -58,6 +63,7 @@ class AttemptRunner {
   std::unique_ptr<CandidateCheck> candidate_check_;
   std::vector<std::unique_ptr<LogCopy>> copies_;
   std::unique_ptr<Notification> notification_;
+  std::unique_ptr<StreamUpdate> update_;
   Lifetime step_lifetime_;
 };
 

@@ -1,5 +1,7 @@
 #include "controller/cluster_state.h"
 
+#include <fmt/ranges.h>
+
 #include "base/check.h"
 
 namespace walwitness {
@@ -35,9 +37,7 @@ Status ClusterState::apply_entry(const RegistryEntry& entry) {
     set_draining(entry.key.substr(kDrainKeyPrefix.size()), !is_deleted);
   } else if (entry.key == kLeaderKey) {
     const Result<LeaderRecord> leader = decode_record<LeaderRecord>(entry.value);
-    leader_feature_level_ = leader && leader->checks_readiness
-                                ? std::max(leader->feature_level, kPruningFeatureLevel)
-                                : 0;
+    leader_ = leader ? std::optional(*leader) : std::nullopt;
   } else if (entry.key.starts_with(kNodeKeyPrefix)) {
     if (is_deleted) {
       erase_node(entry.key.substr(kNodeKeyPrefix.size()));
@@ -136,7 +136,7 @@ void ClusterState::index_stream(const std::string& name, bool is_present) {
   };
   if (reserved_hosts_.contains(name)) update_host(reserved_hosts_.at(name));
   if (const StoredStream* stream = find_stream(name)) {
-    update_host(stream->record.active.witness.name);
+    for (const Member& witness : list_witnesses(stream->record.active)) update_host(witness.name);
     if (stream->record.pending) update_host(stream->record.pending->witness);
   }
 }
@@ -154,6 +154,11 @@ const NodeRecord* ClusterState::find_node(const std::string& name) const {
 std::string ClusterState::get_zone(const std::string& node) const {
   const NodeRecord* record = find_node(node);
   return record ? record->zone : "";
+}
+
+bool ClusterState::is_unusable(const std::string& host) const {
+  const auto state = hosts_.find(host);
+  return state != hosts_.end() && state->second.health == HostState::Health::kUnusable;
 }
 
 std::vector<Voter> ClusterState::list_voters() const {
@@ -181,20 +186,43 @@ void ClusterState::set_abandoned_attempt_id(const std::string& stream, uint64_t 
   abandoned_attempt_ids_[stream] = attempt_id;
 }
 
-uint64_t ClusterState::get_feature_level(const Configuration& configuration) const {
-  uint64_t level = leader_feature_level_;
-  const auto add_node = [&](const std::string& name) {
+std::vector<std::string> ClusterState::list_outdated_processes(const Configuration& configuration,
+                                                               uint64_t feature_level) const {
+  std::vector<std::string> names;
+  if (leader_ && std::max(leader_->feature_level,
+                          leader_->checks_readiness ? kPruningFeatureLevel : 0) < feature_level) {
+    names.push_back(leader_->controller);
+  }
+  const auto check_node = [&](const std::string& name) {
     const NodeRecord* node = find_node(name);
-    level = std::min(level, node ? node->feature_level : 0);
+    if (!node || node->feature_level < feature_level) names.push_back(name);
   };
   for (const auto& [name, host] : hosts_) {
-    if (host.node || !host.streams.empty()) add_node(name);
+    if (host.node || !host.streams.empty()) check_node(name);
   }
   if (configuration.database == DatabaseKind::kNative) {
-    add_node(configuration.primary.name);
-    for (const Member& replica : configuration.replicas) add_node(replica.name);
+    check_node(configuration.primary.name);
+    for (const Member& replica : configuration.replicas) check_node(replica.name);
   }
-  return level;
+  return names;
+}
+
+bool ClusterState::supports_pruning(const Configuration& configuration) const {
+  return leader_ && list_outdated_processes(configuration, kPruningFeatureLevel).empty();
+}
+
+Status ClusterState::check_mirror_support(const Configuration& configuration,
+                                          bool requires_leader) const {
+  if (requires_leader && !leader_) {
+    return make_error(ErrorCode::kUnsupportedVersion, "no controller is the leader");
+  }
+  const std::vector<std::string> names =
+      list_outdated_processes(configuration, kMirrorFeatureLevel);
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "an older release cannot read a stream with several log hosts; upgrade {} and "
+                    "every controller first",
+                    fmt::join(names, ", "));
 }
 
 bool ClusterState::refresh_addresses(Configuration& configuration) const {
@@ -208,6 +236,7 @@ bool ClusterState::refresh_addresses(Configuration& configuration) const {
   };
   refresh_member(configuration.primary, NodeKind::kDatabase);
   refresh_member(configuration.witness, NodeKind::kWitness);
+  for (Member& member : configuration.mirrors) refresh_member(member, NodeKind::kWitness);
   for (Member& member : configuration.replicas) refresh_member(member, NodeKind::kDatabase);
   for (Member& member : configuration.previous_witnesses)
     refresh_member(member, NodeKind::kWitness);

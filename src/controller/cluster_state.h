@@ -30,7 +30,7 @@ struct HostState {
   /// Both include the space that other files have taken from the journals.
   uint64_t usable_bytes = 0;
   uint64_t live_bytes = 0;
-  /// Streams whose active, pending or reserved witness is this host.
+  /// Streams that have this host as a listed, pending or reserved witness.
   std::set<std::string> streams;
   /// The sum of their write rates.
   uint64_t write_rate = 0;
@@ -57,6 +57,8 @@ class ClusterState {
   const NodeRecord* find_node(const std::string& name) const;
   /// Returns an empty string for a node that has not registered.
   std::string get_zone(const std::string& node) const;
+  /// Returns true if the log host's last poll failed, or showed that its devices have.
+  bool is_unusable(const std::string& host) const;
   /// Includes tombstones.
   const std::map<std::string, StoredStream>& get_streams() const { return streams_; }
   const std::map<std::string, HostState>& get_hosts() const { return hosts_; }
@@ -73,9 +75,10 @@ class ClusterState {
   uint64_t get_abandoned_attempt_id(const std::string& stream) const;
   void set_abandoned_attempt_id(const std::string& stream, uint64_t attempt_id);
 
-  /// Returns the lowest feature level among the acting controller, the log hosts and the stream's
-  /// native nodes. It is 0 if one of them is unknown.
-  uint64_t get_feature_level(const Configuration& configuration) const;
+  /// Both ask whether the acting controller, the log hosts and the stream's native nodes read a
+  /// format. A node without a record does not.
+  bool supports_pruning(const Configuration& configuration) const;
+  Status check_mirror_support(const Configuration& configuration, bool requires_leader) const;
 
   /// Gives each member the address that it last registered. Returns true if one changed.
   bool refresh_addresses(Configuration& configuration) const;
@@ -83,6 +86,8 @@ class ClusterState {
  private:
   void index_stream(const std::string& name, bool is_present);
   void record_write_rate(const StreamStatus& status);
+  std::vector<std::string> list_outdated_processes(const Configuration& configuration,
+                                                   uint64_t feature_level) const;
   void erase_node(const std::string& name);
 
   std::map<std::string, StoredStream> streams_;
@@ -93,7 +98,7 @@ class ClusterState {
   /// By key.
   std::map<std::string, std::string> rollback_reasons_;
   std::map<std::string, uint64_t> abandoned_attempt_ids_;
-  uint64_t leader_feature_level_ = 0;
+  std::optional<LeaderRecord> leader_;
 };
 
 /// Decodes the entry of a stream key, and verifies that the record names that stream.

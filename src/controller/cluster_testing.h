@@ -134,6 +134,9 @@ class ClusterTest : public testing::Test {
   Result<Configuration> move_stream(const std::string& host) {
     return run_command<Configuration>(&Operator::move_stream, "s0", host);
   }
+  Result<Configuration> move_stream_in_new_term(const std::string& host) {
+    return run_command<Configuration>(&Operator::move_stream_in_new_term, "s0", host);
+  }
 
   StreamRecord get_record(const std::string& stream = "s0") {
     const auto entries =

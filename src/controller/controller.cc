@@ -33,7 +33,8 @@ class ControllerImpl final : public Controller {
                      .move_limit = ConcurrencyLimit(kMaxPlannedMoveCount),
                      .probe_limit = ConcurrencyLimit(options.max_request_count),
                      .edit_limit = ConcurrencyLimit(options.max_request_count),
-                     .notification_limit = ConcurrencyLimit(options.max_request_count)},
+                     .notification_limit = ConcurrencyLimit(options.max_request_count),
+                     .get_contact = std::bind_front(&ControllerImpl::get_contact, this)},
         cluster_(supervision_.cluster),
         election_(loop, registry, options.name, options.lease_time_to_live),
         tick_time_(loop.get_time()),
@@ -63,8 +64,10 @@ class ControllerImpl final : public Controller {
       const StoredStream* stream = cluster_.find_stream(name);
       if (!stream) continue;
       const auto failures = supervision_.failure_counts.find(name);
-      streams.push_back({name, stream->record.active.term, find_activation_cause(stream->record),
-                         failures == supervision_.failure_counts.end() ? 0 : failures->second});
+      const Configuration& active = stream->record.active;
+      streams.push_back({name, active.term, find_activation_cause(stream->record),
+                         failures == supervision_.failure_counts.end() ? 0 : failures->second,
+                         list_counted_witnesses(active).size(), active.witness_count});
     }
     return streams;
   }
@@ -133,7 +136,7 @@ class ControllerImpl final : public Controller {
     std::vector<std::string> names;
     for (const auto& [name, stream] : cluster_.get_streams()) {
       const Configuration& active = stream.record.active;
-      if (active.witness.name == host || find_member(active.previous_witnesses, host)) {
+      if (find_witness(active, host) || find_member(active.previous_witnesses, host)) {
         names.push_back(name);
       }
     }
@@ -161,15 +164,15 @@ class ControllerImpl final : public Controller {
       for (const StreamStatus& stream : status->streams) reports[stream.stream] = &stream;
       if (readiness_monitor_) readiness_monitor_->record_host_status(*status);
     }
-    const HostContact contact = monitors_.at(host)->get_contact();
-    // Reviews change no host's streams before a later event, so the iteration stays valid.
-    for (const std::string& name : cluster_.get_hosts().at(host).streams) {
+    // A review can end a reservation on this host.
+    const std::set<std::string> names = cluster_.get_hosts().at(host).streams;
+    for (const std::string& name : names) {
       const StoredStream* stream = cluster_.find_stream(name);
       const auto supervisor = supervisors_.find(name);
       if (!stream || supervisor == supervisors_.end()) continue;
-      if (stream->record.active.witness.name != host) continue;
-      if (status) supervisor->second->record_report(*stream, request_time, reports[name]);
-      if (supervisor->second->review_stream(*stream, contact)) unsettled_streams_.insert(name);
+      if (!find_witness(stream->record.active, host)) continue;
+      if (status) supervisor->second->record_report(*stream, host, request_time, reports[name]);
+      if (supervisor->second->review_stream(*stream)) unsettled_streams_.insert(name);
     }
   }
 
@@ -177,12 +180,14 @@ class ControllerImpl final : public Controller {
     const StoredStream* stream = cluster_.find_stream(name);
     const auto supervisor = supervisors_.find(name);
     if (!stream || supervisor == supervisors_.end()) return;
-    const auto monitor = monitors_.find(stream->record.active.witness.name);
-    const HostContact contact =
-        monitor == monitors_.end() ? HostContact{} : monitor->second->get_contact();
-    if (is_tick_overdue() || supervisor->second->review_stream(*stream, contact)) {
+    if (is_tick_overdue() || supervisor->second->review_stream(*stream)) {
       unsettled_streams_.insert(name);
     }
+  }
+
+  HostContact get_contact(const std::string& host) const {
+    const auto monitor = monitors_.find(host);
+    return monitor == monitors_.end() ? HostContact{} : monitor->second->get_contact();
   }
 
   /// After a pause, timeouts fire for answers that arrived in time, and silence means nothing.

@@ -58,6 +58,8 @@ struct StreamStatistics {
   std::string_view cause;
   /// This controller's reconfigurations that were refused or failed.
   uint64_t failure_count = 0;
+  uint64_t counted_witness_count = 0;
+  uint64_t configured_witness_count = 0;
 };
 
 /// Detects failures and reconfigures streams while it holds the leader lease. Keeps no state of its

@@ -17,7 +17,7 @@ class ControllerTest : public ClusterTest {
   }
   /// Ends the operator's process once its move has sealed the stream.
   void abandon_move() {
-    operator_->move_stream("s0", "host-home-1", [](const auto&) { FAIL(); });
+    operator_->move_stream_in_new_term("s0", "host-home-1", [](const auto&) { FAIL(); });
     ASSERT_TRUE(world_.run_until([&] { return get_node("home").role == NodeRole::kSealed; }));
     processes_["operator-home"]->crash();
   }
@@ -241,8 +241,10 @@ TEST_F(ControllerTest, UsesAnotherZoneUntilAHostReturns) {
   expect_term(2);
   EXPECT_TRUE(get_record().is_placement_temporary);
   start_host("host-home-1");
-  expect_term(3);
-  EXPECT_EQ(get_active().witness.name, "host-home-1");
+  EXPECT_TRUE(wait_until([&] { return get_active().witness.name == "host-home-1"; }));
+  EXPECT_FALSE(get_record().is_placement_temporary);
+  EXPECT_EQ(get_active().term, Term{2});
+  expect_convergence();
   ASSERT_TRUE(move_stream("host-east-0"));
   world_.run_for(30s);
   EXPECT_EQ(get_active().witness.name, "host-east-0");
@@ -377,7 +379,7 @@ TEST_F(ControllerTest, ResendsTheConfigurationToAReplicaWithoutTheRegistry) {
     world_.get_fabric().reset_connections(get_machine(sender), get_machine("s0-east"));
   }
   world_.get_fabric().heal_all();
-  expect_term(2);
+  expect_convergence();
 }
 
 TEST_F(ControllerTest, ReplacesWitnessWhoseDiskHangs) {

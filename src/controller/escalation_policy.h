@@ -12,6 +12,8 @@ struct ReconfigurationResult {
   uint64_t attempt_id = 0;
   /// Members that were chosen and then failed.
   std::set<std::string> failed_nodes;
+  /// A leaving witness could not be dropped, because of the primary or the remaining witnesses.
+  bool is_removal_blocked = false;
   Duration duration{};
   /// One line with the cause, the outcome and the duration of each step.
   std::string summary;

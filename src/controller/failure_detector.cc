@@ -1,5 +1,7 @@
 #include "controller/failure_detector.h"
 
+#include "controller/witness_rules.h"
+
 namespace walwitness {
 
 FailureDetector::FailureDetector(const DetectionTimes& times, const Configuration& configuration,
@@ -7,7 +9,7 @@ FailureDetector::FailureDetector(const DetectionTimes& times, const Configuratio
     : times_(times),
       term_(configuration.term),
       primary_incarnation_(configuration.primary.incarnation),
-      witness_incarnation_(configuration.witness.incarnation),
+      witness_incarnation_(get_leading_witness(configuration).incarnation),
       start_time_(start_time) {}
 
 void FailureDetector::record_report(TimePoint request_time, const StreamStatus* status) {

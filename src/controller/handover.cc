@@ -14,6 +14,7 @@ template <typename Field>
 const SealResponse* find_newest_report(const SealedLog& log, Field SealResponse::* field) {
   std::vector<std::string> names = {log.base.primary.name, log.base.witness.name};
   if (has_current_log(log.base.witness, log.responses)) std::ranges::reverse(names);
+  for (const Member& mirror : log.base.mirrors) names.push_back(mirror.name);
   for (const std::string& name : names) {
     const auto entry = log.responses.find(name);
     if (entry != log.responses.end() && !(entry->second.*field).empty()) return &entry->second;
@@ -152,10 +153,12 @@ Synchronize plan_synchronization(const SealedLog& log, const std::string& primar
         {replica, SlotState::kResyncing, has_answered ? request.start_lsn : retained_lsn});
   }
   request.adapter_metadata = choose_adapter_metadata(log);
-  if (const auto witness = log.responses.find(log.base.witness.name);
-      witness != log.responses.end()) {
-    request.archive = witness->second.archive;
+  for (const Member& witness : list_witnesses(log.base)) {
+    const auto response = log.responses.find(witness.name);
+    if (response == log.responses.end()) continue;
+    request.archive = response->second.archive;
     request.archive.truncate(log.outcome.end_lsn);
+    if (response->second.is_log_intact) break;
   }
   return request;
 }
@@ -203,15 +206,14 @@ Configuration build_next_configuration(const Configuration& base, Term term, con
   next.term = term;
   next.revision = 0;
   next.primary = primary;
-  next.witness = witness;
+  next.witness = {witness.name, witness.address, witness.incarnation};
+  next.mirrors.clear();
   next.replicas = list_next_replicas(base, primary.name);
   next.history = extend_history(base.history, {term, start_lsn});
-  if (base.term != Term{}) {
-    next.previous_witnesses.insert(next.previous_witnesses.begin(),
-                                   {base.witness.name, base.witness.address});
+  next.previous_witnesses.clear();
+  for (const Member& host : list_log_hosts(base)) {
+    if (host.name != witness.name) next.previous_witnesses.push_back({host.name, host.address});
   }
-  std::erase_if(next.previous_witnesses,
-                [&](const Member& previous) { return previous.name == witness.name; });
   return next;
 }
 

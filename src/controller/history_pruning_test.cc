@@ -75,7 +75,7 @@ class PrunedHistoryTest : public ClusterTest {
   void move_repeatedly(uint64_t move_count) {
     for (uint64_t index = 0; index < move_count; ++index) {
       const bool is_first_host = get_active().witness.name == "host-home-0";
-      ASSERT_TRUE(move_stream(is_first_host ? "host-home-1" : "host-home-0"));
+      ASSERT_TRUE(move_stream_in_new_term(is_first_host ? "host-home-1" : "host-home-0"));
       world_.run_for(100ms);
       progress_.clear();
     }

@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "controller/placement.h"
+#include "controller/witness_rules.h"
 
 namespace walwitness {
 
 std::optional<std::string> LoadBalancer::review_stream(const ClusterState& cluster,
-                                                       const Configuration& active, TimePoint now) {
-  const std::string& host = active.witness.name;
+                                                       const Configuration& active,
+                                                       const std::string& host, TimePoint now) {
   const HostState& source = cluster.get_hosts().at(host);
   if (!source.node || source.write_rate <= source.node->max_write_rate) {
     overloads_.erase(host);
@@ -24,23 +25,23 @@ std::optional<std::string> LoadBalancer::review_stream(const ClusterState& clust
   return overload.target;
 }
 
-/// Takes the busiest stream that fits elsewhere in the zone, because each move pauses commits.
+/// Takes the busiest stream that fits elsewhere in the zone, so that few moves suffice.
 void LoadBalancer::plan_move(const ClusterState& cluster, const HostState& source,
                              Overload& overload) {
   std::multimap<uint64_t, const Configuration*, std::greater<>> candidates;
   for (const std::string& name : source.streams) {
     const StoredStream* stream = cluster.find_stream(name);
     if (stream && !stream->record.pending && !overload.tried_streams.contains(name) &&
-        stream->record.active.witness.name == source.node->name) {
+        find_witness(stream->record.active, source.node->name)) {
       candidates.emplace(cluster.get_write_rate(name), &stream->record.active);
     }
   }
   overload.stream.clear();
   for (const auto& [write_rate, active] : candidates) {
-    // An idle stream frees nothing that is worth a pause.
+    // An idle stream frees nothing that is worth a move.
     if (write_rate < source.node->max_write_rate / 1000) break;
     PlacementRequest request{active->stream, source.node->zone, "",
-                             list_colocated_hosts(cluster, active->primary.name)};
+                             list_conflicting_hosts(cluster, *active, source.node->name)};
     for (const auto& [name, host] : cluster.get_hosts()) {
       if (!host.node || host.node->zone != request.zone || host.is_unstable ||
           compute_write_share(host, active->stream, write_rate) > kMaxTargetShare) {

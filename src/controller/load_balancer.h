@@ -16,10 +16,10 @@ class LoadBalancer {
   /// A host must be overloaded for `interval` before each move.
   explicit LoadBalancer(Duration interval) : interval_(interval) {}
 
-  /// Call it after each report of the stream's witness. Returns the host to which the stream should
-  /// move now, once.
+  /// Call it after each report of the stream's witness `host`. Returns the host that should replace
+  /// it now, once.
   std::optional<std::string> review_stream(const ClusterState& cluster, const Configuration& active,
-                                           TimePoint now);
+                                           const std::string& host, TimePoint now);
 
  private:
   struct Overload {

@@ -46,8 +46,8 @@ class MemberChooser {
       ranges_ = list_log_ranges(base_, snapshot_);
       // A member that keeps its incarnation will have the log up to any later end.
       const SealResponses responses = predict_seal_responses(base_, snapshot_);
-      for (const Member* member : {&base_.primary, &base_.witness}) {
-        if (has_current_log(*member, responses)) ranges_.at(member->name).end_lsn = end_lsn_;
+      for (const std::string& name : list_complete_members(base_, responses)) {
+        ranges_.at(name).end_lsn = end_lsn_;
       }
     }
     Refusals refusals;
@@ -160,9 +160,9 @@ class MemberChooser {
     if (request_.excluded_nodes.contains(name) || request_.unreachable_nodes.contains(name)) {
       return make_error(ErrorCode::kUnavailable, "{} is excluded", name);
     }
-    // The active witness may stay even on a host that is draining or over its limit.
+    // A listed witness may stay even on a host that is draining or over its limit.
     const auto host = cluster_.get_hosts().find(name);
-    const bool may_stay = name == base_.witness.name && host != cluster_.get_hosts().end() &&
+    const bool may_stay = find_witness(base_, name) && host != cluster_.get_hosts().end() &&
                           host->second.health == HostState::Health::kUsable;
     return may_stay ? Status{} : check_host(cluster_, name, base_.stream);
   }
@@ -185,11 +185,19 @@ class MemberChooser {
       refusals.add(status.error());
     }
     if (request_.may_place) {
-      PlacementRequest placement{base_.stream, cluster_.get_zone(name), base_.witness.name,
-                                 request_.excluded_nodes, request_.avoided_nodes};
+      PlacementRequest placement{base_.stream, cluster_.get_zone(name), "", request_.excluded_nodes,
+                                 request_.avoided_nodes};
       placement.excluded_hosts.insert(request_.unreachable_nodes.begin(),
                                       request_.unreachable_nodes.end());
       placement.excluded_hosts.merge(list_colocated_hosts(cluster_, name));
+      for (const Member& witness : list_counted_witnesses(base_)) {
+        if (placement.excluded_hosts.contains(witness.name) ||
+            !check_host(cluster_, witness.name, base_.stream)) {
+          continue;
+        }
+        placement.current_host = witness.name;
+        break;
+      }
       const ReplicaReadiness* readiness = find_readiness(name);
       if (readiness) placement.checked_host = readiness->log_host;
       const Result<std::string> host = choose_host(cluster_, placement);
@@ -202,9 +210,8 @@ class MemberChooser {
   MemberChoice build_choice(const Member& primary, const std::string& host,
                             bool is_foreign_zone_intended) const {
     const bool is_foreign = cluster_.get_zone(host) != cluster_.get_zone(primary.name);
-    const Member witness = host == base_.witness.name
-                               ? base_.witness
-                               : Member{host, cluster_.find_node(host)->address};
+    const Member* listed = find_witness(base_, host);
+    const Member witness = listed ? *listed : Member{host, cluster_.find_node(host)->address};
     return {primary, witness, is_foreign && !is_foreign_zone_intended};
   }
 

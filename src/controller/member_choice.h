@@ -45,6 +45,14 @@ struct ReconfigurationRequest {
   std::set<std::string> excluded_nodes;
   /// Nodes that failed this stream a short while ago, and are chosen last.
   std::set<std::string> avoided_nodes;
+
+  /// Starts with a WitnessChange, which adds the assigned witness, or with may_place what the
+  /// stream lacks. If that is impossible and removed_witness is set, a planned change takes a new
+  /// term.
+  bool changes_witnesses = false;
+  std::string removed_witness;
+  /// removed_witness goes before anything is added, and nothing waits for it.
+  bool has_witness_failed = false;
 };
 
 struct MemberChoice {

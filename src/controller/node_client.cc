@@ -32,7 +32,7 @@ void NodeClient::get_database_status(const Configuration& configuration, const M
 
 void NodeClient::apply_configuration(const Member& node, const Configuration& configuration,
                                      Duration timeout, Callback<void> on_done) {
-  const bool is_witness = node.name == configuration.witness.name ||
+  const bool is_witness = find_witness(configuration, node.name) ||
                           find_member(configuration.previous_witnesses, node.name);
   get_driver(is_witness ? DatabaseKind::kNative : configuration.database)
       .apply_configuration(node, configuration, timeout, std::move(on_done));

@@ -9,8 +9,10 @@ Notification::Notification(const ControlContext& context, const Configuration& c
     : context_(context),
       on_done_(std::move(on_done)),
       straggler_timer_(context.loop.create_timer([this] { finish(); })) {
-  // The witness is first, so that it is likely to accept the primary's first connection.
-  send_configuration(configuration.witness, configuration, true);
+  // The witnesses are first, so that they are likely to accept the primary's first connection.
+  for (const Member& witness : list_witnesses(configuration)) {
+    send_configuration(witness, configuration, witness.name == configuration.witness.name);
+  }
   send_configuration(configuration.primary, configuration, true);
   for (const auto* members : {&configuration.replicas, &configuration.previous_witnesses}) {
     for (const Member& member : *members) send_configuration(member, configuration, false);

@@ -92,7 +92,7 @@ std::string_view find_address(const ClusterState& cluster, const std::string& no
     const Configuration& active = stream.record.active;
     if (stream.record.is_deleted) continue;
     for (const Member* member :
-         {&active.primary, &active.witness, find_member(active.replicas, node)}) {
+         {&active.primary, find_witness(active, node), find_member(active.replicas, node)}) {
       if (member && member->name == node) return member->address;
     }
   }

@@ -18,9 +18,12 @@ CandidateCheck::CandidateCheck(const ControlContext& context, const ClusterState
     : host_(host), on_done_(std::move(on_done)) {
   std::vector<NodeRecord> node_peers;
   std::vector<Member> host_peers;
-  // A promotion copies the end of the log from the active witness.
-  const NodeRecord* source = cluster.find_node(active.witness.name);
-  if (source && source->name != host && node.name != active.primary.name) {
+  // A promotion copies the end of the log from whichever witness has it.
+  for (const Member& witness : list_witnesses(active)) {
+    const NodeRecord* source = cluster.find_node(witness.name);
+    if (!source || source->name == host || node.name == active.primary.name) continue;
+    // A lost one of several is reported for the whole stream, until it is removed.
+    if (!active.mirrors.empty() && cluster.is_unusable(witness.name)) continue;
     node_peers.push_back(*source);
     host_peers.push_back({source->name, source->address});
   }

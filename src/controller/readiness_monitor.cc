@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "controller/placement.h"
 #include "protocol/failover_policy.h"
+#include "protocol/protection.h"
 
 namespace walwitness {
 namespace {
@@ -57,6 +58,8 @@ void ReadinessMonitor::follow_record(const std::string& stream) {
   const Configuration& active = stored->record.active;
   outdated_hosts_.insert(active.witness.name);
   Stream& state = streams_[stream];
+  std::erase_if(state.stale_witnesses,
+                [&](const auto& name) { return !find_witness(active, name); });
   if (std::exchange(state.term, active.term) != active.term) state.replicas.clear();
   std::erase_if(state.replicas,
                 [&](const auto& entry) { return !find_member(active.replicas, entry.first); });
@@ -66,7 +69,18 @@ void ReadinessMonitor::follow_record(const std::string& stream) {
 void ReadinessMonitor::record_host_status(const HostStatus& status) {
   for (const StreamStatus& report : status.streams) {
     const auto stream = streams_.find(report.stream);
-    if (stream == streams_.end() || report.role != WitnessRole::kServing) continue;
+    const StoredStream* stored = cluster_.find_stream(report.stream);
+    if (stream == streams_.end() || !stored) continue;
+    const Configuration& active = stored->record.active;
+    const Member* witness = find_witness(active, status.name);
+    if (!witness) continue;
+    std::set<std::string>& stale_witnesses = stream->second.stale_witnesses;
+    if (report.role != WitnessRole::kStale && report.incarnation == witness->incarnation) {
+      stale_witnesses.erase(status.name);
+    } else if (stale_witnesses.insert(status.name).second) {
+      outdated_hosts_.insert(active.witness.name);
+    }
+    if (witness != &active.witness || report.role != WitnessRole::kServing) continue;
     for (const SlotStatus& slot : report.slots) {
       const auto entry = stream->second.replicas.find(slot.slot.replica);
       if (entry == stream->second.replicas.end()) continue;
@@ -252,6 +266,21 @@ std::string ReadinessMonitor::describe_common_problem() const {
          host_problems.substr(0, kMaxProblemBytes);
 }
 
+std::string ReadinessMonitor::describe_witness_problem(const Configuration& active,
+                                                       const std::string& host) const {
+  for (const Member& witness : list_witnesses(active)) {
+    const HostState& state = cluster_.get_hosts().at(witness.name);
+    if (witness.name == host) continue;
+    if (state.health == HostState::Health::kUnusable) {
+      return describe_lost_witness(witness.name, state.failure.substr(0, kMaxProblemBytes));
+    }
+    if (streams_.at(active.stream).stale_witnesses.contains(witness.name)) {
+      return describe_lost_witness(witness.name, "it has restarted, or its device has failed");
+    }
+  }
+  return "";
+}
+
 void ReadinessMonitor::send_report(const std::string& host, const std::string& problem) {
   const auto host_state = cluster_.get_hosts().find(host);
   if (host_state == cluster_.get_hosts().end() || !host_state->second.node) return;
@@ -261,7 +290,8 @@ void ReadinessMonitor::send_report(const std::string& host, const std::string& p
     const StoredStream* stored = cluster_.find_stream(stream);
     if (state == streams_.end() || !stored) continue;
     const Configuration& active = stored->record.active;
-    StreamReadiness readiness{stream, state->second.term, problem};
+    StreamReadiness readiness{stream, state->second.term,
+                              problem.empty() ? describe_witness_problem(active, host) : problem};
     readiness.is_auto_failover_enabled =
         options_.is_auto_failover_enabled && is_auto_failover_enabled(active);
     bool has_ready_replica = false;
@@ -271,7 +301,7 @@ void ReadinessMonitor::send_report(const std::string& host, const std::string& p
           get_priority(active, name) == 0;
       has_ready_replica |= replica.is_ready();
     }
-    const bool is_decided = has_ready_replica || !problem.empty() ||
+    const bool is_decided = has_ready_replica || !readiness.problem.empty() ||
                             readiness.replicas.size() == state->second.replicas.size();
     if (is_decided) report.streams.push_back(std::move(readiness));
   }

@@ -40,6 +40,8 @@ class ReadinessMonitor {
   struct Stream {
     Term term;
     std::map<std::string, Replica> replicas;
+    /// The listed witnesses whose last report showed that they cannot be sealed.
+    std::set<std::string> stale_witnesses;
   };
   /// One run of a replica's check.
   struct Run {
@@ -62,6 +64,8 @@ class ReadinessMonitor {
   void check_registry();
   /// Returns why no stream could fail over, or an empty string.
   std::string describe_common_problem() const;
+  /// Returns why a listed witness other than `host` would block a promotion, or an empty string.
+  std::string describe_witness_problem(const Configuration& active, const std::string& host) const;
   void send_report(const std::string& host, const std::string& problem);
   TimePoint get_time() const { return context_.loop.get_time(); }
 

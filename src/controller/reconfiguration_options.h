@@ -24,9 +24,11 @@ enum class Cause : uint8_t {
   kUnfinished,    ///< An earlier attempt claimed a term and did not activate it.
   kReturnToZone,  ///< The witness is outside the primary's zone, which has a usable host again.
   kOverload,      ///< The witness stays above its max_write_rate.
+  kWitnessSlow,   ///< A witness stays behind the other one.
+  kWitnessCount,  ///< The stream has fewer or more witnesses than its witness_count.
 };
 
-inline constexpr size_t kCauseCount = static_cast<size_t>(Cause::kOverload) + 1;
+inline constexpr size_t kCauseCount = static_cast<size_t>(Cause::kWitnessCount) + 1;
 
 std::string_view get_cause_name(Cause cause);
 /// A change that nothing forces, so that its length matters less than the pause in commits.

@@ -1,6 +1,7 @@
 #include "controller/recovery_policy.h"
 
 #include "controller/database_driver.h"
+#include "controller/witness_rules.h"
 #include "protocol/failover_policy.h"
 
 namespace walwitness {
@@ -23,7 +24,7 @@ ReconfigurationRequest make_finishing_request(const StreamRecord& record) {
 
 ReconfigurationRequest make_in_place_request(const StreamRecord& record, Cause cause) {
   return {.cause = cause,
-          .assignments = {{record.active.primary.name, record.active.witness.name}},
+          .assignments = {{record.active.primary.name, get_leading_witness(record.active).name}},
           .is_foreign_zone_intended = !record.is_placement_temporary};
 }
 
@@ -44,7 +45,7 @@ std::optional<ReconfigurationRequest> make_recovery_request(const StreamRecord& 
     case Cause::kLinkFailed:
     case Cause::kReturnToZone:
       request.assignments = {{active.primary.name, ""}};
-      request.excluded_nodes = {active.witness.name};
+      request.excluded_nodes = {get_leading_witness(active).name};
       request.may_promote = may_promote && cause == Cause::kLinkFailed;
       break;
     default:

@@ -48,29 +48,60 @@ std::string describe_member(const Member& member, const SealResponses& responses
   return fmt::format("{}{} has flush_lsn={}", member.name, state, response->flush_lsn);
 }
 
-/// Succeeds if no record can have been committed beyond the members' logs.
+/// Returns the intact witness with the highest flush_lsn, or nullopt if none is sealed.
+std::optional<Member> find_longest_witness(const Configuration& base,
+                                           const SealResponses& responses) {
+  std::optional<Member> longest;
+  for (const Member& witness : list_witnesses(base)) {
+    const SealResponse* response = find_response(witness, responses);
+    if (!response || !response->is_log_intact) continue;
+    if (!longest || response->flush_lsn > responses.at(longest->name).flush_lsn) longest = witness;
+  }
+  return longest;
+}
+
+bool are_witnesses_current(const Configuration& base, const SealResponses& responses) {
+  return std::ranges::all_of(list_witnesses(base), [&](const Member& witness) {
+    return has_current_log(witness, responses);
+  });
+}
+
+/// Succeeds if no record can have been committed beyond the members' logs. Each commit is on the
+/// primary, and on at least one of the listed witnesses.
 Status check_completeness(const Configuration& base, const SealResponses& responses,
                           const StatusSnapshot& snapshot, const CommitEvidence& evidence,
                           bool trust_disk) {
-  const bool have_both_answered =
-      responses.contains(base.primary.name) && responses.contains(base.witness.name);
+  bool have_all_answered = responses.contains(base.primary.name);
+  for (const Member& witness : list_witnesses(base)) {
+    have_all_answered &= responses.contains(witness.name);
+  }
   bool has_complete_log = false;
-  for (const Member* member : {&base.primary, &base.witness}) {
-    const SealResponse* response = find_response(*member, responses);
-    if (!response || !response->is_log_intact || response->flush_lsn < evidence.lsn) continue;
-    if (has_current_log(*member, responses) || have_both_answered || trust_disk) return {};
+  for (const std::vector<Member>& copy : {std::vector{base.primary}, list_witnesses(base)}) {
+    bool is_intact = true;
+    bool is_current = true;
+    Lsn flush_lsn;
+    for (const Member& member : copy) {
+      const SealResponse* response = find_response(member, responses);
+      is_intact &= response && response->is_log_intact;
+      is_current &= has_current_log(member, responses);
+      if (response) flush_lsn = std::max(flush_lsn, response->flush_lsn);
+    }
+    if (!is_intact || flush_lsn < evidence.lsn) continue;
+    if (is_current || have_all_answered || trust_disk) return {};
     has_complete_log = true;
   }
-  const std::string members = fmt::format(
-      "primary {}, witness {}, and {}", describe_member(base.primary, responses, snapshot),
-      describe_member(base.witness, responses, snapshot), evidence.description);
+  std::string members = "primary " + describe_member(base.primary, responses, snapshot);
+  for (const Member& witness : list_witnesses(base)) {
+    members += ", witness " + describe_member(witness, responses, snapshot);
+  }
+  members += ", and " + evidence.description;
   if (has_complete_log) {
     return make_error(ErrorCode::kUnavailable,
                       "a restarted member cannot show that its disk is current: {}; wait for the "
                       "other member, or declare the disk current with promote --trust-disk",
                       members);
   }
-  if (!have_both_answered) {
+  if (!have_all_answered) {
     return make_error(ErrorCode::kUnavailable,
                       "no reachable member has all committed log: {}; wait for the unreachable "
                       "member, or accept the loss with promote --allow-data-loss",
@@ -88,16 +119,17 @@ Lsn get_held_end(const SealResponse& response) {
   return holds_log ? response.flush_lsn : Lsn{};
 }
 
-/// Returns true if the next term may start at the witness's flush_lsn, and has a reason to.
+/// Returns true if the next term may start at `witness_lsn`, the highest flush_lsn of the intact
+/// witnesses, and has a reason to.
 bool should_end_at_witness(const Configuration& base, const SealResponses& responses,
-                           const SealOutcome& outcome, const NextPrimary& next_primary) {
-  const SealResponse* witness = find_response(base.witness, responses);
-  if (!witness || !witness->is_log_intact || witness->flush_lsn < outcome.commit_lsn) return false;
+                           Lsn witness_lsn, const SealOutcome& outcome,
+                           const NextPrimary& next_primary) {
+  if (witness_lsn < outcome.commit_lsn) return false;
   const bool is_primary_kept = next_primary.name == base.primary.name;
   // The rest is on a node that may be cut off, or only the witness's adapter could verify it.
   const bool is_rest_unusable = !is_primary_kept || next_primary.writes_without_term;
   const bool is_rest_dropped = is_primary_kept && next_primary.may_drop_uncommitted_log;
-  if (has_current_log(base.witness, responses)) {
+  if (are_witnesses_current(base, responses)) {
     return is_rest_dropped || (is_rest_unusable && outcome.data_loss.empty());
   }
   // A primary that has its incarnation reports every commit of its term in its commit_lsn.
@@ -135,6 +167,15 @@ bool has_current_log(const Member& member, const SealResponses& responses) {
   return response && response->is_log_intact && response->incarnation == member.incarnation;
 }
 
+std::vector<std::string> list_complete_members(const Configuration& base,
+                                               const SealResponses& responses) {
+  std::vector<std::string> names;
+  if (has_current_log(base.primary, responses)) names.push_back(base.primary.name);
+  const std::optional<Member> witness = find_longest_witness(base, responses);
+  if (witness && are_witnesses_current(base, responses)) names.push_back(witness->name);
+  return names;
+}
+
 Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponses& responses,
                                    const StatusSnapshot& snapshot, SealPolicy policy,
                                    const NextPrimary& next_primary) {
@@ -145,7 +186,7 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
   SealOutcome outcome;
   if (!completeness) outcome.data_loss = completeness.error().message;
   for (const auto& [name, response] : responses) {
-    if (!completeness || name == base.primary.name || name == base.witness.name) {
+    if (!completeness || name == base.primary.name || find_witness(base, name)) {
       outcome.end_lsn = std::max(outcome.end_lsn, get_held_end(response));
     }
   }
@@ -153,8 +194,11 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
   const std::string& primary = next_primary.name;
   if (primary.empty()) return outcome;
 
-  if (should_end_at_witness(base, responses, outcome, next_primary)) {
-    outcome.end_lsn = std::min(outcome.end_lsn, responses.at(base.witness.name).flush_lsn);
+  if (const std::optional<Member> witness = find_longest_witness(base, responses)) {
+    const Lsn witness_lsn = responses.at(witness->name).flush_lsn;
+    if (should_end_at_witness(base, responses, witness_lsn, outcome, next_primary)) {
+      outcome.end_lsn = std::min(outcome.end_lsn, witness_lsn);
+    }
   }
   if (policy.allow_data_loss) {
     const auto ranges = list_sealed_ranges(base, responses, snapshot, outcome.end_lsn);
@@ -178,9 +222,11 @@ bool is_primary_asynchronous(const Configuration& base, const SealResponses& res
     return report && report->is_primary_asynchronous;
   };
   return is_marked_asynchronous(base) || is_flagged(snapshot.find_database(base.primary.name)) ||
-         is_flagged(snapshot.find_witness(base.witness.name)) ||
          is_flagged(find_response(base.primary, responses)) ||
-         is_flagged(find_response(base.witness, responses));
+         std::ranges::any_of(list_witnesses(base), [&](const Member& witness) {
+           return is_flagged(snapshot.find_witness(witness.name)) ||
+                  is_flagged(find_response(witness, responses));
+         });
 }
 
 Status check_promotion(const Configuration& base, const SealResponses& responses,
@@ -207,9 +253,10 @@ SealResponses predict_seal_responses(const Configuration& base, const StatusSnap
   for (const auto& [name, status] : snapshot.databases) {
     if (status) responses[name] = predict_database_response(base, *status);
   }
-  const auto witness = snapshot.witnesses.find(base.witness.name);
-  if (witness != snapshot.witnesses.end() && witness->second) {
-    responses[witness->first] = predict_witness_response(base.witness, *witness->second);
+  for (const Member& witness : list_witnesses(base)) {
+    const auto answer = snapshot.witnesses.find(witness.name);
+    if (answer == snapshot.witnesses.end() || !answer->second) continue;
+    responses[witness.name] = predict_witness_response(witness, *answer->second);
   }
   return responses;
 }
@@ -219,9 +266,8 @@ Result<SealOutcome> predict_log_end(const Configuration& base, const StatusSnaps
   SealResponses responses = predict_seal_responses(base, snapshot);
   // While a member keeps its incarnation, commits can continue between the answers of two nodes.
   const Lsn commit_lsn = find_commit_evidence(base, responses, snapshot).lsn;
-  for (const Member* member : {&base.primary, &base.witness}) {
-    if (!has_current_log(*member, responses)) continue;
-    Lsn& flush_lsn = responses.at(member->name).flush_lsn;
+  for (const std::string& name : list_complete_members(base, responses)) {
+    Lsn& flush_lsn = responses.at(name).flush_lsn;
     flush_lsn = std::max(flush_lsn, commit_lsn);
   }
   return decide_log_end(base, responses, snapshot, policy);

@@ -40,8 +40,13 @@ struct SealOutcome {
   std::string data_loss;
 };
 
-/// Returns true if the member's response alone fixes the end of the log.
+/// Returns true if the member is sealed, and still has all the log that it has acknowledged.
 bool has_current_log(const Member& member, const SealResponses& responses);
+
+/// Returns the members that are known to have the end of the committed log: a current primary, and
+/// the witness with the longest log if all are current.
+std::vector<std::string> list_complete_members(const Configuration& base,
+                                               const SealResponses& responses);
 
 /// The one decision of where the log ends: at the highest flush_lsn of the sealed members, lowered
 /// for `next_primary` where the rest is uncommitted, or where allow_data_loss waives what it cannot

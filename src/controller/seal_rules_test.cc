@@ -159,5 +159,45 @@ TEST_F(SealRulesTest, PredictionToleratesCommitsBetweenTwoAnswers) {
   EXPECT_EQ(predict_log_end(base_, snapshot_, {}).value().end_lsn, Lsn{520});
 }
 
+class MirroredSealRulesTest : public SealRulesTest,
+                              public testing::WithParamInterface<WitnessState> {
+ protected:
+  MirroredSealRulesTest() { base_.mirrors = {{"mirror", "mirror:1", kConfigured, 1, GetParam()}}; }
+};
+
+TEST_P(MirroredSealRulesTest, WithoutThePrimaryEveryWitnessMustBeCurrent) {
+  seal_witness(make_seal_response(500));
+  EXPECT_THAT(decide({.trust_disk = true}), has_error(ErrorCode::kUnavailable, "mirror did not"));
+  responses_["mirror"] = make_seal_response(600, kRestarted);
+  EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "--trust-disk"));
+  responses_["mirror"] = make_seal_response(600);
+  EXPECT_EQ(decide({}, {"east"}).value().end_lsn, Lsn{600});
+}
+
+TEST_P(MirroredSealRulesTest, RestartedPrimaryNeedsEveryAnswer) {
+  seal_primary(make_seal_response(400, kRestarted));
+  seal_witness(make_seal_response(500));
+  EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "--trust-disk"));
+  responses_["mirror"] = {.incarnation = kRestarted, .is_log_intact = false};
+  responses_["home"].is_log_intact = false;
+  EXPECT_THAT(decide(), has_error(ErrorCode::kDataLoss, "--allow-data-loss"));
+  responses_["mirror"] = make_seal_response(600, kRestarted);
+  EXPECT_EQ(decide().value().end_lsn, Lsn{600});
+}
+
+TEST_P(MirroredSealRulesTest, OneWitnessEndsTheLogOnlyIfItCoversThePrimarysCommits) {
+  const NextPrimary primary{.name = "home", .may_drop_uncommitted_log = true};
+  seal_primary({kConfigured, true, Lsn{}, Lsn{700}, Lsn{600}});
+  seal_witness(make_seal_response(500));
+  EXPECT_EQ(decide({}, primary).value().end_lsn, Lsn{700});
+  seal_witness(make_seal_response(600));
+  EXPECT_EQ(decide({}, primary).value().end_lsn, Lsn{600});
+  EXPECT_EQ(decide({}, {"east", /*writes_without_term=*/true}).value().end_lsn, Lsn{700});
+}
+
+INSTANTIATE_TEST_SUITE_P(EachState, MirroredSealRulesTest,
+                         testing::Values(WitnessState::kCounted, WitnessState::kJoining,
+                                         WitnessState::kLeaving));
+
 }  // namespace
 }  // namespace walwitness

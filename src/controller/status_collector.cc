@@ -1,5 +1,7 @@
 #include "controller/status_collector.h"
 
+#include <algorithm>
+
 namespace walwitness {
 
 StatusCollector::StatusCollector(const ControlContext& context, ClusterState& cluster,
@@ -26,7 +28,7 @@ StatusCollector::StatusCollector(const ControlContext& context, ClusterState& cl
   std::erase_if(witnesses, [&](const Member& witness) {
     return cluster.get_host(witness.name).health == HostState::Health::kUnusable;
   });
-  if (!is_new_stream) witnesses.push_back(base.witness);
+  std::ranges::copy(list_witnesses(base), std::back_inserter(witnesses));
   for (const Member& witness : witnesses) {
     if (unreachable_nodes.contains(witness.name)) {
       snapshot_.witnesses.emplace(witness.name, known_failure);

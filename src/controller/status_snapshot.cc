@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "controller/witness_rules.h"
 
 namespace walwitness {
 
@@ -36,11 +37,12 @@ std::vector<Member> list_log_hosts(const Configuration& configuration) {
 
 bool is_serving(const Configuration& configuration, const StatusSnapshot& snapshot) {
   const DatabaseStatus* primary = snapshot.find_database(configuration.primary.name);
-  const StreamStatus* witness = snapshot.find_witness(configuration.witness.name);
+  const auto is_serving_witness = [&](const Member& witness) {
+    return is_witness_serving(configuration, witness, snapshot.find_witness(witness.name));
+  };
   return primary && primary->is_serving_primary && primary->term == configuration.term &&
-         primary->incarnation == configuration.primary.incarnation && witness &&
-         witness->role == WitnessRole::kServing && witness->term == configuration.term &&
-         witness->incarnation == configuration.witness.incarnation;
+         primary->incarnation == configuration.primary.incarnation &&
+         std::ranges::any_of(list_counted_witnesses(configuration), is_serving_witness);
 }
 
 Status check_record_current(const StreamRecord& record, const StatusSnapshot& snapshot) {
@@ -98,7 +100,7 @@ std::map<std::string, AvailableLog> list_log_ranges(const Configuration& configu
     if (!status || !*status) continue;
     const StreamStatus& witness = **status;
     // The uncommitted log of a previous witness can lie on an abandoned branch.
-    const bool is_active = name == configuration.witness.name;
+    const bool is_active = find_witness(configuration, name) != nullptr;
     ranges[name] = {witness.start_lsn, is_active ? witness.flush_lsn : witness.commit_lsn};
   }
   return ranges;

@@ -29,7 +29,8 @@ std::vector<Member> list_database_nodes(const Configuration& configuration);
 /// Returns the listed witnesses followed by the previous ones.
 std::vector<Member> list_log_hosts(const Configuration& configuration);
 
-/// Returns true if both members answered, with their configured incarnations, that they serve.
+/// Returns true if the primary and a counted witness answered, with their configured
+/// incarnations, that they serve.
 bool is_serving(const Configuration& configuration, const StatusSnapshot& snapshot);
 
 /// Fails with kConflict if a node knows a term or a revision that `record` does not. Either another

@@ -23,12 +23,17 @@ void StreamMaintenance::restart() {
   resend_backoff_.record_event(supervision_.context.loop.get_time());
 }
 
-void StreamMaintenance::review_report(const StoredStream& stream, const StreamStatus* status) {
+void StreamMaintenance::review_report(const StoredStream& stream, const std::string& host,
+                                      const StreamStatus* status) {
   const Configuration& active = stream.record.active;
   if (!supervision_.may_act || stream.record.pending) return;
   if (!status ||
       std::tie(status->term, status->revision) < std::tie(active.term, active.revision)) {
-    return resend_configuration(active, {active.witness, active.primary});
+    return resend_configuration(active, {*find_witness(active, host), active.primary});
+  }
+  if (host != active.witness.name) {
+    if (!status->is_primary_connected) resend_configuration(active, {active.primary});
+    return;
   }
   if (can_prune_witnesses(active, *status)) {
     Configuration edited = active;

@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "controller/placement.h"
 #include "controller/recovery_policy.h"
+#include "controller/witness_rules.h"
 
 namespace walwitness {
 namespace {
@@ -34,6 +35,7 @@ StreamSupervisor::StreamSupervisor(Supervision& supervision, const StoredStream&
     : supervision_(supervision),
       request_review_(std::move(request_review)),
       detector_(supervision.times, stream.record.active, get_time()),
+      witness_policy_(supervision),
       maintenance_(supervision),
       asynchrony_tracker_(supervision),
       logged_term_(stream.record.active.term),
@@ -53,6 +55,11 @@ void StreamSupervisor::follow_record(const StoredStream& stream) {
   const Configuration& active = stream.record.active;
   const auto previous = std::exchange(configuration_version_, {active.term, active.revision});
   if (previous != configuration_version_) maintenance_.restart();
+  witness_policy_.follow_record(stream.record, get_time());
+  const Member& leading = get_leading_witness(active);
+  if (std::exchange(leading_witness_, leading).added_revision != leading.added_revision) {
+    detector_ = FailureDetector(supervision_.times, active, get_time());
+  }
   if (previous.first == active.term) return;
   restart_observation(stream);
   retry_backoff_.reset();
@@ -62,20 +69,25 @@ void StreamSupervisor::follow_record(const StoredStream& stream) {
 
 void StreamSupervisor::restart_observation(const StoredStream& stream) {
   detector_ = FailureDetector(supervision_.times, stream.record.active, get_time());
+  witness_policy_.restart_observation(stream.record, get_time());
   record_time_ = get_time();
   probe_lifetime_.reset();
   probe_permit_.reset();
 }
 
-void StreamSupervisor::record_report(const StoredStream& stream, TimePoint request_time,
-                                     const StreamStatus* status) {
+void StreamSupervisor::record_report(const StoredStream& stream, const std::string& host,
+                                     TimePoint request_time, const StreamStatus* status) {
   follow_record(stream);
-  detector_.record_report(request_time, status);
-  if (status) asynchrony_tracker_.record_report(stream.record.active, *status);
-  if (!reconfiguration_ && request_time >= record_time_) maintenance_.review_report(stream, status);
+  witness_policy_.get_monitor().record_report(stream.record.active, host, request_time, status);
+  if (host == leading_witness_.name) {
+    detector_.record_report(request_time, status);
+    if (status) asynchrony_tracker_.record_report(stream.record.active, *status);
+  }
+  if (reconfiguration_ || request_time < record_time_) return;
+  maintenance_.review_report(stream, host, status);
 }
 
-bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact host) {
+bool StreamSupervisor::review_stream(const StoredStream& stream) {
   follow_record(stream);
   // Also during a reconfiguration, since waiting commits are why an operator overrides the module.
   if (stream.record.active.database != DatabaseKind::kNative && supervision_.may_act &&
@@ -83,20 +95,21 @@ bool StreamSupervisor::review_stream(const StoredStream& stream, HostContact hos
       (detector_.is_routine_probe_due(get_time()) || asynchrony_tracker_.is_probe_due())) {
     probe_primary(stream.record.active);
   }
-  if (reconfiguration_) return false;
+  if (reconfiguration_ && reconfiguration_->may_claim_term()) return false;
   log_activation(stream.record);
   if (stream.record.pending || stream.record.active.term == Term{}) {
-    review_pending(stream, host);
+    review_pending(stream);
     return true;
   }
   maintenance_.update_addresses(stream);
-  if (detector_.is_suspected(host)) {
-    review_health(stream, host);
-    return true;
-  }
+  const HostContact host = supervision_.get_contact(leading_witness_.name);
+  const bool is_suspected = detector_.is_suspected(host);
+  if (is_suspected) review_health(stream, host);
+  if (reconfiguration_ && reconfiguration_->may_claim_term()) return true;
+  if (review_witnesses(stream) || is_suspected) return true;
   are_replicas_contacted_ = false;
   if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) futile_term_count_ = 0;
-  if (stream.record.is_placement_temporary) review_placement(stream);
+  review_placement(stream);
   if (!reconfiguration_) review_load(stream);
   return maintenance_.has_work();
 }
@@ -110,36 +123,59 @@ void StreamSupervisor::log_activation(const StreamRecord& record) {
            record.activation_summary);
 }
 
-void StreamSupervisor::review_pending(const StoredStream& stream, HostContact host) {
+void StreamSupervisor::review_pending(const StoredStream& stream) {
   const StreamRecord& record = stream.record;
   const bool is_unclaimed = record.active.term == Term{} && record.creation_revision == 0;
   const Duration timeout =
       supervision_.context.options.pending_timeout * (is_unclaimed ? kUnclaimedTimeoutFactor : 1);
   const bool is_own = record.pending && record.pending->attempt_id == own_attempt_id_;
   if (is_own || get_time() - record_time_ >= timeout) {
-    start_reconfiguration(stream, {Cause::kUnfinished}, host);
+    start_reconfiguration(stream, {Cause::kUnfinished});
   }
 }
 
 void StreamSupervisor::review_health(const StoredStream& stream, HostContact host) {
   const Configuration& active = stream.record.active;
-  Diagnosis diagnosis = detector_.diagnose(get_time(), host);
+  const bool is_committing =
+      witness_policy_.get_monitor().has_healthy_witness(get_time(), leading_witness_.name);
+  Diagnosis diagnosis = is_committing ? Diagnosis{} : detector_.diagnose(get_time(), host);
   if (keeps_running_primary(diagnosis.cause) && futile_term_count_ == kMaxFutileTermCount &&
       !has_external_leader(active)) {
     diagnosis.cause = Cause::kPrimaryFailed;
     diagnosis.is_primary_running = true;
   }
   if (diagnosis.cause) {
-    start_reconfiguration(stream, diagnosis, host);
+    start_reconfiguration(stream, diagnosis);
   } else if (!diagnosis.blocking_reason.empty()) {
     report_blocking_reason(active.stream,
                            fmt::format("cannot be reconfigured: {}", diagnosis.blocking_reason));
   }
-  if (reconfiguration_) return;
+  if (reconfiguration_ && reconfiguration_->may_claim_term()) return;
   if (!probe_permit_ && detector_.is_probe_due(get_time(), host)) probe_primary(active);
   if (host.is_suspected && detector_.is_primary_behind()) {
     maintenance_.resend_configuration(active, {active.primary});
   }
+}
+
+bool StreamSupervisor::review_witnesses(const StoredStream& stream) {
+  if (!supervision_.may_act) return false;
+  if (witness_policy_.is_removal_stuck() && !reconfiguration_) {
+    start_reconfiguration(stream, {Cause::kUnfinished});
+    if (reconfiguration_) return true;
+  }
+  WitnessPolicy::Decision decision =
+      witness_policy_.decide(stream.record, get_time(), reconfiguration_ != nullptr);
+  if (!decision.blocking_reason.empty()) {
+    report_blocking_reason(stream.record.active.stream, decision.blocking_reason);
+  }
+  if (decision.request) {
+    const Cause cause = decision.request->cause;
+    if (cause == Cause::kLinkFailed || cause == Cause::kWitnessSlow) {
+      avoid_node(decision.request->removed_witness);
+    }
+    start_witness_change(stream, std::move(*decision.request));
+  }
+  return reconfiguration_ || decision.is_waiting;
 }
 
 void StreamSupervisor::review_placement(const StoredStream& stream) {
@@ -149,13 +185,17 @@ void StreamSupervisor::review_placement(const StoredStream& stream) {
   }
   const ClusterState& cluster = supervision_.cluster;
   const Configuration& active = stream.record.active;
-  PlacementRequest request{active.stream, cluster.get_zone(active.primary.name), "",
-                           list_avoided_nodes()};
-  request.excluded_hosts.merge(list_colocated_hosts(cluster, active.primary.name));
-  const Result<std::string> host = choose_host(cluster, request);
-  if (host && cluster.get_zone(*host) == request.zone &&
+  ReconfigurationRequest request{.cause = Cause::kReturnToZone,
+                                 .assignments = {{active.primary.name, ""}},
+                                 .may_place = true,
+                                 .avoided_nodes = list_avoided_nodes(),
+                                 .removed_witness = find_misplaced_witness(cluster, stream.record)};
+  if (request.removed_witness.empty()) return;
+  request.excluded_nodes = {request.removed_witness};
+  const Result<std::string> host = choose_joining_host(request, active, cluster);
+  if (host && cluster.get_zone(*host) == cluster.get_zone(active.primary.name) &&
       !cluster.get_hosts().at(*host).is_unstable) {
-    start_reconfiguration(stream, {Cause::kReturnToZone}, {});
+    start_witness_change(stream, std::move(request));
   } else {
     placement_backoff_.restart(get_time());
   }
@@ -164,13 +204,25 @@ void StreamSupervisor::review_placement(const StoredStream& stream) {
 void StreamSupervisor::review_load(const StoredStream& stream) {
   if (!supervision_.may_act || !supervision_.options.is_auto_failover_enabled) return;
   const Configuration& active = stream.record.active;
-  const std::optional<std::string> target =
-      supervision_.load_balancer.review_stream(supervision_.cluster, active, get_time());
-  if (!target) return;
-  run_request(stream, {Cause::kOverload},
-              {.cause = Cause::kOverload,
-               .assignments = {{active.primary.name, *target}},
-               .is_foreign_zone_intended = !stream.record.is_placement_temporary});
+  for (const Member& witness : list_witnesses(active)) {
+    const std::optional<std::string> target = supervision_.load_balancer.review_stream(
+        supervision_.cluster, active, witness.name, get_time());
+    if (!target) continue;
+    return start_witness_change(stream,
+                                {.cause = Cause::kOverload,
+                                 .assignments = {{active.primary.name, *target}},
+                                 .is_foreign_zone_intended = !stream.record.is_placement_temporary,
+                                 .removed_witness = witness.name});
+  }
+}
+
+void StreamSupervisor::start_witness_change(const StoredStream& stream,
+                                            ReconfigurationRequest request) {
+  request.changes_witnesses = true;
+  request.avoided_nodes = list_avoided_nodes();
+  request.unreachable_nodes = list_silent_witnesses(stream.record.active);
+  const Diagnosis diagnosis{request.cause};
+  run_request(stream, diagnosis, std::move(request));
 }
 
 void StreamSupervisor::probe_primary(const Configuration& active) {
@@ -194,8 +246,7 @@ void StreamSupervisor::probe_primary(const Configuration& active) {
   }
 }
 
-void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis,
-                                             HostContact host) {
+void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis) {
   if (!supervision_.may_act || !retry_backoff_.is_ready(get_time()) ||
       (diagnosis.is_inferred && !flapping_backoff_.is_ready(get_time()))) {
     return;
@@ -212,9 +263,7 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
   }
   request->is_primary_running = diagnosis.is_primary_running;
   request->avoided_nodes = list_avoided_nodes();
-  if (host.silence >= supervision_.times.host_timeout) {
-    request->unreachable_nodes.insert(active.witness.name);
-  }
+  request->unreachable_nodes = list_silent_witnesses(active);
   if (cause == Cause::kPrimaryFailed && detector_.is_primary_unreachable()) {
     request->unreachable_nodes.insert(active.primary.name);
   }
@@ -224,6 +273,10 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
 void StreamSupervisor::run_request(const StoredStream& stream, Diagnosis diagnosis,
                                    ReconfigurationRequest request) {
   const Configuration& active = stream.record.active;
+  // A change of witnesses can be resumed from the record.
+  reconfiguration_.reset();
+  reconfiguration_permits_.clear();
+  witness_policy_.record_start(request);
   std::vector permits = {supervision_.reconfiguration_limit.try_acquire()};
   if (is_planned(request.cause)) permits.push_back(supervision_.move_limit.try_acquire());
   if (std::ranges::count(permits, nullptr) > 0) return;
@@ -244,6 +297,7 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
   if (!result.configuration && result.configuration.error().code != ErrorCode::kConflict) {
     ++supervision_.failure_counts[base.stream];
   }
+  witness_policy_.record_result(result, get_time());
   if (result.attempt_id != 0) own_attempt_id_ = result.attempt_id;
   for (const std::string& node : result.failed_nodes) avoid_node(node);
   if (cause == Cause::kReturnToZone) placement_backoff_.record_event(get_time());
@@ -253,10 +307,13 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
     logged_term_ = result.configuration->term;
     const bool is_promotion = result.configuration->primary.name != base.primary.name;
     if (is_promotion) avoid_node(base.primary.name);
-    if (cause == Cause::kLinkFailed && !is_promotion) avoid_node(base.witness.name);
-    futile_term_count_ = keeps_running_primary(cause) && !is_promotion ? futile_term_count_ + 1 : 0;
+    if (result.attempt_id != 0) {
+      if (cause == Cause::kLinkFailed && !is_promotion) avoid_node(get_leading_witness(base).name);
+      futile_term_count_ =
+          keeps_running_primary(cause) && !is_promotion ? futile_term_count_ + 1 : 0;
+    }
   } else {
-    retry_backoff_.record_event(get_time());
+    if (reconfiguration_->may_claim_term()) retry_backoff_.record_event(get_time());
     if (futile_term_count_ == kMaxFutileTermCount) futile_term_count_ = 0;
     if (result.attempt_id != 0) {
       log_warning("{}", result.summary);
@@ -275,6 +332,16 @@ std::set<std::string> StreamSupervisor::list_avoided_nodes() const {
   std::set<std::string> names;
   for (const auto& [name, backoff] : avoided_nodes_) {
     if (!backoff.is_ready(get_time())) names.insert(name);
+  }
+  return names;
+}
+
+std::set<std::string> StreamSupervisor::list_silent_witnesses(const Configuration& active) const {
+  std::set<std::string> names;
+  for (const Member& witness : list_witnesses(active)) {
+    if (supervision_.get_contact(witness.name).silence >= supervision_.times.host_timeout) {
+      names.insert(witness.name);
+    }
   }
   return names;
 }

@@ -3,38 +3,45 @@
 #include "controller/asynchrony_tracker.h"
 #include "controller/reconfiguration.h"
 #include "controller/stream_maintenance.h"
+#include "controller/witness_policy.h"
 
 namespace walwitness {
 
-/// Keeps one stream in service: probes a suspected primary, and starts reconfigurations.
+/// Keeps one stream in service: probes a suspected primary, and starts reconfigurations. A failure
+/// that needs a new term ends a running change of witnesses.
 /// Each method takes the stream's current record.
 class StreamSupervisor {
  public:
   StreamSupervisor(Supervision& supervision, const StoredStream& stream,
                    std::function<void()> request_review);
 
-  void record_report(const StoredStream& stream, TimePoint request_time,
+  /// `host` is a listed witness.
+  void record_report(const StoredStream& stream, const std::string& host, TimePoint request_time,
                      const StreamStatus* status);
   void mark_addresses_changed() { maintenance_.mark_addresses_changed(); }
   /// Forgets what was observed so far, because the controller itself was not running.
   void restart_observation(const StoredStream& stream);
 
   /// Acts on what is known. Returns true if time alone can make further action necessary.
-  bool review_stream(const StoredStream& stream, HostContact host);
+  bool review_stream(const StoredStream& stream);
 
  private:
   void follow_record(const StoredStream& stream);
   /// Logs a term that a command or another controller has activated.
   void log_activation(const StreamRecord& record);
-  void review_pending(const StoredStream& stream, HostContact host);
+  void review_pending(const StoredStream& stream);
   void review_health(const StoredStream& stream, HostContact host);
+  /// Returns true if a change of witnesses runs or is due.
+  bool review_witnesses(const StoredStream& stream);
   void review_placement(const StoredStream& stream);
   void review_load(const StoredStream& stream);
   void probe_primary(const Configuration& active);
-  void start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis, HostContact host);
+  void start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis);
+  void start_witness_change(const StoredStream& stream, ReconfigurationRequest request);
   void run_request(const StoredStream& stream, Diagnosis diagnosis, ReconfigurationRequest request);
   void handle_result(Diagnosis diagnosis, const Configuration& base, ReconfigurationResult result);
   std::set<std::string> list_avoided_nodes() const;
+  std::set<std::string> list_silent_witnesses(const Configuration& active) const;
   void avoid_node(const std::string& name);
   /// Logs `message` unless it was the stream's last one, or one was logged a short while ago.
   void report_blocking_reason(const std::string& stream, const std::string& message);
@@ -47,7 +54,10 @@ class StreamSupervisor {
   TimePoint record_time_;
   std::pair<Term, uint64_t> configuration_version_;
 
+  /// The witness whose reports the detector judges.
+  Member leading_witness_;
   FailureDetector detector_;
+  WitnessPolicy witness_policy_;
   StreamMaintenance maintenance_;
   AsynchronyTracker asynchrony_tracker_;
   ConcurrencyLimit::Permit probe_permit_;

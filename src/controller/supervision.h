@@ -6,6 +6,7 @@
 #include "controller/controller.h"
 #include "controller/failure_detector.h"
 #include "controller/load_balancer.h"
+#include "controller/witness_monitor.h"
 
 namespace walwitness {
 
@@ -22,6 +23,7 @@ struct Supervision {
   ConcurrencyLimit probe_limit;
   ConcurrencyLimit edit_limit;
   ConcurrencyLimit notification_limit;
+  WitnessMonitor::ContactSource get_contact;
   LoadBalancer load_balancer{5 * times.failure_timeout};
   /// A standby observes like the leader, and changes nothing.
   bool may_act = false;

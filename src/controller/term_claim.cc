@@ -43,6 +43,7 @@ TermClaim::TermClaim(const ControlContext& context, StoredStream observed,
       keep_superseded_claim(record);
     }
     record.claimed_term = term_;
+    record.claim_id = 0;
     record.pending = pending_;
     return true;
   };

@@ -73,8 +73,12 @@ void add_stream_metrics(MetricWriter& writer, const StreamStatus& stream) {
                      {labels[0], {"role", kRoleNames.at(index)}});
   }
   writer.add_gauge("stream_term", "Term of the newest configuration.", stream.term.value, labels);
-  writer.add_gauge("stream_protected", "1 if a promotion would finish with nothing lost.",
-                   describe_unprotected(stream).empty(), labels);
+  writer.add_gauge("stream_mirror", "1 if another host feeds the stream's replicas.",
+                   stream.is_mirror, labels);
+  if (!stream.is_mirror) {
+    writer.add_gauge("stream_protected", "1 if a promotion would finish with nothing lost.",
+                     describe_unprotected(stream).empty(), labels);
+  }
   if (stream.role != WitnessRole::kServing) return;
   writer.add_gauge("stream_auto_failover", "0 if only an operator may promote a replica.",
                    !stream.readiness || stream.readiness->is_auto_failover_enabled, labels);
@@ -99,6 +103,7 @@ void add_stream_metrics(MetricWriter& writer, const StreamStatus& stream) {
                    stream.effective_cap_bytes, labels);
   writer.add_gauge("stream_host_cap_bytes", "Log that the host has room to keep for the stream.",
                    stream.host_cap_bytes, labels);
+  if (stream.is_mirror) return;
   for (const SlotStatus& slot : stream.slots) add_replica_metrics(writer, stream, slot);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/witness_rules.h"
 #include "protocol/asynchronous_primary.h"
 #include "protocol/failover_policy.h"
 #include "protocol/protection.h"
@@ -36,6 +37,63 @@ ReplicaSummary summarize_replica(const Configuration& active, const std::string&
   return summary;
 }
 
+const Result<HostStatus>* find_answer(const HostAnswers& hosts, const std::string& name) {
+  const auto answer = hosts.find(name);
+  return answer == hosts.end() ? nullptr : &answer->second;
+}
+
+/// Returns the witness whose report describes the stream: the first one through which it commits.
+std::string choose_reporting_witness(const Configuration& active, const HostAnswers& hosts) {
+  for (const Member& witness : list_counted_witnesses(active)) {
+    const StreamStatus* report = find_stream_report(active, find_answer(hosts, witness.name));
+    if (is_witness_serving(active, witness, report) && report->is_primary_connected) {
+      return witness.name;
+    }
+  }
+  return active.witness.name;
+}
+
+void summarize_witnesses(StreamSummary& summary, const HostAnswers& hosts,
+                         const std::string& reporting_witness) {
+  const Configuration& active = summary.record.active;
+  size_t working_count = 0;
+  for (const Member& witness : list_witnesses(active)) {
+    const Result<HostStatus>* host = find_answer(hosts, witness.name);
+    const StreamStatus* report = find_stream_report(active, host);
+    WitnessSummary& added = summary.witnesses.emplace_back(witness);
+    if (report) added.flush_lsn = report->flush_lsn;
+    const bool is_lost = !report || report->role == WitnessRole::kStale ||
+                         report->incarnation != witness.incarnation;
+    if (is_lost) {
+      added.problem = host && !*host ? "it is unreachable: " + host->error().message
+                                     : "it has restarted, or its device has failed";
+    } else if (witness.state != WitnessState::kCounted) {
+      added.problem = fmt::format("it is {}", get_witness_state_name(witness.state));
+    } else if (!is_witness_serving(active, witness, report) || !report->is_primary_connected) {
+      added.problem = "it does not receive log from the primary";
+    } else if (!has_contiguous_log(*report)) {
+      added.problem = "it is still copying older log";
+    }
+    working_count += added.problem.empty();
+    std::string& reason = summary.status.unprotected_reason;
+    if (is_lost && host && witness.name != reporting_witness &&
+        reason.find(witness.name) == reason.npos) {
+      reason += (reason.empty() ? "" : "; ") + describe_lost_witness(witness.name, added.problem);
+    }
+  }
+  if (active.witness_count == 1 || working_count >= active.witness_count) return;
+  summary.witness_problem =
+      fmt::format("{} of {} log hosts store its log", working_count, active.witness_count);
+  for (const WitnessSummary& witness : summary.witnesses) {
+    if (witness.problem.empty()) continue;
+    summary.witness_problem += fmt::format("; {}: {}", witness.member.name, witness.problem);
+  }
+  if (summary.witnesses.size() < active.witness_count) {
+    summary.witness_problem +=
+        "; a controller adds one on a third machine, and logs why if it cannot";
+  }
+}
+
 }  // namespace
 
 const StreamStatus* find_stream_report(const Configuration& active,
@@ -46,9 +104,11 @@ const StreamStatus* find_stream_report(const Configuration& active,
   return status == streams.end() ? nullptr : &*status;
 }
 
-StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStatus>* host,
+StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& hosts,
                                const StatusSnapshot& snapshot) {
   const Configuration& active = record.active;
+  const std::string reporting_witness = choose_reporting_witness(active, hosts);
+  const Result<HostStatus>* host = find_answer(hosts, reporting_witness);
   const StreamStatus* report = find_stream_report(active, host);
   StreamSummary summary{record, get_stream_state(record, report), report != nullptr};
   StreamStatus& status = summary.status;
@@ -63,7 +123,7 @@ StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStat
       status.unprotected_reason = fmt::format(
           "log host {} has term={}, which the registry lacks; if etcd was restored from a "
           "snapshot, run 'walwitness registry recover'",
-          active.witness.name, report->term);
+          reporting_witness, report->term);
     }
   } else if (active.term == Term{}) {
     status.unprotected_reason = "the stream has no active configuration yet";
@@ -77,6 +137,7 @@ StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStat
     if (!status.unprotected_reason.empty()) status.unprotected_reason += "; ";
     status.unprotected_reason += describe_asynchronous_primary(active);
   }
+  summarize_witnesses(summary, hosts, reporting_witness);
   summary.is_auto_failover_enabled =
       is_auto_failover_enabled(active) &&
       (!status.readiness || status.readiness->is_auto_failover_enabled);
@@ -109,7 +170,7 @@ StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStat
 
 bool has_problem(const StreamSummary& stream) {
   return stream.state != "serving" || !stream.status.unprotected_reason.empty() ||
-         !stream.status.throttle_reason.empty() ||
+         !stream.status.throttle_reason.empty() || !stream.witness_problem.empty() ||
          !stream.status.archive.describe_problem().empty() ||
          std::ranges::any_of(stream.replicas, [](const ReplicaSummary& replica) {
            return !replica.unpromotable_reason.empty();

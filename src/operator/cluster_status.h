@@ -25,6 +25,14 @@ struct ReplicaSummary {
   std::string unpromotable_reason;
 };
 
+struct WitnessSummary {
+  Member member;
+  /// 0 if the host did not report the stream.
+  Lsn flush_lsn;
+  /// Empty if it stores the log that the primary sends.
+  std::string problem;
+};
+
 struct StreamSummary {
   StreamRecord record;
   /// serving, creating, reconfiguring, no_primary, primary_stalled, stale_witness, not_serving or
@@ -36,6 +44,9 @@ struct StreamSummary {
   /// The witness's report, without its slots.
   StreamStatus status;
   std::vector<ReplicaSummary> replicas;
+  std::vector<WitnessSummary> witnesses;
+  /// Not empty if the stream should have two witnesses, and a log host's failure would pause it.
+  std::string witness_problem;
   /// See NodeRecord::agent_progress. By node, without empty values.
   std::map<std::string, std::string> agent_progress;
   /// Where clients connect. Empty if the primary has not registered.
@@ -65,14 +76,17 @@ struct ClusterStatus {
   RegistryStatus registry;
 };
 
-/// `host` is the answer of the stream's witness, or nullptr. `snapshot` holds the answers of the
-/// database nodes, which matter only if the witness does not report the stream.
-StreamSummary summarize_stream(const StreamRecord& record, const Result<HostStatus>* host,
+/// By name.
+using HostAnswers = std::map<std::string, Result<HostStatus>>;
+
+/// `snapshot` holds the answers of the database nodes, which matter only if no witness reports the
+/// stream.
+StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& hosts,
                                const StatusSnapshot& snapshot);
 HostSummary summarize_host(const HostState& state, const Result<HostStatus>& status);
 
-/// Returns true unless the stream serves, is protected and unthrottled, and can promote each
-/// replica.
+/// Returns true unless the stream serves, is protected and unthrottled, has its witnesses, and can
+/// promote each replica.
 bool has_problem(const StreamSummary& stream);
 /// Keeps the streams in `names`, or all if it is empty, and of those only the ones with a problem
 /// if `needs_problem`. Keeps their log hosts. Fails if a name is not that of a stream.

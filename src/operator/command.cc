@@ -6,6 +6,7 @@ namespace walwitness {
 namespace {
 
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(100);
+constexpr int kMaxWitnessConflictCount = 8;
 
 }  // namespace
 
@@ -59,6 +60,46 @@ void Command::read_cluster(ClusterState& cluster, const std::vector<std::string>
   for (const std::string& prefix : prefixes) {
     context_.registry.read(prefix, Registry::Match::kPrefix, lifetime_.guard(on_read));
   }
+}
+
+void Command::match_witness_count(Configuration active,
+                                  std::function<void(Configuration)> on_done) {
+  const auto is_matched = [](const Configuration& configuration) {
+    return configuration.mirrors.size() + 1 == configuration.witness_count &&
+           list_counted_witnesses(configuration).size() == configuration.witness_count;
+  };
+  if (is_matched(active)) return on_done(std::move(active));
+  auto on_changed = [=, this](const ReconfigurationResult& result) {
+    if (result.configuration) {
+      report_progress(result.summary);
+      return on_done(*result.configuration);
+    }
+    const Error& error = result.configuration.error();
+    if (error.code == ErrorCode::kConflict &&
+        ++witness_conflict_count_ < kMaxWitnessConflictCount) {
+      return match_witness_count(active, on_done);
+    }
+    report_progress(fmt::format("a controller will bring the stream to {} log hosts: {}",
+                                active.witness_count, error.message));
+    on_done(active);
+  };
+  witness_change_.reset();
+  witness_cluster_ = {};
+  read_cluster(witness_cluster_, {kRootKeyPrefix}, [=, this](const Status& status) {
+    const Result<StoredStream> stream =
+        status ? get_operable_stream(witness_cluster_, context_.nodes, active.stream)
+               : make_error(status.error());
+    if (!stream) return on_changed({make_error(stream.error())});
+    const Configuration& current = stream->record.active;
+    if (is_matched(current)) return on_done(current);
+    ReconfigurationRequest request{
+        .cause = Cause::kWitnessCount, .may_place = true, .changes_witnesses = true};
+    const std::vector<Member> counted = list_counted_witnesses(current);
+    if (counted.size() > current.witness_count) request.removed_witness = counted.back().name;
+    witness_change_ = std::make_unique<Reconfiguration>(
+        context_, witness_cluster_, *stream, std::move(request),
+        [this](const std::string& message) { report_progress(message); }, on_changed);
+  });
 }
 
 void Command::report_progress(const std::string& message) const {

@@ -26,6 +26,9 @@ class Command {
   /// reported and skipped.
   void read_cluster(ClusterState& cluster, const std::vector<std::string>& prefixes,
                     Callback<void> on_done);
+  /// Adds or removes a mirror until the stream has its witness_count. A failure is only reported,
+  /// because a controller tries again. `on_done` receives the newest known configuration.
+  void match_witness_count(Configuration active, std::function<void(Configuration)> on_done);
   void report_progress(const std::string& message) const;
   void run_after(Duration delay);
   void extend_retry_deadline();
@@ -41,6 +44,9 @@ class Command {
   TimePoint retry_deadline_;
   std::string last_retry_message_;
   std::unique_ptr<Timer> retry_timer_;
+  ClusterState witness_cluster_;
+  std::unique_ptr<Reconfiguration> witness_change_;
+  int witness_conflict_count_ = 0;
 };
 
 /// Returns the stream, or why no command can act on it.

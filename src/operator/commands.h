@@ -26,7 +26,8 @@ CommandPointer start_wait_for_replica(const ControlContext& context, const Opera
 CommandPointer start_promote(const ControlContext& context, const OperatorOptions& options,
                              PromoteRequest request, Callback<Configuration> on_done);
 CommandPointer start_move(const ControlContext& context, const OperatorOptions& options,
-                          std::string stream, std::string host, Callback<Configuration> on_done);
+                          std::string stream, std::string host, bool takes_new_term,
+                          Callback<Configuration> on_done);
 
 CommandPointer start_drain(const ControlContext& context, const OperatorOptions& options,
                            std::string host, Callback<void> on_done);

@@ -21,7 +21,7 @@ class CreateCommand final : public Command {
     if (const Status status = validate_name("stream", request_.stream); !status) {
       return handle_error(status.error());
     }
-    const std::vector prefixes = {kNodeKeyPrefix, kDrainKeyPrefix,
+    const std::vector prefixes = {kNodeKeyPrefix, kDrainKeyPrefix, kLeaderKey,
                                   kStreamKeyPrefix + request_.stream};
     read_cluster(cluster_, prefixes, [this](const Status& status) {
       if (!status) return handle_error(status.error());
@@ -50,14 +50,17 @@ class CreateCommand final : public Command {
                       .system_id = configuration_.system_id,
                       .retention_cap_bytes = request_.retention_cap_bytes,
                       .require_replica = request_.require_replica,
-                      .settings = request_.settings};
+                      .settings = request_.settings,
+                      .witness_count = request_.witness_count};
     ASSIGN_OR_RETURN(configuration_.primary,
                      get_registered_member(cluster_, request_.stream, request_.primary));
     for (const std::string& replica : request_.replicas) {
       ASSIGN_OR_RETURN(configuration_.replicas.emplace_back(),
                        get_registered_member(cluster_, request_.stream, replica));
     }
-    return validate_configuration(configuration_);
+    RETURN_IF_ERROR(validate_configuration(configuration_));
+    if (!uses_mirrors(configuration_)) return {};
+    return cluster_.check_mirror_support(configuration_, /*requires_leader=*/false);
   }
 
   /// A controller may have finished the record that this command wrote.
@@ -171,7 +174,15 @@ class CreateCommand final : public Command {
                                              std::move(edit), std::move(on_done));
   }
 
-  void finish(Result<Configuration> result) { std::exchange(on_done_, {})(std::move(result)); }
+  /// Only a native primary serves from its first activation, and can take a mirror at once.
+  void finish(Result<Configuration> result) {
+    if (!result || result->database != DatabaseKind::kNative) {
+      return std::exchange(on_done_, {})(std::move(result));
+    }
+    match_witness_count(std::move(*result), [this](Configuration active) {
+      std::exchange(on_done_, {})(std::move(active));
+    });
+  }
 
   CreateStreamRequest request_;
   Callback<Configuration> on_done_;

@@ -82,7 +82,9 @@ class DrainCommand final : public Command {
     const std::string name = stream.record.active.stream;
     ReconfigurationRequest request{.cause = Cause::kDrain,
                                    .assignments = {{stream.record.active.primary.name, ""}},
-                                   .may_place = true};
+                                   .may_place = true,
+                                   .changes_witnesses = !stream.record.pending,
+                                   .removed_witness = host_};
     moves_.push_back(std::make_unique<Reconfiguration>(
         context_, cluster_, stream, std::move(request),
         [this, name](const std::string& line) { report_progress("stream " + name + ": " + line); },

@@ -18,7 +18,8 @@ class EditCommand : public Command {
   void run() final {
     cluster_ = {};
     read_cluster(
-        cluster_, {kNodeKeyPrefix, kStreamKeyPrefix + name_, kRecoveryKey, kShutdownKeyPrefix},
+        cluster_,
+        {kNodeKeyPrefix, kStreamKeyPrefix + name_, kRecoveryKey, kShutdownKeyPrefix, kLeaderKey},
         [this](const Status& status) {
           if (!status) return fail(status.error());
           if (const Status current = cluster_.check_no_rollback(); !current)
@@ -30,13 +31,14 @@ class EditCommand : public Command {
 
  protected:
   virtual void handle_stream(const StoredStream& stream) = 0;
+  virtual void handle_edit(const Configuration& active) { finish(active); }
 
   void start_edit(const StoredStream& stream, std::function<Result<bool>(Configuration&)> change) {
     auto on_updated = [this](const Result<StoredStream>& updated) {
       if (!updated) return fail(updated.error());
       const Configuration& active = updated->record.active;
       notification_ =
-          std::make_unique<Notification>(context_, active, [this, active] { finish(active); });
+          std::make_unique<Notification>(context_, active, [this, active] { handle_edit(active); });
     };
     update_ = std::make_unique<StreamUpdate>(
         context_, name_, stream, make_configuration_edit(name_, std::move(change)), on_updated);
@@ -83,17 +85,27 @@ class SetStreamCommand final : public RequestCommand<SetStreamRequest> {
     };
     Configuration edited = stream.record.active;
     if (const Result<bool> result = apply_request(edited); !result) return fail(result.error());
+    if (edited.witness_count > stream.record.active.witness_count) {
+      const Status status = cluster_.check_mirror_support(edited, /*requires_leader=*/false);
+      if (!status) return fail(status.error());
+    }
     if (!has_failover_policy(edited) || has_failover_policy(stream.record.active)) return edit();
     release_check_.emplace(context_, cluster_, edited, [this, edit](const Status& status) {
       status ? edit() : fail(status.error());
     });
   }
 
+  void handle_edit(const Configuration& active) override {
+    if (!request_.witness_count) return finish(active);
+    match_witness_count(active, [this](Configuration matched) { finish(std::move(matched)); });
+  }
+
   Result<bool> apply_request(Configuration& active) const {
-    const auto values =
-        std::tie(active.retention_cap_bytes, active.require_replica, active.settings);
+    const auto values = std::tie(active.retention_cap_bytes, active.require_replica,
+                                 active.settings, active.witness_count);
     const std::tuple previous_values(active.retention_cap_bytes, active.require_replica,
-                                     active.settings);
+                                     active.settings, active.witness_count);
+    active.witness_count = request_.witness_count.value_or(active.witness_count);
     active.retention_cap_bytes = request_.retention_cap_bytes.value_or(active.retention_cap_bytes);
     active.require_replica = request_.require_replica.value_or(active.require_replica);
     set_auto_failover(active,
@@ -129,6 +141,9 @@ class AddReplicaCommand final : public RequestCommand<ReplicaRequest> {
       }
       if (find_member(active.replicas, replica.name)) return false;
       active.replicas.push_back(replica);
+      if (uses_mirrors(active)) {
+        RETURN_IF_ERROR(cluster_.check_mirror_support(active, /*requires_leader=*/false));
+      }
       return true;
     });
   }

@@ -38,7 +38,13 @@ class OperatorImpl final : public Operator {
     start_command(start_promote, std::move(on_done), std::move(request));
   }
   void move_stream(std::string stream, std::string host, Callback<Configuration> on_done) override {
-    start_command(start_move, std::move(on_done), std::move(stream), std::move(host));
+    start_command(start_move, std::move(on_done), std::move(stream), std::move(host),
+                  /*takes_new_term=*/false);
+  }
+  void move_stream_in_new_term(std::string stream, std::string host,
+                               Callback<Configuration> on_done) override {
+    start_command(start_move, std::move(on_done), std::move(stream), std::move(host),
+                  /*takes_new_term=*/true);
   }
   void drain_host(std::string host, Callback<void> on_done) override {
     start_command(start_drain, std::move(on_done), std::move(host));

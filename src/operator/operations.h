@@ -37,6 +37,7 @@ struct CreateStreamRequest {
   bool require_replica = true;
   DatabaseKind database = DatabaseKind::kNative;
   std::map<std::string, std::string> settings;
+  uint64_t witness_count = 1;
 };
 
 /// Fields without a value stay unchanged.
@@ -47,6 +48,7 @@ struct SetStreamRequest {
   std::optional<bool> is_auto_failover_enabled;
   /// By the name of a database node. See protocol/failover_policy.h.
   std::map<std::string, uint32_t> priorities;
+  std::optional<uint64_t> witness_count;
 };
 
 struct PromoteRequest {
@@ -85,8 +87,12 @@ class Operator {
   virtual void wait_for_replica(ReplicaRequest request, Callback<void> on_done) = 0;
 
   virtual void promote(PromoteRequest request, Callback<Configuration> on_done) = 0;
+  /// Makes `host` the owner. Within the term that pauses no commit. It takes a new term if the
+  /// stream does not serve, if no controller leads, or if a node is of an older release.
   virtual void move_stream(std::string stream, std::string host,
                            Callback<Configuration> on_done) = 0;
+  virtual void move_stream_in_new_term(std::string stream, std::string host,
+                                       Callback<Configuration> on_done) = 0;
   /// Excludes `host` from placement, and completes once no configuration lists it.
   virtual void drain_host(std::string host, Callback<void> on_done) = 0;
   virtual void cancel_drain(std::string host, Callback<void> on_done) = 0;

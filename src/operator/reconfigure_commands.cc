@@ -78,6 +78,11 @@ class ReconfigureCommand : public Command {
   void handle_result(ReconfigurationResult result) {
     if (result.configuration) {
       report_progress(result.summary);
+      // Another witness than the assigned one can have become the owner.
+      if (result.attempt_id == 0 &&
+          !is_goal_reached(*first_configuration_, *result.configuration)) {
+        return retry_or_fail({ErrorCode::kConflict, "another log host took over"}, on_done_);
+      }
       return wait_for_primary(*result.configuration);
     }
     const Error& error = result.configuration.error();
@@ -169,13 +174,14 @@ class PromoteCommand final : public ReconfigureCommand {
 class MoveCommand final : public ReconfigureCommand {
  public:
   MoveCommand(const ControlContext& context, const OperatorOptions& options, std::string stream,
-              std::string host, Callback<Configuration> on_done)
+              std::string host, bool takes_new_term, Callback<Configuration> on_done)
       : ReconfigureCommand(context, options, std::move(stream), std::move(on_done)),
-        host_(std::move(host)) {}
+        host_(std::move(host)),
+        takes_new_term_(takes_new_term) {}
 
  private:
   bool is_goal_reached(const Configuration&, const Configuration& active) const override {
-    return active.witness.name == host_;
+    return active.witness.name == host_ && active.witness.state == WitnessState::kCounted;
   }
 
   Result<ReconfigurationRequest> make_request(const StreamRecord& record) const override {
@@ -187,11 +193,16 @@ class MoveCommand final : public ReconfigureCommand {
                       "cross zones",
                       host_, cluster_.get_zone(host_), cluster_.get_zone(primary)));
     }
-    return ReconfigurationRequest{
-        .cause = Cause::kMove, .assignments = {{primary, host_}}, .is_foreign_zone_intended = true};
+    const std::string& owner = record.active.witness.name;
+    return ReconfigurationRequest{.cause = Cause::kMove,
+                                  .assignments = {{primary, host_}},
+                                  .is_foreign_zone_intended = true,
+                                  .changes_witnesses = !takes_new_term_ && owner != host_,
+                                  .removed_witness = owner};
   }
 
   std::string host_;
+  bool takes_new_term_;
 };
 
 }  // namespace
@@ -202,9 +213,10 @@ CommandPointer start_promote(const ControlContext& context, const OperatorOption
 }
 
 CommandPointer start_move(const ControlContext& context, const OperatorOptions& options,
-                          std::string stream, std::string host, Callback<Configuration> on_done) {
+                          std::string stream, std::string host, bool takes_new_term,
+                          Callback<Configuration> on_done) {
   return std::make_unique<MoveCommand>(context, options, std::move(stream), std::move(host),
-                                       std::move(on_done));
+                                       takes_new_term, std::move(on_done));
 }
 
 }  // namespace walwitness

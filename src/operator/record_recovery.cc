@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "controller/status_snapshot.h"
 
 namespace walwitness {
@@ -32,7 +34,7 @@ void RecordRecovery::query_nodes() {
   if (newest_.term > deleted_term_) {
     Configuration addressed = newest_;
     cluster_.refresh_addresses(addressed);
-    hosts.push_back(addressed.witness);
+    std::ranges::copy(list_witnesses(addressed), std::back_inserter(hosts));
     databases = list_database_nodes(addressed);
   }
   for (const Member& host : hosts) {
@@ -130,9 +132,10 @@ Result<StreamRecord> RecordRecovery::build_record() const {
   }
   StreamRecord record = stored_.record;
   record.claimed_term = next_term;
+  record.claim_id = 0;
   // A creation that has activated no term is left to the controllers.
   if (newest_.term <= deleted_term_) return record;
-  if (newest_.term != record.active.term) {
+  if (newest_.term != record.active.term || newest_.witness.name != record.active.witness.name) {
     record.is_placement_temporary =
         cluster_.get_zone(newest_.witness.name) != cluster_.get_zone(newest_.primary.name);
     record.activation_summary = "recovered from the nodes";

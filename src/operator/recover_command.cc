@@ -158,7 +158,7 @@ class RecoverCommand final : public Command {
     for (const auto& [name, stream] : cluster_.get_streams()) {
       const Configuration& active = stream.record.active;
       if (stream.record.is_deleted || active.term == Term{}) continue;
-      names.insert(active.witness.name);
+      for (const Member& witness : list_witnesses(active)) names.insert(witness.name);
       for (const Member& node : list_database_nodes(active)) names.insert(node.name);
     }
     for (const std::string& name : names) {

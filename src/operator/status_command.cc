@@ -83,9 +83,7 @@ class StatusCommand final : public Command {
                          .registry = {registry_health_, cluster_.get_rollback_reason()}};
     for (const auto& [name, stream] : cluster_.get_streams()) {
       if (stream.record.is_deleted) continue;
-      const auto host = hosts_.find(stream.record.active.witness.name);
-      status.streams.push_back(summarize_stream(
-          stream.record, host == hosts_.end() ? nullptr : &host->second, snapshots_[name]));
+      status.streams.push_back(summarize_stream(stream.record, hosts_, snapshots_[name]));
       if (const NodeRecord* primary = cluster_.find_node(stream.record.active.primary.name)) {
         status.streams.back().primary_address = primary->client_address;
       }
@@ -105,7 +103,7 @@ class StatusCommand final : public Command {
   ClusterState cluster_;
   std::string leader_;
   RegistryHealth registry_health_;
-  std::map<std::string, Result<HostStatus>> hosts_;
+  HostAnswers hosts_;
   std::map<std::string, StatusSnapshot> snapshots_;
   size_t outstanding_count_ = 0;
   size_t probed_node_count_ = 0;

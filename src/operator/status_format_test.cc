@@ -12,7 +12,7 @@ using testing::HasSubstr;
 using testing::Not;
 
 ClusterStatus summarize(const Result<HostStatus>& host, const StatusSnapshot& snapshot = {}) {
-  return {.streams = {summarize_stream({make_base()}, &host, snapshot)}};
+  return {.streams = {summarize_stream({make_base()}, {{"host-home-0", host}}, snapshot)}};
 }
 
 Json get_stream_json(const ClusterStatus& status) {

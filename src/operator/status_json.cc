@@ -46,8 +46,11 @@ Json convert_stream(const StreamSummary& stream) {
   for (const ReplicaSummary& replica : stream.replicas)
     replicas.push_back(convert_replica(active, replica));
   Json witnesses = Json::array();
-  if (!active.witness.name.empty()) {
-    witnesses.push_back({{"name", active.witness.name}, {"flush_lsn", status.flush_lsn.value}});
+  for (const WitnessSummary& witness : stream.witnesses) {
+    witnesses.push_back({{"name", witness.member.name},
+                         {"flush_lsn", witness.flush_lsn.value},
+                         {"state", get_witness_state_name(witness.member.state)},
+                         {"added_revision", witness.member.added_revision}});
   }
   Json previous_hosts = Json::array();
   for (const Member& witness : active.previous_witnesses) previous_hosts.push_back(witness.name);
@@ -57,6 +60,8 @@ Json convert_stream(const StreamSummary& stream) {
           {"primary_address", stream.primary_address},
           {"log_host", active.witness.name},
           {"witnesses", witnesses},
+          {"witness_count", active.witness_count},
+          {"witness_problem", stream.witness_problem},
           {"commit_lsn", status.commit_lsn.value},
           {"replicas", replicas},
           {"state", stream.state},

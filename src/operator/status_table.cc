@@ -39,13 +39,15 @@ std::string format_known_size(bool is_known, uint64_t byte_count) {
 Row format_stream(const StreamSummary& stream) {
   const Configuration& active = stream.record.active;
   const StreamStatus& status = stream.status;
+  std::string hosts = active.witness.name.empty() ? "-" : active.witness.name;
+  for (const Member& mirror : active.mirrors) hosts += "," + mirror.name;
   return {active.stream,
           stream.state + (status.throttle_reason.empty() ? "" : ",throttled") +
               (status.unprotected_reason.empty() ? "" : ",unprotected") +
               (stream.is_auto_failover_enabled ? "" : ",no-auto-failover"),
           std::to_string(active.term.value),
           active.primary.name,
-          active.witness.name.empty() ? "-" : active.witness.name,
+          hosts,
           fmt::format("{}{}", stream.is_known ? "" : ">=",
                       format_position(active.database, status.commit_lsn)),
           stream.is_known ? format_size(status.ingest_bytes_per_second) + "/s" : "?",
@@ -109,6 +111,7 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
       add_note("commits nothing", fmt::format("the disk of primary {} is full or hangs",
                                               stream.record.active.primary.name));
     }
+    add_note("lacks a log host", stream.witness_problem);
     add_note("is throttled", stream.status.throttle_reason);
     add_note("is unprotected", stream.status.unprotected_reason);
     for (const auto& [node, progress] : stream.agent_progress)

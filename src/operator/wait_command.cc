@@ -51,7 +51,7 @@ class WaitForReplicaCommand final : public Command {
   void probe_witness(const Configuration& active) {
     auto on_status = [this, active](const Result<HostStatus>& host) {
       if (!host) return fail_probe(active.witness.name, host.error());
-      review_summary(summarize_stream({active}, &host, {}));
+      review_summary(summarize_stream({active}, {{active.witness.name, host}}, {}));
     };
     context_.nodes.get_host_status(active.witness, active.stream, context_.options.probe_timeout,
                                    lifetime_.guard(on_status));

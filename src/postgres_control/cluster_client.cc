@@ -120,7 +120,8 @@ Result<std::string> ClusterClient::wait_for_readiness(const Configuration& confi
       return {};
     }
     const Result<HostStatus> host = HostStatus{.streams = {*status}};
-    reason = summarize_stream({configuration}, &host, {}).status.unprotected_reason;
+    reason = summarize_stream({configuration}, {{configuration.witness.name, host}}, {})
+                 .status.unprotected_reason;
     const bool is_final = reason->empty() || !status->unprotected_reason.empty();
     return is_final ? Status{} : make_error(ErrorCode::kUnavailable, "{}", *reason);
   });

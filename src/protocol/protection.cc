@@ -59,4 +59,9 @@ std::string describe_unprotected(const StreamStatus& status) {
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
+std::string describe_lost_witness(const std::string& host, const std::string& cause) {
+  return fmt::format("a promotion needs log host {} until a controller has removed it: {}", host,
+                     cause);
+}
+
 }  // namespace walwitness

@@ -17,4 +17,7 @@ std::string describe_unpromotable(const StreamStatus& status, const std::string&
 /// empty string.
 std::string describe_unprotected(const StreamStatus& status);
 
+/// Returns why a stream is unprotected while it lists the witness `host`, which cannot be sealed.
+std::string describe_lost_witness(const std::string& host, const std::string& cause);
+
 }  // namespace walwitness

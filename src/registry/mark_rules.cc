@@ -11,6 +11,7 @@ RegistryMark make_stream_mark(const StreamRecord& record) {
     mark.term = record.active.term;
     mark.revision = record.active.revision;
   }
+  if (!record.pending) mark.attempt_id = record.claim_id;
   // A new record is pending before its first claim, and an even ID revokes a claim.
   const bool is_claimed = record.active.term != Term{} || record.creation_revision != 0;
   if (record.pending && is_claimed && record.pending->attempt_id % 2 == 1) {

@@ -20,7 +20,7 @@ inline constexpr int kMirroredStreamVersion = 3;
 /// A feature level says which optional formats a process reads. It is 0 for release 0.1.0.
 inline constexpr uint64_t kPruningFeatureLevel = 1;
 inline constexpr uint64_t kMirrorFeatureLevel = 2;
-inline constexpr uint64_t kFeatureLevel = kPruningFeatureLevel;
+inline constexpr uint64_t kFeatureLevel = kMirrorFeatureLevel;
 
 /// Every key of the schema starts with this.
 inline const std::string kRootKeyPrefix = "/walwitness/";
@@ -55,7 +55,8 @@ struct PendingConfiguration {
 struct StreamRecord {
   /// Has term 0 until the first activation.
   Configuration active;
-  /// The highest term ever claimed for this name, which is the term of `pending`.
+  /// The highest term ever claimed for this name, which is the term of `pending`. A change of
+  /// witnesses consumes one too, without starting it.
   Term claimed_term;
   std::optional<PendingConfiguration> pending;
   /// A tombstone: nodes discard the stream and refuse terms up to claimed_term.
@@ -69,8 +70,10 @@ struct StreamRecord {
   std::string activation_summary;
   /// Earlier claims on `active` that a rolled-back registry may once have activated.
   std::vector<PendingConfiguration> superseded_claims;
+  /// Random, if a change of witnesses has consumed claimed_term. Otherwise 0.
+  uint64_t claim_id = 0;
   WALWITNESS_FIELDS(active, claimed_term, pending, is_deleted, creation_revision,
-                    is_placement_temporary, activation_summary, superseded_claims)
+                    is_placement_temporary, activation_summary, superseded_claims, claim_id)
 };
 
 enum class NodeKind : uint8_t { kWitness, kDatabase };

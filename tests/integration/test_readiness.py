@@ -180,7 +180,9 @@ def test_harmless_changes_and_one_faulty_standby_leave_the_stream_protected(star
     [replay_lsn] = lab.query(WEST_NODE, "SELECT pg_last_wal_replay_lsn()")
     assert get_replica(entry, WEST_NODE)["replay_lsn"] <= parse_lsn(replay_lsn)
     assert entry["primary_address"] == lab.nodes[HOME_NODE]["address"]
-    assert entry["witnesses"] == [{"name": LOG_HOST, "flush_lsn": entry["flush_lsn"]}]
+    assert entry["witnesses"] == [
+        {"name": LOG_HOST, "flush_lsn": entry["flush_lsn"], "state": "counted", "added_revision": 0}
+    ]
     assert (lab.get_data_directory(WEST_NODE) / "postgresql.auto.conf").read_text() == settings
     wait_until(lambda: lab.list_slots(WEST_NODE) == ["backup"], "no slot is left behind")
 

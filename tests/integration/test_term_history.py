@@ -47,7 +47,8 @@ def pad_configuration(lab, free_bytes):
 
 def move_stream(lab, *flags):
     is_first_host = read_record(lab)["active"]["witness"]["name"] == LOG_HOST
-    lab.run_walwitness("move", STREAM, "--to", SPARE_HOST if is_first_host else LOG_HOST, *flags)
+    host = SPARE_HOST if is_first_host else LOG_HOST
+    lab.run_walwitness("move", STREAM, "--to", host, "--new-term", *flags)
 
 
 def is_pruned(lab):
