@@ -14,6 +14,7 @@ Acknowledger::Acknowledger(StreamContext context, const SlotTracker& slots,
       acknowledged_lsn_(context.adapter.is_durable_log_committed()
                             ? context.metadata.configuration.history.back().start_lsn
                             : context.get_commit_lsn()),
+      skipped_end_lsn_(context.log.get_end_lsn()),
       primary_message_time_(context.shard.loop.get_time()) {}
 
 Acknowledger::~Acknowledger() {
@@ -36,7 +37,6 @@ void Acknowledger::close_writer(const Error& error) {
 void Acknowledger::skip_log(Lsn start_lsn) {
   close_writer({ErrorCode::kUnavailable, "a newer writer session replaced this one"});
   skipped_end_lsn_ = get_durable_end_lsn();
-  ++unsaved_skip_count_;
   const bool has_earlier_gap =
       context_.log
           .find_gap(
@@ -46,13 +46,7 @@ void Acknowledger::skip_log(Lsn start_lsn) {
                     start_lsn};
   context_.skip_log(start_lsn);
   tail_ = LogQueue(start_lsn);
-  context_.log.flush(lifetime_.guard([this](const Status& flushed) {
-    if (!flushed) return;
-    context_.store.save(lifetime_.guard([this](const Status& saved) {
-      if (saved) --unsaved_skip_count_;
-      on_commit_();
-    }));
-  }));
+  context_.store.save();
 }
 
 void Acknowledger::remove_writer() {

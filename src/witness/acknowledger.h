@@ -8,7 +8,7 @@ namespace walwitness {
 /// Stores the log of a stream's writer, and decides what that writer is told.
 class Acknowledger {
  public:
-  /// `on_commit` is called when commit_lsn has risen.
+  /// `on_commit` is called when the writer has raised commit_lsn.
   Acknowledger(StreamContext context, const SlotTracker& slots, StreamRetention& retention,
                LogQueue& tail, Task on_commit);
   ~Acknowledger();
@@ -20,7 +20,8 @@ class Acknowledger {
   void skip_log(Lsn start_lsn);
   /// Returns the end of the log that a restart would recover.
   Lsn get_durable_end_lsn() const {
-    return unsaved_skip_count_ > 0 ? skipped_end_lsn_ : context_.log.get_end_lsn();
+    const bool is_head_durable = context_.store.get_durable_head() == context_.metadata.runs.head;
+    return is_head_durable ? context_.log.get_end_lsn() : skipped_end_lsn_;
   }
   /// Applies the retention policy, and notifies the writer of its progress.
   void update();
@@ -48,12 +49,10 @@ class Acknowledger {
   LogAppender* writer_ = nullptr;
   Lsn acknowledged_lsn_;
   /// While a new head run is not listed durably, the log counts as ending at skipped_end_lsn_.
-  size_t unsaved_skip_count_ = 0;
   Lsn skipped_end_lsn_;
   /// Encloses the gaps that skips have left. Another witness has acknowledged that log.
   LsnRange skipped_range_;
   TimePoint primary_message_time_;
-  Lifetime lifetime_;
 };
 
 }  // namespace walwitness

@@ -96,6 +96,16 @@ TEST_F(MirrorTest, IsStaleWithoutJoiningSynchronize) {
   EXPECT_FALSE(get_value(call(mirror_, Seal{configuration_, Term{2}})).is_log_intact);
 }
 
+TEST_F(MirrorTest, IsIntactWhenListedAfterItsCopyWasDeleted) {
+  const Incarnation incarnation = get_value(synchronize(mirror_, make_join())).incarnation;
+  poll_until([&] { return !is_listed(stream_, mirror_); });
+  restart_host(mirror_);
+  list_mirror(incarnation);
+
+  poll_until([&] { return has_log(mirror_, {}, stream_.get_end_lsn()); });
+  EXPECT_TRUE(get_value(call(mirror_, Seal{configuration_, Term{2}})).is_log_intact);
+}
+
 TEST_F(MirrorTest, RefusesJoinWhenListedOrSealed) {
   const Synchronize delayed = make_join();
   add_mirror();
@@ -236,12 +246,19 @@ TEST_F(MirrorTest, WithholdsAcknowledgementsForGapOnceItIsTheOnlyWitness) {
 TEST_F(MirrorTest, KeepsAcknowledgedLogThroughCrashAfterSkip) {
   configuration_.require_replica = false;
   add_mirror();
-  for (int round = 0; round < 40; ++round) {
+  for (int round = 0; round < 200; ++round) {
     mirror_writer_.reset();
     const Lsn skip_lsn = commit_records(stream_, *owner_writer_, 1000);
     stream_.add_records(1000);
-    mirror_writer_ = open_mirror_writer(skip_lsn);
-    world_.run_for(round * 50us);
+    OpenWriter request = make_open_writer(stream_);
+    request.added_revision = configuration_.mirrors[0].added_revision;
+    request.start_lsn = skip_lsn;
+    mirror_writer_ = std::make_unique<TestWriter>(loop_, "mirror:7000", request, stream_.log);
+    // A new revision saves the metadata at about the time of the skip.
+    ++configuration_.revision;
+    RpcClient client(loop_, "mirror:7000");
+    client.call(ApplyConfiguration{configuration_}, 1s, [](const auto&) {});
+    world_.run_for(round * 10us);
     const Lsn acknowledged_lsn = mirror_writer_->progress.flush_lsn;
     restart_host(mirror_);
     ASSERT_EQ(get_status(stream_, mirror_).role, WitnessRole::kServing);

@@ -261,12 +261,20 @@ void Stream::collect_retired_log(TimePoint now) {
   if (!is_evicted && now - last_use_time_ < shard_.options.retired_grace_period) {
     return report_retired_bytes(log_.get_stored_bytes());
   }
+  const bool is_joining = metadata_.is_joining();
+  if (is_joining && log_.get_stored_bytes() <= log_.get_end_lsn() - metadata_.pending->end_lsn)
+    return report_retired_bytes(0);
   log_info("stream {}: deleting {} bytes of retired log{}", metadata_.configuration.stream,
            log_.get_stored_bytes(), is_evicted ? " to free space" : "");
   stop_activity({ErrorCode::kNoSpace, fmt::format("witness {} is short of space", identity_.name)});
-  log_.clear();
-  metadata_.pending.reset();
-  metadata_.is_log_complete = false;
+  if (is_joining) {
+    // A delayed edit can still list this witness, which must then be an intact member of a seal.
+    log_.release(metadata_.pending->end_lsn);
+  } else {
+    log_.clear();
+    metadata_.pending.reset();
+    metadata_.is_log_complete = false;
+  }
   store_.save();
   report_retired_bytes(0);
 }
@@ -277,7 +285,8 @@ void Stream::report_retired_bytes(uint64_t retired_bytes) {
 }
 
 std::optional<StreamStatus> Stream::get_status() const {
-  if (role_ == WitnessRole::kRetired && log_.is_empty()) return std::nullopt;
+  const bool has_log = metadata_.is_joining() ? log_.get_stored_bytes() > 0 : !log_.is_empty();
+  if (role_ == WitnessRole::kRetired && !has_log) return std::nullopt;
   const Configuration& configuration = metadata_.configuration;
   StreamStatus status{.stream = configuration.stream,
                       .role = role_,

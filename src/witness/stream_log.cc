@@ -59,6 +59,8 @@ void StreamLog::remove_run(RunId run_id) {
     head_ = nullptr;
   }
   std::erase(run_list_.archives, run_id);
+  if (runs_.at(run_id).holds_saves)
+    loop_.defer(lifetime_.guard([this] { metadata_store_.release_saves(); }));
   journal_.remove_log(std::move(runs_.extract(run_id).mapped().store));
   std::erase_if(pending_reads_, [&](const auto& entry) {
     if (entry.second.run_id != run_id) return false;
@@ -172,7 +174,15 @@ void StreamLog::start_head(Lsn start_lsn) {
   cancel_fetch();
   if (run_list_.head) run_list_.archives.push_back(*run_list_.head);
   run_list_.head = create_run(start_lsn);
-  head_ = runs_.at(*run_list_.head).store.get();
+  Run& run = runs_.at(*run_list_.head);
+  head_ = run.store.get();
+  run.holds_saves = true;
+  metadata_store_.hold_saves();
+  // If the device has failed, the saves fail too.
+  head_->flush([this, &run](const Status&) {
+    run.holds_saves = false;
+    metadata_store_.release_saves();
+  });
 }
 
 void StreamLog::Run::truncate(Lsn end_lsn) {
@@ -201,6 +211,7 @@ void StreamLog::release(Lsn start_lsn) {
     auto& [run_id, run] = *entry++;
     LogStore& store = *run.store;
     if (&store != head_ && &store != fetch_target_ &&
+        run_id != metadata_store_.get_durable_head() &&
         store.get_positions().write_lsn <= start_lsn) {
       remove_run(run_id);
     } else if (start_lsn > store.get_positions().start_lsn) {

@@ -49,7 +49,8 @@ class StreamLog {
   /// Returns the first part of `range` that is missing, damaged or not durable.
   std::optional<LsnRange> find_gap(LsnRange range) const;
 
-  /// Starts an empty head run. The previous one becomes an archive run.
+  /// Starts an empty head run. The previous one becomes an archive run. Saves wait until the new
+  /// one is durable, so that a crash recovers one of the two as the head.
   void start_head(Lsn start_lsn);
   /// Must precede the first append to the head run in each term.
   /// Once the history is pruned, the other runs follow it too, so that they keep a term in common.
@@ -83,6 +84,8 @@ class StreamLog {
     /// True for an archive run that is known never to have been the head. A fetch can end inside a
     /// record, and a lost run list would make a former head the head again.
     bool is_extendable = false;
+    /// True from start_head until the run is durable.
+    bool holds_saves = false;
   };
   struct PendingRead {
     RunId run_id = 0;

@@ -66,21 +66,35 @@ MetadataStore::MetadataStore(std::unique_ptr<LogStore> log, StreamMetadata metad
       metadata_(std::move(metadata)),
       on_saved_(std::move(on_saved)),
       durable_slots_(metadata_.slot_table.slots),
-      durable_commit_lsn_(metadata_.commit_lsn) {
+      durable_commit_lsn_(metadata_.commit_lsn),
+      durable_head_(metadata_.runs.head) {
   log_->set_handlers({.on_flushed = [] {}, .on_failed = std::move(on_failed)});
 }
 
 void MetadataStore::save(Callback<void> on_durable) {
+  ++pending_save_count_;
+  if (hold_count_ == 0) return write_metadata(std::move(on_durable));
+  held_saves_.push_back(std::move(on_durable));
+}
+
+void MetadataStore::release_saves() {
+  if (--hold_count_ > 0) return;
+  for (Callback<void>& on_durable : std::exchange(held_saves_, {}))
+    write_metadata(std::move(on_durable));
+}
+
+void MetadataStore::write_metadata(Callback<void> on_durable) {
   if (std::string encoded = encode_struct(metadata_); encoded != log_->get_metadata()) {
     log_->put_metadata(std::move(encoded));
   }
-  ++pending_save_count_;
   log_->flush([this, slots = metadata_.slot_table.slots, commit_lsn = metadata_.commit_lsn,
+               head = metadata_.runs.head,
                on_durable = std::move(on_durable)](const Status& status) mutable {
     --pending_save_count_;
     if (status) {
       durable_slots_ = std::move(slots);
       durable_commit_lsn_ = commit_lsn;
+      durable_head_ = head;
       on_saved_();
     }
     if (on_durable) on_durable(status);

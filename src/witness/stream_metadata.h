@@ -78,6 +78,9 @@ struct StreamMetadata {
   ArchiveState archive;
   /// On a mirror: the slots were copied from a leaving owner, so their states are final.
   bool has_final_slots = false;
+
+  /// Returns true if a later revision of the current term may list this witness.
+  bool is_joining() const { return pending && pending->term == configuration.term; }
   WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
                     is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
                     adapter_metadata, runs, prepared_removals, is_primary_asynchronous, archive,
@@ -107,18 +110,27 @@ class MetadataStore {
   const StreamMetadata& get_metadata() const { return metadata_; }
   const std::vector<Slot>& get_durable_slots() const { return durable_slots_; }
   Lsn get_durable_commit_lsn() const { return durable_commit_lsn_; }
+  std::optional<RunId> get_durable_head() const { return durable_head_; }
   bool is_saving() const { return pending_save_count_ > 0; }
 
   /// `on_durable` is optional.
   void save(Callback<void> on_durable = {});
+  /// Saves wait until each hold is released, because the metadata names a run that is not durable.
+  void hold_saves() { ++hold_count_; }
+  void release_saves();
 
  private:
+  void write_metadata(Callback<void> on_durable);
+
   std::unique_ptr<LogStore> log_;
   StreamMetadata metadata_;
   Task on_saved_;
   std::vector<Slot> durable_slots_;
   Lsn durable_commit_lsn_;
+  std::optional<RunId> durable_head_;
   size_t pending_save_count_ = 0;
+  size_t hold_count_ = 0;
+  std::vector<Callback<void>> held_saves_;
 };
 
 }  // namespace walwitness

@@ -25,11 +25,10 @@ void Synchronizer::prepare_log(bool is_log_current) {
   if (metadata.pending && metadata.pending->term != request_.term) metadata.pending.reset();
   if (is_fencing()) log.truncate(request_.end_lsn);
   if (!log.find_head() || (log.get_end_lsn() < request_.start_lsn && !is_log_current)) {
-    if (request_.is_joining) {
+    if (request_.is_joining || metadata.is_joining()) {
       context_.skip_log(request_.start_lsn);
     } else {
       metadata.is_log_complete = false;
-      if (!is_fencing()) metadata.pending.reset();
       log.start_head(request_.start_lsn);
     }
   } else if (const Lsn skip_lsn = std::min(request_.start_lsn, request_.commit_lsn);
