@@ -54,6 +54,10 @@ std::vector<std::unique_ptr<LogSource>> Backfill::create_sources() const {
   }
   std::ranges::copy(configuration.previous_witnesses, std::back_inserter(witnesses));
   std::vector<Member> databases = configuration.replicas;
+  if (last_error_ && context_.shard.loop.get_time() - first_failure_time_ >= kSessionTimeout) {
+    std::erase_if(databases,
+                  [this](const Member& replica) { return !handlers_.is_awaited(replica.name); });
+  }
   databases.insert(databases.begin(), configuration.primary);
   auto sources = context_.create_sources(witnesses, databases, context_.metadata.adapter_metadata);
   std::ranges::move(context_.create_sources(leaving, {}, {}), std::back_inserter(sources));

@@ -16,6 +16,8 @@ class Backfill {
     std::function<std::vector<Lsn>()> list_needed_lsns;
     /// The byte at `lsn` cannot be obtained, so no slot may need it any longer.
     std::function<void(Lsn lsn, const Error& error)> on_unavailable;
+    /// Returns false if a fetch that keeps failing should no longer wait for this replica.
+    std::function<bool(const std::string& replica)> is_awaited;
   };
 
   Backfill(StreamContext context, Handlers handlers)

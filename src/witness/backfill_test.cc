@@ -92,6 +92,21 @@ TEST_F(BackfillTest, RetriesUnreachableSourceUntilTheTimeout) {
   EXPECT_EQ(get_west_state(host_b_), SlotState::kBroken);
 }
 
+TEST_F(BackfillTest, ResyncsConnectedReplicaThatOnlyLostCurrentReplicaCouldSupply) {
+  stream_.start_lsn = stream_.get_end_lsn();
+  stream_.configuration.replicas[0].address = "database:7001";
+  world_.get_fabric().partition(host_a_.machine, host_b_.machine);
+  move_stream(stream_, host_a_, host_b_);
+  stream_.configuration.previous_witnesses.clear();
+  revise_stream(stream_, host_b_);
+  world_.run_for(20s);
+  EXPECT_EQ(get_west_state(host_b_), SlotState::kActive);
+
+  const auto west = open_reader(stream_, "west");
+  wait_until([&] { return west->error.has_value(); });
+  EXPECT_EQ(get_error_code(*west), ErrorCode::kResyncRequired);
+}
+
 TEST_F(BackfillTest, JoinsTheLogsOfTwoPreviousWitnesses) {
   TestHost& host_c = start_host(add_host("host-c"));
   stream_.start_lsn = kMaxLsn;

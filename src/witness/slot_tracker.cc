@@ -34,6 +34,14 @@ bool SlotTracker::can_take_over(const Slot& slot) const {
   return is_dependable(slot) && !context_.log.find_gap({slot.flush_lsn, context_.get_commit_lsn()});
 }
 
+bool SlotTracker::is_awaited_source(const std::string& replica) const {
+  const Slot* source = slot_table_.find_slot(replica);
+  return !source || is_connected(*source) || !can_take_over(*source) ||
+         std::ranges::none_of(slot_table_.slots, [this](const Slot& slot) {
+           return is_connected(slot) && is_dependable(slot) && !can_take_over(slot);
+         });
+}
+
 Lsn SlotTracker::get_needed_lsn(const Slot& slot) const {
   const LogCursor* reader = forwarder_.find_reader(slot.replica);
   return std::min(context_.adapter.get_retained_lsn(slot.flush_lsn),

@@ -24,6 +24,10 @@ class SlotTracker {
   bool is_dependable(const Slot& slot) const;
   /// Returns true if the slot is dependable, and all committed log after it is stored here.
   bool can_take_over(const Slot& slot) const;
+  /// Returns false for a disconnected replica that can take over, while a connected one waits at a
+  /// gap. That one should resync: if the first returns it is not needed, and otherwise it is
+  /// useless.
+  bool is_awaited_source(const std::string& replica) const;
   /// Returns the first position that any slot needs, which is at most commit_lsn.
   Lsn get_floor_lsn() const;
   /// Returns the first position that each slot needs, unless none of them meets a gap.

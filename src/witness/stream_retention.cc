@@ -22,6 +22,10 @@ StreamRetention::StreamRetention(StreamContext context, SlotTracker& slots)
                               [this](Lsn lsn, const Error& error) {
                                 slots_.break_slots_below(lsn, error);
                                 archive_.skip_missing_log(lsn);
+                              },
+                          .is_awaited =
+                              [this](const std::string& replica) {
+                                return slots_.is_awaited_source(replica);
                               }}),
       save_time_(context.shard.loop.get_time()) {}
 
