@@ -19,20 +19,13 @@ bool is_plain_relation(Oid relation) {
   return is_plain;
 }
 
-/// In a transaction block the reply precedes the commit, so a deferral would only hold locks
-/// longer.
-bool is_autocommit_statement() {
-  return MyBackendType == B_BACKEND && MessageContext != nullptr && ActivePortal != nullptr &&
-         ActivePortal->strategy == PORTAL_MULTI_QUERY && !IsTransactionBlock();
-}
-
-}  // namespace
-
-bool can_defer_confirmation(const PlannedStmt* plan) {
+/// Whether the client's own statement, a write, may run before the term is confirmed.
+bool can_write_unconfirmed(const PlannedStmt* plan) {
   // With exit_on_error, an error cannot be held. Without a recent confirmation the witness may be
-  // gone, and a commit's wait has no timeout and cannot be canceled.
+  // gone, and the wait for a commit or a lock has no timeout.
   if (!settings.confirm_reads || settings.deferral_window_ms == 0 || ExitOnAnyError ||
-      is_term_confirmed() || !is_autocommit_statement() || !has_caught_up() ||
+      is_term_confirmed() || MyBackendType != B_BACKEND || MessageContext == nullptr ||
+      ActivePortal == nullptr || ActivePortal->strategy != PORTAL_MULTI_QUERY || !has_caught_up() ||
       !has_recent_confirmation()) {
     return false;
   }
@@ -42,7 +35,17 @@ bool can_defer_confirmation(const PlannedStmt* plan) {
   return true;
 }
 
-bool can_overlap_confirmation(const PlannedStmt* plan) {
+}  // namespace
+
+bool can_defer_confirmation(const PlannedStmt* plan) {
+  return !IsTransactionBlock() && can_write_unconfirmed(plan);
+}
+
+bool can_overlap_write(const PlannedStmt* plan) {
+  return IsTransactionBlock() && !IsolationUsesXactSnapshot() && can_write_unconfirmed(plan);
+}
+
+bool can_overlap_read(const PlannedStmt* plan) {
   // A transaction with one snapshot confirms only once.
   if (!settings.confirm_reads || plan->commandType != CMD_SELECT || plan->hasModifyingCTE ||
       plan->rowMarks != NIL || MyBackendType != B_BACKEND || ActivePortal == nullptr ||

@@ -9,7 +9,10 @@ namespace walwitness::postgres_module {
 /// `plan` is an INSERT, UPDATE, DELETE or MERGE without RETURNING, on a primary.
 bool can_defer_confirmation(const PlannedStmt* plan);
 
+/// The same in a transaction block, where the reply precedes the commit.
+bool can_overlap_write(const PlannedStmt* plan);
+
 /// Whether `plan`, on a primary, is a client's SELECT that only its functions can give an effect.
-bool can_overlap_confirmation(const PlannedStmt* plan);
+bool can_overlap_read(const PlannedStmt* plan);
 
 }  // namespace walwitness::postgres_module

@@ -31,8 +31,8 @@ ProcessUtility_hook_type next_process_utility = nullptr;
 bool has_accessed_user_data = false;
 /// Whether the current transaction ran a write before it confirmed the term.
 bool has_deferred_write = false;
-/// Whether the current transaction has started a read whose confirmation may be outstanding.
-bool has_overlapped_read = false;
+/// Whether the current transaction has started a statement whose confirmation may be outstanding.
+bool has_overlapped_statement = false;
 /// Whether the current transaction prepared a call for which `has_effect_without_transaction`.
 bool has_nontransactional_effect = false;
 /// Whether the process is between `begin_protected_commit` and `end_protected_commit`.
@@ -121,7 +121,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   end_protected_commit();
   has_accessed_user_data = false;
   has_deferred_write = false;
-  has_overlapped_read = false;
+  has_overlapped_statement = false;
   has_nontransactional_effect = false;
   reset_transaction_term();
   refresh_replay_state();
@@ -172,8 +172,8 @@ void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int 
     admit_statement(/*accesses_user_data=*/true);
   } else if (access == OAT_FUNCTION_EXECUTE &&
              (object >= FirstNormalObjectId
-                  ? has_deferred_write || has_overlapped_read
-                  : has_overlapped_read && func_volatile(object) == PROVOLATILE_VOLATILE)) {
+                  ? has_deferred_write || has_overlapped_statement
+                  : has_overlapped_statement && func_volatile(object) == PROVOLATILE_VOLATILE)) {
     // Such a function can have effects that no abort undoes.
     confirm_output();
   }
@@ -188,13 +188,15 @@ void start_executor(QueryDesc* query, int flags) {
   const PlannedStmt* statement = query->plannedstmt;
   const bool returns_no_rows = statement->commandType != CMD_SELECT && !statement->hasReturning;
   const bool is_deferred = returns_no_rows && is_enforced() && can_defer_confirmation(statement);
-  if (is_deferred ||
-      (is_data_plan(statement) && is_enforced() && can_overlap_confirmation(statement))) {
+  const bool is_overlapped = is_data_plan(statement) && is_enforced() &&
+                             (returns_no_rows ? !has_written_log() && can_overlap_write(statement)
+                                              : can_overlap_read(statement));
+  if (is_deferred || is_overlapped) {
     deliver_deferred_cancel();
     require_protection();
     if (!is_deferred) start_confirmation();
     has_accessed_user_data = true;
-    (is_deferred ? has_deferred_write : has_overlapped_read) = true;
+    (is_deferred ? has_deferred_write : has_overlapped_statement) = true;
     hold_output();
   } else {
     admit_statement(is_data_plan(statement), returns_no_rows && has_written_log());
@@ -209,8 +211,10 @@ void run_executor(QueryDesc* query, Arguments... arguments) {
   install_rewind_filter(query);
   next_executor_run(query, arguments...);
   // statement_timeout still applies here.
-  if (has_overlapped_read) confirm_output();
-  has_overlapped_read = false;
+  if (has_overlapped_statement) confirm_output();
+  // This takes no further round trip, and spares the transaction's later writes theirs.
+  if (has_overlapped_statement && query->operation != CMD_SELECT) require_current_term(false);
+  has_overlapped_statement = false;
   set_error_exemption(false);
 }
 
@@ -218,6 +222,12 @@ bool is_ending_prepared_transaction(const Node* statement) {
   if (!IsA(statement, TransactionStmt)) return false;
   const TransactionStmtKind kind = reinterpret_cast<const TransactionStmt*>(statement)->kind;
   return kind == TRANS_STMT_COMMIT_PREPARED || kind == TRANS_STMT_ROLLBACK_PREPARED;
+}
+
+bool is_transaction_start(const Node* statement) {
+  if (!IsA(statement, TransactionStmt)) return false;
+  const TransactionStmtKind kind = reinterpret_cast<const TransactionStmt*>(statement)->kind;
+  return kind == TRANS_STMT_BEGIN || kind == TRANS_STMT_START;
 }
 
 /// The server evaluates the parameters of EXECUTE outside the executor.
@@ -295,6 +305,9 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
     admit_statement(/*accesses_user_data=*/true);
   } else {
     confirm_output();
+    if (is_transaction_start(statement->utilityStmt) && is_enforced() && settings.confirm_reads) {
+      announce_term_request();
+    }
     // EXECUTE can parse and plan its statement again.
     set_error_exemption(!IsA(statement->utilityStmt, ExecuteStmt));
   }

@@ -139,6 +139,20 @@ def test_write_that_does_not_qualify_does_not_run(deposed_primary):
     assert not deposed_primary.query("SELECT is_called FROM call_count")
 
 
+def test_first_write_of_a_block_runs_but_sends_no_reply(deposed_primary):
+    client = deposed_primary.connect()
+    for statement in [
+        "UPDATE account SET id = 3 WHERE id = 2",
+        "INSERT INTO account VALUES (1, 1)",
+        "DELETE FROM account",
+    ]:
+        client.execute("BEGIN")
+        with pytest.raises(errors.CannotConnectNow):
+            client.execute(statement)
+        assert client.execute("COMMIT").statusmessage == "ROLLBACK"
+    assert deposed_primary.query("SELECT xmax::text FROM account") != "0", "the DELETE ran"
+
+
 def test_notice_is_not_sent(deposed_primary):
     client = deposed_primary.connect()
     # to_tsvector raises a notice for a word that is too long.
