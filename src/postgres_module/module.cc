@@ -224,12 +224,6 @@ bool is_ending_prepared_transaction(const Node* statement) {
   return kind == TRANS_STMT_COMMIT_PREPARED || kind == TRANS_STMT_ROLLBACK_PREPARED;
 }
 
-bool is_transaction_start(const Node* statement) {
-  if (!IsA(statement, TransactionStmt)) return false;
-  const TransactionStmtKind kind = reinterpret_cast<const TransactionStmt*>(statement)->kind;
-  return kind == TRANS_STMT_BEGIN || kind == TRANS_STMT_START;
-}
-
 /// The server evaluates the parameters of EXECUTE outside the executor.
 bool has_only_literal_parameters(const ExecuteStmt* statement) {
   for (int index = 0; index < list_length(statement->params); ++index) {
@@ -305,9 +299,6 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
     admit_statement(/*accesses_user_data=*/true);
   } else {
     confirm_output();
-    if (is_transaction_start(statement->utilityStmt) && is_enforced() && settings.confirm_reads) {
-      announce_term_request();
-    }
     // EXECUTE can parse and plan its statement again.
     set_error_exemption(!IsA(statement->utilityStmt, ExecuteStmt));
   }

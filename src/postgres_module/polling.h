@@ -28,10 +28,6 @@ class PollingWait {
     was_short_ = is_within(int64{2} * settings.poll_duration_us);
   }
 
-  bool is_polling() const { return was_short_; }
-  /// Makes the next wait poll, however long the previous one was.
-  void expect_event() { was_short_ = true; }
-
  private:
   bool was_short_ = true;
 };

@@ -44,10 +44,6 @@ TermRequest send_term_request() {
   return request;
 }
 
-void announce_term_request() {
-  if (response_wait.is_polling()) ConditionVariableBroadcast(&get_term_state().request_condition);
-}
-
 bool has_term_response(const TermRequest& request) {
   return pg_atomic_read_u64(&get_term_state().confirmed_request_index) >= request.index ||
          (request.marker_lsn != InvalidXLogRecPtr && is_lsn_confirmed(request.marker_lsn));

@@ -18,10 +18,6 @@ struct TermRequest {
 
 TermRequest send_term_request();
 
-/// Wakes the witness's session ahead of a request, if the last response came fast enough for
-/// polling.
-void announce_term_request();
-
 /// Whether the term is known to have been current after `request` was sent.
 bool has_term_response(const TermRequest& request);
 

@@ -91,8 +91,6 @@ class CopyExchange {
       CHECK_FOR_INTERRUPTS();
       event_wait.wait_until([this] { return transfer_messages(); },
                             [&] { sleep_until_event(end_time); });
-      if (is_request_announced_) event_wait.expect_event();
-      is_request_announced_ = false;
     }
     send_message('c', nullptr, 0);
     while (!has_witness_ended_) {
@@ -124,8 +122,6 @@ class CopyExchange {
                        PG_WAIT_EXTENSION);
       if ((event.events & WL_POSTMASTER_DEATH) != 0) proc_exit(1);
       ResetLatch(MyLatch);
-      is_request_announced_ = (event.events & WL_LATCH_SET) != 0 &&
-                              pg_atomic_read_u64(&state_.request_count) == sent_index_;
     }
     ConditionVariableCancelSleep();
   }
@@ -170,8 +166,6 @@ class CopyExchange {
   int unanswered_count_ = 0;
   bool is_term_current_ = true;
   bool has_witness_ended_ = false;
-  /// The last sleep was ended by `announce_term_request`.
-  bool is_request_announced_ = false;
 };
 
 }  // namespace
