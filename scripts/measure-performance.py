@@ -26,7 +26,7 @@ LOAD = f"{WITNESS} --duration 20s --witness-flags='--capacity 4GiB'"
 POSTGRES_LOAD = f"scripts/generate-pgbench-wal.sh $DIR/wal && {LOAD} --postgres-wal $DIR/wal"
 PROBE = "walwitness-bench probe --json --directory $DIR --window 2s"
 RUN = "walwitness-bench run --json --directory $DIR"
-POSTGRES = "tools/postgres_bench/compare.py --directory $DIR --seconds 2 --rounds 1"
+POSTGRES = "tools/postgres_bench/single_primary.py --directory $DIR"
 SEARCH = "--rate 800000 --search --trials 1"
 SERIAL = "--duration 5s --streams 1 --arrival closed --concurrency 1"
 OUTAGE = "--offline-streams 40 --offline-for 8s --stream-cap 10GB --duration 30s"
@@ -76,8 +76,10 @@ CASES = {
     "walkv-forty": f"{RUN} workloads/forty-primaries.toml",
     "walkv-mixed": f"{RUN} workloads/mixed-traffic.toml",
     "walkv-apply": "scripts/measure-catch-up.sh --database-directory /dev/shm",
-    "postgres-commits": f"{POSTGRES} --witness-flags=--capacity=4GiB 0 20000 40000 60000 80000",
-    "postgres-reads": "tools/postgres_bench/confirm_reads.py --directory $DIR --rounds 1",
+    "postgres-select": f"{POSTGRES} --seconds 12 --clients 16 select-only",
+    "postgres-tpcb": f"{POSTGRES} tpcb-like",
+    "postgres-serial": f"{POSTGRES} --primary-directory /dev/shm insert",
+    "postgres-commits": "tools/postgres_bench/many_primaries.py --directory $DIR",
     "restart": "journal-benchmark restart --retained 430GB",
     "restart-17tb": "journal-benchmark restart --retained 17TB",
     **{

@@ -96,7 +96,8 @@ def format_values(values: list[float]) -> str:
 
 
 def judge_target(target: Object, result: Object, case: str) -> str:
-    """Compares medians. With `of`, the limit is a multiple of that case on the same commit."""
+    """Compares the median, or with `every_run` each value. With `of`, the limit is a multiple of
+    that case on the same commit."""
     values = list_values(result, case, target["field"])
     limit = target.get("max", target.get("min"))
     if "of" in target:
@@ -104,8 +105,8 @@ def judge_target(target: Object, result: Object, case: str) -> str:
         limit = limit * statistics.median(reference) if reference else None
     if not values or limit is None:
         return f"{target['text']}: not measured"
-    median = statistics.median(values)
-    is_met = median <= limit if "max" in target else median >= limit
+    compared = values if target.get("every_run") else [statistics.median(values)]
+    is_met = all(value <= limit if "max" in target else value >= limit for value in compared)
     is_valid = not any(run.get("invalid") for run in result["runs"][case])
     return f"{target['text']}: {'met' if is_met and is_valid else '**missed**'}"
 

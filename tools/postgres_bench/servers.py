@@ -106,9 +106,6 @@ class Primary:
         row = cursor.fetchone() if cursor.description else None
         return row[0] if row else None
 
-    def get_segment_number(self) -> int:
-        return int(self.run_query("SELECT pg_current_wal_lsn() - '0/0'")) // SEGMENT_BYTES
-
     def write_wal(self, byte_count: int) -> None:
         self.run_query(f"SELECT pg_logical_emit_message(true, '', repeat('x', {byte_count}))")
 

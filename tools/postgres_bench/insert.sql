@@ -1,0 +1,1 @@
+INSERT INTO payment VALUES (repeat('x', 1400))
