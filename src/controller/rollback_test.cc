@@ -126,6 +126,16 @@ TEST_F(RollbackTest, ActivationThatWasSuspendedAcrossARollbackIsNeverServed) {
   EXPECT_TRUE(is_rollback_reported());
 }
 
+TEST_F(RollbackTest, RestartedHostWithdrawsAReportThatOutlastedTheRecovery) {
+  stop_machines({"host-west-0"});
+  ASSERT_TRUE(registry_.write({kShutdownKeyPrefix + "host-west-0",
+                               encode_record(ShutdownRecord{.rollback_reason = "delayed"})}));
+  EXPECT_TRUE(is_rollback_reported());
+  start_host("host-west-0");
+  world_.run_for(2s);
+  EXPECT_FALSE(is_rollback_reported());
+}
+
 TEST_F(RollbackTest, LostZoneAndLostHostBlockNoClaim) {
   isolate("host-west-0");
   isolate("s0-west");

@@ -40,7 +40,7 @@ void RollbackDetector::review_marks() {
       decode_rollback_reason(entry).empty() ? read_record(known) : finish_review(kRepeatDelay);
     });
   }
-  if (has_reported_) withdraw_report();
+  if (may_have_report_) withdraw_report();
 }
 
 /// The read starts after `known` was in the registry, so only a rollback can return an older
@@ -63,7 +63,8 @@ void RollbackDetector::read_record(const RegistryMark& known) {
 }
 
 void RollbackDetector::report_rollback(const std::string& reason) {
-  if (!std::exchange(has_reported_, true)) log_error("{}", describe_rollback(reason));
+  may_have_report_ = true;
+  if (!std::exchange(has_logged_report_, true)) log_error("{}", describe_rollback(reason));
   read_key(kShutdownKeyPrefix + host_, [this, reason](const RegistryEntry& entry) {
     if (!decode_rollback_reason(entry).empty()) return finish_review(kRepeatDelay);
     registry_.write(
@@ -76,8 +77,9 @@ void RollbackDetector::report_rollback(const std::string& reason) {
 void RollbackDetector::withdraw_report() {
   is_reviewing_ = true;
   read_key(kShutdownKeyPrefix + host_, [this](const RegistryEntry& entry) {
-    has_reported_ = !decode_rollback_reason(entry).empty();
-    if (!has_reported_) return finish_review({});
+    has_logged_report_ = false;
+    may_have_report_ = !decode_rollback_reason(entry).empty();
+    if (!may_have_report_) return finish_review({});
     registry_.write(
         {.key = entry.key, .expected_revision = entry.revision},
         lifetime_.guard([this](const Result<int64_t>&) { finish_review(kRepeatDelay); }));

@@ -31,8 +31,9 @@ class RollbackDetector {
   /// The marks of the records as they were last seen, which can lag behind the registry.
   std::map<std::string, RegistryMark> observed_marks_;
   bool is_reviewing_ = false;
-  /// The shutdown key may hold a report of this process.
-  bool has_reported_ = false;
+  /// The shutdown key may hold a report, also one of an earlier process.
+  bool may_have_report_ = true;
+  bool has_logged_report_ = false;
   std::unique_ptr<Timer> review_timer_;
   Lifetime lifetime_;
 };
