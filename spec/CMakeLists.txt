@@ -89,7 +89,7 @@ add_safeguard_test(MARK_BEFORE_BARRIER replica_read_is_monotonic ROLLBACK REPLIC
 add_safeguard_test(LEAVING_GIVES_NO_FLOOR replica_read_is_monotonic ROLLBACK REPLICA MAX_REVISION=2)
 
 set(model slots)
-add_model_test(Handover none MAX_LSN=3)
+add_model_test(Handover none)
 add_model_test(SilentOwner none SILENT_OWNER)
 add_model_test(NewOwnerReleasesLog scenario_is_unreachable CHECK_REACHABILITY)
 

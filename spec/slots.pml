@@ -19,10 +19,11 @@
 #define NEWEST_OWNER 5
 #define BROKEN_SLOT_RESET 6
 
-/* A host's log is [start_lsn, flush_lsn). */
+/* A host's log is [start_lsn, flush_lsn), except for the records that it has skipped. */
 typedef Host {
   byte start_lsn;
   byte flush_lsn;
+  bool is_skipped[3];
   bool is_owner;
   bool is_frozen;
   /* By replica. A resyncing slot counts as not active. */
@@ -65,7 +66,11 @@ hidden byte cursor, replica_can_take_over, scenario_is_unreachable;
   ((REPLICA.owner == host && HOST.is_owner) || (host == 0 -> !HAS(NEWEST_OWNER) : !HAS(SLOT_OWNER)))
 
 #define HOLDS(host, position) \
-  (hosts[host].start_lsn <= position && position < hosts[host].flush_lsn)
+  (hosts[host].start_lsn <= position && position < hosts[host].flush_lsn && \
+   !hosts[host].is_skipped[position])
+#define HAS_NO_GAP(host, begin_lsn) \
+  (hosts[host].start_lsn <= begin_lsn && (begin_lsn > 0 || !hosts[host].is_skipped[0]) && \
+   (begin_lsn > 1 || !hosts[host].is_skipped[1]) && (begin_lsn > 2 || !hosts[host].is_skipped[2]))
 #define IS_REACHABLE(replica, position) \
   (position < replicas[replica].flush_lsn || position >= commit_lsn || HOLDS(1, position) || \
    (!is_dropped && HOLDS(0, position)))
@@ -76,7 +81,11 @@ hidden byte cursor, replica_can_take_over, scenario_is_unreachable;
 proctype run_host(byte host) {
   do
   :: d_step { HOST.flush_lsn < MAX_LSN && (host == 1 || !is_leaving) -> HOST.flush_lsn++ }
-  /* The host acknowledges a record, which commits. */
+  :: d_step {
+       HOST.flush_lsn < commit_lsn && !is_dropped && (host == 1 || !is_leaving) ->
+       HOST.is_skipped[HOST.flush_lsn] = true; HOST.flush_lsn++
+     }
+  /* The host acknowledges a record, which commits. Skipped records do not prevent that. */
   :: d_step {
        (host == 1 || !is_leaving) && commit_lsn < HOST.flush_lsn &&
        (HOST.is_active[0] || HOST.is_active[1]) && HOST.start_lsn <= BEST_SLOT_LSN(host) ->
@@ -92,6 +101,7 @@ proctype run_host(byte host) {
      }
   /* Backfill. */
   :: d_step { HOST.start_lsn > 0 -> HOST.start_lsn-- }
+  :: HOST.is_skipped[0] = false :: HOST.is_skipped[1] = false :: HOST.is_skipped[2] = false
   od
 }
 
@@ -115,7 +125,7 @@ proctype run_slot(byte host; byte replica) {
   /* A cap breaks the slower slot. An operator's resync or removal can end either one. */
   :: d_step {
        MAY_CHANGE_SLOTS && HOST.is_active[replica] && HOST.is_active[OTHER] &&
-       HOST.is_connected[OTHER] && HOST.start_lsn <= HOST.slot_lsn[OTHER] &&
+       HOST.is_connected[OTHER] && HAS_NO_GAP(host, HOST.slot_lsn[OTHER]) &&
        (!SILENT_OWNER || HOST.slot_lsn[replica] <= HOST.slot_lsn[OTHER]) ->
        HOST.is_active[replica] = false;
        HOST.is_connected[replica] = false; HOST.slot_lsn[replica] = 0
@@ -153,7 +163,7 @@ proctype run_removal() {
        has_final_table = hosts[0].is_frozen
      }
   :: d_step {
-       is_leaving && hosts[1].flush_lsn >= commit_lsn && hosts[1].start_lsn <= BEST_SLOT_LSN(1) &&
+       is_leaving && hosts[1].flush_lsn >= commit_lsn && HAS_NO_GAP(1, BEST_SLOT_LSN(1)) &&
        (has_final_table || SILENT_OWNER || !HAS(SLOT_HANDOVER)) ->
        is_dropped = true
      }
