@@ -62,8 +62,8 @@ struct Stream {
   Term served_term;
   /// The log hosts that have stored the claim of each term.
   std::map<Term, std::set<std::string>> marking_hosts;
-  /// The same for the marks that adds and removals store, by term and revision.
-  std::map<std::pair<Term, uint64_t>, std::set<std::string>> edit_marking_hosts;
+  /// The terms that adds and removals of witnesses have consumed.
+  std::set<Term> consumed_terms;
   /// When each log host last acknowledged log.
   std::map<std::string, TimePoint> acknowledgement_times;
   /// True once the operator began to delete the stream.

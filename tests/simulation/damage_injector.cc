@@ -160,13 +160,13 @@ bool DamageInjector::is_rollback_covered(const RegistryServer::Image& image) con
   }
   return std::ranges::all_of(cluster_.list_live_streams(), [&](Stream* stream) {
     const Term term = stream->record.active.term;
-    const auto& edits = stream->edit_marking_hosts;
-    if (!edits.empty() && edits.rbegin()->first.first == term &&
-        count_votes(voters, edits.rbegin()->second) != VoteShare::kMajority) {
-      return false;
+    Term marked_term = term;
+    for (const Term consumed_term : stream->consumed_terms) {
+      if (consumed_term > term && stream->marking_hosts.contains(consumed_term))
+        marked_term = consumed_term;
     }
     return stream->served_term == term &&
-           count_votes(voters, stream->marking_hosts[term]) == VoteShare::kMajority;
+           count_votes(voters, stream->marking_hosts[marked_term]) == VoteShare::kMajority;
   });
 }
 

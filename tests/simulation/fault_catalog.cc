@@ -271,6 +271,17 @@ std::vector<FaultInjector::Fault> FaultInjector::list_witness_faults() {
     return *cluster_.find_node(stream.record.active.primary.name);
   };
   return {
+      {"witness count", 2,
+       [this](Node& node, Duration duration) {
+         const Stream* stream = draw_stream(node);
+         if (stream == nullptr) return;
+         const uint64_t witness_count = stream->record.active.witness_count;
+         console_.set_witness_count(*stream, 3 - witness_count);
+         world_.schedule(duration, [=, this] {
+           if (is_active_ && !stream->is_retired)
+             console_.set_witness_count(*stream, witness_count);
+         });
+       }},
       {"fault of the primary while a witness lags", 3,
        after_delay([=, this](Stream& stream, Node&, Duration duration) {
          Node& primary = get_primary(stream);
@@ -289,6 +300,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_witness_faults() {
        })},
       {"removal while a witness lags", 2,
        after_delay([this](Stream& stream, Node&, Duration duration) {
+         if (random_.draw_bool()) return console_.set_witness_count(stream, 1);
          console_.drain_host(*random_.draw_element(cluster_.list_witness_hosts(stream)));
          schedule_undo(duration, [this] { console_.cancel_commands(); });
        })},

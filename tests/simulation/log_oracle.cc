@@ -45,12 +45,16 @@ void LogOracle::observe_registry_change(const RegistryEntry& entry) {
     stream.record.is_deleted = true;
     return;
   }
-  observe_edit(stream, record->active);
+  if (record->claim_id != 0) stream.consumed_terms.insert(record->claimed_term);
+  observe_edit(stream, *record);
   if (stream.is_rolled_back) {
     // The stream keeps its newest configuration, so that the next activation is compared with it.
     stream.is_rolled_back = record->claimed_term < Term{previous.claimed_term.value +
                                                         RecordRecovery::kSkippedTermCount / 2};
-    if (stream.is_rolled_back && !is_newer(record->active, previous.active)) return;
+    const bool is_outdated = record->active.term <= previous.active.term &&
+                             (record->claimed_term < previous.claimed_term ||
+                              !is_newer(record->active, previous.active));
+    if (stream.is_rolled_back && is_outdated) return;
   } else if (record->claimed_term < previous.claimed_term ||
              is_newer(previous.active, record->active)) {
     report_.add_violation("registry_rollback", "{} went from term={} to {}, claimed_term={} to {}",
@@ -62,12 +66,13 @@ void LogOracle::observe_registry_change(const RegistryEntry& entry) {
     report_.add_count("claim: " + record->pending->cause);
     report_.add_count("claim: supersedes a pending claim", previous.pending.has_value());
   }
-  if (record->active.term > previous.active.term) observe_activation(stream, record->active);
+  if (record->active.term > previous.active.term) observe_activation(stream, *record);
   if (record->active.witness.name != previous.active.witness.name) states_[&stream].slots.clear();
   stream.record = *record;
 }
 
-void LogOracle::observe_activation(Stream& stream, const Configuration& configuration) {
+void LogOracle::observe_activation(Stream& stream, const StreamRecord& record) {
+  const Configuration& configuration = record.active;
   StreamState& state = states_[&stream];
   const Lsn end_lsn = configuration.history.back().start_lsn;
   if (end_lsn < std::max(state.commit_lsn, state.visible_lsn)) {
@@ -81,7 +86,7 @@ void LogOracle::observe_activation(Stream& stream, const Configuration& configur
   }
   Node* primary = cluster_.find_node(configuration.primary.name);
   TermState& term_state = state.terms[configuration.term] = {state.claim_time};
-  term_state.witnesses.apply_configuration(cluster_, configuration, state.claim_time);
+  term_state.witnesses.apply_record(cluster_, record, state.claim_time);
   term_state.witnesses
       .find_membership(*cluster_.find_node(configuration.witness.name),
                        configuration.witness.added_revision)
@@ -97,14 +102,15 @@ void LogOracle::observe_activation(Stream& stream, const Configuration& configur
   report_.add_count("total: activations");
 }
 
-void LogOracle::observe_edit(Stream& stream, const Configuration& configuration) {
+void LogOracle::observe_edit(Stream& stream, const StreamRecord& record) {
+  const Configuration& configuration = record.active;
   const auto term = states_[&stream].terms.find(configuration.term);
   if (term == states_[&stream].terms.end() || configuration.term != stream.record.active.term) {
     return;
   }
   TermWitnesses& witnesses = term->second.witnesses;
   for (const auto& [step, membership] :
-       witnesses.apply_configuration(cluster_, configuration, cluster_.get_world().get_time())) {
+       witnesses.apply_record(cluster_, record, cluster_.get_world().get_time())) {
     report_.add_count(fmt::format("total: witnesses {}", step));
     if (membership->is_dropped) check_drop(stream, witnesses, *membership);
     on_edit_(stream, *membership->host);

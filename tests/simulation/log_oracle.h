@@ -63,8 +63,8 @@ class LogOracle {
   };
 
   void observe_registry_change(const RegistryEntry& entry);
-  void observe_activation(Stream& stream, const Configuration& configuration);
-  void observe_edit(Stream& stream, const Configuration& configuration);
+  void observe_activation(Stream& stream, const StreamRecord& record);
+  void observe_edit(Stream& stream, const StreamRecord& record);
   void check_drop(const Stream& stream, TermWitnesses& witnesses, const Membership& dropped);
   void compare_log(Stream& stream, Lsn begin_lsn, std::string_view data);
   void check_term_end(const Stream& stream, Term term);

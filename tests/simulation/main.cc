@@ -64,6 +64,8 @@ void add_options(CLI::App& program) {
                   "Starts no further seed after this many failures")
       ->check(CLI::PositiveNumber)
       ->needs(seeds);
+  program.add_flag("--two-witnesses", options->simulation.uses_two_witnesses,
+                   "Creates every stream with two witnesses. Otherwise the seed decides");
   program
       .add_flag("--trace", options->simulation.is_tracing,
                 "Prints every fault, frame and log message")

@@ -50,6 +50,7 @@ void OperatorConsole::create_stream(const std::string& name) {
                               .primary = stream.nodes.front()->get_name(),
                               .retention_cap_bytes = draw_retention_cap(random_),
                               .require_replica = stream.require_replica};
+  if (random_.draw_bool(cluster_.get_scenario().two_witness_probability)) request.witness_count = 2;
   for (size_t index = 1; index < stream.nodes.size(); ++index) {
     if (index > 1 && random_.draw_bool(0.15)) continue;
     request.replicas.push_back(stream.nodes[index]->get_name());
@@ -114,6 +115,13 @@ void OperatorConsole::set_retention_cap(const Stream& stream, uint64_t cap_bytes
   commands.set_stream(
       {.stream = stream.name, .retention_cap_bytes = cap_bytes},
       create_callback<Configuration>(fmt::format("set {} cap={}", stream.name, cap_bytes)));
+}
+
+void OperatorConsole::set_witness_count(const Stream& stream, uint64_t witness_count) {
+  Operator& commands = start_command();
+  commands.set_stream({.stream = stream.name, .witness_count = witness_count},
+                      create_callback<Configuration>(
+                          fmt::format("set {} --witnesses {}", stream.name, witness_count)));
 }
 
 void OperatorConsole::resync_replica(const Node& node, Task on_accepted) {

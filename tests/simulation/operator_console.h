@@ -23,6 +23,7 @@ class OperatorConsole {
   /// Adds the node if it is not a member, and removes it otherwise.
   void toggle_replica(const Node& node);
   void set_retention_cap(const Stream& stream, uint64_t cap_bytes);
+  void set_witness_count(const Stream& stream, uint64_t witness_count);
   /// `on_accepted` runs only if the command succeeds.
   void resync_replica(const Node& node, Task on_accepted);
 

@@ -42,6 +42,7 @@ kv::ServerOptions draw_database_options(Random& random) {
   node.checkpoint_interval_bytes = random.draw_element({8 * kKiB, 32 * kKiB, 256 * kKiB});
   node.writer.compression = random.draw_bool(0.2) ? Compression::kLz4 : Compression::kNone;
   node.writer.max_uncommitted_bytes = random.draw_element({4 * kKiB, 64 * kKiB});
+  node.writer.max_lag_bytes = random.draw_element({2 * kKiB, 32 * kKiB, 32 * kMiB});
   node.stall_timeout = random.draw_element({300ms, 5000ms});
   return options;
 }

@@ -167,6 +167,13 @@ class Simulation {
       console_.promote(
           {stream.name, lost_node == primary ? "" : primary->get_name(), /*trust_disk=*/true});
     } else if (!scenario_.controller.is_auto_failover_enabled) {
+      console_.cancel_drains();
+      for (const Node* host : hosts) {
+        const auto entry = stream.acknowledgement_times.find(host->get_name());
+        const bool is_silent = entry == stream.acknowledgement_times.end() ||
+                               world_.get_time() - entry->second > kOperatorDelay;
+        if (hosts.size() > 1 && is_silent) console_.drain_host(*host);
+      }
       // Alternates, because either choice can be the only one that works.
       const bool keeps_primary = ++promotion_counts_[stream.name] % 2 == 0;
       console_.promote({stream.name, keeps_primary ? primary->get_name() : ""});

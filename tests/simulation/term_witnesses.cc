@@ -4,8 +4,10 @@
 
 namespace walwitness::simulation {
 
-std::vector<TermWitnesses::Change> TermWitnesses::apply_configuration(
-    Cluster& cluster, const Configuration& configuration, TimePoint time) {
+std::vector<TermWitnesses::Change> TermWitnesses::apply_record(Cluster& cluster,
+                                                               const StreamRecord& record,
+                                                               TimePoint time) {
+  const Configuration& configuration = record.active;
   std::vector<Change> changes;
   for (const Member& witness : list_witnesses(configuration)) {
     Node* host = cluster.find_node(witness.name);
@@ -13,6 +15,7 @@ std::vector<TermWitnesses::Change> TermWitnesses::apply_configuration(
     if (membership == nullptr || membership->incarnation != witness.incarnation) {
       membership = &memberships_.emplace_back(
           Membership{host, witness.incarnation, witness.added_revision, time});
+      membership->claimed_term = record.claimed_term;
       if (witness.state == WitnessState::kJoining) changes.push_back({"joining", membership});
     }
     membership->was_owner |= witness.name == configuration.witness.name;
@@ -22,6 +25,7 @@ std::vector<TermWitnesses::Change> TermWitnesses::apply_configuration(
     }
     if (witness.state == WitnessState::kLeaving && membership->leaving_revision == 0) {
       membership->leaving_revision = configuration.revision;
+      membership->claimed_term = record.claimed_term;
       changes.push_back({"leaving", membership});
     }
   }
@@ -30,7 +34,10 @@ std::vector<TermWitnesses::Change> TermWitnesses::apply_configuration(
     const bool is_listed = witness && witness->added_revision == membership.added_revision;
     const uint64_t listed_revision =
         std::max(membership.added_revision, membership.leaving_revision);
-    if (is_listed || membership.is_dropped || configuration.revision <= listed_revision) continue;
+    if (is_listed || membership.is_dropped || configuration.revision <= listed_revision ||
+        record.claimed_term < membership.claimed_term) {
+      continue;
+    }
     membership.is_dropped = true;
     changes.push_back({"dropped", &membership});
   }

@@ -18,6 +18,8 @@ struct Membership {
   TimePoint start_time;
   /// Its highest acknowledgement. A term's first witness begins at the term's start.
   Lsn acknowledged_lsn;
+  /// Of the record that last changed its state. Only a rolled-back record has a lower one.
+  Term claimed_term;
   bool was_counted = false;
   bool was_owner = false;
   /// 0 until a record shows it as leaving.
@@ -34,9 +36,8 @@ class TermWitnesses {
     Membership* membership;
   };
 
-  /// Returns what `configuration`, of this term, changes. A new member gets `time` as its start.
-  std::vector<Change> apply_configuration(Cluster& cluster, const Configuration& configuration,
-                                          TimePoint time);
+  /// Returns what `record`, of this term, changes. A new member gets `time` as its start.
+  std::vector<Change> apply_record(Cluster& cluster, const StreamRecord& record, TimePoint time);
 
   /// Returns nullptr if the term never had that member.
   Membership* find_membership(const Node& host, uint64_t added_revision);

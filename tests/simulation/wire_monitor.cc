@@ -97,10 +97,7 @@ void WireMonitor::observe_response(Session& session, MessageType request_type, c
       !decode_body<CheckMarkResponse>(frame).conflict) {
     for (Stream* stream : cluster_.list_live_streams()) {
       if (stream->name != stored.mapped().subject) continue;
-      const RegistryMark& mark = stored.mapped();
-      stream->marking_hosts[mark.claimed_term].insert(session.server->get_name());
-      if (mark.claimed_term != mark.term && mark.attempt_id != 0) continue;
-      stream->edit_marking_hosts[{mark.term, mark.revision}].insert(session.server->get_name());
+      stream->marking_hosts[stored.mapped().claimed_term].insert(session.server->get_name());
     }
   }
   if (frame.type == MessageType::kResponse && request_type == MessageType::kOpenWriter) {
