@@ -20,7 +20,7 @@ and the reader.
 | Each sleeping reader has a slot by request index, and each woken one helps to wake the rest | Kept. Five times the rate at 90 clients |
 | One message in flight | Its two runs had 8 and 27% steal time, and show nothing |
 | Poll if either of the last two waits was short | Dropped. No clear gain for `tpcb-like`, and lower at 90 clients |
-| Overlap the first write of a transaction block too | Not built. A deposed primary would run it, and consume sequence values |
+| Overlap the first write of a transaction block too | Kept, [later](#the-first-write-of-a-block). A volatile function such as `nextval` still waits |
 
 ## Runs
 
@@ -53,7 +53,43 @@ the witness's session signaled every waiter in turn, confirmed or not, which cap
 | **All** | 0.83, 0.82, 0.93, 0.86, 1.22, 1.24, 0.69, 0.76; then 1.17, 0.95, 0.85, 1.00 |
 | All, polling after either of two waits | 1.01, 0.91, 0.98, 0.93, 0.89, 0.76 |
 
-**The target of 5% is not shown.** The median of the twelve runs is 11% slower, and the commit's flush varies by
+**These runs do not show the target of 5%.** The median of the twelve runs is 11% slower, and the commit's flush varies by
 more than that. `pgbench -r` puts the cost in the first `UPDATE` (77 to 215 µs) and the `SELECT` (19 to 108 µs)
 of a transaction of 2 to 3 ms. The witness's session sleeps through each commit, so that `UPDATE` pays its
 wakeup. Polling through the commit would cost a core per primary.
+
+## The first write of a block
+
+Two designs for that `UPDATE`:
+
+- **Wake at `BEGIN`** (commit 94256d6): the witness's session is polling when the request arrives.
+- **Overlap:** the write runs during its round trip, and its reply is held. It needs a confirmation within
+  `deferral_window`, so a deposed primary runs it for at most 20 ms, and the client gets only 57P03.
+
+Turns of 1 s could not separate them, because the disk's latency drifts by more: overlap alone came first, and both
+together fourth of five. Turns of 200 transactions can. Each column is one run, with the primary on the disk.
+
+| `tpcb-like`, one client | Turns of 1 s, 30 s in all: p50 (ms) | Turns of 200, 34 s in all: p50 (ms) | Its rate over `off` | Its busy cores |
+|---|---|---|---|---|
+| `confirm_reads = off` | 1.60 | 1.66 | 1 | 1.8 |
+| Neither | 1.74 | 1.81 | 0.92 | 2.6 |
+| Wake at `BEGIN` | 1.67 | 1.71 | 0.97 | 3.1 |
+| **Overlap** | 1.59 | 1.65 | 0.99 | 2.6 |
+| Both | 1.74 | 1.67 | 0.98 | 2.7 |
+| `pg_receivewal`, no module | 1.63 | 1.46 | 1.13 | 1.4 |
+
+Overlap alone is kept. What separates the log host from `pg_receivewal` in the second run is the commit, since `off` has it too.
+
+## What polling costs
+
+`select-only`, 16 clients, two turns of 1 s each:
+
+| | Reads/s | Busy cores | CPU time per read (µs) |
+|---|---|---|---|
+| No module | 125,000 | 10.8 | 86 |
+| `confirm_reads = off` | 127,000 | 10.9 | 86 |
+| The default | 123,000 | 13.1 | 106 |
+| `poll_duration = 0` | 106,000 | 12.1 | 115 |
+
+A confirmation costs about 20 µs of CPU time per read, the log host's included. Under this load polling is no dearer
+than the wakeups that it replaces. For one `tpcb-like` client, confirmations cost 0.8 cores.
