@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Finds the commits/s at which PostgreSQL primaries have a median latency of 2 ms: with one
-`pg_receivewal --synchronous` each and no module, and then with one log host for all. Prints each
-trial to stderr, and one line of FIELD=NUMBER."""
+"""Finds the commits/s at which PostgreSQL primaries have a median latency of 2 ms: with no standby,
+with one `pg_receivewal --synchronous` each and no module, and with one log host for all. Prints
+each trial to stderr, and one line of FIELD=NUMBER."""
 
 import argparse
 import contextlib
@@ -88,6 +88,7 @@ def main() -> None:
             print(f"rate={rate} p50={median} p99={tail}", file=sys.stderr)
             return median
 
+        alone_rate, _ = search_rate(measure_median)
         with servers.use_pg_receivewal(primaries, resources):
             receivewal_rate, receivewal_median = search_rate(measure_median)
         deployment = Deployment(directory, cleanup)
@@ -97,7 +98,8 @@ def main() -> None:
             rate, median = search_rate(measure_median)
     print(f"k={rate / 1000:.1f} receivewal_k={receivewal_rate / 1000:.1f}",
           f"over_receivewal={rate / receivewal_rate:.2f} p50={median}",
-          f"receivewal_p50={receivewal_median}")
+          f"receivewal_p50={receivewal_median} alone_k={alone_rate / 1000:.1f}",
+          f"alone_over_receivewal={alone_rate / receivewal_rate:.2f}")
 
 
 if __name__ == "__main__":
