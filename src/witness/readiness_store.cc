@@ -31,10 +31,11 @@ void ReadinessStore::store_report(const ReportReadiness& report) {
 void ReadinessStore::fill_status(StreamStatus& status, const StreamRecord* record) const {
   if (status.role == WitnessRole::kRetired) return;
   if (!is_report_expected_) {
-    if (!record || !has_failover_policy(record->active)) return;
-    status.readiness = {.problem =
-                            "the leading controller is of release 0.1.0, and ignores a "
-                            "stream with a priority or a maintenance pause; upgrade it"};
+    if (!record || !(has_failover_policy(record->active) || uses_mirrors(record->active))) return;
+    status.readiness = {
+        .problem =
+            "the leading controller is of release 0.1.0, and ignores a "
+            "stream with a priority, a maintenance pause or an added log host; upgrade it"};
     return;
   }
   const TimePoint now = loop_.get_time();

@@ -48,7 +48,7 @@ def pad_configuration(lab, free_bytes):
 def move_stream(lab, *flags):
     is_first_host = read_record(lab)["active"]["witness"]["name"] == LOG_HOST
     host = SPARE_HOST if is_first_host else LOG_HOST
-    lab.run_walwitness("move", STREAM, "--to", host, "--new-term", *flags)
+    lab.run_walwitness("move", STREAM, "--to", host, *flags)
 
 
 def is_pruned(lab):
@@ -76,7 +76,7 @@ def test_upgrade_revives_a_stream_at_the_previous_releases_limit(start_previous_
         lab.start_nodes(name)
     for index in range(5):
         lab.set_on_primary(f"revived-{index}", "")
-        wait_until(lambda: [move_stream(lab)], "the stream moves")
+        wait_until(lambda: [move_stream(lab, "--new-term")], "the stream moves")
     assert is_pruned(lab)
     lab.wait_for_replicas()
     for name in (HOME_NODE, EAST_NODE, WEST_NODE):
@@ -89,7 +89,7 @@ def test_postgres_standby_that_missed_the_pruned_terms_takes_over(start_postgres
     pad_configuration(lab, 900)
     lab.stop_nodes(EAST_NODE)
     for _ in range(40):
-        wait_until(lambda: [move_stream(lab)], "the stream moves")
+        wait_until(lambda: [move_stream(lab, "--new-term")], "the stream moves")
     assert read_record(lab)["active"]["history"][1]["term"] > 2
     lab.stop_nodes(WEST_NODE)
     lab.start_nodes(EAST_NODE)
