@@ -6,6 +6,7 @@
 #include "postgres_control/node_checks.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/witness_plans.h"
 #include "protocol/asynchronous_primary.h"
 
 namespace walwitness::postgres {
@@ -124,11 +125,12 @@ void Attachment::remember_settings(const Member& node,
 }
 
 Status Attachment::check_witness_streaming() {
+  const std::string name = get_witness_name(active_.term, active_.witness.added_revision);
   ASSIGN_OR_RETURN(const PqResult result,
                    client_.run_query(active_, active_.primary,
                                      "SELECT FROM pg_stat_replication WHERE state = 'streaming' "
                                      "AND application_name = " +
-                                         quote_literal(get_witness_name(active_.term))));
+                                         quote_literal(name)));
   if (!result.rows.empty()) return {};
   return make_error(ErrorCode::kTimeout,
                     "log host {} has not caught up with {}; its log has the cause. pg_hba.conf "
@@ -201,11 +203,13 @@ Status Attachment::publish_witness(const Member& standby, const std::string& add
 
 Status Attachment::require_witness() {
   RETURN_IF_ERROR(check_witness_streaming());
-  RETURN_IF_ERROR(client_.change_node(active_, active_.primary,
-                                      [&](const NodeState& state) -> Result<Statements> {
-                                        RETURN_IF_ERROR(check_claim(active_, active_.term, state));
-                                        return plan_promise(active_.term, state);
-                                      }));
+  RETURN_IF_ERROR(client_.change_node(
+      active_, active_.primary, [&](const NodeState& state) -> Result<Statements> {
+        RETURN_IF_ERROR(check_claim(active_, active_.term, state));
+        if (state.required_term == active_.term || has_superseding_witnesses(active_, state))
+          return Statements{};
+        return plan_witness_list(active_, state);
+      }));
   return probe_commit(client_, active_);
 }
 

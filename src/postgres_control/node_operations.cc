@@ -1,5 +1,6 @@
 #include "postgres_control/node_operations.h"
 
+#include "base/check.h"
 #include "base/logging.h"
 #include "postgres/module_protocol.h"
 #include "postgres/naming.h"
@@ -8,6 +9,7 @@
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_plan.h"
 #include "postgres_control/wal_sample.h"
+#include "postgres_control/witness_plans.h"
 #include "protocol/archive_messages.h"
 
 namespace walwitness::postgres {
@@ -88,6 +90,36 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
     if (state_.promised_term == Term{}) return on_done();
     run_statements(plan_promise(request_.term, state_), on_done);
   }
+  /// Fails for a node that ignores reloads, on which a new list or term would release no commit.
+  void fail_reload(const std::string& expected_names) {
+    run_query(std::string(get_configuration_error_query()), [=, this](const PqResult& result) {
+      finish(make_error(ErrorCode::kInvalidArgument,
+                        "it has not loaded synchronous_standby_names={}: {}", expected_names,
+                        result.get_text(0, 0)));
+    });
+  }
+  /// Makes the counted witnesses, and no others, able to receive WAL and release commits. The list
+  /// changes first, because it records the revision. Requires !has_superseding_witnesses.
+  void adopt_witnesses(const Configuration& configuration, const Task& on_done) {
+    const WitnessList list = get_expected_list(configuration, state_);
+    run_statements(plan_witness_list(configuration, state_),
+                   [=, this] { wait_for_list(list, on_done); });
+  }
+  void wait_for_list(const WitnessList& list, const Task& on_done) {
+    if (state_.required_list == list) {
+      return run_statements(plan_primary_slots(list, state_), on_done);
+    }
+    if (session_.get_remaining_time() < context_.timeout / 2) {
+      return fail_reload(format_witness_list(list));
+    }
+    refresh_state(kPollInterval, [=, this] { wait_for_list(list, on_done); });
+  }
+  void write_end_record(Term term, const std::function<void(Lsn)>& on_written) {
+    run_query(make_end_record_query(get_witness_name(term)), [=, this](const PqResult& result) {
+      const Result<Lsn> end_lsn = parse_lsn(result.get_text(0, 0));
+      end_lsn ? on_written(*end_lsn) : session_.fail(end_lsn.error());
+    });
+  }
   void read_metadata(const std::function<void(std::string)>& on_encoded) {
     run_query(std::string(get_history_query()), [this, on_encoded](const PqResult& result) {
       const Result<ClusterMetadata> metadata = add_history_files(state_.metadata, result);
@@ -100,16 +132,16 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
         plan_repoint(configuration, application_name, source, state_);
     statements ? run_statements(*statements, on_done) : session_.fail(statements.error());
   }
-  void read_witness_address(const Configuration& configuration,
+  void read_witness_address(const Member& witness,
                             const std::function<void(const std::string&)>& on_address) {
     auto on_read = [this, on_address](const Result<std::string>& address) {
       address ? on_address(*address) : session_.fail(address.error());
     };
-    read_client_address(context_.registry, configuration.witness.name,
-                        session_.guard(keep_alive(on_read)));
+    read_client_address(context_.registry, witness.name, session_.guard(keep_alive(on_read)));
   }
-  void repoint_to_witness(const Configuration& configuration, const Task& on_done) {
-    read_witness_address(configuration, [=, this](const std::string& address) {
+  void repoint_to_witness(const Configuration& configuration, const Member& witness,
+                          const Task& on_done) {
+    read_witness_address(witness, [=, this](const std::string& address) {
       repoint(configuration, context_.node.name,
               make_witness_source(configuration, address, context_.node.name), on_done);
     });
@@ -182,22 +214,18 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
       // The slot of its term shows describe_divergence whether the node needs a rewind.
       if (state_.is_in_recovery && has_external_leader(request_.base)) return wait_for_log_end();
       run_statements(plan_handover(state_),
-                     [this] { state_.is_in_recovery ? wait_for_log_end() : write_end_record(); });
+                     [this] { state_.is_in_recovery ? wait_for_log_end() : end_log(); });
     });
   }
 
-  void write_end_record() {
-    run_query(make_end_record_query(get_witness_name(request_.term)),
-              [this](const PqResult& result) {
-                const Result<Lsn> end_lsn = parse_lsn(result.get_text(0, 0));
-                end_lsn ? respond(*end_lsn) : session_.fail(end_lsn.error());
-              });
+  void end_log() {
+    write_end_record(request_.term, [this](Lsn end_lsn) { respond(end_lsn); });
   }
 
   /// Only replay finds the last complete record after a restart, or before a page boundary.
   void wait_for_log_end() {
     const Task on_state = [this, previous = std::pair(state_.end_lsn, state_.flush_lsn)] {
-      if (!state_.is_in_recovery) return write_end_record();
+      if (!state_.is_in_recovery) return end_log();
       if (state_.is_end_exact && previous == std::pair(state_.end_lsn, state_.flush_lsn)) {
         return respond(state_.end_lsn);
       }
@@ -252,43 +280,67 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
     if (session_.get_remaining_time() > context_.timeout / 2) {
       return refresh_state(kPollInterval, [this] { wait_for_promise(); });
     }
-    run_query(std::string(get_configuration_error_query()), [this](const PqResult& result) {
-      finish(make_error(ErrorCode::kInvalidArgument,
-                        "it has not loaded synchronous_standby_names={}: {}",
-                        get_witness_name(request_.term), result.get_text(0, 0)));
+    fail_reload(get_witness_name(request_.term));
+  }
+
+  /// Returns the sealed witnesses that can supply log, longest first.
+  std::vector<Member> list_witness_sources() const {
+    std::vector<Member> witnesses = request_.witness_sources;
+    std::erase_if(witnesses, [&](const Member& source) {
+      return find_witness(request_.base, source.name) == nullptr;
     });
+    return witnesses;
   }
 
   /// Log that is not known to be committed ends where the old primary was sealed.
   void choose_source() {
     const Configuration& base = request_.base;
-    const Task on_repointed = [this] { respond(false); };
-    const bool has_witness = find_member(request_.witness_sources, base.witness.name) != nullptr;
+    const bool has_witness = !list_witness_sources().empty();
     const Member* primary = find_member(request_.database_sources, base.primary.name);
     if (request_.database_sources.empty() ||
         (has_witness && (!primary || request_.commit_lsn == request_.end_lsn))) {
-      return repoint_to_witness(base, on_repointed);
+      return choose_witness(0);
     }
     repoint(base, kHandoverApplicationName,
             make_database_source(base, primary ? *primary : request_.database_sources.front()),
-            on_repointed);
+            [this] { respond(false); });
+  }
+
+  /// Takes the longest log that reaches back to the standby's. An added witness can start later.
+  void choose_witness(size_t index) {
+    const std::vector<Member> witnesses = list_witness_sources();
+    const Member witness = witnesses.empty() ? request_.base.witness : witnesses[index];
+    const Task on_chosen = [this, witness] {
+      repoint_to_witness(request_.base, witness, [this] { respond(false); });
+    };
+    if (index + 1 >= witnesses.size()) return on_chosen();
+    auto on_status = [=, this](const Result<HostStatus>& host) {
+      const Lsn needed_lsn = get_segment_start(state_.end_lsn, state_.metadata.segment_bytes);
+      const bool has_log =
+          host && !host->streams.empty() && host->streams.front().start_lsn <= needed_lsn;
+      has_log ? on_chosen() : choose_witness(index + 1);
+    };
+    context_.witnesses.get_host_status(witness, request_.base.stream, context_.timeout / 2,
+                                       session_.guard(keep_alive(on_status)));
   }
 
   /// A primary that restarted from an old disk can have written past the end of the stream's log.
   void compare_with_witness() {
-    const Member* witness = find_member(request_.witness_sources, request_.base.witness.name);
-    if (!witness || request_.commit_lsn <= state_.start_lsn) return respond(true);
-    compare_log(request_.base, *witness, request_.commit_lsn, [this](const Result<bool>& is_equal) {
-      if (!is_equal.has_value()) {
-        const bool has_no_sample = is_equal.error().code == ErrorCode::kLogNotRetained;
-        return has_no_sample ? respond(true) : session_.fail(is_equal.error());
-      }
-      if (*is_equal) return respond(true);
-      session_.fail({ErrorCode::kHistoryDiverged,
-                     fmt::format("its log below {} differs from the witness's, so it has "
-                                 "restarted from an old disk",
-                                 format_lsn(request_.commit_lsn))});
-    });
+    const std::vector<Member> witnesses = list_witness_sources();
+    if (witnesses.empty() || request_.commit_lsn <= state_.start_lsn) return respond(true);
+    compare_log(
+        request_.base, witnesses.front(), request_.commit_lsn,
+        [this](const Result<bool>& is_equal) {
+          if (!is_equal.has_value()) {
+            const bool has_no_sample = is_equal.error().code == ErrorCode::kLogNotRetained;
+            return has_no_sample ? respond(true) : session_.fail(is_equal.error());
+          }
+          if (*is_equal) return respond(true);
+          session_.fail({ErrorCode::kHistoryDiverged,
+                         fmt::format("its log below {} differs from the witness's, so it has "
+                                     "restarted from an old disk",
+                                     format_lsn(request_.commit_lsn))});
+        });
   }
 
   void respond(bool is_complete) {
@@ -313,9 +365,15 @@ class ConfigurationChange final : public Operation<Configuration, void> {
       return finish(make_error(ErrorCode::kWrongIncarnation, "{} has restarted since term={} began",
                                context_.node.name, request_.term));
     }
+    if (has_superseding_witnesses(request_, state_)) return finish({});
+    const bool has_list = get_expected_list(request_, state_).revision > 0;
     if (state_.promised_term == Term{}) {
       // The node is being attached, and has the handover slot, or it was detached.
-      if (state_.is_in_recovery || list_primary_slots(state_).empty()) return finish({});
+      if (state_.is_in_recovery || list_primary_slots(state_).empty() || has_list) {
+        return finish({});
+      }
+    } else if (has_list && !state_.is_in_recovery) {
+      return adopt_witnesses(request_, [this] { finish({}); });
     } else if (state_.required_term != request_.term) {
       return promise_term([this] { refresh_state(kPollInterval, [this] { handle_state(); }); });
     }
@@ -326,7 +384,7 @@ class ConfigurationChange final : public Operation<Configuration, void> {
   }
 
   void start_term() {
-    Statements statements = plan_primary_slots(request_.term, state_);
+    Statements statements = plan_primary_slots(make_witness_list(request_), state_);
     // Patroni promotes the node once its pre_promote hook has returned.
     if (has_external_leader(request_)) return run_statements(statements, [this] { finish({}); });
     if (state_.is_in_recovery) {
@@ -345,11 +403,12 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     // The second test protects the real primary from an address that now leads to it.
     if ((state_.promised_term == Term{} && list_primary_slots(state_).empty()) ||
         state_.incarnation == request_.primary.incarnation ||
-        state_.slots.contains(get_witness_name(request_.term))) {
+        !list_term_slots(state_, request_.term).empty()) {
       return finish({});
     }
     if (has_external_leader(request_)) return publish_witness();
-    verify_history([this] { repoint_to_witness(request_, [this] { accept_standby(); }); });
+    verify_history(
+        [this] { repoint_to_witness(request_, request_.witness, [this] { accept_standby(); }); });
   }
 
   /// A standby's promised term records that it was verified.
@@ -383,7 +442,7 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     auto on_published = session_.guard(keep_alive([this](const Status& status) {
       status ? verify_history([this] { accept_standby(); }) : session_.fail(status.error());
     }));
-    read_witness_address(request_, [this, on_published](const std::string& address) {
+    read_witness_address(request_.witness, [this, on_published](const std::string& address) {
       publish_witness_member(context_.registry, request_, address, on_published);
     });
   }
@@ -403,6 +462,35 @@ class ConfigurationChange final : public Operation<Configuration, void> {
                                           {.foreign_timeline = state_.newest_metadata.timeline}},
                             context_.timeout, [](const Result<EmptyResponse>&) {});
     run_statements(plan_shutdown(state_), [this] { finish({}); });
+  }
+};
+
+class WitnessFence final : public Operation<Configuration, FenceWitnessesResponse> {
+  using Operation::Operation;
+
+  void handle_state() override {
+    if (const Status status = check_primary(); !status) return session_.fail(status.error());
+    // A witness forwards all that it has stored, so the barrier follows all WAL that was sent.
+    adopt_witnesses(request_, [this] {
+      write_end_record(request_.term,
+                       [this](Lsn end_lsn) { finish(FenceWitnessesResponse{end_lsn}); });
+    });
+  }
+
+  Status check_primary() const {
+    RETURN_IF_ERROR(check_claim(request_, request_.term, state_));
+    if (state_.incarnation != request_.primary.incarnation) {
+      return make_error(ErrorCode::kWrongIncarnation, "{} has restarted since term={} began",
+                        context_.node.name, request_.term);
+    }
+    if (state_.is_in_recovery || state_.required_term != request_.term) {
+      return make_error(ErrorCode::kUnavailable, "commits on {} wait for no witness of term={}",
+                        context_.node.name, request_.term);
+    }
+    if (!has_superseding_witnesses(request_, state_)) return {};
+    return make_error(ErrorCode::kConflict, "{} has adopted other witnesses than revision={}: {}",
+                      context_.node.name, request_.revision,
+                      format_witness_list(state_.promised_list));
   }
 };
 
@@ -426,6 +514,11 @@ void run_synchronize(const OperationContext& context, const Synchronize& request
 void run_apply_configuration(const OperationContext& context, const Configuration& configuration,
                              Callback<void> on_done) {
   std::make_shared<ConfigurationChange>(context, configuration, std::move(on_done))->start();
+}
+
+void run_fence_witnesses(const OperationContext& context, const Configuration& configuration,
+                         Callback<FenceWitnessesResponse> on_done) {
+  std::make_shared<WitnessFence>(context, configuration, std::move(on_done))->start();
 }
 
 }  // namespace walwitness::postgres

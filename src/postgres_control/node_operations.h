@@ -24,5 +24,7 @@ void run_synchronize(const OperationContext& context, const Synchronize& request
                      Callback<SynchronizeResponse> on_done);
 void run_apply_configuration(const OperationContext& context, const Configuration& configuration,
                              Callback<void> on_done);
+void run_fence_witnesses(const OperationContext& context, const Configuration& configuration,
+                         Callback<FenceWitnessesResponse> on_done);
 
 }  // namespace walwitness::postgres

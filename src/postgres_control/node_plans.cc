@@ -12,9 +12,6 @@
 namespace walwitness::postgres {
 namespace {
 
-/// A witness needs one to stream, and one to check the incarnation.
-constexpr uint64_t kReservedSenderCount = 2;
-
 /// Joins statements into one query, to save round trips.
 Statements join_statements(const Statements& statements) {
   if (statements.empty()) return {};
@@ -27,24 +24,41 @@ bool has_same_server(const std::string& left_conninfo, const std::string& right_
   return left["host"] == right["host"] && left["port"] == right["port"];
 }
 
-/// Leaves `slot` as the only one of the node's primary slots.
-Statements replace_primary_slots(const std::string& slot, const NodeState& state) {
+/// Returns the valid slot that keeps the most WAL, or an empty string.
+std::string find_oldest_slot(const NodeState& state) {
+  std::string oldest_name;
+  for (const auto& [name, lsn] : state.slots) {
+    if (lsn != Lsn{} && (oldest_name.empty() || lsn < state.slots.at(oldest_name))) {
+      oldest_name = name;
+    }
+  }
+  return oldest_name;
+}
+
+/// Leaves `slots` as the node's only primary slots.
+Statements replace_primary_slots(const std::vector<std::string>& slots, const NodeState& state) {
   Statements statements;
   for (const std::string& name : list_primary_slots(state)) {
-    if (name != slot) statements.push_back(make_drop_slot_statement(name));
+    if (std::ranges::count(slots, name) == 0) statements.push_back(make_drop_slot_statement(name));
   }
-  const auto existing = state.slots.find(slot);
-  if (existing != state.slots.end() && existing->second != Lsn{}) return statements;
-  const auto retention = state.slots.find(std::string(kRetentionSlotName));
-  if (state.free_slot_count == 0 && existing == state.slots.end() &&
-      retention != state.slots.end() && retention->second != Lsn{}) {
-    // Clients have taken every other slot. The retention slot keeps the WAL meanwhile.
-    statements.push_back(make_create_slot_statement(slot, kRetentionSlotName));
-    return statements;
-  }
-  statements.insert(statements.begin(), make_create_slot_statement(slot, find_newest_slot(state)));
-  if (existing != state.slots.end()) {
-    statements.insert(statements.begin(), make_drop_slot_statement(slot));
+  for (const std::string& slot : slots) {
+    const auto existing = state.slots.find(slot);
+    if (existing != state.slots.end() && existing->second != Lsn{}) continue;
+    const auto retention = state.slots.find(std::string(kRetentionSlotName));
+    if (state.free_slot_count == 0 && existing == state.slots.end() &&
+        retention != state.slots.end() && retention->second != Lsn{}) {
+      // Clients have taken every other slot. The retention slot keeps the WAL meanwhile.
+      statements.push_back(make_create_slot_statement(slot, kRetentionSlotName));
+      continue;
+    }
+    // An added witness resumes where its copy of the owner's log ended, some time ago.
+    const bool is_added = decode_witness_name(slot).revision > 0;
+    statements.insert(statements.begin(),
+                      make_create_slot_statement(
+                          slot, is_added ? find_oldest_slot(state) : find_newest_slot(state)));
+    if (existing != state.slots.end()) {
+      statements.insert(statements.begin(), make_drop_slot_statement(slot));
+    }
   }
   return statements;
 }
@@ -72,7 +86,7 @@ Status check_claim(const Configuration& configuration, Term term, const NodeStat
   Term known_term = state.promised_term;
   // A primary that is still being attached records its term only in its slot.
   for (const auto& [name, lsn] : state.slots) {
-    known_term = std::max(known_term, parse_witness_name(name));
+    known_term = std::max(known_term, Term{decode_witness_name(name).term});
   }
   if (known_term <= term) return {};
   return make_error(ErrorCode::kStaleTerm, "term={} is over: the node has promised term={}", term,
@@ -87,13 +101,13 @@ Statements plan_promise(Term term, const NodeState& state) {
 
 Statements plan_handover(const NodeState& state) {
   if (state.is_in_recovery && list_primary_slots(state).empty()) return {};
-  return join_statements(replace_primary_slots(std::string(kHandoverSlotName), state));
+  return join_statements(replace_primary_slots({std::string(kHandoverSlotName)}, state));
 }
 
-Statements plan_primary_slots(Term term, const NodeState& state) {
-  Statements statements = replace_primary_slots(get_witness_name(term), state);
+Statements plan_primary_slots(const WitnessList& witnesses, const NodeState& state) {
+  Statements statements = replace_primary_slots(witnesses.names, state);
   // Once the term's slot exists, the witness may be creating the retention slot.
-  if (!state.slots.contains(get_witness_name(term)) &&
+  if (list_term_slots(state, witnesses.term).empty() &&
       !state.slots.contains(std::string(kRetentionSlotName)) && state.free_slot_count > 1) {
     statements.insert(statements.begin(), make_create_slot_statement(kRetentionSlotName));
   }
@@ -101,12 +115,13 @@ Statements plan_primary_slots(Term term, const NodeState& state) {
 }
 
 Statements plan_sender_eviction(const NodeState& state) {
-  if (!state.is_attached() || state.available_sender_count >= kReservedSenderCount) return {};
+  const uint64_t reserved_count =
+      kWitnessSenderCount * std::max<uint64_t>(state.required_list.names.size(), 1);
+  if (!state.is_attached() || state.available_sender_count >= reserved_count) return {};
   return {fmt::format(R"(SELECT pg_terminate_backend(pid) FROM (
       SELECT pid FROM pg_stat_replication WHERE NOT starts_with(application_name, {})
       ORDER BY backend_start DESC LIMIT {}) AS newest)",
-                      quote_literal(kNamePrefix),
-                      kReservedSenderCount - state.available_sender_count)};
+                      quote_literal(kNamePrefix), reserved_count - state.available_sender_count)};
 }
 
 Statements plan_slot_removal(const NodeState& state) {

@@ -6,6 +6,9 @@
 /// I/O. Every plan is safe to interrupt after any statement, and to derive again from the result.
 namespace walwitness::postgres {
 
+/// A witness needs one WAL sender to stream, and one to check the incarnation.
+inline constexpr uint64_t kWitnessSenderCount = 2;
+
 /// Each element is one query.
 using Statements = std::vector<std::string>;
 
@@ -29,8 +32,8 @@ Status check_claim(const Configuration& configuration, Term term, const NodeStat
 Statements plan_promise(Term term, const NodeState& state);
 /// Removes the slots through which a witness can acknowledge, and keeps the WAL that they held.
 Statements plan_handover(const NodeState& state);
-/// Creates the slots of an active term's primary, and removes the others.
-Statements plan_primary_slots(Term term, const NodeState& state);
+/// Creates the slots of an active term's primary for `witnesses`, and removes the others.
+Statements plan_primary_slots(const WitnessList& witnesses, const NodeState& state);
 /// Ends the newest WAL senders of other clients, if they leave too few for a witness.
 Statements plan_sender_eviction(const NodeState& state);
 /// Drops every slot that has kNamePrefix.

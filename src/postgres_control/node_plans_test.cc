@@ -119,12 +119,12 @@ TEST(ClaimTest, RefusesAnotherDatabaseAndATermBelowASettingOrASlot) {
 
 TEST(SlotPlanTest, CopiesASlotBeforeDroppingIt) {
   NodeState state = make_primary(kForkLsn);
-  EXPECT_THAT(plan_primary_slots(Term{3}, state), IsEmpty());
+  EXPECT_THAT(plan_primary_slots({Term{3}, 0, {"walwitness_3"}}, state), IsEmpty());
   EXPECT_THAT(plan_handover(state),
               ElementsAre(make_create_slot_statement(kHandoverSlotName, "walwitness_3") + "; " +
                           make_drop_slot_statement("walwitness_3")));
   state.slots["walwitness_3"] = Lsn{};
-  EXPECT_THAT(plan_primary_slots(Term{3}, state),
+  EXPECT_THAT(plan_primary_slots({Term{3}, 0, {"walwitness_3"}}, state),
               ElementsAre(make_drop_slot_statement("walwitness_3") + "; " +
                           make_create_slot_statement("walwitness_3")));
 }

@@ -124,7 +124,7 @@ void NodeSession::release() {
   if (is_node_stopping_) {
     pool_.idle_connections_.erase(options_.address);
   } else if (connection_ && connection_->is_idle() && !connection_->has_failed() &&
-             !is_wal_sender_) {
+             !is_wal_sender_ && !should_close_) {
     if (holds_lock_) connection_->execute(std::string(get_unlock_statements()), [](const auto&) {});
     pool_.store_connection(options_, std::move(connection_));
   }

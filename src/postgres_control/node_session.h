@@ -24,6 +24,8 @@ class NodeSession {
   void lock_and_read_state(std::function<void(const NodeState&)> on_state);
   void run_after(Duration delay, Task task);
   Duration get_remaining_time() const;
+  /// Makes the next session use a new connection.
+  void close_at_end() { should_close_ = true; }
 
   /// Returns a callable that forwards to `function` while the session lasts.
   template <typename Function>
@@ -60,6 +62,7 @@ class NodeSession {
   /// shutdown waits for every session.
   bool is_wal_sender_ = false;
   bool is_node_stopping_ = false;
+  bool should_close_ = false;
   std::unique_ptr<Timer> timeout_timer_;
   std::unique_ptr<Timer> delay_timer_;
   Lifetime lifetime_;

@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "controller/database_driver.h"
 #include "postgres/naming.h"
-#include "postgres/primary_settings.h"
 #include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
@@ -51,8 +50,9 @@ SELECT is_standby,
      ORDER BY seqno DESC LIMIT 1),
   (SELECT string_agg(slot_name || ' ' || coalesce(restart_lsn, '0/0'), ' ')
      FROM pg_replication_slots WHERE starts_with(slot_name, 'walwitness_')),
-  (SELECT max(coalesce(reply_time, backend_start)) FROM pg_stat_replication
-     WHERE application_name = current_setting('synchronous_standby_names')),
+  (SELECT string_agg(coalesce(reply_time, backend_start)::text, ' ' ORDER BY pid)
+     FROM pg_stat_replication
+     WHERE application_name ~ '^walwitness_[0-9]' AND sync_priority > 0),
   current_setting('primary_conninfo'), current_setting('primary_slot_name'),
   is_standby AND current_setting('recovery_min_apply_delay') <> '0',
   (SELECT wait_event_type FROM startup), (SELECT wait_event FROM startup),
@@ -105,9 +105,11 @@ Result<std::map<std::string, Lsn>> parse_slots(const std::string& text) {
 bool has_followed_successor(const Configuration& configuration, const NodeState& state) {
   const History& history = configuration.history;
   const std::vector<std::string> slots = list_primary_slots(state);
-  if (!state.is_in_recovery || slots.size() != 1) return false;
+  if (!state.is_in_recovery || slots.empty()) return false;
+  const Term term{decode_witness_name(slots.front()).term};
+  if (list_term_slots(state, term) != slots) return false;
   // A term that stored no log is not listed, and its successor can have reused its timeline ID.
-  const auto entry = std::ranges::find(history, parse_witness_name(slots.front()), &Timeline::term);
+  const auto entry = std::ranges::find(history, term, &Timeline::term);
   if (entry == history.end() || std::next(entry) == history.end()) return false;
   return get_timeline_at(state.metadata, state.replay_lsn).begin_lsn >= std::next(entry)->start_lsn;
 }
@@ -175,8 +177,12 @@ Result<NodeState> parse_state(const PqResult& result) {
     ASSIGN_OR_RETURN(const Lsn lsn, parse_segment_start(oldest_segment, common.segment_bytes));
     state.start_lsn = std::min(lsn, state.end_lsn);
   }
-  state.required_term = parse_synchronous_term(take_column());
-  state.promised_term = std::max(state.required_term, parse_synchronous_term(take_column()));
+  state.required_list = parse_witness_list(take_column());
+  state.promised_list =
+      std::ranges::max(state.required_list, parse_witness_list(take_column()), {},
+                       [](const WitnessList& list) { return std::pair(list.term, list.revision); });
+  state.required_term = state.required_list.term;
+  state.promised_term = state.promised_list.term;
   ASSIGN_OR_RETURN(state.slots, parse_slots(take_column()));
   state.witness_reply_time = take_column();
   state.primary_conninfo = take_column();
@@ -239,16 +245,18 @@ bool may_hold_dropped_log(const Configuration& configuration, const NodeState& s
          get_timeline_at(state.metadata, state.end_lsn).begin_lsn < loss_lsn;
 }
 
-Term parse_witness_name(std::string_view name) {
-  if (!name.starts_with(kNamePrefix)) return {};
-  return Term{parse_unsigned("term", name.substr(kNamePrefix.size())).value_or(0)};
-}
-
 std::vector<std::string> list_primary_slots(const NodeState& state) {
   std::vector<std::string> names;
   for (const auto& [name, restart_lsn] : state.slots) {
-    if (name == kHandoverSlotName || parse_witness_name(name) != Term{}) names.push_back(name);
+    if (name == kHandoverSlotName || decode_witness_name(name).term != 0) names.push_back(name);
   }
+  return names;
+}
+
+std::vector<std::string> list_term_slots(const NodeState& state, Term term) {
+  std::vector<std::string> names = list_primary_slots(state);
+  std::erase_if(names,
+                [&](const auto& name) { return decode_witness_name(name).term != term.value; });
   return names;
 }
 
@@ -292,11 +300,13 @@ std::string describe_divergence(const Configuration& configuration, NodeState st
 DatabaseStatus make_database_status(const Configuration& configuration, const std::string& name,
                                     const NodeState& state) {
   const History& history = configuration.history;
-  const auto slot = state.slots.find(get_witness_name(configuration.term));
-  const bool has_applied_term = !state.is_in_recovery && slot != state.slots.end();
+  const bool has_applied_term =
+      !state.is_in_recovery && !list_term_slots(state, configuration.term).empty();
   // Only log that came from a witness is known to be committed.
   Lsn commit_lsn = history.empty() ? Lsn{} : history.back().start_lsn;
-  if (has_applied_term) commit_lsn = std::max(commit_lsn, slot->second);
+  for (const std::string& slot : list_term_slots(state, configuration.term)) {
+    if (has_applied_term) commit_lsn = std::max(commit_lsn, state.slots.at(slot));
+  }
   if (state.is_in_recovery && state.primary_slot_name == get_slot_name(name)) commit_lsn = kMaxLsn;
   DatabaseStatus status{
       .name = name,

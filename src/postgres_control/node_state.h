@@ -2,6 +2,7 @@
 
 #include "postgres/cluster_metadata.h"
 #include "postgres/pq_connection.h"
+#include "postgres/witness_list.h"
 #include "protocol/status_messages.h"
 
 namespace walwitness::postgres {
@@ -32,12 +33,15 @@ struct NodeState {
   Term required_term;
   /// The same, but it includes a value in the configuration files that is not loaded yet.
   Term promised_term;
+  /// The values that the two terms come from.
+  WitnessList required_list;
+  WitnessList promised_list;
   /// restart_lsn of each slot that has kNamePrefix. 0 for an invalidated slot.
   std::map<std::string, Lsn> slots;
   uint64_t free_slot_count = 0;
   /// max_wal_senders, less those of clients other than walwitness.
   uint64_t available_sender_count = 0;
-  /// Changes with each status message from the witness of required_term. Empty without one.
+  /// Changes with each status message from a witness in required_list. Empty without one.
   std::string witness_reply_time;
   /// Can contain a password.
   std::string primary_conninfo;
@@ -74,12 +78,11 @@ bool has_replayed(const NodeState& state, Lsn record_end_lsn);
 /// timeline cannot show that until it has fetched the new history file.
 bool may_hold_dropped_log(const Configuration& configuration, const NodeState& state);
 
-/// Returns the term in a name from get_witness_name, or 0 for any other text.
-Term parse_witness_name(std::string_view name);
-
 /// Returns the slots of terms and the handover slot. Only a primary or a former primary has any.
 std::vector<std::string> list_primary_slots(const NodeState& state);
-/// Returns the one of those slots that has advanced furthest, or an empty string if none is valid.
+/// Returns those that belong to the witnesses of `term`.
+std::vector<std::string> list_term_slots(const NodeState& state, Term term);
+/// Returns the primary slot that has advanced furthest, or an empty string if none is valid.
 std::string find_newest_slot(const NodeState& state);
 
 /// Returns why a node that is not configuration.primary may hold log outside the stream's history,
@@ -88,7 +91,7 @@ std::string describe_divergence(const NodeState& state);
 /// The same, but it accepts a former primary that Patroni had no need to rewind.
 std::string describe_divergence(const Configuration& configuration, NodeState state);
 
-/// Sets every field but witness_silence.
+/// Sets every field but witness_silence and those about mirrors.
 DatabaseStatus make_database_status(const Configuration& configuration, const std::string& name,
                                     const NodeState& state);
 

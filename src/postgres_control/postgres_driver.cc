@@ -6,6 +6,7 @@
 #include "postgres_control/postgres_rules.h"
 #include "postgres_control/readiness_check.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/witness_plans.h"
 #include "registry/schema.h"
 
 namespace walwitness::postgres {
@@ -40,10 +41,17 @@ class PostgresDriver final : public DatabaseDriver {
       DatabaseStatus status = make_database_status(configuration, node.name, state);
       status.newest_timeline = state.newest_metadata.timeline;
       status.has_archive = state.has_archive;
-      if (status.is_serving_primary) {
-        status.witness_silence = measure_silence(configuration.stream, state.witness_reply_time);
-      }
-      session.finish(on_done, std::move(status));
+      if (!status.is_serving_primary) return session.finish(on_done, std::move(status));
+      status.witness_silence = measure_silence(configuration.stream, state.witness_reply_time);
+      session.run_query(
+          std::string(get_module_query()), [=, &session](const PqResult& result) mutable {
+            const ModuleState module = parse_module_state(result);
+            status.mirror_problem = describe_mirror_problem(configuration, state, module);
+            status.supports_mirrors = status.mirror_problem.empty();
+            // The session can predate the module, or the file that has replaced it.
+            if (module.is_loaded && module.outdated_processes != "") session.close_at_end();
+            session.finish(on_done, std::move(status));
+          });
     });
   }
 
@@ -61,6 +69,12 @@ class PostgresDriver final : public DatabaseDriver {
                            Callback<void> on_done) override {
     run_apply_configuration(open_session(configuration, node, timeout, on_done), configuration,
                             on_done);
+  }
+
+  void fence_witnesses(const Configuration& configuration, Duration timeout,
+                       Callback<FenceWitnessesResponse> on_done) override {
+    run_fence_witnesses(open_session(configuration, configuration.primary, timeout, on_done),
+                        configuration, on_done);
   }
 
   void request_resync(const Member& node, const Configuration& configuration, bool, Duration,

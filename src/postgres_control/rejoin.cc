@@ -158,7 +158,8 @@ class Rejoin {
   Status check_directory() const {
     if (directory_.is_empty()) return {};
     const std::string path = directory_.get_path();
-    if (std::ranges::count(directory_.list_slots(), get_witness_name(active_.term)) > 0) {
+    const auto get_term = [](const auto& slot) { return Term{decode_witness_name(slot).term}; };
+    if (std::ranges::count(directory_.list_slots(), active_.term, get_term) > 0) {
       return make_error(ErrorCode::kInvalidArgument, "{} belongs to the primary, {}", path,
                         active_.primary.name);
     }

@@ -11,8 +11,12 @@ constexpr int kMaxListedCount = 8;
 /// A parallel worker loads its leader's libraries after it has connected.
 constexpr int kWorkerStartMs = 1000;
 
-/// By index of the status array: the start time of the last process that had the module.
-TimestampTz* covered_start_times = nullptr;
+/// By index of the status array: the last process that was seen to have a module.
+struct KnownModule {
+  TimestampTz start_time;
+  uint64 inode;
+};
+KnownModule* known_modules = nullptr;
 
 /// This system and Patroni manage the server over connections that touch no user data.
 bool can_access_data(const volatile PgBackendStatus& entry) {
@@ -48,6 +52,19 @@ uint64 read_module_inode(pid_t pid) {
   return is_running ? inode : kNoProcess;
 }
 
+uint64 get_module_inode(int index, const volatile PgBackendStatus& entry) {
+  if (known_modules == nullptr) {
+    known_modules = static_cast<KnownModule*>(MemoryContextAllocZero(
+        TopMemoryContext, static_cast<size_t>(MaxBackends) * sizeof(KnownModule)));
+  }
+  const TimestampTz start_time = entry.st_proc_start_timestamp;
+  KnownModule& known = known_modules[index];
+  if (known.start_time != start_time || known.inode == kNoModule) {
+    known = {start_time, read_module_inode(entry.st_procpid)};
+  }
+  return known.inode;
+}
+
 /// Returns the PIDs of the first processes for which `is_listed(index, entry)` holds.
 template <typename Predicate>
 const char* list_processes(Predicate is_listed) {
@@ -67,23 +84,15 @@ const char* list_processes(Predicate is_listed) {
 }  // namespace
 
 const char* list_uncovered_processes() {
-  if (covered_start_times == nullptr) {
-    covered_start_times = static_cast<TimestampTz*>(MemoryContextAllocZero(
-        TopMemoryContext, static_cast<size_t>(MaxBackends) * sizeof(TimestampTz)));
-  }
   return list_processes([](int index, const volatile PgBackendStatus& entry) {
-    const TimestampTz start_time = entry.st_proc_start_timestamp;
-    if (start_time == covered_start_times[index] || !can_access_data(entry)) return false;
-    if (read_module_inode(entry.st_procpid) == kNoModule) return true;
-    covered_start_times[index] = start_time;
-    return false;
+    return can_access_data(entry) && get_module_inode(index, entry) == kNoModule;
   });
 }
 
 const char* list_outdated_processes() {
   const uint64 own_inode = read_module_inode(MyProcPid);
-  return list_processes([own_inode](int /*index*/, const volatile PgBackendStatus& entry) {
-    const uint64 inode = read_module_inode(entry.st_procpid);
+  return list_processes([own_inode](int index, const volatile PgBackendStatus& entry) {
+    const uint64 inode = get_module_inode(index, entry);
     return inode != own_inode && inode != kNoModule && inode != kNoProcess;
   });
 }
