@@ -60,7 +60,8 @@ class PostgresStreamAdapter final : public StreamAdapter {
 
   void handle_state_change() override {
     cluster_.reload_metadata();
-    const bool is_serving = stream_.get_role() == WitnessRole::kServing;
+    const bool is_serving =
+        stream_.get_role() == WitnessRole::kServing && !cluster_.get_own_name().empty();
     if (link_ && !(is_serving && link_->matches_configuration())) link_.reset();
     if (is_serving && !link_) {
       link_ = std::make_unique<PrimaryLink>(cluster_, options_.password_file);
@@ -87,7 +88,10 @@ class PostgresStreamAdapter final : public StreamAdapter {
     if (!has_space_for_promotions(stream_.get_adapter_metadata())) {
       return "the timeline history is near the limit of a witness; pg_upgrade starts a new one";
     }
-    return link_ ? link_->get_unprotected_reason() : "the witness is sealed for a reconfiguration";
+    if (link_) return link_->get_unprotected_reason();
+    // A joining or leaving witness leaves the primary's checks to a counted one.
+    if (stream_.get_role() == WitnessRole::kServing) return "";
+    return "the witness is sealed for a reconfiguration";
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "postgres/module_protocol.h"
+#include "postgres/naming.h"
 #include "witness/slot_table.h"
 
 namespace walwitness::postgres {
@@ -23,6 +24,13 @@ void ClusterView::reload_metadata() {
 Status ClusterView::check_session(SessionKind kind) const {
   const Configuration& configuration = stream_.get_configuration();
   return stream_.check_session(kind, configuration.system_id, configuration.term);
+}
+
+std::string ClusterView::get_own_name() const {
+  const Configuration& configuration = stream_.get_configuration();
+  const Member* member = find_witness(configuration, stream_.get_host_name());
+  if (!member || member->state != WitnessState::kCounted) return "";
+  return get_witness_name(configuration.term, member->added_revision);
 }
 
 bool ClusterView::is_stale_and_sealed() const {
@@ -53,7 +61,7 @@ Status ClusterView::check_serving() const {
 
 bool ClusterView::is_transient(const Error& error) const {
   const WitnessRole role = stream_.get_role();
-  if (error.code == ErrorCode::kUnavailable) return true;
+  if (error.code == ErrorCode::kUnavailable) return role != WitnessRole::kServing || !is_mirror();
   if (error.code == ErrorCode::kStaleTerm) return role != WitnessRole::kRetired;
   return error.code == ErrorCode::kNotFound && role == WitnessRole::kSealed;
 }
@@ -85,7 +93,7 @@ void ClusterView::set_replica_feedback(const std::string& replica, Feedback feed
 Feedback ClusterView::collect_replica_feedback() {
   std::erase_if(replica_feedback_, [&](const auto& entry) {
     const Slot* slot = find_slot(stream_.get_durable_slots(), entry.first);
-    return !slot || slot->state != SlotState::kActive;
+    return is_mirror() || !slot || slot->state != SlotState::kActive;
   });
   Feedback merged;
   for (const auto& [replica, feedback] : replica_feedback_) {

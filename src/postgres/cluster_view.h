@@ -24,6 +24,15 @@ class ClusterView {
   AdapterStream& get_stream() const { return stream_; }
   const std::string& get_name() const { return stream_.get_configuration().stream; }
 
+  /// Returns true if this witness is listed, but another one feeds the standbys.
+  bool is_mirror() const {
+    return find_member(stream_.get_configuration().mirrors, stream_.get_host_name()) != nullptr;
+  }
+
+  /// Returns this witness's application_name and slot on the primary, or an empty string unless it
+  /// is counted.
+  std::string get_own_name() const;
+
   /// Follows a change of the stream's adapter metadata.
   void reload_metadata();
   /// Holds an error until the stream has valid metadata.

@@ -51,6 +51,7 @@ inline constexpr Setting kRequireModuleSetting{"require_module", "on"};
 
 std::string get_setting(const Configuration& configuration, const Setting& setting);
 bool is_module_required(const Configuration& configuration);
+uint64_t get_primary_retention(const Configuration& configuration);
 std::string get_standby_user(const Configuration& configuration);
 
 /// Checks the values of the settings above, and that the nodes have distinct slot names.

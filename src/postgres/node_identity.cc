@@ -109,9 +109,6 @@ PqOptions make_node_options(const Configuration& configuration, const Member& no
   options.parameters["replication"] = "true";
   // Until this timeout, a half-open connection holds the slot and blocks a shutdown.
   options.parameters["options"] = "-c wal_sender_timeout=5s";
-  if (purpose == ConnectionPurpose::kAcknowledge) {
-    options.parameters["application_name"] = get_witness_name(configuration.term);
-  }
   return options;
 }
 

@@ -6,7 +6,7 @@
 
 namespace walwitness::postgres {
 
-enum class ConnectionPurpose : uint8_t { kAcknowledge, kReadLog, kMonitor, kCheckIncarnation };
+enum class ConnectionPurpose : uint8_t { kReadLog, kMonitor, kCheckIncarnation };
 
 /// Returns the options of a witness's connection to `node`. `password_file` may be empty.
 PqOptions make_node_options(const Configuration& configuration, const Member& node,

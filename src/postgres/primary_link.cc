@@ -27,7 +27,7 @@ bool is_same_target(const PqOptions& left, const PqOptions& right) {
 PrimaryLink::PrimaryLink(ClusterView& cluster, const std::string& password_file)
     : cluster_(cluster),
       password_file_(password_file),
-      receiver_options_(make_options(ConnectionPurpose::kAcknowledge)),
+      receiver_options_(make_receiver_options()),
       monitor_options_(make_options(ConnectionPurpose::kMonitor)),
       retry_timer_(cluster.get_stream().get_loop().create_timer([this] { start_receiver(); })),
       outage_time_(cluster.get_stream().get_loop().get_time()) {
@@ -39,8 +39,14 @@ PqOptions PrimaryLink::make_options(ConnectionPurpose purpose) const {
   return make_node_options(configuration, configuration.primary, password_file_, purpose);
 }
 
+PqOptions PrimaryLink::make_receiver_options() const {
+  PqOptions options = make_options(ConnectionPurpose::kReadLog);
+  options.parameters["application_name"] = cluster_.get_own_name();
+  return options;
+}
+
 bool PrimaryLink::matches_configuration() const {
-  return is_same_target(receiver_options_, make_options(ConnectionPurpose::kAcknowledge)) &&
+  return is_same_target(receiver_options_, make_receiver_options()) &&
          is_same_target(monitor_options_, make_options(ConnectionPurpose::kMonitor));
 }
 

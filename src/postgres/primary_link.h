@@ -19,6 +19,7 @@ class PrimaryLink {
 
  private:
   PqOptions make_options(ConnectionPurpose purpose) const;
+  PqOptions make_receiver_options() const;
   void start_receiver();
   void handle_receiver_end(const Error& error);
 

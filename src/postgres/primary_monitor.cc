@@ -15,16 +15,11 @@ constexpr Duration kCheckTimeout = std::chrono::seconds(10);
 /// The first check can precede the reload of the other sessions, and the flush of their commits.
 constexpr int kRequiredCheckCount = 2;
 
-uint64_t get_retention_limit(const Configuration& configuration) {
-  return parse_size(get_setting(configuration, kPrimaryRetentionSetting))
-      .value_or(*parse_size(kPrimaryRetentionSetting.default_value));
-}
-
 /// Keeps `slot` at the SQL expression `lsn` while the condition `is_needed` holds. The slot is
-/// created only beside the acknowledging slot of `term`, so that a witness does not undo the
+/// created only beside the slot of `witness_name`, so that a witness does not undo the
 /// cleanup of a node that was detached or demoted.
-std::string build_slot_commands(std::string_view slot, std::string_view is_needed, Term term,
-                                std::string_view lsn) {
+std::string build_slot_commands(std::string_view slot, std::string_view is_needed,
+                                std::string_view witness_name, std::string_view lsn) {
   return fmt::format(
       R"(SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
            WHERE slot_name = '{0}' AND (restart_lsn IS NULL OR wal_status = 'lost' OR NOT ({3}));
@@ -34,13 +29,26 @@ std::string build_slot_commands(std::string_view slot, std::string_view is_neede
          SELECT pg_replication_slot_advance(slot_name, lsn)
            FROM pg_replication_slots, (SELECT ({2})::pg_lsn) AS target (lsn)
            WHERE slot_name = '{0}' AND restart_lsn < lsn;)",
-      slot, get_witness_name(term), lsn, is_needed);
+      slot, witness_name, lsn, is_needed);
+}
+
+/// Commits continue without a disconnected witness, so until a controller removes it, its slot
+/// would fill the primary's disk. So would the slots that it advances, if it is the owner.
+std::string build_limit_command(Lsn limit_lsn) {
+  return fmt::format(
+      R"(SELECT pg_replication_slot_advance(slot_name, '{0}') FROM pg_replication_slots
+           WHERE starts_with(slot_name, '{1}') AND NOT active AND restart_lsn < '{0}' AND EXISTS (
+             SELECT FROM pg_replication_slots WHERE slot_name ~ '^{1}[0-9]' AND NOT active);)",
+      format_lsn(limit_lsn), kNamePrefix);
 }
 
 }  // namespace
 
 PrimaryMonitor::PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_answered)
-    : cluster_(cluster), options_(std::move(options)), on_answered_(std::move(on_answered)) {
+    : cluster_(cluster),
+      witness_name_(cluster.get_own_name()),
+      options_(std::move(options)),
+      on_answered_(std::move(on_answered)) {
   start_check();
 }
 
@@ -66,15 +74,15 @@ void PrimaryMonitor::start_check() {
   connection_->execute(build_retention_commands(), [this](const Result<PqResult>& result) {
     retention_error_ = result ? std::nullopt : std::optional(result.error());
   });
-  connection_->execute(get_settings_query(), {get_witness_name(stream.get_configuration().term)},
+  connection_->execute(get_settings_query(), {witness_name_},
                        [this](const Result<PqResult>& result) { finish_check(result); });
 }
 
 std::string PrimaryMonitor::build_retention_commands() const {
   const AdapterStream& stream = cluster_.get_stream();
   const Lsn limit_lsn{stream.get_commit_lsn() -
-                      Lsn{get_retention_limit(stream.get_configuration())}};
-  const Term term = stream.get_configuration().term;
+                      Lsn{get_primary_retention(stream.get_configuration())}};
+  if (cluster_.is_mirror()) return build_limit_command(limit_lsn);
   const std::string is_listed =
       fmt::format("coalesce(current_setting('synchronized_standby_slots', true), '') ~ '{}'",
                   kConfirmedSlotName);
@@ -86,8 +94,9 @@ std::string PrimaryMonitor::build_retention_commands() const {
            CASE WHEN checkpoint_lsn < {} THEN redo_lsn ELSE '0/0' END))
          FROM pg_control_checkpoint())",
       format_lsn(limit_lsn), format_lsn(cluster_.get_standby_floor_lsn()), commit_lsn);
-  return build_slot_commands(kRetentionSlotName, "true", term, retained_lsn) +
-         build_slot_commands(kConfirmedSlotName, is_listed, term, commit_lsn);
+  return build_slot_commands(kRetentionSlotName, "true", witness_name_, retained_lsn) +
+         build_slot_commands(kConfirmedSlotName, is_listed, witness_name_, commit_lsn) +
+         build_limit_command(limit_lsn);
 }
 
 void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
@@ -105,11 +114,10 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   if (settings->module_enforce.empty()) {
     term_exchange_.reset();
   } else if (!term_exchange_ || term_exchange_->has_stopped()) {
-    term_exchange_ = std::make_unique<TermExchange>(cluster_.get_stream(), options_);
+    term_exchange_ = std::make_unique<TermExchange>(cluster_.get_stream(), witness_name_, options_);
   }
   std::vector<std::string> problems =
-      list_setting_problems(*settings, get_witness_name(configuration.term),
-                            get_setting(configuration, kRequireModuleSetting) != "off");
+      list_setting_problems(*settings, configuration, witness_name_);
   if (retention_error_) {
     problems.push_back(fmt::format("slot {} does not keep WAL for the standbys: {}",
                                    kRetentionSlotName, retention_error_->message));

@@ -34,6 +34,7 @@ class PrimaryMonitor {
   void set_problems(std::string problems);
 
   ClusterView& cluster_;
+  const std::string witness_name_;
   const PqOptions options_;
   Task on_answered_;
   std::unique_ptr<PqConnection> connection_;

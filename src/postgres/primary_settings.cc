@@ -1,12 +1,13 @@
 #include "postgres/primary_settings.h"
 
+#include <algorithm>
 #include <array>
-#include <regex>
 
 #include "base/check.h"
 #include "postgres/cluster_metadata.h"
 #include "postgres/module_protocol.h"
 #include "postgres/naming.h"
+#include "postgres/witness_list.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -16,8 +17,6 @@ constexpr uint64_t kMaxMajorVersion = 18;
 /// Earlier minor versions can skip the synchronous wait just after a server start.
 constexpr auto kMinVersionNumbers = std::to_array<uint64_t>({150013, 160009, 170005});
 constexpr uint64_t kMinorVersionRange = 10000;
-/// std::regex recurses once per character.
-constexpr size_t kMaxNamesBytes = 256;
 
 }  // namespace
 
@@ -38,7 +37,13 @@ std::string get_settings_query() {
       CASE WHEN current_setting('walwitness.version', true) <> ''
         THEN current_setting('walwitness.enforce', true) END,
       (SELECT count(*) FROM pg_stat_replication AS sender WHERE lower(application_name) = $1
-         AND NOT EXISTS (SELECT FROM pg_stat_get_activity(sender.pid) WHERE state = 'idle')),
+         AND NOT EXISTS (SELECT FROM pg_stat_get_activity(sender.pid) WHERE state = 'idle')) +
+      (SELECT count(*) FROM pg_stat_replication AS sender
+         JOIN pg_stat_get_activity(NULL) AS activity USING (pid), lower(sender.application_name) AS name
+       WHERE name <> $1 AND name ~ '^walwitness_[0-9]' AND name = ANY (regexp_split_to_array(
+           lower(current_setting('synchronous_standby_names')), '[^a-z0-9_]+'))
+         AND (usename <> session_user OR (activity.state = 'active'
+           AND starts_with(query, 'START_REPLICATION') AND strpos(query, ' SLOT ' || name || ' ') = 0))),
       ({}),
       (SELECT backend_start < pg_conf_load_time() FROM pg_stat_get_activity(pg_backend_pid())),
       EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1) AND NOT pg_is_in_recovery(),
@@ -81,14 +86,7 @@ bool is_term_current(const PrimarySettings& settings, const Configuration& confi
 }
 
 Term parse_synchronous_term(const std::string& names) {
-  static const std::regex kPattern(
-      fmt::format(R"(\s*(?:{0}|(?:first|any)?\s*1\s*\(\s*{0}\s*\))\s*)",
-                  fmt::format(R"re((?:{0}|"{0}"))re", std::string(kNamePrefix) + R"([1-9]\d*)")),
-      std::regex::icase);
-  if (names.size() > kMaxNamesBytes || !std::regex_match(names, kPattern)) return {};
-  const size_t begin = names.find('_') + 1;
-  const size_t end = names.find_first_not_of("0123456789", begin);
-  return Term{parse_unsigned("term", names.substr(begin, end - begin)).value_or(0)};
+  return parse_witness_list(names).term;
 }
 
 bool is_asynchronous(const PrimarySettings& settings, bool is_module_required) {
@@ -100,21 +98,8 @@ bool is_asynchronous(const PrimarySettings& settings, bool is_module_required) {
          (settings.module_enforce != "on" && may_skip_wait);
 }
 
-std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
-                                               const std::string& witness_name,
-                                               bool require_module) {
+std::vector<std::string> list_durability_problems(const PrimarySettings& settings) {
   std::vector<std::string> problems;
-  if (settings.synchronous_standby_names != witness_name &&
-      get_witness_name(parse_synchronous_term(settings.synchronous_standby_names)) !=
-          witness_name) {
-    problems.push_back(fmt::format("synchronous_standby_names is '{}'; set it to '{}'",
-                                   settings.synchronous_standby_names, witness_name));
-  }
-  if (settings.witness_connection_count > 1) {
-    problems.push_back(fmt::format(
-        "another replication client has application_name={} and can release commits; disconnect it",
-        witness_name));
-  }
   if (settings.synchronous_commit != "on" && settings.synchronous_commit != "remote_write") {
     problems.push_back(
         fmt::format("synchronous_commit is '{}'; set it to 'on'", settings.synchronous_commit));
@@ -138,6 +123,28 @@ std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
                       number, min_number));
     }
   }
+  return problems;
+}
+
+std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
+                                               const Configuration& configuration,
+                                               const std::string& witness_name) {
+  const bool require_module = get_setting(configuration, kRequireModuleSetting) != "off";
+  std::vector<std::string> problems;
+  // The primary can be a revision ahead or behind.
+  const WitnessList list = parse_witness_list(settings.synchronous_standby_names);
+  if (list.term != configuration.term || (list.revision <= configuration.revision &&
+                                          std::ranges::count(list.names, witness_name) == 0)) {
+    problems.push_back(fmt::format("synchronous_standby_names is '{}'; set it to '{}'",
+                                   settings.synchronous_standby_names,
+                                   format_witness_list(make_witness_list(configuration, list))));
+  }
+  if (settings.witness_connection_count > 1) {
+    problems.push_back(fmt::format(
+        "another replication client has application_name={} and can release commits; disconnect it",
+        list.revision == 0 ? witness_name : witness_name + ", or another listed name,"));
+  }
+  std::ranges::move(list_durability_problems(settings), std::back_inserter(problems));
   if (require_module && settings.module_enforce != "on") {
     problems.push_back(fmt::format("a canceled commit succeeds with one durable copy; {}",
                                    settings.module_enforce.empty()

@@ -19,6 +19,7 @@ struct PrimarySettings {
   std::string module_enforce;
   /// Replication connections whose application_name is the witness's. Omits those that are known to
   /// be idle: a handshake that the witness abandoned in a network outage can stay open for hours.
+  /// Also counts the clients that use another listed name, but not the witness's role and slot.
   uint64_t witness_connection_count = 0;
   /// Roles and databases whose default for synchronous_commit does not wait for a flush.
   uint64_t commit_override_count = 0;
@@ -58,17 +59,19 @@ Result<PrimarySettings> parse_settings(const PqResult& result);
 /// Returns true if `settings` are those of the primary of `configuration`, and it is not sealed.
 bool is_term_current(const PrimarySettings& settings, const Configuration& configuration);
 
-/// Returns the term of the witness if `names`, a value of synchronous_standby_names, lists only
-/// that witness. Returns 0 otherwise.
+/// Returns the term if `names`, a value of synchronous_standby_names, lists only its witnesses.
+/// Returns 0 otherwise.
 Term parse_synchronous_term(const std::string& names);
 
 /// Returns true if the primary can acknowledge a commit that no witness has. The name of another
 /// term is no such case, because a seal sets it.
 bool is_asynchronous(const PrimarySettings& settings, bool is_module_required);
 
+/// Returns the part of list_setting_problems that also applies to a standby.
+std::vector<std::string> list_durability_problems(const PrimarySettings& settings);
 /// Returns each way in which `settings` void a promise, with its remedy.
 std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
-                                               const std::string& witness_name,
-                                               bool require_module);
+                                               const Configuration& configuration,
+                                               const std::string& witness_name);
 
 }  // namespace walwitness::postgres

@@ -14,7 +14,7 @@ template <typename Field, typename Value>
 std::vector<std::string> list_problems_with(Field PrimarySettings::* field, Value value) {
   PrimarySettings settings{150018, "walwitness_3", "on", "on", "on", "on", 1, 0};
   settings.*field = value;
-  return list_setting_problems(settings, "walwitness_3", /*require_module=*/true);
+  return list_setting_problems(settings, {.term = Term{3}, .revision = 4}, "walwitness_3");
 }
 
 TEST(PrimarySettingsTest, OnlyThisTermsWitnessMayReleaseCommits) {
@@ -27,6 +27,16 @@ TEST(PrimarySettingsTest, OnlyThisTermsWitnessMayReleaseCommits) {
                 ElementsAre(HasSubstr("set it to 'walwitness_3'")))
         << names;
   }
+}
+
+TEST(PrimarySettingsTest, OnlyALaterRevisionMayOmitTheWitness) {
+  const auto field = &PrimarySettings::synchronous_standby_names;
+  for (const char* names : {"ANY 1 (walwitness_3, walwitness_3_1, walwitness_3_revision_2)",
+                            "ANY 1 (walwitness_3_1, walwitness_3_revision_5)"}) {
+    EXPECT_THAT(list_problems_with(field, names), IsEmpty()) << names;
+  }
+  EXPECT_THAT(list_problems_with(field, "ANY 1 (walwitness_3_1, walwitness_3_revision_4)"),
+              ElementsAre(HasSubstr("set it to 'ANY 1 (walwitness_3, walwitness_3_revision_4)'")));
 }
 
 TEST(PrimarySettingsTest, PrimaryIsAsynchronousIfACommitCanSkipTheWitness) {

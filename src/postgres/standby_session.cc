@@ -28,7 +28,7 @@ void StandbySession::handle_state_change() {
     return close({ErrorCode::kUnsupportedVersion, kOnlyReplicationMessage});
   }
   if (state_ != State::kWaitingForStream) {
-    if (sender_ && status) sender_->advance();
+    if (sender_ && status) sender_->send_available_wal();
   } else if (status) {
     send_greeting();
   } else if (stream_.get_loop().get_time() - receive_time_ >= WalSender::kMaxWait) {
@@ -97,7 +97,7 @@ void StandbySession::send_greeting() {
                                      .on_sent =
                                          [this] {
                                            process_input();
-                                           if (sender_) sender_->advance();
+                                           if (sender_) sender_->send_available_wal();
                                          },
                                      .on_closed = [this](const Error& error) { close(error); }});
   process_input();

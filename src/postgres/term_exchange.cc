@@ -2,7 +2,6 @@
 
 #include "base/logging.h"
 #include "postgres/module_protocol.h"
-#include "postgres/naming.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -16,10 +15,11 @@ PqOptions disable_statement_timeout(PqOptions options) {
 
 }  // namespace
 
-TermExchange::TermExchange(AdapterStream& stream, PqOptions options)
+TermExchange::TermExchange(AdapterStream& stream, const std::string& witness_name,
+                           PqOptions options)
     : stream_(stream),
       term_(stream.get_configuration().term),
-      statement_(fmt::format("SET {} = '{}' {}", kTermExchangeSetting, get_witness_name(term_),
+      statement_(fmt::format("SET {} = '{}' {}", kTermExchangeSetting, witness_name,
                              kCopyExchangeComment)),
       connection_(stream.get_loop(), disable_statement_timeout(std::move(options))) {
   send_confirmation();

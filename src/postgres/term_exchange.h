@@ -9,7 +9,7 @@ namespace walwitness::postgres {
 /// connection that repeats the statement of kTermExchangeSetting until the witness is sealed.
 class TermExchange {
  public:
-  TermExchange(AdapterStream& stream, PqOptions options);
+  TermExchange(AdapterStream& stream, const std::string& witness_name, PqOptions options);
 
   /// Returns true after an error, a timeout or the end of the term.
   bool has_stopped() const;

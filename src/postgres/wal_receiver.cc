@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "base/units.h"
-#include "postgres/naming.h"
 #include "postgres/primary_settings.h"
 
 namespace walwitness::postgres {
@@ -27,6 +26,7 @@ WalReceiver::WalReceiver(ClusterView& cluster, PqOptions options, PqOptions inca
     : cluster_(cluster),
       stream_(cluster.get_stream()),
       on_ended_(std::move(on_ended)),
+      slot_name_(options.parameters.at("application_name")),
       connection_(stream_.get_loop(), std::move(options)),
       incarnation_options_(std::move(incarnation_options)),
       repeat_timer_(stream_.get_loop().create_timer([this] { repeat_status(); })) {
@@ -62,8 +62,7 @@ void WalReceiver::handle_identity(Result<NodeIdentity> identity) {
 void WalReceiver::start_download() {
   silent_tick_count_ = 0;
   download_ = std::make_unique<WalDownload>(
-      connection_, metadata_, get_witness_name(stream_.get_configuration().term),
-      overlap_->get_begin_lsn(),
+      connection_, metadata_, slot_name_, overlap_->get_begin_lsn(),
       WalDownload::Handlers{
           .on_started = [this] { send_status(/*is_reply_requested=*/true); },
           .on_wal = [this](WalData wal) { handle_wal(std::move(wal.data)); },

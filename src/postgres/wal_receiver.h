@@ -17,6 +17,7 @@ namespace walwitness::postgres {
 ///     validate a reported position, and keeps the highest.
 class WalReceiver {
  public:
+  /// The application_name in `options` also names the slot.
   /// `incarnation_options` are for kCheckIncarnation. `on_ended` must destroy the receiver.
   WalReceiver(ClusterView& cluster, PqOptions options, PqOptions incarnation_options,
               std::function<void(Error)> on_ended);
@@ -54,6 +55,7 @@ class WalReceiver {
   ClusterView& cluster_;
   AdapterStream& stream_;
   std::function<void(Error)> on_ended_;
+  const std::string slot_name_;
   PqConnection connection_;
   const PqOptions incarnation_options_;
   std::unique_ptr<PqConnection> incarnation_connection_;

@@ -67,17 +67,17 @@ void WalSender::handle_reader(Result<std::unique_ptr<StreamReader>> reader) {
   }
   history_ = configuration.history;
   reader_ = std::move(*reader);
-  reader_->set_handlers({.on_readable = [this] { advance(); },
+  reader_->set_handlers({.on_readable = [this] { send_available_wal(); },
                          .on_closed =
                              [this](const Error& error) {
                                reader_.reset();
                                open_deadline_ = stream_.get_loop().get_time() + kMaxWait;
                                if (error.code != ErrorCode::kStaleTerm) fail(error);
                              }});
-  advance();
+  send_available_wal();
 }
 
-/// After a transient error, the next call of `advance` tries again.
+/// After a transient error, the next call of `send_available_wal` tries again.
 void WalSender::handle_reader_error(const Error& error) {
   // The slot's owner will wait for log that is being backfilled.
   const bool is_backfilling = error.code == ErrorCode::kLogNotRetained && !replica_.empty() &&
@@ -101,7 +101,7 @@ Status WalSender::check_history() {
   return {};
 }
 
-void WalSender::advance() {
+void WalSender::send_available_wal() {
   if (is_reading_stale_log_ && !cluster_.is_stale_and_sealed()) reader_.reset();
   if (reader_ && is_slot_reader_ != slot_limit_lsn_.has_value()) {
     reader_.reset();
@@ -168,7 +168,7 @@ Status WalSender::handle_status(const StandbyStatus& status) {
 }
 
 void WalSender::set_slot_limit(std::optional<Lsn> limit_lsn) {
-  if (std::exchange(slot_limit_lsn_, limit_lsn) != limit_lsn) advance();
+  if (std::exchange(slot_limit_lsn_, limit_lsn) != limit_lsn) send_available_wal();
 }
 
 void WalSender::report_flush_lsn() {

@@ -35,7 +35,7 @@ class WalSender {
             uint64_t term_request_index, Handlers handlers);
 
   /// Sends what is committed and fits the connection's queue. Can invoke a handler.
-  void advance();
+  void send_available_wal();
   TimelineId get_timeline() const { return timeline_.timeline; }
   /// Fails if the client has replayed log that is not in the stream's history.
   Status handle_status(const StandbyStatus& status);

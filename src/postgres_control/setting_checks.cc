@@ -68,7 +68,7 @@ std::vector<std::string> list_commit_problems(const NodeSettings& settings) {
                                 .fsync = get_value(settings, "fsync"),
                                 .full_page_writes = get_value(settings, "full_page_writes"),
                                 .commit_override_count = get_number(settings, "commit_overrides")};
-  return list_setting_problems(primary, /*witness_name=*/"", /*require_module=*/false);
+  return list_durability_problems(primary);
 }
 
 void add_warnings(const NodeSettings& settings, SettingFindings& findings) {
