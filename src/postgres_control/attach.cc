@@ -78,6 +78,12 @@ Result<Configuration> build_configuration(const ClusterState& cluster,
       active.primary.name == configuration.primary.name &&
       list_addresses(active) == list_addresses(configuration)) {
     RETURN_IF_ERROR(check_same_settings(active, configuration));
+    if (request.stream.witness_count > active.witness_count) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "stream {0} has witness_count={1}; run 'walwitness stream set {0} "
+                        "--witnesses {2}'",
+                        active.stream, active.witness_count, request.stream.witness_count);
+    }
     return active;
   }
   return make_error(ErrorCode::kAlreadyExists,
@@ -184,6 +190,7 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
   RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(attachment.finish_nodes(nodes));
   RETURN_IF_ERROR(attachment.permit_promotions());
+  if (request.stream.witness_count > 1) RETURN_IF_ERROR(attachment.wait_for_mirrors());
   const bool can_be_protected = !request.options.module.empty() && !request.standbys.empty();
   return can_be_protected ? attachment.wait_for_protection() : Status{};
 }

@@ -96,6 +96,10 @@ Status Attachment::wait_for_protection() {
   return retry_step(&Attachment::check_protection);
 }
 
+Status Attachment::wait_for_mirrors() {
+  return retry_step(&Attachment::check_witness_count);
+}
+
 void Attachment::restore_settings() {
   for (const auto& [name, statements] : restorations_) {
     const Status status = client_.change_node(active_, statements.first,
@@ -273,6 +277,15 @@ Status Attachment::remove_asynchronous_mark() {
     }
     return active.settings.erase(kAsynchronousSetting) > 0;
   });
+}
+
+Status Attachment::check_witness_count() {
+  const size_t count = list_counted_witnesses(active_).size();
+  if (count >= active_.witness_count) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "stream {} is attached, but has {} of witness_count={} witnesses; 'walwitness "
+                    "status' shows the cause",
+                    stream_, count, active_.witness_count);
 }
 
 Status Attachment::check_protection() {

@@ -30,6 +30,8 @@ class Attachment {
   Status finish_nodes(const std::vector<Member>& nodes);
   Status permit_promotions();
   Status wait_for_protection();
+  /// Waits until the controller has added the witnesses that witness_count asks for.
+  Status wait_for_mirrors();
   void restore_settings();
 
  private:
@@ -45,6 +47,7 @@ class Attachment {
   Status drop_former_slot(const std::string& slot);
   Status remove_asynchronous_mark();
   Status check_protection();
+  Status check_witness_count();
 
   ClusterClient& client_;
   const std::string stream_;
