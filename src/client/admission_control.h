@@ -36,20 +36,24 @@ class AdmissionControl {
   };
   struct ProgressSample {
     TimePoint time;
-    /// The applied position before `time`.
-    Lsn begin_lsn;
+    /// The value of counted_bytes_ before `time`.
+    uint64_t previous_bytes = 0;
   };
 
   uint64_t count_applied_bytes(TimePoint begin_time) const;
+  bool is_in_late_period(TimePoint now) const;
 
   const Duration commit_timeout_;
   Lsn applied_lsn_;
+  TimePoint progress_time_;
+  uint64_t counted_bytes_ = 0;
   /// The records that are not applied yet.
   std::deque<AppendSample> appends_;
   std::deque<ProgressSample> progress_;
   /// The first and last time of the latest period in which commits were late.
   TimePoint late_begin_time_;
   std::optional<TimePoint> late_end_time_;
+  bool was_commit_slow_ = false;
   bool has_refused_ = false;
 };
 

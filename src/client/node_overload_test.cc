@@ -80,6 +80,15 @@ TEST_F(NodeOverloadTest, RefusesTheExcessAndRecoversAtOnce) {
   wait_for_convergence();
 }
 
+TEST_F(NodeOverloadTest, BacklogFollowsAVeryLowCapacity) {
+  fabric_.options.socket_buffer_bytes = 1000;
+  fabric_.set_latency(first_.machine, witness_, {50ms, 50ms});
+  offer_writes(100, 10s);
+  const Outcomes overload = offer_writes(100, 20s);
+  EXPECT_GT(overload.committed_count, 20 * 10);
+  EXPECT_LT(overload.max_latency, node_options_.commit_timeout);
+}
+
 TEST_F(NodeOverloadTest, BurstThatCanCommitInTimeIsNotRefused) {
   EXPECT_EQ(offer_writes(10000, 150ms).refused_count, 0);
   EXPECT_EQ(offer_writes(10, 5s).refused_count, 0);

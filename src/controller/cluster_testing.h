@@ -97,11 +97,13 @@ class ClusterTest : public testing::Test {
   }
   ListDatabase& start_database(const std::string& stream, const std::string& suffix) {
     auto& node = streams_[stream].nodes[suffix];
-    node = std::make_unique<ListDatabase>(get_machine(stream + "-" + suffix),
-                                          DatabaseNodeOptions{.stream = stream,
-                                                              .zone = suffix.substr(0, 4),
-                                                              .data_directory = "/data",
-                                                              .log_capacity_bytes = 32 * kMiB});
+    node = std::make_unique<ListDatabase>(
+        get_machine(stream + "-" + suffix),
+        DatabaseNodeOptions{.stream = stream,
+                            .zone = suffix.substr(0, 4),
+                            .data_directory = "/data",
+                            .log_capacity_bytes = 32 * kMiB,
+                            .writer = {.compression = Compression::kNone}});
     EXPECT_TRUE(node->start());
     return *node;
   }
