@@ -35,7 +35,7 @@ WitnessSession::Handlers LogReceiver::create_session_handlers() {
   return {.on_connecting = [this](Channel& channel) { send_open_request(channel); },
           .on_open_response = [this](const Frame& frame) { return open_session(frame); },
           .on_frame = [this](const Frame& frame) { return receive_frame(frame); },
-          .on_keepalive = [this] { send_progress(); },
+          .on_keepalive = [this] { send_keepalive(); },
           .on_refused = handlers_.on_stopped};
 }
 
@@ -56,6 +56,7 @@ void LogReceiver::handle_progress() {
 
 void LogReceiver::send_open_request(Channel& channel) {
   truncate_to_durable_record(log_);
+  idle_duration_ = kReaderKeepaliveInterval;
   reported_lsn_ = log_.get_positions().record_end_lsn;
   scanner_ = create_native_scanner(reported_lsn_);
   open_request_.position = get_log_position(history_, reported_lsn_);
@@ -107,11 +108,21 @@ void LogReceiver::update_flow_control() {
                               applier_.get_backlog_bytes() > kWindowBytes);
 }
 
+void LogReceiver::send_keepalive() {
+  idle_duration_ += kKeepaliveInterval;
+  if (idle_duration_ >= kReaderKeepaliveInterval ||
+      reported_replay_lsn_ != applier_.get_applied_lsn()) {
+    send_progress();
+  }
+}
+
 void LogReceiver::send_progress() {
   Channel* channel = session_.get_open_channel();
   if (channel == nullptr) return;
   reported_lsn_ = log_.get_positions().record_end_lsn;
-  channel->send(ReaderProgress{reported_lsn_, applier_.get_applied_lsn()});
+  reported_replay_lsn_ = applier_.get_applied_lsn();
+  idle_duration_ = {};
+  channel->send(ReaderProgress{reported_lsn_, reported_replay_lsn_});
 }
 
 }  // namespace walwitness

@@ -38,6 +38,7 @@ class LogReceiver {
   Status receive_frame(const Frame& frame);
   Status receive_log(const Frame& frame);
   void update_flow_control();
+  void send_keepalive();
   void send_progress();
 
   OpenReader open_request_;
@@ -49,6 +50,8 @@ class LogReceiver {
   Handlers handlers_;
   std::unique_ptr<RecordScanner> scanner_;
   Lsn reported_lsn_;
+  Lsn reported_replay_lsn_;
+  Duration idle_duration_{};
   std::unique_ptr<Timer> progress_timer_;
   WitnessSession session_;
 };

@@ -46,7 +46,11 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
   RETURN_IF_ERROR(authorize_read(peer, options_.stream));
   RETURN_IF_ERROR(membership_.check_stream(request.stream));
   const NodeMetadata& metadata = log_.get_metadata();
-  const LogWriter* writer = roles_.get_primary().find_writer();
+  LogWriter* writer = roles_.get_primary().find_writer();
+  // The witness of an idle stream sends little, so the next probe would overstate its silence.
+  if (writer && writer->get_witness_silence() > kKeepaliveInterval / 2) {
+    writer->confirm_term([](const Status&) {});
+  }
   const LogPositions& positions = log_.get_positions();
   reply(DatabaseStatus{
       .name = options_.name,

@@ -29,9 +29,11 @@ constexpr Duration kMaxSleepDuration = std::chrono::hours(1);
 /// The default of 50 us would be a visible part of a commit's latency.
 constexpr unsigned long kTimerSlackNanoseconds = 1000;
 /// A loop polls after this many iterations with events, each within kBusyFactor poll durations of
-/// the previous one. Keepalives alone do not reach that.
+/// the previous one. It must also have written a file within kWriteFactor poll durations, since the
+/// keepalives of many idle streams look busy too.
 constexpr uint64_t kMinBusyIterationCount = 16;
 constexpr int kBusyFactor = 3;
+constexpr int kWriteFactor = 20;
 /// No socket has this WatchId.
 constexpr WatchId kInboxWatchId = 0;
 
@@ -150,6 +152,7 @@ class LinuxLoop final : public SystemLoop {
 
   void write_file(std::shared_ptr<File> file, uint64_t offset, std::vector<Bytes> parts,
                   Callback<void> on_done) override {
+    write_time_ = get_time();
     start_file_transfer(
         std::make_shared<OwningFileTransfer>(std::move(file), FileTransfer::Direction::kWrite,
                                              offset, std::move(parts)),
@@ -212,7 +215,9 @@ class LinuxLoop final : public SystemLoop {
   size_t wait_for_events() {
     const TimePoint now = get_time();
     if (has_had_activity_) {
-      const bool is_busy = now - std::exchange(activity_time_, now) < kBusyFactor * poll_duration_;
+      const bool is_busy =
+          now - std::exchange(activity_time_, now) < kBusyFactor * poll_duration_ &&
+          now - write_time_ < kWriteFactor * poll_duration_;
       busy_iteration_count_ = is_busy ? busy_iteration_count_ + 1 : 0;
       if (busy_iteration_count_ >= kMinBusyIterationCount) poll_deadline_ = now + poll_duration_;
     } else if (now < poll_deadline_) {
@@ -257,6 +262,7 @@ class LinuxLoop final : public SystemLoop {
   bool has_had_activity_ = false;
   TimePoint poll_deadline_;
   TimePoint activity_time_;
+  TimePoint write_time_;
   /// Consecutive iterations with events, each soon after the previous one.
   uint64_t busy_iteration_count_ = 0;
   /// 256 bytes, the limit of getentropy.

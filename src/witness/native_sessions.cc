@@ -7,6 +7,9 @@
 namespace walwitness {
 namespace {
 
+/// Sends are most of an idle stream's cost. A primary that a controller probes asks for one sooner.
+constexpr Duration kIdleAcknowledgeInterval = std::chrono::milliseconds(500);
+
 template <typename Message>
 Result<Message> decode_session_message(const Frame& frame) {
   if (frame.type == Message::kType && frame.request_id == 0) {
@@ -82,7 +85,7 @@ void NativeSession::send_slot_report() {
 void NativeWriterSession::open() {
   if (const Status skipped = stream_.skip_log(start_lsn_); !skipped) return end(skipped.error());
   Result<std::unique_ptr<StreamWriter>> writer =
-      stream_.open_writer({.on_progress = [this](const WriterProgress&) { send_keepalive(); },
+      stream_.open_writer({.on_progress = [this](const WriterProgress&) { request_acknowledge(); },
                            .on_closed = [this](const Error& error) { end(error); }});
   if (!writer) return end(writer.error());
   writer_ = std::move(*writer);
@@ -115,12 +118,19 @@ Status NativeWriterSession::handle_frame(const Frame& frame) {
   // Fencing destroys the session, so the term is current for as long as frames arrive here.
   if (append.confirm_sequence > confirm_sequence_) {
     confirm_sequence_ = append.confirm_sequence;
-    send_keepalive();
+    request_acknowledge();
   }
   return {};
 }
 
 void NativeWriterSession::send_keepalive() {
+  idle_duration_ += kKeepaliveInterval;
+  if (idle_duration_ >= kIdleAcknowledgeInterval || sent_cap_lsn_ != writer_->get_cap_lsn()) {
+    request_acknowledge();
+  }
+}
+
+void NativeWriterSession::request_acknowledge() {
   is_acknowledge_due_ = true;
   send_pending();
 }
@@ -128,7 +138,10 @@ void NativeWriterSession::send_keepalive() {
 void NativeWriterSession::send_pending() {
   if (!is_acknowledge_due_ || !can_send()) return;
   is_acknowledge_due_ = false;
-  channel_->send(make_acknowledge());
+  const Acknowledge acknowledge = make_acknowledge();
+  sent_cap_lsn_ = acknowledge.cap_lsn;
+  idle_duration_ = {};
+  channel_->send(acknowledge);
 }
 
 void NativeReaderSession::open() {

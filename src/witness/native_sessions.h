@@ -68,6 +68,7 @@ class NativeWriterSession final : public NativeSession {
   Status handle_frame(const Frame& frame) override;
   void send_keepalive() override;
   void send_pending() override;
+  void request_acknowledge();
   Acknowledge make_acknowledge() const;
 
   /// See OpenWriter::start_lsn.
@@ -77,6 +78,8 @@ class NativeWriterSession final : public NativeSession {
   Term term_;
   uint64_t confirm_sequence_ = 0;
   bool is_acknowledge_due_ = false;
+  Lsn sent_cap_lsn_;
+  Duration idle_duration_{};
 };
 
 class NativeReaderSession final : public NativeSession {

@@ -3,6 +3,13 @@
 #include "base/check.h"
 
 namespace walwitness {
+namespace {
+
+/// A shard with more streams spreads their ticks over kKeepaliveInterval, so that no commit waits
+/// for all of them.
+constexpr size_t kMaxStreamsPerTick = 16;
+
+}  // namespace
 
 Result<Stream*> Shard::recover_stream(Device& device, StreamKey key,
                                       const std::vector<RunId>& runs) {
@@ -71,11 +78,14 @@ std::vector<StreamStatus> Shard::list_stream_statuses() const {
 }
 
 void Shard::handle_tick() {
-  tick_timer_->start(kKeepaliveInterval);
+  const size_t tick_count = (std::max<size_t>(streams_.size(), 1) - 1) / kMaxStreamsPerTick + 1;
+  tick_timer_->start(kKeepaliveInterval / tick_count);
   const TimePoint now = context_.loop.get_time();
-  for (const auto& [key, entry] : streams_) {
-    if (entry.is_started) entry.stream->handle_tick(now);
+  auto entry = streams_.lower_bound(next_tick_key_);
+  for (size_t count = 0; count < kMaxStreamsPerTick && entry != streams_.end(); ++count, ++entry) {
+    if (entry->second.is_started) entry->second.stream->handle_tick(now);
   }
+  next_tick_key_ = entry == streams_.end() ? StreamKey{} : entry->first;
 }
 
 }  // namespace walwitness

@@ -56,6 +56,7 @@ class Shard {
   ShardContext context_;
   std::map<StreamKey, Entry> streams_;
   std::unique_ptr<Timer> tick_timer_;
+  StreamKey next_tick_key_;
   Lifetime lifetime_;
 };
 

@@ -6,6 +6,13 @@
 #include "witness/fencing.h"
 
 namespace walwitness {
+namespace {
+
+/// A stream that has been idle for kIdleDelay acts on one tick per kIdleTickInterval.
+constexpr Duration kIdleDelay = std::chrono::seconds(2);
+constexpr Duration kIdleTickInterval = std::chrono::seconds(1);
+
+}  // namespace
 
 StreamService::StreamService(StreamContext context)
     : context_(context),
@@ -97,19 +104,31 @@ void StreamService::update() {
 }
 
 void StreamService::handle_saved() {
+  idle_time_ = context_.shard.loop.get_time();
   forwarder_.close_readers_without_slot();
   retention_.handle_saved();
   schedule_update();
 }
 
+bool StreamService::is_idle() const {
+  return context_.get_commit_lsn() == idle_lsn_ &&
+         std::ranges::all_of(context_.metadata.slot_table.slots, [this](const Slot& slot) {
+           return slot.state == SlotState::kActive && slot.flush_lsn == idle_lsn_;
+         });
+}
+
 void StreamService::handle_tick(TimePoint now) {
+  if (const Lsn end_lsn = context_.log.get_end_lsn(); std::exchange(idle_lsn_, end_lsn) != end_lsn)
+    idle_time_ = now;
+  follower_.handle_tick(now);
+  if (now - idle_time_ >= kIdleDelay && now - tick_time_ < kIdleTickInterval) return;
+  if (!is_idle()) idle_time_ = now;
   const Duration elapsed = now - std::exchange(tick_time_, now);
   if (const LogAppender* writer = acknowledger_.find_writer()) {
     retention_.advance_throttle(writer->get_progress().limit_lsn, elapsed);
   }
   update();
   retention_.handle_tick(now);
-  follower_.handle_tick(now);
   reporter_.sample_rates(now);
 }
 

@@ -34,6 +34,7 @@ class StreamService {
 
  private:
   void schedule_update();
+  bool is_idle() const;
 
   StreamContext context_;
   LogForwarder forwarder_;
@@ -46,6 +47,9 @@ class StreamService {
   ServiceReporter reporter_{context_, forwarder_, slots_, retention_, acknowledger_};
   bool is_update_scheduled_ = false;
   TimePoint tick_time_;
+  /// The log has not grown, and no slot has lagged, since this time.
+  TimePoint idle_time_;
+  Lsn idle_lsn_;
   Lifetime lifetime_;
 };
 
