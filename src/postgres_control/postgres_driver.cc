@@ -91,8 +91,8 @@ class PostgresDriver final : public DatabaseDriver {
                        const std::vector<NodeRecord>& hosts, Duration timeout,
                        Callback<NodeReadiness> on_done) override {
     const auto check = checks_.emplace(checks_.end());
-    check->emplace(loop_, configuration, node, hosts, timeout,
-                   [this, check, on_done](Result<NodeReadiness> readiness) {
+    check->emplace(loop_, configuration, node, hosts, failover_slots_[configuration.stream],
+                   timeout, [this, check, on_done](Result<NodeReadiness> readiness) {
                      checks_.erase(check);
                      on_done(std::move(readiness));
                    });
@@ -133,6 +133,8 @@ class PostgresDriver final : public DatabaseDriver {
   NodeClient witnesses_;
   SessionPool sessions_;
   ArchiveKeeper archive_keeper_{loop_, sessions_, witnesses_};
+  /// By stream.
+  std::map<std::string, std::vector<std::string>> failover_slots_;
   std::list<std::optional<ReadinessCheck>> checks_;
   /// By stream.
   std::map<std::string, WitnessReply> witness_replies_;

@@ -3,8 +3,10 @@
 #include "base/units.h"
 #include "controller/database_driver.h"
 #include "postgres/naming.h"
+#include "postgres_control/failover_slots.h"
 #include "postgres_control/readiness_queries.h"
 #include "postgres_control/setting_checks.h"
+#include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -15,7 +17,7 @@ using std::chrono::milliseconds;
 constexpr Duration kConnectTimeout = std::chrono::seconds(1);
 /// The share of a failover's time that replay may take.
 constexpr Duration kReplayTimeout = std::chrono::seconds(2);
-constexpr Duration kReplayPollInterval = milliseconds(50);
+constexpr Duration kPollInterval = milliseconds(50);
 /// A promotion ends the readers that block replay, and this much then replays in time.
 constexpr uint64_t kMaxBlockedBytes = 32 * kMiB;
 
@@ -42,12 +44,14 @@ std::vector<std::string> list_setting_problems(const Configuration& configuratio
 }  // namespace
 
 ReadinessCheck::ReadinessCheck(EventLoop& loop, Configuration configuration, Member node,
-                               std::vector<NodeRecord> hosts, Duration timeout,
+                               std::vector<NodeRecord> hosts,
+                               std::vector<std::string>& failover_slots, Duration timeout,
                                Callback<NodeReadiness> on_done)
     : loop_(loop),
       configuration_(std::move(configuration)),
       node_(std::move(node)),
       hosts_(std::move(hosts)),
+      failover_slots_(failover_slots),
       deadline_(loop.get_time() + timeout),
       on_done_(std::move(on_done)),
       sessions_(loop) {
@@ -86,8 +90,12 @@ void ReadinessCheck::handle_state(const NodeState& state) {
   // The witness reports the primary's settings, and they do not hinder a change of witness.
   if (!is_attached || !state.is_in_recovery) return run_next_step();
   session_->run_query(get_node_settings_query(), [this](const PqResult& rows) {
-    std::ranges::move(list_setting_problems(configuration_, parse_node_settings(rows)),
+    NodeSettings settings = parse_node_settings(rows);
+    std::ranges::move(list_setting_problems(configuration_, settings),
                       std::back_inserter(findings_.problems));
+    if (settings.contains("sync_replication_slots")) refresh_failover_slots();
+    // A silent primary must not delay the failover of a cluster that has no logical slots.
+    if (settings["wal_level"] != "logical") slot_list_deadline_ = {};
     run_next_step();
   });
 }
@@ -139,7 +147,33 @@ void ReadinessCheck::run_next_step() {
     if (!standby_state_ || !findings_.problems.empty()) {
       return session_->finish(on_done_, findings_);
     }
-    steps_.push_back({"report its replay", "check its load"});
+    steps_.push_back({"report its slots and its replay", "check its load"});
+    check_failover_slots();
+  });
+}
+
+void ReadinessCheck::refresh_failover_slots() {
+  slot_list_deadline_ = loop_.get_time() + kConnectTimeout;
+  const auto end_wait = [this](const auto&) { slot_list_deadline_ = {}; };
+  NodeSession& session =
+      sessions_.open_session(make_admin_options(configuration_, configuration_.primary.address),
+                             deadline_ - loop_.get_time(), end_wait);
+  session.run_query(std::string(get_usable_slot_query()),
+                    [=, this, &session](const PqResult& list) {
+                      failover_slots_.clear();
+                      for (const PqResult::Row& row : list.rows)
+                        failover_slots_.push_back(*row.at(0));
+                      session.finish<void>(end_wait, {});
+                    });
+}
+
+void ReadinessCheck::check_failover_slots() {
+  if (loop_.get_time() < slot_list_deadline_) {
+    return session_->run_after(kPollInterval, [this] { check_failover_slots(); });
+  }
+  if (failover_slots_.empty()) return wait_for_replay();
+  session_->run_query(make_lost_slot_query(failover_slots_), [this](const PqResult& result) {
+    for (const PqResult::Row& row : result.rows) findings_.problems.push_back(*row.at(0));
     wait_for_replay();
   });
 }
@@ -155,7 +189,7 @@ void ReadinessCheck::wait_for_replay() {
     if (!has_replayed(*standby_state_, standby_state_->end_lsn) &&
         (!is_blocked_by_reader || lag_bytes > kMaxBlockedBytes)) {
       if (loop_.get_time() < replay_deadline_) {
-        return session_->run_after(kReplayPollInterval, [this] { wait_for_replay(); });
+        return session_->run_after(kPollInterval, [this] { wait_for_replay(); });
       }
       findings_.problems.push_back(
           fmt::format("its replay is {} and more than {} behind the log that it has received; {}",

@@ -10,9 +10,11 @@ namespace walwitness::postgres {
 /// configuration of term 0, the node is about to be attached, and check_nodes checks its settings.
 class ReadinessCheck {
  public:
-  /// `on_done` may destroy the check.
+  /// `failover_slots` holds the primary's slots from one check to the next, so that the finding
+  /// outlasts the primary. `on_done` may destroy the check.
   ReadinessCheck(EventLoop& loop, Configuration configuration, Member node,
-                 std::vector<NodeRecord> hosts, Duration timeout, Callback<NodeReadiness> on_done);
+                 std::vector<NodeRecord> hosts, std::vector<std::string>& failover_slots,
+                 Duration timeout, Callback<NodeReadiness> on_done);
 
  private:
   /// One thing that a failover would do or rely on.
@@ -31,6 +33,8 @@ class ReadinessCheck {
   void plan_steps(const NodeState& state);
   void plan_login(const NodeState& state, const NodeRecord& host);
   void run_next_step();
+  void refresh_failover_slots();
+  void check_failover_slots();
   void wait_for_replay();
   void add_problem(std::string problem);
   void handle_failure(const Error& error);
@@ -39,6 +43,9 @@ class ReadinessCheck {
   const Configuration configuration_;
   const Member node_;
   const std::vector<NodeRecord> hosts_;
+  std::vector<std::string>& failover_slots_;
+  /// Until then the check waits for the primary's list of slots.
+  TimePoint slot_list_deadline_;
   const TimePoint deadline_;
   Callback<NodeReadiness> on_done_;
   NodeReadiness findings_;

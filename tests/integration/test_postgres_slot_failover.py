@@ -6,17 +6,24 @@ import subprocess
 import psycopg
 import pytest
 
-from lab import wait_until
-from standalone_postgres import query_value
+from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
+from postgres_lab import retry_sql
+from standalone_postgres import POSTGRES_DIRECTORY, query_value
 
 CREATE_SLOT = "SELECT pg_create_logical_replication_slot('consumer', 'test_decoding'{})"
 COUNT_INSERTS = """SELECT count(*) FROM pg_logical_slot_get_changes('consumer', NULL, NULL)
     WHERE data ~ 'INSERT'"""
+SLOT_SETTINGS = {"wal_level": "logical", "hot_standby_feedback": "on"}
+
+needs_slot_synchronization = pytest.mark.skipif(
+    subprocess.check_output([POSTGRES_DIRECTORY / "postgres", "-V"]).split()[2] < b"17",
+    reason="sync_replication_slots needs PostgreSQL 17",
+)
 
 
 @pytest.fixture
 def stream(postgres_stream):
-    postgres_stream.create_primary(wal_level="logical", hot_standby_feedback="on")
+    postgres_stream.create_primary(**SLOT_SETTINGS)
     postgres_stream.attach_with_module("shared_preload_libraries")
     postgres_stream.standby_conninfo = "dbname=postgres application_name=standby"
     return postgres_stream
@@ -39,10 +46,9 @@ def check_failover(stream, standby):
     assert consume_rows(stream) == 6
 
 
+@needs_slot_synchronization
 def test_standby_synchronizes_failover_slots_through_the_witness(stream):
     primary = stream.primary
-    if int(primary.query("SHOW server_version_num")) < 170000:
-        pytest.skip("sync_replication_slots needs PostgreSQL 17")
     primary.admin.execute(CREATE_SLOT.format(", failover => true"))
     standby = stream.add_standby(sync_replication_slots="on")
 
@@ -58,12 +64,82 @@ def test_standby_synchronizes_failover_slots_through_the_witness(stream):
     check_failover(stream, standby)
 
 
+def start_slot_lab(start_postgres):
+    """Returns a lab whose primary has a failover slot, which only EAST_NODE synchronizes."""
+    flags = " ".join(f"--{name}={value}" for name, value in SLOT_SETTINGS.items())
+    lab, workload = start_postgres("--agents", f"--database-flags={flags}")
+    workload.stop_threads()
+    for name in lab.list_database_nodes():
+        # A rejoin reads the configuration files.
+        for setting in SLOT_SETTINGS.items():
+            lab.alter_system(name, *setting)
+    lab.commit_on_primary("CREATE TABLE payment (id int)")
+    lab.query(HOME_NODE, CREATE_SLOT.format(", failover => true"))
+    lab.alter_system(HOME_NODE, "sync_replication_slots", "on")
+    enable_synchronization(lab, EAST_NODE)
+    return lab
+
+
+def enable_synchronization(lab, name):
+    (conninfo,) = lab.query(name, "SHOW primary_conninfo")
+    lab.alter_system(name, "primary_conninfo", conninfo + " dbname=postgres")
+    lab.alter_system(name, "sync_replication_slots", "on")
+
+    def is_promotable():
+        lab.query(HOME_NODE, "SELECT pg_log_standby_snapshot()")
+        lab.query(HOME_NODE, COUNT_INSERTS)
+        return lab.query(name, "SELECT 1 FROM pg_replication_slots WHERE NOT temporary") and (
+            get_replica(lab, name)["is_promotable"]
+        )
+
+    wait_until(is_promotable, f"{name} has the slot")
+
+
+def get_replica(lab, name):
+    return next(entry for entry in lab.get_stream()["replicas"] if entry["name"] == name)
+
+
+@needs_slot_synchronization
+def test_standby_that_would_lose_a_slot_is_reported_and_not_promoted(start_postgres):
+    lab = start_slot_lab(start_postgres)
+    problem = "would lose the failover slot consumer; set sync_replication_slots = on"
+    wait_until(lambda: problem in lab.run_walwitness("status"), "status names the slot")
+    assert not get_replica(lab, WEST_NODE)["is_promotable"]
+    with pytest.raises(CommandError, match=problem):
+        lab.run_walwitness("promote", STREAM, "--to", WEST_NODE)
+    lab.run_walwitness("replica", "set", STREAM, WEST_NODE, "--priority=9")
+    lab.run_lab("pause", HOME_NODE)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    assert "consumer" in lab.list_slots(EAST_NODE)
+
+
+@needs_slot_synchronization
+def test_slot_of_a_stopped_consumer_follows_promotions_of_rejoined_nodes(start_postgres):
+    lab = start_slot_lab(start_postgres)
+    enable_synchronization(lab, WEST_NODE)
+    # The slot's WAL ends up in neither a rewind nor a base backup.
+    lab.commit_on_primary("INSERT INTO payment VALUES (0)")
+    lab.write_log(20)
+    candidates = (EAST_NODE, HOME_NODE, WEST_NODE, HOME_NODE)
+    for row_id, name in enumerate(candidates, 1):
+        if name == WEST_NODE:
+            lab.kill_nodes(name, wipe=True)
+        lab.retry_walwitness("promote", STREAM, "--to", name)
+        retry_sql(lambda: not lab.query(name, "SELECT pg_is_in_recovery()")[0], "it is promoted")
+        lab.commit_on_primary(f"INSERT INTO payment VALUES ({row_id})")
+    changes = lab.query(HOME_NODE, "SELECT data FROM pg_logical_slot_get_changes("
+                        "'consumer', NULL, NULL) WHERE data ~ 'payment'")
+    expected_changes = [f"table public.payment: INSERT: id[integer]:{index}" for index in range(5)]
+    assert changes == expected_changes
+
+
 def test_copied_slot_follows_a_failover(stream):
     primary, standby = stream.primary, stream.add_standby()
     primary.admin.execute(CREATE_SLOT.format(""))
     standby.stop_server(signal.SIGINT)
-    directories = [primary.data_directory / "pg_replslot/consumer", standby.data_directory]
-    subprocess.run(["cp", "-a", directories[0], directories[1] / "pg_replslot"], check=True)
+    for path in ("pg_replslot/consumer", "pg_logical/snapshots"):
+        target = (standby.data_directory / path).parent
+        subprocess.run(["cp", "-a", primary.data_directory / path, target], check=True)
     standby.start_server()
     wait_until(lambda: primary.get_slot_value("walwitness_1", "catalog_xmin"), "feedback arrives")
 
