@@ -152,3 +152,29 @@ One primary and its witness on one disk, in alternating runs of 1 s.
 | | 16 | 3,221 / 3,464 / 3,720 / 3,299 | 2,998 / 3,588 / 3,046 / 3,005 | 3.7 |
 | One 1,400 B `INSERT` | 1 | 823 / 749 / 725 / 751 | 701 / 721 / 638 / 545 | 0.1 |
 | | 16 | 7,281 / 8,151 / 8,143 / 8,908 | 6,449 / 8,483 / 6,714 / 5,150 | 1.8 |
+
+## 40 primaries with lanes
+
+`tools/postgres_bench/many_primaries.py` now searches the rate at a p50 of 2 ms. Its first run gave 59,700 commits/s for
+the log host and 58,000 for `pg_receivewal`, against a target of four times. The log host's figure is the earlier one.
+`pg_receivewal` had reached only 11,000 to 20,000, mostly with more steal time; we did not find what else changed.
+Here the kernel merged its 60,000 writes/s into about 4,000 flushes.
+
+p50 in ms of single trials of 2 s, with at most 3% steal time:
+
+| Standby | 40,000 | 60,000 | 80,000 | 240,000 |
+|---|---|---|---|---|
+| None | | | 0.35 | 0.65 |
+| `pg_receivewal` | 1.96 | 2.16 | 3.07 | |
+| Log host, 3 lanes | 1.26 | 2.14 | 9.20 | |
+| The same with `confirm_reads = off` | | | 7.47 | |
+| 6 lanes | 1.09 | 1.99 | 8.07 | |
+| 3 lanes, no polling | 1.48 | 3.46 | 8.47 | |
+
+**The target is missed, and the limit is not shown.** Four times 58,000 is about what the primaries reach with no standby
+on 27 of the 32 cores, so one machine cannot show it. But that does not explain the log host's rise at 80,000. There its
+lanes use 30% of a core each, against 70% at 40,000, and flushes fall from 7,100/s to 1,500/s. So they wait, either for a
+CPU between a lane and its writer thread, or for the disk. We guessed that polling yields the CPU for too long, and that
+three lanes are too few; both were wrong. The threads' run-queue times would decide it, and were not read.
+
+The serial writer had 1.04 and 1.03 times `pg_receivewal`'s commits/s in two runs of 9 s, and 0.94 and 1.13 times its p99.
