@@ -73,7 +73,9 @@ void Backfill::finish_fetch(LsnRange gap, const Status& status) {
   }
   const TimePoint now = context_.shard.loop.get_time();
   if (!last_error_ || remainder->begin_lsn != failure_lsn_) {
-    log_warning("stream {}: backfill failed: {}", context_.get_name(), status.error());
+    // A mirror's slots can be out of date, and need log that the owner has released.
+    if (!context_.is_mirror())
+      log_warning("stream {}: backfill failed: {}", context_.get_name(), status.error());
     failure_lsn_ = remainder->begin_lsn;
     first_failure_time_ = now;
   }

@@ -48,13 +48,20 @@ void SlotFollower::request_table() {
 void SlotFollower::copy_table(GetSlotTableResponse table) {
   StreamMetadata& metadata = context_.metadata;
   const auto encode_copy = [&] {
-    return std::tuple(encode_struct(metadata.slot_table), metadata.prepared_removals,
+    return std::tuple(metadata.slot_table.resync_counts, metadata.prepared_removals,
                       encode_struct(metadata.archive), metadata.has_final_slots);
   };
   const auto previous_copy = encode_copy();
+  bool has_advanced = false;
+  // Advanced positions are saved as on the owner, after slot_save_bytes or slot_save_interval.
+  bool must_save = table.revision != durable_revision_;
   // The two revisions can list different replicas.
   for (Slot& slot : metadata.slot_table.slots) {
-    if (const Slot* copy = find_slot(table.slots, slot.replica)) slot = *copy;
+    const Slot* copy = find_slot(table.slots, slot.replica);
+    if (!copy) continue;
+    has_advanced |= copy->flush_lsn > slot.flush_lsn;
+    must_save |= copy->state != slot.state || copy->flush_lsn < slot.flush_lsn;
+    slot = *copy;
   }
   SlotTable& slot_table = metadata.slot_table;
   slot_table.resync_counts = std::move(table.resync_counts);
@@ -67,9 +74,9 @@ void SlotFollower::copy_table(GetSlotTableResponse table) {
   owner_commit_lsn_ = table.commit_lsn;
   metadata.has_final_slots |= metadata.configuration.witness.state == WitnessState::kLeaving &&
                               table.revision >= metadata.configuration.revision;
-  is_settled_ = encode_copy() == previous_copy && table.revision == durable_revision_ &&
-                table.revision == metadata.configuration.revision;
-  if (!is_settled_) {
+  must_save |= encode_copy() != previous_copy;
+  is_settled_ = !must_save && !has_advanced && table.revision == metadata.configuration.revision;
+  if (must_save) {
     context_.store.save(lifetime_.guard([this, revision = table.revision](const Status& status) {
       if (status) durable_revision_ = revision;
     }));
