@@ -62,6 +62,14 @@ def test_witness_reports_every_field(tmp_path):
     assert "without a local disk" in report["labels"][0]
 
 
+@pytest.mark.parametrize("fault", ["kill", "freeze", "slow"])
+def test_witness_verifies_log_after_fault_of_one_of_two_hosts(tmp_path, fault):
+    flags = ("--witnesses=2", f"--fault={fault}", "--fault-at=500ms", "--fault-for=500ms")
+    report = run_witness(tmp_path, *flags)
+    assert report["fault_window_p99_us"] > 0
+    assert "both witnesses on one device" in report["labels"]
+
+
 def test_witness_verifies_compressed_mixed_sizes_over_tls(tmp_path):
     sizes = "--record-size=100:50,1500:49.9,4MB:0.1"
     report = run_witness(tmp_path, "--tls", "--compression=lz4", "--payload=ledger", sizes)
