@@ -266,6 +266,36 @@ TEST_F(MirrorTest, KeepsAcknowledgedLogThroughCrashAfterSkip) {
   }
 }
 
+TEST_F(MirrorTest, OwnerCatchesUpWithReplicaThatSnapshotTookPastItsCap) {
+  add_mirror();
+  mirror_writer_.reset();
+  for (const char* replica : {"near", "far"}) get_value(begin_resync(stream_, owner_, replica));
+  configuration_.replicas.pop_back();
+  revise_both();
+  const Lsn snapshot_lsn = stream_.add_records(8 * kMiB);
+
+  EXPECT_EQ(get_error_code(*open_reader(stream_, "near", snapshot_lsn)), ErrorCode::kLogGap);
+  poll_until([&] { return open_reader(stream_, "near", snapshot_lsn)->is_open; });
+}
+
+TEST_F(MirrorTest, StaysIntactWhenSynchronizedAfterRestartAndLag) {
+  add_mirror();
+  mirror_writer_.reset();
+  const auto near = open_reader(stream_, "near");
+  commit_records(stream_, *owner_writer_, 50000);
+  world_.run_for(1s);
+  mirror_.machine.lose_power();
+  start_host(mirror_);
+  ASSERT_EQ(get_status(stream_, mirror_).role, WitnessRole::kStale);
+
+  const SealResponse seal = get_value(call(owner_, Seal{configuration_, Term{2}}));
+  Synchronize request = make_synchronize(stream_, Term{2}, seal.flush_lsn + 1000, seal.slots);
+  request.commit_lsn = seal.commit_lsn;
+  EXPECT_FALSE(synchronize(mirror_, request));
+
+  EXPECT_TRUE(get_value(call(mirror_, Seal{configuration_, Term{3}})).is_log_intact);
+}
+
 TEST_F(MirrorTest, RefusesSkipWithoutMirrors) {
   OpenWriter request = make_open_writer(stream_);
   request.start_lsn = stream_.get_end_lsn() + 1000;

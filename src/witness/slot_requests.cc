@@ -29,6 +29,14 @@ Status SlotRequests::check_reader_range(const ReaderRequest& request) const {
                     context_.get_name(), request.start_lsn, gap->begin_lsn, gap->end_lsn);
 }
 
+/// A snapshot can take a replica past the log of a lagging owner, which refuses it until that log
+/// has caught up. Meanwhile its slot must not hold the log back.
+void SlotRequests::advance_slot_of_leading_replica(Slot& slot) {
+  if (context_.metadata.configuration.mirrors.empty() || context_.is_frozen()) return;
+  slot.flush_lsn = std::max(slot.flush_lsn, context_.get_commit_lsn());
+  if (std::exchange(slot.state, SlotState::kActive) != SlotState::kActive) context_.store.save();
+}
+
 /// Updates the slot in memory. Succeeds also if the slot is broken. Idempotent.
 Status SlotRequests::move_slot_to_reader(const ReaderRequest& request) {
   Slot* slot = slot_table_.find_slot(request.replica);
@@ -41,6 +49,8 @@ Status SlotRequests::move_slot_to_reader(const ReaderRequest& request) {
   }
   LogCursor* earlier_reader = forwarder_.find_reader(request.replica);
   if (Status range = check_reader_range(request); !range) {
+    if (range.error().code == ErrorCode::kLogGap && request.is_replica_position && !earlier_reader)
+      advance_slot_of_leading_replica(*slot);
     if (!request.is_replica_position || range.error().code != ErrorCode::kLogNotRetained)
       return range;
     // While the replica has a live session, this request may be a late one from before it.

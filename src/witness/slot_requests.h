@@ -24,6 +24,7 @@ class SlotRequests {
  private:
   /// Fails if `slot` is active and no other replica could replace it.
   Status check_dispensable(const Slot& slot) const;
+  void advance_slot_of_leading_replica(Slot& slot);
   Status move_slot_to_reader(const ReaderRequest& request);
   Status check_reader_range(const ReaderRequest& request) const;
 

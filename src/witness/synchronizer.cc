@@ -24,7 +24,10 @@ void Synchronizer::prepare_log(bool is_log_current) {
   StreamLog& log = context_.log;
   if (metadata.pending && metadata.pending->term != request_.term) metadata.pending.reset();
   if (is_fencing()) log.truncate(request_.end_lsn);
-  if (!log.find_head() || (log.get_end_lsn() < request_.start_lsn && !is_log_current)) {
+  // Beside another witness, a short log is no sign of a lost one, and a later seal needs it intact.
+  const bool may_lag = !metadata.configuration.mirrors.empty() && metadata.is_log_complete &&
+                       find_witness(metadata.configuration, context_.shard.witness_name);
+  if (!log.find_head() || (log.get_end_lsn() < request_.start_lsn && !is_log_current && !may_lag)) {
     if (request_.is_joining || metadata.is_joining()) {
       context_.skip_log(request_.start_lsn);
     } else {
@@ -32,7 +35,7 @@ void Synchronizer::prepare_log(bool is_log_current) {
       log.start_head(request_.start_lsn);
     }
   } else if (const Lsn skip_lsn = std::min(request_.start_lsn, request_.commit_lsn);
-             log.get_end_lsn() < skip_lsn && !metadata.configuration.mirrors.empty()) {
+             log.get_end_lsn() < skip_lsn && may_lag) {
     // The sources may have released the log at which a lagging witness stopped.
     context_.skip_log(skip_lsn);
   }
