@@ -43,7 +43,6 @@ std::optional<ReconfigurationRequest> make_recovery_request(const StreamRecord& 
       break;
     case Cause::kWitnessFailed:
     case Cause::kLinkFailed:
-    case Cause::kReturnToZone:
       request.assignments = {{active.primary.name, ""}};
       request.excluded_nodes = {get_leading_witness(active).name};
       request.may_promote = may_promote && cause == Cause::kLinkFailed;

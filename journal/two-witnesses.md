@@ -1,0 +1,65 @@
+# Two witnesses
+
+## Problem
+
+With one witness, the loss of a log host stopped its 40 databases for 1.4 to 2.8 s, because a controller has to notice it
+and etcd has to commit twice. A planned move stopped them for 45 to 125 ms, for the same two writes. No tuning removes
+either pause: while one host is the only one that may acknowledge, replacing it needs a fence.
+
+## Decision
+
+A commit needs the primary's disk and any one *counted* witness. Membership changes by edits within the term.
+[Architecture](../docs/architecture.md#two-witnesses) has the steps, and `spec/` the model. The choices below were made
+by reasoning and by counterexamples, not by building both sides, unless a figure is given.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who feeds the replicas and breaks slots | One owner. Mirrors poll its slot table | Both, with a protocol for breaking slots: each could break one slot by relying on the other. Relaying the table through the primary: PostgreSQL cannot carry it |
+| When the owner changes | Only at its drop, after the barrier | At the `leaving` edit, which feeds the replicas sooner. The new owner could then lack log that a replica has applied, and a restarted replica would need a read floor from every witness or from the primary |
+| What a leaving witness receives | Nothing | Log that is not counted, so that the removal can be canceled. It would forward past the barrier, with the same cost for the read floor. A removal that stays blocked for 2 s takes a new term instead |
+| Witnesses of a new term | One; the second joins by the ordinary add | Both. Claims, superseded claims, synchronization and escalation would all need lists, for a second of protection after a failover |
+| What a host holds when it is listed | The log from the most advanced active slot, unless that is under 16 MiB | Nothing, with a backfill afterwards. Every seal needs a listed host, so a backlog of hours would widen the window in which two failures block a promotion |
+| `commit_lsn` on a lagging witness | The primary sends it at most what it has acknowledged | A `commit_lsn` above `flush_lsn`, which four places on the witness read as data loss |
+| Format | `witness` stays, and `mirrors` is added | One list, which would have rewritten every record and message of streams that never use it |
+
+`WitnessChange` derives its next step from the record, so a controller resumes a command that died. It shares its
+actions and their runner with `Attempt`. A failure that needs a new term simply destroys a running change.
+
+## Failure detection
+
+Removal is safe whatever the reason, so the monitor only compares the two hosts' reports, and needs no probe of the
+primary. Each verdict needs the other witness to have been healthy for the whole timeout. Without that, a primary that
+resumes after a pause is heard by one host first, and loses the other. Lag is measured in time: a witness is slow if it
+has not reached, after 1 s, the position that the other one reported. A limit in bytes would suit neither an idle stream
+nor one of 60 MB/s.
+
+## What was wrong at first
+
+- **A rolled-back etcd.** Marks were stored on the log hosts only at a claim, but now a revision changes whom a seal
+  needs: restore a record from before an add, cut off the primary and the mirror, and the owner alone is sealed. Hence
+  the `joining` state, whose mark is stored before the witness counts. The model then showed that a revision is not
+  enough, because any edit lifts a restored record over the mark. The `joining` and `leaving` edits therefore consume a
+  `claimed_term`, with a poll before and after. The visible cost is that terms skip numbers.
+- **A stale slot table.** The model found a mirror that took over with a copy in which the only intact replica was still
+  broken, and told it to resync. A leaving owner now freezes its slots, and without a frozen copy a broken slot becomes
+  one of unknown position.
+- **A crash in 5% of simulated runs.** Ending a running change released its host reservation, while the controller
+  iterated over that host's streams.
+- **A surplus that never went away.** With automatic failover off, the controller kept trying to remove the healthy
+  owner of an interrupted move, whose target had failed. One seed in 72,000 showed it.
+
+## Pause of a move
+
+Four streams at 20,000 commits/s of 1,500 B in all, each moved at once to another of three hosts, with
+`walwitness-bench run` and the fault `move`. All nodes ran on one machine with their data on tmpfs, and etcd's members
+were 30 ms apart. The versions alternated. Each run lasted 3 s, and no commit failed. The cells give the longest gap
+between commits around the move, and the run's CPU steal time.
+
+| Version | Run 1 | Run 2 | Run 3 | Duration of the moves |
+|---|---|---|---|---|
+| 0.1.0 | 88 ms (0.1%) | 106 ms (1.3%) | 98 ms (26%) | 0.40 to 0.44 s |
+| One witness | 4.4 ms (0.8%) | 14 ms (5.4%) | 13 ms (16%) | 0.27 to 0.46 s |
+| Two witnesses | 13 ms (16%) | 12 ms (28%) | 5.1 ms (1.1%) | 0.44 to 0.73 s |
+
+The remaining gaps follow the steal time. A move now costs four writes to etcd instead of two. The replicas get no log from
+the `leaving` edit until the drop, which is one write and two round trips.
