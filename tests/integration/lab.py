@@ -249,6 +249,20 @@ class Lab:
 
         return wait_until(check_stream, description)
 
+    def wait_for_witnesses(self, count, excluded_hosts=(), stream=STREAM):
+        """Waits for `count` counted witnesses, each with what is committed at the call."""
+        commit_lsn = self.get_stream(stream)["commit_lsn"]
+
+        def is_expected(entry):
+            return len(entry["witnesses"]) == count and all(
+                witness["state"] == "counted"
+                and witness["name"] not in excluded_hosts
+                and witness["flush_lsn"] >= commit_lsn
+                for witness in entry["witnesses"]
+            )
+
+        return self.wait_for_stream(f"{count} witnesses are counted", is_expected, stream)
+
     def wait_for_replica_state(self, name, state):
         self.wait_for_stream(
             f"{name} is {state}",
@@ -280,6 +294,10 @@ class Lab:
             return self.create_client(self.get_stream(stream)["primary"]).set(key, value)
 
         wait_until(set_key, f"the primary of {stream} commits")
+
+
+def list_witnesses(entry):
+    return [witness["name"] for witness in entry["witnesses"]]
 
 
 def get_replica_states(entry):

@@ -113,6 +113,7 @@ class Campaign:
             return entry["primary"], list(states), lsn
 
         primary, standbys, lsn = retry_sql(get_replayed_commit, "every node has a new commit")
+        self.lab.wait_for_witnesses(self.lab.get_stream()["witness_count"])
         for name in standbys:
             self.compare_wal(primary, name, lsn)
         self.compared_lsn = lsn

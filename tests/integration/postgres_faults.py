@@ -6,7 +6,7 @@ import os
 import signal
 import time
 
-from lab import CONTROLLERS, ETCD_MEMBERS, REGIONS, STREAM, CommandError
+from lab import CONTROLLERS, ETCD_MEMBERS, REGIONS, STREAM, CommandError, list_witnesses
 from postgres_lab import retry_sql
 
 CAP_MEBIBYTES = 96
@@ -22,6 +22,7 @@ class Faults:
         self.generator = generator
         self.entry = lab.get_stream()
         self.primary, self.log_host = self.entry["primary"], self.entry["log_host"]
+        self.witnesses = list_witnesses(self.entry)
         self.standbys = sorted(replica["name"] for replica in self.entry["replicas"])
         generator.shuffle(self.standbys)
         self.restored_nodes = set()
@@ -34,8 +35,11 @@ class Faults:
         self.clients.wait_for_commit()
         self.clients.wait_for_reads(new_primary)
 
-    def wait_for_new_term(self):
-        entry = self.lab.wait_for_term_above(self.entry["term"])
+    def wait_for_new_log_host(self):
+        entry = self.lab.wait_for_stream(
+            f"a host other than {self.log_host} serves",
+            lambda new: new["log_host"] != self.log_host and new["state"] == "serving",
+        )
         self.clients.wait_for_commit()
         self.clients.wait_for_reads(entry["primary"])
 
@@ -58,7 +62,7 @@ class Faults:
                 self.lab.run_lab("partition", self.log_host, peer)
             self.lab.run_lab("pause", self.log_host)
             self.lab.copy_data_directory(name)
-        self.wait_for_new_term()
+        self.wait_for_new_log_host()
         for standby in self.standbys:
             self.wait_for_catch_up(standby)
         with self.lab.pause_nodes(*CONTROLLERS):
@@ -121,7 +125,7 @@ class Faults:
         # The statement must run while the paused witness confirms nothing.
         options = "-c walwitness.confirm_reads=off"
         with contextlib.closing(self.lab.connect(self.primary, options)) as connection:
-            with self.lab.pause_nodes(*CONTROLLERS, self.log_host):
+            with self.lab.pause_nodes(*CONTROLLERS, *self.witnesses):
                 (lsn,) = self.lab.query(self.primary, "SELECT pg_current_wal_flush_lsn()")
                 connection.pgconn.send_query(f"SELECT {message}".encode())
                 retry_sql(
@@ -194,6 +198,19 @@ class Faults:
             self.lab.kill_nodes(self.primary, wipe=True)
         self.wait_for_failover()
 
+    def destroy_primary_while_a_witness_lags(self):
+        with self.lab.pause_nodes(*CONTROLLERS):
+            self.lab.run_lab("partition", self.primary, self.generator.choice(self.witnesses))
+            self.sleep_up_to(2)
+            self.lab.kill_nodes(self.primary, wipe=True)
+        self.wait_for_failover()
+
+    def destroy_primary_while_a_witness_is_replaced(self):
+        with self.lab.pause_nodes(self.generator.choice(self.witnesses)):
+            self.sleep_up_to(3)
+            self.lab.kill_nodes(self.primary, wipe=True)
+        self.wait_for_failover()
+
     def destroy_primary_after_restart(self):
         self.restart_primary()
         self.sleep_up_to(1)
@@ -242,7 +259,7 @@ class Faults:
         self.lab.run_lab("partition", self.standbys[0], self.log_host)
         self.clients.wait_for_commit()
         self.lab.kill_nodes(self.log_host, wipe=True)
-        self.wait_for_new_term()
+        self.wait_for_new_log_host()
 
     def restart_log_host(self):
         self.lab.kill_nodes(self.log_host)
@@ -252,12 +269,12 @@ class Faults:
 
     def cut_link_to_log_host(self):
         self.lab.run_lab("partition", self.primary, self.log_host)
-        self.wait_for_new_term()
+        self.wait_for_new_log_host()
 
     def freeze_log_host(self):
         """Nothing replaces the witness, so every commit waits and its client cancels it."""
         with self.lab.pause_nodes(*CONTROLLERS):
-            with self.lab.pause_nodes(self.lab.get_stream()["log_host"]):
+            with self.lab.pause_nodes(*list_witnesses(self.lab.get_stream())):
                 begin_time = time.monotonic()
                 time.sleep(2)
                 self.clients.history.witness_outages.append((begin_time, time.monotonic()))
@@ -318,6 +335,8 @@ FAILOVER_FAULTS = (
     Faults.restore_primary_behind_replaced_log_host,
     Faults.restart_standbys_while_primary_is_down,
     Faults.destroy_primary_after_reconnects,
+    Faults.destroy_primary_while_a_witness_lags,
+    Faults.destroy_primary_while_a_witness_is_replaced,
     Faults.destroy_primary_after_restart,
     Faults.switch_over,
     Faults.switch_over_without_log_host,

@@ -141,10 +141,9 @@ class RecordingClients:
             active = self.read_configuration()
             # A restored etcd returns an older term until it is recovered.
             if active and (not observations or active["term"] >= observations[-1].term):
-                members = (active["primary"]["name"], active["witness"]["name"])
-                observations.append(
-                    Observation(send_time, time.monotonic(), active["term"], *members)
-                )
+                witnesses = tuple(host["name"] for host in (active["witness"], *active["mirrors"]))
+                fields = (active["term"], active["primary"]["name"], witnesses, active["revision"])
+                observations.append(Observation(send_time, time.monotonic(), *fields))
 
     def read_configuration(self):
         request = {"key": encode_base64(f"/walwitness/streams/{self.stream}")}

@@ -49,7 +49,9 @@ class Observation:
     reply_time: float
     term: int
     primary: str
-    log_host: str
+    witnesses: tuple
+    """The hosts that the record lists, in any state."""
+    revision: int = 0
 
 
 @dataclass(slots=True)
@@ -129,28 +131,30 @@ def find_order_violations(history):
                 yield "stale_primary_read", read
 
 
-def list_terms(history):
-    """Returns (begin_time, end_time, observation) for intervals in which one term was active."""
-    terms = []
-    for _, group in itertools.groupby(history.observations, lambda observation: observation.term):
+def list_commits_by_interval(history, get_key):
+    """Yields (observation, write) for each commit within an interval in which `get_key` of the
+    registry's record did not change."""
+    commits = history.list_commits()
+    for _, group in itertools.groupby(history.observations, get_key):
         observations = list(group)
         first, last = observations[0], observations[-1]
-        terms.append((first.reply_time, last.send_time, first))
-    return terms
+        for write in commits:
+            if first.reply_time <= write.send_time and write.reply_time <= last.send_time:
+                yield first, write
 
 
 def find_fencing_violations(history):
-    commits = history.list_commits()
-    for begin_time, end_time, term in list_terms(history):
-        outages = [outage for outage in history.outages if outage.node == term.log_host]
-        for write in commits:
-            if write.send_time < begin_time or write.reply_time > end_time:
-                continue
-            if write.node != term.primary:
-                yield "stale_term_commit", write
-            for outage in outages:
-                if outage.begin_time < write.send_time and write.reply_time < outage.end_time:
-                    yield "commit_without_log_host", write
+    for record, write in list_commits_by_interval(history, lambda record: record.term):
+        if write.node != record.primary:
+            yield "stale_term_commit", write
+    for record, write in list_commits_by_interval(history, lambda r: (r.term, r.revision)):
+        failed_nodes = {
+            outage.node
+            for outage in history.outages
+            if outage.begin_time < write.send_time and write.reply_time < outage.end_time
+        }
+        if failed_nodes.issuperset(record.witnesses):
+            yield "commit_without_log_host", write
 
 
 def find_violations(history):

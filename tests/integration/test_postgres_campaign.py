@@ -22,8 +22,9 @@ LAB_COUNT = 3
 
 
 @pytest.fixture
-def campaign(start_lab):
-    campaign = Campaign(start_lab(*LAB_FLAGS, lab_type=PostgresLab), seed=1)
+def campaign(request, start_lab):
+    flags = (*LAB_FLAGS, f"--witnesses={getattr(request, 'param', 1)}")
+    campaign = Campaign(start_lab(*flags, lab_type=PostgresLab), seed=1)
     yield campaign
     campaign.clients.request_stop()
 
@@ -50,6 +51,7 @@ def test_campaign_finds_no_violation(campaign, fault_names):
 
 
 @pytest.mark.fault_campaign
+@pytest.mark.parametrize("campaign", [1, 2], indirect=True, ids="witnesses={}".format)
 @pytest.mark.parametrize("lab_index", range(LAB_COUNT))
 def test_every_fault_causes_no_violation(campaign, lab_index):
     for name in list(FAULTS)[lab_index::LAB_COUNT]:

@@ -26,10 +26,11 @@ def start_patroni(start_lab):
     """Starts and attaches a cluster, and returns it with a workload that commits."""
     workloads = []
 
-    def start(*flags, has_hook=True):
+    def start(*flags, has_hook=True, witness_count=1):
         cluster = start_lab(*flags, lab_type=PatroniCluster)
         cluster.start_members(has_hook)
-        assert "is protected" in cluster.attach_stream(f"--log-host={LOG_HOST}")
+        output = cluster.attach_stream(f"--log-host={LOG_HOST}", f"--witnesses={witness_count}")
+        assert "is protected" in output
         workloads.append(PostgresWorkload(cluster))
         workloads[-1].wait_for_commits()
         return cluster, workloads[-1]
@@ -245,3 +246,22 @@ def test_attach_checks_patroni_and_detach_restores_it(start_lab):
         retry_sql(lambda: cluster.query(name, "TABLE detached"), f"{name} follows the leader")
     assert "walwitness" not in cluster.get_roles()
     assert not cluster.list_slots("db1")
+
+
+def test_two_witnesses_survive_the_loss_of_the_owner_and_then_of_the_leader(start_patroni):
+    cluster, workload = start_patroni("--log-hosts=3", witness_count=2)
+    cluster.kill_nodes(LOG_HOST, wipe=True)
+    entry = cluster.wait_for_witnesses(2, excluded_hosts=[LOG_HOST])
+    assert entry["term"] == 1
+    cluster.wait_for_standbys()
+
+    with cluster.pause_nodes(*CONTROLLERS), cluster.pause_nodes(entry["log_host"]):
+        cluster.write_log(32)  # More than the sockets buffer.
+        workload.wait_for_commits()
+        cluster.members["db1"].crash_machine()
+
+    cluster.wait_for_primary(cluster.wait_for_leader(*STANDBYS))
+    cluster.wait_for_witnesses(2)
+    cluster.members["db1"].start_patroni()
+    cluster.wait_for_standbys()
+    workload.verify_nodes()

@@ -1,6 +1,7 @@
 """Checks what clients saw during random faults against every promise. See docs/testing.md."""
 
 import collections
+import functools
 import itertools
 import os
 import random
@@ -56,6 +57,8 @@ def wait_for_repair(lab, all_clients):
     for clients in all_clients:
         clients.wait_for_commits()
         lab.wait_for_replicas(clients.stream)
+        witness_count = lab.get_stream(clients.stream)["witness_count"]
+        lab.wait_for_witnesses(witness_count, stream=clients.stream)
 
 
 def check_disk_usage(lab, capacity_bytes):
@@ -138,8 +141,12 @@ def list_campaigns():
             yield pytest.param(name, slice(index, None, lab_count), id=f"{name}-{index}")
 
 
-def test_promises_hold_during_a_sample_of_faults(start_lab):
-    run_small_campaign(start_lab, FaultInjector, enumerate(draw_faults(FAULTS, SAMPLE_FAULT_COUNT)))
+@pytest.mark.parametrize("witness_count", [1, 2])
+def test_promises_hold_during_a_sample_of_faults(start_lab, witness_count):
+    numbered_faults = enumerate(draw_faults(FAULTS, SAMPLE_FAULT_COUNT))
+    run_small_campaign(
+        functools.partial(start_lab, f"--witnesses={witness_count}"), FaultInjector, numbered_faults
+    )
 
 
 @pytest.mark.fault_campaign
@@ -155,13 +162,14 @@ COMMITS = [
     Write("a", b"x", 1, 2, Outcome.ACKNOWLEDGED, 1, None),
     Write("a", b"y", 3, 4, Outcome.ACKNOWLEDGED, 2, b"x"),
 ]
-OBSERVATIONS = [Observation(0, 0.5, 1, "a", "host"), Observation(9, 10, 1, "a", "host")]
+OBSERVATIONS = [Observation(time, time + 0.5, 1, "a", ("host", "mirror")) for time in (0, 9)]
 OLD_READ = Read("b", 7, 8, 1, b"x", 1, False)
 CORRECT_HISTORY = TimedHistory(COMMITS, [OLD_READ], OBSERVATIONS, [], {b"x", b"y"}, 2)
 
 
 def test_checker_accepts_a_correct_history():
     assert not find_violations(CORRECT_HISTORY)
+    assert not find_violations(replace(CORRECT_HISTORY, outages=[Outage("host", 2.5, 5)]))
 
 
 @pytest.mark.parametrize(
@@ -178,7 +186,7 @@ def test_checker_accepts_a_correct_history():
         ("backward_read", {"reads": [Read("b", 5, 6, 2, b"y", 2, False), OLD_READ]}),
         ("stale_primary_read", {"reads": [replace(OLD_READ, is_linearizable=True)]}),
         ("stale_term_commit", {"writes": [COMMITS[0], replace(COMMITS[1], node="b")]}),
-        ("commit_without_log_host", {"outages": [Outage("host", 2.5, 5)]}),
+        ("commit_without_log_host", {"outages": [Outage("host", 2.5, 5), Outage("mirror", 2, 6)]}),
     ],
 )
 def test_checker_reports_a_violation(kind, changes):

@@ -233,6 +233,53 @@ def test_upgrade_of_postgres_loses_nothing(prefix, start_previous_lab, order):
     assert lab.count_base_backups() == 0
 
 
+def test_second_witness_is_refused_until_every_node_is_upgraded(start_previous_lab, start_workload):
+    lab = start_previous_lab(Lab)
+    workload = start_workload(lab)
+    upgrade = KvUpgrade(lab, workload)
+    upgrade.install_package()
+    command = ("stream", "set", STREAM, "--witnesses=2")
+    for kind in ("controller", "database", "witness"):
+        names = upgrade.list_nodes(kind)
+        with pytest.raises(CommandError, match="upgrade"):
+            lab.run_walwitness(*command)
+        for name in names:
+            upgrade.upgrade_node(name, is_draining=False)
+    lab.retry_walwitness(*command)
+    lab.wait_for_witnesses(2)
+    workload.verify_history()
+
+
+def test_second_witness_waits_for_sessions_with_the_previous_module(prefix, start_previous_lab):
+    flags = f"--dynamic_library_path={prefix}/lib:$libdir --shared_preload_libraries="
+    lab = start_previous_lab(PostgresLab, f"--database-flags={flags}")
+    workload = PostgresWorkload(lab)
+    try:
+        old_session = lab.connect(HOME_NODE)
+        upgrade = PostgresUpgrade(lab, workload)
+        upgrade.install_package()
+        for name in upgrade.list_nodes("witness", "controller"):
+            upgrade.upgrade_node(name, is_draining=False)
+        lab.retry_walwitness("stream", "set", STREAM, "--witnesses=2")
+        wait_until(
+            lambda: any("earlier walwitness module" in lab.read_log(name) for name in CONTROLLERS),
+            "a controller defers the second witness",
+        )
+        old_session.execute("INSERT INTO ledger VALUES (-1)")
+        term = lab.get_stream()["term"]
+
+        lab.query(
+            HOME_NODE,
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
+            "WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()",
+        )
+
+        assert lab.wait_for_witnesses(2)["term"] == term
+        workload.verify_nodes()
+    finally:
+        workload.stop_threads()
+
+
 def test_previous_controller_does_not_misread_a_maintenance_pause(start_previous_lab):
     lab = start_previous_lab(Lab, "--log-hosts=1")
     upgrade = KvUpgrade(lab, workload=None)

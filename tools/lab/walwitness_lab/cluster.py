@@ -190,9 +190,9 @@ def create_streams(lab: Lab) -> None:
 def wait_for_witnesses(lab: Lab) -> None:
     def check_witnesses() -> None:
         for stream in json.loads(run_operator_command(lab, "status", "--json"))["streams"]:
-            count = sum(bool(witness["flush_lsn"]) for witness in stream["witnesses"])
+            count = sum(witness["state"] == "counted" for witness in stream["witnesses"])
             if count < lab.options.witnesses:
-                raise LabError(f"{stream['name']} has log on {count} witnesses")
+                raise LabError(f"{stream['name']} has {count} counted witnesses")
 
     if lab.options.witnesses > 1:
         wait_until_ready(lab, lab.select_nodes("controller")[0], check_witnesses)
