@@ -59,9 +59,9 @@ class NativeSession {
 class NativeWriterSession final : public NativeSession {
  public:
   NativeWriterSession(AdapterStream& stream, std::unique_ptr<Channel> channel, uint32_t request_id,
-                      Task on_ended, Lsn start_lsn)
+                      Task on_ended, OpenWriter request)
       : NativeSession(stream, std::move(channel), request_id, std::move(on_ended)),
-        start_lsn_(start_lsn) {}
+        request_(std::move(request)) {}
   void open() override;
 
  private:
@@ -71,8 +71,7 @@ class NativeWriterSession final : public NativeSession {
   void request_acknowledge();
   Acknowledge make_acknowledge() const;
 
-  /// See OpenWriter::start_lsn.
-  const Lsn start_lsn_;
+  const OpenWriter request_;
   std::unique_ptr<StreamWriter> writer_;
   PayloadPacker packer_;
   Term term_;
