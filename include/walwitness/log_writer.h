@@ -31,11 +31,6 @@ struct LogWriterOptions {
   /// Committed log that is kept in memory for a witness that lags behind another. Beyond it, that
   /// witness skips to commit_lsn and backfills the gap.
   uint64_t max_lag_bytes = 32 * kMiB;
-  /// Unless it is 0, a second witness is a standby, which receives log only while the first is
-  /// later than this. That halves the writes, but a failure pauses commits for several
-  /// milliseconds, and controllers remove a standby as lagging. For benchmarks; see
-  /// journal/sending-policy.md.
-  Duration hedge_delay{};
 };
 
 /// The primary's side of the commit path, for one term: writes each record to the local log and to

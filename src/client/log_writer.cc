@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "base/logging.h"
-#include "client/hedge_policy.h"
 #include "client/witness_link.h"
 
 namespace walwitness {
@@ -32,12 +31,10 @@ class NativeLogWriter final : public LogWriter {
         term_(configuration.term),
         outgoing_(configuration.history.back().start_lsn),
         commit_timer_(loop.create_timer([this] { send_commit_notices(); })),
-        send_timer_(loop.create_timer([this] { send_appends(); })),
-        hedge_timer_(loop.create_timer([this] { sample_first_witness(); })) {
+        send_timer_(loop.create_timer([this] { send_appends(); })) {
     CHECK(log.get_positions().write_lsn == outgoing_.commit_lsn,
           "write_lsn={} differs from start_lsn={} of term={}", log.get_positions().write_lsn,
           outgoing_.commit_lsn, configuration.term);
-    outgoing_.has_standbys = options.hedge_delay > Duration::zero();
     set_configuration(configuration);
     log.set_handlers({.on_flushed = lifetime_.guard([this] { schedule_iteration(); }),
                       .on_failed = lifetime_.guard(
@@ -87,7 +84,6 @@ class NativeLogWriter final : public LogWriter {
           std::ranges::find(links_, witness.added_revision, &WitnessLink::get_added_revision);
       link == links_.end() ? add_link(configuration, witness) : link->set_address(witness.address);
     }
-    update_standbys();
     handle_message();
   }
 
@@ -140,7 +136,6 @@ class NativeLogWriter final : public LogWriter {
       is_iteration_scheduled_ = false;
       if (!invoke_handlers()) return;
       append_to_log();
-      if (outgoing_.has_standbys && !hedge_timer_->is_started()) sample_first_witness();
       send_appends();
     }));
   }
@@ -204,22 +199,6 @@ class NativeLogWriter final : public LogWriter {
     was_at_cap_ |= is_at_cap();
     outgoing_.records.close_block();
     append_to_log();
-  }
-
-  void sample_first_witness() {
-    const Lsn flush_lsn = links_.front().get_progress().flush_lsn;
-    hedge_policy_.record_sample(outgoing_.submitted_lsn, flush_lsn);
-    if (hedge_policy_.is_hedging() || flush_lsn < outgoing_.submitted_lsn)
-      hedge_timer_->start(options_.hedge_delay);
-    update_standbys();
-    send_appends();
-  }
-
-  void update_standbys() {
-    for (WitnessLink& link : links_) {
-      link.set_idle(outgoing_.has_standbys && !hedge_policy_.is_hedging() &&
-                    &link != &links_.front());
-    }
   }
 
   void send_keepalive() {
@@ -294,9 +273,7 @@ class NativeLogWriter final : public LogWriter {
   TimePoint next_idle_check_time_;
   std::unique_ptr<Timer> commit_timer_;
   std::unique_ptr<Timer> send_timer_;
-  HedgePolicy hedge_policy_;
-  std::unique_ptr<Timer> hedge_timer_;
-  /// One per counted witness, oldest first.
+  /// One per counted witness.
   std::list<WitnessLink> links_;
   Lifetime lifetime_;
 };

@@ -49,9 +49,8 @@ WitnessSession::Handlers WitnessLink::create_session_handlers() {
 }
 
 void WitnessLink::send_open_request(Channel& channel) {
-  const bool must_skip = !is_idle_ && progress_.flush_lsn < log_.records.get_start_lsn();
+  const bool must_skip = progress_.flush_lsn < log_.records.get_start_lsn();
   open_request_.start_lsn = must_skip ? log_.commit_lsn : Lsn{};
-  open_request_.is_standby = log_.has_standbys;
   sent_lsn_ = std::max(sent_lsn_, open_request_.start_lsn);
   channel.send(open_request_, WitnessSession::kOpenRequestId);
 }
@@ -95,7 +94,7 @@ Status WitnessLink::accept_progress(const Acknowledge& progress) {
                std::max(progress_.confirm_sequence, progress.confirm_sequence), progress.cap_lsn};
   handlers_.on_message();
   // The witness has shown that it is alive, so a new session will find it.
-  if (const Lsn start_lsn = log_.records.get_start_lsn(); !is_idle_ && sent_lsn_ < start_lsn) {
+  if (const Lsn start_lsn = log_.records.get_start_lsn(); sent_lsn_ < start_lsn) {
     return make_error(ErrorCode::kUnavailable,
                       "the witness needs the log from lsn={}, and the buffer starts at {}",
                       sent_lsn_, start_lsn);
@@ -103,14 +102,8 @@ Status WitnessLink::accept_progress(const Acknowledge& progress) {
   return {};
 }
 
-void WitnessLink::set_idle(bool is_idle) {
-  if (std::exchange(is_idle_, is_idle) && !is_idle && sent_lsn_ < log_.records.get_start_lsn()) {
-    session_.reconnect();
-  }
-}
-
 Lsn WitnessLink::get_needed_lsn(Lsn min_lsn) const {
-  if (is_refused_ || is_idle_ || sent_lsn_ < min_lsn) return kMaxLsn;
+  if (is_refused_ || sent_lsn_ < min_lsn) return kMaxLsn;
   return std::max({progress_.flush_lsn, open_request_.start_lsn, min_lsn});
 }
 

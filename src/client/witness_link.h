@@ -17,7 +17,6 @@ struct OutgoingLog {
   Lsn submitted_lsn;
   uint64_t confirm_sequence = 0;
   PrimaryStall stall = PrimaryStall::kNone;
-  bool has_standbys = false;
 };
 
 /// A primary's writer session with one membership of one witness, across reconnections. Only
@@ -52,8 +51,7 @@ class WitnessLink {
   /// Each is false while the session is closed.
   bool is_append_due() const;
   bool has_unsent_log() const {
-    return is_open() && !is_idle_ && sent_lsn_ < get_send_limit() &&
-           sent_lsn_ >= log_.records.get_start_lsn();
+    return is_open() && sent_lsn_ < get_send_limit() && sent_lsn_ >= log_.records.get_start_lsn();
   }
   bool has_unsent_commit() const { return is_open() && sent_commit_lsn_ < get_commit_lsn(); }
 
@@ -61,8 +59,6 @@ class WitnessLink {
   void request_append() { is_append_requested_ = true; }
   /// Sends the records that the window permits, or an empty Append if one is due.
   void send_appends();
-  /// An idle link sends no log, and keeps none in the buffer.
-  void set_idle(bool is_idle);
   void set_address(const std::string& address) { session_.set_address(address); }
   void stop() { session_.stop(); }
 
@@ -86,7 +82,6 @@ class WitnessLink {
   uint64_t sent_sequence_ = 0;
   bool is_append_requested_ = false;
   bool is_refused_ = false;
-  bool is_idle_ = false;
   std::optional<SlotReport> slot_report_;
   std::vector<Bytes> slices_;
   WitnessSession session_;

@@ -98,10 +98,7 @@ struct OpenWriter {
   /// The oldest log that the writer can send: a committed record boundary. A witness whose log ends
   /// below it continues there, and backfills the gap.
   Lsn start_lsn;
-  /// A mirror acknowledges despite gaps, and backfills them only once the owner is leaving.
-  bool is_standby = false;
-  WALWITNESS_FIELDS(stream, system_id, term, primary, incarnation, added_revision, start_lsn,
-                    is_standby)
+  WALWITNESS_FIELDS(stream, system_id, term, primary, incarnation, added_revision, start_lsn)
 };
 
 /// The frame's payload is the log from begin_lsn, cut anywhere. It is empty in a keepalive.

@@ -132,8 +132,7 @@ class AdapterStream {
   virtual Result<std::unique_ptr<StreamWriter>> open_writer(StreamWriter::Handlers handlers) = 0;
   /// If the log ends below `start_lsn`, a committed record boundary, closes any writer and
   /// continues the log there. The gap is backfilled. Fails unless the stream has mirrors.
-  /// For `is_standby`, see OpenWriter.
-  virtual Status skip_log(Lsn start_lsn, bool is_standby) = 0;
+  virtual Status skip_log(Lsn start_lsn) = 0;
   /// Replaces the replica's earlier reader and makes a resyncing slot active. Completes once the
   /// slot's state is durable. A sealed witness accepts readers; a stale or retired one does not.
   virtual void open_reader(ReaderRequest request,

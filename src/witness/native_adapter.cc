@@ -137,9 +137,9 @@ class NativeStreamAdapter final : public StreamAdapter {
           stream_, std::move(request.channel), request.request_id, on_ended,
           ReaderRequest{message->replica, message->position.lsn});
     } else {
-      *entry = std::make_unique<NativeWriterSession>(stream_, std::move(request.channel),
-                                                     request.request_id, on_ended,
-                                                     std::get<OpenWriter>(request.message));
+      *entry = std::make_unique<NativeWriterSession>(
+          stream_, std::move(request.channel), request.request_id, on_ended,
+          std::get<OpenWriter>(request.message).start_lsn);
     }
     (*entry)->open();
   }

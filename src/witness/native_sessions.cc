@@ -83,8 +83,7 @@ void NativeSession::send_slot_report() {
 }
 
 void NativeWriterSession::open() {
-  if (const Status skipped = stream_.skip_log(request_.start_lsn, request_.is_standby); !skipped)
-    return end(skipped.error());
+  if (const Status skipped = stream_.skip_log(start_lsn_); !skipped) return end(skipped.error());
   Result<std::unique_ptr<StreamWriter>> writer =
       stream_.open_writer({.on_progress = [this](const WriterProgress&) { request_acknowledge(); },
                            .on_closed = [this](const Error& error) { end(error); }});

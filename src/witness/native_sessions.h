@@ -59,9 +59,9 @@ class NativeSession {
 class NativeWriterSession final : public NativeSession {
  public:
   NativeWriterSession(AdapterStream& stream, std::unique_ptr<Channel> channel, uint32_t request_id,
-                      Task on_ended, OpenWriter request)
+                      Task on_ended, Lsn start_lsn)
       : NativeSession(stream, std::move(channel), request_id, std::move(on_ended)),
-        request_(std::move(request)) {}
+        start_lsn_(start_lsn) {}
   void open() override;
 
  private:
@@ -71,7 +71,8 @@ class NativeWriterSession final : public NativeSession {
   void request_acknowledge();
   Acknowledge make_acknowledge() const;
 
-  const OpenWriter request_;
+  /// See OpenWriter::start_lsn.
+  const Lsn start_lsn_;
   std::unique_ptr<StreamWriter> writer_;
   PayloadPacker packer_;
   Term term_;

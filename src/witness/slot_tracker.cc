@@ -31,8 +31,7 @@ bool SlotTracker::is_dependable(const Slot& slot) const {
 }
 
 bool SlotTracker::can_take_over(const Slot& slot) const {
-  return is_dependable(slot) &&
-         (is_standby() || !context_.log.find_gap({slot.flush_lsn, context_.get_commit_lsn()}));
+  return is_dependable(slot) && !context_.log.find_gap({slot.flush_lsn, context_.get_commit_lsn()});
 }
 
 bool SlotTracker::is_awaited_source(const std::string& replica) const {

@@ -19,9 +19,6 @@ class SlotTracker {
   bool is_connected(const Slot& slot) const;
   /// Returns true unless the slot is broken, or this witness is a mirror that has given up its log.
   bool is_retained(const Slot& slot) const;
-  /// See OpenWriter::is_standby.
-  bool is_standby() const { return is_standby_ && context_.is_mirror(); }
-  void set_standby(bool is_standby) { is_standby_ = is_standby; }
   bool is_removal_prepared(const Slot& slot) const;
   /// Returns true if the slot is active and retained, and its removal is not prepared.
   bool is_dependable(const Slot& slot) const;
@@ -56,7 +53,6 @@ class SlotTracker {
   const LogForwarder& forwarder_;
   const SlotFollower& follower_;
   SlotSet released_slots_;
-  bool is_standby_ = false;
 };
 
 }  // namespace walwitness

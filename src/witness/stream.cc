@@ -121,9 +121,8 @@ Status Stream::check_owner(SystemId system_id, Term term) const {
                     configuration.stream, identity_.name, configuration.revision);
 }
 
-Status Stream::skip_log(Lsn start_lsn, bool is_standby) {
+Status Stream::skip_log(Lsn start_lsn) {
   RETURN_IF_ERROR(check_current_term(SessionKind::kWriter));
-  service_->set_standby(is_standby);
   return service_->skip_log(start_lsn);
 }
 

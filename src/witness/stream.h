@@ -70,7 +70,7 @@ class Stream final : public AdapterStream {
   void set_primary_asynchronous(bool is_asynchronous) override;
   Status check_session(SessionKind kind, SystemId system_id, Term term) const override;
   Result<std::unique_ptr<StreamWriter>> open_writer(StreamWriter::Handlers handlers) override;
-  Status skip_log(Lsn start_lsn, bool is_standby) override;
+  Status skip_log(Lsn start_lsn) override;
   void open_reader(ReaderRequest request, Callback<std::unique_ptr<StreamReader>> on_done) override;
   void read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) override;
 

@@ -144,9 +144,6 @@ void StreamRetention::release_log() {
 }
 
 void StreamRetention::update_backfill() {
-  if (slots_.is_standby() &&
-      context_.metadata.configuration.witness.state != WitnessState::kLeaving)
-    return;
   if (!context_.is_frozen()) backfill_.update();
 }
 

@@ -21,7 +21,6 @@ class StreamService {
   void apply_revision();
   /// See AdapterStream::skip_log.
   Status skip_log(Lsn start_lsn);
-  void set_standby(bool is_standby) { slots_.set_standby(is_standby); }
 
   Acknowledger& get_acknowledger() { return acknowledger_; }
   SlotRequests& get_slot_requests() { return slot_requests_; }

@@ -11,9 +11,9 @@ namespace {
 
 class NativePrimary final : public SyntheticPrimary {
  public:
-  NativePrimary(EventLoop& loop, SyntheticStream& stream, const LogWriterOptions& options)
+  NativePrimary(EventLoop& loop, SyntheticStream& stream, Compression compression)
       : SyntheticPrimary(loop, stream),
-        options_(options),
+        compression_(compression),
         payloads_(*stream.payloads, stream.load.seed),
         log_(create_memory_log_store(loop)) {}
 
@@ -25,7 +25,7 @@ class NativePrimary final : public SyntheticPrimary {
       get_stream().committed_bytes.store(commit_lsn.value, std::memory_order_relaxed);
     };
     writer_ = create_log_writer(
-        get_loop(), get_stream().configuration, *log_, options_,
+        get_loop(), get_stream().configuration, *log_, {.compression = compression_},
         {.on_commit = on_commit, .on_fenced = [this](const Error& error) { record_error(error); }});
     writer_->allow_blocks(true);
   }
@@ -46,7 +46,7 @@ class NativePrimary final : public SyntheticPrimary {
     return std::nullopt;
   }
 
-  const LogWriterOptions options_;
+  const Compression compression_;
   PayloadSequence payloads_;
   uint64_t record_count_ = 0;
   std::unique_ptr<LogStore> log_;
@@ -110,8 +110,8 @@ Result<TimePoint> RecordVerifier::verify_record(std::string_view payload) {
 }
 
 std::unique_ptr<SyntheticPrimary> create_native_primary(EventLoop& loop, SyntheticStream& stream,
-                                                        const LogWriterOptions& options) {
-  return std::make_unique<NativePrimary>(loop, stream, options);
+                                                        Compression compression) {
+  return std::make_unique<NativePrimary>(loop, stream, compression);
 }
 
 std::unique_ptr<SyntheticReplica> create_native_replica(EventLoop& loop,

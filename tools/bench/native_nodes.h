@@ -28,7 +28,7 @@ class RecordVerifier {
 };
 
 std::unique_ptr<SyntheticPrimary> create_native_primary(EventLoop& loop, SyntheticStream& stream,
-                                                        const LogWriterOptions& options);
+                                                        Compression compression);
 std::unique_ptr<SyntheticReplica> create_native_replica(EventLoop& loop,
                                                         const SyntheticStream& stream,
                                                         std::string name);

@@ -98,9 +98,7 @@ class WitnessBenchmark {
     nodes_.primaries.emplace(
         list_primary_loops(), streams_.size(), [&](EventLoop& loop, size_t index) {
           return postgres ? take_node(create_postgres_primary(loop, streams_[index], *postgres))
-                          : create_native_primary(loop, streams_[index],
-                                                  {.compression = options_.compression,
-                                                   .hedge_delay = options_.hedge_delay});
+                          : create_native_primary(loop, streams_[index], options_.compression);
         });
     const auto create_replica = [&](EventLoop& loop, size_t index) {
       SyntheticStream& stream = streams_[index / options_.replica_count];

@@ -12,7 +12,6 @@ struct WitnessBenchmarkOptions {
   std::string stream_prefix;
   uint64_t replica_count = 0;
   Compression compression = LogWriterOptions().compression;
-  Duration hedge_delay{};
   /// If set, the nodes speak PostgreSQL's protocol.
   std::optional<PostgresNodeOptions> postgres;
   /// The first offline_replica_count replicas of this many streams follow offline_plan. These

@@ -229,8 +229,6 @@ void add_fault_options(CLI::App& command, WitnessOptions& options) {
       .add_option("--mirror-directory", options.mirror_directories,
                   "Replaces --directory for the second log host")
       ->default_str("");
-  add_duration_option(command, "--hedge-delay", options.benchmark.hedge_delay,
-                      "Send to the second log host only while the first is later than this");
   HostFault& fault = options.benchmark.fault;
   add_choice_option<HostFaultKind>(
       command, "--fault", [&fault](HostFaultKind kind) { fault.kind = kind; },
