@@ -1,7 +1,9 @@
 add_component(simulation PROGRAM walwitness-simulator
               DEPENDS walwitness_environment walwitness_bench walwitness_operator walwitness_kv
                       walwitness_witness)
-target_link_libraries(walwitness-simulator PRIVATE walwitness_program)
+add_subdirectory(postgres)
+target_link_libraries(walwitness-simulator PRIVATE walwitness_program
+                      walwitness_postgres_simulation)
 
 foreach(first_seed RANGE 1 1000 50)
   math(EXPR last_seed "${first_seed} + 49")

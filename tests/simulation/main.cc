@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "program/command_line.h"
 #include "tests/simulation/batch.h"
-#include "tests/simulation/simulation.h"
+#include "tests/simulation/postgres/simulation.h"
 
 namespace walwitness::simulation {
 namespace {
@@ -14,10 +14,16 @@ struct ProgramOptions {
   BatchOptions batch;
   SimulationOptions simulation;
   bool prints_coverage = false;
+  bool uses_postgres = false;
 };
 
+SeedResult run_seed(const ProgramOptions& options, uint64_t seed) {
+  return (options.uses_postgres ? run_postgres_simulation : run_simulation)(seed,
+                                                                            options.simulation);
+}
+
 Status run_one_seed(const ProgramOptions& options) {
-  const SeedResult result = run_simulation(options.seed, options.simulation);
+  const SeedResult result = run_seed(options, options.seed);
   if (options.prints_coverage) {
     for (const auto& [name, count] : result.counters) fmt::print("{:>12} {}\n", count, name);
   }
@@ -35,8 +41,8 @@ Status run_seed_range(ProgramOptions options) {
   }
   options.batch.first_seed = std::stoull(bounds[1]);
   options.batch.last_seed = std::stoull(bounds[2]);
-  const BatchResult result = run_batch(
-      options.batch, [&](uint64_t seed) { return run_simulation(seed, options.simulation); });
+  const BatchResult result =
+      run_batch(options.batch, [&](uint64_t seed) { return run_seed(options, seed); });
   fmt::print("{:>12} {:>8}\n", "count", "seeds");
   for (const auto& [name, total] : result.counters) {
     if (!options.prints_coverage && !name.starts_with("total: ")) continue;
@@ -45,8 +51,8 @@ Status run_seed_range(ProgramOptions options) {
   fmt::print("{} seeds, {} failed, {:.3f} CPU seconds per seed\n", result.seed_count,
              result.failures.size(), result.cpu_seconds / static_cast<double>(result.seed_count));
   if (result.failures.empty()) return {};
-  return make_error(ErrorCode::kDataLoss, "replay the first failure with --seed {} --trace{}",
-                    result.failures.begin()->first,
+  return make_error(ErrorCode::kDataLoss, "replay the first failure with --seed {} --trace{}{}",
+                    result.failures.begin()->first, options.uses_postgres ? " --postgres" : "",
                     options.simulation.uses_two_witnesses ? " --two-witnesses" : "");
 }
 
@@ -70,6 +76,8 @@ void add_options(CLI::App& program) {
       .add_flag("--trace", options->simulation.is_tracing,
                 "Prints every fault, frame and log message")
       ->needs(seed);
+  program.add_flag("--postgres", options->uses_postgres,
+                   "Runs a stream of PostgreSQL, with a model of its server");
   program.add_flag("--coverage", options->prints_coverage,
                    "Prints how often each fault, error and log statement occurred");
   set_action(program, [options, seed] {

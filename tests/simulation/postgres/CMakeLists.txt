@@ -1,0 +1,1 @@
+add_component(postgres_simulation DEPENDS walwitness_simulation walwitness_postgres_control)

@@ -1,0 +1,83 @@
+#include "tests/simulation/postgres/agent.h"
+
+#include "postgres_control/statements.h"
+#include "tests/simulation/postgres/recovery.h"
+
+namespace walwitness::simulation {
+
+using namespace std::chrono_literals;
+
+Agent::Agent(Deployment& deployment, PostgresNode& node)
+    : deployment_(deployment),
+      node_(node),
+      interval_(deployment.world.get_random().draw_element({200ms, 1500ms})) {
+  schedule_check();
+}
+
+void Agent::schedule_check() {
+  deployment_.world.schedule(interval_, [this] {
+    check_node();
+    schedule_check();
+  });
+}
+
+std::string Agent::find_defect() const {
+  if (!node_.files) return "it has no data";
+  if (!node_.files->is_standby) return "it is a former primary";
+  if (node_.files->settings["primary_slot_name"] == postgres::kDivergedSlotName) {
+    return "a controller has stopped it";
+  }
+  const Server* server = node_.find_server();
+  const std::string sqlstate = server && server->recovery ? server->recovery->get_sqlstate() : "";
+  if (sqlstate == "55000" || sqlstate == "58P01") return "the witness lacks its log";
+  return sqlstate == kStartFailure ? "it cannot start" : "";
+}
+
+void Agent::check_node() {
+  const Configuration& active = deployment_.record.active;
+  if (!find_member(active.replicas, node_.get_name()) || (!copy_ && find_defect().empty())) return;
+  deployment_.witnesses->get_host_status(active.witness, active.stream, interval_ / 2,
+                                         [this](const Result<HostStatus>& host) {
+                                           if (host && !host->streams.empty())
+                                             handle_status(host->streams.front());
+                                         });
+}
+
+void Agent::handle_status(const StreamStatus& witness) {
+  const Configuration& active = deployment_.record.active;
+  const Server* primary = deployment_.find_primary();
+  if (!primary || primary->incarnation != active.primary.incarnation ||
+      !find_member(active.replicas, node_.get_name()) || deployment_.record.pending ||
+      witness.term != active.term || !witness.is_primary_connected) {
+    return;
+  }
+  for (const SlotStatus& slot : witness.slots) {
+    if (slot.slot.replica != node_.get_name() || slot.slot.state != SlotState::kBroken) continue;
+    copy_.reset();
+    return deployment_.witnesses->call(
+        active.witness, BeginResync{active.stream, active.system_id, active.term, node_.get_name()},
+        interval_, [](const Result<BeginResyncResponse>&) {});
+  }
+  if (!copy_ || copy_term_ != active.term) return copy_primary(*primary);
+  if (witness.commit_lsn < copy_->checkpoint.lsn) return;
+  deployment_.report.add_trace("{} rejoins: {}", node_.get_name(), find_defect());
+  deployment_.report.add_count("rejoin: " + find_defect());
+  if (node_.is_running()) node_.process->crash();
+  copy_->settings = deployment_.make_standby_settings(node_);
+  node_.files = std::exchange(copy_, std::nullopt);
+}
+
+void Agent::copy_primary(const Server& primary) {
+  const WalPosition& position = primary.position;
+  copy_term_ = deployment_.record.active.term;
+  copy_ = {.checkpoint = position, .is_standby = true};
+  copy_->wal.history_files = primary.files.wal.get_history(position.timeline).history_files;
+  const auto& segments = primary.files.wal.segments;
+  for (const auto& [key, content] : segments) {
+    if (key.second != position.timeline) continue;
+    if (key.first >= get_segment_lsn(position.previous_record_lsn))
+      copy_->wal.segments[key] = content;
+  }
+}
+
+}  // namespace walwitness::simulation

@@ -1,0 +1,188 @@
+// The simulator's PqConnection, which the linker takes instead of the one that uses libpq. It
+// speaks the same protocol over the simulated network, without TLS and authentication.
+
+#include "postgres/pq_connection.h"
+
+#include "postgres/error_cause.h"
+#include "postgres_control/statements.h"
+#include "tests/simulation/postgres/message_buffer.h"
+
+namespace walwitness::postgres {
+namespace {
+
+constexpr uint32_t kProtocolVersion = 3 << 16;
+
+std::string encode_startup_packet(const PqOptions& options) {
+  FieldWriter writer;
+  writer.write_integer(kProtocolVersion);
+  for (const char* name : {"user", "application_name", "replication", "options"}) {
+    const auto parameter = options.parameters.find(name);
+    if (parameter != options.parameters.end()) {
+      writer.write_string(name).write_string(parameter->second);
+    }
+  }
+  return encode_message(' ', writer.write_string("").take_output()).substr(1);
+}
+
+std::map<char, std::string> parse_error_fields(FieldReader reader) {
+  std::map<char, std::string> fields;
+  while (const auto code = static_cast<char>(reader.read_integer<uint8_t>())) {
+    fields[code] = reader.read_string();
+  }
+  return fields;
+}
+
+PqResult::Row parse_row(FieldReader reader) {
+  PqResult::Row row(reader.read_integer<uint16_t>());
+  for (std::optional<std::string>& value : row) {
+    const auto size = reader.read_integer<uint32_t>();
+    if (size != UINT32_MAX) value.emplace(reader.read_bytes(size));
+  }
+  return row;
+}
+
+}  // namespace
+
+std::string PqResult::get_text(size_t row_index, size_t column_index) const {
+  const bool exists = row_index < rows.size() && column_index < rows[row_index].size();
+  return exists ? rows[row_index][column_index].value_or("") : "";
+}
+
+struct PqConnection::Handle {
+  std::unique_ptr<Connection> connection;
+  simulation::MessageBuffer input;
+  std::map<std::string, std::string> server_parameters;
+  bool is_closed = false;
+};
+
+PqConnection::PqConnection(EventLoop& loop, PqOptions options)
+    : loop_(loop),
+      options_(std::move(options)),
+      handle_(std::make_shared<Handle>(loop.get_plain_network().connect(options_.address))),
+      connect_timer_(loop.create_timer([this] {
+        fail({ErrorCode::kTimeout, options_.address + " did not accept a connection"});
+      })),
+      process_timer_(loop.create_timer([this] { process_socket(); })) {
+  connect_timer_->start(options_.connect_timeout);
+  handle_->connection->send_copy(encode_startup_packet(options_));
+  handle_->connection->set_handlers({.on_data =
+                                         [this](const Bytes& data) {
+                                           handle_->input.add_input(data.view());
+                                           process_socket();
+                                         },
+                                     .on_closed =
+                                         [this](const Error&) {
+                                           handle_->is_closed = true;
+                                           process_socket();
+                                         }});
+}
+
+PqConnection::~PqConnection() = default;
+
+void PqConnection::execute(std::string text, std::vector<std::string> parameters,
+                           Callback<PqResult> on_done) {
+  for (size_t index = 0; index < parameters.size(); ++index) {
+    const std::string placeholder = fmt::format("${}", index + 1);
+    while (text.find(placeholder) != text.npos) {
+      text.replace(text.find(placeholder), placeholder.size(), quote_literal(parameters[index]));
+    }
+  }
+  start_copy(std::move(text), {.on_done = std::move(on_done)});
+}
+
+void PqConnection::start_copy(std::string text, CopyHandlers handlers) {
+  commands_.push_back(
+      std::make_shared<Command>(Command{.text = std::move(text), .handlers = std::move(handlers)}));
+  process_timer_->start({});
+}
+
+void PqConnection::send_copy_data(std::string_view message) {
+  if (is_copying_) handle_->connection->send_copy(encode_message('d', message));
+}
+
+void PqConnection::set_reading_paused(bool is_paused) {
+  if (std::exchange(is_reading_paused_, is_paused) == is_paused || failure_) return;
+  handle_->connection->set_reading_paused(is_paused);
+  if (!is_paused) process_timer_->start({});
+}
+
+std::string PqConnection::get_server_parameter(const std::string& name) const {
+  return is_connected_ ? handle_->server_parameters[name] : "";
+}
+
+std::string PqConnection::get_server_address() const {
+  return options_.address.substr(0, options_.address.find(':'));
+}
+
+void PqConnection::process_socket() {
+  const std::weak_ptr<void> token = lifetime_.get_token();
+  while (!token.expired() && !failure_ && !is_reading_paused_ && advance_command()) {
+  }
+  while (!token.expired() && failure_ && !commands_.empty()) {
+    if (commands_.front()->result) commands_.front()->result = make_error(*failure_);
+    finish_command();
+  }
+}
+
+bool PqConnection::advance_command() {
+  // A handler can destroy `this` while it runs.
+  const std::shared_ptr<Command> command =
+      is_connected_ && !commands_.empty() ? commands_.front() : nullptr;
+  if (is_connected_ && !command) return false;
+  if (command && !std::exchange(command->is_sent, true)) {
+    handle_->connection->send_copy(encode_message('Q', command->text + '\0'));
+  }
+  const std::optional<ClientMessage> message = handle_->input.take_message();
+  if (!message) {
+    if (handle_->is_closed) fail({ErrorCode::kUnavailable, options_.address + " has closed"});
+    return false;
+  }
+  FieldReader reader(message->body);
+  if (message->type == 'S') {
+    const std::string name(reader.read_string());
+    handle_->server_parameters[name] = reader.read_string();
+  } else if (message->type == 'E') {
+    std::map<char, std::string> fields = parse_error_fields(reader);
+    const Error error{classify_sqlstate(fields['C']), options_.address + ": " + fields['M']};
+    is_copying_ = false;
+    (command ? command->sqlstate : handshake_sqlstate_) = fields['C'];
+    if (command) command->result = make_error(error);
+    if (fields['S'] == "FATAL") fail(error);
+  } else if (!command) {
+    is_connected_ = message->type == 'Z';
+    if (is_connected_) connect_timer_->cancel();
+  } else if (message->type == 'T') {
+    command->result = PqResult{};
+  } else if (message->type == 'D') {
+    command->result->rows.push_back(parse_row(reader));
+  } else if (message->type == 'W') {
+    is_copying_ = true;
+    if (command->handlers.on_started) command->handlers.on_started();
+  } else if (message->type == 'd') {
+    command->handlers.on_data(Bytes(message->body));
+  } else if (message->type == 'c') {
+    is_copying_ = false;
+    handle_->connection->send_copy(encode_message('c', ""));
+  } else if (message->type == 'Z') {
+    finish_command();
+  }
+  return true;
+}
+
+bool PqConnection::finish_command() {
+  const std::shared_ptr<Command> command = std::move(commands_.front());
+  commands_.pop_front();
+  sqlstate_ = command->is_sent ? command->sqlstate : handshake_sqlstate_;
+  command->handlers.on_done(std::move(command->result));
+  return true;
+}
+
+void PqConnection::fail(Error error) {
+  failure_ = std::move(error);
+  is_connected_ = is_copying_ = false;
+  handle_.reset();
+  connect_timer_->cancel();
+  process_timer_->start({});
+}
+
+}  // namespace walwitness::postgres
