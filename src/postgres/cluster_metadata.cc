@@ -271,6 +271,19 @@ std::string get_history_file(const ClusterMetadata& metadata, TimelineId timelin
   return newest.substr(0, prefix_bytes);
 }
 
+std::string make_gapless_history_file(const ClusterMetadata& metadata, TimelineId timeline) {
+  std::string content;
+  const std::vector<TimelineEnd> ancestors = get_ancestors(metadata);
+  for (size_t index = 0; index < ancestors.size(); ++index) {
+    const TimelineId next_id =
+        index + 1 < ancestors.size() ? ancestors[index + 1].timeline : metadata.timeline;
+    for (TimelineId id = ancestors[index].timeline; id < std::min(next_id, timeline); ++id) {
+      content += fmt::format("{}\t{}\n", id, format_lsn(ancestors[index].end_lsn));
+    }
+  }
+  return content;
+}
+
 std::optional<TimelineRange> find_timeline(const ClusterMetadata& metadata, TimelineId timeline) {
   const std::vector<TimelineRange> ranges = get_timeline_ranges(metadata);
   const auto range = std::ranges::find(ranges, timeline, &TimelineRange::timeline);

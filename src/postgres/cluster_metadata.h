@@ -72,6 +72,9 @@ std::vector<TimelineEnd> get_ancestors(const ClusterMetadata& metadata);
 /// empty.
 std::string get_history_file(const ClusterMetadata& metadata, TimelineId timeline);
 
+/// Returns a history file of `timeline` that also lists each skipped ID, as an empty ancestor.
+std::string make_gapless_history_file(const ClusterMetadata& metadata, TimelineId timeline);
+
 /// The part of the log that one timeline wrote.
 struct TimelineRange {
   TimelineId timeline = 0;

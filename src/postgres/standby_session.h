@@ -88,6 +88,8 @@ class StandbySession {
   const uint64_t term_request_index_;
   /// A keepalive has carried kConfirmedEndFlag.
   bool has_sent_confirmed_end_ = false;
+  /// Set by the first TIMELINE_HISTORY: an earlier session of the replica ended among skipped IDs.
+  std::optional<bool> may_target_skipped_timeline_;
   /// Temporary slots exist only as names, and retain no log.
   std::set<std::string> temporary_slots_;
   /// The replica that the last START_REPLICATION named, if any.

@@ -92,8 +92,19 @@ StandbySession::CommandResult StandbySession::send_history_file(TimelineId timel
     return make_command_error(sqlstate::kUndefinedFile, "the witness has no file \"{}\"",
                               get_history_file_name(timeline));
   }
-  send_result("TIMELINE_HISTORY", {{"filename", get_history_file_name(timeline)},
-                                   {"content", get_history_file(metadata, timeline)}});
+  if (!may_target_skipped_timeline_) {
+    const std::optional<TimelineRange> previous = find_timeline(metadata, timeline - 1);
+    may_target_skipped_timeline_ =
+        (!previous || previous->begin_lsn == previous->end_lsn) &&
+        find_member(stream_.get_configuration().replicas, client_->application_name);
+  }
+  // A standby targets the newest timeline of which it has the file, and leaves that only for a
+  // descendant (rescanLatestTimeLine in xlogrecovery.c).
+  const std::string content = *may_target_skipped_timeline_
+                                  ? make_gapless_history_file(metadata, timeline)
+                                  : get_history_file(metadata, timeline);
+  send_result("TIMELINE_HISTORY",
+              {{"filename", get_history_file_name(timeline)}, {"content", content}});
   return {};
 }
 
