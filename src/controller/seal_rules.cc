@@ -113,6 +113,18 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
                     members);
 }
 
+/// The log of a restarted primary may continue a witness's only if it is known to contain it.
+Status check_comparisons(const Configuration& base, const SealResponses& responses) {
+  const SealResponse* primary = find_response(base.primary, responses);
+  if (!primary) return {};
+  const auto witness = std::ranges::find_if(
+      primary->uncompared_witnesses, [&](const auto& name) { return responses.contains(name); });
+  if (witness == primary->uncompared_witnesses.end()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "primary {} has restarted, and its log could not be compared with that of {}",
+                    base.primary.name, *witness);
+}
+
 /// A damaged log without bytes has positions that stand for no log.
 Lsn get_held_end(const SealResponse& response) {
   const bool holds_log = response.is_log_intact || response.flush_lsn > response.start_lsn;
@@ -179,6 +191,7 @@ std::vector<std::string> list_complete_members(const Configuration& base,
 Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponses& responses,
                                    const StatusSnapshot& snapshot, SealPolicy policy,
                                    const NextPrimary& next_primary) {
+  RETURN_IF_ERROR(check_comparisons(base, responses));
   const CommitEvidence evidence = find_commit_evidence(base, responses, snapshot);
   const Status completeness =
       check_completeness(base, responses, snapshot, evidence, policy.trust_disk);

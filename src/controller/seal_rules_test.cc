@@ -38,6 +38,14 @@ TEST_F(SealRulesTest, RestartedPrimaryKeepsTheLongerLog) {
   EXPECT_EQ(decide().value().end_lsn, Lsn{500});
 }
 
+TEST_F(SealRulesTest, RestartedPrimaryMustHaveBeenComparedWithEachSealedWitness) {
+  seal_primary(make_seal_response(600, kRestarted));
+  responses_["home"].uncompared_witnesses = {"host-home-0"};
+  EXPECT_EQ(decide({.trust_disk = true}).value().end_lsn, Lsn{600});
+  seal_witness(make_seal_response(500, kRestarted));
+  EXPECT_THAT(decide({.trust_disk = true}), has_error(ErrorCode::kUnavailable, "be compared"));
+}
+
 TEST_F(SealRulesTest, RestartedMemberAloneNeedsTrustDisk) {
   for (const std::string name : {"home", "host-home-0"}) {
     responses_ = {{name, make_seal_response(500, kRestarted)}};

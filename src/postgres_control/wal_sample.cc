@@ -14,9 +14,9 @@ constexpr uint64_t kMaxSampleBytes = 8 * kKiB;
 }  // namespace
 
 WalSample locate_wal_sample(const Configuration& configuration, const ClusterMetadata& node,
-                            Lsn end_lsn) {
+                            Lsn end_lsn, Lsn start_lsn) {
   const Lsn segment_lsn = get_segment_start(Lsn{end_lsn.value - 1}, node.segment_bytes);
-  const uint64_t size = std::min(end_lsn - segment_lsn, kMaxSampleBytes);
+  const uint64_t size = std::min(end_lsn - std::max(segment_lsn, start_lsn), kMaxSampleBytes);
   const Lsn begin_lsn{end_lsn.value - size};
   // A timeline's first file begins with a copy of its parent's log.
   const TimelineId timeline =

@@ -19,7 +19,7 @@ struct WalSample {
 
 /// `node` describes the database node whose file is compared. Requires end_lsn > 0.
 WalSample locate_wal_sample(const Configuration& configuration, const ClusterMetadata& node,
-                            Lsn end_lsn);
+                            Lsn end_lsn, Lsn start_lsn = {});
 
 /// The zeros that follow a segment switch are equal in every log, so a sample must end before them.
 /// Both functions give the position after the last nonzero byte of a node's file below `end_lsn`,

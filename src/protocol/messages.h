@@ -272,8 +272,11 @@ struct SealResponse {
   /// As in the node's status.
   bool is_primary_asynchronous = false;
   ArchiveState archive;
+  /// For a restarted primary that writes log without a term: the witnesses that did not answer, so
+  /// that its log may have left theirs.
+  std::vector<std::string> uncompared_witnesses;
   WALWITNESS_FIELDS(incarnation, is_log_intact, start_lsn, flush_lsn, commit_lsn, slots,
-                    adapter_metadata, is_primary_asynchronous, archive)
+                    adapter_metadata, is_primary_asynchronous, archive, uncompared_witnesses)
 };
 
 /// On receipt the node stops acknowledging and confirming terms below `term`. It truncates against
