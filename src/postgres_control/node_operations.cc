@@ -65,14 +65,18 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
   void advance_replay(Duration delay, const Task& on_done) {
     run_statements(plan_replay_unblock(state_), [=, this] { refresh_state(delay, on_done); });
   }
-  /// Reports whether the node's last bytes below `end_lsn` equal the witness's.
+  /// Reports whether the node's last bytes below `end_lsn` equal the witness's, whose log begins at
+  /// `start_lsn`.
   void compare_log(const Configuration& configuration, const Member& witness, Lsn end_lsn,
-                   const Callback<bool>& on_done) {
+                   const Callback<bool>& on_done, Lsn start_lsn = {}) {
     run_query(make_sample_end_query(state_.metadata, end_lsn), [=, this](const PqResult& result) {
       const Result<Lsn> sample_end_lsn = parse_lsn(result.get_text(0, 0));
       if (!sample_end_lsn) return on_done(make_error(sample_end_lsn.error()));
-      compare_sample(witness, locate_wal_sample(configuration, state_.metadata, *sample_end_lsn),
-                     on_done);
+      compare_sample(
+          witness,
+          locate_wal_sample(configuration, state_.metadata,
+                            *sample_end_lsn > start_lsn ? *sample_end_lsn : end_lsn, start_lsn),
+          on_done);
     });
   }
   void compare_sample(const Member& witness, const WalSample& sample,
@@ -202,14 +206,57 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
       return session_.fail(status.error());
     }
     const DatabaseStatus node = make_database_status(request_.base, context_.node.name, state_);
-    if (!status || !node.unusable_reason.empty()) {
-      return finish(SealResponse{.incarnation = state_.incarnation, .is_log_intact = false});
-    }
+    if (!status || !node.unusable_reason.empty()) return reject_log();
     response_ = {.incarnation = state_.incarnation,
                  .start_lsn = state_.start_lsn,
                  .commit_lsn = node.commit_position.lsn,
                  .is_primary_asynchronous = node.is_primary_asynchronous};
     first_replay_lsn_ = state_.replay_lsn;
+    const bool is_restarted_primary = context_.node.name == request_.base.primary.name &&
+                                      !state_.is_in_recovery &&
+                                      state_.incarnation != request_.base.primary.incarnation;
+    is_restarted_primary ? compare_witnesses(list_witnesses(request_.base)) : fence_node();
+  }
+
+  void reject_log() {
+    finish(SealResponse{.incarnation = state_.incarnation, .is_log_intact = false});
+  }
+
+  /// A primary that restarted from an old disk can have written other log past the end of a
+  /// witness's. Nothing may be copied from it then.
+  void compare_witnesses(std::vector<Member> witnesses) {
+    if (witnesses.empty()) return fence_node();
+    const Member witness = witnesses.back();
+    witnesses.pop_back();
+    const Callback<bool> on_compared = [=, this](const Result<bool>& is_equal) {
+      if (!is_equal.value_or(true)) {
+        log_warning("stream {}: {} has restarted from an old disk: it lacks log that {} has",
+                    request_.base.stream, context_.node.name, witness.name);
+        return reject_log();
+      }
+      if (!is_equal.has_value() && (is_equal.error().code == ErrorCode::kUnavailable ||
+                                    is_equal.error().code == ErrorCode::kTimeout)) {
+        response_.uncompared_witnesses.push_back(witness.name);
+      }
+      compare_witnesses(witnesses);
+    };
+    auto on_status = [=, this](const Result<HostStatus>& host) {
+      if (!host) return on_compared(make_error(host.error()));
+      if (host->streams.empty()) return on_compared(true);
+      const StreamStatus& stream = host->streams.front();
+      // The node's slot keeps the segment in which an old disk's log ended.
+      if (stream.term != request_.base.term || stream.flush_lsn <= state_.start_lsn) {
+        return on_compared(true);
+      }
+      if (stream.flush_lsn > state_.end_lsn) return on_compared(false);
+      compare_log(request_.base, witness, stream.flush_lsn, on_compared, stream.start_lsn);
+    };
+    context_.witnesses.get_host_status(witness, request_.base.stream,
+                                       session_.get_remaining_time() / 3,
+                                       session_.guard(keep_alive(on_status)));
+  }
+
+  void fence_node() {
     promise_term([this] {
       // The slot of its term shows describe_divergence whether the node needs a rewind.
       if (state_.is_in_recovery && has_external_leader(request_.base)) return wait_for_log_end();
