@@ -63,9 +63,10 @@ void ClusterState::store_stream(StoredStream stream, int64_t replaced_revision) 
   const std::string name = stream.record.active.stream;
   StoredStream& stored = streams_[name];
   // Revisions start again from a lower value when the registry is restored from a snapshot.
-  const bool is_newer =
-      stream.revision > stored.revision ||
-      supersedes(make_stream_mark(stream.record), make_stream_mark(stored.record));
+  const RegistryMark mark = make_stream_mark(stream.record);
+  const RegistryMark stored_mark = make_stream_mark(stored.record);
+  const bool is_newer = supersedes(mark, stored_mark) ||
+                        (stream.revision > stored.revision && !supersedes(stored_mark, mark));
   if (!is_newer && (replaced_revision == 0 || stored.revision != replaced_revision)) return;
   index_stream(name, false);
   stored = std::move(stream);

@@ -55,6 +55,7 @@ TEST_F(PlacementTest, CountsAMovingStreamOnBothHosts) {
   EXPECT_EQ(cluster_.get_host("host-home-0").streams.size(), 1);
   EXPECT_EQ(cluster_.get_host("host-home-1").streams.size(), 1);
   stream.record.is_deleted = true;
+  ++stream.record.claimed_term.value;
   ++stream.revision;
   cluster_.store_stream(stream);
   EXPECT_EQ(cluster_.get_host("host-home-0").streams.size(), 0);

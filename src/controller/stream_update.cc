@@ -23,7 +23,10 @@ StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& str
     read_record();
     return;
   }
-  context_.loop.defer(lifetime_.guard([this, known = std::move(*known)] { edit_record(known); }));
+  context_.loop.defer(lifetime_.guard([this, known = std::move(*known)] {
+    // If another release encoded the record, the write conflicts and the record is read.
+    edit_record(known, encode_record(known.record));
+  }));
 }
 
 void StreamUpdate::read_record() {
@@ -31,20 +34,24 @@ void StreamUpdate::read_record() {
   if (should_read_reports_) keys.insert(keys.end(), {kRecoveryKey, kShutdownKeyPrefix});
   const auto unread_count = std::make_shared<size_t>(keys.size());
   const auto stream = std::make_shared<Result<StoredStream>>();
+  const auto value = std::make_shared<std::string>();
   auto on_read = [=, this](const Result<std::vector<RegistryEntry>>& entries) {
     if (!entries) {
       lifetime_.reset();
       return retry_update(entries.error());
     }
     for (const RegistryEntry& entry : *entries) {
-      if (entry.key == key_ && *stream) *stream = decode_stream_entry(entry);
+      if (entry.key == key_ && *stream) {
+        *stream = decode_stream_entry(entry);
+        *value = entry.value;
+      }
       if (const std::string reason = decode_rollback_reason(entry); !reason.empty()) {
         *stream = make_error(ErrorCode::kDataLoss, "{}", describe_rollback(reason));
       }
     }
     if (--*unread_count > 0) return;
     should_read_reports_ = false;
-    *stream ? edit_record(std::move(**stream)) : finish(std::move(*stream));
+    *stream ? edit_record(std::move(**stream), std::move(*value)) : finish(std::move(*stream));
   };
   for (const std::string& key : keys) {
     context_.registry.read(key,
@@ -53,7 +60,7 @@ void StreamUpdate::read_record() {
   }
 }
 
-void StreamUpdate::edit_record(StoredStream stream) {
+void StreamUpdate::edit_record(StoredStream stream, std::string value) {
   const Result<bool> is_changed = edit_(stream);
   if (!is_changed) return finish(make_error(is_changed.error()));
   if (!*is_changed) return finish(std::move(stream));
@@ -61,6 +68,7 @@ void StreamUpdate::edit_record(StoredStream stream) {
     return finish(make_error(status.error()));
   }
   RegistryWrite request{key_, encode_record(stream.record), stream.revision};
+  if (stream.revision != 0) request.expected_value = std::move(value);
   auto on_written = [this, record = std::move(stream.record)](const Result<int64_t>& revision) {
     if (!revision) return retry_update(revision.error());
     finish(StoredStream{record, *revision});

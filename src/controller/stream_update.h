@@ -23,7 +23,8 @@ class StreamUpdate {
 
  private:
   void read_record();
-  void edit_record(StoredStream stream);
+  /// `value` is the key's value that `stream` was decoded from.
+  void edit_record(StoredStream stream, std::string value);
   void retry_update(const Error& error);
   void finish(Result<StoredStream> result);
 

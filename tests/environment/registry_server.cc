@@ -47,6 +47,10 @@ Result<int64_t> RegistryServer::write(const RegistryWrite& request) {
     return make_error(ErrorCode::kConflict, "key {} has revision={}, expected_revision={}",
                       request.key, key_revision, *request.expected_revision);
   }
+  if (request.expected_value &&
+      (existing.empty() || existing.front().value != *request.expected_value)) {
+    return make_error(ErrorCode::kConflict, "key {} does not have expected_value", request.key);
+  }
   if (request.lease_id != 0 && !leases_.contains(request.lease_id)) {
     return make_error(ErrorCode::kNotFound, "lease_id={} expired", request.lease_id);
   }
