@@ -7,23 +7,27 @@
 namespace walwitness::simulation {
 namespace {
 
-/// Returns the log that ends the stream's log in a witness's journal.
-std::optional<LogId> find_head_log(EventLoop& loop, Journal& journal,
-                                   const std::string& stream_name) {
+/// Returns the logs of a witness's journal that hold the stream's log, the one that ends it first.
+std::vector<LogId> list_runs(EventLoop& loop, Journal& journal, const std::string& stream_name) {
   for (const LogId log_id : journal.list_recovered_logs()) {
     if (get_run_id(log_id) != kMetadataRunId) continue;
     const Result<StreamMetadata> metadata =
         decode_stream_metadata(journal.open_log(loop, log_id)->get_metadata());
-    if (metadata && metadata->configuration.stream == stream_name && metadata->runs.head) {
-      return make_log_id(get_stream_id(log_id), *metadata->runs.head);
+    if (!metadata || metadata->configuration.stream != stream_name || !metadata->runs.head)
+      continue;
+    std::vector<LogId> runs{make_log_id(get_stream_id(log_id), *metadata->runs.head)};
+    for (const RunId run_id : metadata->runs.archives) {
+      runs.push_back(make_log_id(get_stream_id(log_id), run_id));
     }
+    return runs;
   }
-  return std::nullopt;
+  return {};
 }
 
 }  // namespace
 
-Lsn find_durable_end(const Scenario& scenario, const Node& node, const std::string& stream_name) {
+DurableLog recover_durable_log(const Scenario& scenario, const Node& node,
+                               const std::string& stream_name) {
   World world;
   Machine& machine = world.add_machine("copy");
   machine.get_disk().restore_image(node.machine.get_disk().copy_durable_image());
@@ -38,18 +42,33 @@ Lsn find_durable_end(const Scenario& scenario, const Node& node, const std::stri
                .spare_bytes = database.log_spare_bytes};
     directories = {database.data_directory + "/log"};
   }
-  Lsn end_lsn;
+  DurableLog log;
   for (const std::string& directory : directories) {
     options.directory = directory;
     const Result<std::unique_ptr<Journal>> opened = open_journal(loop, options);
     if (!opened || (*opened)->list_recovered_logs().empty()) continue;
     Journal& journal = **opened;
-    const std::optional<LogId> log_id = is_witness ? find_head_log(loop, journal, stream_name)
-                                                   : journal.list_recovered_logs().front();
-    if (!log_id) continue;
-    end_lsn = std::max(end_lsn, journal.open_log(loop, *log_id)->get_positions().record_end_lsn);
+    const std::vector<LogId> runs = is_witness ? list_runs(loop, journal, stream_name)
+                                               : std::vector{journal.list_recovered_logs().front()};
+    for (const LogId log_id : runs) {
+      const LogPositions positions = journal.open_log(loop, log_id)->get_positions();
+      log.ranges.emplace(positions.start_lsn, positions.flush_lsn);
+      if (log_id == runs.front()) log.end_lsn = std::max(log.end_lsn, positions.record_end_lsn);
+    }
   }
-  return end_lsn;
+  return log;
+}
+
+Lsn DurableLog::find_reachable_end(Lsn begin_lsn) const {
+  for (const auto& [start_lsn, flush_lsn] : ranges) {
+    if (start_lsn <= begin_lsn) begin_lsn = std::max(begin_lsn, flush_lsn);
+  }
+  return begin_lsn;
+}
+
+void DurableLog::merge(DurableLog other) {
+  end_lsn = std::max(end_lsn, other.end_lsn);
+  ranges.merge(other.ranges);
 }
 
 }  // namespace walwitness::simulation

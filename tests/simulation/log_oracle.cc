@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "operator/record_recovery.h"
-#include "tests/simulation/durable_log.h"
 
 namespace walwitness::simulation {
 namespace {
@@ -121,13 +120,32 @@ void LogOracle::observe_edit(Stream& stream, const StreamRecord& record) {
 /// log.
 void LogOracle::check_drop(const Stream& stream, TermWitnesses& witnesses,
                            const Membership& dropped) {
-  const Lsn durable_lsn = find_durable_witness_end(stream, witnesses);
-  witnesses.keep_acknowledgement(std::min(dropped.acknowledged_lsn, durable_lsn));
+  const std::optional<DurableLog> remaining = recover_witness_logs(stream, witnesses);
+  witnesses.keep_acknowledgement(
+      std::min(dropped.acknowledged_lsn, remaining ? remaining->end_lsn : kMaxLsn));
+  if (!remaining) return;
   const Lsn commit_lsn = std::max(states_[&stream].commit_lsn, states_[&stream].visible_lsn);
-  if (durable_lsn >= commit_lsn) return;
+  if (remaining->end_lsn < commit_lsn) {
+    return report_.add_violation(
+        "dropped_only_copy", "{} has commit_lsn={}, but without {} its witnesses have flush_lsn={}",
+        stream.name, commit_lsn, dropped.host->get_name(), remaining->end_lsn);
+  }
+  // A replica that could replace the primary before the drop must still be able to.
+  Lsn replica_lsn;
+  for (const Node* node : stream.nodes) {
+    if (node->damage_time >= get_claim_time(stream)) return;
+    if (node->get_name() == stream.record.active.primary.name) continue;
+    replica_lsn = std::max(replica_lsn, recover_log(stream, *node).end_lsn);
+  }
+  const Lsn gap_lsn = remaining->find_reachable_end(replica_lsn);
+  if (gap_lsn >= commit_lsn || !stream.require_replica || !has_active_slot(states_[&stream].slots))
+    return;
+  DurableLog previous = *remaining;
+  previous.merge(recover_log(stream, *dropped.host));
+  if (previous.find_reachable_end(replica_lsn) < commit_lsn) return;
   report_.add_violation("dropped_only_copy",
-                        "{} has commit_lsn={}, but without {} its witnesses have flush_lsn={}",
-                        stream.name, commit_lsn, dropped.host->get_name(), durable_lsn);
+                        "{} has commit_lsn={}, but without {} no replica gets beyond lsn={}",
+                        stream.name, commit_lsn, dropped.host->get_name(), gap_lsn);
 }
 
 /// The next term must include all that a listed witness acknowledged, before or after the
@@ -156,20 +174,25 @@ void LogOracle::check_durability(const Stream& stream, Node& primary, Lsn end_ls
                           stream.name, end_lsn, nodes, durable_lsn);
   };
   if (primary.damage_time < term_state.claim_time) {
-    check_end(primary.get_name(), find_durable_end(cluster_.get_scenario(), primary, stream.name));
+    check_end(primary.get_name(), recover_log(stream, primary).end_lsn);
   }
-  check_end("its witnesses", find_durable_witness_end(stream, term_state.witnesses));
+  if (const std::optional<DurableLog> log = recover_witness_logs(stream, term_state.witnesses)) {
+    check_end("its witnesses", log->end_lsn);
+  }
 }
 
-Lsn LogOracle::find_durable_witness_end(const Stream& stream, const TermWitnesses& witnesses) {
-  const std::vector<const Membership*> memberships = witnesses.list_current();
-  if (std::ranges::any_of(memberships, &Membership::is_damaged)) return kMaxLsn;
-  Lsn end_lsn;
-  for (const Membership* witness : memberships) {
-    end_lsn =
-        std::max(end_lsn, find_durable_end(cluster_.get_scenario(), *witness->host, stream.name));
+DurableLog LogOracle::recover_log(const Stream& stream, const Node& node) const {
+  return recover_durable_log(cluster_.get_scenario(), node, stream.name);
+}
+
+std::optional<DurableLog> LogOracle::recover_witness_logs(const Stream& stream,
+                                                          const TermWitnesses& witnesses) const {
+  DurableLog log;
+  for (const Membership* witness : witnesses.list_current()) {
+    if (witness->is_damaged()) return std::nullopt;
+    log.merge(recover_log(stream, *witness->host));
   }
-  return end_lsn;
+  return log;
 }
 
 const Node* LogOracle::find_lagging_witness(const Stream& stream, Lsn end_lsn) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "tests/simulation/durable_log.h"
 #include "tests/simulation/term_witnesses.h"
 
 namespace walwitness::simulation {
@@ -70,9 +71,10 @@ class LogOracle {
   void check_term_end(const Stream& stream, Term term);
   /// The primary and one witness of the newest term must have the log through `end_lsn`.
   void check_durability(const Stream& stream, Node& primary, Lsn end_lsn);
-  /// Returns the longest log that a power loss would leave on a witness, or kMaxLsn if damage may
-  /// have destroyed it.
-  Lsn find_durable_witness_end(const Stream& stream, const TermWitnesses& witnesses);
+  DurableLog recover_log(const Stream& stream, const Node& node) const;
+  /// Returns what a power loss would leave on the witnesses, or nullopt if one may be damaged.
+  std::optional<DurableLog> recover_witness_logs(const Stream& stream,
+                                                 const TermWitnesses& witnesses) const;
 
   Cluster& cluster_;
   Report& report_;

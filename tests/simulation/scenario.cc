@@ -40,7 +40,9 @@ kv::ServerOptions draw_database_options(Random& random) {
   node.log_spare_bytes = random.draw_element({256 * kKiB, 512 * kKiB});
   node.snapshot_part_bytes = random.draw_element({4 * kKiB, 256 * kKiB});
   node.checkpoint_interval_bytes = random.draw_element({8 * kKiB, 32 * kKiB, 256 * kKiB});
-  node.writer.compression = random.draw_bool(0.2) ? Compression::kLz4 : Compression::kNone;
+  node.writer.compression =
+      random.draw_element({Compression::kNone, Compression::kNone, Compression::kAuto,
+                           Compression::kLz4, Compression::kZstd});
   node.writer.max_uncommitted_bytes = random.draw_element({4 * kKiB, 64 * kKiB});
   node.writer.max_lag_bytes = random.draw_element({2 * kKiB, 32 * kKiB, 32 * kMiB});
   node.stall_timeout = random.draw_element({300ms, 5000ms});

@@ -74,6 +74,13 @@ void WireMonitor::observe_request(Session& session, const Frame& frame) {
     session.stream = cluster_.find_stream(request.system_id);
     session.term = request.term;
     session.forwarded_lsn = request.position.lsn;
+  } else if (frame.type == MessageType::kSynchronize) {
+    // A lagging witness can learn of a commit only from this.
+    const auto request = decode_body<Synchronize>(frame);
+    Stream* stream = cluster_.find_stream(request.base.system_id);
+    if (stream != nullptr && request.base.term != Term{}) {
+      oracle_.observe_commit(*stream, request.base.term, request.commit_lsn);
+    }
   } else if (frame.type == MessageType::kCheckMark) {
     const auto request = decode_body<CheckMark>(frame);
     if (request.should_store) session.stored_marks[frame.request_id] = request.mark;
