@@ -41,8 +41,9 @@ class Process:
         """Yields None if the process is gone."""
         try:
             pidfd = os.pidfd_open(self.pid)
-        except OSError:
-            if identify_process(self.pid) == self:
+        except OSError as error:
+            # /proc can still list a process that is being reaped.
+            if not isinstance(error, ProcessLookupError) and identify_process(self.pid) == self:
                 raise
             yield None
             return
