@@ -34,4 +34,22 @@ checkpoint could run after the rename of the snapshot.
 
 A buffered write followed by one `fsync` sends the whole checkpoint to the device in a burst. Direct
 writes of 256 KiB, one at a time, bound what a commit can queue behind. After each write the node
-waits for as long as the write took, which adapts to the device without a rate setting.
+waits for a multiple of the time that the part took, which adapts to the device without a rate setting.
+
+The multiple was 1, and did not count the encoding. `perf` showed that a part costs the loop about 0.5 ms in copies and page
+faults, so a primary at 40,000 commits/s was saturated during each checkpoint. It is now 7, and 1 once the checkpoint falls
+behind. `workloads/single-primary.toml` with **all data on tmpfs**, which leaves only the loop's share; alternating runs of 9 s:
+
+| Part, multiple | p99 (ms) | p99.9 (ms) |
+|---|---|---|
+| 256 KiB, 1 | 2.3, 1.1 | 8.1, 12.3 |
+| 256 KiB, 7 (chosen) | 0.6 | 5.9 |
+| 64 KiB, 7 | 1.0, 0.5 | 9.8, 3.1 |
+
+Smaller parts gain nothing measurable, and would limit a checkpoint on a disk with slow flushes.
+
+On that machine's disk the target of 1.5 and 3 ms is missed with every variant, and also **without any checkpoint**: 2.6 and 7.4 ms,
+against 3.7 and 11.5 ms (256 KiB, 1), 5.0 and 11.7 ms (256 KiB, 7), and 4.2 and 9.8 ms (64 KiB, 7). A further run of the last had two
+unexplained stalls of about 0.1 s. Other jobs' preprocessors and file deletions ran meanwhile. In a block trace, the only long device
+operation was the discard of the previous checkpoint, 6 to 8 ms for 30 MB, because ext4 was mounted with `discard`. Overwriting
+a recycled file would avoid it, but needs an atomic exchange of two names, and was not built.

@@ -7,6 +7,9 @@ namespace walwitness {
 namespace {
 
 constexpr Duration kCheckpointRetryDelay = std::chrono::seconds(2);
+/// A checkpoint takes an eighth of the time of the loop and the disk, until half of the next one's
+/// log has arrived. See journal/checkpoints-and-resync.md.
+constexpr int kRelaxedIdleFactor = 7;
 
 Term get_last_term(const History& history) {
   return history.empty() ? Term{} : history.back().term;
@@ -214,8 +217,12 @@ void AppliedState::start_checkpoint_if_due() {
         loop_, directory_, create_encoder(), options_.snapshot_part_bytes,
         std::bind_front(&AppliedState::finish_checkpoint, this, applied_lsn));
   }
-  if (!checkpoint_writer_) checkpoint_error_.reset();
-  if (checkpoint_writer_ && replay_bytes > usable_bytes / 2) checkpoint_writer_->disable_pacing();
+  if (!checkpoint_writer_) return checkpoint_error_.reset();
+  // Beyond half of the log's space, commits are about to wait for what the checkpoint frees.
+  const bool is_ahead = replay_bytes < interval_bytes / 2 * 3 && !is_replay_damaged;
+  checkpoint_writer_->set_idle_factor(replay_bytes > usable_bytes / 2 ? 0
+                                      : is_ahead                      ? kRelaxedIdleFactor
+                                                                      : 1);
 }
 
 void AppliedState::finish_checkpoint(Lsn checkpoint_lsn, const Result<uint64_t>& size) {

@@ -21,12 +21,13 @@ CheckpointWriter::CheckpointWriter(EventLoop& loop, CheckpointDirectory& directo
 
 void CheckpointWriter::write_part() {
   ++part_count_;
+  const TimePoint start_time = loop_.get_time();
   file_.append(encoder_.encode_part(part_bytes_ - file_.get_buffered_bytes()));
   if (encoder_.is_complete()) return file_.commit([this](const Status& status) { finish(status); });
   if (file_.get_buffered_bytes() < part_bytes_) return timer_->start({});
-  file_.write_pages([this, start_time = loop_.get_time()](const Status& status) {
+  file_.write_pages([this, start_time](const Status& status) {
     if (!status) return finish(status);
-    timer_->start(is_paced_ ? std::min(loop_.get_time() - start_time, kMaxIdleTime) : Duration{});
+    timer_->start(std::min((loop_.get_time() - start_time) * idle_factor_, kMaxIdleTime));
   });
 }
 

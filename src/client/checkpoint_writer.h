@@ -12,8 +12,8 @@ class CheckpointWriter {
   CheckpointWriter(EventLoop& loop, CheckpointDirectory& directory, CheckpointEncoder encoder,
                    size_t part_bytes, Callback<uint64_t> on_done);
 
-  /// Omits the idle time, because commits are about to wait for the log space that this frees.
-  void disable_pacing() { is_paced_ = false; }
+  /// After each part, the writer waits for `factor` times as long as the part took. Starts at 1.
+  void set_idle_factor(int factor) { idle_factor_ = factor; }
   /// Rises while the checkpoint makes progress.
   uint64_t get_part_count() const { return part_count_; }
 
@@ -26,7 +26,7 @@ class CheckpointWriter {
   CheckpointFile file_;
   const size_t part_bytes_;
   Callback<uint64_t> on_done_;
-  bool is_paced_ = true;
+  int idle_factor_ = 1;
   uint64_t part_count_ = 0;
   std::unique_ptr<Timer> timer_;
 };

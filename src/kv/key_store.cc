@@ -11,26 +11,32 @@ class KeyStore::PartitionSnapshot final : public Snapshot {
  public:
   explicit PartitionSnapshot(std::vector<std::shared_ptr<Partition>> partitions)
       : partitions_(std::move(partitions)) {
-    std::erase_if(partitions_,
-                  [](const auto& partition) { return !partition || partition->empty(); });
-    if (!partitions_.empty()) next_entry_ = partitions_.back()->begin();
+    begin_partition();
   }
 
   std::optional<std::string> read_chunk() override {
     if (partitions_.empty()) return std::nullopt;
     std::string chunk(1, kFormatVersion);
+    chunk.reserve(kChunkBytes + kChunkBytes / 4);
     while (!partitions_.empty() && chunk.size() < kChunkBytes) {
       append_field(chunk, next_entry_->first);
       append_field(chunk, next_entry_->second.view());
       if (++next_entry_ != partitions_.back()->end()) continue;
       partitions_.pop_back();
-      if (!partitions_.empty()) next_entry_ = partitions_.back()->begin();
+      begin_partition();
     }
     return chunk;
   }
 
  private:
   static constexpr size_t kChunkBytes = 256 * kKiB;
+
+  void begin_partition() {
+    while (!partitions_.empty() && (!partitions_.back() || partitions_.back()->empty())) {
+      partitions_.pop_back();
+    }
+    if (!partitions_.empty()) next_entry_ = partitions_.back()->begin();
+  }
 
   /// The unread partitions. The last one is being read.
   std::vector<std::shared_ptr<Partition>> partitions_;
