@@ -1,8 +1,10 @@
 #include "program/runtime.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
@@ -57,6 +59,9 @@ void raise_open_file_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Each doubling of the descriptor table would block every open and accept for 15 to 35 ms.
+  constexpr rlim_t kDescriptorTableSize = 16384;
+  close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kDescriptorTableSize) - 1));
 }
 
 }  // namespace
