@@ -211,6 +211,28 @@ TEST_F(SessionTest, AddsAndRemovesReplicaWithoutNewTerm) {
   EXPECT_EQ(get_slot(stream_, host_, "north").slot.state, SlotState::kActive);
 }
 
+TEST_F(SessionTest, KeepsTheSessionsOfManyIdleStreamsAliveWithFewMessages) {
+  std::vector<std::unique_ptr<TestWriter>> writers;
+  for (int index = 0; index < 70; ++index) {
+    TestStream& stream = add_stream(fmt::format("idle-{}", index), {"east"});
+    create_stream(stream, host_);
+    writers.push_back(open_writer(stream));
+  }
+  world_.run_for(3s);
+  std::map<uint64_t, size_t> sent_bytes;
+  world_.get_fabric().on_send = [&](const simulation::Socket& source, auto&, const Bytes& data) {
+    if (source.machine == &host_.machine) sent_bytes[source.connection_id] += data.size();
+  };
+  world_.run_for(10s);
+  world_.get_fabric().on_send = nullptr;
+  std::string frame;
+  encode_frame(frame, Acknowledge::kType, 0, Acknowledge{}, 0);
+  EXPECT_EQ(sent_bytes.size(), writers.size());
+  for (const auto& [connection_id, byte_count] : sent_bytes) {
+    EXPECT_NEAR(static_cast<int>(byte_count / frame.size()), 20, 1);
+  }
+}
+
 TEST_F(SessionTest, ReportsMetricsAndPrimarySilence) {
   auto writer = open_writer(stream_);
   commit_records(stream_, *writer, 3000);
