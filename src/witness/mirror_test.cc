@@ -1,3 +1,4 @@
+#include "witness/stream_metadata.h"
 #include "witness/witness_testing.h"
 
 namespace walwitness {
@@ -294,6 +295,21 @@ TEST_F(MirrorTest, StaysIntactWhenSynchronizedAfterRestartAndLag) {
   EXPECT_FALSE(synchronize(mirror_, request));
 
   EXPECT_TRUE(get_value(call(mirror_, Seal{configuration_, Term{3}})).is_log_intact);
+}
+
+TEST_F(WitnessTest, SavesNoMetadataWhileNewHeadRunIsNotDurable) {
+  std::unique_ptr<LogStore> log = create_memory_log_store(loop_);
+  const LogStore& stored = *log;
+  MetadataStore store(std::move(log), {}, [] {}, [](const Error&) {});
+  store.get_metadata().runs.head = 7;
+  store.hold_saves();
+  store.save();
+  world_.run_for(1s);
+  EXPECT_EQ(stored.get_metadata(), "");
+
+  store.release_saves();
+  wait_until([&] { return !store.is_saving(); });
+  EXPECT_EQ(store.get_durable_head(), 7);
 }
 
 TEST_F(MirrorTest, RefusesSkipWithoutMirrors) {
