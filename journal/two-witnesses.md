@@ -47,6 +47,12 @@ nor one of 60 MB/s.
   iterated over that host's streams.
 - **A surplus that never went away.** With automatic failover off, the controller kept trying to remove the healthy
   owner of an interrupted move, whose target had failed. One seed in 72,000 showed it.
+- **An addition that could not be undone.** A PostgreSQL primary that ignored reloads, or whose control lock was held,
+  got a listed witness that it never used, and the blocked removal then cost a term. An addition now requires the whole
+  readiness check, and runs the barrier once before it changes anything.
+- **No second witness for replicas that lag steadily.** They outran every copy of their backlog, and a witness that joined
+  with a gap was removed as slow before they had passed it. After one such copy the host now joins at `commit_lsn`, and
+  a gap counts as lag only if the witness skips again.
 
 ## Pause of a move
 

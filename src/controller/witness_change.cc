@@ -15,6 +15,7 @@ constexpr int kMaxPrecopyRoundCount = 8;
 /// Each other edit of the configuration voids a barrier.
 constexpr int kMaxDropCount = 8;
 constexpr Duration kMinPollInterval = std::chrono::milliseconds(5);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -75,6 +76,8 @@ void WitnessChange::choose_step() {
   if (!is_caught_up_ && !addition_error_ && (joining_host_ || !removed.empty())) {
     enter_step(Step::kCatchUp);
     target_lsn_.reset();
+    gap_bytes_ = UINT64_MAX;
+    progress_time_ = now_;
     return poll_witnesses();
   }
   if (!removed.empty()) return start_check(Step::kLeave);
@@ -152,13 +155,18 @@ Status WitnessChange::check_addition() const {
 }
 
 void WitnessChange::apply_event(const event::CandidateChecked& event) {
-  // The primary already serves, so only its path to the new host is in question.
-  const std::string& problem = event.readiness.host_problem;
-  if (problem.empty()) return start_precopy();
+  const CandidateReadiness& readiness = event.readiness;
+  if (readiness.is_ready()) {
+    // Changes nothing, and shows that the primary would let a failed addition be undone.
+    actions_.emplace_back(action::FencePrimary{record_.active});
+    return;
+  }
+  const bool has_node_problem = !readiness.node_problem.empty();
   fail({ErrorCode::kUnavailable,
         fmt::format("{} is not ready to be the primary with log host {}: {}", base_.primary.name,
-                    joining_host_->name, problem)},
-       joining_host_->name);
+                    joining_host_->name,
+                    has_node_problem ? readiness.node_problem : readiness.host_problem)},
+       has_node_problem ? "" : joining_host_->name);
 }
 
 void WitnessChange::start_precopy() {
@@ -170,7 +178,9 @@ void WitnessChange::apply_event(const event::SlotTableRead& event) {
   if (!event.table) return fail(event.table.error());
   const StreamStatus& owner = *snapshot_.find_witness(base_.witness.name);
   const Lsn commit_lsn = std::min(owner.commit_lsn, owner.flush_lsn);
-  const Lsn protected_lsn = std::min(find_protected_lsn(owner).value_or(kMaxLsn), commit_lsn);
+  const Lsn protected_lsn = is_backlog_skipped_
+                                ? commit_lsn
+                                : std::min(find_protected_lsn(owner).value_or(kMaxLsn), commit_lsn);
   // A short backlog is backfilled later, because the sources would release it during the copy.
   is_precopy_repeated_ = commit_lsn - std::max(protected_lsn, copied_lsn_.value_or(Lsn{})) >
                          options_.max_blocking_copy_bytes;
@@ -204,9 +214,9 @@ void WitnessChange::apply_event(const event::LogCopied& event) {
     const Error& error = event.incarnation.error();
     if (error.code == ErrorCode::kConflict || error.code == ErrorCode::kStaleTerm)
       return fail(error);
-    // The sources release log as the replicas advance, and then the witness no longer needs it.
+    // The replicas have outrun the copy, so they will also pass the log that it has not reached.
     if (error.code != ErrorCode::kLogNotRetained || !may_repeat) return fail(error, event.node);
-    copied_lsn_.reset();
+    is_backlog_skipped_ = true;
     return choose_step();
   }
   joining_host_->incarnation = *event.incarnation;
@@ -311,6 +321,10 @@ void WitnessChange::poll_witnesses() {
   actions_.emplace_back(action::ProbeNodes{std::move(skipped_nodes)});
 }
 
+void WitnessChange::set_poll_timer() {
+  set_timer(std::clamp(get_step_duration() / 8, kMinPollInterval, kMaxPollInterval));
+}
+
 /// A witness has caught up when it holds what any had one poll earlier.
 void WitnessChange::review_catch_up() {
   if (!awaited_nodes_.empty() || is_timer_started_) return;
@@ -328,7 +342,11 @@ void WitnessChange::review_catch_up() {
     // One that has not yet applied its revision has no role.
     is_any_serving |=
         !snapshot_.find_error(witness.name) && (!answer || answer->role != WitnessRole::kStale);
-    if (!status || !target_lsn_ || !status->is_primary_connected || !has_contiguous_log(*status)) {
+    if (!status || !target_lsn_ || !status->is_primary_connected) continue;
+    if (!has_contiguous_log(*status)) {
+      const uint64_t gap_bytes = status->start_lsn - *find_protected_lsn(*status);
+      if (gap_bytes < gap_bytes_) progress_time_ = now_;
+      gap_bytes_ = std::min(gap_bytes_, gap_bytes);
       continue;
     }
     // A throttled witness can stay behind by the age of its slot positions.
@@ -338,7 +356,7 @@ void WitnessChange::review_catch_up() {
     is_caught_up_ |= status->flush_lsn >= *target_lsn_ || is_near;
   }
   if (is_caught_up_) return choose_step();
-  if (!is_any_serving || get_step_duration() >= options_.copy_stall_timeout) {
+  if (!is_any_serving || now_ - progress_time_ >= options_.copy_stall_timeout) {
     return abandon_catch_up(
         {ErrorCode::kUnavailable,
          fmt::format("{} has not caught up with primary {} after {}",
@@ -346,7 +364,7 @@ void WitnessChange::review_catch_up() {
                      base_.primary.name, format_duration(get_step_duration()))});
   }
   target_lsn_ = highest_lsn;
-  set_timer(std::max(kMinPollInterval, get_step_duration() / 8));
+  set_poll_timer();
 }
 
 void WitnessChange::abandon_catch_up(Error error) {
@@ -363,9 +381,10 @@ void WitnessChange::abandon_catch_up(Error error) {
 void WitnessChange::apply_event(const event::PrimaryFenced& event) {
   if (!event.response) {
     return fail({event.response.error().code,
-                 fmt::format("primary {} does not give up the leaving log host: {}",
-                             base_.primary.name, event.response.error().message)});
+                 fmt::format("primary {} cannot change its log hosts: {}", base_.primary.name,
+                             event.response.error().message)});
   }
+  if (get_step() == Step::kVerify) return start_precopy();
   enter_step(Step::kConfirm);
   target_lsn_ = event.response->barrier_lsn;
   progress_time_ = now_;
@@ -393,7 +412,7 @@ void WitnessChange::review_confirmation() {
   if (!awaited_nodes_.empty() || is_timer_started_) return;
   if (std::exchange(progress_, progress) < progress) progress_time_ = now_;
   if (now_ - progress_time_ < options_.request_timeout) {
-    return set_timer(std::max(kMinPollInterval, get_step_duration() / 8));
+    return set_poll_timer();
   }
   fail({ErrorCode::kUnavailable,
         fmt::format("no remaining log host holds the log up to lsn={} without a gap",

@@ -42,6 +42,7 @@ class WitnessChange final : public Procedure {
   void start_mark();
   void start_edit(Step step, const std::function<void(StreamRecord&)>& change);
   void poll_witnesses();
+  void set_poll_timer();
   void review_catch_up();
   void abandon_catch_up(Error error);
   void review_confirmation();
@@ -66,17 +67,21 @@ class WitnessChange final : public Procedure {
   std::string preferred_witness_;
   bool is_addition_waived_ = false;
   int precopy_round_count_ = 0;
-  /// The end of the last round, unless that failed.
+  /// The end of the last round.
   std::optional<Lsn> copied_lsn_;
   bool is_precopy_repeated_ = false;
+  bool is_backlog_skipped_ = false;
   bool is_caught_up_ = false;
   /// Why the added witness is removed again.
   std::optional<Error> addition_error_;
 
   /// In kCatchUp and kConfirm: what a witness must reach.
   std::optional<Lsn> target_lsn_;
-  /// In kConfirm: the sum of the witnesses' positions, and when it last changed.
+  /// In kCatchUp: the least log that the witness has lacked above the most advanced active slot.
+  uint64_t gap_bytes_ = 0;
+  /// In kConfirm: the sum of the witnesses' positions.
   uint64_t progress_ = 0;
+  /// When either last improved.
   TimePoint progress_time_;
   int drop_count_ = 0;
 };

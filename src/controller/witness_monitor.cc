@@ -38,11 +38,16 @@ void WitnessMonitor::record_report(const Configuration& active, const std::strin
   if (observation.is_healthy) observation.healthy_time = request_time;
   if (!was_healthy) observation.healthy_start_time = request_time;
   observation.is_throttled = is_serving && !status->throttle_reason.empty();
-  observation.usable_lsn = is_serving && has_contiguous_log(*status) ? status->flush_lsn : Lsn{};
-  if (observation.usable_lsn < observation.target_lsn) return;
+  observation.flush_lsn = is_serving ? status->flush_lsn : Lsn{};
+  const bool has_gap = observation.is_healthy && !has_contiguous_log(*status);
+  observation.is_skipping =
+      has_gap &&
+      (observation.is_skipping || status->start_lsn > observation.gap_end_lsn.value_or(kMaxLsn));
+  observation.gap_end_lsn = has_gap ? std::optional(status->start_lsn) : std::nullopt;
+  if (observation.is_behind()) return;
   observation.target_time = request_time;
   for (const auto& [name, other] : observations_) {
-    if (name != host) observation.target_lsn = std::max(observation.target_lsn, other.usable_lsn);
+    if (name != host) observation.target_lsn = std::max(observation.target_lsn, other.flush_lsn);
   }
 }
 
@@ -83,8 +88,8 @@ std::optional<Cause> WitnessMonitor::diagnose(const std::string& host,
     return Cause::kLinkFailed;
   }
   if (has_lasted(*observation.healthy_time, times_.failure_timeout)) return Cause::kLinkFailed;
-  const bool is_behind = observation.usable_lsn < observation.target_lsn &&
-                         other.usable_lsn >= observation.target_lsn &&
+  const bool is_behind = observation.is_behind() && !other.gap_end_lsn &&
+                         other.flush_lsn >= observation.target_lsn &&
                          !(observation.is_throttled && other.is_throttled);
   if (is_behind && has_lasted(std::max(observation.target_time, observation.healthy_start_time),
                               times_.failure_timeout)) {

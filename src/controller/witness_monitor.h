@@ -43,11 +43,16 @@ class WitnessMonitor {
     TimePoint healthy_start_time;
     std::optional<TimePoint> healthy_time;
     bool is_healthy = false;
-    /// The end of its log, or 0 if that has a gap above the most advanced active slot.
-    Lsn usable_lsn;
+    Lsn flush_lsn;
+    /// Set while its log has a gap above the most advanced active slot: where the last gap ends.
+    std::optional<Lsn> gap_end_lsn;
+    /// It has skipped log again before closing that gap, so its flush_lsn shows no progress.
+    bool is_skipping = false;
     /// What another witness held at target_time, and this one has not reported yet.
     Lsn target_lsn;
     TimePoint target_time;
+
+    bool is_behind() const { return is_skipping || flush_lsn < target_lsn; }
   };
 
   bool is_healthy(const Observation& observation, TimePoint now) const;

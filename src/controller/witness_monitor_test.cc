@@ -59,9 +59,12 @@ TEST_F(WitnessMonitorTest, ToleratesALagWhileRetentionThrottlesBoth) {
   EXPECT_EQ(find_cause(), std::nullopt);
 }
 
-TEST_F(WitnessMonitorTest, FindsAGapAboveTheMostAdvancedSlot) {
+TEST_F(WitnessMonitorTest, ToleratesOneGapButNotRepeatedSkips) {
   mirror_.slots = {{.slot = {"east", SlotState::kActive, Lsn{300}}}};
   mirror_.start_lsn = Lsn{400};
+  run_for(5s);
+  EXPECT_EQ(find_cause(), std::nullopt);
+  mirror_.start_lsn = mirror_.flush_lsn;
   run_for(2s);
   EXPECT_EQ(find_cause(), Cause::kWitnessSlow);
 }

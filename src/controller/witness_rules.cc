@@ -80,7 +80,7 @@ std::string get_assigned_host(const ReconfigurationRequest& request) {
 
 Result<std::string> choose_joining_host(const ReconfigurationRequest& request,
                                         const Configuration& active, const ClusterState& cluster) {
-  const std::string host = get_assigned_host(request);
+  std::string host = get_assigned_host(request);
   if (host.empty()) {
     PlacementRequest placement{active.stream, cluster.get_zone(active.primary.name), "",
                                list_conflicting_hosts(cluster, active, request.removed_witness),

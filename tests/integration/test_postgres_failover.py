@@ -186,7 +186,8 @@ def test_move_fails_no_transaction(start_postgres):
         for index, host in enumerate((SPARE_HOST, LOG_HOST)):
             lab.run_walwitness("move", STREAM, "--to", host)
             connection.execute(f"CREATE TABLE moved_{index} ()")
-    assert lab.get_stream()["term"] == 3
+            assert lab.get_stream()["log_host"] == host
+    assert lab.get_stream()["term"] == 1
     workload.verify_nodes()
 
 
