@@ -69,6 +69,8 @@ class EventLoop {
       int descriptor, [[maybe_unused]] const Task& on_ready) {
     return make_error(ErrorCode::kUnavailable, "this loop cannot watch descriptor {}", descriptor);
   }
+  /// Says that a write is awaited, so that the loop may poll; see LoopOptions::poll_duration.
+  virtual void allow_polling() {}
   /// Returns how many files and sockets the process may have open now.
   virtual size_t get_descriptor_limit() const { return SIZE_MAX; }
   /// Returns a loop with the same TLS context, for another thread to run. A simulated loop has no
@@ -97,9 +99,10 @@ struct LoopOptions {
   /// journal/thread-layout.md.
   Duration poll_duration{};
   std::shared_ptr<TlsContext> tls;
-  /// How long the thread that did a write_file polls for the next one. It saves a wake-up per write
-  /// for about a tenth of a core, so only a log host's lanes set it; see journal/lanes.md.
-  Duration writer_poll_duration{};
+  /// Runs one write_file at a time on the loop's own thread, which saves two wake-ups per write.
+  /// Off because the loop does nothing else meanwhile; only a journal's writer loop sets it. See
+  /// journal/lanes.md.
+  bool blocks_on_writes = false;
 };
 
 Result<std::unique_ptr<SystemLoop>> create_system_loop(const LoopOptions& options = {});

@@ -14,7 +14,8 @@
 namespace walwitness {
 namespace {
 
-/// More lanes make the writes smaller, and fewer leave the device idle. See journal/lanes.md.
+/// Two lanes saturate at 1,000,000 commits/s, and a fourth costs a core for 15% of the p99. See
+/// journal/lanes.md.
 constexpr size_t kLanesPerDevice = 3;
 
 /// With fewer cores, polling would take them from other threads. See journal/thread-layout.md.
@@ -48,13 +49,14 @@ Result<WitnessLoops> add_loops(Runtime& runtime, const ServeOptions& options) {
       std::thread::hardware_concurrency() / 2, 1,
       std::min(kLanesPerDevice * options.witness.data_directories.size(), kMaxLaneCount)));
   for (size_t index = 0; index < lane_count; ++index) {
-    ASSIGN_OR_RETURN(loops.shards.emplace_back(),
-                     runtime.add_loop(fmt::format("lane-{}", index), Runtime::LoopRole::kLane));
+    ASSIGN_OR_RETURN(loops.shards.emplace_back(), runtime.add_loop(fmt::format("lane-{}", index)));
   }
   for (size_t index = 0; index < options.witness.data_directories.size(); ++index) {
     ASSIGN_OR_RETURN(
         loops.devices.emplace_back(),
         runtime.add_loop(fmt::format("journal-{}", index), Runtime::LoopRole::kBackground));
+    ASSIGN_OR_RETURN(loops.writers.emplace_back(),
+                     runtime.add_loop(fmt::format("writer-{}", index), Runtime::LoopRole::kWriter));
   }
   const size_t forwarder_count = options.forwarder_count.value_or(lane_count > 1 ? lane_count : 0);
   for (size_t index = 0; index < forwarder_count; ++index) {
@@ -145,7 +147,7 @@ void add_serve_command(CLI::App& program) {
       ->capture_default_str();
   command
       .add_option("--threads", options->lane_count,
-                  "Lanes, each a thread that receives, writes and acknowledges the log of its "
+                  "Lanes, each a thread that receives, verifies and acknowledges the log of its "
                   "streams (default: 3 per data directory, and at most half of the cores)")
       ->check(CLI::Range(size_t{1}, kMaxLaneCount));
   command

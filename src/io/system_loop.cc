@@ -29,8 +29,8 @@ constexpr Duration kMaxSleepDuration = std::chrono::hours(1);
 /// The default of 50 us would be a visible part of a commit's latency.
 constexpr unsigned long kTimerSlackNanoseconds = 1000;
 /// A loop polls after this many iterations with events, each within kBusyFactor poll durations of
-/// the previous one. It must also have written a file within kWriteFactor poll durations, since the
-/// keepalives of many idle streams look busy too.
+/// the previous one. It must also have awaited a write within kWriteFactor poll durations, since
+/// the keepalives of many idle streams look busy too.
 constexpr uint64_t kMinBusyIterationCount = 16;
 constexpr int kBusyFactor = 3;
 constexpr int kWriteFactor = 20;
@@ -85,11 +85,11 @@ class LinuxLoop final : public SystemLoop {
  public:
   LinuxLoop(std::unique_ptr<TaskInbox> inbox, SocketScheduler sockets, const LoopOptions& options)
       : poll_duration_(options.poll_duration),
+        blocks_on_writes_(options.blocks_on_writes),
         tls_context_(options.tls),
         inbox_(std::move(inbox)),
         sockets_(std::move(sockets)),
-        writers_("file-writer", kMaxWriterThreadCount, *inbox_,
-                 std::max(options.poll_duration, options.writer_poll_duration)),
+        writers_("file-writer", kMaxWriterThreadCount, *inbox_),
         readers_("file-reader", kMaxReaderThreadCount, *inbox_),
         workers_("worker", kMaxBlockingThreadCount, *inbox_),
         resolvers_("resolver", kMaxResolverThreadCount, *inbox_),
@@ -152,7 +152,7 @@ class LinuxLoop final : public SystemLoop {
 
   void write_file(std::shared_ptr<File> file, uint64_t offset, std::vector<Bytes> parts,
                   Callback<void> on_done) override {
-    write_time_ = get_time();
+    allow_polling();
     start_file_transfer(
         std::make_shared<OwningFileTransfer>(std::move(file), FileTransfer::Direction::kWrite,
                                              offset, std::move(parts)),
@@ -176,6 +176,8 @@ class LinuxLoop final : public SystemLoop {
   void run_blocking(Task work, Task on_done) override {
     workers_.submit(std::move(work), std::move(on_done));
   }
+
+  void allow_polling() override { write_time_ = get_time(); }
 
   size_t get_descriptor_limit() const override {
     rlimit limit{};
@@ -203,13 +205,20 @@ class LinuxLoop final : public SystemLoop {
   /// Runs `transfer`, releases it, and posts `on_done` with its result.
   void start_file_transfer(std::shared_ptr<FileTransfer> transfer, Callback<size_t> on_done) {
     FileTransfer& state = *transfer;
-    (state.is_write() ? writers_ : readers_)
-        .submit([&state] { state.run(); },
-                [transfer = std::move(transfer), on_done = std::move(on_done)]() mutable {
-                  Result<size_t> result = transfer->get_result();
-                  transfer.reset();
-                  on_done(std::move(result));
-                });
+    Task finish = [transfer = std::move(transfer), on_done = std::move(on_done)]() mutable {
+      Result<size_t> result = transfer->get_result();
+      transfer.reset();
+      on_done(std::move(result));
+    };
+    if (blocks_on_writes_ && state.is_write() && !std::exchange(has_deferred_write_, true)) {
+      // The caller's other writes start on workers first.
+      return defer([this, &state, finish = std::move(finish)] {
+        has_deferred_write_ = false;
+        state.run();
+        finish();
+      });
+    }
+    (state.is_write() ? writers_ : readers_).submit([&state] { state.run(); }, std::move(finish));
   }
 
   size_t wait_for_events() {
@@ -246,6 +255,7 @@ class LinuxLoop final : public SystemLoop {
   }
 
   const Duration poll_duration_;
+  const bool blocks_on_writes_;
   const std::shared_ptr<TlsContext> tls_context_;
   std::unique_ptr<TaskInbox> inbox_;
   SocketScheduler sockets_;
@@ -259,6 +269,7 @@ class LinuxLoop final : public SystemLoop {
   std::unique_ptr<Network> tls_network_;
   std::vector<Task> running_tasks_;
   std::vector<Task> deferred_tasks_;
+  bool has_deferred_write_ = false;
   bool has_had_activity_ = false;
   TimePoint poll_deadline_;
   TimePoint activity_time_;

@@ -4,12 +4,8 @@
 
 namespace walwitness {
 
-WorkerPool::WorkerPool(std::string thread_name, size_t max_thread_count, TaskInbox& inbox,
-                       Duration poll_duration)
-    : thread_name_(std::move(thread_name)),
-      max_thread_count_(max_thread_count),
-      inbox_(inbox),
-      poll_duration_(poll_duration) {}
+WorkerPool::WorkerPool(std::string thread_name, size_t max_thread_count, TaskInbox& inbox)
+    : thread_name_(std::move(thread_name)), max_thread_count_(max_thread_count), inbox_(inbox) {}
 
 void WorkerPool::submit(Task work, Task on_done) {
   Job job{std::move(work), std::move(on_done)};
@@ -52,11 +48,6 @@ void WorkerPool::run_worker(Worker& worker) {
 }
 
 bool WorkerPool::wait_for_job(Worker& worker) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + poll_duration_;
-  while (std::chrono::steady_clock::now() < deadline) {
-    if (worker.has_job) return true;
-    std::this_thread::yield();
-  }
   std::unique_lock lock(mutex_);
   worker.condition.wait(lock, [&] { return worker.has_job || is_stopping_; });
   return worker.has_job;

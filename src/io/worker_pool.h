@@ -12,9 +12,7 @@ namespace walwitness {
 /// Runs blocking jobs on threads that are created on demand.
 class WorkerPool {
  public:
-  /// A thread polls for its next job for `poll_duration` before it sleeps.
-  WorkerPool(std::string thread_name, size_t max_thread_count, TaskInbox& inbox,
-             Duration poll_duration = {});
+  WorkerPool(std::string thread_name, size_t max_thread_count, TaskInbox& inbox);
   ~WorkerPool() { join_threads(); }
 
   /// Runs and destroys `work` on a worker, then posts `on_done` to the inbox.
@@ -29,8 +27,8 @@ class WorkerPool {
   };
   struct Worker {
     std::condition_variable condition;
-    /// Changed only with mutex_ held. While it is false, `job` belongs to the pool.
-    std::atomic<bool> has_job = false;
+    /// Guarded by mutex_. While it is false, `job` belongs to the pool.
+    bool has_job = false;
     Job job;
     std::thread thread;
   };
@@ -43,7 +41,6 @@ class WorkerPool {
   const std::string thread_name_;
   const size_t max_thread_count_;
   TaskInbox& inbox_;
-  const Duration poll_duration_;
   std::mutex mutex_;
   std::list<Worker> workers_;
   /// A stack, so that serial jobs stay on one thread with a warm cache.

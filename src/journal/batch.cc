@@ -144,8 +144,21 @@ void Batch::add_payload(SharedLog& log, Mutation& mutation, uint64_t size) {
   log.staging.batch_bytes += size;
 }
 
+void Batch::reserve_slab_space(uint64_t size) {
+  if (!slabs_.empty() && !slabs_.front().is_unique() && slab_offset_ + size <= slab_bytes_) return;
+  auto slab = std::ranges::find_if(slabs_, &Buffer::is_unique);
+  if (slab == slabs_.end()) {
+    slab = slabs_.insert(
+        slab, uses_huge_pages_ ? Buffer::allocate_huge_pages(slab_bytes_) : Buffer(slab_bytes_));
+  }
+  std::iter_swap(slab, slabs_.begin());
+  slab_offset_ = 0;
+}
+
 Bytes Batch::seal(BatchHeader& header, std::vector<Entry>& entries, std::string& metadata) {
-  char* target = buffer_.data() + sizeof(BatchHeader);
+  reserve_slab_space(get_size());
+  const uint64_t slab_offset = std::exchange(slab_offset_, slab_offset_ + get_size());
+  char* target = slabs_.front().data() + slab_offset + sizeof(BatchHeader);
   auto payload = payloads_.begin();
   entries.reserve(entries_.size());
   for (const StagedEntry& staged : entries_) {
@@ -158,7 +171,7 @@ Bytes Batch::seal(BatchHeader& header, std::vector<Entry>& entries, std::string&
     }
   }
   payloads_.clear();
-  return finish_batch(buffer_, header, entries);
+  return finish_batch(slabs_.front(), header, entries, slab_offset);
 }
 
 }  // namespace walwitness::journal

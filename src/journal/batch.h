@@ -12,11 +12,12 @@ struct StagedEntry {
   bool is_last_of_log = true;
 };
 
-/// The buffer of a lane's write. Staging only reserves space, so that it is quick enough for the
+/// A lane's next batch. Staging only reserves space, so that it is quick enough for the
 /// lock of Sequencer; `seal` copies the payloads.
 class Batch {
  public:
-  explicit Batch(Buffer buffer) : buffer_(std::move(buffer)) {}
+  Batch(uint64_t max_batch_bytes, bool uses_huge_pages)
+      : slab_bytes_(max_batch_bytes), uses_huge_pages_(uses_huge_pages) {}
 
   /// Discards the previous content.
   void open(uint64_t capacity_bytes);
@@ -45,8 +46,13 @@ class Batch {
   bool stage_log_bytes(const SharedLogPointer& log, Mutation& mutation, uint64_t share_bytes);
   bool stage_control(const SharedLogPointer& log, Mutation& mutation);
   void stage_release(const SharedLogPointer& log, Lsn lsn);
+  void reserve_slab_space(uint64_t size);
 
-  Buffer buffer_;
+  const uint64_t slab_bytes_;
+  const bool uses_huge_pages_;
+  /// Sealed batches refer to these until they are written. The next one goes to the first.
+  std::vector<Buffer> slabs_;
+  uint64_t slab_offset_ = 0;
   uint64_t number_ = 0;
   uint64_t capacity_bytes_ = 0;
   uint64_t used_bytes_ = 0;

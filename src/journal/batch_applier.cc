@@ -59,7 +59,7 @@ void BatchApplier::apply_batch(const DurableBatch& batch) {
   segment.written_bytes = std::max(segment.written_bytes, segment.data_bytes);
   catalog.journal.batch_sequence = batch.header.sequence;
   catalog.journal.is_recovered_short = false;
-  budget_.record_batch(batch.commit_latency);
+  budget_.record_batch(batch.durable_time - batch.queue_time);
 }
 
 }  // namespace walwitness::journal

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/arithmetic.h"
+
 namespace walwitness::journal {
 namespace {
 
@@ -10,8 +12,11 @@ namespace {
 constexpr Duration kActivityWindow = std::chrono::milliseconds(100);
 /// Smaller shares would consist mostly of entry overhead.
 constexpr uint64_t kMinGrantBytes = 2 * kKiB;
-/// A log of small records gets this multiple of a bulk load's share.
-constexpr uint64_t kShareFactor = 4;
+/// These three are multiples of Limits::min_share_bytes, a bulk load's share. A log is a bulk load
+/// from a record of the first size until it has appended the second amount after it.
+constexpr uint64_t kBulkRecordShareCount = 4;
+constexpr uint64_t kBulkHoldShareCount = 8;
+constexpr uint64_t kSmallRecordShareCount = 8;
 /// Transient log joins a batch of another class that is this much larger, which saves a write and
 /// wastes little of a segment that stays.
 constexpr uint64_t kMinSizeRatioToJoin = 8;
@@ -50,8 +55,8 @@ void BatchPlanner::add_mutation(const SharedLogPointer& log, Mutation mutation) 
     // The size of the last record that ended before this mutation is unknown, so this is a bound.
     const Lsn end_lsn = mutation.lsn + mutation.data.size();
     const Lsn record_begin_lsn = std::min(mutation.lsn, mutation.marks.record_end_lsn);
-    if (end_lsn - record_begin_lsn > kShareFactor * min_share_bytes_) {
-      staging.bulk_end_lsn = end_lsn + 2 * kShareFactor * min_share_bytes_;
+    if (end_lsn - record_begin_lsn > kBulkRecordShareCount * min_share_bytes_) {
+      staging.bulk_end_lsn = end_lsn + kBulkHoldShareCount * min_share_bytes_;
     }
   }
   staging.queued_start_lsn = mutation.marks.start_lsn;
@@ -65,38 +70,48 @@ bool BatchPlanner::has_urgent_mutations() const {
   });
 }
 
-RetentionClass BatchPlanner::choose_class() {
+RetentionClass BatchPlanner::get_class(const SharedLog& log) const {
+  const RetentionClass retention = log.retention;
+  const bool is_merged = retention == RetentionClass::kExpendable && !separates_expendable_log_;
+  return is_merged ? RetentionClass::kRetained : retention;
+}
+
+RetentionClass BatchPlanner::choose_class(bool separates_expendable_log) {
+  separates_expendable_log_ = separates_expendable_log;
+  using enum RetentionClass;
   std::array<uint64_t, kRetentionClassCount> class_bytes{};
-  for (const SharedLogPointer& log : pending_logs_) {
-    class_bytes[static_cast<size_t>(log->retention.load())] += log->staging.queued_bytes;
-  }
-  const auto can_carry_transient_logs = [&](size_t index) {
-    return class_bytes[0] * kMinSizeRatioToJoin <= class_bytes[index];
+  const auto get_bytes = [&](RetentionClass retention) -> uint64_t& {
+    return class_bytes[static_cast<size_t>(retention)];
   };
-  const bool has_carrier = can_carry_transient_logs(1) || can_carry_transient_logs(2);
-  size_t index = static_cast<size_t>(class_);
+  for (const SharedLogPointer& log : pending_logs_)
+    get_bytes(get_class(*log)) += log->staging.queued_bytes;
+  const auto can_carry_transient_logs = [&](RetentionClass retention) {
+    return get_bytes(kTransient) * kMinSizeRatioToJoin <= get_bytes(retention);
+  };
+  const bool has_carrier =
+      can_carry_transient_logs(kRetained) || can_carry_transient_logs(kExpendable);
   for (size_t step = 0; step < kRetentionClassCount; ++step) {
-    index = (index + 1) % kRetentionClassCount;
-    if (class_bytes[index] > 0 && (index != 0 || !has_carrier)) break;
+    class_ = static_cast<RetentionClass>((static_cast<size_t>(class_) + 1) % kRetentionClassCount);
+    if (get_bytes(class_) > 0 && (class_ != kTransient || !has_carrier)) break;
   }
-  if (class_bytes[index] == 0) index = 0;
-  class_ = static_cast<RetentionClass>(index);
-  includes_transient_logs_ = index == 0 || can_carry_transient_logs(index);
+  if (get_bytes(class_) == 0) class_ = kTransient;
+  includes_transient_logs_ = class_ == kTransient || can_carry_transient_logs(class_);
   return class_;
 }
 
 uint64_t BatchPlanner::get_max_share(const SharedLog& log, TimePoint now) const {
   if (!recent_appends_.has_other_log(log.id, now)) return UINT64_MAX;
   const bool is_bulk_load = log.staging.end_lsn < log.staging.bulk_end_lsn;
-  return std::max(min_share_bytes_ * (is_bulk_load ? 1 : 2 * kShareFactor), kMinGrantBytes);
+  return std::max(min_share_bytes_ * (is_bulk_load ? 1 : kSmallRecordShareCount), kMinGrantBytes);
 }
 
 /// Max-min fairness: the lightest logs are served completely, and the others split the rest.
-void BatchPlanner::fill_batch(Batch& batch, Admission admission, TimePoint now) {
+void BatchPlanner::fill_batch(Batch& batch, Admission admission, uint64_t group_number,
+                              TimePoint now) {
   demands_.clear();
   for (size_t index = 0; index < pending_logs_.size(); ++index) {
     const SharedLog& log = *pending_logs_[index];
-    const RetentionClass retention = log.retention;
+    const RetentionClass retention = get_class(log);
     if (retention == class_ || log.staging.queued_bytes == 0 || admission != Admission::kAll ||
         (retention == RetentionClass::kTransient && includes_transient_logs_)) {
       // A log that waits for space comes first, because its release may be what frees that space.
@@ -109,8 +124,12 @@ void BatchPlanner::fill_batch(Batch& batch, Admission admission, TimePoint now) 
     const SharedLogPointer& log = pending_logs_[index];
     const uint64_t share_bytes =
         std::max(batch.get_free_bytes() / remaining_count--, kMinGrantBytes);
-    batch.stage_mutations(log, std::min(share_bytes, get_max_share(*log, now)),
-                          may_append(*log, admission));
+    if (std::exchange(log->staging.group_number, group_number) != group_number)
+      log->staging.group_bytes = 0;
+    const uint64_t max_bytes =
+        subtract_saturating(get_max_share(*log, now), log->staging.group_bytes);
+    batch.stage_mutations(log, std::min(share_bytes, max_bytes), may_append(*log, admission));
+    log->staging.group_bytes += batch.get_log_bytes(*log);
     if (!log->staging.queue.empty()) continue;
     // A log with a backlog needs no protection from the others.
     if (demand > 0) recent_appends_.record_append(log->id, now);

@@ -26,26 +26,29 @@ std::vector<LogId> choose_logs_to_evict(const Catalog& catalog,
     logs.emplace_back(log_id, log);
     for (const Extent& extent : log->extents) expendable_bytes[extent.segment_id] += extent.size;
   }
-  std::vector<SegmentId> best_segment_ids;
+  std::vector<Extent> best_extents;
   uint64_t best_bytes = 0;
   for (const auto& [log_id, log] : logs) {
-    std::vector<SegmentId> segment_ids;
+    std::vector<Extent> extents;
     uint64_t freed_bytes = 0;
     for (const Extent& extent : log->extents) {
       const uint64_t live_bytes = catalog.get_segments()[extent.segment_id].live_bytes;
       if (live_bytes - expendable_bytes[extent.segment_id] > live_bytes / kRemainderDivisor)
         continue;
-      segment_ids.push_back(extent.segment_id);
+      extents.push_back(extent);
       freed_bytes += extent.size;
     }
     if (freed_bytes <= best_bytes) continue;
     best_bytes = freed_bytes;
-    best_segment_ids = std::move(segment_ids);
+    best_extents = std::move(extents);
   }
-  if (best_segment_ids.empty()) return {};
+  if (best_extents.empty()) return {};
 
-  // The first segments also hold log from before it was known to be expendable.
-  const SegmentId typical_id = best_segment_ids[best_segment_ids.size() / 2];
+  // The first segments also hold the other lanes' log, so the median byte decides.
+  auto median = best_extents.begin();
+  for (uint64_t byte_count = median->size; 2 * byte_count < best_bytes;)
+    byte_count += (++median)->size;
+  const SegmentId typical_id = median->segment_id;
   std::vector<LogId> log_ids;
   for (const auto& [log_id, log] : logs) {
     if (std::ranges::count(log->extents, typical_id, &Extent::segment_id) > 0) {

@@ -29,7 +29,8 @@ uint32_t compute_header_checksum(std::string_view header) {
   return compute_checksum(header.substr(sizeof(uint32_t)));
 }
 
-Bytes finish_batch(const Buffer& buffer, BatchHeader& header, std::span<const Entry> entries) {
+Bytes finish_batch(const Buffer& buffer, BatchHeader& header, std::span<const Entry> entries,
+                   uint64_t buffer_offset) {
   const std::string_view table = view_array_as_bytes(entries);
   header.payload_bytes = 0;
   for (const Entry& entry : entries) header.payload_bytes += entry.payload_bytes;
@@ -38,13 +39,13 @@ Bytes finish_batch(const Buffer& buffer, BatchHeader& header, std::span<const En
   header.checksum = compute_header_checksum(view_as_bytes(header));
 
   const uint64_t batch_bytes = header.get_batch_bytes();
-  CHECK(batch_bytes <= buffer.size(), "batch_bytes={} exceeds the buffer size={}", batch_bytes,
-        buffer.size());
-  std::memcpy(buffer.data(), &header, sizeof header);
+  Bytes blocks = buffer.share(buffer_offset, batch_bytes);
+  char* const target = buffer.data() + buffer_offset;
+  std::memcpy(target, &header, sizeof header);
   const uint64_t padding_offset = header.get_entries_offset() + table.size();
-  table.copy(buffer.data() + header.get_entries_offset(), table.size());
-  std::memset(buffer.data() + padding_offset, 0, batch_bytes - padding_offset);
-  return buffer.share(0, batch_bytes);
+  table.copy(target + header.get_entries_offset(), table.size());
+  std::memset(target + padding_offset, 0, batch_bytes - padding_offset);
+  return blocks;
 }
 
 std::optional<BatchHeader> parse_batch_header(std::string_view block,

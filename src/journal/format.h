@@ -86,7 +86,7 @@ struct BatchHeader {
 
   uint32_t checksum = 0;
   uint32_t magic = kMagic;
-  uint32_t version = kFormatVersion;
+  uint32_t version = kMinFormatVersion;
   uint32_t offset = 0;
   /// Random for each use of a segment, so that neither stale bytes nor payloads parse as a header.
   uint64_t generation = 0;
@@ -97,8 +97,7 @@ struct BatchHeader {
   uint32_t payload_bytes = 0;
   uint32_t entry_count = 0;
   uint32_t entries_checksum = 0;
-  /// Unless it is 0, the batch this far before this one was durable too: its lane's previous one.
-  uint32_t predecessor_distance = 0;
+  uint32_t reserved = 0;
 
   uint64_t get_entries_offset() const { return sizeof(BatchHeader) + payload_bytes; }
   uint64_t get_batch_bytes() const {
@@ -128,7 +127,8 @@ uint32_t compute_header_checksum(std::string_view header);
 
 /// Completes a batch whose payloads are already in `buffer`, and returns its blocks. Sets the size
 /// and checksum fields of `header`.
-Bytes finish_batch(const Buffer& buffer, BatchHeader& header, std::span<const Entry> entries);
+Bytes finish_batch(const Buffer& buffer, BatchHeader& header, std::span<const Entry> entries,
+                   uint64_t buffer_offset = 0);
 
 /// Returns the header at the start of `block` if it is intact and belongs at this location.
 /// Without `generation`, it may be from any use of the segment.

@@ -5,6 +5,7 @@
 #include "journal/batch_applier.h"
 #include "journal/checkpointer.h"
 #include "journal/compactor.h"
+#include "journal/group_writer.h"
 #include "journal/recovery.h"
 #include "journal/scrubber.h"
 #include "journal/zero_filler.h"
@@ -18,9 +19,11 @@ constexpr uint64_t kTicksPerProbe = 10;
 /// A head other than 0 is closed if it took no batch between two reviews.
 constexpr uint64_t kTicksPerHeadReview = 30;
 constexpr Duration kCacheTimeout = std::chrono::seconds(10);
+/// Expendable log is separated once this part of the usable space is live.
+constexpr uint64_t kSeparationDivisor = 3;
 /// Each run skips more sequences than can be in flight. Otherwise an older copy of the directory,
 /// with unacknowledged batches that a crash lost, could reach a later watermark.
-constexpr uint64_t kSequenceGap = 1024;
+constexpr uint64_t kSequenceGap = 1 << 20;
 
 /// Connects the components.
 class SegmentJournal final : public Journal, private JournalPort {
@@ -52,10 +55,12 @@ class SegmentJournal final : public Journal, private JournalPort {
     if (!context_.has_failed()) checkpointer_.start_checkpoint();
     context_.run_maintenance();
     if (const std::optional<Error> failure = get_failure()) return make_error(*failure);
-    lanes_->sequencer.start({incarnation_, context_.catalog.journal.batch_sequence},
-                            [&loop = context_.loop, task = context_.guard([this] {
-                              applier_.apply_batches();
-                            })] { loop.post(task); });
+    lanes_->sequencer.start(
+        {incarnation_, context_.catalog.journal.batch_sequence},
+        [&loop = context_.loop, task = context_.guard([this] { applier_.apply_batches(); })] {
+          loop.post(task);
+        },
+        writer_->create_wakeup());
     context_.finish_opening();
     context_.loop.post(context_.guard([this] { handle_tick(); }));
     return {};
@@ -104,11 +109,16 @@ class SegmentJournal final : public Journal, private JournalPort {
     return context_.access_published([&](const PublishedState& state) { return state.*field; });
   }
 
-  void submit_read(Lane& lane, const ReadRequest& request, Callback<RawRead> on_done) override {
-    const Callback<RawRead> post_result = [&lane,
-                                           on_done = std::move(on_done)](Result<RawRead> read) {
-      lane.post([on_done, read = std::move(read)]() mutable { on_done(std::move(read)); });
-    };
+  void submit_read(Lane& lane, const ReadRequest& request,
+                   Callback<VerifiedRead> on_done) override {
+    const Callback<RawRead> post_result =
+        [&lane, on_done = std::move(on_done)](const Result<RawRead>& raw_read) {
+          // On the lane, the verification would delay commits.
+          lane.post([on_done, read = raw_read ? Result<VerifiedRead>(verify_read(*raw_read))
+                                              : make_error(raw_read.error())]() mutable {
+            on_done(std::move(read));
+          });
+        };
     context_.loop.post(context_.guard([this, request, post_result] {
       applier_.wait_for_batch(request.sequence, [this, request, post_result] {
         if (request.sequence <= context_.catalog.journal.batch_sequence)
@@ -125,10 +135,13 @@ class SegmentJournal final : public Journal, private JournalPort {
   }
 
   void run_maintenance() {
+    // The first call collects the lanes' changes, and the second publishes those of this pass.
     pool_.publish_supply();
     pool_.run_maintenance();
     checkpointer_.run_maintenance();
     if (context_.is_opening()) return;
+    lanes_->separates_expendable_log =
+        logs_.get_live_bytes() >= context_.usable_bytes / kSeparationDivisor;
     evictor_.run_maintenance();
     compactor_.run_maintenance();
     pool_.publish_supply();
@@ -159,6 +172,8 @@ class SegmentJournal final : public Journal, private JournalPort {
 
   const std::shared_ptr<LaneContext> lanes_;
   Context context_;
+  const std::shared_ptr<GroupWriter> writer_ = std::make_shared<GroupWriter>(
+      lanes_, context_.options.writer_loop ? *context_.options.writer_loop : context_.loop);
   const Incarnation incarnation_;
   const bool was_recovered_short_;
   LogTable logs_;
@@ -191,14 +206,14 @@ Result<JournalOptions> resolve_options(FileSystem& file_system, JournalOptions o
   return options;
 }
 
-void begin_run(EventLoop& loop, const Limits& limits,
-               const std::optional<StoredWatermark>& watermark, RecoveredJournal& recovered) {
+void begin_run(EventLoop& loop, const Limits& limits, const std::optional<Watermark>& watermark,
+               RecoveredJournal& recovered) {
   JournalRecord& journal = recovered.catalog.journal;
   journal.segment_bytes = limits.segment_bytes;
   journal.capacity_bytes = limits.capacity_bytes;
   journal.is_recovered_short = recovered.is_short;
   journal.batch_sequence = std::max({journal.batch_sequence, recovered.unlisted_sequence,
-                                     watermark ? watermark->get_highest_sequence() : 0}) +
+                                     watermark ? watermark->batch_sequence : 0}) +
                            kSequenceGap;
   if (!recovered.reaches_watermark) journal.incarnation = Incarnation{loop.generate_random() | 1};
 }
@@ -214,8 +229,8 @@ Result<std::unique_ptr<Journal>> open_journal(EventLoop& loop, const JournalOpti
   ASSIGN_OR_RETURN(const auto manifest, Manifest::open(file_system, directory, false));
   ASSIGN_OR_RETURN(WatermarkFile watermark_file,
                    WatermarkFile::open(file_system, options.watermark_path));
-  std::optional<StoredWatermark> watermark = watermark_file.load();
-  if (!watermark && options.trusted_watermark) watermark = {{*options.trusted_watermark}};
+  std::optional<Watermark> watermark = watermark_file.load();
+  if (!watermark) watermark = options.trusted_watermark;
 
   ASSIGN_OR_RETURN(RecoveredJournal recovered,
                    recover_journal(file_system, directory, *manifest, watermark, false));

@@ -66,6 +66,8 @@ struct JournalOptions {
   /// Makes large batches faster, for 2 MiB of memory per lane. Off for a database node, whose
   /// batches are small; see journal/batch-write-path.md.
   bool uses_huge_pages = false;
+  /// The loop that writes the batches, if it is not the journal's. It must outlive the journal.
+  EventLoop* writer_loop = nullptr;
   /// File on tmpfs that holds the watermark. If it is empty and trusted_watermark is unset, every
   /// open starts a new incarnation.
   std::string watermark_path;
@@ -116,7 +118,7 @@ struct JournalStatistics {
 
 /// Stores many logs on one device, and makes them durable with shared writes. Knows no network and
 /// no terms. The journal runs on the loop given to open_journal, and each log on the loop given to
-/// open_log; the loops may be the same. The logs of one loop form a lane, which writes its own
+/// open_log; the loops may be the same. The logs of one loop form a lane, which builds its own
 /// batches, so each such loop must run for as long as any log is used. Logs are destroyed before
 /// the journal, and the journal on its own loop's thread or after that loop has stopped.
 ///

@@ -216,20 +216,20 @@ void JournalLog::read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) 
   lane_.get_port().submit_read(
       lane_, request,
       lifetime_.guard([this, request, truncation_ticket = truncation_ticket_,
-                       on_done = std::move(on_done)](Result<RawRead> read) {
+                       on_done = std::move(on_done)](Result<VerifiedRead> read) {
         on_done(finish_read(request, truncation_ticket, std::move(read)));
       }));
 }
 
 Result<Bytes> JournalLog::finish_read(const ReadRequest& request, uint64_t truncation_ticket,
-                                      Result<RawRead> read) {
+                                      Result<VerifiedRead> read) {
   const Lsn begin_lsn = request.range.begin_lsn;
   if (truncation_ticket != truncation_ticket_) {
     return make_error(ErrorCode::kUnavailable, "a truncate or reset overtook the read at lsn={}",
                       begin_lsn);
   }
   RETURN_IF_ERROR(read);
-  const VerifiedRead verified = verify_read(*read);
+  const VerifiedRead& verified = *read;
   if (verified.damaged_range) {
     record_damage(*verified.damaged_range);
     schedule_callbacks();

@@ -4,13 +4,6 @@
 
 namespace walwitness::journal {
 
-/// The durable state of a log after a batch.
-struct Acknowledgement {
-  uint64_t ticket = 0;
-  LogMarks marks;
-  Lsn flush_lsn;
-};
-
 /// What a log starts with when it is opened.
 struct InitialLog {
   LogMarks marks;
@@ -68,7 +61,7 @@ class JournalLog final : public RetainedLog {
   void run_callbacks();
   void record_damage(LogRange range);
   Result<Bytes> finish_read(const ReadRequest& request, uint64_t truncation_ticket,
-                            Result<RawRead> read);
+                            Result<VerifiedRead> read);
 
   SharedLogPointer shared_;
   Lane& lane_;

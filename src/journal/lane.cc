@@ -1,15 +1,19 @@
 #include "journal/lane.h"
 
+#include <bitset>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "journal/journal_log.h"
 
 namespace walwitness::journal {
 namespace {
 
 constexpr Duration kLazyDelay = std::chrono::milliseconds(50);
-/// After a longer pause between two writes, the second one's input did not wait for the first.
-constexpr Duration kMinIdleDuration = std::chrono::milliseconds(1);
+/// This much log is staged without waiting for the deadline. Less would add too much padding.
+constexpr uint64_t kEarlyBatchBytes = 64 * kKiB;
+/// Early batches leave a quiet log this part of max_batch_bytes.
+constexpr uint64_t kDeadlineBatchDivisor = 4;
 
 }  // namespace
 
@@ -19,9 +23,7 @@ Lane::Lane(JournalPort& port, std::shared_ptr<LaneContext> context, EventLoop& l
       loop_(loop),
       index_(index),
       planner_(context_->limits, context_->recent_appends),
-      batch_(context_->options.uses_huge_pages
-                 ? Buffer::allocate_huge_pages(context_->limits.max_batch_bytes)
-                 : Buffer(context_->limits.max_batch_bytes)) {}
+      batch_(context_->limits.max_batch_bytes, context_->options.uses_huge_pages) {}
 
 void Lane::post(Task task) {
   const std::lock_guard lock(mutex_);
@@ -35,10 +37,15 @@ Task Lane::bind_weakly(void (Lane::*method)()) {
 }
 
 void Lane::attach_log() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (open_log_count_++ > 0) return;
+  lock.unlock();
   lazy_timer_ = loop_.create_timer([this] { handle_lazy_timeout(); });
-  wake_ = [this, resume = bind_weakly(&Lane::schedule_write)] { post(resume); };
+  deadline_timer_ = loop_.create_timer([this] { schedule_update(); });
+  context_->sequencer.add_lane(index_, [weak_lane = weak_from_this()] {
+    if (const std::shared_ptr<Lane> lane = weak_lane.lock())
+      lane->post(lane->bind_weakly(&Lane::update));
+  });
 }
 
 void Lane::detach_log() {
@@ -46,6 +53,7 @@ void Lane::detach_log() {
   if (--open_log_count_ > 0) return;
   lock.unlock();
   lazy_timer_.reset();
+  deadline_timer_.reset();
   handle_lazy_timeout();
 }
 
@@ -53,81 +61,122 @@ void Lane::add_mutation(const SharedLogPointer& log, Mutation mutation) {
   // A release may be what frees the space.
   mutation.is_lazy &= !context_->sequencer.is_short_of_space();
   const bool is_lazy = mutation.is_lazy;
+  new_bytes_ += mutation.data.size();
   planner_.add_mutation(log, std::move(mutation));
-  if (!is_lazy) return schedule_write();
+  if (!is_lazy) return schedule_update();
   if (!lazy_timer_->is_started()) lazy_timer_->start(kLazyDelay);
 }
 
 void Lane::await_mutations(SharedLog& log, uint64_t ticket) {
   log.staging.awaited_ticket = ticket;
-  schedule_write();
+  schedule_update();
 }
 
 void Lane::handle_lazy_timeout() {
   // While batches are frequent they carry the lazy mutations, and an extra write would delay one.
-  if (lazy_timer_ && loop_.get_time() - write_time_ < kLazyDelay) {
+  if (lazy_timer_ && loop_.get_time() - staging_time_ < kLazyDelay) {
     if (planner_.has_mutations()) lazy_timer_->start(kLazyDelay);
     return;
   }
   is_lazy_write_due_ = true;
-  schedule_write();
+  schedule_update();
 }
 
-void Lane::schedule_write() {
-  if (is_writing_ || std::exchange(is_write_scheduled_, true)) return;
-  loop_.defer(bind_weakly(&Lane::start_write));
+void Lane::schedule_update() {
+  if (!std::exchange(is_update_scheduled_, true)) loop_.defer(bind_weakly(&Lane::update));
 }
 
-void Lane::start_write() {
-  is_write_scheduled_ = false;
-  if (is_writing_) return;
-  is_lazy_write_due_ &= planner_.has_mutations();
-  if (!is_lazy_write_due_ && !planner_.has_urgent_mutations()) return;
-  const TimePoint now = loop_.get_time();
-  written_class_ = planner_.choose_class();
-  const auto stage = [&](uint64_t capacity_bytes, Admission admission) -> const Batch& {
-    batch_.open(capacity_bytes);
-    planner_.fill_batch(batch_, admission, now);
+bool Lane::has_due_mutations() {
+  is_lazy_write_due_ = (is_lazy_write_due_ || !lazy_timer_) && planner_.has_mutations();
+  return is_lazy_write_due_ || planner_.has_urgent_mutations();
+}
+
+void Lane::update() {
+  is_update_scheduled_ = false;
+  Sequencer& sequencer = context_->sequencer;
+  const bool has_mutations = has_due_mutations();
+  const std::optional<Sequencer::Progress> progress = sequencer.get_progress(index_, has_mutations);
+  if (!progress) return;
+  if (std::exchange(group_number_, progress->group_count + 1) != progress->group_count + 1) {
+    group_bytes_ = 0;
+    is_deadline_handled_ = false;
+  }
+  if (has_mutations) {
+    loop_.allow_polling();
+    const TimePoint now = loop_.get_time();
+    queue_time_ = queue_time_.value_or(now);
+    // A lane without logs cannot be woken.
+    if (!progress->staging_deadline || !deadline_timer_ ||
+        is_staging_due(*progress->staging_deadline, now)) {
+      stage_batches(now);
+    }
+  }
+  durable_sequence_ = progress->durable_sequence;
+  acknowledge_batches();
+}
+
+bool Lane::is_staging_due(TimePoint deadline, TimePoint now) {
+  if (deadline == TimePoint::max()) return false;
+  if (now < deadline) {
+    deadline_timer_->start(deadline - now);
+  } else if (!std::exchange(is_deadline_handled_, true)) {
+    return true;
+  }
+  return new_bytes_ >= kEarlyBatchBytes && group_bytes_ < context_->limits.max_batch_bytes;
+}
+
+/// Acknowledgements are cumulative, so each log gets only its last.
+void Lane::acknowledge_batches() {
+  const auto end = std::ranges::upper_bound(pending_acknowledgements_, durable_sequence_, {},
+                                            &PendingAcknowledgement::sequence);
+  for (auto pending = pending_acknowledgements_.begin(); pending != end; ++pending) {
+    pending->log->staging.acknowledged_sequence = pending->sequence;
+  }
+  for (auto count = end - pending_acknowledgements_.begin(); count > 0; --count) {
+    const auto [sequence, log, acknowledgement] = std::move(pending_acknowledgements_.front());
+    pending_acknowledgements_.pop_front();
+    if (log->store != nullptr && log->staging.acknowledged_sequence == sequence) {
+      log->store->handle_acknowledgement(acknowledgement);
+    }
+  }
+}
+
+void Lane::stage_batches(TimePoint now) {
+  const uint64_t max_batch_bytes = context_->limits.max_batch_bytes;
+  const uint64_t max_bytes = align_up(std::max(subtract_saturating(max_batch_bytes, group_bytes_),
+                                               max_batch_bytes / kDeadlineBatchDivisor));
+  std::bitset<kRetentionClassCount> staged_classes;
+  while (has_due_mutations()) {
+    const RetentionClass retention = planner_.choose_class(context_->separates_expendable_log);
+    if (staged_classes[static_cast<size_t>(retention)]) break;
+    staged_classes.set(static_cast<size_t>(retention));
+    stage_batch(retention, max_bytes, now);
+  }
+  new_bytes_ = 0;
+  queue_time_.reset();
+}
+
+void Lane::stage_batch(RetentionClass retention, uint64_t max_bytes, TimePoint now) {
+  const auto stage = [&](uint64_t free_bytes, Admission admission) -> const Batch& {
+    batch_.open(std::min(free_bytes, max_bytes));
+    planner_.fill_batch(batch_, admission, group_number_, now);
     return batch_;
   };
-  const std::optional<Sequencer::Placement> placement = context_->sequencer.place_batch(
-      index_, get_head_index(written_class_, index_), std::ref(stage), wake_);
-  if (!placement) return;
-
-  is_writing_ = true;
-  is_lazy_write_due_ &= planner_.has_mutations();
-  if (now - finish_time_ >= kMinIdleDuration) wait_times_.fill(now);
-  write_time_ = now;
-  written_ = {.segment_id = placement->segment_id, .header = placement->header};
-  Bytes blocks = batch_.seal(written_.header, written_.entries, written_.metadata);
-  loop_.write_file(
-      placement->file, placement->header.offset, {std::move(blocks)},
-      [weak_lane = weak_from_this(), lock = placement->directory_lock](const Status& status) {
-        if (const std::shared_ptr<Lane> lane = weak_lane.lock()) lane->finish_write(status);
-      });
-}
-
-void Lane::finish_write(const Status& status) {
-  if (!status) {
-    return context_->sequencer.report_failure(make_write_error(
-        context_->options.directory, written_.segment_id, written_.header.offset, status.error()));
-  }
-  finish_time_ = loop_.get_time();
-  const uint64_t sequence = written_.header.sequence;
-  written_.write_latency = finish_time_ - write_time_;
-  written_.commit_latency =
-      finish_time_ - std::exchange(wait_times_[static_cast<size_t>(written_class_)], write_time_);
-  if (!context_->sequencer.finish_batch(index_, std::move(written_))) return;
-  durable_sequence_ = sequence;
+  std::optional<DurableBatch> placed =
+      context_->sequencer.place_batch(index_, get_head_index(retention, index_), std::ref(stage));
+  if (!placed) return;
+  staging_time_ = now;
+  placed->queue_time = queue_time_.value_or(now);
+  Bytes blocks = batch_.seal(placed->header, placed->entries, placed->metadata);
+  group_bytes_ += blocks.size();
   for (const StagedEntry& staged : batch_.get_entries()) {
-    const SharedLog& log = *staged.log;
-    if (!staged.is_last_of_log || log.store == nullptr) continue;
-    log.store->handle_acknowledgement({staged.ticket, staged.entry.marks, log.staging.end_lsn});
+    if (!staged.is_last_of_log) continue;
+    pending_acknowledgements_.push_back(
+        {placed->header.sequence,
+         staged.log,
+         {staged.ticket, staged.entry.marks, staged.log->staging.end_lsn}});
   }
-  is_writing_ = false;
-  is_lazy_write_due_ |= !lazy_timer_;
-  // The device gets the next batch before the loop sends the acknowledgements.
-  start_write();
+  context_->sequencer.seal_batch(std::move(*placed), std::move(blocks));
 }
 
 }  // namespace walwitness::journal

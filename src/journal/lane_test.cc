@@ -1,5 +1,5 @@
+#include "base/codec.h"
 #include "journal/journal_testing.h"
-#include "journal/offline_journal.h"
 
 namespace walwitness::journal {
 namespace {
@@ -27,34 +27,37 @@ class LaneTest : public JournalTest {
   }
 };
 
-TEST_F(LaneTest, AcknowledgesWithoutWaitingForAnotherLane) {
-  append_durably(2, 3000);
-  EXPECT_EQ(get_flush_lsn(1), Lsn{1000});
-  EXPECT_EQ(journal->get_watermark().incarnation, Incarnation{});
-  EXPECT_TRUE(has_appended_bytes(2));
+TEST_F(LaneTest, WritesTheBatchesOfAllLanesAsOneGroup) {
+  const uint64_t group_count = journal->get_statistics().batch_bytes.get_count();
+  for (const uint64_t id : {2, 3, 4}) append(id, 3000);
+  world.run_for(5s);
+  for (const uint64_t id : {1, 2}) EXPECT_EQ(get_flush_lsn(id), Lsn{1000});
+  for (const uint64_t id : {1, 2, 3, 4}) ASSERT_TRUE(flush(id));
+  EXPECT_EQ(journal->get_statistics().batch_bytes.get_count(), group_count + 2);
+  for (const uint64_t id : {1, 2, 3, 4}) EXPECT_TRUE(has_appended_bytes(id));
+}
+
+TEST_F(LaneTest, AcknowledgesAGroupOnlyAfterAllItsWrites) {
   ASSERT_TRUE(flush(1));
-  EXPECT_EQ(journal->get_watermark().incarnation, journal->get_incarnation());
-}
-
-TEST_F(LaneTest, KeepsBatchesBehindTheHoleOfAnotherLane) {
-  append_durably(2, 3000);
-  append_durably(2, 3000);
-  lose_power(PowerLossMode::kDropAll);
-  for (int start_count = 0; start_count < 2; ++start_count) {
+  get_log(2).set_retention_class(RetentionClass::kRetained);
+  append_durably(2, 1000);
+  get_disk().options.latency = {1ms, 100ms};
+  for (int index = 0; index < 20; ++index) {
+    append(1, 1000);
+    append(2, 1000);
+    append(3, 1000);
+    ASSERT_TRUE(flush(1 + index % 3));
+    const std::array acknowledged_lsns{get_flush_lsn(1), get_flush_lsn(2), get_flush_lsn(3)};
+    lose_power(PowerLossMode::kDropAll);
     start();
-    EXPECT_FALSE(journal->was_recovered_short());
-    EXPECT_EQ(get_flush_lsn(1), Lsn{1000});
-    EXPECT_EQ(get_flush_lsn(2), Lsn{7000});
-    EXPECT_TRUE(has_appended_bytes(2));
-    kill_process();
+    ASSERT_FALSE(journal->was_recovered_short());
+    for (const uint64_t id : {1, 2, 3}) ASSERT_GE(get_flush_lsn(id), acknowledged_lsns[id - 1]);
+    run_until_idle();
+    get_log(2).set_retention_class(RetentionClass::kRetained);
   }
-  const auto offline =
-      OfflineJournal::open(machine.start_process().get_file_system(), options.directory);
-  ASSERT_TRUE(offline);
-  EXPECT_EQ((*offline)->verify()->problems, std::vector<std::string>());
 }
 
-TEST_F(LaneTest, DetectsTheLossOfABatchThatItsLaneFollowed) {
+TEST_F(LaneTest, DetectsTheLossOfABatchThatAnotherFollowed) {
   append_durably(2, 3000);
   append_durably(2, 3000);
   lose_power(PowerLossMode::kDropAll);
@@ -65,12 +68,14 @@ TEST_F(LaneTest, DetectsTheLossOfABatchThatItsLaneFollowed) {
   EXPECT_TRUE(has_appended_bytes(2, Lsn{4000}));
 }
 
-TEST_F(LaneTest, RecoversEachLanesWriteWithBothCutAtEverySector) {
+TEST_F(LaneTest, RecoversAPrefixOfAGroupThatIsCutAtEverySector) {
   const DiskImage old_image = get_disk().copy_image();
-  append_durably(2, 3000);
+  append(2, 3000);
+  world.run_for(1s);
+  append(3, 3000);
   // The manifest must not cover the writes, so only their segment is taken from the later state.
-  ASSERT_TRUE(flush(1));
-  const auto [path, offset] = locate_byte(1, Lsn{1000});
+  ASSERT_TRUE(flush(3));
+  const auto [path, offset] = locate_byte(2, Lsn{1000});
   const std::string new_content = get_disk().read_file(path);
   const uint64_t first_offset = align_down(offset);
   const uint64_t end_offset = first_offset + 2 * kBlockBytes;
@@ -85,11 +90,12 @@ TEST_F(LaneTest, RecoversEachLanesWriteWithBothCutAtEverySector) {
     get_disk().restore_image(image);
     start();
     ASSERT_FALSE(journal->was_recovered_short());
-    for (const uint64_t id : {1, 2}) {
-      const uint64_t begin = first_offset + (id - 1) * kBlockBytes;
+    ASSERT_EQ(get_flush_lsn(1), Lsn{4000});
+    for (const uint64_t id : {2, 3}) {
+      const uint64_t size = (id - 1) * kBlockBytes;
       const bool is_intact =
-          content.compare(begin, kBlockBytes, new_content, begin, kBlockBytes) == 0;
-      const Lsn expected_lsn{is_intact ? 4000U : 1000U};
+          content.compare(first_offset, size, new_content, first_offset, size) == 0;
+      const Lsn expected_lsn{(id == 2 ? 1000U : 0U) + (is_intact ? 3000U : 0U)};
       ASSERT_EQ(get_flush_lsn(id), expected_lsn);
       ASSERT_TRUE(has_appended_bytes(id));
       append_record(get_log(id), 77, 3000);
@@ -101,10 +107,33 @@ TEST_F(LaneTest, RecoversEachLanesWriteWithBothCutAtEverySector) {
   }
 }
 
+TEST_F(LaneTest, KeepsABatchOfVersion2BehindATornOne) {
+  DiskImage image = get_disk().copy_image();
+  append_durably(2, 3000);
+  const auto [path, offset] = locate_byte(2, Lsn{1000});
+  std::string content = get_disk().read_file(path);
+  const uint64_t header_offset = align_down(offset);
+  auto header = load_unaligned<BatchHeader>(&content[header_offset]);
+  header.version = 2;
+  header.durable_sequence = header.sequence - 2;
+  header.checksum = compute_header_checksum(view_as_bytes(header));
+  content.replace(header_offset, sizeof header, view_as_bytes(header));
+  content.replace(header_offset - kBlockBytes, kBlockBytes, kBlockBytes, '\0');
+  image.files[path].write(0, content);
+  image.files[path].sync();
+  lose_power();
+  get_disk().restore_image(image);
+  start();
+  EXPECT_FALSE(journal->was_recovered_short());
+  EXPECT_EQ(get_flush_lsn(1), Lsn{1000});
+  EXPECT_EQ(get_flush_lsn(2), Lsn{4000});
+  EXPECT_TRUE(has_appended_bytes(2));
+}
+
 class LaneWatermarkTest : public LaneTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(IntactAndDamaged, LaneWatermarkTest, testing::Bool());
 
-TEST_P(LaneWatermarkTest, ContinuesTheIncarnationOnlyWithEachLanesLastBatch) {
+TEST_P(LaneWatermarkTest, ContinuesTheIncarnationOnlyWithTheLastBatch) {
   const bool is_damaged = GetParam();
   const Incarnation incarnation = journal->get_incarnation();
   append_durably(2, 3000);

@@ -8,7 +8,7 @@ using namespace std::chrono_literals;
 using simulation::PowerLossMode;
 using LogStoreTest = JournalTest;
 
-TEST_F(LogStoreTest, ReportsTheStallOfOneLaneOnceAndThenItsEnd) {
+TEST_F(LogStoreTest, ReportsAStallOnceAndThenItsEnd) {
   options.stall_timeout = 1s;
   start();
   append_durably(1, 1000);
@@ -16,7 +16,7 @@ TEST_F(LogStoreTest, ReportsTheStallOfOneLaneOnceAndThenItsEnd) {
   set_log_level(LogLevel::kInfo);
   delay_write(1, 1000, 5s);
   for (int index = 0; index < 4; ++index) {
-    append_durably(2, 100);
+    append(2, 100);
     world.run_for(1s);
   }
   EXPECT_TRUE(has_error(journal->check_progress(), ErrorCode::kUnavailable));

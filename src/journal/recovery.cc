@@ -10,7 +10,7 @@ namespace {
 class Recovery {
  public:
   Recovery(FileSystem& file_system, const std::string& directory,
-           const std::optional<StoredWatermark>& watermark)
+           const std::optional<Watermark>& watermark)
       : file_system_(file_system), directory_(directory), watermark_(watermark) {}
 
   Result<RecoveredJournal> run(Manifest& manifest, bool is_read_only) {
@@ -115,21 +115,13 @@ class Recovery {
     durable_sequence_ = catalog_.journal.batch_sequence;
     if (is_watermark_applicable()) {
       durable_sequence_ = std::max(durable_sequence_, watermark_->batch_sequence);
-      later_durable_sequences_.insert(watermark_->lane_sequences.begin(),
-                                      watermark_->lane_sequences.end());
     }
     for (const ActiveBatch& active : batches_) {
-      const BatchHeader& header = active.batch.header;
-      durable_sequence_ = std::max(durable_sequence_, header.durable_sequence);
-      if (header.predecessor_distance == 0 || header.predecessor_distance > header.sequence)
-        continue;
-      later_durable_sequences_.insert(header.sequence - header.predecessor_distance);
+      durable_sequence_ = std::max(durable_sequence_, active.batch.header.durable_sequence);
     }
   }
 
-  bool was_durable(uint64_t sequence) const {
-    return sequence <= durable_sequence_ || later_durable_sequences_.contains(sequence);
-  }
+  bool was_durable(uint64_t sequence) const { return sequence <= durable_sequence_; }
 
   /// After a failed write or sync, a batch can be readable although no later sync makes it durable.
   /// The same bytes are written again, so a torn write changes nothing.
@@ -145,8 +137,8 @@ class Recovery {
     return {};
   }
 
-  /// A batch depends only on earlier ones of its lane, which were durable before it was written. In
-  /// version 1 it depended on all earlier ones, and those could still be in flight.
+  /// A batch is acknowledged only with all earlier ones, so the first torn one ends the journal.
+  /// One of version 2 was acknowledged by itself.
   void replay_batches() {
     uint64_t& applied_sequence = catalog_.journal.batch_sequence;
     for (const auto& [segment_id, batch] : batches_) {
@@ -175,10 +167,7 @@ class Recovery {
 
   /// Reports the durable batches after `applied_sequence`, up to `last_sequence`.
   void record_lost_batches(uint64_t applied_sequence, uint64_t last_sequence) {
-    uint64_t lost_sequence = std::min(last_sequence, durable_sequence_);
-    const auto end = later_durable_sequences_.upper_bound(last_sequence);
-    if (end != later_durable_sequences_.begin())
-      lost_sequence = std::max(lost_sequence, *std::prev(end));
+    const uint64_t lost_sequence = std::min(last_sequence, durable_sequence_);
     if (lost_sequence <= applied_sequence) return;
     add_problem("durable batches from {} to {} in {} are lost", applied_sequence + 1, lost_sequence,
                 directory_);
@@ -258,12 +247,11 @@ class Recovery {
 
   void evaluate_completeness() {
     const JournalRecord& journal = catalog_.journal;
-    const bool is_behind =
-        watermark_ && watermark_->get_highest_sequence() > journal.batch_sequence;
+    const bool is_behind = watermark_ && watermark_->batch_sequence > journal.batch_sequence;
     const bool is_end_known = is_watermark_applicable() && !is_behind;
     if (is_behind && !result_.is_short) {
       add_problem("{} ends at batch {}, but batch {} was durable", directory_,
-                  journal.batch_sequence, watermark_->get_highest_sequence());
+                  journal.batch_sequence, watermark_->batch_sequence);
       result_.is_short = true;
     }
     result_.is_short |= may_lack_end_ && !is_end_known;
@@ -276,14 +264,13 @@ class Recovery {
 
   FileSystem& file_system_;
   const std::string& directory_;
-  const std::optional<StoredWatermark>& watermark_;
+  const std::optional<Watermark>& watermark_;
   RecoveredJournal result_;
   Catalog& catalog_ = result_.catalog;
   std::vector<ActiveBatch> batches_;
-  /// The batches up to this one, and those in the set, were durable for certain. Damage to them is
+  /// The batches up to this one were durable for certain. Damage to them is
   /// corruption, and damage to any other is a torn write.
   uint64_t durable_sequence_ = 0;
-  std::set<uint64_t> later_durable_sequences_;
   std::set<SegmentId> missing_segment_ids_;
   std::set<LogId> stopped_log_ids_;
   /// A file that could hold the last writes is missing or truncated.
@@ -295,7 +282,7 @@ class Recovery {
 
 Result<RecoveredJournal> recover_journal(FileSystem& file_system, const std::string& directory,
                                          Manifest& manifest,
-                                         const std::optional<StoredWatermark>& watermark,
+                                         const std::optional<Watermark>& watermark,
                                          bool is_read_only) {
   return Recovery(file_system, directory, watermark).run(manifest, is_read_only);
 }

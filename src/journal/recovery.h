@@ -29,7 +29,7 @@ struct RecoveredJournal {
 /// listed in docs/disk-format.md.
 Result<RecoveredJournal> recover_journal(FileSystem& file_system, const std::string& directory,
                                          Manifest& manifest,
-                                         const std::optional<StoredWatermark>& watermark,
+                                         const std::optional<Watermark>& watermark,
                                          bool is_read_only);
 
 }  // namespace walwitness::journal

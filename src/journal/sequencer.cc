@@ -2,15 +2,13 @@
 
 #include <thread>
 
-#include "base/arithmetic.h"
-#include "journal/segment_scanner.h"
-
 namespace walwitness::journal {
 namespace {
 
-/// A crash leaves the writes in flight as a hole, which recovery must be able to skip.
-constexpr uint64_t kMinCapacityBytes = 16 * kKiB;
-constexpr uint64_t kMaxWritingBytes = kSearchBytes - kMaxLaneCount * kMinCapacityBytes;
+/// Lanes stage their small batches this far into the expected duration of a group. Earlier, more
+/// input misses the next group; later, the group ends first more often.
+constexpr int kStagingDeadlinePercent = 70;
+constexpr int kAveragedGroupCount = 8;
 
 /// The lock is held for less time than a sleeping thread needs to wake up.
 std::unique_lock<std::mutex> spin_and_lock(std::mutex& mutex) {
@@ -26,66 +24,114 @@ std::unique_lock<std::mutex> spin_and_lock(std::mutex& mutex) {
 
 Sequencer::Sequencer(const Limits& limits, WatermarkFile watermark_file,
                      std::shared_ptr<void> directory_lock)
-    : max_batch_bytes_(limits.max_batch_bytes),
-      heads_(limits),
+    : heads_(limits),
       watermark_file_(std::move(watermark_file)),
       directory_lock_(std::move(directory_lock)) {}
 
-std::optional<Sequencer::Placement> Sequencer::place_batch(size_t lane_index, size_t head_index,
-                                                           const Stager& stage,
-                                                           const Task& wake_lane) {
+void Sequencer::add_lane(size_t lane_index, Task wake_lane) {
+  const std::lock_guard lock(mutex_);
+  lanes_.resize(std::max(lanes_.size(), lane_index + 1));
+  lanes_[lane_index].wake = std::move(wake_lane);
+}
+
+std::optional<Sequencer::Progress> Sequencer::get_progress(size_t lane_index, bool has_mutations) {
   const std::unique_lock lock = spin_and_lock(mutex_);
   if (!is_running_) return std::nullopt;
-  if (lane_index >= lanes_.size()) lanes_.resize(lane_index + 1);
+  Progress progress{durable_sequence_, group_count_};
+  if (queue_.is_writing()) {
+    lanes_[lane_index].is_waiting |= has_mutations;
+    progress.staging_deadline =
+        lanes_.size() == 1 ? TimePoint::max()
+                           : group_start_time_ + group_duration_ * kStagingDeadlinePercent / 100;
+  }
+  return progress;
+}
+
+std::optional<DurableBatch> Sequencer::place_batch(size_t lane_index, size_t head_index,
+                                                   const Stager& stage) {
+  const std::unique_lock lock = spin_and_lock(mutex_);
+  if (!is_running_) return std::nullopt;
   LaneState& lane = lanes_[lane_index];
   const auto supply = std::pair(heads_.count_successors(), heads_.count_extra_heads());
   Head* head = is_paused_ ? nullptr : heads_.find_or_open_head(head_index);
   if (supply != std::pair(heads_.count_successors(), heads_.count_extra_heads())) report_change();
-  const uint64_t free_bytes = align_down(subtract_saturating(kMaxWritingBytes, writing_bytes_));
-  const Batch* batch = nullptr;
-  if (head != nullptr) {
-    batch = &stage(std::min({heads_.get_free_bytes(*head), max_batch_bytes_,
-                             std::max(free_bytes, kMinCapacityBytes)}),
-                   heads_.get_admission());
-  }
+  const Batch* batch =
+      head ? &stage(heads_.get_free_bytes(*head), heads_.get_admission()) : nullptr;
   if (batch == nullptr || batch->get_entries().empty()) {
-    lane.wake = wake_lane;
+    lane.is_waiting = true;
     return std::nullopt;
   }
 
-  BatchHeader header{.offset = static_cast<uint32_t>(head->offset),
-                     .generation = head->generation,
-                     .sequence = last_sequence_ + 1,
-                     .durable_sequence = get_durable_sequence()};
-  if (lane.durable_sequence > header.durable_sequence) {
-    header.predecessor_distance = static_cast<uint32_t>(header.sequence - lane.durable_sequence);
-  }
-  lane.writing_sequence = ++last_sequence_;
-  writing_bytes_ += batch->get_size();
-  Placement placement{head->segment_id, head->file, header, directory_lock_};
-  heads_.add_batch(*head, header.sequence, batch->get_size(), batch->get_index_entry_count());
-  return placement;
+  lane.last_sequence = ++last_sequence_;
+  DurableBatch placed{head->segment_id,
+                      {.offset = static_cast<uint32_t>(head->offset),
+                       .generation = head->generation,
+                       .sequence = last_sequence_,
+                       .durable_sequence = durable_sequence_}};
+  queue_.add_batch(head->file);
+  heads_.add_batch(*head, last_sequence_, batch->get_size(), batch->get_index_entry_count());
+  return placed;
 }
 
-bool Sequencer::finish_batch(size_t lane_index, DurableBatch batch) {
+void Sequencer::seal_batch(DurableBatch batch, Bytes blocks) {
+  std::unique_lock lock = spin_and_lock(mutex_);
+  if (!is_running_) return;
+  const uint64_t index = batch.header.sequence - durable_sequence_ - 1;
+  queue_.seal_batch(index, std::move(batch), std::move(blocks));
+  if (queue_.is_writing() || std::exchange(is_writer_woken_, true)) return;
+  lock.unlock();
+  wake_writer_();
+}
+
+Sequencer::Group Sequencer::start_group(TimePoint now) {
   const std::unique_lock lock = spin_and_lock(mutex_);
-  if (!is_running_) return false;
-  const uint64_t sequence = batch.header.sequence;
-  const uint64_t size = batch.header.get_batch_bytes();
-  lanes_[lane_index].writing_sequence = 0;
-  lanes_[lane_index].durable_sequence = sequence;
-  writing_bytes_ -= size;
-  watermark_file_.store_sequences(get_durable_sequence(), lane_index, sequence);
-  statistics_.appended_bytes += batch.header.payload_bytes - batch.metadata.size();
-  statistics_.written_bytes += size;
-  statistics_.flush_latency_ns.record(batch.write_latency.count());
-  statistics_.batch_bytes.record(size);
-  durable_batches_.emplace(sequence, std::move(batch));
+  is_writer_woken_ = false;
+  return is_running_ ? form_group(now) : Group();
+}
+
+Sequencer::Group Sequencer::form_group(TimePoint now) {
+  Group group{queue_.start_group()};
+  if (group.writes.empty()) return group;
+  group.directory_lock = directory_lock_;
+  group_start_time_ = now;
+  ++group_count_;
+  return group;
+}
+
+Sequencer::Group Sequencer::finish_group(TimePoint now) {
+  const std::unique_lock lock = spin_and_lock(mutex_);
+  if (!is_running_) return {};
+  const size_t first_index = durable_batches_.size();
+  queue_.finish_group(now, durable_batches_);
+  uint64_t group_bytes = 0;
+  for (const DurableBatch& batch : std::span(durable_batches_).subspan(first_index)) {
+    statistics_.appended_bytes += batch.header.payload_bytes - batch.metadata.size();
+    group_bytes += batch.header.get_batch_bytes();
+  }
+  const uint64_t previous_sequence =
+      std::exchange(durable_sequence_, durable_batches_.back().header.sequence);
+  watermark_file_.store_sequence(durable_sequence_);
+  const Duration duration = now - group_start_time_;
+  if (group_duration_ == Duration{}) group_duration_ = duration;
+  // One stall must not delay the deadlines of the following groups.
+  group_duration_ +=
+      (std::min(duration, 2 * group_duration_) - group_duration_) / kAveragedGroupCount;
+  statistics_.written_bytes += group_bytes;
+  statistics_.flush_latency_ns.record(duration.count());
+  statistics_.batch_bytes.record(group_bytes);
   if (!is_journal_polling_ || heads_.has_retired_segment() ||
       heads_.get_admission() != Admission::kAll) {
     report_change();
   }
-  return true;
+
+  Group group = form_group(now);
+  for (LaneState& lane : lanes_) {
+    const bool was_waiting = std::exchange(lane.is_waiting, false);
+    if (was_waiting || lane.last_sequence > previous_sequence) {
+      group.lane_wakeups.push_back(lane.wake);
+    }
+  }
+  return group;
 }
 
 void Sequencer::report_failure(const Error& error) {
@@ -95,12 +141,13 @@ void Sequencer::report_failure(const Error& error) {
   report_change();
 }
 
-void Sequencer::start(const Watermark& watermark, ChangeHandler on_change) {
+void Sequencer::start(const Watermark& watermark, ChangeHandler on_change, Task wake_writer) {
   const std::lock_guard lock(mutex_);
   incarnation_ = watermark.incarnation;
-  last_sequence_ = taken_sequence_ = watermark.batch_sequence;
+  last_sequence_ = durable_sequence_ = watermark.batch_sequence;
   watermark_file_.store(watermark);
   on_change_ = std::move(on_change);
+  wake_writer_ = std::move(wake_writer);
   is_running_ = true;
 }
 
@@ -113,6 +160,7 @@ void Sequencer::close() {
   const std::lock_guard lock(mutex_);
   is_running_ = false;
   watermark_file_ = {};
+  queue_ = {};
   directory_lock_.reset();
   on_change_ = nullptr;
 }
@@ -123,12 +171,8 @@ std::optional<Error> Sequencer::get_failure() const {
 }
 
 std::vector<DurableBatch> Sequencer::take_batches() {
-  std::vector<DurableBatch> batches;
   const std::lock_guard lock(mutex_);
-  while (auto node = durable_batches_.extract(taken_sequence_ + 1)) {
-    batches.push_back(std::move(node.mapped()));
-    ++taken_sequence_;
-  }
+  std::vector<DurableBatch> batches = std::exchange(durable_batches_, {});
   is_journal_polling_ = !batches.empty();
   is_change_reported_ = false;
   return batches;
@@ -137,7 +181,7 @@ std::vector<DurableBatch> Sequencer::take_batches() {
 void Sequencer::expedite() {
   const std::lock_guard lock(mutex_);
   is_journal_polling_ = false;
-  if (durable_batches_.contains(taken_sequence_ + 1)) report_change();
+  if (!durable_batches_.empty()) report_change();
 }
 
 void Sequencer::update_supply(std::vector<Head> new_successors, uint64_t other_available_count) {
@@ -151,7 +195,7 @@ void Sequencer::update_supply(std::vector<Head> new_successors, uint64_t other_a
 
 bool Sequencer::try_pause() {
   const std::lock_guard lock(mutex_);
-  is_paused_ = taken_sequence_ == last_sequence_;
+  is_paused_ = durable_sequence_ == last_sequence_ && durable_batches_.empty();
   return is_paused_;
 }
 
@@ -167,16 +211,12 @@ uint64_t Sequencer::get_last_sequence() const {
 
 std::optional<uint64_t> Sequencer::find_oldest_write() const {
   const std::lock_guard lock(mutex_);
-  const uint64_t sequence = get_durable_sequence();
-  return sequence < last_sequence_ ? std::optional(sequence + 1) : std::nullopt;
+  return durable_sequence_ < last_sequence_ ? std::optional(durable_sequence_ + 1) : std::nullopt;
 }
 
 Watermark Sequencer::get_watermark() const {
   const std::lock_guard lock(mutex_);
-  const uint64_t sequence = get_durable_sequence();
-  const bool is_complete = std::ranges::all_of(
-      lanes_, [&](const LaneState& lane) { return lane.durable_sequence <= sequence; });
-  return {is_complete ? incarnation_ : Incarnation{}, sequence};
+  return {incarnation_, durable_sequence_};
 }
 
 void Sequencer::add_statistics(JournalStatistics& statistics) const {
@@ -187,14 +227,6 @@ void Sequencer::add_statistics(JournalStatistics& statistics) const {
   statistics.batch_bytes = statistics_.batch_bytes;
 }
 
-uint64_t Sequencer::get_durable_sequence() const {
-  uint64_t sequence = last_sequence_;
-  for (const LaneState& lane : lanes_) {
-    if (lane.writing_sequence != 0) sequence = std::min(sequence, lane.writing_sequence - 1);
-  }
-  return sequence;
-}
-
 void Sequencer::report_change() {
   if (!std::exchange(is_change_reported_, true)) on_change_();
 }
@@ -202,8 +234,8 @@ void Sequencer::report_change() {
 bool Sequencer::wake_lanes() {
   bool has_woken_lane = false;
   for (LaneState& lane : lanes_) {
-    if (!lane.wake) continue;
-    std::exchange(lane.wake, nullptr)();
+    if (!std::exchange(lane.is_waiting, false)) continue;
+    lane.wake();
     has_woken_lane = true;
   }
   return has_woken_lane;

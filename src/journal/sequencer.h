@@ -1,66 +1,76 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <mutex>
 
 #include "journal/batch.h"
 #include "journal/head_table.h"
 #include "journal/watermark_file.h"
+#include "journal/write_queue.h"
 
 namespace walwitness::journal {
 
-/// What the catalog needs to know about a durable batch.
-struct DurableBatch {
-  SegmentId segment_id = kNoSegment;
-  BatchHeader header;
-  std::vector<Entry> entries;
-  /// The payloads of the metadata parts, concatenated.
-  std::string metadata;
-  Duration write_latency{};
-  /// How long the batch's oldest bytes can have been on this host.
-  Duration commit_latency{};
-};
-
-/// Gives each batch of each lane a location and the next sequence, and passes the durable batches
-/// to the journal's loop in that order. Lanes write and acknowledge without waiting for each other
-/// or for that loop. Thread-safe; the lock is never held during I/O or a copy of payloads.
+/// Gives each batch of each lane a location and the next sequence, forms the groups for
+/// GroupWriter, and passes the durable batches to the journal's loop. Lanes do not wait for that
+/// loop. Thread-safe; the lock is never held during I/O or a copy of payloads.
 class Sequencer {
  public:
-  struct Placement {
-    SegmentId segment_id = kNoSegment;
-    std::shared_ptr<File> file;
-    BatchHeader header;
-    /// Keeps the directory locked until the write has ended.
+  struct Progress {
+    uint64_t durable_sequence = 0;
+    /// The groups that have started.
+    uint64_t group_count = 0;
+    /// Set while a group is written: the time shortly before its expected end. A lane that has
+    /// the device to itself has the maximum, and stages when the group has ended.
+    std::optional<TimePoint> staging_deadline;
+  };
+  struct Group {
+    std::vector<SegmentWrite> writes;
+    /// Keeps the directory locked until the writes have ended.
     std::shared_ptr<void> directory_lock;
+    /// The caller runs these after it has started the writes.
+    std::vector<Task> lane_wakeups;
   };
   /// Asks the journal's loop to call take_batches. Called under the lock, on any thread.
   using ChangeHandler = Task;
-  /// Fills a batch of at most `capacity_bytes`.
-  using Stager = std::function<const Batch&(uint64_t capacity_bytes, Admission admission)>;
+  /// Fills a batch of at most `free_bytes`.
+  using Stager = std::function<const Batch&(uint64_t free_bytes, Admission admission)>;
 
   Sequencer(const Limits& limits, WatermarkFile watermark_file,
             std::shared_ptr<void> directory_lock);
 
   // For lanes.
 
-  /// Returns nullopt if `stage` left the batch empty or was not called. Then calls `wake_lane`,
-  /// under the lock and on any thread, once another attempt may have another result.
-  std::optional<Placement> place_batch(size_t lane_index, size_t head_index, const Stager& stage,
-                                       const Task& wake_lane);
-  /// Returns true if the batch may be acknowledged.
-  bool finish_batch(size_t lane_index, DurableBatch batch);
+  /// `wake_lane` is called on any thread, possibly under the lock: after each group while the lane
+  /// has a batch that is not durable, and as the next two methods say.
+  void add_lane(size_t lane_index, Task wake_lane);
+  /// Returns nullopt if nothing more may be acknowledged. With `has_mutations`, the lane is woken
+  /// after the current group.
+  std::optional<Progress> get_progress(size_t lane_index, bool has_mutations);
+  /// Returns the segment and header of a new batch, which the lane must seal. Returns nullopt if
+  /// `stage` left it empty or was not called, and then wakes the lane once another attempt may have
+  /// another result.
+  std::optional<DurableBatch> place_batch(size_t lane_index, size_t head_index,
+                                          const Stager& stage);
+  /// Wakes the writer if it is idle.
+  void seal_batch(DurableBatch batch, Bytes blocks);
+
+  // For GroupWriter.
+
+  /// Unless the result has no writes, the caller must do them and then call finish_group.
+  Group start_group(TimePoint now);
+  /// Also starts the next group.
+  Group finish_group(TimePoint now);
   void report_failure(const Error& error);
 
   // For the journal's loop.
 
-  void start(const Watermark& watermark, ChangeHandler on_change);
+  void start(const Watermark& watermark, ChangeHandler on_change, Task wake_writer);
   /// Ends all placements and acknowledgements.
   void stop();
   /// Also releases the files and the handler.
   void close();
   std::optional<Error> get_failure() const;
-  /// Returns the durable batches that follow those of the previous call without a gap. Unless
+  /// Returns the durable batches since the previous call. Unless
   /// there is none, the caller must call again soon: only a change of heads or a failure is
   /// reported.
   std::vector<DurableBatch> take_batches();
@@ -86,35 +96,38 @@ class Sequencer {
   uint64_t get_last_sequence() const;
   /// Returns the oldest batch that is being written.
   std::optional<uint64_t> find_oldest_write() const;
-  /// Has incarnation 0, which matches no journal, while a write is behind an acknowledged one.
   Watermark get_watermark() const;
   void add_statistics(JournalStatistics& statistics) const;
 
  private:
   struct LaneState {
-    /// The batch that is being written, or 0.
-    uint64_t writing_sequence = 0;
-    uint64_t durable_sequence = 0;
     Task wake;
+    uint64_t last_sequence = 0;
+    bool is_waiting = false;
   };
 
-  /// Returns the last sequence up to which every batch is durable.
-  uint64_t get_durable_sequence() const;
+  Group form_group(TimePoint now);
   void report_change();
   bool wake_lanes();
 
-  const uint64_t max_batch_bytes_;
   mutable std::mutex mutex_;
   HeadTable heads_;
   WatermarkFile watermark_file_;
   std::shared_ptr<void> directory_lock_;
   ChangeHandler on_change_;
+  /// Constant once lanes run.
+  Task wake_writer_;
+  bool is_writer_woken_ = false;
   Incarnation incarnation_;
   std::vector<LaneState> lanes_;
   uint64_t last_sequence_ = 0;
-  uint64_t taken_sequence_ = 0;
-  uint64_t writing_bytes_ = 0;
-  std::map<uint64_t, DurableBatch> durable_batches_;
+  uint64_t durable_sequence_ = 0;
+  WriteQueue queue_;
+  uint64_t group_count_ = 0;
+  TimePoint group_start_time_;
+  /// A moving average.
+  Duration group_duration_{};
+  std::vector<DurableBatch> durable_batches_;
   JournalStatistics statistics_;
   std::optional<Error> failure_;
   std::atomic<bool> is_short_of_space_ = false;

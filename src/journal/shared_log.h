@@ -10,6 +10,13 @@ class JournalLog;
 class Lane;
 struct StagedEntry;
 
+/// The durable state of a log after a batch.
+struct Acknowledgement {
+  uint64_t ticket = 0;
+  LogMarks marks;
+  Lsn flush_lsn;
+};
+
 /// The state of a log that outlives its LogStore.
 struct SharedLog {
   /// Constant once the log is open.
@@ -44,6 +51,11 @@ struct SharedLog {
     uint64_t batch_number = 0;
     uint64_t batch_bytes = 0;
     StagedEntry* last_entry = nullptr;
+    /// The same for the group that the batch is for.
+    uint64_t group_number = 0;
+    uint64_t group_bytes = 0;
+    /// The last batch whose acknowledgement the log has received.
+    uint64_t acknowledged_sequence = 0;
   } staging;
 };
 

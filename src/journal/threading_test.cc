@@ -64,15 +64,19 @@ TEST(ThreadingTest, ServesLogsOnSeveralThreadsAndRecoversThem) {
                                .uses_huge_pages = true,
                                .compaction_delay = {}};
   std::unique_ptr<SystemLoop> loop = get_value(create_system_loop());
-  std::unique_ptr<Journal> journal = get_value(open_journal(*loop, options));
+  const std::unique_ptr<SystemLoop> writer_loop =
+      get_value(create_system_loop({.blocks_on_writes = true}));
+  std::thread writer_thread([&] { writer_loop->run(); });
+  JournalOptions writer_options = options;
+  writer_options.writer_loop = writer_loop.get();
+  std::unique_ptr<Journal> journal = get_value(open_journal(*loop, writer_options));
   std::atomic<int> finished_count = 0;
   std::atomic<int> stopped_count = 0;
   std::vector<std::thread> threads;
   threads.reserve(kShardCount);
   for (int shard = 0; shard < kShardCount; ++shard) {
     threads.emplace_back([&, shard] {
-      const std::unique_ptr<SystemLoop> shard_loop =
-          get_value(create_system_loop({.writer_poll_duration = std::chrono::microseconds(100)}));
+      const std::unique_ptr<SystemLoop> shard_loop = get_value(create_system_loop());
       std::deque<LogDriver> drivers;
       for (int id = shard; id < kLogCount; id += kShardCount) {
         drivers.emplace_back(*journal, *shard_loop, id, finished_count);
@@ -87,6 +91,8 @@ TEST(ThreadingTest, ServesLogsOnSeveralThreadsAndRecoversThem) {
   EXPECT_TRUE(
       run_until(*loop, [&] { return stopped_count == kShardCount; }, std::chrono::minutes(2)));
   for (std::thread& thread : threads) thread.join();
+  writer_loop->stop();
+  writer_thread.join();
   EXPECT_EQ(journal->get_statistics().appended_bytes, kLogCount * LogDriver::kEndLsn.value);
 
   journal.reset();

@@ -1,6 +1,5 @@
 #include "journal/watermark_file.h"
 
-#include <algorithm>
 #include <atomic>
 
 #include "base/check.h"
@@ -16,27 +15,18 @@ std::atomic_ref<uint64_t> get_word(SharedMemory& memory, size_t index) {
 
 }  // namespace
 
-uint64_t StoredWatermark::get_highest_sequence() const {
-  return lane_sequences.empty() ? batch_sequence
-                                : std::max(batch_sequence, std::ranges::max(lane_sequences));
-}
-
 Result<WatermarkFile> WatermarkFile::open(FileSystem& file_system, const std::string& path) {
   WatermarkFile file;
   if (!path.empty()) {
-    ASSIGN_OR_RETURN(file.memory_, file_system.map_shared_memory(
-                                       path, (kFirstLane + kMaxLaneCount) * sizeof(uint64_t)));
+    ASSIGN_OR_RETURN(file.memory_,
+                     file_system.map_shared_memory(path, kWordCount * sizeof(uint64_t)));
   }
   return file;
 }
 
-std::optional<StoredWatermark> WatermarkFile::load() const {
+std::optional<Watermark> WatermarkFile::load() const {
   if (!memory_ || load_word(kVersion) != kWatermarkVersion) return std::nullopt;
-  StoredWatermark watermark{{Incarnation{load_word(kIncarnation)}, load_word(kBatchSequence)}};
-  for (size_t index = 0; index < kMaxLaneCount; ++index) {
-    watermark.lane_sequences.push_back(load_word(kFirstLane + index));
-  }
-  return watermark;
+  return Watermark{Incarnation{load_word(kIncarnation)}, load_word(kBatchSequence)};
 }
 
 void WatermarkFile::store(const Watermark& watermark) {
@@ -44,12 +34,6 @@ void WatermarkFile::store(const Watermark& watermark) {
   store_word(kBatchSequence, watermark.batch_sequence);
   store_word(kIncarnation, watermark.incarnation.value);
   store_word(kVersion, kWatermarkVersion);
-}
-
-void WatermarkFile::store_sequences(uint64_t batch_sequence, size_t lane_index,
-                                    uint64_t lane_sequence) {
-  store_word(kFirstLane + lane_index, lane_sequence);
-  store_word(kBatchSequence, batch_sequence);
 }
 
 uint64_t WatermarkFile::load_word(size_t word) const {

@@ -15,8 +15,8 @@
 namespace walwitness {
 namespace {
 
-/// Covers the time from the end of a busy lane's write to its next.
-constexpr Duration kLaneWriterPollDuration = std::chrono::microseconds(300);
+/// Covers the time from the end of a group to the lanes' next batch.
+constexpr Duration kWriterPollDuration = std::chrono::microseconds(100);
 
 /// Turns signals into calls on a thread of its own, while it exists.
 class SignalThread {
@@ -94,7 +94,10 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
 
 Result<EventLoop*> Runtime::add_loop(std::string thread_name, LoopRole role) {
   LoopOptions options = loop_options_;
-  if (role == LoopRole::kLane) options.writer_poll_duration = kLaneWriterPollDuration;
+  if (role == LoopRole::kWriter) {
+    options.blocks_on_writes = true;
+    options.poll_duration = std::min(options.poll_duration, kWriterPollDuration);
+  }
   if (role == LoopRole::kBackground) options.poll_duration = {};
   ASSIGN_OR_RETURN(auto loop, create_system_loop(options));
   return loops_.emplace_back(NamedLoop{std::move(loop), std::move(thread_name)}).loop.get();

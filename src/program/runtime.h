@@ -46,7 +46,7 @@ class Runtime {
   /// The loop that `run` drives on the calling thread.
   EventLoop& get_loop() { return *loops_.front().loop; }
   /// A background loop ignores RuntimeOptions::poll_duration.
-  enum class LoopRole : uint8_t { kGeneral, kLane, kBackground };
+  enum class LoopRole : uint8_t { kGeneral, kWriter, kBackground };
   /// Adds a loop, which gets its own thread during `run`.
   Result<EventLoop*> add_loop(std::string thread_name, LoopRole role = LoopRole::kGeneral);
   /// Returns nullptr without --etcd.

@@ -51,7 +51,7 @@ TEST_F(SessionTest, DelaysForwardingOnlyUntilIntervalOrSizeIsReached) {
   };
   EXPECT_EQ(commit_and_get_forwarded_lsn(1000), Lsn{1000});
   EXPECT_EQ(commit_and_get_forwarded_lsn(1000), Lsn{1000});
-  EXPECT_GE(commit_and_get_forwarded_lsn(200'000), Lsn{host_.options.stream.forward_bytes});
+  EXPECT_GE(commit_and_get_forwarded_lsn(400'000), Lsn{host_.options.stream.forward_bytes});
   commit_records(stream_, *writer, 1000);
   world_.run_for(21s);
   EXPECT_EQ(reader->get_end_lsn(), stream_.get_end_lsn());

@@ -59,8 +59,9 @@ void StreamDirectory::recover(const std::vector<JournalOptions>& journal_options
   gather<Status>(
       loops_.devices,
       [this, journal_options](size_t index) -> Status {
-        ASSIGN_OR_RETURN(devices_[index].journal,
-                         open_journal(*loops_.devices[index], journal_options[index]));
+        JournalOptions options = journal_options[index];
+        if (!loops_.writers.empty()) options.writer_loop = loops_.writers[index];
+        ASSIGN_OR_RETURN(devices_[index].journal, open_journal(*loops_.devices[index], options));
         return {};
       },
       [this, on_done](const std::vector<Status>& statuses) {

@@ -15,8 +15,8 @@ struct StreamOptions {
   uint64_t read_bytes = kMiB;
   /// A stream forwards at most once per interval, unless forward_bytes are waiting, because one
   /// send per commit notice costs more than the commit. See journal/forwarding.md.
-  Duration forward_interval = std::chrono::milliseconds(5);
-  uint64_t forward_bytes = 128 * kKiB;
+  Duration forward_interval = std::chrono::milliseconds(10);
+  uint64_t forward_bytes = 256 * kKiB;
   /// Slot positions are saved, and log is released, after this much progress or this much time.
   uint64_t slot_save_bytes = 8 * kMiB;
   Duration slot_save_interval = std::chrono::milliseconds(500);

@@ -44,6 +44,8 @@ struct WitnessLoops {
   std::vector<EventLoop*> devices;
   /// Encrypt and send log to replicas. If there is none, the shards do.
   std::vector<EventLoop*> forwarders;
+  /// None, or one per data directory; see JournalOptions::writer_loop.
+  std::vector<EventLoop*> writers;
 };
 
 struct WitnessMetrics {
