@@ -63,6 +63,7 @@ CASES = {
     "backlog-return": f"{WITNESS} --rate 600000 --stream-skew 1.0 {OUTAGE}",
     "backlog-quiet": f"{WITNESS} --rate 2000 --offline-streams 1 --offline-preload 2GB"
     " --stream-cap 4GB --offline-at 0s --offline-for 1s --duration 11s",
+    "control": f"{WITNESS} --rate 600000 --stream-skew 1.0 --duration 30s",
     "catch-up": f"{WITNESS} --rate 400000 {OUTAGE}",
     "catch-up-ledger": f"{WITNESS} --rate 400000 {OUTAGE} {LEDGER}",
     "lagging-replica": f"{WITNESS} --rate 380000 --warmup 8s --duration 10s --offline-streams 1"
