@@ -31,7 +31,8 @@ SEARCH = "--rate 800000 --search --trials 1"
 SERIAL = "--duration 5s --streams 1 --arrival closed --concurrency 1"
 OUTAGE = "--offline-streams 40 --offline-for 8s --stream-cap 10GB --duration 30s"
 OUTAGE += " --witness-flags='--capacity 30GB'"
-LEDGER = "--payload ledger --compression lz4"
+# The load threads compress.
+LEDGER = "--payload ledger --threads 16"
 FAILOVER_WORKLOADS = """failover-primary failover-peak failover-40-primaries failover-silent
     failover-log-host witness-restart planned-changes flapping-link control-plane-loss""".split()
 
