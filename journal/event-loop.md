@@ -52,3 +52,5 @@ down to a random backlog. The machine was busy with builds, so throughput is not
 
 Faulting on every page would be 244,000 per GB. The commands link jemalloc. A size-class pool was not
 built: it would need its own timer to return memory, and would not serve strings and closures.
+
+The io_uring back end never won, and was deleted. Commit fa73b40 has it.

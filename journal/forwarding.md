@@ -8,6 +8,8 @@ was 47% of the witness's CPU, and waking the receivers was the largest single sy
 
 ## Options
 
+The defaults later doubled, to 10 ms and 256 KiB ([lanes.md](lanes.md#groups)).
+
 A stream forwards at once if it has not done so for `--forward-interval`. Otherwise it waits for
 the interval to end, or for `--forward-size` bytes. A quiet stream is therefore not delayed, and a
 busy one by at most 5 ms, against the 15 ms that the log then travels. Commits never wait for it.

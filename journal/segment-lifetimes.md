@@ -50,3 +50,20 @@ The rate of reads follows the tail of the batches' latency, in windows of 50 ms.
 **The backlog does not shrink at 400,000/s**, where 0.1.0's floor made it shrink. The commits are near the limit before any
 read, and the device reads 1.4 bytes per byte of log. We suspect that verifying the reads delays the lanes. The window of
 310 ms came with about 15 GB in never-written blocks, where this disk is known to slow down; there was no control run.
+
+### With groups
+
+A region returns after 5 s at 400,000/s with Zipf 1.0; three runs each, with at most 0.2% steal time.
+
+| Variant | p99 per window during the outage | During the catch-up | Catch-up | Bytes read per byte |
+|---|---|---|---|---|
+| [Groups](lanes.md#groups), an expendable head per lane | 2.2 to 3.2 ms | 4.5 to 8.1 ms | 437 to 481 MB/s | 1.25 to 1.39 |
+| One expendable head, and reads verified on the journal's loop | 2.0 to 2.2 ms | 3.3 to 6.2 ms | 421 to 465 MB/s | 1.31 to 1.42 |
+
+The two changes were not measured separately. Every head costs a write in each group, and blocks that were never written cost an
+update of the inode too. So expendable log now shares the retained head until a third of the usable space is live. The evictor
+then picks its group by the median byte, because the median segment is a shared one, which would have broken every slot.
+
+That change, reads of 256 KiB and a deeper queue were tried only on machines with 5 to 35% steal time. There the bytes read per
+byte fell to about 1.05, and at a fixed pace the larger, deeper reads doubled the catch-up, to 547 and 603 MB/s. Latency could
+not be compared, so the size and depth are unchanged.
