@@ -39,7 +39,10 @@ nor one of 60 MB/s.
   needs: restore a record from before an add, cut off the primary and the mirror, and the owner alone is sealed. Hence
   the `joining` state, whose mark is stored before the witness counts. The model then showed that a revision is not
   enough, because any edit lifts a restored record over the mark. The `joining` and `leaving` edits therefore consume a
-  `claimed_term`, with a poll before and after. The visible cost is that terms skip numbers.
+  `claimed_term`, with a poll before and after. The visible cost is that terms skip numbers. The simulator then found
+  that four `stream set` edits of a restored record still overtook the lost *revision*, so that `registry recover` chose
+  the fork without the mirror and lost commits (seed 153833). Both edits now also skip 1,000 revisions. Polling before
+  every edit would need no such limit, but would make each setting depend on the log hosts' votes.
 - **A stale slot table.** The model found a mirror that took over with a copy in which the only intact replica was still
   broken, and told it to resync. A leaving owner now freezes its slots, and without a frozen copy a broken slot becomes
   one of unknown position.

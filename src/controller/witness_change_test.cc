@@ -227,6 +227,10 @@ TEST_F(WitnessChangeTest, RolledBackRegistryCannotHideAMirror) {
   for (const char* name : {"s0-home", "host-home-1", "host-home-2"}) get_machine(name).lose_power();
   registry.restore_image(image);
   EXPECT_THAT(promote({"s0"}), has_error(ErrorCode::kConflict, "registry recover"));
+  for (uint64_t cap_bytes = kMiB; cap_bytes <= 4 * kMiB; cap_bytes += kMiB) {
+    ASSERT_TRUE(
+        run_command<Configuration>(&Operator::set_stream, SetStreamRequest{"s0", cap_bytes}));
+  }
 
   for (const char* name : {"host-home-1", "host-home-2"}) start_host(name);
   start_database("s0", "home");
@@ -245,8 +249,10 @@ class InterruptedMoveTest : public WitnessChangeTest, public testing::WithParamI
     create_streams();
     start_leader();
     operator_->move_stream("s0", "host-home-1", [](const auto&) {});
-    const auto revision = static_cast<uint64_t>(GetParam());
-    EXPECT_TRUE(world_.run_until([&] { return get_active().revision == revision; }));
+    for (int edit_count = 0; edit_count < GetParam(); ++edit_count) {
+      const uint64_t revision = get_active().revision;
+      EXPECT_TRUE(world_.run_until([&] { return get_active().revision > revision; }));
+    }
     processes_["operator-home"]->crash();
   }
 };

@@ -8,7 +8,12 @@
 namespace walwitness {
 namespace {
 
+/// Other edits are not polled, and so can raise the revision of a rolled-back record. Nodes and a
+/// recovery must still find the lost configuration newer.
+constexpr uint64_t kSkippedRevisionCount = 1000;
+
 void consume_term(StreamRecord& record, uint64_t claim_id) {
+  record.active.revision += kSkippedRevisionCount;
   ++record.claimed_term.value;
   record.claim_id = claim_id;
 }
@@ -114,10 +119,10 @@ void list_joining_witness(StreamRecord& record, Member witness, uint64_t claim_i
   Configuration& active = record.active;
   std::erase_if(active.previous_witnesses,
                 [&](const Member& previous) { return previous.name == witness.name; });
+  consume_term(record, claim_id);
   witness.added_revision = ++active.revision;
   witness.state = WitnessState::kJoining;
   active.mirrors.push_back(std::move(witness));
-  consume_term(record, claim_id);
 }
 
 void mark_leaving_witness(StreamRecord& record, const std::string& name, uint64_t claim_id) {
