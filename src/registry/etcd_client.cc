@@ -9,6 +9,8 @@ constexpr int64_t kPageKeyCount = 500;
 constexpr Duration kElectionPollInterval = std::chrono::milliseconds(100);
 /// A request waits in the queue for at most this multiple of request_timeout.
 constexpr int kQueueTimeoutFactor = 4;
+/// The intervals between the copies of a request, within one request_timeout.
+constexpr int kHedgeIntervalCount = 8;
 /// Each change of users or roles can invalidate a token that is in use.
 constexpr size_t kMaxRefusedTokenCount = 8;
 
@@ -28,9 +30,53 @@ Client::Client(EventLoop& loop, const EtcdOptions& options)
 }
 
 void Client::send_request(Request request, Callback<Response> on_done) {
-  start_attempt(std::make_shared<Call>(Call{std::move(request), std::move(on_done),
-                                            loop_.get_time() + options_.request_timeout}),
-                member_index_);
+  const auto call = std::make_shared<Call>(
+      Call{std::move(request), std::move(on_done), loop_.get_time() + options_.request_timeout});
+  call->start_time = loop_.get_time();
+  if (call->request.may_hedge) start_hedging(call);
+  start_attempt(call, member_index_);
+}
+
+void Client::start_hedging(const std::shared_ptr<Call>& call) {
+  const Duration interval = options_.request_timeout / kHedgeIntervalCount;
+  call->hedge_timer = loop_.create_timer(
+      [this, interval, first_index = member_index_, weak_call = std::weak_ptr(call)] {
+        const std::shared_ptr<Call> call = weak_call.lock();
+        const TimePoint now = loop_.get_time();
+        if (now >= call->deadline) return;
+        call->hedge_timer->start(interval);
+        // While etcd answers earlier calls it is only busy, and copies would add to its load.
+        const bool is_busy =
+            answered_start_time_ <= call->start_time && now - answer_time_ < interval;
+        if (is_busy || !token_) return;
+        send_hedge(call, (first_index + ++call->hedge_count) % options_.urls.size());
+      });
+  call->hedge_timer->start(interval);
+}
+
+/// Errors are left to the call's own attempts.
+void Client::send_hedge(const std::shared_ptr<Call>& call, size_t member_index) {
+  const auto on_done = [this, call, member_index](const HttpResponse& http_response) {
+    Result<Response> response = decode_http_response(member_index, http_response);
+    if (!response || !call->on_done) return;
+    member_index_ = member_index;
+    finish_call(*call, std::move(response));
+  };
+  http_.start_request(make_http_request(member_index, call->request), {.on_done = on_done});
+}
+
+void Client::finish_call(Call& call, Result<Response> response) {
+  if (!call.on_done) return;
+  call.hedge_timer.reset();
+  if (response) {
+    response->is_hedged = call.hedge_count > 0;
+    answered_start_time_ = call.start_time;
+    answer_time_ = loop_.get_time();
+  } else if (call.hedge_count > 0 && !call.request.is_idempotent) {
+    // A copy can still succeed.
+    response.error().code = ErrorCode::kTimeout;
+  }
+  std::exchange(call.on_done, {})(std::move(response));
 }
 
 void Client::queue_request(Request request, Callback<Response> on_done) {
@@ -60,6 +106,7 @@ void Client::start_queued_calls() {
 }
 
 void Client::start_attempt(const std::shared_ptr<Call>& call, size_t member_index) {
+  if (!call->on_done) return;
   if (!token_ && !call->is_authentication) {
     calls_awaiting_token_.push_back(call);
     if (calls_awaiting_token_.size() == 1) loop_.defer(lifetime_.guard([this] { authenticate(); }));
@@ -74,6 +121,7 @@ void Client::start_attempt(const std::shared_ptr<Call>& call, size_t member_inde
 
 void Client::finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
                             const HttpResponse& http_response) {
+  if (!call->on_done) return;
   discard_token_after_timeout(call->token, http_response);
   Result<Response> response =
       decode_http_response(member_index, http_response, call->request.decode);
@@ -84,7 +132,7 @@ void Client::finish_attempt(const std::shared_ptr<Call>& call, size_t member_ind
   }
   if (response || (response.error().code != ErrorCode::kUnavailable &&
                    response.error().code != ErrorCode::kTimeout)) {
-    return call->on_done(std::move(response));
+    return finish_call(*call, std::move(response));
   }
   report_failure(member_index);
   const bool has_no_leader = is_leader_missing(response.error());
@@ -99,7 +147,7 @@ void Client::finish_attempt(const std::shared_ptr<Call>& call, size_t member_ind
       return;
     }
   }
-  call->on_done(std::move(response));
+  finish_call(*call, std::move(response));
 }
 
 void Client::discard_token_after_timeout(const std::string& token, const HttpResponse& response) {
@@ -132,7 +180,7 @@ void Client::finish_authentication(Result<Response> response) {
   const std::weak_ptr<void> lifetime_token = lifetime_.get_token();
   for (const auto& call : std::exchange(calls_awaiting_token_, {})) {
     if (lifetime_token.expired()) return;
-    response ? start_attempt(call, member_index_) : call->on_done(response);
+    response ? start_attempt(call, member_index_) : finish_call(*call, response);
   }
 }
 

@@ -17,7 +17,8 @@ class Client {
   Client(EventLoop& loop, const EtcdOptions& options);
 
   /// Tries each member once. A request that is not idempotent is repeated only if it certainly was
-  /// not executed.
+  /// not executed. With may_hedge, an unanswered request is also sent to the next members in turn:
+  /// its member may be dead, or have forwarded it to a dead leader.
   void send_request(Request request, Callback<Response> on_done);
   /// Like send_request, but waits while kMaxConcurrentRequests others are in flight.
   void queue_request(Request request, Callback<Response> on_done);
@@ -50,6 +51,9 @@ class Client {
     /// The token of the current attempt.
     std::string token;
     size_t refused_token_count = 0;
+    TimePoint start_time;
+    size_t hedge_count = 0;
+    std::unique_ptr<Timer> hedge_timer;
   };
 
   HttpRequest make_http_request(size_t member_index, const Request& request) const;
@@ -58,6 +62,9 @@ class Client {
   void start_attempt(const std::shared_ptr<Call>& call, size_t member_index);
   void finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
                       const HttpResponse& http_response);
+  void start_hedging(const std::shared_ptr<Call>& call);
+  void send_hedge(const std::shared_ptr<Call>& call, size_t member_index);
+  void finish_call(Call& call, Result<Response> response);
   /// A token names the Raft index of its login, and etcd holds a request until it has applied that
   /// index. After a snapshot restore, an earlier token therefore causes timeouts, not a refusal.
   void discard_token_after_timeout(const std::string& token, const HttpResponse& response);
@@ -71,6 +78,9 @@ class Client {
   EtcdOptions options_;
   HttpClient http_;
   size_t member_index_ = 0;
+  /// When the last answered call started, and when it ended.
+  TimePoint answered_start_time_;
+  TimePoint answer_time_;
   std::deque<Call> queued_calls_;
   size_t running_call_count_ = 0;
   std::vector<std::shared_ptr<Call>> calls_awaiting_leader_;

@@ -42,6 +42,29 @@ Json encode_key_range(const KeyRange& range) {
   return {{"key", encode_base64(range.key)}, {"range_end", encode_base64(range.range_end)}};
 }
 
+Json encode_transaction(const std::vector<RegistryWrite>& writes) {
+  Json body;
+  for (const RegistryWrite& write : writes) {
+    const std::string key = encode_base64(write.key);
+    Json operation;
+    if (write.value) {
+      operation["request_put"] = {{"key", key},
+                                  {"value", encode_base64(*write.value)},
+                                  {"lease", std::to_string(write.lease_id)}};
+    } else {
+      operation["request_delete_range"]["key"] = key;
+    }
+    body["success"].push_back(std::move(operation));
+    if (write.expected_revision) {
+      body["compare"].push_back({{"key", key},
+                                 {"target", "MOD"},
+                                 {"result", "EQUAL"},
+                                 {"mod_revision", std::to_string(*write.expected_revision)}});
+    }
+  }
+  return body;
+}
+
 /// Unary calls report {"code": N, "message": TEXT}, and before etcd 3.6 also "error": TEXT.
 /// Streaming calls report that object as "error", and before etcd 3.6 with "grpc_code".
 Error decode_error(const Json& document) {
@@ -82,6 +105,10 @@ Response decode_fields(const Json& object) {
   for (const Json& entry : object.value("kvs", Json::array())) {
     response.entries.push_back(decode_entry(entry));
   }
+  for (const Json& nested : object.value("responses", Json::array())) {
+    if (!nested.contains("response_txn")) continue;
+    response.nested_successes.push_back(nested.at("response_txn").value("succeeded", false));
+  }
   for (const Json& event : object.value("events", Json::array())) {
     RegistryEntry& entry = response.entries.emplace_back(decode_entry(event.at("kv")));
     response.event_revisions.push_back(entry.revision);
@@ -111,24 +138,13 @@ Request encode_range(const RangeQuery& query) {
 }
 
 Request encode_writes(const std::vector<RegistryWrite>& writes) {
+  return {"/v3/kv/txn", encode_transaction(writes).dump(), /*is_idempotent=*/false};
+}
+
+Request encode_independent_writes(const std::vector<RegistryWrite>& writes) {
   Json body;
   for (const RegistryWrite& write : writes) {
-    const std::string key = encode_base64(write.key);
-    Json operation;
-    if (write.value) {
-      operation["request_put"] = {{"key", key},
-                                  {"value", encode_base64(*write.value)},
-                                  {"lease", std::to_string(write.lease_id)}};
-    } else {
-      operation["request_delete_range"]["key"] = key;
-    }
-    body["success"].push_back(std::move(operation));
-    if (write.expected_revision) {
-      body["compare"].push_back({{"key", key},
-                                 {"target", "MOD"},
-                                 {"result", "EQUAL"},
-                                 {"mod_revision", std::to_string(*write.expected_revision)}});
-    }
+    body["success"].push_back({{"request_txn", encode_transaction({write})}});
   }
   return {"/v3/kv/txn", body.dump(), /*is_idempotent=*/false};
 }
@@ -161,7 +177,9 @@ Request encode_lease_grant(Duration time_to_live) {
 }
 
 Request encode_lease_renewal(int64_t lease_id) {
-  return {"/v3/lease/keepalive", Json{{"ID", std::to_string(lease_id)}}.dump()};
+  return {.path = "/v3/lease/keepalive",
+          .body = Json{{"ID", std::to_string(lease_id)}}.dump(),
+          .may_hedge = true};
 }
 
 Request encode_authentication(const std::string& user, const std::string& password) {

@@ -19,6 +19,8 @@ struct Request {
   std::string body;
   bool is_idempotent = true;
   ResponseDecoder decode = decode_response;
+  /// Copies may be sent while the request is unanswered.
+  bool may_hedge = false;
 };
 
 /// The keys in [key, range_end), or only `key` if range_end is empty.
@@ -40,6 +42,8 @@ struct RangeQuery {
 Request encode_range(const RangeQuery& query);
 /// Applies all writes if every expected_revision holds, and otherwise none.
 Request encode_writes(const std::vector<RegistryWrite>& writes);
+/// Applies each write whose expected_revision holds, all at one revision. The keys must differ.
+Request encode_independent_writes(const std::vector<RegistryWrite>& writes);
 /// A write whose condition never holds. It fails with kNoSpace while the quota alarm is raised.
 Request encode_quota_probe();
 /// Every client may read a member's metrics, whereas some releases give its status only to root.
@@ -80,6 +84,10 @@ struct Response {
   /// Keys in the range, regardless of limit and min_mod_revision.
   int64_t key_count = 0;
   bool has_succeeded = false;
+  /// For encode_independent_writes: one per write.
+  std::vector<bool> nested_successes;
+  /// Set by the client if it sent copies, one of which can make another's condition fail.
+  bool is_hedged = false;
   int64_t lease_id = 0;
   int64_t lease_seconds = 0;
   bool is_canceled = false;

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "registry/etcd_access.h"
 #include "registry/etcd_watch.h"
+#include "registry/etcd_write_batcher.h"
 #include "registry/space_monitor.h"
 
 namespace walwitness {
@@ -32,12 +33,7 @@ class EtcdRegistry final : public Registry {
   }
 
   void write(RegistryWrite request, Callback<int64_t> on_done) override {
-    client_.queue_request(encode_writes({request}), [=](Result<Response> response) {
-      if (!response) return on_done(make_error(response.error()));
-      if (response->has_succeeded) return on_done(response->revision);
-      on_done(make_error(ErrorCode::kConflict, "key {} does not have expected_revision={}",
-                         request.key, request.expected_revision.value_or(0)));
-    });
+    write_batcher_.write(std::move(request), std::move(on_done));
   }
 
   std::unique_ptr<RegistryWatch> watch(const std::string& key, Match match,
@@ -89,6 +85,7 @@ class EtcdRegistry final : public Registry {
  private:
   EventLoop& loop_;
   Client client_;
+  WriteBatcher write_batcher_{client_};
   std::optional<SpaceMonitor> space_monitor_;
   std::list<Watch> watches_;
   Lifetime lifetime_;

@@ -150,6 +150,77 @@ TEST_F(EtcdTest, DoesNotRepeatWriteWhoseResponseWasLost) {
   EXPECT_EQ(get_value(read_keys(*registry, "key")).at(0).revision, revision + 1);
 }
 
+TEST_F(EtcdTest, HedgesReplacementsAndRenewalsToTheNextMember) {
+  start_cluster(1);
+  FaultyProxy proxy(*loop_, cluster_->get_urls()[0]);
+  const auto connect = [&] {
+    return connect_registry({proxy.get_url(), cluster_->get_urls()[0]}, 8s);
+  };
+  const int64_t revision = write_key({"key", "first"});
+  proxy.is_discarding = true;
+  EXPECT_EQ(get_value(write_key(*connect(), {"key", "second", revision})), revision + 1);
+
+  const auto registry = connect();
+  const int64_t lease_id = get_value(
+      wait_for_result<int64_t>(*loop_, [&](auto done) { registry_->grant_lease(10min, done); }));
+  EXPECT_TRUE(
+      wait_for_result<void>(*loop_, [&](auto done) { registry->renew_lease(lease_id, done); }));
+  EXPECT_TRUE(write_key(*registry, {"other", "not hedged"})) << "the member that answered is kept";
+
+  // The copy conflicts with the original, which is no reason to report that the write has failed.
+  proxy.is_discarding = false;
+  proxy.is_silent = true;
+  EXPECT_EQ(get_error_code(write_key(*connect(), {"key", "third", revision + 1})),
+            ErrorCode::kTimeout);
+  EXPECT_EQ(get_value(read_keys(*registry_, "key")).at(0).value, "third");
+}
+
+TEST_F(EtcdTest, BatchesReplacementsThatSucceedOrConflictIndependently) {
+  start_cluster(1);
+  constexpr size_t kKeyCount = 300;
+  std::vector<RegistryWrite> writes;
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    writes.push_back({fmt::format("w/{:03}", index), "old"});
+  }
+  std::vector<Result<int64_t>> results;
+  const auto run_writes = [&] {
+    results.assign(writes.size(), 0);
+    size_t done_count = 0;
+    for (size_t index = 0; index < writes.size(); ++index) {
+      registry_->write(writes[index], [&, index](Result<int64_t> revision) {
+        results[index] = std::move(revision);
+        ++done_count;
+      });
+    }
+    ASSERT_TRUE(run_until(*loop_, [&] { return done_count == writes.size(); }));
+  };
+  run_writes();
+  start_watch(*registry_);
+  Values expected;
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    const bool is_stale = index % 7 == 0;
+    writes[index] = {writes[index].key, "new", get_value(results[index]) - is_stale};
+    expected[writes[index].key] = is_stale ? "old" : "new";
+  }
+  writes.push_back(writes.back());
+  writes.push_back({"w/000", std::string(3 * kMiB, 'x'), 1});
+  run_writes();
+
+  const Entries entries = get_value(read_keys(*registry_, "w/", Match::kPrefix));
+  std::set<int64_t> revisions;
+  for (size_t index = 0; index < kKeyCount - 1; ++index) {
+    if (index % 7 == 0) {
+      EXPECT_EQ(get_error_code(results[index]), ErrorCode::kConflict) << index;
+    } else {
+      EXPECT_EQ(*revisions.insert(get_value(results[index])).first, entries.at(index).revision);
+    }
+  }
+  EXPECT_LT(revisions.size(), kKeyCount / 4);
+  EXPECT_NE(results[kKeyCount - 1].has_value(), results[kKeyCount].has_value());
+  EXPECT_EQ(get_error_code(results.back()), ErrorCode::kLimitExceeded);
+  EXPECT_TRUE(wait_for_values(expected));
+}
+
 TEST_F(EtcdTest, SendsWriteToNextUrlAfterRefusedConnection) {
   start_cluster(1);
   const std::string closed_url = FaultyProxy(*loop_, cluster_->get_urls()[0]).get_url();

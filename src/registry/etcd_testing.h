@@ -97,14 +97,14 @@ class FaultyProxy {
                                          [this, &link](Bytes data) {
                                            link.is_watch |=
                                                data.view().starts_with("POST /v3/watch");
-                                           link.server->send(std::move(data));
+                                           if (!is_discarding) link.server->send(std::move(data));
                                          },
                                      .on_closed = close_link});
           link.server->set_handlers({.on_data =
                                          [this, &link](Bytes data) {
                                            if (std::exchange(should_drop_next_response, false)) {
                                              link = {};
-                                           } else if (!link.is_silent) {
+                                           } else if (!link.is_silent && !is_silent) {
                                              link.client->send(std::move(data));
                                            }
                                          },
@@ -123,6 +123,10 @@ class FaultyProxy {
   }
 
   bool is_refusing = false;
+  /// Discards requests, and keeps their connections open.
+  bool is_discarding = false;
+  /// Discards responses likewise.
+  bool is_silent = false;
   /// Closes the connection on which etcd answers next.
   bool should_drop_next_response = false;
 

@@ -39,7 +39,7 @@ def has_data(member: Node) -> bool:
 def build_etcd_command(lab: Lab, member: Node, is_joining: bool) -> Command:
     members = lab.select_nodes("etcd")
     round_trip_ms = round(1000 * (lab.options.region_rtt + lab.options.region_jitter))
-    heartbeat_ms = max(100, round_trip_ms)
+    heartbeat_ms = max(50, round_trip_ms)
     flags = {
         "name": member.name,
         "data-dir": member.data_directory,
