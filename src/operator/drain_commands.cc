@@ -6,6 +6,8 @@
 namespace walwitness {
 namespace {
 
+/// Replaces drain_concurrency when no log is copied from the host: it is lost, or only released.
+constexpr size_t kMaxConcurrency = 1024;
 constexpr Duration kBackfillPollInterval = std::chrono::milliseconds(200);
 constexpr Duration kReportInterval = std::chrono::seconds(5);
 
@@ -51,11 +53,27 @@ class DrainCommand final : public Command {
       return finish({});
     }
     stream_count_ = moved_count_ + cluster_.get_host(host_).streams.size();
-    start_streams();
+    probe_host();
+  }
+
+  /// Finds out once whether the host answers, so that not every stream waits for that timeout.
+  void probe_host() {
+    const HostState& host = cluster_.get_host(host_);
+    is_host_lost_ = false;
+    concurrency_ = kMaxConcurrency;
+    if (host.streams.empty() || !host.node) return start_streams();
+    context_.nodes.get_host_status({host_, host.node->address}, *host.streams.begin(),
+                                   context_.options.probe_timeout,
+                                   lifetime_.guard([this](const Result<HostStatus>& status) {
+                                     cluster_.record_host_status(host_, status);
+                                     is_host_lost_ = !status;
+                                     if (status) concurrency_ = options_.drain_concurrency;
+                                     start_streams();
+                                   }));
   }
 
   void start_streams() {
-    while (running_count_ < options_.drain_concurrency && !queued_streams_.empty()) {
+    while (running_count_ < concurrency_ && !queued_streams_.empty()) {
       const std::string name = std::move(queued_streams_.front());
       queued_streams_.pop_front();
       const Result<StoredStream> stream = get_operable_stream(cluster_, context_.nodes, name);
@@ -85,6 +103,7 @@ class DrainCommand final : public Command {
                                    .may_place = true,
                                    .changes_witnesses = !stream.record.pending,
                                    .removed_witness = host_};
+    if (is_host_lost_) request.unreachable_nodes = {host_};
     moves_.push_back(std::make_unique<Reconfiguration>(
         context_, cluster_, stream, std::move(request),
         [this, name](const std::string& line) { report_progress("stream " + name + ": " + line); },
@@ -161,10 +180,12 @@ class DrainCommand final : public Command {
   std::string host_;
   Callback<void> on_done_;
   bool has_started_ = false;
+  bool is_host_lost_ = false;
   ClusterState cluster_;
   std::deque<std::string> queued_streams_;
   size_t stream_count_ = 0;
   size_t moved_count_ = 0;
+  size_t concurrency_ = 0;
   size_t running_count_ = 0;
   size_t backfilling_count_ = 0;
   std::optional<Error> first_error_;
