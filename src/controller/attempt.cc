@@ -202,6 +202,13 @@ bool Attempt::was_choice_ready() const {
   return readiness && readiness->problem.empty() && readiness->log_host == choice_.witness.name;
 }
 
+Duration Attempt::get_check_timeout(const Member& primary, Duration default_timeout) const {
+  const bool is_link_check = request_.cause == Cause::kLinkFailed && request_.may_promote &&
+                             primary.name == base_.primary.name &&
+                             !rules_.has_slow_readiness_check();
+  return is_link_check ? options_.link_check_timeout : default_timeout;
+}
+
 void Attempt::start_verification() {
   // While commits wait, only a promotion is worth the check's round trips: it cannot be undone.
   const bool is_promotion = choice_.primary.name != base_.primary.name;
@@ -210,7 +217,8 @@ void Attempt::start_verification() {
   }
   enter_step(Step::kVerify);
   actions_.emplace_back(
-      action::CheckCandidate{choice_.primary, choice_.witness.name, options_.request_timeout});
+      action::CheckCandidate{choice_.primary, choice_.witness.name,
+                             get_check_timeout(choice_.primary, options_.request_timeout)});
 }
 
 void Attempt::apply_event(const event::CandidateChecked& event) {
@@ -241,7 +249,8 @@ void Attempt::start_recheck() {
   }
   enter_step(Step::kRecheck);
   actions_.emplace_back(
-      action::CheckCandidate{base_.primary, base_.witness.name, options_.request_timeout / 2});
+      action::CheckCandidate{base_.primary, base_.witness.name,
+                             get_check_timeout(base_.primary, options_.request_timeout / 2)});
 }
 
 // Step::kClaim and Step::kMark

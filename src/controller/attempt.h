@@ -38,6 +38,7 @@ class Attempt final : public Procedure {
   void record_precopy(const event::LogCopied& event);
   bool is_veto_possible() const;
   bool was_choice_ready() const;
+  Duration get_check_timeout(const Member& primary, Duration default_timeout) const;
   void start_verification();
   void start_recheck();
   void start_claim();

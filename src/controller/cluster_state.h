@@ -27,6 +27,10 @@ struct HostState {
   std::string failure;
   /// The host failed a short while ago, and may do so again.
   bool is_unstable = false;
+  /// Its acknowledgements have been slow for a while, and still are.
+  bool is_slow = false;
+  /// The write_rate at which it became slow in the last minutes. Lowers its max_write_rate.
+  std::optional<uint64_t> saturation_rate;
   /// Both include the space that other files have taken from the journals.
   uint64_t usable_bytes = 0;
   uint64_t live_bytes = 0;

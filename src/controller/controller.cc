@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "controller/host_monitor.h"
 #include "controller/leader_election.h"
+#include "controller/leader_monitor.h"
 #include "controller/readiness_monitor.h"
 #include "controller/stream_supervisor.h"
 
@@ -163,6 +164,8 @@ class ControllerImpl final : public Controller {
     if (status) {
       for (const StreamStatus& stream : status->streams) reports[stream.stream] = &stream;
       if (readiness_monitor_) readiness_monitor_->record_host_status(*status);
+      leader_monitor_.record_status(loop_.get_time(), *status);
+      supervision_.disk_monitor.record_status(loop_.get_time(), *status);
     }
     // A review can end a reservation on this host.
     const std::set<std::string> names = cluster_.get_hosts().at(host).streams;
@@ -201,7 +204,10 @@ class ControllerImpl final : public Controller {
     tick_timer_->start(supervision_.times.tick_interval);
     update_leadership();
     for (const auto& [name, monitor] : monitors_) {
-      monitor->handle_tick();
+      monitor->handle_tick(
+          {.leadership = election_.get_own_leadership(),
+           .should_test_disk =
+               is_leader_ && supervision_.disk_monitor.should_test_disk(name, tick_time_)});
       if (!monitor->get_contact().is_suspected) continue;
       const std::set<std::string>& streams = cluster_.get_hosts().at(name).streams;
       unsettled_streams_.insert(streams.begin(), streams.end());
@@ -239,6 +245,10 @@ class ControllerImpl final : public Controller {
         count_silent_hosts(2 * supervision_.times.host_timeout) == monitors_.size();
     const bool is_finished = stop_deadline_ && supervision_.reconfiguration_limit.get_count() == 0;
     election_.set_eligible(has_registry_view_ && !is_cut_off && !is_finished);
+    if (leader_monitor_.is_leader_lost(election_.get_leadership(), cluster_.list_voters(),
+                                       loop_.get_time())) {
+      election_.replace_leader();
+    }
     const bool is_leader = election_.is_leader() && !stop_deadline_;
     supervision_.may_act = is_leader && !is_rolled_back_;
     if (std::exchange(is_leader_, is_leader) == is_leader) return;
@@ -260,6 +270,7 @@ class ControllerImpl final : public Controller {
   Supervision supervision_;
   ClusterState& cluster_;
   LeaderElection election_;
+  LeaderMonitor leader_monitor_{supervision_.times};
   std::map<std::string, std::unique_ptr<HostMonitor>> monitors_;
   std::map<std::string, std::unique_ptr<StreamSupervisor>> supervisors_;
   std::optional<ReadinessMonitor> readiness_monitor_;

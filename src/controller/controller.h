@@ -20,9 +20,10 @@ struct ControllerOptions {
   Duration failure_timeout = std::chrono::seconds(1);
   /// etcd raises a value below 2 s.
   Duration lease_time_to_live = std::chrono::seconds(2);
-  size_t max_reconfiguration_count = 256;
+  /// Covers the streams of a full log host.
+  size_t max_reconfiguration_count = 1024;
   /// Limits concurrent probes, edits and notifications, each kind separately.
-  size_t max_request_count = 512;
+  size_t max_request_count = 1024;
   ReconfigurationOptions reconfiguration;
 };
 

@@ -398,7 +398,8 @@ TEST_F(ControllerTest, TermContinuesIfStalledDiskRecoversBeforeItsReplacement) {
   disk.latency = {10s, 10s};
   expect_no_commits(8s);
   disk = {};
-  world_.run_for(4s);
+  // A write that has just begun still takes that long.
+  world_.run_for(10s);
   start_leader();
   world_.run_for(5s);
   expect_term(1);

@@ -16,7 +16,7 @@ HostMonitor::HostMonitor(const ControlContext& context, ClusterState& cluster,
       stability_backoff_(10 * times.failure_timeout, 600 * times.failure_timeout,
                          60 * times.failure_timeout) {}
 
-void HostMonitor::handle_tick() {
+void HostMonitor::handle_tick(const GetHostStatus& request) {
   const TimePoint now = context_.loop.get_time();
   HostState& state = cluster_.get_host(host_);
   const HostContact contact = get_contact();
@@ -33,7 +33,7 @@ void HostMonitor::handle_tick() {
   state.is_unstable = !stability_backoff_.is_ready(now);
   // Half a tick of tolerance keeps timer jitter from skipping a whole tick.
   const bool is_due = now - request_time_ >= times_.poll_interval - times_.tick_interval / 2;
-  if (state.node && !is_polling_ && is_due) send_poll(state.node->address);
+  if (state.node && !is_polling_ && is_due) send_poll(state.node->address, request);
 }
 
 HostContact HostMonitor::get_contact() const {
@@ -49,14 +49,14 @@ void HostMonitor::restart_observation() {
   response_time_ = context_.loop.get_time();
 }
 
-void HostMonitor::send_poll(const std::string& address) {
+void HostMonitor::send_poll(const std::string& address, const GetHostStatus& request) {
   is_polling_ = true;
   request_time_ = context_.loop.get_time();
   auto on_status = [this, request_time = request_time_](const Result<HostStatus>& status) {
     handle_response(request_time, status);
   };
-  context_.nodes.get_host_status({host_, address}, "", times_.failure_timeout,
-                                 lifetime_.guard(on_status));
+  context_.nodes.poll_host({host_, address}, request, times_.failure_timeout,
+                           lifetime_.guard(on_status));
 }
 
 void HostMonitor::handle_response(TimePoint request_time, const Result<HostStatus>& status) {

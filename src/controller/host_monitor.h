@@ -16,14 +16,14 @@ class HostMonitor {
   HostMonitor(const ControlContext& context, ClusterState& cluster, const DetectionTimes& times,
               std::string host, PollHandler on_poll);
 
-  /// Call it every times.tick_interval.
-  void handle_tick();
+  /// Call it every times.tick_interval. Sends `request` if a poll is due.
+  void handle_tick(const GetHostStatus& request);
   HostContact get_contact() const;
   /// Forgets the silence so far, because the controller itself was not running.
   void restart_observation();
 
  private:
-  void send_poll(const std::string& address);
+  void send_poll(const std::string& address, const GetHostStatus& request);
   void handle_response(TimePoint request_time, const Result<HostStatus>& status);
 
   ControlContext context_;

@@ -53,7 +53,7 @@ void LeaderElection::handle_lease(TimePoint request_time, const Status& status) 
 }
 
 void LeaderElection::handle_key(const RegistryEntry& entry) {
-  is_key_present_ = entry.revision != 0;
+  key_revision_ = entry.revision;
   // The watch can lag behind this controller's own write, but then it shows that write next.
   if (entry.revision == 0 || entry.revision > owned_revision_) owned_revision_ = 0;
   const Result<LeaderRecord> record = decode_record<LeaderRecord>(entry.value);
@@ -63,22 +63,44 @@ void LeaderElection::handle_key(const RegistryEntry& entry) {
   reconcile_key();
 }
 
+bool LeaderElection::may_acquire() const {
+  return is_eligible_ && owned_revision_ == 0 && lease_id_ != 0 &&
+         loop_.get_time() < lease_deadline_;
+}
+
 void LeaderElection::reconcile_key() {
-  const bool must_acquire = is_eligible_ && owned_revision_ == 0 && is_key_present_ == false &&
-                            lease_id_ != 0 && loop_.get_time() < lease_deadline_;
-  const bool must_release = !is_eligible_ && owned_revision_ != 0;
-  if (is_writing_ || (!must_acquire && !must_release)) return;
-  RegistryWrite request{.key = kLeaderKey, .expected_revision = owned_revision_};
-  if (must_acquire) {
+  if (may_acquire() && key_revision_ == 0) write_key(true, 0);
+  if (!is_eligible_ && owned_revision_ != 0) write_key(false, owned_revision_);
+}
+
+void LeaderElection::replace_leader() {
+  if (may_acquire() && key_revision_) write_key(true, *key_revision_);
+}
+
+void LeaderElection::write_key(bool is_acquisition, int64_t expected_revision) {
+  if (std::exchange(is_writing_, true)) return;
+  RegistryWrite request{.key = kLeaderKey, .expected_revision = expected_revision};
+  if (is_acquisition) {
     request.value = encode_record(LeaderRecord{name_, static_cast<uint64_t>(lease_id_),
                                                /*checks_readiness=*/true, kFeatureLevel});
     request.lease_id = lease_id_;
   }
-  is_writing_ = true;
   // A failed write is repeated with the next renewal, unless the watch shows that it took effect.
-  registry_.write(request, lifetime_.guard([this, must_acquire](const Result<int64_t>& revision) {
+  registry_.write(request, lifetime_.guard([this, is_acquisition](const Result<int64_t>& revision) {
     is_writing_ = false;
-    if (revision) owned_revision_ = must_acquire ? *revision : 0;
+    if (revision) owned_revision_ = is_acquisition ? *revision : 0;
+    // The watch may have shown that the key was taken over since, and will not show it again.
+    if (key_revision_ > owned_revision_ && revision) owned_revision_ = 0;
+    if (!revision && revision.error().code == ErrorCode::kTimeout) read_key();
+  }));
+}
+
+/// The watch can stay silent for seconds after its member has failed.
+void LeaderElection::read_key() {
+  registry_.read(kLeaderKey, Registry::Match::kKey, lifetime_.guard([this](const auto& entries) {
+    if (entries && !entries->empty() && entries->front().revision > key_revision_) {
+      handle_key(entries->front());
+    }
   }));
 }
 

@@ -14,6 +14,11 @@ class LeaderElection {
   bool is_leader() const;
   /// A controller that is not eligible releases the key, and does not campaign.
   void set_eligible(bool is_eligible);
+  /// Both return the revision at which the key was written, or 0: by this controller, by any.
+  uint64_t get_own_leadership() const { return owned_revision_; }
+  uint64_t get_leadership() const { return key_revision_.value_or(0); }
+  /// Takes the key although its lease has not expired, unless it has changed meanwhile.
+  void replace_leader();
   /// True while the key may be this controller's.
   bool is_holding_key() const { return is_writing_ || owned_revision_ != 0; }
 
@@ -21,7 +26,10 @@ class LeaderElection {
   void maintain_lease();
   void handle_lease(TimePoint request_time, const Status& status);
   void handle_key(const RegistryEntry& entry);
+  void read_key();
+  bool may_acquire() const;
   void reconcile_key();
+  void write_key(bool is_acquisition, int64_t expected_revision);
 
   EventLoop& loop_;
   Registry& registry_;
@@ -30,8 +38,8 @@ class LeaderElection {
   bool is_eligible_ = false;
   int64_t lease_id_ = 0;
   TimePoint lease_deadline_;
-  /// Whether the key exists, as far as the watch has shown. nullopt until it has shown anything.
-  std::optional<bool> is_key_present_;
+  /// As far as the watch has shown. nullopt until it has shown anything.
+  std::optional<int64_t> key_revision_;
   /// Revision of the key if this controller wrote it, else 0.
   int64_t owned_revision_ = 0;
   bool is_writing_ = false;

@@ -10,9 +10,6 @@ namespace walwitness {
 /// well below its own limit, so that no move causes another. Performs no I/O.
 class LoadBalancer {
  public:
-  /// The highest share of its max_write_rate that a move may leave a target with.
-  static constexpr double kMaxTargetShare = 0.8;
-
   /// A host must be overloaded for `interval` before each move.
   explicit LoadBalancer(Duration interval) : interval_(interval) {}
 

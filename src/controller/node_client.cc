@@ -19,9 +19,9 @@ NodeClient::NodeClient(EventLoop& loop, const DriverFactories& driver_factories)
   drivers_.try_emplace(DatabaseKind::kNative, create_native_driver(loop, *this));
 }
 
-void NodeClient::get_host_status(const Member& host, const std::string& stream, Duration timeout,
-                                 Callback<HostStatus> on_done) {
-  call(host, GetHostStatus{stream}, timeout, verify_name(host, std::move(on_done)));
+void NodeClient::poll_host(const Member& host, const GetHostStatus& request, Duration timeout,
+                           Callback<HostStatus> on_done) {
+  call(host, request, timeout, verify_name(host, std::move(on_done)));
 }
 
 void NodeClient::get_database_status(const Configuration& configuration, const Member& node,

@@ -21,9 +21,13 @@ class NodeClient {
     clients_.get_client(node.address).call(request, timeout, std::move(on_done));
   }
 
-  /// Both fail if another node answers at the address. An empty `stream` selects every stream.
+  /// All three fail if another node answers at the address. An empty `stream` selects every stream.
   void get_host_status(const Member& host, const std::string& stream, Duration timeout,
-                       Callback<HostStatus> on_done);
+                       Callback<HostStatus> on_done) {
+    poll_host(host, {stream}, timeout, std::move(on_done));
+  }
+  void poll_host(const Member& host, const GetHostStatus& request, Duration timeout,
+                 Callback<HostStatus> on_done);
   void get_database_status(const Configuration& configuration, const Member& node, Duration timeout,
                            Callback<DatabaseStatus> on_done);
 

@@ -44,12 +44,15 @@ auto rank_host(const HostState& host, const PlacementRequest& request, uint64_t 
   // Coarse, so that processes that ask at different times agree on the order.
   const uint64_t used_tenths = host.live_bytes / std::max<uint64_t>(host.usable_bytes / 10, 1);
   const double load = compute_load(host, request.stream, write_rate);
-  const bool is_overloaded = compute_write_share(host, request.stream, write_rate) > 1;
+  const double write_share = compute_write_share(host, request.stream, write_rate);
+  const bool would_be_slow =
+      host.is_slow || (host.saturation_rate && write_share > kMaxTargetShare &&
+                       !host.streams.contains(request.stream));
   // Breaks ties differently for each stream, which spreads commands that do not see each other. A
   // checksum alone is linear, and would order the hosts alike for many streams.
   const uint64_t hash = compute_checksum(request.stream + node.name) * 0x9E3779B97F4A7C15;
-  return std::tuple(request.avoided_hosts.contains(node.name),
-                    node.name != request.checked_host || is_overloaded, node.zone != request.zone,
+  return std::tuple(request.avoided_hosts.contains(node.name) || would_be_slow,
+                    node.name != request.checked_host || write_share > 1, node.zone != request.zone,
                     host.is_unstable, node.name != request.current_host,
                     used_tenths >= kNearlyFullTenths,
                     request.is_load_coarse && 10 * load < kNearlyFullTenths ? 0 : load,
@@ -109,8 +112,10 @@ uint64_t get_creation_revision(const StoredStream& stream) {
 }  // namespace
 
 double compute_write_share(const HostState& host, const std::string& stream, uint64_t write_rate) {
+  const uint64_t limit =
+      std::min(host.node->max_write_rate, host.saturation_rate.value_or(UINT64_MAX));
   return static_cast<double>(host.write_rate + (host.streams.contains(stream) ? 0 : write_rate)) /
-         static_cast<double>(std::max<uint64_t>(host.node->max_write_rate, 1));
+         static_cast<double>(std::max<uint64_t>(limit, 1));
 }
 
 int classify_load(const ClusterState& cluster, const std::string& host, const std::string& stream) {

@@ -8,6 +8,9 @@
 /// Chooses log hosts. Performs no I/O.
 namespace walwitness {
 
+/// The highest share of its max_write_rate that a voluntary move may leave a target with.
+inline constexpr double kMaxTargetShare = 0.8;
+
 struct PlacementRequest {
   std::string stream;
   /// The primary's zone.
@@ -23,7 +26,8 @@ struct PlacementRequest {
   bool is_load_coarse = false;
 };
 
-/// Returns the share of its max_write_rate that a registered host has with `stream` on it.
+/// Returns the share of its max_write_rate, or of a lower saturation_rate, that a registered host
+/// has with `stream` on it.
 double compute_write_share(const HostState& host, const std::string& stream, uint64_t write_rate);
 
 /// Returns the load of a registered host with `stream` on it, in steps of about 20%. It is 0 for a
@@ -41,9 +45,10 @@ Status check_separate_machines(const ClusterState& cluster, const std::string& h
                                const std::string& primary);
 
 /// Returns the best host that passes check_host. It prefers, in this order: hosts that are not
-/// avoided, were checked and have headroom, are in the zone, are stable, are the
-/// current one, are not nearly full, have the lowest load, and have the most free space. The load
-/// is the sum of a host's shares of its max_write_rate and of its max_stream_count.
+/// avoided, slow or near their saturation_rate, were checked and have headroom, are in the zone,
+/// are stable, are the current one, are not nearly full, have the lowest load, and have the most
+/// free space. The load is the sum of a host's shares of its max_write_rate and of its
+/// max_stream_count.
 Result<std::string> choose_host(const ClusterState& cluster, const PlacementRequest& request);
 
 /// Returns the host that `stream` would get if all streams had been created one after another, in

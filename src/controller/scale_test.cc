@@ -141,20 +141,20 @@ class FakeDriver final : public DatabaseDriver {
 
 class ScaleTest : public testing::Test {
  protected:
-  ScaleTest() {
+  void start_fleet(int stream_count, int host_count, uint64_t max_stream_count) {
     set_log_level(LogLevel::kOff);
     world_.get_fabric().options = {.latency = {kRoundTrip / 2, kRoundTrip / 2},
                                    .split_probability = 0};
     world_.get_registry_server().options.latency = {15ms, 30ms};
     std::vector<FakeHost*> hosts;
-    for (int index = 0; index < kHostCount; ++index) {
+    for (int index = 0; index < host_count; ++index) {
       const std::string name = fmt::format("host-{}", index);
       simulation::Process& process = world_.add_machine(name).start_process();
       hosts.push_back(&process.own(std::make_unique<FakeHost>(fleet_, process.get_loop(), name)));
-      write_node({.name = name, .address = name + ":1", .max_stream_count = 40});
+      write_node({.name = name, .address = name + ":1", .max_stream_count = max_stream_count});
     }
-    for (int index = 0; index < kStreamCount; ++index) {
-      hosts[index % kHostCount]->apply_configuration(write_stream(index));
+    for (int index = 0; index < stream_count; ++index) {
+      hosts[index % host_count]->apply_configuration(write_stream(index, index % host_count));
     }
     simulation::Process& process = world_.add_machine("controller").start_process();
     ControllerOptions options;
@@ -170,9 +170,9 @@ class ScaleTest : public testing::Test {
     EXPECT_TRUE(
         world_.get_registry_server().write({kNodeKeyPrefix + node.name, encode_record(node)}));
   }
-  Configuration write_stream(int index) {
+  Configuration write_stream(int index, int host_index) {
     const std::string name = fmt::format("s{}", index);
-    const std::string host = fmt::format("host-{}", index % kHostCount);
+    const std::string host = fmt::format("host-{}", host_index);
     const Configuration active{.stream = name,
                                .database = DatabaseKind::kPostgres,
                                .term = Term{1},
@@ -207,7 +207,15 @@ class ScaleTest : public testing::Test {
   Controller* controller_ = nullptr;
 };
 
+TEST_F(ScaleTest, ReplacesAHostWithAThousandStreamsAtOnce) {
+  start_fleet(3000, 3, 1500);
+  world_.find_machine("host-0")->lose_power();
+  fleet_.failure_times["host-0"] = world_.get_time();
+  EXPECT_LT(measure_recovery(Cause::kWitnessFailed, 1000), 2000ms);
+}
+
 TEST_F(ScaleTest, HoldsTenThousandStreams) {
+  start_fleet(kStreamCount, kHostCount, 40);
   const int64_t revision = world_.get_registry_server().get_revision();
   world_.run_for(1s);
   EXPECT_EQ(controller_->get_statistics().stream_count, kStreamCount);

@@ -109,7 +109,8 @@ bool StreamSupervisor::review_stream(const StoredStream& stream) {
   if (review_witnesses(stream) || is_suspected) return true;
   are_replicas_contacted_ = false;
   if (get_time() - record_time_ > 5 * supervision_.times.failure_timeout) futile_term_count_ = 0;
-  review_placement(stream);
+  review_latency(stream);
+  if (!reconfiguration_) review_placement(stream);
   if (!reconfiguration_) review_load(stream);
   return maintenance_.has_work();
 }
@@ -176,6 +177,26 @@ bool StreamSupervisor::review_witnesses(const StoredStream& stream) {
     start_witness_change(stream, std::move(*decision.request));
   }
   return reconfiguration_ || decision.is_waiting;
+}
+
+/// Takes a new term, because a change within the term would wait for the slow disk at each step.
+void StreamSupervisor::review_latency(const StoredStream& stream) {
+  const Configuration& active = stream.record.active;
+  if (!supervision_.may_act || !supervision_.options.is_auto_failover_enabled ||
+      !active.mirrors.empty() || !placement_backoff_.is_ready(get_time())) {
+    return;
+  }
+  const std::optional<std::string> target =
+      supervision_.disk_monitor.choose_faster_host(active, list_avoided_nodes(), get_time());
+  if (!target) return;
+  ClusterState& cluster = supervision_.cluster;
+  const bool is_zone_kept = cluster.get_zone(*target) == cluster.get_zone(active.witness.name);
+  run_request(stream, {Cause::kWitnessSlow},
+              {.cause = Cause::kWitnessSlow,
+               .assignments = {{active.primary.name, *target}},
+               .is_foreign_zone_intended = is_zone_kept && !stream.record.is_placement_temporary});
+  // The host's other streams choose before this attempt has probed its nodes.
+  if (reconfiguration_) cluster.reserve_host(active.stream, *target);
 }
 
 void StreamSupervisor::review_placement(const StoredStream& stream) {
@@ -300,7 +321,10 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
   witness_policy_.record_result(result, get_time());
   if (result.attempt_id != 0) own_attempt_id_ = result.attempt_id;
   for (const std::string& node : result.failed_nodes) avoid_node(node);
-  if (cause == Cause::kReturnToZone) placement_backoff_.record_event(get_time());
+  if (cause == Cause::kReturnToZone ||
+      (cause == Cause::kWitnessSlow && reconfiguration_->may_claim_term())) {
+    placement_backoff_.record_event(get_time());
+  }
   if (diagnosis.is_inferred && result.attempt_id != 0) flapping_backoff_.record_event(get_time());
   if (result.configuration) {
     log_info("{}", result.summary);

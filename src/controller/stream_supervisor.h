@@ -33,6 +33,7 @@ class StreamSupervisor {
   void review_health(const StoredStream& stream, HostContact host);
   /// Returns true if a change of witnesses runs or is due.
   bool review_witnesses(const StoredStream& stream);
+  void review_latency(const StoredStream& stream);
   void review_placement(const StoredStream& stream);
   void review_load(const StoredStream& stream);
   void probe_primary(const Configuration& active);

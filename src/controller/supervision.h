@@ -4,6 +4,7 @@
 #include "controller/concurrency_limit.h"
 #include "controller/control_context.h"
 #include "controller/controller.h"
+#include "controller/disk_monitor.h"
 #include "controller/failure_detector.h"
 #include "controller/load_balancer.h"
 #include "controller/witness_monitor.h"
@@ -25,6 +26,7 @@ struct Supervision {
   ConcurrencyLimit notification_limit;
   WitnessMonitor::ContactSource get_contact;
   LoadBalancer load_balancer{5 * times.failure_timeout};
+  DiskMonitor disk_monitor{times, cluster};
   /// A standby observes like the leader, and changes nothing.
   bool may_act = false;
   /// Reconfigurations that were refused or failed, by stream.

@@ -61,12 +61,15 @@ struct StreamStatus {
   /// On a mirror: the revision of the last GetSlotTableResponse that it has stored.
   uint64_t slot_revision = 0;
   bool is_mirror = false;
+  /// How long the primary's log waits for the disk: the oldest unacknowledged record, or the one
+  /// that was acknowledged a moment ago.
+  Duration acknowledge_delay{};
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
                     unprotected_reason, host_cap_bytes, has_prepared_removal,
                     is_primary_asynchronous, is_primary_stalled, archive, readiness, slot_revision,
-                    is_mirror)
+                    is_mirror, acknowledge_delay)
 };
 
 struct HostStatus {
@@ -83,16 +86,25 @@ struct HostStatus {
   std::string client_address;
   /// Commits leave a device too little time for lagging replicas to gain on their streams.
   bool is_catch_up_starved = false;
+  /// The last GetHostStatus::leadership that was not 0, and the time since it arrived.
+  uint64_t leadership = 0;
+  Duration leader_silence{};
+  /// The duration of the last disk test, or of the running one. nullopt without a recent test.
+  std::optional<Duration> disk_latency;
   WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams, missing_bytes,
-                    client_address, is_catch_up_starved)
+                    client_address, is_catch_up_starved, leadership, leader_silence, disk_latency)
 };
 
 struct GetHostStatus {
   static constexpr MessageType kType = MessageType::kGetHostStatus;
   using Response = HostStatus;
-  /// If not empty, only this stream is reported.
+  /// If not empty, only this stream is reported, and the other fields are ignored.
   std::string stream;
-  WALWITNESS_FIELDS(stream)
+  /// From the leading controller: the revision at which it wrote the leader key.
+  uint64_t leadership = 0;
+  /// Starts a small durable write, whose duration later responses give.
+  bool should_test_disk = false;
+  WALWITNESS_FIELDS(stream, leadership, should_test_disk)
 };
 
 struct DatabaseStatus {

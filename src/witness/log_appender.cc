@@ -8,6 +8,8 @@ namespace {
 
 /// Bounds the latency samples of a stream whose acknowledgements are withheld.
 constexpr size_t kMaxArrivalCount = 1024;
+/// Slightly more than a controller's poll interval.
+constexpr Duration kLatencyValidity = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -61,11 +63,19 @@ Status LogAppender::advance_commit_lsn(Lsn commit_lsn) {
   return {};
 }
 
+Duration LogAppender::get_acknowledge_delay() const {
+  const TimePoint now = context_.shard.loop.get_time();
+  return std::max(arrivals_.empty() ? Duration{} : now - arrivals_.front().time,
+                  now - acknowledge_time_ < kLatencyValidity ? acknowledge_latency_ : Duration{});
+}
+
 bool LogAppender::raise_progress(WriterProgress progress) {
   progress.flush_lsn = std::max(progress.flush_lsn, progress_.flush_lsn);
   progress.limit_lsn = std::max({progress.limit_lsn, progress_.limit_lsn, write_lsn_});
   if (progress.flush_lsn > progress_.flush_lsn) {
     const TimePoint now = context_.shard.loop.get_time();
+    acknowledge_time_ = now;
+    acknowledge_latency_ = arrivals_.empty() ? Duration{} : now - arrivals_.front().time;
     while (!arrivals_.empty() && arrivals_.front().record_end_lsn <= progress.flush_lsn) {
       context_.shard.acknowledge_latency_ns.record((now - arrivals_.front().time).count());
       arrivals_.pop_front();

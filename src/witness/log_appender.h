@@ -25,6 +25,8 @@ class LogAppender final : public StreamWriter {
   PrimaryStall get_stall() const { return stall_; }
   /// Returns the end of the last complete record that was appended.
   Lsn get_record_end_lsn() const { return record_end_lsn_; }
+  /// See StreamStatus::acknowledge_delay.
+  Duration get_acknowledge_delay() const;
   /// Returns true if either position rose.
   bool raise_progress(WriterProgress progress);
   /// Both may destroy this object.
@@ -49,6 +51,9 @@ class LogAppender final : public StreamWriter {
   PrimaryStall stall_ = PrimaryStall::kNone;
   /// Record boundaries that are not acknowledged yet.
   std::deque<Arrival> arrivals_;
+  /// Of the oldest record that the last acknowledgement covered.
+  Duration acknowledge_latency_{};
+  TimePoint acknowledge_time_;
 };
 
 }  // namespace walwitness

@@ -84,6 +84,9 @@ void ServiceReporter::fill_status(StreamStatus& status) const {
                                          writer->get_stall() == PrimaryStall::kAdmission);
   status.primary_silence =
       context_.shard.loop.get_time() - acknowledger_.get_primary_message_time();
+  if (writer && acknowledger_.may_acknowledge()) {
+    status.acknowledge_delay = writer->get_acknowledge_delay();
+  }
   const Lsn needed_lsn = retention_.get_needed_lsn();
   status.is_backfilling =
       context_.log.find_gap({needed_lsn, context_.get_commit_lsn()}).has_value();

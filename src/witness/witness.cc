@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "protocol/readiness_responder.h"
 #include "registry/node_registration.h"
+#include "witness/disk_tester.h"
 #include "witness/native_adapter.h"
 #include "witness/readiness_store.h"
 #include "witness/registry_follower.h"
@@ -98,6 +99,8 @@ class LogHost final : public Witness, private AdapterHost {
   Result<const Location*> locate_stream(const std::string& name) const;
 
   void finish_start(const Status& status, const Callback<void>& on_started);
+  void report_status(const Identity& identity, const GetHostStatus& request,
+                     const Callback<HostStatus>& reply);
   void collect_status(const std::string& stream, Callback<WitnessMetrics> on_done);
   void stop_listening();
 
@@ -109,6 +112,10 @@ class LogHost final : public Witness, private AdapterHost {
   MarkStore mark_store_;
   MarkService mark_service_;
   WatermarkKeeper watermark_keeper_;
+  DiskTester disk_tester_{loop_, mark_store_};
+  /// See HostStatus::leadership.
+  uint64_t leadership_ = 0;
+  TimePoint leader_time_ = loop_.get_time();
   State state_ = State::kStarting;
   std::unique_ptr<RpcServer> server_;
   std::string address_;
@@ -188,18 +195,33 @@ void LogHost::add_request_handlers() {
   add_stream_handler(&Stream::prepare_removal);
   add_stream_handler(&Stream::update_archive);
   add_stream_handler(&Stream::report_slot_table);
-  server_->add_request_handler<GetHostStatus>(
-      [this](const Identity& identity, const GetHostStatus& request, Callback<HostStatus> reply) {
-        if (const Status status = authorize_status(identity, request.stream); !status) {
-          return reply(make_error(status.error()));
-        }
-        collect_status(request.stream,
-                       [reply, address = client_address_](Result<WitnessMetrics> metrics) {
-                         if (!metrics) return reply(make_error(metrics.error()));
-                         metrics->status.client_address = address;
-                         reply(std::move(metrics->status));
-                       });
-      });
+  server_->add_request_handler<GetHostStatus>(std::bind_front(&LogHost::report_status, this));
+}
+
+void LogHost::report_status(const Identity& identity, const GetHostStatus& request,
+                            const Callback<HostStatus>& reply) {
+  if (const Status status = authorize_status(identity, request.stream); !status) {
+    return reply(make_error(status.error()));
+  }
+  if (request.stream.empty() && request.leadership != 0) {
+    leadership_ = request.leadership;
+    leader_time_ = loop_.get_time();
+  }
+  auto on_collected = [reply, address = client_address_, leadership = leadership_,
+                       leader_silence = loop_.get_time() - leader_time_,
+                       disk_latency = disk_tester_.get_latency()](Result<WitnessMetrics> metrics) {
+    if (!metrics) return reply(make_error(metrics.error()));
+    HostStatus& status = metrics->status;
+    status.client_address = address;
+    status.leadership = leadership;
+    status.leader_silence = leader_silence;
+    status.disk_latency = disk_latency;
+    reply(std::move(status));
+  };
+  collect_status(request.stream, std::move(on_collected));
+  if (request.stream.empty() && request.should_test_disk && state_ == State::kRunning) {
+    disk_tester_.start_test();
+  }
 }
 
 void LogHost::add_readiness_handlers() {
