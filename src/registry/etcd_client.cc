@@ -39,18 +39,17 @@ void Client::send_request(Request request, Callback<Response> on_done) {
 
 void Client::start_hedging(const std::shared_ptr<Call>& call) {
   const Duration interval = options_.request_timeout / kHedgeIntervalCount;
-  call->hedge_timer = loop_.create_timer(
-      [this, interval, first_index = member_index_, weak_call = std::weak_ptr(call)] {
-        const std::shared_ptr<Call> call = weak_call.lock();
-        const TimePoint now = loop_.get_time();
-        if (now >= call->deadline) return;
-        call->hedge_timer->start(interval);
-        // While etcd answers earlier calls it is only busy, and copies would add to its load.
-        const bool is_busy =
-            answered_start_time_ <= call->start_time && now - answer_time_ < interval;
-        if (is_busy || !token_) return;
-        send_hedge(call, (first_index + ++call->hedge_count) % options_.urls.size());
-      });
+  call->hedge_timer = loop_.create_timer([this, interval, first_index = member_index_,
+                                          weak_call = std::weak_ptr(call)] {
+    const std::shared_ptr<Call> call = weak_call.lock();
+    const TimePoint now = loop_.get_time();
+    if (now >= call->deadline) return;
+    call->hedge_timer->start(interval);
+    // While etcd answers earlier calls it is only busy, and copies would add to its load.
+    const bool is_busy = answered_start_time_ <= call->start_time && now - answer_time_ < interval;
+    if (is_busy || !token_) return;
+    send_hedge(call, (first_index + ++call->hedge_count) % options_.urls.size());
+  });
   call->hedge_timer->start(interval);
 }
 

@@ -61,6 +61,12 @@ Json encode_transaction(const std::vector<RegistryWrite>& writes) {
                                  {"result", "EQUAL"},
                                  {"mod_revision", std::to_string(*write.expected_revision)}});
     }
+    if (write.expected_value) {
+      body["compare"].push_back({{"key", key},
+                                 {"target", "VALUE"},
+                                 {"result", "EQUAL"},
+                                 {"value", encode_base64(*write.expected_value)}});
+    }
   }
   return body;
 }

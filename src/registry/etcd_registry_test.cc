@@ -91,7 +91,9 @@ TEST_F(EtcdTest, ComparesRevisionsAndStoresBinaryValues) {
   EXPECT_EQ(get_error_code(write_key(*registry_, {key, {}, revision + 1})), ErrorCode::kConflict);
   EXPECT_THAT(get_value(read_keys(*registry_, "k\xff", Match::kPrefix)),
               testing::ElementsAre(testing::FieldsAre(key, value, revision)));
-  EXPECT_EQ(write_key({key, "", revision}), revision + 1);
+  EXPECT_EQ(get_error_code(write_key(*registry_, {key, "other", revision, 0, "wrong"})),
+            ErrorCode::kConflict);
+  EXPECT_EQ(write_key({key, "", revision, 0, value}), revision + 1);
   EXPECT_EQ(get_value(read_keys(*registry_, "", Match::kPrefix)).at(0).value, "");
   EXPECT_EQ(write_key({key, std::nullopt, revision + 1}), revision + 2);
   EXPECT_TRUE(get_value(read_keys(*registry_, key)).empty());

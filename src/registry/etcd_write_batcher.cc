@@ -33,7 +33,7 @@ void WriteBatcher::send_queued_writes() {
     size_t byte_count = 0;
     while (!queued_writes_.empty() && writes.size() < kMaxBatchWriteCount) {
       const RegistryWrite& request = queued_writes_.front().request;
-      byte_count += request.value->size();
+      byte_count += request.value->size() + request.expected_value.value_or("").size();
       if (!keys.insert(request.key).second || (!writes.empty() && byte_count > kMaxBatchBytes)) {
         break;
       }
