@@ -202,11 +202,17 @@ bool Attempt::was_choice_ready() const {
   return readiness && readiness->problem.empty() && readiness->log_host == choice_.witness.name;
 }
 
-Duration Attempt::get_check_timeout(const Member& primary, Duration default_timeout) const {
-  const bool is_link_check = request_.cause == Cause::kLinkFailed && request_.may_promote &&
-                             primary.name == base_.primary.name &&
-                             !rules_.has_slow_readiness_check();
-  return is_link_check ? options_.link_check_timeout : default_timeout;
+/// Returns one usable host of each zone but the chosen witness's.
+std::vector<NodeRecord> Attempt::list_other_zone_hosts() const {
+  std::set<std::string> zones = {cluster_.get_zone(choice_.witness.name)};
+  std::vector<NodeRecord> hosts;
+  for (const auto& [name, host] : cluster_.get_hosts()) {
+    if (host.node && host.health == HostState::Health::kUsable && !find_witness(base_, name) &&
+        zones.insert(host.node->zone).second) {
+      hosts.push_back(*host.node);
+    }
+  }
+  return hosts;
 }
 
 void Attempt::start_verification() {
@@ -216,9 +222,14 @@ void Attempt::start_verification() {
     return start_claim();
   }
   enter_step(Step::kVerify);
-  actions_.emplace_back(
-      action::CheckCandidate{choice_.primary, choice_.witness.name,
-                             get_check_timeout(choice_.primary, options_.request_timeout)});
+  action::CheckCandidate check{choice_.primary, choice_.witness.name, options_.request_timeout};
+  is_checking_isolation_ = request_.cause == Cause::kLinkFailed && request_.may_promote &&
+                           !is_promotion && !rules_.has_slow_readiness_check();
+  if (is_checking_isolation_) {
+    check.timeout = options_.isolation_check_timeout;
+    check.other_hosts = list_other_zone_hosts();
+  }
+  actions_.emplace_back(std::move(check));
 }
 
 void Attempt::apply_event(const event::CandidateChecked& event) {
@@ -234,6 +245,15 @@ void Attempt::apply_event(const event::CandidateChecked& event) {
   const bool is_node_judged = request_.cause != Cause::kLinkFailed || primary != base_.primary.name;
   const bool has_node_problem = is_node_judged && !readiness.node_problem.empty();
   if (!has_node_problem && readiness.host_problem.empty()) return start_recheck();
+  if (std::exchange(is_checking_isolation_, false)) {
+    result_.is_primary_isolated = readiness.is_isolated;
+    // The fault is not the primary's own, and may pass.
+    if (!readiness.is_isolated) {
+      actions_.emplace_back(action::CheckCandidate{
+          choice_.primary, host, options_.request_timeout - options_.isolation_check_timeout});
+      return;
+    }
+  }
   result_.is_vetoed = is_veto_possible();
   fail({ErrorCode::kUnavailable,
         fmt::format("{} is not ready to be the primary with log host {}: {}", primary, host,
@@ -248,9 +268,10 @@ void Attempt::start_recheck() {
     return start_claim();
   }
   enter_step(Step::kRecheck);
-  actions_.emplace_back(
-      action::CheckCandidate{base_.primary, base_.witness.name,
-                             get_check_timeout(base_.primary, options_.request_timeout / 2)});
+  actions_.emplace_back(action::CheckCandidate{base_.primary, base_.witness.name,
+                                               request_.is_primary_isolated
+                                                   ? options_.isolation_check_timeout
+                                                   : options_.request_timeout / 2});
 }
 
 // Step::kClaim and Step::kMark

@@ -38,7 +38,7 @@ class Attempt final : public Procedure {
   void record_precopy(const event::LogCopied& event);
   bool is_veto_possible() const;
   bool was_choice_ready() const;
-  Duration get_check_timeout(const Member& primary, Duration default_timeout) const;
+  std::vector<NodeRecord> list_other_zone_hosts() const;
   void start_verification();
   void start_recheck();
   void start_claim();
@@ -70,6 +70,7 @@ class Attempt final : public Procedure {
   int precopy_round_count_ = 0;
   Lsn precopied_lsn_;
   bool is_precopy_repeated_ = false;
+  bool is_checking_isolation_ = false;
 
   /// Nodes that have promised the claimed term, or must do so before its activation.
   std::set<std::string> fenced_nodes_;

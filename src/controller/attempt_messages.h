@@ -44,6 +44,7 @@ struct CheckCandidate {
   Member primary;
   std::string host;
   Duration timeout;
+  std::vector<NodeRecord> other_hosts;
 };
 /// TermClaimed, and possibly ClaimLost.
 struct ClaimTerm {

@@ -25,8 +25,9 @@ DatabaseDriver& AttemptRunner::get_driver() const {
 
 template <typename Event, typename... Fields>
 auto AttemptRunner::make_callback(Fields... fields) {
-  return step_lifetime_.guard(
-      [=, this](const auto& result) { deliver_event(Event{fields..., result}); });
+  return step_lifetime_.guard([=, this](const auto& result) {
+    deliver_event(Event{fields..., result});
+  });
 }
 
 void AttemptRunner::deliver_event(AttemptEvent event) {
@@ -104,9 +105,9 @@ void AttemptRunner::execute_action(const action::ChooseOrigin&) {
 }
 
 void AttemptRunner::execute_action(const action::CheckCandidate& action) {
-  candidate_check_ = std::make_unique<CandidateCheck>(context_, cluster_, procedure_->get_base(),
-                                                      action.primary, action.host, action.timeout,
-                                                      make_callback<event::CandidateChecked>());
+  candidate_check_ = std::make_unique<CandidateCheck>(
+      context_, cluster_, procedure_->get_base(), action.primary, action.host, action.timeout,
+      make_callback<event::CandidateChecked>(), action.other_hosts);
 }
 
 void AttemptRunner::execute_action(const action::ClaimTerm& action) {

@@ -104,6 +104,7 @@ void EscalationPolicy::exclude_failed_node(const AttemptResult& attempt,
   if (attempt.primary != record.active.primary.name) return;
   request_.is_primary_running = true;
   request_.should_recheck_primary = attempt.step == Step::kVerify;
+  request_.is_primary_isolated = attempt.is_primary_isolated;
 }
 
 void EscalationPolicy::readmit_node(const std::string& name) {

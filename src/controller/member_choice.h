@@ -37,6 +37,8 @@ struct ReconfigurationRequest {
   /// The running primary has failed a login. That may have been repaired for every node just before
   /// its successor passed the check, so it is checked once more afterwards.
   bool should_recheck_primary = false;
+  /// It reached no log host in any zone, so that check is short.
+  bool is_primary_isolated = false;
   /// A promotion skips the readiness check, because commits wait and no candidate has passed it.
   bool may_use_unready = false;
   /// Nodes that are not contacted, so that nothing waits for their timeout.

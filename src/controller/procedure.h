@@ -42,6 +42,8 @@ struct AttemptResult {
   uint64_t attempt_id = 0;
   /// The members failed the readiness check, and must not be used without it.
   bool is_vetoed = false;
+  /// The active primary reaches no log host in any zone.
+  bool is_primary_isolated = false;
   /// The stream does not serve, or its nodes cannot change witnesses within a term.
   bool needs_new_term = false;
   /// With needs_new_term: the nodes whose probe has timed out.

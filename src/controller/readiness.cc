@@ -14,9 +14,11 @@ void append_problem(std::string& problems, const std::string& problem) {
 CandidateCheck::CandidateCheck(const ControlContext& context, const ClusterState& cluster,
                                const Configuration& active, const Member& node,
                                const std::string& host, Duration timeout,
-                               std::function<void(CandidateReadiness)> on_done)
+                               std::function<void(CandidateReadiness)> on_done,
+                               const std::vector<NodeRecord>& other_hosts)
     : host_(host), on_done_(std::move(on_done)) {
-  std::vector<NodeRecord> node_peers;
+  std::vector<NodeRecord> node_peers = other_hosts;
+  for (const NodeRecord& other : other_hosts) other_hosts_.insert(other.name);
   std::vector<Member> host_peers;
   // A promotion copies the end of the log from whichever witness has it.
   for (const Member& witness : list_witnesses(active)) {
@@ -51,8 +53,10 @@ void CandidateCheck::handle_node_answer(const Result<NodeReadiness>& answer) {
   result_.replay_lsn = answer->replay_lsn;
   for (const std::string& problem : answer->problems) append_problem(result_.node_problem, problem);
   for (const auto& [host, problem] : answer->host_problems) {
+    if (other_hosts_.erase(host) > 0) continue;
     append_problem(host == host_ ? result_.host_problem : result_.node_problem, problem);
   }
+  result_.is_isolated = other_hosts_.empty() && answer->host_problems.contains(host_);
   count_answer();
 }
 

@@ -16,6 +16,8 @@ struct CandidateReadiness {
   std::string host_problem;
   /// What the node has applied, or 0 if it did not answer.
   Lsn replay_lsn;
+  /// The node has answered, and reaches neither the log host nor any of `other_hosts`.
+  bool is_isolated = false;
 
   bool is_ready() const { return node_problem.empty() && host_problem.empty(); }
 };
@@ -31,7 +33,8 @@ class CandidateCheck {
   /// `on_done` runs within `timeout`, never inside the constructor, and may destroy the check.
   CandidateCheck(const ControlContext& context, const ClusterState& cluster,
                  const Configuration& active, const Member& node, const std::string& host,
-                 Duration timeout, std::function<void(CandidateReadiness)> on_done);
+                 Duration timeout, std::function<void(CandidateReadiness)> on_done,
+                 const std::vector<NodeRecord>& other_hosts = {});
 
  private:
   void handle_node_answer(const Result<NodeReadiness>& answer);
@@ -39,6 +42,7 @@ class CandidateCheck {
   void count_answer();
 
   const std::string host_;
+  std::set<std::string> other_hosts_;
   std::function<void(CandidateReadiness)> on_done_;
   CandidateReadiness result_;
   int outstanding_count_ = 1;

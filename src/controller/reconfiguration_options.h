@@ -46,9 +46,9 @@ struct ReconfigurationOptions {
   /// Replaces copy_stall_timeout for a host that copies from a primary whose link has failed.
   /// It exceeds a short outage, which must not move the primary to another region.
   Duration link_copy_stall_timeout = std::chrono::seconds(3);
-  /// Timeout of each readiness check of a primary whose link has failed. If it reaches neither
-  /// a new host nor, after that, its witness, a replica is promoted.
-  Duration link_check_timeout = std::chrono::milliseconds(700);
+  /// A primary whose link has failed is replaced if it reaches no host of any zone within this
+  /// time, and then not its witness within as long. Less than request_timeout.
+  Duration isolation_check_timeout = std::chrono::milliseconds(700);
   /// How long a registry update is repeated while its outcome is unknown.
   Duration registry_timeout = std::chrono::seconds(10);
   /// An attempt rewrites its pending configuration this often, to show that it is running.

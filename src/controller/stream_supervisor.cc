@@ -179,7 +179,7 @@ bool StreamSupervisor::review_witnesses(const StoredStream& stream) {
   return reconfiguration_ || decision.is_waiting;
 }
 
-/// Takes a new term, because a change within the term would wait for the slow disk at each step.
+/// Replaces a slow witness like a silent one, so that no step waits for its disk.
 void StreamSupervisor::review_latency(const StoredStream& stream) {
   const Configuration& active = stream.record.active;
   if (!supervision_.may_act || !supervision_.options.is_auto_failover_enabled ||
@@ -191,10 +191,12 @@ void StreamSupervisor::review_latency(const StoredStream& stream) {
   if (!target) return;
   ClusterState& cluster = supervision_.cluster;
   const bool is_zone_kept = cluster.get_zone(*target) == cluster.get_zone(active.witness.name);
-  run_request(stream, {Cause::kWitnessSlow},
-              {.cause = Cause::kWitnessSlow,
-               .assignments = {{active.primary.name, *target}},
-               .is_foreign_zone_intended = is_zone_kept && !stream.record.is_placement_temporary});
+  ReconfigurationRequest request{
+      .cause = Cause::kWitnessSlow,
+      .assignments = {{active.primary.name, *target}},
+      .is_foreign_zone_intended = is_zone_kept && !stream.record.is_placement_temporary};
+  request.unreachable_nodes = {active.witness.name};
+  run_request(stream, {Cause::kWitnessSlow}, std::move(request));
   // The host's other streams choose before this attempt has probed its nodes.
   if (reconfiguration_) cluster.reserve_host(active.stream, *target);
 }
@@ -341,7 +343,8 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
     if (futile_term_count_ == kMaxFutileTermCount) futile_term_count_ = 0;
     if (result.attempt_id != 0) {
       log_warning("{}", result.summary);
-    } else {
+    } else if (result.configuration.error().code != ErrorCode::kConflict ||
+               reconfiguration_->may_claim_term()) {
       report_blocking_reason(base.stream,
                              fmt::format("cause={} cannot be repaired: {}", get_cause_name(cause),
                                          result.configuration.error().message));
