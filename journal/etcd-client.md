@@ -32,3 +32,7 @@ returned, the revision had passed the old one, so it kept a record of term 2 whi
 and as the leader it repaired nothing. A restore ends every connection, so a watch now lists again after
 each failure. It compares the values too, because a restored etcd reuses revisions. The cost, one listing
 per reconnection, was not measured.
+
+## Hedged and batched writes
+
+A write that replaces a known revision is the exception to the first section: [remaining-pauses.md](remaining-pauses.md).

@@ -170,3 +170,36 @@ No stream was reconfigured without a fault. 118 promotions chose `east`, and two
 - One client reported an infinite `longest_commit_gap_us`, which the benchmark does when a stream has an unanswered or failed commit after its last
   acknowledgement. No commit that it scheduled in the last 12 s failed, and its history shows no pause over 1.7 s during a fault. The suspected
   cause is an earlier write to a deposed primary that ended only with the run; this was not confirmed.
+
+## One witness and two
+
+59 machines: 12 log hosts in `home` and 3 in each other site (4 vCPUs), 10 database machines per site with 40 `walkv`
+nodes each (6 vCPUs), etcd and a controller per site, and 8 clients. The open-loop load was 120,000 commits/s of 1,500 B,
+Zipf 0.5 over streams, for 75 s, without TLS. Every fault was a silent partition. There was one run of each kind.
+[The plot](../docs/fleet-p99.svg) has the p99 against time.
+
+The median machine was above 80% of its CPU, and the busiest log hosts at 100%, tunnels and polling included. So the
+windows' p99 was 55 to 150 ms before the first fault. A gap counts from when a commit was waiting. Gaps below 25 ms count as 0.
+
+| | One witness | Two witnesses |
+|---|---|---|
+| No fault: median and longest gap (ms) | 30, 83 | 27, 93 |
+| Log host lost: its 33 or 66 streams | 1,561, 1,813 | 36, 101 |
+| The other streams meanwhile | 34, 76 | 33, 151 |
+| Its streams per remaining host | 2 to 4 | 5 to 7, all within 2.7 s |
+| `west` lost for 11 s, with the leading controller | 31, 120 | 32, 202 |
+| `west` returns and catches up | 79, 220 | 39, 157 |
+| 40 primaries lost | 1,569, 1,683 | 1,828, **5,704** |
+| Promotions in `east` and `west` | 27 and 13 | 29 and 11 |
+| Their witnesses on the six hosts there | 10, 9, 8 and 10, 3, 0 | 18, 17, 14 and 11, 11, 9 |
+| Acknowledged writes, reads, final states | 9,194,191, 92,332, 1,200 | 9,171,870, 92,261, 1,200 |
+| Violations | 0 | 0 |
+| Failed commits | 45,125 | 66,774 |
+| Highest steal time on a client | 11.6% | 3.2% |
+
+- The failed commits are about those that were sent to the lost primaries.
+- Promotions no longer all choose one site. `west` got fewer, and had returned only 14 s earlier.
+- **With two witnesses, nine failovers took 1.6 to 4.5 s from the decision.** All of the excess was `synchronize`. In the slowest, the
+  new host copied 12 MiB, presumably for the replica that still lagged, and made almost no progress for 3 s. Why was not established.
+- In the next 6 s, newly added witnesses of promoted streams were removed as slow 24 times. That looks like a defect fixed in `b433e4d`, after this build.
+- With one witness, no stream was reconfigured without a fault, and no host was taken for slow.

@@ -17,6 +17,6 @@ few bytes. Hosts were ranked by their stream count, so one busy stream weighed a
 | What prevents oscillation? | A target must stay within 80% of its limit, and a host gives up one stream per 5 s | A ban on moving a stream twice, which the margin makes unnecessary |
 
 `load_placement_test.cc` runs these in the simulated environment. Twelve promotions split 3 to 1, within one stream,
-between sites whose limits differ that much. They were not measured on separate machines. A host whose device
-saturates below its `max_write_rate` is not seen as overloaded. `drain` and `stream create` know no rates, and
+between sites whose limits differ that much. [The fleet](fleet.md#one-witness-and-two) has figures from separate
+machines, and [remaining-pauses.md](remaining-pauses.md#a-slow-disk) a device that saturates below its `max_write_rate`. `drain` and `stream create` know no rates, and
 place by count.
