@@ -25,6 +25,12 @@ const SealResponse* find_newest_report(const SealedLog& log, Field SealResponse:
 /// Without both members, the sealed replica with the longest log defines the history.
 std::string choose_adapter_metadata(const SealedLog& log) {
   const SealResponse* report = find_newest_report(log, &SealResponse::adapter_metadata);
+  // A witness that has not reached the primary has the metadata of the previous term.
+  for (const Member& witness : list_witnesses(log.base)) {
+    const auto entry = log.responses.find(witness.name);
+    if (!report || entry == log.responses.end() || entry->second.adapter_metadata.empty()) continue;
+    if (entry->second.flush_lsn > report->flush_lsn) report = &entry->second;
+  }
   if (report) return report->adapter_metadata;
   for (const auto& [name, response] : log.responses) {
     if (response.adapter_metadata.empty()) continue;
