@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "controller/database_driver.h"
+#include "controller/timeline_reservation.h"
 #include "postgres/naming.h"
 #include "postgres_control/statements.h"
 
@@ -307,7 +308,11 @@ DatabaseStatus make_database_status(const Configuration& configuration, const st
   for (const std::string& slot : list_term_slots(state, configuration.term)) {
     if (has_applied_term) commit_lsn = std::max(commit_lsn, state.slots.at(slot));
   }
-  if (state.is_in_recovery && state.primary_slot_name == get_slot_name(name)) commit_lsn = kMaxLsn;
+  // A standby that has missed the last promotion can have log of an unfinished handover.
+  if (state.is_in_recovery && state.primary_slot_name == get_slot_name(name) &&
+      state.metadata.timeline >= get_reserved_timeline(configuration)) {
+    commit_lsn = kMaxLsn;
+  }
   DatabaseStatus status{
       .name = name,
       .system_id = state.metadata.system_id,

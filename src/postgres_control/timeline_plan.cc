@@ -14,7 +14,8 @@ Statements plan_timeline_skip(const Configuration& configuration, const NodeStat
   const std::string content = fmt::format(
       "{}{}\t{}\tno recovery target specified\n",
       metadata.timeline == 1 ? "" : get_history_file(metadata, metadata.timeline) + "\n",
-      metadata.timeline, format_lsn(configuration.history.back().start_lsn));
+      metadata.timeline,
+      format_lsn(std::max(configuration.history.back().start_lsn, state.end_lsn)));
   std::vector<std::string> commands;
   for (TimelineId id = metadata.timeline + 1; id < reserved_timeline; ++id) {
     commands.push_back(make_history_file_command(id, content));
