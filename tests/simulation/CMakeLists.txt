@@ -9,6 +9,8 @@ foreach(first_seed RANGE 1 1000 50)
   math(EXPR last_seed "${first_seed} + 49")
   add_test(NAME Simulator.Seeds${first_seed}To${last_seed}
            COMMAND walwitness-simulator --seeds ${first_seed}..${last_seed} --jobs 1)
+  add_test(NAME Simulator.PostgresSeeds${first_seed}To${last_seed}
+           COMMAND walwitness-simulator --postgres --seeds ${first_seed}..${last_seed} --jobs 1)
   # Sanitized builds run only the first batch.
   if(WALWITNESS_SANITIZE)
     break()

@@ -86,7 +86,10 @@ void Recovery::advance_replay() {
 /// Returns false if no record is available.
 bool Recovery::replay_record() {
   WalPosition next = server_.position;
-  const std::optional<WalRecord> record = wal_.read_record(target_, next);
+  const std::optional<WalRecord> record = wal_.read_record(
+      source_ == Source::kStream && receive_timeline_ != 0 ? wal_.get_history(receive_timeline_)
+                                                           : target_,
+      next);
   if (!record) return false;
   // While it streams, it reads a record only after it has received more than the header.
   const Lsn needed_lsn = next.lsn + (next.lsn - server_.position.lsn <= kEmptyRecordBytes);
