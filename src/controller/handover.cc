@@ -191,6 +191,12 @@ void set_sources(Synchronize& request, const SealedLog& log, const std::string& 
   };
   request.witness_sources = select_sources(list_log_hosts(log.base));
   request.database_sources = select_sources(list_database_nodes(log.base));
+  // A node whose seal disowned its log can still serve other bytes at the same positions.
+  std::erase_if(request.database_sources, [&](const Member& node) {
+    const auto response = log.responses.find(node.name);
+    return response != log.responses.end() && !response->second.is_log_intact &&
+           response->second.flush_lsn == Lsn{};
+  });
 }
 
 void deactivate_slots_below_start(Synchronize& request, const SealedLog& log) {
