@@ -1,0 +1,44 @@
+# PostgreSQL in the simulator
+
+## Problem
+
+The simulator ran only native streams. Two rounds of wrong answers were mostly in the PostgreSQL driver,
+which only the integration tests ran: a few hundred schedules, at seconds each.
+
+## The seam
+
+| Option | Production code that runs | Fault |
+|---|---|---|
+| A model behind `DatabaseDriver` | The controller | Skips the code in question |
+| An interface for `NodeSession` | The driver's plans | The witness's side needs a second model, of an adapter |
+| A descriptor for libpq | Everything | libpq needs real sockets, and blocks |
+| Another `PqConnection` at link time | The driver and the witness's adapter | The model must recognize SQL |
+
+The last one was built. It changes no production code. The model speaks the wire protocol, writes real WAL
+pages, and follows `xlogrecovery.c` for the switch between files, stream and timelines. It recognizes
+statements and columns by substrings, so it does not test the SQL itself, and a new query fails each seed
+until the model knows it. It has no archiver, no Patroni, no `pg_rewind` and no reads through the module.
+
+Each row names the row before it. A commit or a standby's replay that leaves the confirmed path is a lost
+commit, and a replay after another row than its parent is a divergence. A seed takes 0.15 s of CPU.
+
+## What it found
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 6 of 2,500 | The witness restarted, and the primary restarted from an old disk. The primary's longer log fixed the end, and the witness copied its tail while the driver compared. The next comparison then passed, and commits were lost, or no witness could serve | The seal compares, and fails if a sealed witness was not compared |
+| 1 of 2,500 | A standby still fetched its log from that rejected primary | It is no source |
+| 22 of 2,500 | A standby's fetch of history files was interrupted among skipped IDs. It targeted an empty timeline, and never followed the real one | Its next session gets files that list those IDs as ancestors |
+| 1 of 3,000 | An owner that never reached the new primary passed on the old timeline, while its mirror had log of the new one | The metadata comes from the longest witness |
+| 1 of 3,000 | A standby reported the log of an unfinished handover as committed, which blocked every seal | Such log counts only on the reserved timeline |
+
+For the interrupted fetch, two other fixes were rejected by reading. A file that no standby targets also
+stops a restart. Listing the skipped IDs for every standby makes its history differ from the primary's, and
+`pg_rewind` would then go back to the earlier fork.
+
+A mirror that joins while the stream is marked asynchronous refuses promotions until its own first checks,
+about 200 ms. That lies within `attach`, so the faults begin a second after it.
+
+Three failures were faults of the model: servers that started in the same microsecond had one incarnation,
+the operator's promotions superseded each other, and a standby read the newest timeline's file while its
+receiver wrote an older one.
