@@ -6,9 +6,9 @@
 
 #include "base/check.h"
 #include "controller/database_driver.h"
-#include "controller/timeline_reservation.h"
 #include "postgres/naming.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/timeline_reservation.h"
 
 namespace walwitness::postgres {
 namespace {

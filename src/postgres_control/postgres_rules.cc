@@ -2,7 +2,7 @@
 
 #include "controller/database_driver.h"
 #include "controller/handover.h"
-#include "controller/timeline_reservation.h"
+#include "postgres_control/timeline_reservation.h"
 #include "protocol/asynchronous_primary.h"
 
 namespace walwitness::postgres {

@@ -1,8 +1,8 @@
 #include "postgres_control/timeline_plan.h"
 
-#include "controller/timeline_reservation.h"
 #include "io/base64.h"
 #include "postgres_control/server_program.h"
+#include "postgres_control/timeline_reservation.h"
 
 namespace walwitness::postgres {
 

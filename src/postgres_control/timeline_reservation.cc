@@ -1,4 +1,4 @@
-#include "controller/timeline_reservation.h"
+#include "postgres_control/timeline_reservation.h"
 
 #include <charconv>
 
