@@ -42,3 +42,10 @@ about 200 ms. That lies within `attach`, so the faults begin a second after it.
 Three failures were faults of the model: servers that started in the same microsecond had one incarnation,
 the operator's promotions superseded each other, and a standby read the newest timeline's file while its
 receiver wrote an older one.
+
+## Mutations
+
+Seven mutations are detected within 400 seeds. Removing the fence or the comparison of an old disk loses
+commits. The others reuse a timeline or stop the stream, because the witness refuses a primary that forked
+below its log. Two were not detected in 800 seeds and were left out: the node's refusal of a stale term, and
+the barrier of a witness's removal. The faults do not aim at either window yet.

@@ -82,9 +82,12 @@ def build_mutant(directory: pathlib.Path, replacements: list[Replacement]) -> pa
     return directory / TARGET
 
 
-def find_failure(simulator: pathlib.Path, seeds: str, job_count: int) -> tuple[int, str] | None:
+def find_failure(
+    simulator: pathlib.Path, name: str, seeds: str, job_count: int
+) -> tuple[int, str] | None:
     """Returns the lowest failing seed with its violation."""
     command = [str(simulator), "--seeds", seeds, "--jobs", str(job_count), "--max-failures", "1"]
+    command += ["--postgres"] * name.startswith("postgres_")
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     failures = re.findall(r"^seed (\d+) failed: (.*)$", result.stdout, re.MULTILINE)
     if result.returncode != 0 and not failures:
@@ -93,12 +96,12 @@ def find_failure(simulator: pathlib.Path, seeds: str, job_count: int) -> tuple[i
 
 
 def check_mutant(name: str, mutant: pathlib.Path, arguments: argparse.Namespace) -> bool:
-    failure = find_failure(mutant, arguments.seeds, arguments.jobs)
+    failure = find_failure(mutant, name, arguments.seeds, arguments.jobs)
     if failure is None:
         print(f"{name}: NOT DETECTED in seeds {arguments.seeds}", flush=True)
         return False
     seed, violation = failure
-    if find_failure(SIMULATOR, f"{seed}..{seed}", 1) is not None:
+    if find_failure(SIMULATOR, name, f"{seed}..{seed}", 1) is not None:
         print(f"{name}: seed {seed} ALSO FAILS without the mutation: {violation}", flush=True)
         return False
     print(f"{name}: detected by seed {seed}: {violation}", flush=True)

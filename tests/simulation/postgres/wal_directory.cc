@@ -26,7 +26,8 @@ std::string encode_page_header(Lsn lsn, TimelineId timeline, size_t remaining_by
                                            (is_long ? postgres::kLongHeaderFlag : 0));
   return encode_raw(PageHeader{kPageMagic, flags, timeline, lsn,
                                static_cast<uint32_t>(remaining_bytes), 0}) +
-         (is_long ? encode_raw(SegmentHeader{kPostgresSystemId, kWalSegmentBytes, kWalPageBytes}) : "");
+         (is_long ? encode_raw(SegmentHeader{kPostgresSystemId, kWalSegmentBytes, kWalPageBytes})
+                  : "");
 }
 
 size_t get_page_header_size(Lsn lsn) {
@@ -119,7 +120,8 @@ std::optional<WalRecord> WalDirectory::read_record(const ClusterMetadata& histor
   const auto read_up_to = [&](size_t size) {
     while (bytes.size() < size) {
       lsn += get_page_header_size(lsn);
-      const size_t part_size = std::min(size - bytes.size(), kWalPageBytes - lsn.value % kWalPageBytes);
+      const size_t part_size =
+          std::min(size - bytes.size(), kWalPageBytes - lsn.value % kWalPageBytes);
       const auto part = read_bytes(find_file_timeline(history, lsn), lsn, part_size);
       if (!part) return false;
       bytes += *part;
