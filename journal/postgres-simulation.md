@@ -39,9 +39,9 @@ stops a restart. Listing the skipped IDs for every standby makes its history dif
 A mirror that joins while the stream is marked asynchronous refuses promotions until its own first checks,
 about 200 ms. That lies within `attach`, so the faults begin a second after it.
 
-Three failures were faults of the model: servers that started in the same microsecond had one incarnation,
-the operator's promotions superseded each other, and a standby read the newest timeline's file while its
-receiver wrote an older one.
+Four failures were faults of the model: servers that started in the same microsecond had one incarnation,
+the operator's promotions superseded each other, a standby read the newest timeline's file while its receiver
+wrote an older one, and it waited before an empty record even on a page that it had read.
 
 ## Mutations
 

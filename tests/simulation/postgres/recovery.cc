@@ -91,9 +91,12 @@ bool Recovery::replay_record() {
                                                            : target_,
       next);
   if (!record) return false;
-  // While it streams, it reads a record only after it has received more than the header.
+  // While it streams, it reads a page only after it has received more than the record's header.
   const Lsn needed_lsn = next.lsn + (next.lsn - server_.position.lsn <= kEmptyRecordBytes);
-  if (source_ == Source::kStream && receive_lsn_ < needed_lsn) return false;
+  if (source_ == Source::kStream && next.lsn > buffered_lsn_) {
+    if (receive_lsn_ < needed_lsn) return false;
+    buffered_lsn_ = std::min(receive_lsn_, next.lsn + (-next.lsn.value % kWalPageBytes));
+  }
   if (record->kind == WalRecord::Kind::kEndOfRecovery) {
     next.timeline = static_cast<TimelineId>(record->value);
     if (!postgres::find_timeline(target_, next.timeline)) return false;
@@ -169,7 +172,7 @@ void Recovery::begin_promotion() {
 void Recovery::start_receiver() {
   source_ = Source::kStream;
   connection_.reset();
-  write_lsn_ = {};
+  write_lsn_ = buffered_lsn_ = {};
   wake_startup();
   postgres::ConnectionParameters login = postgres::parse_conninfo(settings_["primary_conninfo"]);
   if (login.empty()) return;

@@ -53,6 +53,8 @@ class Recovery {
   std::string wait_event_;
   bool is_promotion_requested_ = false;
   bool is_restart_requested_ = false;
+  /// The end of what the startup process has read of its current page.
+  Lsn buffered_lsn_;
   TimePoint failure_time_;
   std::unique_ptr<Timer> startup_timer_;
 
