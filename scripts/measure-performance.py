@@ -34,7 +34,8 @@ OUTAGE += " --witness-flags='--capacity 30GB'"
 # The load threads compress.
 LEDGER = "--payload ledger --threads 16"
 FAILOVER_WORKLOADS = """failover-primary failover-peak failover-40-primaries failover-silent
-    failover-log-host witness-restart planned-changes flapping-link control-plane-loss""".split()
+    failover-log-host witness-restart planned-changes flapping-link control-plane-loss
+    two-witnesses""".split()
 
 CASES = {
     "disk": "fio --name=log --directory=$DIR --size=1g --rw=write --bs=2m --direct=1 --sync=dsync"
