@@ -4,7 +4,7 @@ import threading
 import time
 
 from etcd_backup import restore_snapshot, save_snapshot
-from lab import CONTROLLERS, ETCD_MEMBERS, REGIONS, get_replica_states
+from lab import CONTROLLERS, ETCD_MEMBERS, REGIONS, get_replica_states, list_witnesses
 from promise_history import Outage
 
 ROLES = ("primary", "log_host", "replica")
@@ -17,6 +17,7 @@ CLUSTER_FAULTS = (
     "exceed_cap",
     "cut_commit_link",
     "isolate_region",
+    "pause_every_witness",
     "reboot_both_members",
     "lose_primary_ahead_of_replicas",
     "interrupt_promotion",
@@ -136,6 +137,11 @@ class FaultInjector:
     def exceed_cap(self):
         with self.lab.pause_nodes(self.replica):
             self.lab.wait_for_replica_state(self.replica, "broken")
+
+    def pause_every_witness(self):
+        witnesses = list_witnesses(self.read_status())
+        with self.lab.pause_nodes(*witnesses):
+            self.record_outage(*witnesses)
 
     def reboot_both_members(self):
         self.reboot(self.primary, self.log_host)
