@@ -56,6 +56,8 @@ nor one of 60 MB/s.
 - **No second witness for replicas that lag steadily.** They outran every copy of their backlog, and a witness that joined
   with a gap was removed as slow before they had passed it. After one such copy the host now joins at `commit_lsn`, and
   a gap counts as lag only if the witness skips again.
+- **A drop with no active slot.** A mirror whose copy still showed the only replica as resyncing passed the check for
+  gaps, although it had skipped that replica's log (seed 621). Without an active slot, the lowest resyncing one now counts.
 
 ## Pause of a move
 

@@ -1,6 +1,7 @@
 #include "controller/witness_monitor.h"
 
 #include "controller/decision_testing.h"
+#include "controller/witness_rules.h"
 
 namespace walwitness {
 namespace {
@@ -67,6 +68,14 @@ TEST_F(WitnessMonitorTest, ToleratesOneGapButNotRepeatedSkips) {
   mirror_.start_lsn = mirror_.flush_lsn;
   run_for(2s);
   EXPECT_EQ(find_cause(), Cause::kWitnessSlow);
+}
+
+TEST_F(WitnessMonitorTest, ResyncingSlotNeedsItsLogWhileNoneIsActive) {
+  mirror_.start_lsn = Lsn{400};
+  mirror_.slots = {{.slot = {"east", SlotState::kResyncing, Lsn{300}}}};
+  EXPECT_FALSE(has_contiguous_log(mirror_));
+  mirror_.slots.push_back({.slot = {"west", SlotState::kActive, Lsn{400}}});
+  EXPECT_TRUE(has_contiguous_log(mirror_));
 }
 
 TEST_F(WitnessMonitorTest, SilentPrimaryRemovesNoWitnessEvenAsItResumes) {

@@ -34,12 +34,16 @@ bool is_witness_serving(const Configuration& active, const Member& witness,
 }
 
 std::optional<Lsn> find_protected_lsn(const StreamStatus& status) {
-  std::optional<Lsn> protected_lsn;
+  std::optional<Lsn> active_lsn;
+  std::optional<Lsn> resyncing_lsn;
   for (const SlotStatus& entry : status.slots) {
-    if (entry.slot.state != SlotState::kActive) continue;
-    protected_lsn = std::max(protected_lsn, {entry.slot.flush_lsn});
+    const Slot& slot = entry.slot;
+    if (slot.state == SlotState::kActive) active_lsn = std::max(active_lsn, {slot.flush_lsn});
+    if (slot.state == SlotState::kResyncing) {
+      resyncing_lsn = std::min(resyncing_lsn.value_or(kMaxLsn), slot.flush_lsn);
+    }
   }
-  return protected_lsn;
+  return active_lsn ? active_lsn : resyncing_lsn;
 }
 
 bool has_contiguous_log(const StreamStatus& status) {

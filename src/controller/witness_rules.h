@@ -9,7 +9,9 @@ namespace walwitness {
 bool is_witness_serving(const Configuration& active, const Member& witness,
                         const StreamStatus* status);
 
-/// Returns the position of the most advanced active slot, or nullopt if none is active.
+/// Returns the position of the most advanced active slot. Without one it returns the lowest
+/// resyncing slot's, because that replica may be intact, or active at an owner that the report
+/// trails. Returns nullopt if every slot is broken.
 std::optional<Lsn> find_protected_lsn(const StreamStatus& status);
 /// Returns true if the witness stores all log from that position to its flush_lsn.
 bool has_contiguous_log(const StreamStatus& status);
