@@ -6,6 +6,7 @@ column gives the commit that was reviewed, or the pass of the [design review](de
 The reviews of f396e49 and e54291c cover every change to an existing test, check or fault from 0.1.0 to there, with
 those for the journal's lanes. They read the diffs and ran nothing. Added assertions and renames are not listed, and
 `tools/checker` did not change. The review of e345f0e read every change to `tests/` since 676e3fe.
+That of e72df29 read the changed unit tests, integration tests and native oracles since e54291c, and ran nothing.
 
 ## The simulator
 
@@ -25,6 +26,9 @@ those for the journal's lanes. They read the diffs and ran nothing. Added assert
 | f396e49 | The simulator's rollback of etcd, a new fault | **Weakened.** After one failing seed it was skipped until every stream had committed in its term, which excludes more than the documented manual repair. A condition that matches [the guarantees](../docs/guarantees.md) was being written. A rollback during a pending term stays outside the simulator |
 | f396e49 | The simulator's `capacity_exceeded` | Allows 8 KiB more. Looser by the two mark files, which are documented as outside the capacity |
 | f396e49 | `check_mutations.py` | The same seeds. A crash of the simulator is now an error, and CI runs it |
+| e72df29 | 1a4a25a, the oracles with two witnesses | As strict with one witness. With two, durability and acknowledgement need any listed witness, as promised, and a drop, an uncounted witness and a mirror's reader have new checks |
+| e72df29 | 577ed9d, the progress check | Stricter: a write must be acknowledged under the full load, which no longer stops after 30 s |
+| e72df29 | Damage and rollbacks with two witnesses | **Narrower,** as the guarantees are. The next damage waits until the damaged witness is dropped or acknowledges again, and a rollback waits for a majority's mark of the last add or removal |
 
 ## The promise check
 
@@ -43,6 +47,8 @@ then made strict again.
 | 175d4e4 | The first fault is repaired first | As strict. It adds a wait for commits, and removes only an accidental double failure |
 | e345f0e | 16574ca, five new faults | Stricter. The full-disk faults moved unchanged, and only a new fault suspends the writers |
 | f396e49 | `test_promises.py` | The default run draws the same six faults from the same seed. CI now also injects every fault once, divided among labs |
+| e72df29 | a34d7bd, `test_workload_checker.py` was deleted with its checker | As strict. Each of its seven cases is a kind of violation in `promise_history.py`, which `test_promises.py` makes fail. The workload gains the checks of commit order and unknown rows. Neither version counts rows in a read |
+| e72df29 | 773b9b9, a commit without any listed witness | The same condition for one witness, except for a commit that spans an edit of the record. **It could not fire with two,** because no fault stopped both. 7919262 adds such a fault, which also changes the faults that the default seed draws |
 
 ### The timeout of `stall_at_cap`
 
@@ -75,6 +81,16 @@ average of up to 115.
 | f396e49 | The report of a stalled write | Polled each second, with a 1 s timeout instead of none. As strict, and it now has a second lane that progresses |
 | f396e49 | `CompactionKeepsDamagedBytesUnreadable` | Writes more, only to start a compaction |
 | e54291c | `ConcurrentResyncsLeaveOneReplicaActive` | Both replicas may answer `LOADING`, if the first has its snapshot and an active slot. Looser for reads, which are not promised. The first version did not assert the slot, and `90f6222` does |
+| e72df29 | 78e9ffc, `AcknowledgesWithoutWaitingForAnotherLane` | Deleted with its feature. Its successors assert the opposite order, and that no acknowledged batch is lost in 20 power losses |
+| e72df29 | 78e9ffc, `KeepsBatchesBehindTheHoleOfAnotherLane` | **Weakened** in the draft: recovery kept that case for version 2 with no test. `KeepsABatchOfVersion2BehindATornOne` now covers it. Damage to a version 2 batch that only its lane's successor proved durable now counts as a torn write |
+| e72df29 | 78e9ffc, a group cut at every sector | As strict: the same cuts, exact positions, and a write after each recovery. It expects a prefix, as the new order requires |
+| e72df29 | 78e9ffc, the report of a stalled write | The same assertions. The second log appends without waiting, because it can no longer pass the first. `fairness_test.cc` did not change |
+| e72df29 | 78e9ffc, `DelaysForwardingOnlyUntilIntervalOrSizeIsReached` | As strict: its 400,000 bytes doubled with `forward_bytes` |
+| e72df29 | 4b134b6, the export of a lost end | As strict. Both outcomes are failures, and the new one must name the exact end |
+| e72df29 | 718d34e, `SkipsAndAcknowledgesOnceGapIsBackfilled` | Follows the new behavior. The old expectation remains for a mirror that is the only witness |
+| e72df29 | ad9b7ce, a crash after a skip | 200 moments instead of 40, with a concurrent edit. They count from the request instead of its answer, so the last ones are one round trip earlier |
+| e72df29 | 7c475db, `EmptyReplicaResyncsFromOtherReplicaUnderLoad` | Allows 2,000 bytes from the primary instead of none. That is less than one record, so a snapshot from it still fails the test |
+| e72df29 | 8067b48, the io_uring cases | Deleted with their back end. Every epoll case remains, and none can be skipped for its back end |
 
 ## Controller and registry
 
@@ -89,6 +105,9 @@ average of up to 115.
 | f396e49 | `HoldsTenThousandStreams` | Allows one readiness check per replica. Any other request still fails it |
 | e54291c | `test_abandoned_attempt_promotes_nothing` | `--trust-disk` skips the readiness check. The assertions are unchanged |
 | e54291c | `test_upgrade_revives_a_stream_at_the_previous_releases_limit` | The limit may be reported by a controller instead of the command. Looser only in the set-up on 0.1.0, which must still report the limit |
+| e72df29 | 7295ed7, tests that needed a move's new term | As strict. They pass `--new-term`, or assert the new host and an unchanged term |
+| e72df29 | b433e4d, `FindsAGapAboveTheMostAdvancedSlot` | Follows the new behavior: one gap is tolerated, and a second skip is still found within 2 s |
+| e72df29 | 2955dcd, `TermContinuesIfStalledDiskRecoversBeforeItsReplacement` | Waits 10 s instead of 4 s for the disk. Correct: the old set-up still had a blocked write, which now moves the stream. The assertion is unchanged |
 
 ## Limits, TLS and status
 
@@ -124,3 +143,9 @@ average of up to 115.
 | f396e49 | Patroni | Two tests now use TLS |
 | e54291c | `test_promotion_stays_refused_until_the_witness_has_caught_up` | The reason also names the stopped standby. As strict: the pattern admits no other reason before the refusal |
 | e54291c | `test_detach_refuses_promotions_before_it_changes_the_primary` | The lock's holder uses a controller's `application_name`. The assertions are unchanged |
+| e72df29 | 9684afc, the archive's refused files | Stricter. A refused file must never count as archived, where the old tests required that it be skipped. `wait_until_complete` writes one segment instead of up to 20 |
+| e72df29 | 9684afc, `test_promotion_skips_the_timeline_that_only_the_archive_knows` | **Narrower:** it now sets `walwitness.restore_command`. The case without it, after the loss of the primary and the witness, has no test |
+| e72df29 | 6e081e5, the retention slot | Stricter. The slot must first stop at the checkpoint's redo position, and every old assertion follows |
+| e72df29 | 61e8e4a, the status queries | Stricter: lists of roles, databases and tablespaces moved from the exempt queries to the held ones |
+| e72df29 | 5e8046a, `test_copied_slot_follows_a_failover` | Also copies `pg_logical/snapshots`, as the documented recipe now does. The assertions are unchanged |
+| e72df29 | 773b9b9, the campaign waits for a new log host instead of a new term | As strict: the old host must be replaced, and commits and reads must resume |
