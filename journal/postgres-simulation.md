@@ -34,7 +34,8 @@ commit, and a replay after another row than its parent is a divergence. A seed t
 
 For the interrupted fetch, two other fixes were rejected by reading. A file that no standby targets also
 stops a restart. Listing the skipped IDs for every standby makes its history differ from the primary's, and
-`pg_rewind` would then go back to the earlier fork.
+`pg_rewind` would then go back to the earlier fork. One seed of 4,000 still fails: the standby was next pointed
+at the primary for a handover, and fetched the real file there. It follows again after a restart.
 
 A mirror that joins while the stream is marked asynchronous refuses promotions until its own first checks,
 about 200 ms. That lies within `attach`, so the faults begin a second after it.

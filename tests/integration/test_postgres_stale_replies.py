@@ -32,7 +32,8 @@ DATA_QUERIES = [
     "SELECT get_fee()",
     "EXECUTE echo(pg_xact_status('3'))",
     "UPDATE pg_database SET datconnlimit = 1 WHERE false",
-    *(f"TABLE pg_{name}" for name in ("roles", "user", "database", "tablespace", "db_role_setting")),
+    *(f"TABLE pg_{name}" for name in ("roles", "user", "database", "tablespace")),
+    "TABLE pg_db_role_setting",
     "SELECT rolcanlogin FROM pg_authid WHERE rolname = 'application'",
     "SELECT rolname FROM pg_authid WHERE oid = '16384'",
     "SELECT rolname FROM pg_authid LEFT JOIN pg_stat_activity ON oid = usesysid",
@@ -50,8 +51,8 @@ STATUS_QUERIES = [
     # Patroni runs the next two, and pg_rewind the third.
     "SELECT (SELECT rolname FROM pg_authid WHERE oid = usesysid) FROM pg_stat_get_activity(NULL)",
     "SELECT datname FROM pg_get_replication_slots() JOIN pg_database ON datoid = oid",
-    "SELECT pg_tablespace_location(oid), pg_read_binary_file('PG_VERSION') FROM pg_ls_dir('.') AS name"
-    " LEFT JOIN pg_tablespace ON name <> '' AND oid::text = name",
+    "SELECT pg_tablespace_location(oid), pg_read_binary_file('PG_VERSION')"
+    " FROM pg_ls_dir('.') AS name LEFT JOIN pg_tablespace ON name <> '' AND oid::text = name",
     *(f"TABLE pg_{name}" for name in ("settings", "file_settings", "locks")),
     *(f"TABLE pg_stat_{name}" for name in ("activity", "replication", "wal_receiver", "database")),
     *(f"TABLE pg_stat_{name}" for name in ("archiver", "bgwriter", "wal", "replication_slots")),

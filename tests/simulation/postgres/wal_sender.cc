@@ -26,10 +26,10 @@ ClusterMetadata get_own_history(const Server& server) {
 }  // namespace
 
 bool Session::is_synchronous() const {
-  const size_t offset = synchronous_names_.find(application_name_);
-  return is_streaming() && !server_.recovery && offset != std::string::npos &&
-         std::string_view(",)", 3).find(synchronous_names_[offset + application_name_.size()]) !=
-             std::string::npos;
+  const auto is_listed = [&](const char* suffix) {
+    return (synchronous_names_ + ",").find(application_name_ + suffix) != std::string::npos;
+  };
+  return is_streaming() && !server_.recovery && (is_listed(",") || is_listed(")"));
 }
 
 void Session::run_replication_command(const ReplicationCommand& command) {
