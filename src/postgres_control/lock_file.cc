@@ -1,6 +1,7 @@
 #include "postgres_control/lock_file.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
@@ -46,6 +47,27 @@ std::optional<LockFile> read_lock_file(const std::filesystem::path& data_directo
   if (status.starts_with("ready")) lock_file.phase = LockFile::Phase::kReady;
   if (status.starts_with("stopping")) lock_file.phase = LockFile::Phase::kStopping;
   return lock_file;
+}
+
+Status check_no_orphan(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
+    pid_t pid = 0;
+    std::istringstream(entry.path().filename()) >> pid;
+    if (pid <= 0 || !std::filesystem::equivalent(entry.path() / "cwd", data_directory, error))
+      continue;
+    const pid_t session_id = ::getsid(pid);
+    if (session_id == ::getsid(0)) continue;
+    std::string name;
+    std::getline(std::ifstream(entry.path() / "comm"), name);
+    const bool has_leader =
+        std::filesystem::exists(fmt::format("/proc/{}/cwd", session_id), error) || error;
+    if (has_leader && name != "postgres") continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "process {} ({}) of the stopped server still uses {}", pid, name,
+                      data_directory.string());
+  }
+  return {};
 }
 
 std::string find_replayed_file(const LockFile& lock_file) {

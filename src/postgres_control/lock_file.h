@@ -5,6 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "walwitness/result.h"
+
 namespace walwitness::postgres {
 
 /// The postmaster.pid of a running server.
@@ -19,6 +21,10 @@ struct LockFile {
 
 /// Returns nullopt unless a server runs in `data_directory`.
 std::optional<LockFile> read_lock_file(const std::filesystem::path& data_directory);
+
+/// Fails while a process that a killed server left still works in `data_directory`: one of the
+/// server's own, or a command whose session leader is gone, such as an archive_command.
+Status check_no_orphan(const std::filesystem::path& data_directory);
 
 /// Returns the WAL file that a starting server replays or waits for, or an empty string if its
 /// process title does not show one.

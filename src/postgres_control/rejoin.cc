@@ -13,6 +13,7 @@
 #include "postgres_control/copy_monitor.h"
 #include "postgres_control/failover_slots.h"
 #include "postgres_control/local_wal.h"
+#include "postgres_control/lock_file.h"
 #include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/wal_sample.h"
@@ -90,6 +91,9 @@ class Rejoin {
     RETURN_IF_ERROR(sync_path(work_directory_.parent_path()));
     RETURN_IF_ERROR(request_.on_stopping());
     RETURN_IF_ERROR(directory_.stop_server());
+    // An archive_command would store the files that the repair is rewriting.
+    RETURN_IF_ERROR(client_.wait_until(request_.timeout,
+                                       [&] { return check_no_orphan(directory_.get_path()); }));
     // The node can have been chosen for a promotion, or replayed more log, before it stopped.
     RETURN_IF_ERROR(wait_for_stream());
     RETURN_IF_ERROR(check_directory());

@@ -120,6 +120,24 @@ def test_deposed_primary_keeps_the_wal_for_a_rewind_across_its_checkpoints(start
     assert lab.count_base_backups() == 0
 
 
+def test_rewind_waits_for_a_command_that_the_killed_server_left(start_postgres):
+    lab, workload = start_postgres()
+    lab.kill_nodes(HOME_NODE)
+    lab.wait_for_new_primary(HOME_NODE)
+    data_directory = lab.get_data_directory(HOME_NODE)
+    expected_content = (data_directory / "global/pg_control").read_bytes()
+    copy_path = data_directory.with_name("archived_control")
+    command = f"(sleep 8; cp global/pg_control {copy_path}) &"
+    subprocess.run(
+        ["sh", "-c", command], cwd=data_directory, start_new_session=True, check=True,
+        **SERVER_USER_ARGUMENTS,
+    )
+    lab.start_nodes(HOME_NODE)
+    assert copy_path.read_bytes() == expected_content
+    workload.verify_nodes()
+    assert lab.count_base_backups() == 0
+
+
 def test_rewind_does_not_copy_recycled_segments(start_postgres):
     lab, workload = start_postgres()
     lab.kill_nodes(HOME_NODE)
