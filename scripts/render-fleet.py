@@ -38,7 +38,7 @@ def draw_panel(index: int, name: str, run: Object) -> list[str]:
     rows, color = run["windows"], COLORS[index]
 
     def scale_time(seconds: float) -> int:
-        return round(LEFT + (RIGHT - LEFT) * seconds / rows[-1][0])
+        return round(LEFT + (RIGHT - LEFT) * seconds / float(rows[-1][0]))
 
     def list_points(column: int) -> list[str]:
         return [f"{scale_time(row[0])},{AXIS.scale_value(row[column])}" for row in rows]
@@ -51,7 +51,8 @@ def draw_panel(index: int, name: str, run: Object) -> list[str]:
     for tick in AXIS.ticks:
         y = AXIS.scale_value(tick)
         elements.append(f'<path d="M{LEFT} {y}H{RIGHT}" stroke="#ddd"/>')
-        elements.append(draw_text(LEFT - 6, y + 4, str(tick) if tick < TIMEOUT_MS else "failed", "end"))
+        label = str(tick) if tick < TIMEOUT_MS else "failed"
+        elements.append(draw_text(LEFT - 6, y + 4, label, "end"))
     for seconds in range(0, int(rows[-1][0]) + 1, 10):
         elements.append(draw_text(scale_time(seconds), BOTTOM + 18, str(seconds)))
     for label, seconds in run["events"].items():

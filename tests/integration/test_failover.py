@@ -203,7 +203,6 @@ def test_isolated_home_region_keeps_its_primary(start_lab, start_workload):
 def test_flapping_link_causes_no_storm_of_failovers(start_lab, start_workload):
     lab = start_lab()
     workload = start_workload(lab)
-    old_term = lab.get_stream()["term"]
     flap_count = 12
 
     for _ in range(flap_count):
@@ -214,6 +213,7 @@ def test_flapping_link_causes_no_storm_of_failovers(start_lab, start_workload):
         time.sleep(0.5)
 
     workload.verify_history()
-    entry = lab.get_stream(STREAM)
-    assert entry["primary"] == HOME_NODE
-    assert entry["term"] - old_term <= flap_count // 2
+    assert lab.get_stream(STREAM)["primary"] == HOME_NODE
+    # The term is no count of reconfigurations, because a move within a term skips two numbers.
+    log = "".join(lab.read_log(name) for name in CONTROLLERS)
+    assert log.count(": claimed term ") + log.count(": changed term=") <= flap_count // 2
