@@ -124,6 +124,19 @@ Wrong suspicions, and what was found correct:
 | `cap_lsn` breaks users of the library | `LogWriter::is_full` is unchanged. `DatabaseNode::is_full` has more causes, and `handle_space_available` follows each. A database that ignores it can still append |
 | Dropped uncommitted log is acknowledged when its positions are reused | `abandon_records` precedes the new term's writer |
 
+## Write groups, blocks and overload
+
+Pass 9 found no defect in these. Found correct, by reading:
+
+- A group becomes durable only after all of its writes, and lanes acknowledge only that prefix. Recovery ends at the
+  first torn batch above it.
+- A lane that cannot stage sets `is_waiting` under the sequencer's lock. A log that has used its share of a group has a
+  pending batch, whose completion wakes the lane.
+- A group with more than `IOV_MAX` batches is written in several calls.
+- A write is refused before it reaches the writer's buffer, so a refused write is never applied.
+- The position of a block's payload lies strictly inside the block's record, so a truncation at a record boundary fails
+  exactly the writes that it drops. The applier delivers a whole block in one call, so no checkpoint splits it.
+
 ## Data races
 
 | Pass | Defect | Fix | Test |
@@ -193,6 +206,16 @@ Wrong suspicions:
 | Suspicion | Why |
 |---|---|
 | An expired etcd token fails a reconfiguration | The guarded write fails with `kUnavailable`, and `StreamUpdate` reads and writes again |
+
+Hedged and batched writes, found correct by pass 9:
+
+- Only a put that compares a nonzero `mod_revision` is hedged, so at most one copy applies. After a hedge, a failed
+  comparison or an error is reported as `kTimeout`, which means an unknown outcome.
+- etcd evaluates all nested comparisons before any write, and a batch has distinct keys. The watch accepts several
+  events with one revision.
+
+Not fixed: until a change of July 2026, etcd's quota check ignores nested transactions. A batch can therefore be applied
+while the `NOSPACE` alarm is raised. Its reported outcome is still correct.
 
 ## TLS and certificates
 
@@ -279,6 +302,30 @@ Found correct:
 - The controller's and `rejoin`'s sessions are administrative. Patroni 3.0.2 calls functions outside the status list
   only for logical slots, Citus, bootstrap and `synchronous_mode`.
 
+Pass 9 found these correct, for two witnesses and for a write that overlaps its confirmation:
+
+- With `ANY 1`, `SyncRepReleaseWaiters` takes the highest flush position of the senders whose own process has loaded a
+  list with their name. A reload alone therefore excludes no witness. The fence drops the slot, which ends the sender,
+  and writes the barrier afterwards.
+- The list records its revision before any slot changes, so a delayed call cannot restore a dropped witness.
+- The term exchange checks the witness's slot after each reply, so a dropped witness confirms no read.
+- The end of the log is lowered to a witness's only if every listed witness is sealed and current, and then to the
+  highest. No standby can hold more, although a witness forwards all that it has stored.
+- An overlapped write's reply or error is held until its request is confirmed. Only then do the transaction's later
+  writes rely on it.
+
+### Skipped timeline IDs
+
+| Pass | Defect | Fix | Test |
+|---|---|---|---|
+| 9 | A standby whose fetch of history files was interrupted gets a file that lists each skipped ID as an empty ancestor. `find_timeline_divergence` compared entries by index, so that standby seemed to have left the stream's history, and its promotion failed | Proposed: ignore empty timelines in the comparison | Reproduced on PostgreSQL 15, by copying `00000002.history` to a stopped standby |
+
+Not fixed, by reading:
+
+- `pg_rewind` compares histories by index too. Between such a node and another one it finds the older fork, and needs
+  the WAL from there. Without that WAL, `rejoin` takes a base backup.
+- Patroni ignores history lines without a third column, which that file lacks. It can then rewind without need.
+
 ### Attach, detach and rejoin
 
 | Pass | Defect | Fix | Test |
@@ -329,6 +376,18 @@ Minor, by reading, and not changed:
 - `add-standby` waits up to 10 s for each silent standby, and then cannot detect a second name for it.
 - The `sslmode` error of `attach` says "pass that as --sslmode", where it used to spell out both flags.
 
+## The outage check with two witnesses
+
+The promise is that no write commits, and no read on a primary returns, while no counted witness is reachable.
+
+| Command | Checks | Judgement of pass 9 |
+|---|---|---|
+| `walwitness-bench run` | The time in which every listed witness is a target of the fault | As strict as the promise, except that a joining witness ends the check although it is not counted yet |
+| `check --fault-log` | A term until `uses_mirrors` holds | Weaker. With `witness_count` 2 that holds from the term's start, so no outage is checked, not even one of the primary. A move of a single witness also ends the check for its term |
+
+The other checks, such as that for lost writes, are unchanged. To close the gap, a history would have to record
+the listed witnesses of each revision.
+
 ## Structure
 
 A search for repeated runs of six lines found almost only imports and declarations of similar shape.
@@ -365,6 +424,7 @@ printer.
 | 6 | The changes to `src/{witness,journal,client,controller,registry,kv,replication}` from f894f41 to 3d99310, the code around them, and the offloaded connection |
 | 7 | Up to `bc5f817`: the offloaded connection with the connections, loop and sessions around it, the logic of `src/postgres_module`, certificates and TLS contexts, and the recent changes to `src/{cli,program,metrics}`. Of `src/postgres`, the sessions, the sender, the receiver and the scanner. Of `src/postgres_control`, the node operations, `rejoin` and Patroni's keys |
 | 8 | At `c70a076`, the components below, with their documentation |
+| 9 | From `2594046` to `feed3ea`: the changes to `src/{postgres,postgres_control,registry}`, all of `src/postgres_module`, the journal's write path and the loop, the seal rules and the change of witnesses, the native writer, blocks, admission control, and most of the witness's mirror code. Not the controller's monitors and policies, backfill, the socket scheduler, `src/postgres_agent` or the commands. It compared them with parts of PostgreSQL's `syncrep.c`, `walsender.c`, `slotfuncs.c`, `xlogrecovery.c` and `pg_rewind.c`, etcd's `txn.go` and `quota.go`, and Patroni's `rewind.py` |
 
 | Component | Read |
 |---|---|
