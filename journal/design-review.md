@@ -318,13 +318,12 @@ Pass 9 found these correct, for two witnesses and for a write that overlaps its 
 
 | Pass | Defect | Fix | Test |
 |---|---|---|---|
-| 9 | A standby whose fetch of history files was interrupted gets a file that lists each skipped ID as an empty ancestor. `find_timeline_divergence` compared entries by index, so that standby seemed to have left the stream's history, and its promotion failed | Proposed: ignore empty timelines in the comparison | Reproduced on PostgreSQL 15, by copying `00000002.history` to a stopped standby |
+| 9 | A standby whose fetch of history files was interrupted gets a file that lists each skipped ID as an empty ancestor. `find_timeline_divergence` compared entries by index, so that standby seemed to have left the stream's history, and its promotion failed | The comparison ignores empty timelines. The file also has the third column, without which Patroni ignores a line | `SkippedTimelineTest`. Reproduced on PostgreSQL 15, by copying `00000002.history` to a stopped standby |
 
 Not fixed, by reading:
 
 - `pg_rewind` compares histories by index too. Between such a node and another one it finds the older fork, and needs
   the WAL from there. Without that WAL, `rejoin` takes a base backup.
-- Patroni ignores history lines without a third column, which that file lacks. It can then rewind without need.
 
 ### Attach, detach and rejoin
 

@@ -109,6 +109,32 @@ std::vector<TimelineRange> get_timeline_ranges(const ClusterMetadata& metadata) 
   return ranges;
 }
 
+/// Nodes with the same log can differ in the empty ancestors that their history files list.
+std::vector<TimelineRange> get_nonempty_ranges(const ClusterMetadata& metadata) {
+  std::vector<TimelineRange> ranges = get_timeline_ranges(metadata);
+  std::erase_if(ranges, [](const auto& range) { return range.begin_lsn == range.end_lsn; });
+  return ranges;
+}
+
+/// Returns the line that a promotion writes. Patroni ignores a line without the third column.
+std::string format_history_line(TimelineId timeline, Lsn end_lsn) {
+  return fmt::format("{}\t{}\tno recovery target specified\n", timeline, format_lsn(end_lsn));
+}
+
+/// Returns the lines of the newest history file that list the timelines below `timeline`.
+std::string get_history_prefix(const ClusterMetadata& metadata, TimelineId timeline) {
+  if (metadata.timeline == 1) return "";
+  const std::string& newest = metadata.history_files.at(metadata.timeline);
+  size_t prefix_bytes = 0;
+  for (size_t offset = 0; offset < newest.size();) {
+    std::string_view line = std::string_view(newest).substr(offset);
+    line = line.substr(0, line.find('\n'));
+    offset += line.size() + 1;
+    if (parse_timeline_id(take_word(line)).value_or(timeline) < timeline) prefix_bytes = offset;
+  }
+  return newest.substr(0, prefix_bytes);
+}
+
 }  // namespace
 
 std::string format_lsn(Lsn lsn) {
@@ -257,28 +283,35 @@ std::vector<TimelineEnd> get_ancestors(const ClusterMetadata& metadata) {
   return std::move(*ancestors);
 }
 
+bool is_skipped_timeline(const ClusterMetadata& metadata, TimelineId timeline) {
+  return std::ranges::count(get_nonempty_ranges(metadata), timeline, &TimelineRange::timeline) == 0;
+}
+
+std::string make_skipped_history_file(const ClusterMetadata& metadata, Lsn fork_lsn) {
+  const TimelineId parent = get_timeline_at(metadata, Lsn{fork_lsn.value - 1}).timeline;
+  const std::string prefix = get_history_prefix(metadata, parent);
+  return (prefix.empty() ? "" : prefix + "\n") + format_history_line(parent, fork_lsn);
+}
+
 std::string get_history_file(const ClusterMetadata& metadata, TimelineId timeline) {
   const auto file = metadata.history_files.find(timeline);
   if (file != metadata.history_files.end()) return file->second;
-  const std::string& newest = metadata.history_files.at(metadata.timeline);
-  size_t prefix_bytes = 0;
-  for (size_t offset = 0; offset < newest.size();) {
-    std::string_view line = std::string_view(newest).substr(offset);
-    line = line.substr(0, line.find('\n'));
-    offset += line.size() + 1;
-    if (parse_timeline_id(take_word(line)).value_or(timeline) < timeline) prefix_bytes = offset;
-  }
-  return newest.substr(0, prefix_bytes);
+  const std::vector<TimelineRange> ranges = get_nonempty_ranges(metadata);
+  const auto next = std::ranges::lower_bound(ranges, timeline, {}, &TimelineRange::timeline);
+  return next != ranges.end() && next->timeline > timeline
+             ? make_skipped_history_file(metadata, next->begin_lsn)
+             : get_history_prefix(metadata, timeline);
 }
 
 std::string make_gapless_history_file(const ClusterMetadata& metadata, TimelineId timeline) {
+  if (is_skipped_timeline(metadata, timeline)) return get_history_file(metadata, timeline);
   std::string content;
   const std::vector<TimelineEnd> ancestors = get_ancestors(metadata);
   for (size_t index = 0; index < ancestors.size(); ++index) {
     const TimelineId next_id =
         index + 1 < ancestors.size() ? ancestors[index + 1].timeline : metadata.timeline;
     for (TimelineId id = ancestors[index].timeline; id < std::min(next_id, timeline); ++id) {
-      content += fmt::format("{}\t{}\n", id, format_lsn(ancestors[index].end_lsn));
+      content += format_history_line(id, ancestors[index].end_lsn);
     }
   }
   return content;
@@ -297,8 +330,8 @@ TimelineRange get_timeline_at(const ClusterMetadata& metadata, Lsn lsn) {
 }
 
 Lsn find_timeline_divergence(const ClusterMetadata& left, const ClusterMetadata& right) {
-  const std::vector<TimelineRange> left_ranges = get_timeline_ranges(left);
-  const std::vector<TimelineRange> right_ranges = get_timeline_ranges(right);
+  const std::vector<TimelineRange> left_ranges = get_nonempty_ranges(left);
+  const std::vector<TimelineRange> right_ranges = get_nonempty_ranges(right);
   for (size_t index = 0; index < std::min(left_ranges.size(), right_ranges.size()); ++index) {
     const TimelineRange& left_range = left_ranges[index];
     const TimelineRange& right_range = right_ranges[index];

@@ -67,12 +67,21 @@ bool has_space_for_promotions(std::string_view encoded);
 /// Returns the ancestors of metadata.timeline, oldest first.
 std::vector<TimelineEnd> get_ancestors(const ClusterMetadata& metadata);
 
+/// Returns true if `timeline` wrote none of the log: it is no ancestor, or an empty one.
+bool is_skipped_timeline(const ClusterMetadata& metadata, TimelineId timeline);
+
+/// Returns the history file of each ID that is skipped at `fork_lsn`. An archive can refuse a
+/// second content, so the result is the same for the metadata before that promotion and after any
+/// later one.
+std::string make_skipped_history_file(const ClusterMetadata& metadata, Lsn fork_lsn);
+
 /// Returns the content of the history file of a `timeline` from 2 to metadata.timeline. A file that
 /// `metadata` lacks is derived from the newest one, so a timeline that is no ancestor appears
 /// empty.
 std::string get_history_file(const ClusterMetadata& metadata, TimelineId timeline);
 
 /// Returns a history file of `timeline` that also lists each skipped ID, as an empty ancestor.
+/// The file of a skipped ID is that of get_history_file.
 std::string make_gapless_history_file(const ClusterMetadata& metadata, TimelineId timeline);
 
 /// The part of the log that one timeline wrote.

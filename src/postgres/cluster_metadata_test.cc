@@ -124,5 +124,36 @@ TEST(NamingTest, AmbiguousSlotNameSelectsNoReplica) {
             ErrorCode::kInvalidArgument);
 }
 
+ClusterMetadata make_history(TimelineId timeline, const std::string& content) {
+  return {.timeline = timeline, .history_files = {{timeline, content}}};
+}
+
+TEST(SkippedTimelineTest, DerivedFileEqualsTheFileThatThePromotionWrote) {
+  // Timeline 9 was promoted through the skipped ID 2, and timeline 17 directly.
+  const std::string first_file = make_skipped_history_file({.timeline = 1}, Lsn{0x100});
+  EXPECT_EQ(first_file, "1\t0/100\tno recovery target specified\n");
+  EXPECT_EQ(make_skipped_history_file(make_history(2, first_file), Lsn{0x100}), first_file);
+  const std::string ninth_file = first_file + "\n2\t0/100\tfirst\n";
+  const std::string second_file =
+      make_skipped_history_file(make_history(9, ninth_file), Lsn{0x200});
+  const ClusterMetadata metadata = make_history(17, ninth_file + "\n9\t0/200\tsecond\n");
+  EXPECT_EQ(get_history_file(metadata, 9), ninth_file);
+  for (TimelineId id = 2; id < 9; ++id) {
+    EXPECT_EQ(get_history_file(metadata, id), first_file) << id;
+    EXPECT_EQ(make_gapless_history_file(metadata, id), first_file) << id;
+    EXPECT_EQ(get_history_file(metadata, id + 8), second_file) << id;
+  }
+}
+
+TEST(SkippedTimelineTest, GaplessFileDescribesTheSameHistory) {
+  const ClusterMetadata metadata = make_history(3, "1\t0/100\tfirst\n");
+  const ClusterMetadata gapless = make_history(3, make_gapless_history_file(metadata, 3));
+  EXPECT_EQ(gapless.history_files.at(3),
+            "1\t0/100\tno recovery target specified\n2\t0/100\tno recovery target specified\n");
+  EXPECT_EQ(find_timeline_divergence(metadata, gapless), kMaxLsn);
+  EXPECT_EQ(find_timeline_divergence(gapless, make_history(9, "1\t0/100\n3\t0/200\n")), Lsn{0x200});
+  EXPECT_EQ(find_timeline_divergence(gapless, make_history(3, "1\t0/100\n2\t0/200\n")), Lsn{0x100});
+}
+
 }  // namespace
 }  // namespace walwitness::postgres

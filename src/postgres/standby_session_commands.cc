@@ -93,9 +93,8 @@ StandbySession::CommandResult StandbySession::send_history_file(TimelineId timel
                               get_history_file_name(timeline));
   }
   if (!may_target_skipped_timeline_) {
-    const std::optional<TimelineRange> previous = find_timeline(metadata, timeline - 1);
     may_target_skipped_timeline_ =
-        (!previous || previous->begin_lsn == previous->end_lsn) &&
+        is_skipped_timeline(metadata, timeline - 1) &&
         find_member(stream_.get_configuration().replicas, client_->application_name);
   }
   // A standby targets the newest timeline of which it has the file, and leaves that only for a

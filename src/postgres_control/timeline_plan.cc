@@ -10,12 +10,8 @@ Statements plan_timeline_skip(const Configuration& configuration, const NodeStat
   const ClusterMetadata& metadata = state.metadata;
   const TimelineId reserved_timeline = get_reserved_timeline(configuration);
   if (!state.is_in_recovery || reserved_timeline <= metadata.timeline + 1) return {};
-  // The same bytes as in the new timeline's file, from which get_history_file derives this one.
-  const std::string content = fmt::format(
-      "{}{}\t{}\tno recovery target specified\n",
-      metadata.timeline == 1 ? "" : get_history_file(metadata, metadata.timeline) + "\n",
-      metadata.timeline,
-      format_lsn(std::max(configuration.history.back().start_lsn, state.end_lsn)));
+  const std::string content = make_skipped_history_file(
+      metadata, std::max(configuration.history.back().start_lsn, state.end_lsn));
   std::vector<std::string> commands;
   for (TimelineId id = metadata.timeline + 1; id < reserved_timeline; ++id) {
     commands.push_back(make_history_file_command(id, content));
