@@ -78,3 +78,16 @@ read command shows as a refused history file. If the archive command overwrites 
 
 A standby fetches every history file between two timelines, and the witness stores 100. It derives older
 ones from the newest, and so does a primary whose base backup lacks some that are not archived yet.
+
+The check on separate machines found two faults in this. A promotion can list a skipped ID as its parent, so
+a derived file had one line more than the archived one, and was refused for good. Both now come from
+`make_skipped_history_file`, which depends only on the history below the fork.
+
+And the archiver takes history files first: at 8 s per file, ten promotions stopped the segments for eight minutes.
+
+| Option | Fault |
+|---|---|
+| Skip no ID if the archive can be read | Does nothing by default, and the last read is up to 10 s old |
+| Hold the files while four segments wait | Under a lasting backlog they are never archived, so `latest` ends at the old timeline |
+| Always one file per round | A fast archive needs seven rounds for each promotion |
+| Seven at a time; from four waiting segments on, one at a time and behind the segments below their fork | Chosen. `archived_lsn` stays at the fork until all are archived |

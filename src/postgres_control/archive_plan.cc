@@ -6,6 +6,7 @@
 
 #include "io/base64.h"
 #include "postgres_control/timeline_plan.h"
+#include "postgres_control/timeline_reservation.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -15,6 +16,10 @@ namespace {
 /// deferred to let others pass. It is queued again after each success up to this many times, and
 /// then only while the archiver is idle.
 constexpr int kMaxEagerRetryCount = 3;
+/// The archiver takes history files first, so those of skipped IDs would starve the segments of a
+/// slow archive. From this many waiting segments on, they are queued one at a time, and only
+/// after the segments below their fork.
+constexpr size_t kMaxSegmentBacklog = 4;
 /// Bounds the files and the timelines that one round reads from the archive.
 constexpr size_t kMaxReadCount = 8;
 
@@ -47,8 +52,8 @@ class ArchivePlanner {
     const Lsn own_start_lsn = std::max(start_lsn, fork_lsn_);
     const Lsn own_end_lsn = find_own_unarchived_lsn(own_start_lsn);
     unarchived_lsn_ = own_end_lsn;
-    plan_history_files(start_lsn);
     plan_segments(start_lsn, max_queued_bytes);
+    plan_history_files(start_lsn);
     plan_.report.add_archived_range(own_start_lsn, own_end_lsn);
     plan_other_files();
     finish_report();
@@ -176,20 +181,39 @@ class ArchivePlanner {
     return end_lsn;
   }
 
+  /// Returns how many files of skipped IDs may wait for the archiver, for a fork in segment `lsn`.
+  size_t get_skipped_file_limit(Lsn lsn) const {
+    const size_t own_count = std::ranges::count_if(ready_files_, [&](const std::string& file) {
+      return file.starts_with(own_prefix_) && file.find('.') == std::string::npos;
+    });
+    if (own_count + waiting_segments_.size() < kMaxSegmentBacklog) return kSkippedTimelineCount;
+    return waiting_segments_.empty() || waiting_segments_.front() >= lsn ? 1 : 0;
+  }
+
   /// Includes timelines that are no ancestors: a recovery stops its search at a missing ID.
   void plan_history_files(Lsn start_lsn) {
+    size_t queued_count = 0;
     const std::vector<TimelineEnd> ancestors = get_ancestors(metadata_);
     for (size_t index = 0; index < ancestors.size(); ++index) {
       const Lsn lsn = get_segment_start(ancestors[index].end_lsn, metadata_.segment_bytes);
       if (lsn < start_lsn) continue;
+      const size_t max_queued_count = get_skipped_file_limit(lsn);
       const TimelineId last_timeline =
           index + 1 < ancestors.size() ? ancestors[index + 1].timeline : metadata_.timeline - 1;
       for (TimelineId id = ancestors[index].timeline + 1; id <= last_timeline; ++id) {
         const std::string name = get_history_file_name(id);
-        if (std::ranges::count(archive_.archived_timelines, id) > 0 || plan_inherited_file(name)) {
+        const bool is_archived = std::ranges::count(archive_.archived_timelines, id) > 0;
+        const bool is_skipped = is_skipped_timeline(metadata_, id);
+        const bool is_held = is_skipped && !is_archived && !markers_.contains(name) &&
+                             queued_count >= max_queued_count;
+        if (is_held) {
+          plan_.has_inherited_files = true;
+          planned_files_.insert(name);
+        } else if (is_archived || plan_inherited_file(name)) {
           plan_.report.archived_timelines.push_back(id);
           continue;
         }
+        queued_count += is_skipped && !is_refused(name);
         unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
         // A base backup copies only the newest history file.
         if (!listing_.wal_files.contains(name)) {
@@ -197,6 +221,10 @@ class ArchivePlanner {
         }
       }
     }
+  }
+
+  bool is_refused(const std::string& file) const {
+    return std::ranges::count(plan_.refused_files, file) > 0;
   }
 
   void plan_segments(Lsn start_lsn, uint64_t max_queued_bytes) {
@@ -216,6 +244,7 @@ class ArchivePlanner {
         if (queued_bytes <= max_queued_bytes) plan_.copies.push_back({name, lsn});
       }
       queued_bytes += segment_bytes;
+      if (!is_refused(name)) waiting_segments_.push_back(lsn);
       unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
     }
   }
@@ -321,6 +350,8 @@ class ArchivePlanner {
   std::set<std::string> ready_files_;
   std::map<std::string, Marker> markers_;
   std::set<std::string> planned_files_;
+  /// The unarchived inherited segments that the archiver has not refused, in ascending order.
+  std::vector<Lsn> waiting_segments_;
   std::optional<Lsn> recorded_lsn_;
   Lsn unarchived_lsn_;
   ArchivePlan plan_;

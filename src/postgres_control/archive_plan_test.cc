@@ -99,6 +99,33 @@ TEST_F(ArchivePlanTest, ArchivesTheHistoryFileOfASkippedTimeline) {
   EXPECT_TRUE(is_ready("00000002.history"));
 }
 
+TEST_F(ArchivePlanTest, SkippedTimelinesAndSegmentsDoNotStarveEachOther) {
+  primary_.metadata.timeline = 20;
+  primary_.metadata.history_files = {{20, "1\t0/5000100\n"}};
+  archive_.archived_timelines.clear();
+  for (TimelineId id = 2; id < 20; ++id) listing_.wal_files.insert(get_history_file_name(id));
+  for (uint64_t index = 5; index < 9; ++index) {
+    listing_.status_files.insert(get_name(20, index) + ".ready");
+  }
+  const auto queue_timelines = [&] {
+    EXPECT_LE(run_round().report.archived_lsn, get_lsn(5));
+    std::vector<TimelineId> ids;
+    for (TimelineId id = 2; id < 20; ++id) {
+      if (is_ready(get_history_file_name(id))) ids.push_back(id);
+    }
+    return ids;
+  };
+  EXPECT_THAT(queue_timelines(), IsEmpty());
+  archive_file(get_name(1, 3));
+  archive_file(get_name(1, 4));
+  EXPECT_THAT(queue_timelines(), ElementsAre(2));
+  EXPECT_THAT(queue_timelines(), ElementsAre(2));
+  archive_file(get_history_file_name(2));
+  EXPECT_THAT(queue_timelines(), ElementsAre(3));
+  archive_file(get_name(20, 5));
+  EXPECT_THAT(queue_timelines(), ElementsAre(3, 4, 5, 6, 7, 8, 9));
+}
+
 TEST_F(ArchivePlanTest, CopiesASegmentThatACheckpointRemovedWhileItWasQueued) {
   run_round();
   listing_.wal_files.erase(get_name(1, 3));
