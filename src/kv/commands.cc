@@ -128,6 +128,16 @@ void execute_increment(KeyStore& store, const Arguments& arguments, Reply& reply
   }
 }
 
+/// Client libraries send these on connection. No command shows the values, so none is stored.
+void execute_client(KeyStore&, const Arguments& arguments, Reply& reply) {
+  if ((arguments.size() == 3 && is_keyword(arguments[1], "setname")) ||
+      (arguments.size() == 4 && is_keyword(arguments[1], "setinfo"))) {
+    reply.add_status("OK");
+  } else {
+    reply.add_error("ERR syntax error: expected CLIENT SETNAME name or CLIENT SETINFO name value");
+  }
+}
+
 constexpr auto kCommands = std::to_array<Command>({
     {"set", Access::kWrite, 3, kMaxArgumentCount, execute_set},
     {"get", Access::kRead, 2, 2, execute_get},
@@ -144,6 +154,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"ping", Access::kNone, 1, 2, execute_ping},
     {"echo", Access::kNone, 2, 2, execute_ping},
     {"select", Access::kNone, 2, 2, execute_select},
+    {"client", Access::kNone, 2, kMaxArgumentCount, execute_client},
 });
 
 }  // namespace

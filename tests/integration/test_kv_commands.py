@@ -196,6 +196,13 @@ def test_refused_hello_keeps_the_protocol_version(lab, primary, command, error):
     assert (refusal.split()[0], reply) == (error, b"$-1")
 
 
+def test_client_library_can_name_its_connection(lab, primary):
+    commands = ("CLIENT SETNAME billing", "CLIENT SETINFO LIB-NAME redis-py", "CLIENT TRACKING ON")
+    for name in (HOME_NODE, EAST_NODE):
+        replies = exchange_commands(lab, name, *commands).splitlines()
+        assert [reply.split()[0] for reply in replies] == [b"+OK", b"+OK", b"-ERR"]
+
+
 def test_redis_cli_with_resp3(lab):
     for name, role in ((HOME_NODE, "master"), (EAST_NODE, "replica")):
         hello = json.loads(run_redis_tool(lab, "redis-cli", name, "-3", "--json", "HELLO"))
