@@ -249,6 +249,11 @@ class Lab:
 
         return wait_until(check_stream, description)
 
+    def destroy_owning_witness(self) -> None:
+        owner = self.get_stream()["log_host"]
+        self.kill_nodes(owner, wipe=True)
+        self.wait_for_stream("the mirror is the owner", lambda entry: entry["log_host"] != owner)
+
     def wait_for_witnesses(self, count, excluded_hosts=(), stream=STREAM):
         """Waits for `count` counted witnesses, each with what is committed at the call."""
         commit_lsn = self.get_stream(stream)["commit_lsn"]

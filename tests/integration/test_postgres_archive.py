@@ -163,6 +163,20 @@ def test_two_failovers_archive_segments_that_no_database_node_has(start_archive)
     archive.verify_recovery()
 
 
+def test_new_owner_supplies_segments_that_no_database_node_has(start_archive):
+    lab, archive = start_archive("--witnesses=2")
+    lab.wait_for_witnesses(2)
+    archive.wait_until_complete()
+    archive.outage_path.touch()
+    segment = archive.write_segments(2)
+    for standby in (EAST_NODE, WEST_NODE):
+        archive.remove_from_standby(standby, segment)
+    lab.destroy_owning_witness()
+    archive.write_segments(1)
+    fail_primary(lab)
+    archive.verify_recovery()
+
+
 def test_refused_duplicate_is_reported_until_a_read_finds_it(start_archive):
     lab, archive = start_archive(on_duplicate="refuse")
     archive.wait_until_complete()

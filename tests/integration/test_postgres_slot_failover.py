@@ -64,10 +64,10 @@ def test_standby_synchronizes_failover_slots_through_the_witness(stream):
     check_failover(stream, standby)
 
 
-def start_slot_lab(start_postgres):
+def start_slot_lab(start_postgres, *lab_flags):
     """Returns a lab whose primary has a failover slot, which only EAST_NODE synchronizes."""
     flags = " ".join(f"--{name}={value}" for name, value in SLOT_SETTINGS.items())
-    lab, workload = start_postgres("--agents", f"--database-flags={flags}")
+    lab, workload = start_postgres("--agents", f"--database-flags={flags}", *lab_flags)
     workload.stop_threads()
     for name in lab.list_database_nodes():
         # A rejoin reads the configuration files.
@@ -131,6 +131,22 @@ def test_slot_of_a_stopped_consumer_follows_promotions_of_rejoined_nodes(start_p
                         "'consumer', NULL, NULL) WHERE data ~ 'payment'")
     expected_changes = [f"table public.payment: INSERT: id[integer]:{index}" for index in range(5)]
     assert changes == expected_changes
+
+
+@needs_slot_synchronization
+def test_slot_is_synchronized_through_a_new_owner(start_postgres):
+    lab = start_slot_lab(start_postgres, "--witnesses=2")
+    lab.destroy_owning_witness()
+    lab.commit_on_primary("INSERT INTO payment VALUES (0)")
+    assert lab.query(HOME_NODE, COUNT_INSERTS + " AND data ~ 'payment'") == [1]
+    statement = "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = 'consumer'"
+    position = lab.query(HOME_NODE, statement)
+    wait_until(lambda: lab.query(EAST_NODE, statement) == position, "the copy is current")
+    lab.commit_on_primary("INSERT INTO payment VALUES (1), (2)")
+    lab.run_lab("pause", HOME_NODE)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    lab.commit_on_primary("INSERT INTO payment SELECT generate_series(3, 6)")
+    assert lab.query(EAST_NODE, COUNT_INSERTS + " AND data ~ 'payment'") == [6]
 
 
 def test_copied_slot_follows_a_failover(stream):
