@@ -404,6 +404,10 @@ void WitnessChange::review_confirmation() {
     const StreamStatus* status = find_serving_status(witness);
     if (!status || status->revision < base_.revision) continue;
     if (!has_contiguous_log(*status)) continue;
+    // A replica may have become active since this copy of the slots, and need log that is not here.
+    const bool has_current_slots =
+        witness.name == owner.name || status->slot_revision >= base_.revision;
+    if (base_.require_replica && !has_current_slots && !find_protected_lsn(*status)) continue;
     progress += status->flush_lsn.value;
     if (status->flush_lsn < *target_lsn_ || (is_handover && status->slot_revision < base_.revision))
       continue;
