@@ -36,9 +36,12 @@ Term get_pruned_term(const History& history);
 /// Returns `history` without the timelines before the last `timeline_count`, which is at least 1.
 History prune_history(History history, size_t timeline_count);
 
-/// Returns the first LSN that the histories assign to different terms, or kMaxLsn if there is none.
-/// An empty history agrees with no other history, and a pruned one only with those that have its
-/// oldest term.
+/// Returns false if a history is empty, or lacks the oldest term of a pruned one. It is then
+/// unknown how much log they share.
+bool are_comparable(const History& left, const History& right);
+
+/// Returns the first LSN that the histories assign to different terms, kMaxLsn if there is none, or
+/// 0 if they are not comparable.
 Lsn find_divergence(const History& left, const History& right);
 
 /// Returns `history` cut at timeline.start_lsn and continued by `timeline`.

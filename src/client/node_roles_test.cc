@@ -105,6 +105,31 @@ TEST_F(NodeRolesTest, DeposedPrimaryAppliesSurvivorsAndAbandonsItsBranch) {
   EXPECT_EQ(first_.clear_count, 0);
 }
 
+/// The parameter is the number of records that the primary has applied.
+class PrunedTermTest : public NodeRolesTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(PrunedTermTest, DeposedPrimaryLeavesOutcomeOfItsRecordsUnknown) {
+  commit_records(GetParam());
+  world_.run_for(100ms);
+  fabric_.block(witness_, first_.machine);
+  append_record("survives");
+  world_.run_for(100ms);
+  world_.get_registry_server().set_partitioned(first_.machine, true);
+  promote(second_);
+  commit_records(3);
+
+  Configuration pruned = active_;
+  pruned.history = prune_history(pruned.history, 1);
+  ASSERT_TRUE(call(get_member(first_), ApplyConfiguration{pruned}));
+  fabric_.heal_all();
+  world_.get_registry_server().heal_all();
+  wait_for_convergence();
+  EXPECT_EQ(first_.abandoned_lsn, std::nullopt);
+  EXPECT_EQ(first_.clear_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(AppliedCounts, PrunedTermTest, testing::Values(0, 3));
+
 TEST_F(NodeRolesTest, RestartedPrimaryWaitsForReconfiguration) {
   // The local log ends at the term's start, so only the incarnation shows that a record was lost.
   first_.machine.get_disk().options.latency = {100s, 100s};

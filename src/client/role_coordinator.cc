@@ -94,10 +94,20 @@ void RoleCoordinator::adopt_configuration(const Configuration& configuration) {
   stop_appenders({ErrorCode::kStaleTerm, fmt::format("term={} is active", configuration.term)});
   replica_.begin_term();
   const bool was_valid = context_.state.get_invalid_reason().empty();
+  // A pruned history cannot show which appended records were committed. The resync's clear_state
+  // tells the database that their outcome is unknown.
+  const bool is_comparable =
+      are_comparable(context_.log.get_metadata().history, configuration.history);
+  if (was_valid && !is_comparable &&
+      primary_.get_appended_lsn() > context_.state.get_applied_lsn()) {
+    context_.state.invalidate(
+        fmt::format("the history of term={} omits the term of appended_lsn={}", configuration.term,
+                    primary_.get_appended_lsn()));
+  }
   const Lsn divergence_lsn = context_.state.adopt_history(configuration.history);
   // A resync must not wait for a snapshot at a position of the abandoned branch.
   if (was_valid && !context_.state.get_invalid_reason().empty()) replica_.stop_resync();
-  primary_.abandon_records(divergence_lsn);
+  if (is_comparable) primary_.abandon_records(divergence_lsn);
 }
 
 void RoleCoordinator::raise_promised_term(Term term) {

@@ -26,17 +26,23 @@ History prune_history(History history, size_t timeline_count) {
   return history;
 }
 
+bool are_comparable(const History& left, const History& right) {
+  const Term term = std::max(get_pruned_term(left), get_pruned_term(right));
+  const auto has_term = [&](const History& history) {
+    return term == Term{} ? !history.empty()
+                          : std::ranges::find(history, term, &Timeline::term) != history.end();
+  };
+  return has_term(left) && has_term(right);
+}
+
 Lsn find_divergence(const History& left, const History& right) {
-  if (left.empty() || right.empty()) return Lsn{};
+  if (!are_comparable(left, right)) return Lsn{};
   auto left_begin = left.begin();
   auto right_begin = right.begin();
   if (const Term term = std::max(get_pruned_term(left), get_pruned_term(right)); term != Term{}) {
     // Two logs that have the same term also have the same log before it.
-    left_begin = std::ranges::find(left, term, &Timeline::term);
-    right_begin = std::ranges::find(right, term, &Timeline::term);
-    if (left_begin == left.end() || right_begin == right.end()) return Lsn{};
-    ++left_begin;
-    ++right_begin;
+    left_begin = std::ranges::find(left, term, &Timeline::term) + 1;
+    right_begin = std::ranges::find(right, term, &Timeline::term) + 1;
   }
   const auto [left_timeline, right_timeline] =
       std::mismatch(left_begin, left.end(), right_begin, right.end());
