@@ -104,15 +104,17 @@ TEST_F(PauseTest, KeepsAPrimaryThatReachesItsHostAgain) {
 TEST_F(PauseTest, WaitsLongerForAPrimaryThatReachesAnotherZone) {
   create_streams();
   start_leader();
-  const auto cut_home_hosts = [&] {
-    for (const char* host : {"host-home-0", "host-home-1"}) partition("s0-home", host);
-  };
-  cut_home_hosts();
+  for (const char* host : {"host-home-0", "host-home-1"}) partition("s0-home", host);
   world_.run_for(3800ms);
   world_.get_fabric().heal_all();
   world_.run_for(10s);
   EXPECT_EQ(get_active().primary.name, "s0-home");
-  cut_home_hosts();
+}
+
+TEST_F(PauseTest, ReplacesAPrimaryThatStaysCutOffFromTheHostsOfItsZone) {
+  create_streams();
+  start_leader();
+  for (const char* host : {"host-home-0", "host-home-1"}) partition("s0-home", host);
   EXPECT_LT(measure_time([&] { return get_active().primary.name != "s0-home"; }), 5500);
 }
 
