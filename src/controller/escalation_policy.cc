@@ -65,7 +65,8 @@ std::optional<EscalationPolicy::Concession> EscalationPolicy::find_concession(
     const AttemptResult& attempt) const {
   const ErrorCode code = attempt.status.error().code;
   if (attempt.step == Step::kVerify && !attempt.is_vetoed) return Concession::kUseUnready;
-  if (code == ErrorCode::kNoSpace && !is_planned(request_.cause)) return Concession::kDeferBacklog;
+  const bool is_repair = !is_planned(request_.cause) || request_.policy.is_forced();
+  if (code == ErrorCode::kNoSpace && is_repair) return Concession::kDeferBacklog;
   if (attempt.step != Step::kSynchronize || !request_.policy.allow_data_loss) return std::nullopt;
   const bool is_final =
       code == ErrorCode::kLogNotRetained || concessions_.contains(Concession::kRepeatCopy);

@@ -59,6 +59,8 @@ class EscalationTest : public testing::Test {
   /// No database node can copy the log above this.
   Lsn damaged_lsn_ = kMaxLsn;
   int failing_copy_count_ = 0;
+  /// No host has space for committed log.
+  bool are_hosts_full_ = false;
   /// The primary of each claim.
   std::vector<std::string> claims_;
 
@@ -99,6 +101,8 @@ class EscalationTest : public testing::Test {
       } else if (failing_copy_count_-- > 0) {
         copied.incarnation = make_error(ErrorCode::kTimeout, "stalled");
       }
+    } else if (are_hosts_full_ && action.request.start_lsn < action.request.commit_lsn) {
+      copied.incarnation = make_error(ErrorCode::kNoSpace, "full");
     }
     events.emplace_back(copied);
   }
@@ -193,6 +197,18 @@ TEST_F(EscalationTest, AllowedDataLossDropsLogOnlyAfterTwoFailedCopies) {
         {.assignments = {{"east", ""}}, .may_place = true, .policy = {.allow_data_loss = true}});
     EXPECT_EQ(next.value().history.back().start_lsn, end_lsn);
   }
+}
+
+TEST_F(EscalationTest, ForcedPromotionDefersABacklogThatFitsNoHost) {
+  stop_primary();
+  are_hosts_full_ = true;
+  const Result<Configuration> next = reconfigure({.cause = Cause::kPromote,
+                                                  .assignments = {{"east", ""}},
+                                                  .may_place = true,
+                                                  .policy = {.trust_disk = true}});
+  ASSERT_TRUE(next) << next.error().message;
+  EXPECT_EQ(next->primary.name, "east");
+  EXPECT_GT(claims_.size(), 1);
 }
 
 }  // namespace
