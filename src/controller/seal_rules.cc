@@ -255,7 +255,8 @@ std::map<std::string, AvailableLog> list_sealed_ranges(const Configuration& base
                                                        Lsn end_lsn) {
   std::map<std::string, AvailableLog> ranges = list_log_ranges(base, snapshot);
   for (const auto& [name, response] : responses) {
-    ranges[name] = {response.start_lsn, response.flush_lsn};
+    ranges[name] = {std::min(response.start_lsn, find_joint_start(base, snapshot, name)),
+                    response.flush_lsn};
   }
   for (auto& [name, range] : ranges) range.end_lsn = std::min(range.end_lsn, end_lsn);
   return ranges;

@@ -207,5 +207,32 @@ INSTANTIATE_TEST_SUITE_P(EachState, MirroredSealRulesTest,
                          testing::Values(WitnessState::kCounted, WitnessState::kJoining,
                                          WitnessState::kLeaving));
 
+TEST(SealedRangesTest, WitnessesThatBothSkippedJointlyHoldTheLogFromTheBestSlot) {
+  Configuration base = make_base();
+  base.mirrors = {{"mirror", "mirror:1", kConfigured, 1}};
+  StatusSnapshot snapshot;
+  SealResponses responses;
+  const auto set_log = [&](const std::string& name, uint64_t start_lsn, uint64_t flush_lsn) {
+    StreamStatus status = make_stream_status(flush_lsn);
+    status.start_lsn = Lsn{start_lsn};
+    status.slots = {
+        {.slot = {.replica = "east", .state = SlotState::kActive, .flush_lsn = Lsn{200}}}};
+    snapshot.witnesses.insert_or_assign(name, status);
+    responses[name] = {kConfigured, true, status.start_lsn, status.flush_lsn};
+  };
+  const auto find_end = [&](uint64_t replica_lsn) {
+    return find_reachable_end(Lsn{replica_lsn},
+                              list_sealed_ranges(base, responses, snapshot, kMaxLsn));
+  };
+  set_log("mirror", 500, 600);
+  EXPECT_EQ(find_end(200), Lsn{200});
+  set_log("host-home-0", 0, 0);
+  EXPECT_EQ(find_end(200), Lsn{200});
+  set_log("host-home-0", 300, 500);
+  EXPECT_EQ(find_end(200), Lsn{600});
+  EXPECT_EQ(find_end(199), Lsn{199});
+  EXPECT_EQ(find_reachable_end(Lsn{200}, list_log_ranges(base, snapshot)), Lsn{600});
+}
+
 }  // namespace
 }  // namespace walwitness

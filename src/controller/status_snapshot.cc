@@ -87,6 +87,24 @@ Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseSta
   return is_on_branch ? node.commit_position.lsn : node.flush_position.lsn;
 }
 
+Lsn find_joint_start(const Configuration& configuration, const StatusSnapshot& snapshot,
+                     const std::string& name) {
+  const StreamStatus* own_status = snapshot.find_witness(name);
+  if (!own_status || !find_witness(configuration, name)) return kMaxLsn;
+  std::optional<Lsn> slot_lsn;
+  bool is_skip_covered = false;
+  for (const Member& witness : list_witnesses(configuration)) {
+    const StreamStatus* status = snapshot.find_witness(witness.name);
+    if (!status) return kMaxLsn;
+    is_skip_covered |= status != own_status && status->flush_lsn >= own_status->start_lsn;
+    for (const SlotStatus& entry : status->slots) {
+      if (entry.slot.state == SlotState::kActive)
+        slot_lsn = std::max(slot_lsn, {entry.slot.flush_lsn});
+    }
+  }
+  return is_skip_covered ? slot_lsn.value_or(kMaxLsn) : kMaxLsn;
+}
+
 std::map<std::string, AvailableLog> list_log_ranges(const Configuration& configuration,
                                                     const StatusSnapshot& snapshot) {
   std::map<std::string, AvailableLog> ranges;
@@ -101,7 +119,8 @@ std::map<std::string, AvailableLog> list_log_ranges(const Configuration& configu
     const StreamStatus& witness = **status;
     // The uncommitted log of a previous witness can lie on an abandoned branch.
     const bool is_active = find_witness(configuration, name) != nullptr;
-    ranges[name] = {witness.start_lsn, is_active ? witness.flush_lsn : witness.commit_lsn};
+    ranges[name] = {std::min(witness.start_lsn, find_joint_start(configuration, snapshot, name)),
+                    is_active ? witness.flush_lsn : witness.commit_lsn};
   }
   return ranges;
 }

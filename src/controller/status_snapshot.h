@@ -54,4 +54,10 @@ std::map<std::string, AvailableLog> list_log_ranges(const Configuration& configu
 /// Returns how far a log that ends at `end_lsn` can be extended from `ranges` without a gap.
 Lsn find_reachable_end(Lsn end_lsn, const std::map<std::string, AvailableLog>& ranges);
 
+/// A witness's start_lsn is that of its last skip, but the listed witnesses jointly hold all log
+/// from the most advanced active slot. Returns that position if all have answered and another one
+/// has reached the start_lsn of witness `name`, or else kMaxLsn.
+Lsn find_joint_start(const Configuration& configuration, const StatusSnapshot& snapshot,
+                     const std::string& name);
+
 }  // namespace walwitness
