@@ -27,7 +27,10 @@ void Stream::seal(Seal request, Callback<SealResponse> reply) {
       status = check_claim(metadata_, get_newest_configuration(), request.base, request.term);
     if (!status) return reply(make_error(status.error()));
     // Damaged log that the primary lost would make the end of the log unreachable.
-    const bool is_readable = !log_.find_gap({metadata_.commit_lsn, log_.get_end_lsn()});
+    // Beside another witness, log below start_lsn was skipped or released, and so is committed.
+    const Lsn begin_lsn =
+        std::max(metadata_.commit_lsn, request.base.mirrors.empty() ? Lsn{} : log_.get_start_lsn());
+    const bool is_readable = !log_.find_gap({begin_lsn, log_.get_end_lsn()});
     reply(SealResponse{.incarnation = identity_.incarnation,
                        .is_log_intact = metadata_.is_log_complete && log_.find_head() &&
                                         is_readable && log_.get_end_lsn() >= metadata_.commit_lsn,
