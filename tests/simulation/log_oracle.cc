@@ -104,12 +104,11 @@ void LogOracle::observe_activation(Stream& stream, const StreamRecord& record) {
 void LogOracle::observe_edit(Stream& stream, const StreamRecord& record) {
   const Configuration& configuration = record.active;
   const auto term = states_[&stream].terms.find(configuration.term);
-  if (term == states_[&stream].terms.end() || configuration.term != stream.record.active.term) {
-    return;
-  }
+  if (term == states_[&stream].terms.end()) return;
   TermWitnesses& witnesses = term->second.witnesses;
-  for (const auto& [step, membership] :
-       witnesses.apply_record(cluster_, record, cluster_.get_world().get_time())) {
+  for (const auto& [step, membership] : witnesses.apply_record(
+           cluster_, record, cluster_.get_world().get_time(), stream.is_rolled_back)) {
+    if (configuration.term != stream.record.active.term) continue;
     report_.add_count(fmt::format("total: witnesses {}", step));
     if (membership->is_dropped) check_drop(stream, witnesses, *membership);
     on_edit_(stream, *membership->host);

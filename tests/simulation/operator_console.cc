@@ -1,5 +1,7 @@
 #include "tests/simulation/operator_console.h"
 
+#include <algorithm>
+
 namespace walwitness::simulation {
 namespace {
 
@@ -96,6 +98,8 @@ void OperatorConsole::move_stream(const Stream& stream, const Node& host) {
 }
 
 void OperatorConsole::drain_host(const Node& host) {
+  // A drain takes away the host's vote, and with it the evidence of a rollback that it may hold.
+  if (std::ranges::any_of(cluster_.list_live_streams(), &Stream::is_rolled_back)) return;
   Operator& commands = start_command();
   commands.drain_host(host.get_name(), create_callback<void>("drain " + host.get_name()));
 }

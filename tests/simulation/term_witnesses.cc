@@ -6,7 +6,8 @@ namespace walwitness::simulation {
 
 std::vector<TermWitnesses::Change> TermWitnesses::apply_record(Cluster& cluster,
                                                                const StreamRecord& record,
-                                                               TimePoint time) {
+                                                               TimePoint time,
+                                                               bool is_rolled_back) {
   const Configuration& configuration = record.active;
   std::vector<Change> changes;
   for (const Member& witness : list_witnesses(configuration)) {
@@ -35,7 +36,9 @@ std::vector<TermWitnesses::Change> TermWitnesses::apply_record(Cluster& cluster,
     const uint64_t listed_revision =
         std::max(membership.added_revision, membership.leaving_revision);
     if (is_listed || membership.is_dropped || configuration.revision <= listed_revision ||
-        record.claimed_term < membership.claimed_term) {
+        record.claimed_term < membership.claimed_term ||
+        (record.claimed_term == membership.claimed_term && membership.leaving_revision == 0 &&
+         is_rolled_back)) {
       continue;
     }
     membership.is_dropped = true;

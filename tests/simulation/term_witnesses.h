@@ -37,7 +37,8 @@ class TermWitnesses {
   };
 
   /// Returns what `record`, of this term, changes. A new member gets `time` as its start.
-  std::vector<Change> apply_record(Cluster& cluster, const StreamRecord& record, TimePoint time);
+  std::vector<Change> apply_record(Cluster& cluster, const StreamRecord& record, TimePoint time,
+                                   bool is_rolled_back = false);
 
   /// Returns nullptr if the term never had that member.
   Membership* find_membership(const Node& host, uint64_t added_revision);
