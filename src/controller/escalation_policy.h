@@ -12,8 +12,9 @@ struct ReconfigurationResult {
   uint64_t attempt_id = 0;
   /// Members that were chosen and then failed.
   std::set<std::string> failed_nodes;
-  /// A leaving witness could not be dropped, because of the primary or the remaining witnesses.
-  bool is_removal_blocked = false;
+  /// A leaving witness could not be dropped, because of the primary or the remaining witnesses,
+  /// or a host has promised a later term, whose claim a recovery of the registry may have removed.
+  bool is_change_blocked = false;
   Duration duration{};
   /// One line with the cause, the outcome and the duration of each step.
   std::string summary;

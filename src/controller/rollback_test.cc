@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/cluster_testing.h"
+#include "controller/witness_rules.h"
 
 namespace walwitness {
 namespace {
@@ -134,6 +135,23 @@ TEST_F(RollbackTest, RestartedHostWithdrawsAReportThatOutlastedTheRecovery) {
   start_host("host-west-0");
   world_.run_for(2s);
   EXPECT_FALSE(is_rollback_reported());
+}
+
+TEST_F(RollbackTest, RunningHostWithdrawsAReportWhoseWriteWasDelayed) {
+  world_.run_for(1s);
+  ASSERT_TRUE(registry_.write({kShutdownKeyPrefix + "host-home-0",
+                               encode_record(ShutdownRecord{.rollback_reason = "delayed"})}));
+  EXPECT_TRUE(is_rollback_reported());
+  world_.run_for(11s);
+  EXPECT_FALSE(is_rollback_reported());
+}
+
+TEST_F(RollbackTest, RecoveredRecordIsNewerThanALostEditThatNoNodeHasReceived) {
+  StreamRecord lost = get_record();
+  list_joining_witness(lost, {"host-home-1"}, 1);
+  ASSERT_TRUE(run_command<void>(&Operator::recover_registry, std::set<std::string>{}));
+  EXPECT_TRUE(is_newer(get_active(), lost.active));
+  expect_convergence();
 }
 
 TEST_F(RollbackTest, LostZoneAndLostHostBlockNoClaim) {

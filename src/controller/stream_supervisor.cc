@@ -160,7 +160,7 @@ void StreamSupervisor::review_health(const StoredStream& stream, HostContact hos
 
 bool StreamSupervisor::review_witnesses(const StoredStream& stream) {
   if (!supervision_.may_act) return false;
-  if (witness_policy_.is_removal_stuck() && !reconfiguration_) {
+  if (witness_policy_.is_change_stuck() && !reconfiguration_) {
     start_reconfiguration(stream, {Cause::kUnfinished});
     if (reconfiguration_) return true;
   }

@@ -242,6 +242,41 @@ TEST_F(WitnessChangeTest, RolledBackRegistryCannotHideAMirror) {
   expect_convergence();
 }
 
+TEST(WitnessRevisionTest, LostCountOrDropIsNewerThanADelayedEditAndSettings) {
+  constexpr uint64_t kSettingCount = 100;
+  StreamRecord lost{.active = make_base()};
+  StreamRecord restored = lost;
+  list_joining_witness(lost, {"mirror"}, 1);
+  count_joining_witnesses(lost);
+  list_joining_witness(restored, {"other"}, 2);
+  restored.active.revision += kSettingCount;
+  EXPECT_TRUE(is_newer(lost.active, restored.active));
+
+  restored = lost;
+  mark_leaving_witness(lost, "mirror", 3);
+  drop_leaving_witnesses(lost, "host-home-0");
+  mark_leaving_witness(restored, "host-home-0", 4);
+  restored.active.revision += kSettingCount;
+  EXPECT_TRUE(is_newer(lost.active, restored.active));
+}
+
+TEST_F(WitnessChangeTest, HostThatPromisedALostClaimJoinsInANewTerm) {
+  create_streams();
+  for (const char* name : {"host-home-1", "host-home-2", "host-east-0", "host-west-0"}) {
+    RpcClient client(processes_["operator-home"]->get_loop(), std::string(name) + ":1");
+    bool is_sealed = false;
+    client.call(Seal{get_active(), Term{2}}, 1s,
+                [&](const auto& response) { is_sealed = response.has_value(); });
+    ASSERT_TRUE(wait_until([&] { return is_sealed; }));
+  }
+  ASSERT_TRUE(run_command<void>(&Operator::recover_registry, std::set<std::string>{})) << progress_;
+  EXPECT_EQ(set_witness_count(2).value().mirrors.size(), 0);
+  start_leader();
+  EXPECT_TRUE(wait_until([&] { return list_counted_names().size() == 2; }));
+  EXPECT_GT(get_active().term, Term{2});
+  expect_convergence();
+}
+
 /// The parameter is the number of edits of a move after which it is interrupted.
 class InterruptedMoveTest : public WitnessChangeTest, public testing::WithParamInterface<int> {
  protected:

@@ -22,7 +22,7 @@ void WitnessPolicy::follow_record(const StreamRecord& record, TimePoint now) {
   }
   if (find_witness_in_state(active, WitnessState::kLeaving)) return;
   blocked_time_.reset();
-  is_removal_stuck_ = false;
+  is_change_stuck_ = false;
 }
 
 void WitnessPolicy::restart_observation(const StreamRecord& record, TimePoint now) {
@@ -81,7 +81,7 @@ std::string WitnessPolicy::choose_surplus_witness(const Configuration& active) c
 
 void WitnessPolicy::record_start(const ReconfigurationRequest& request) {
   own_request_ = request.changes_witnesses ? std::optional(request) : std::nullopt;
-  is_removal_stuck_ = false;
+  is_change_stuck_ = false;
 }
 
 void WitnessPolicy::record_result(const ReconfigurationResult& result, TimePoint now) {
@@ -91,9 +91,9 @@ void WitnessPolicy::record_result(const ReconfigurationResult& result, TimePoint
   }
   if (result.configuration) return retry_backoff_.reset();
   retry_backoff_.record_event(now);
-  if (!result.is_removal_blocked) return;
+  if (!result.is_change_blocked) return;
   if (!blocked_time_) blocked_time_ = now;
-  is_removal_stuck_ = now - *blocked_time_ >= 2 * supervision_.times.failure_timeout;
+  is_change_stuck_ = now - *blocked_time_ >= 2 * supervision_.times.failure_timeout;
 }
 
 }  // namespace walwitness

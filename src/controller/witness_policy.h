@@ -30,8 +30,8 @@ class WitnessPolicy {
   /// Call them for each of the controller's reconfigurations.
   void record_start(const ReconfigurationRequest& request);
   void record_result(const ReconfigurationResult& result, TimePoint now);
-  /// True if only a new term is likely to end a leaving witness's membership.
-  bool is_removal_stuck() const { return is_removal_stuck_; }
+  /// True if only a new term is likely to let a witness leave or join.
+  bool is_change_stuck() const { return is_change_stuck_; }
 
  private:
   Decision decide_addition(const Configuration& active, TimePoint now);
@@ -48,7 +48,7 @@ class WitnessPolicy {
   /// Spaces additions that copy log, so that a failing host is not added and removed without end.
   Backoff addition_backoff_;
   std::optional<TimePoint> blocked_time_;
-  bool is_removal_stuck_ = false;
+  bool is_change_stuck_ = false;
 };
 
 }  // namespace walwitness

@@ -8,12 +8,7 @@
 namespace walwitness {
 namespace {
 
-/// Other edits are not polled, and so can raise the revision of a rolled-back record. Nodes and a
-/// recovery must still find the lost configuration newer.
-constexpr uint64_t kSkippedRevisionCount = 1000;
-
 void consume_term(StreamRecord& record, uint64_t claim_id) {
-  record.active.revision += kSkippedRevisionCount;
   ++record.claimed_term.value;
   record.claim_id = claim_id;
 }
@@ -22,7 +17,7 @@ void consume_term(StreamRecord& record, uint64_t claim_id) {
 void store_witnesses(Configuration& active, const std::vector<Member>& witnesses) {
   active.witness = witnesses.front();
   active.mirrors.assign(witnesses.begin() + 1, witnesses.end());
-  ++active.revision;
+  active.revision += kWitnessRevisionStep;
 }
 
 }  // namespace
@@ -124,7 +119,8 @@ void list_joining_witness(StreamRecord& record, Member witness, uint64_t claim_i
   std::erase_if(active.previous_witnesses,
                 [&](const Member& previous) { return previous.name == witness.name; });
   consume_term(record, claim_id);
-  witness.added_revision = ++active.revision;
+  active.revision += kWitnessRevisionStep;
+  witness.added_revision = active.revision;
   witness.state = WitnessState::kJoining;
   active.mirrors.push_back(std::move(witness));
 }

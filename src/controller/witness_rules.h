@@ -5,6 +5,10 @@
 /// The rules by which a term gains and loses witnesses. Performs no I/O.
 namespace walwitness {
 
+/// Each edit of the witnesses raises the revision by this much. A rolled-back record can still
+/// receive settings and one delayed edit, and must then be older than a lost count or drop.
+inline constexpr uint64_t kWitnessRevisionStep = 1001;
+
 /// Returns true if `status` is that of the listed `witness`, and shows it serving the active term.
 bool is_witness_serving(const Configuration& active, const Member& witness,
                         const StreamStatus* status);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/status_snapshot.h"
+#include "controller/witness_rules.h"
 
 namespace walwitness {
 
@@ -141,6 +142,8 @@ Result<StreamRecord> RecordRecovery::build_record() const {
     record.activation_summary = "recovered from the nodes";
   }
   record.active = newest_;
+  // A node can hold other witnesses in the same revision, or can still receive a lost revision.
+  record.active.revision += kSkippedTermCount * kWitnessRevisionStep;
   record.pending.reset();
   record.superseded_claims.clear();
   record.is_deleted = false;

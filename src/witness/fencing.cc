@@ -39,6 +39,8 @@ bool is_synchronized_as(const StreamMetadata& metadata, const Configuration& nex
 bool has_conflicting_witness(const Configuration& left, const Configuration& right) {
   for (const Member& first : list_witnesses(left)) {
     for (const Member& second : list_witnesses(right)) {
+      // A rollback of the registry can undo a joining witness, on which no commit rests.
+      if (second.state == WitnessState::kJoining && is_newer(left, right)) continue;
       if (first.added_revision == second.added_revision &&
           (first.name != second.name || first.incarnation != second.incarnation)) {
         return true;

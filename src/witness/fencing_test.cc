@@ -103,5 +103,17 @@ TEST_F(FencingTest, DecodesOnlyValidMetadataOfKnownVersion) {
             ErrorCode::kUnsupportedVersion);
 }
 
+TEST_F(FencingTest, NewerRevisionReplacesOnlyAJoiningWitnessOfTheSameAddedRevision) {
+  Configuration newest = metadata_.configuration;
+  newest.mirrors = {{"lost", "lost:1", Incarnation{1}, ++newest.revision, WitnessState::kJoining}};
+  Configuration recovered = newest;
+  recovered.mirrors[0].name = "other";
+  EXPECT_FALSE(should_adopt(metadata_, newest, recovered).has_value());
+  ++recovered.revision;
+  EXPECT_TRUE(should_adopt(metadata_, newest, recovered).value_or(false));
+  newest.mirrors[0].state = WitnessState::kCounted;
+  EXPECT_FALSE(should_adopt(metadata_, newest, recovered).has_value());
+}
+
 }  // namespace
 }  // namespace walwitness

@@ -8,6 +8,8 @@ namespace {
 /// Lets the watch deliver a claim that has arrived as a request first.
 constexpr Duration kReviewDelay = std::chrono::milliseconds(100);
 constexpr Duration kRepeatDelay = std::chrono::milliseconds(500);
+/// A report whose write had an unknown outcome can appear after it was found missing.
+constexpr Duration kRecheckInterval = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -16,7 +18,11 @@ RollbackDetector::RollbackDetector(EventLoop& loop, Registry& registry, MarkStor
     : registry_(registry),
       store_(store),
       host_(std::move(host)),
-      review_timer_(loop.create_timer([this] { review_marks(); })) {}
+      review_timer_(loop.create_timer([this] { review_marks(); })),
+      recheck_timer_(loop.create_timer([this] {
+        may_have_report_ = true;
+        schedule_review();
+      })) {}
 
 void RollbackDetector::observe_record(const std::string& stream, const StreamRecord* record) {
   observed_marks_.erase(stream);
@@ -79,6 +85,7 @@ void RollbackDetector::withdraw_report() {
   read_key(kShutdownKeyPrefix + host_, [this](const RegistryEntry& entry) {
     has_logged_report_ = false;
     may_have_report_ = !decode_rollback_reason(entry).empty();
+    recheck_timer_->start(kRecheckInterval);
     if (!may_have_report_) return finish_review({});
     registry_.write(
         {.key = entry.key, .expected_revision = entry.revision},

@@ -35,6 +35,7 @@ class RollbackDetector {
   bool may_have_report_ = true;
   bool has_logged_report_ = false;
   std::unique_ptr<Timer> review_timer_;
+  std::unique_ptr<Timer> recheck_timer_;
   Lifetime lifetime_;
 };
 
