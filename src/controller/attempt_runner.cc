@@ -25,9 +25,8 @@ DatabaseDriver& AttemptRunner::get_driver() const {
 
 template <typename Event, typename... Fields>
 auto AttemptRunner::make_callback(Fields... fields) {
-  return step_lifetime_.guard([=, this](const auto& result) {
-    deliver_event(Event{fields..., result});
-  });
+  return step_lifetime_.guard(
+      [=, this](const auto& result) { deliver_event(Event{fields..., result}); });
 }
 
 void AttemptRunner::deliver_event(AttemptEvent event) {
