@@ -424,6 +424,7 @@ printer.
 | 7 | Up to `bc5f817`: the offloaded connection with the connections, loop and sessions around it, the logic of `src/postgres_module`, certificates and TLS contexts, and the recent changes to `src/{cli,program,metrics}`. Of `src/postgres`, the sessions, the sender, the receiver and the scanner. Of `src/postgres_control`, the node operations, `rejoin` and Patroni's keys |
 | 8 | At `c70a076`, the components below, with their documentation |
 | 9 | From `2594046` to `feed3ea`: the changes to `src/{postgres,postgres_control,registry}`, all of `src/postgres_module`, the journal's write path and the loop, the seal rules and the change of witnesses, the native writer, blocks, admission control, and most of the witness's mirror code. Not the controller's monitors and policies, backfill, the socket scheduler, `src/postgres_agent` or the commands. It compared them with parts of PostgreSQL's `syncrep.c`, `walsender.c`, `slotfuncs.c`, `xlogrecovery.c` and `pg_rewind.c`, etcd's `txn.go` and `quota.go`, and Patroni's `rewind.py` |
+| 10 | The product's changes from `e971143` to `7c0ee50`. It compared the history files with a 2013 version of PostgreSQL's `timeline.c` and Patroni 3.0.2's `parse_history`, and the archiver's order with an excerpt of `pgarch.c`. It found no lost commit or wrong answer. f0e2f6a and 526ebc5 change safety rules and add no test |
 
 | Component | Read |
 |---|---|

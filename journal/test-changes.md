@@ -29,6 +29,8 @@ That of e72df29 read the changed unit tests, integration tests and native oracle
 | e72df29 | 1a4a25a, the oracles with two witnesses | As strict with one witness. With two, durability and acknowledgement need any listed witness, as promised, and a drop, an uncounted witness and a mirror's reader have new checks |
 | e72df29 | 577ed9d, the progress check | Stricter: a write must be acknowledged under the full load, which no longer stops after 30 s |
 | e72df29 | Damage and rollbacks with two witnesses | **Narrower,** as the guarantees are. The next damage waits until the damaged witness is dropped or acknowledges again, and a rollback waits for a majority's mark of the last add or removal |
+| 7c0ee50 | 4734b91, a rolled-back record that lacks a witness | As strict. The exception needs a rollback, the join's own claim and a witness that never began to leave, so it covers no real drop |
+| 7c0ee50 | 4734b91, no drain while a stream is rolled back | **Narrower,** and the runbook prescribed that order. The guarantees now name the limit, and the runbook drains a running host after the recovery |
 
 ## The promise check
 
@@ -108,6 +110,7 @@ average of up to 115.
 | e72df29 | 7295ed7, tests that needed a move's new term | As strict. They pass `--new-term`, or assert the new host and an unchanged term |
 | e72df29 | b433e4d, `FindsAGapAboveTheMostAdvancedSlot` | Follows the new behavior: one gap is tolerated, and a second skip is still found within 2 s |
 | e72df29 | 2955dcd, `TermContinuesIfStalledDiskRecoversBeforeItsReplacement` | Waits 10 s instead of 4 s for the disk. Correct: the old set-up still had a blocked write, which now moves the stream. The assertion is unchanged |
+| 7c0ee50 | 65c6dda, `WaitsLongerForAPrimaryThatReachesAnotherZone` is split | The same limits, but **narrower:** neither test has a lasting partition after a short one |
 
 ## Limits, TLS and status
 
