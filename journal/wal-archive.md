@@ -91,3 +91,12 @@ And the archiver takes history files first: at 8 s per file, ten promotions stop
 | Hold the files while four segments wait | Under a lasting backlog they are never archived, so `latest` ends at the old timeline |
 | Always one file per round | A fast archive needs seven rounds for each promotion |
 | Seven at a time; from four waiting segments on, one at a time and behind the segments below their fork | Chosen. `archived_lsn` stays at the fork until all are archived |
+
+The next check found the opposite fault. With 4 s per file, segments of the new timeline reached the archive
+before six of the skipped IDs' files, although those were queued: the archiver sorts history files first only within
+one scan. A recovery to `latest` at that moment ended at the fork, with 8,937 of about 15,300 rows and no error. So the
+promotion now queues the files of its own fork before the archiver starts, and the rule above covers only those of earlier
+forks. Each promotion therefore delays the segments by eight archive calls.
+
+Not fixed: what a predecessor left unarchived, segment or history file, and a file that was deferred after a failure, can
+still follow the new primary's first segments. `archived_lsn` shows how far a recovery gets.

@@ -18,7 +18,7 @@ namespace {
 constexpr int kMaxEagerRetryCount = 3;
 /// The archiver takes history files first, so those of skipped IDs would starve the segments of a
 /// slow archive. From this many waiting segments on, they are queued one at a time, and only
-/// after the segments below their fork.
+/// after the segments below their fork. A promotion has already queued those of its own fork.
 constexpr size_t kMaxSegmentBacklog = 4;
 /// Bounds the files and the timelines that one round reads from the archive.
 constexpr size_t kMaxReadCount = 8;
@@ -34,6 +34,10 @@ struct Marker {
   std::string state;
   int round_count = 0;
 };
+
+std::string format_marker_name(const std::string& file, TimelineId timeline, const Marker& marker) {
+  return fmt::format("{}.walwitness_{:08X}_{}{}", file, timeline, marker.state, marker.round_count);
+}
 
 class ArchivePlanner {
  public:
@@ -79,8 +83,7 @@ class ArchivePlanner {
     return get_segment_file_name(timeline, begin_lsn, segment_bytes);
   }
   std::string get_marker_name(const std::string& file, const Marker& marker) const {
-    return fmt::format("{}.walwitness_{}_{}{}", file, own_prefix_, marker.state,
-                       marker.round_count);
+    return format_marker_name(file, metadata_.timeline, marker);
   }
 
   void finish_report() {
@@ -255,8 +258,7 @@ class ArchivePlanner {
     planned_files_.insert(file);
     if (markers_.contains(file)) return advance_file(file);
     if (listing_.wal_files.contains(file)) {
-      plan_.commands.push_back(fmt::format("rm -f {0}.done; : > {0}.ready", file));
-      set_marker(file, {std::string(kQueued)});
+      plan_.commands.push_back(make_queue_command(file, metadata_.timeline));
     }
     return false;
   }
@@ -405,6 +407,11 @@ std::vector<std::string> plan_archive_reads(const ArchivePlan& plan, TimelineId 
 ArchivePlan plan_archiving(const NodeState& primary, const ArchiveListing& listing,
                            const ArchiveState& archive, uint64_t max_queued_bytes) {
   return ArchivePlanner(primary, listing, archive).make_plan(max_queued_bytes);
+}
+
+std::string make_queue_command(const std::string& file, TimelineId timeline) {
+  return fmt::format("rm -f {0}.done; : > {0}.ready; : > {1}", file,
+                     format_marker_name(file, timeline, {std::string(kQueued)}));
 }
 
 Lsn get_fork_segment_start(const ClusterMetadata& metadata) {

@@ -53,6 +53,10 @@ std::vector<std::string> plan_archive_reads(const ArchivePlan& plan, TimelineId 
                                             const std::string& restore_command,
                                             const std::string& temporary_path);
 
+/// Returns a shell command for pg_wal/archive_status that queues `file` for the archiver of the
+/// primary of `timeline`.
+std::string make_queue_command(const std::string& file, TimelineId timeline);
+
 /// Returns the start of the first segment of metadata.timeline.
 Lsn get_fork_segment_start(const ClusterMetadata& metadata);
 

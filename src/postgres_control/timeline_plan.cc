@@ -1,6 +1,7 @@
 #include "postgres_control/timeline_plan.h"
 
 #include "io/base64.h"
+#include "postgres_control/archive_plan.h"
 #include "postgres_control/server_program.h"
 #include "postgres_control/timeline_reservation.h"
 
@@ -15,6 +16,12 @@ Statements plan_timeline_skip(const Configuration& configuration, const NodeStat
   std::vector<std::string> commands;
   for (TimelineId id = metadata.timeline + 1; id < reserved_timeline; ++id) {
     commands.push_back(make_history_file_command(id, content));
+    if (!state.has_archive) continue;
+    // A recovery finds the new timeline only through these files. The archiver sorts history files
+    // first, but only within one scan, so they must be queued before it starts.
+    const std::string name = get_history_file_name(id);
+    commands.back() += fmt::format("; test -e {0}.ready || test -e {0}.done || {{ {1}; }}", name,
+                                   make_queue_command(name, reserved_timeline));
   }
   return {make_program_statement("cd pg_wal/archive_status && sh -e", commands)};
 }

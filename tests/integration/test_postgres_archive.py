@@ -247,6 +247,19 @@ def test_promotion_avoids_the_timelines_of_restored_copies(start_archive, on_dup
     assert lab.get_stream()["archive_problem"] == ""
 
 
+def test_history_files_reach_a_slow_archive_before_the_new_timeline(start_archive):
+    lab, archive = start_archive()
+    archive.wait_until_complete()
+    order_path = archive.server.directory / "order"
+    (command,) = lab.query(HOME_NODE, "SHOW archive_command")
+    archive.alter_nodes("archive_command", f"sleep 0.5; {command} && echo %f >> {order_path}")
+    fail_primary(lab)
+    segment = archive.write_segments(5)
+    wait_until((archive.directory / segment).exists, f"{segment} is archived")
+    assert order_path.read_text().split()[:8] == [f"{index:08X}.history" for index in range(2, 10)]
+    assert archive.recover_row_count() == archive.row_count
+
+
 def test_readable_archive_reveals_any_number_of_foreign_timelines(start_archive):
     lab, archive = start_archive()
     archive.wait_until_complete()
