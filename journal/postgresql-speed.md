@@ -171,10 +171,38 @@ p50 in ms of single trials of 2 s, with at most 3% steal time:
 | 6 lanes | 1.09 | 1.99 | 8.07 | |
 | 3 lanes, no polling | 1.48 | 3.46 | 8.47 | |
 
-**The target is missed, and the limit is not shown.** Four times 58,000 is about what the primaries reach with no standby
+**The target is missed.** Four times 58,000 is about what the primaries reach with no standby
 on 27 of the 32 cores, so one machine cannot show it. But that does not explain the log host's rise at 80,000. There its
 lanes use 30% of a core each, against 70% at 40,000, and flushes fall from 7,100/s to 1,500/s. So they wait, either for a
 CPU between a lane and its writer thread, or for the disk. We guessed that polling yields the CPU for too long, and that
-three lanes are too few; both were wrong. The threads' run-queue times would decide it, and were not read.
+three lanes are too few; both were wrong.
 
 The serial writer had 1.04 and 1.03 times `pg_receivewal`'s commits/s in two runs of 9 s, and 0.94 and 1.13 times its p99.
+A later run of 12 s gave 1.08 times the commits/s and 0.91 times the p99, with no change aimed at it.
+
+### The lanes wait for a CPU
+
+We then read each thread's `schedstat`. Single trials of 2 s at 80,000 commits/s, primaries on tmpfs:
+
+| Standby | p50 / p99 (ms) | A lane runs / is queued | Machine busy | Steal |
+|---|---|---|---|---|
+| None | 0.51 / 7.6 | | 64% | 8.8% |
+| `pg_receivewal` | 8.29 / 183 | | 78% | 5.2% |
+| The same at nice -15 | 4.68 / 189 | | 75% | 3.3% |
+| The same, each in its own autogroup | 5.36 / 145 | | 78% | 3.8% |
+| The same on 6 reserved cores | 12.68 / 159 | | 83% | 10.1% |
+| Log host | 6.37 / 34 | 28% / 68% | 66% | 0.7% |
+| The same at nice -15 | 8.06 / 89 | 29% / 66% | 70% | 3.1% |
+| The same in its own autogroup | 8.39 / 87 | 30% / 64% | 72% | 3.6% |
+| The same on 6 reserved cores | 2.05 / 15 | 100% / 0% | 79% | 0.6% |
+
+The lanes spend two thirds of their time in the run queue, among 640 backends. The disk is not the limit: a write took
+0.09 ms and a flush 0.06 ms. We guessed that a higher priority would help, and then that sharing an autogroup with pgbench
+hurt; neither did anything. Reserved cores end the wait. With them, 120,000 commits/s had a p50 of 56 ms on a machine that
+was 87% busy, while the lanes still did not wait. `pg_receivewal` had 1.98 ms at 40,000, so the target is about 160,000, which
+this machine's remaining cores probably cannot offer to any synchronous standby. That is inferred: we did not run a standby
+that acknowledges without writing, nor a log host on its own machine.
+
+Trials with the autogroup at nice -20 decide nothing, because a test run kept all cores busy. At 80,000 the log host's p50 was
+448 ms against 851 ms without it, 387 against 1,032 ms with no polling, and 28 ms on 4 cores that the primaries did not use.
+`pg_receivewal` had 23 ms: on a saturated machine, 40 processes get more CPU time than four threads.
