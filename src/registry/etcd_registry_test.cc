@@ -181,6 +181,7 @@ TEST_F(EtcdTest, BatchesReplacementsThatSucceedOrConflictIndependently) {
   start_cluster(1);
   constexpr size_t kKeyCount = 300;
   std::vector<RegistryWrite> writes;
+  writes.reserve(kKeyCount);
   for (size_t index = 0; index < kKeyCount; ++index) {
     writes.push_back({fmt::format("w/{:03}", index), "old"});
   }
