@@ -66,6 +66,21 @@ TEST_F(ReplicaRemovalTest, RemainingReplicaDoesNotBreakBeforeTheEdit) {
   expect_failover_to_west();
 }
 
+TEST_F(ReplicaRemovalTest, DelayedEditKeepsTheOnlyReplicaOfARolledBackRecord) {
+  ASSERT_TRUE(
+      run_command<Configuration>(&Operator::remove_replica, ReplicaRequest{"s0", "s0-west"}));
+  const simulation::RegistryServer::Image image = world_.get_registry_server().copy_image();
+  ASSERT_TRUE(run_command<Configuration>(&Operator::add_replica, ReplicaRequest{"s0", "s0-west"}));
+  start_removal();
+  // No host reports the rollback.
+  for (const char* host : {"host-home-0", "host-home-1", "host-east-0", "host-west-0"}) {
+    world_.get_registry_server().set_partitioned(get_machine(host), true);
+  }
+  world_.get_registry_server().restore_image(image);
+  EXPECT_FALSE(finish_removal());
+  EXPECT_EQ(get_active().replicas.size(), 1);
+}
+
 TEST_F(ReplicaRemovalTest, RemainingReplicaDoesNotBreakAfterAWitnessRestart) {
   start_removal();
   get_node("west").crash();

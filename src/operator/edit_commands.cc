@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "operator/commands.h"
 #include "operator/release_check.h"
 #include "protocol/failover_policy.h"
@@ -167,7 +168,8 @@ class RemoveReplicaCommand final : public RequestCommand<ReplicaRequest> {
                                replica, name_)});
     }
     auto remove_replica = [checked, replica](Configuration& active) -> Result<bool> {
-      if (is_newer(active, checked)) {
+      // After a rollback of the registry, the record can also be older or a fork.
+      if (encode_struct(active) != encode_struct(checked)) {
         return make_error(ErrorCode::kConflict, "the configuration changed");
       }
       std::erase_if(active.replicas, [&](const Member& member) { return member.name == replica; });
