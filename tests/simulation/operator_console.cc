@@ -97,9 +97,12 @@ void OperatorConsole::move_stream(const Stream& stream, const Node& host) {
       create_callback<Configuration>(fmt::format("move {} {}", stream.name, host.get_name())));
 }
 
+bool OperatorConsole::may_change_votes() const {
+  return std::ranges::none_of(cluster_.list_live_streams(), &Stream::is_rolled_back);
+}
+
 void OperatorConsole::drain_host(const Node& host) {
-  // A drain takes away the host's vote, and with it the evidence of a rollback that it may hold.
-  if (std::ranges::any_of(cluster_.list_live_streams(), &Stream::is_rolled_back)) return;
+  if (!may_change_votes()) return;
   Operator& commands = start_command();
   commands.drain_host(host.get_name(), create_callback<void>("drain " + host.get_name()));
 }
@@ -164,6 +167,7 @@ void OperatorConsole::cancel_commands() {
 }
 
 void OperatorConsole::cancel_drains() {
+  if (!may_change_votes()) return;
   RegistryServer& registry = cluster_.get_world().get_registry_server();
   for (const RegistryEntry& entry : registry.read(kDrainKeyPrefix, Registry::Match::kPrefix)) {
     std::ignore = registry.write({.key = entry.key});

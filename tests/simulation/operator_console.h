@@ -36,6 +36,8 @@ class OperatorConsole {
   void cancel_drains();
 
  private:
+  /// False during a rollback of the registry, whose detection rests on the restored votes.
+  bool may_change_votes() const;
   /// Returns the Operator of a new process. The process ends when `create_callback` is invoked.
   Operator& start_command();
   template <typename T>
