@@ -180,6 +180,32 @@ passed on 442746e with the fixes.
 c8cc594 adds changes to backfill and to the primary's admission of writes, which only the second row covers. The four runs before
 failed 1 to 4 seeds each, so one clean million does not show that no such defect is left.
 
+## Two witnesses
+
+All runs used `--two-witnesses`. **No million has passed on one commit.**
+
+| Commit | Seeds | Count | Failed |
+|---|---|---|---|
+| 9fe508a | From 1, in batches that a time limit could cut short | At most 128,000 | 6 |
+| 9fe508a with drafts of the next table's first five fixes | 1 to 384,000, except 84,001 to 96,000, whose batch timed out | 372,000 | 3 |
+| 7c0ee50 | 64 ranges that start at 1, 100,001 and so on | 1,098,000 | 2 |
+
+The drafts answered an earlier run whose list of failures was lost. We found seeds for some of them again.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 63379, 89074 | A node held a later revision than the recovered record, so every attempt suspected another rollback | The recovery skips revisions |
+| 7018 | A report of the rollback outlasted the recovery | A host reads its report every 10 s, and withdraws it |
+| 72595, 79289 | `promote --trust-disk` found no host with space for the backlog | It defers the backlog, as a failover does |
+| 81998 | A witness whose log started above its `commit_lsn` was sealed as damaged | Log below its start does not count. The seed passes with only this change; no unit test reaches that state |
+| Not found again | Both witnesses had skipped, so no replica appeared promotable; a lost count or drop was overtaken; a lost joining witness conflicted with the recovered one | See 64058cc and 7c0ee50. Each has a test that fails without it |
+| 139458, 204604 | **A wrong answer.** A deposed primary adopted a history that had pruned its term, took "not comparable" for a divergence at 0, and told clients that committed writes were not executed. It does not depend on two witnesses | It resyncs, and reports an unknown outcome |
+| 350393 | The only free host had promised a claim that a rollback lost, and refused to join for ever | A change that stays refused takes a new term |
+| 4302070 | A delayed `replica remove` was applied to a restored record that lacked the substitute, and left no replica | It requires the configuration that was checked |
+| 1119909 | **Two primaries and lost commits.** The restored registry had one of two hosts drained. The other and the primary, which alone knew the lost terms, were down, and the controller rightly waited. The simulated operator then canceled the drain, which gave half of the votes to the host that knew nothing | None in the product. It is the documented limit of the detection, which now names this case. The simulator changes no drain until the recovery. A poll before the cancellation would not be enough, because a new host gets a vote too |
+
+The last two changes came after the third run. Their seeds pass, and no large run followed.
+
 ## Mutations
 
 Two of the 19 mutations passed 6,000 seeds at first: the witness's incarnation check and the watermark.
