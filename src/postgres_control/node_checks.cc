@@ -26,7 +26,8 @@ class NodeChecker {
   Status check_node(const Member& node, const NodeState& primary) {
     RETURN_IF_ERROR(check_privileges(node));
     ASSIGN_OR_RETURN(const NodeState state, client_.read_state(configuration_, node));
-    check_role(node, state, primary);
+    ASSIGN_OR_RETURN(const std::string server_id, read_server_id(node));
+    check_role(node, server_id, state, primary);
     check_second_name(node, state);
     check_ssl_mode(node, state);
     ASSIGN_OR_RETURN(const PqResult result,
@@ -45,9 +46,9 @@ class NodeChecker {
 
   /// Lets check_node detect a second name for `standby`.
   void record_standby(const Member& standby) {
-    const Result<NodeState> state = client_.read_state(configuration_, standby);
-    if (!state) return unreachable_standbys_.push_back(standby.name);
-    incarnations_.insert(state->incarnation);
+    const Result<std::string> server_id = read_server_id(standby);
+    if (!server_id) return unreachable_standbys_.push_back(standby.name);
+    server_ids_.insert(*server_id);
   }
 
   void add_problem(const Member& node, std::string_view problem) {
@@ -56,6 +57,15 @@ class NodeChecker {
   std::vector<std::string>& get_problems() { return problems_; }
 
  private:
+  /// Two servers can start in the same microsecond, so the ID includes the postmaster's PID.
+  Result<std::string> read_server_id(const Member& node) {
+    const std::string query =
+        "SELECT extract(epoch FROM pg_postmaster_start_time()) || ' ' || "
+        "split_part(pg_read_file('postmaster.pid'), chr(10), 1)";
+    ASSIGN_OR_RETURN(const PqResult result, client_.run_query(configuration_, node, query));
+    return std::string(result.get_text(0, 0));
+  }
+
   Status check_privileges(const Member& node) {
     const std::string user = get_setting(configuration_, kReplicationUserSetting);
     const std::string query = fmt::format(
@@ -77,7 +87,8 @@ class NodeChecker {
     return {};
   }
 
-  void check_role(const Member& node, const NodeState& state, const NodeState& primary) {
+  void check_role(const Member& node, const std::string& server_id, const NodeState& state,
+                  const NodeState& primary) {
     if (node.name == configuration_.primary.name) {
       if (state.is_in_recovery) add_problem(node, "it is a standby; pass the primary as --primary");
     } else if (state.metadata.system_id != primary.metadata.system_id) {
@@ -88,7 +99,7 @@ class NodeChecker {
       add_problem(node, "it is not a standby; create it with pg_basebackup --write-recovery-conf");
     } else if (state.end_lsn > find_timeline_divergence(state.metadata, primary.metadata)) {
       add_problem(node, "its history has left the primary's; run pg_rewind or pg_basebackup");
-    } else if (!incarnations_.insert(state.incarnation).second) {
+    } else if (!server_ids_.insert(server_id).second) {
       add_problem(node, "its address leads to the same server as another standby's");
     }
     if (configuration_.term == Term{} && state.promised_term != Term{}) {
@@ -145,7 +156,7 @@ class NodeChecker {
   ClusterClient& client_;
   const Configuration& configuration_;
   const AttachOptions& options_;
-  std::set<Incarnation> incarnations_;
+  std::set<std::string> server_ids_;
   std::vector<std::string> unreachable_standbys_;
   std::vector<std::string> problems_;
 };
