@@ -33,6 +33,9 @@ class SlotTracker {
   /// Returns the first position that each slot needs, unless none of them meets a gap.
   std::vector<Lsn> list_needed_lsns() const;
   ReadPriority get_read_priority(const LogCursor& reader, uint64_t cap_bytes) const;
+  /// For a read by another witness or by the adapter. Every replica can be waiting at the gap that
+  /// such a read fills.
+  ReadPriority get_copy_priority(Lsn begin_lsn, uint64_t cap_bytes) const;
   bool has_slot_advanced(uint64_t min_bytes) const;
 
   /// Returns the first position that a slot can need whose pin has not reached this mirror yet.
@@ -47,6 +50,8 @@ class SlotTracker {
 
  private:
   Lsn get_needed_lsn(const Slot& slot) const;
+  /// For log that the most advanced replica lacks.
+  ReadPriority get_awaited_priority(Lsn begin_lsn, uint64_t cap_bytes) const;
 
   StreamContext context_;
   SlotTable& slot_table_;
