@@ -2,13 +2,18 @@
 
 #include <algorithm>
 
-#include "registry/mark_rules.h"
-
 namespace walwitness::simulation {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(200);
 constexpr double kImageProbability = 0.05;
+
+/// Equals find_first_not_of, which takes 4% of the simulator's CPU time on preallocated files.
+size_t find_nonzero_byte(std::string_view content, size_t offset) {
+  static constexpr char kZeros[512] = {};
+  while (content.substr(offset).starts_with({kZeros, sizeof(kZeros)})) offset += sizeof(kZeros);
+  return content.find_first_not_of('\0', offset);
+}
 
 }  // namespace
 
@@ -52,7 +57,7 @@ void DamageInjector::flip_bit(Node& node, Duration duration) {
   for (const std::string& path : disk.list_files()) {
     const std::string content = disk.read_file(path);
     for (int attempt = 0; attempt < 20 && !content.empty(); ++attempt) {
-      const size_t offset = content.find_first_not_of('\0', random.draw_below(content.size()));
+      const size_t offset = find_nonzero_byte(content, random.draw_below(content.size()));
       if (offset == std::string::npos) continue;
       offsets.emplace_back(path, std::min(content.size() - 1, offset + random.draw_below(200)));
     }
@@ -147,7 +152,8 @@ void DamageInjector::copy_registry() {
 
 /// Excludes the two cases of docs/guarantees.md: a term that no log host has stored needs a manual
 /// repair, and a mark that only half of the votes have stored can be missed by the other half.
-bool DamageInjector::is_rollback_covered(const RegistryServer::Image& image) const {
+std::optional<RollbackVotes> DamageInjector::find_rollback_votes(
+    const RegistryServer::Image& image) const {
   std::vector<Voter> voters;
   for (const Node* host : cluster_.list_nodes(NodeType::kWitness)) {
     const auto has_key = [&](const std::string& prefix) {
@@ -158,16 +164,19 @@ bool DamageInjector::is_rollback_covered(const RegistryServer::Image& image) con
     voters.push_back(
         {host->get_name(), "", std::to_string(host->zone_index), has_key(kDrainKeyPrefix)});
   }
-  return std::ranges::all_of(cluster_.list_live_streams(), [&](Stream* stream) {
+  std::vector<std::set<std::string>> marking_hosts;
+  for (Stream* stream : cluster_.list_live_streams()) {
     const Term term = stream->record.active.term;
+    if (stream->served_term != term) return std::nullopt;
     Term marked_term = term;
     for (const Term consumed_term : stream->consumed_terms) {
       if (consumed_term > term && stream->marking_hosts.contains(consumed_term))
         marked_term = consumed_term;
     }
-    return stream->served_term == term &&
-           count_votes(voters, stream->marking_hosts[marked_term]) == VoteShare::kMajority;
-  });
+    marking_hosts.push_back(stream->marking_hosts[marked_term]);
+  }
+  RollbackVotes votes(std::move(voters), std::move(marking_hosts));
+  return votes.is_detectable() ? std::optional(std::move(votes)) : std::nullopt;
 }
 
 void DamageInjector::roll_back_registry(Duration duration) {
@@ -176,7 +185,9 @@ void DamageInjector::roll_back_registry(Duration duration) {
     return;
   }
   const RegistryServer::Image image = world_.get_random().draw_element(registry_images_);
-  if (!is_rollback_covered(image)) return;
+  std::optional<RollbackVotes> votes = find_rollback_votes(image);
+  if (!votes) return;
+  console_.set_rollback_votes(std::move(*votes));
   registry_images_.clear();
   cluster_.get_report().add_trace("damage: registry rollback to revision={}", image.revision);
   cluster_.get_report().add_count("damage: registry rollback");

@@ -42,7 +42,8 @@ class DamageInjector {
   void poll_cluster();
   bool is_repaired();
   bool are_streams_active() const;
-  bool is_rollback_covered(const RegistryServer::Image& image) const;
+  /// Returns nothing if the guarantees do not cover a rollback to `image`.
+  std::optional<RollbackVotes> find_rollback_votes(const RegistryServer::Image& image) const;
 
   Cluster& cluster_;
   World& world_;

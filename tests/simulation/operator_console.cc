@@ -97,12 +97,20 @@ void OperatorConsole::move_stream(const Stream& stream, const Node& host) {
       create_callback<Configuration>(fmt::format("move {} {}", stream.name, host.get_name())));
 }
 
-bool OperatorConsole::may_change_votes() const {
-  return std::ranges::none_of(cluster_.list_live_streams(), &Stream::is_rolled_back);
+bool OperatorConsole::admit_vote_change(const std::string& host, bool is_draining) {
+  if (std::ranges::none_of(cluster_.list_live_streams(), &Stream::is_rolled_back)) return true;
+  const bool is_reported = std::ranges::any_of(
+      cluster_.get_world().get_registry_server().read("", Registry::Match::kPrefix),
+      [](const RegistryEntry& entry) { return !decode_rollback_reason(entry).empty(); });
+  const bool is_admitted = is_reported || rollback_votes_->admit_change(host, is_draining);
+  cluster_.get_report().add_count(
+      fmt::format("rollback: {} {} {} the report", is_draining ? "drain" : "drain cancellation",
+                  is_admitted ? "admitted" : "omitted", is_reported ? "after" : "before"));
+  return is_admitted;
 }
 
 void OperatorConsole::drain_host(const Node& host) {
-  if (!may_change_votes()) return;
+  if (!admit_vote_change(host.get_name(), /*is_draining=*/true)) return;
   Operator& commands = start_command();
   commands.drain_host(host.get_name(), create_callback<void>("drain " + host.get_name()));
 }
@@ -167,9 +175,10 @@ void OperatorConsole::cancel_commands() {
 }
 
 void OperatorConsole::cancel_drains() {
-  if (!may_change_votes()) return;
   RegistryServer& registry = cluster_.get_world().get_registry_server();
   for (const RegistryEntry& entry : registry.read(kDrainKeyPrefix, Registry::Match::kPrefix)) {
+    if (!admit_vote_change(entry.key.substr(kDrainKeyPrefix.size()), /*is_draining=*/false))
+      continue;
     std::ignore = registry.write({.key = entry.key});
   }
 }

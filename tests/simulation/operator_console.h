@@ -2,6 +2,7 @@
 
 #include "operator/operations.h"
 #include "tests/simulation/cluster.h"
+#include "tests/simulation/rollback_votes.h"
 
 namespace walwitness::simulation {
 
@@ -34,10 +35,12 @@ class OperatorConsole {
   void cancel_commands();
   /// Makes all hosts available for placement.
   void cancel_drains();
+  /// Limits drains and their cancellation until the rollback is reported or recovered.
+  void set_rollback_votes(RollbackVotes votes) { rollback_votes_ = std::move(votes); }
 
  private:
-  /// False during a rollback of the registry, whose detection rests on the restored votes.
-  bool may_change_votes() const;
+  /// Returns false if a drain of `host`, or its cancellation, could hide a current rollback.
+  bool admit_vote_change(const std::string& host, bool is_draining);
   /// Returns the Operator of a new process. The process ends when `create_callback` is invoked.
   Operator& start_command();
   template <typename T>
@@ -52,6 +55,8 @@ class OperatorConsole {
   std::vector<Process*> processes_;
   /// The latest `stream create` command, by stream name.
   std::map<std::string, Process*> creation_processes_;
+  /// Of the latest rollback.
+  std::optional<RollbackVotes> rollback_votes_;
 };
 
 }  // namespace walwitness::simulation
