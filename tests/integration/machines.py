@@ -33,6 +33,17 @@ read -r _
 
 SYSTEMCTL_SCRIPT = """#!/bin/bash
 unit=${!#}
+if [[ $1 == enable ]]; then
+  [[ $unit == *.path ]] || unit+=.service
+  links=/etc/systemd/system/multi-user.target.wants
+  mkdir -p $links && ln -sf "/usr/lib/systemd/system/${unit/@*./@.}" "$links/$unit"
+fi
+if [[ $1 =~ ^(stop|restart)$ && -e /run/$unit.pid ]]; then
+  pid=$(<"/run/$unit.pid")
+  rm "/run/$unit.pid"
+  kill "$pid"
+  while [[ -e /proc/$pid/exe ]]; do sleep 0.05; done
+fi
 [[ $1 == *restart ]] || exit 0
 if [[ $unit =~ @(.*)[.]path ]]; then
   cluster=${BASH_REMATCH[1]}
@@ -41,6 +52,7 @@ if [[ $unit =~ @(.*)[.]path ]]; then
     pg_ctlcluster "$cluster" start
     rm "/run/postgresql/$cluster.start"
   done </dev/null >>"/run/$unit.log" 2>&1 &
+  echo $! >"/run/$unit.pid"
   exit
 fi
 text=$(cat {/usr,}/lib/systemd/system/"${unit/@*/@}".service \
@@ -52,6 +64,7 @@ cd /
 setsid setpriv --reuid="$user" --regid="$user" --init-groups env -i PATH="$PATH" \
   $(get_values Environment) $(cat /dev/null $(get_values EnvironmentFile) | grep '^[A-Z]') \
   sh -c "exec $(get_values ExecStart | head -n 1)" </dev/null >>"/run/$unit.log" 2>&1 &
+echo $! >"/run/$unit.pid"
 """
 
 

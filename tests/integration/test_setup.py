@@ -66,6 +66,10 @@ def test_documented_commands_protect_a_cluster_and_a_second_one(machines, tmp_pa
 
         return wait_until(check_stream, f"{stream} has a primary and two standbys")
 
+    def list_agent_ports(node):
+        listeners = machines.run_script(node, "ss -Hltnp")
+        return sorted(map(int, re.findall(r':(\d+) .*"walwitness"', listeners)))
+
     def hash_host_files():
         script = "find /etc/walwitness /etc/systemd -type f | sort | xargs sha256sum"
         return [machines.run_script(host, script) for host in HOSTS]
@@ -86,9 +90,21 @@ def test_documented_commands_protect_a_cluster_and_a_second_one(machines, tmp_pa
 
     create_cluster(machines, "second", 5433)
     second_script = cluster_script.replace("ledger", "cards").replace("5432", "5433")
+    node_command = second_script.splitlines()[0]
+    with pytest.raises(CommandError, match="HTTP port 8008 is in use.*--http-port.*walwitness"):
+        run_admin(node_command)
+    machines.run_script("db1", "test ! -e /etc/walwitness-agent/cards.toml")
+    run_admin(f"{node_command} --http-port 8010")
+    assert list_agent_ports("db1") == [8008, 8010]
     second_script = re.sub(r"(?m)^walwitness-setup .*$", r"\g<0> --http-port 8009", second_script)
     assert "stream cards is protected" in run_admin(second_script)
     assert hash_host_files() == host_hashes
+    run_admin(node_command)
+    assert list_agent_ports("db1") == [8008, 8009]
+
+    machines.run_script("db1", "sed -i s,15/second,14/second, /etc/walwitness-agent/cards.toml")
+    with pytest.raises(CommandError, match="cards.toml has data_directory=.*/14/second, but"):
+        run_admin(node_command)
 
     login = "set -a; . /etc/walwitness-agent/cards.env; runuser -u postgres -- psql -w -c SELECT "
     machines.run_script("db2", login + "-h db1 -p 5433")
@@ -97,3 +113,9 @@ def test_documented_commands_protect_a_cluster_and_a_second_one(machines, tmp_pa
     host_login = login + "'host=machine1 port=7432 replication=true user=ledger'"
     with pytest.raises(CommandError, match="does not permit reading stream ledger"):
         machines.run_script("db2", host_login)
+
+    list_links = "find /etc/systemd/system -type l -name 'wal*'"
+    for name in ("machine1", "db1"):
+        assert machines.run_script(name, list_links)
+        machines.run_script(name, f"sh {REPOSITORY_DIRECTORY}/packaging/debian/postrm purge")
+        assert not machines.run_script(name, list_links)
