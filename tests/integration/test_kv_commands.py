@@ -203,6 +203,15 @@ def test_client_library_can_name_its_connection(lab, primary):
         assert [reply.split()[0] for reply in replies] == [b"+OK", b"+OK", b"-ERR"]
 
 
+def test_handshake_of_redis_py_8(lab, primary):
+    """That client ignores an error reply to MAINT_NOTIFICATIONS."""
+    commands = ["HELLO 3", "CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type internal-ip"]
+    commands += ["CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 8.1.0", "GET key"]
+    replies = exchange_commands(lab, HOME_NODE, *commands)
+    expected = rb"(?s)%7\r\n.*proto\r\n:3\r\n.*\*0\r\n-ERR [^\r]*\r\n\+OK\r\n\+OK\r\n_\r\n"
+    assert re.fullmatch(expected, replies)
+
+
 def test_redis_cli_with_resp3(lab):
     for name, role in ((HOME_NODE, "master"), (EAST_NODE, "replica")):
         hello = json.loads(run_redis_tool(lab, "redis-cli", name, "-3", "--json", "HELLO"))
