@@ -71,13 +71,19 @@ TEST_F(ReplicaRemovalTest, DelayedEditKeepsTheOnlyReplicaOfARolledBackRecord) {
       run_command<Configuration>(&Operator::remove_replica, ReplicaRequest{"s0", "s0-west"}));
   const simulation::RegistryServer::Image image = world_.get_registry_server().copy_image();
   ASSERT_TRUE(run_command<Configuration>(&Operator::add_replica, ReplicaRequest{"s0", "s0-west"}));
+  // Otherwise the witness refuses the removal, and the command never starts its edit.
+  ASSERT_TRUE(wait_until([&] {
+    const SlotStatus substitute = get_summary().replicas.at(1).status;
+    return substitute.slot.state == SlotState::kActive && substitute.is_connected;
+  }));
+  expect_convergence();
   start_removal();
   // No host reports the rollback.
   for (const char* host : {"host-home-0", "host-home-1", "host-east-0", "host-west-0"}) {
     world_.get_registry_server().set_partitioned(get_machine(host), true);
   }
   world_.get_registry_server().restore_image(image);
-  EXPECT_FALSE(finish_removal());
+  EXPECT_THAT(finish_removal(), has_error(ErrorCode::kInvalidArgument, "only replica"));
   EXPECT_EQ(get_active().replicas.size(), 1);
 }
 
