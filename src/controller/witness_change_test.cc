@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/cluster_testing.h"
+#include "controller/witness_change.h"
 #include "controller/witness_rules.h"
 
 namespace walwitness {
@@ -258,6 +259,39 @@ TEST(WitnessRevisionTest, LostCountOrDropIsNewerThanADelayedEditAndSettings) {
   mark_leaving_witness(restored, "host-home-0", 4);
   restored.active.revision += kSettingCount;
   EXPECT_TRUE(is_newer(lost.active, restored.active));
+}
+
+/// Resumes the removal of an unreachable owner. Returns the step that follows the report of a
+/// mirror that has skipped to LSN 500, and whose only slot is at that LSN.
+Step confirm_owner_removal(SlotState slot_state, bool is_copy_current) {
+  StreamRecord record{.active = make_base()};
+  record.claimed_term = record.active.term;
+  list_joining_witness(record, {"host-home-1", "host-home-1:1", kConfigured}, 1);
+  count_joining_witnesses(record);
+  StreamStatus status = make_stream_status(1000);
+  status.slot_revision = record.active.revision;
+  mark_leaving_witness(record, "host-home-0", 3);
+  status.revision = record.active.revision;
+  if (is_copy_current) status.slot_revision = record.active.revision;
+  status.start_lsn = Lsn{500};
+  status.slots = {{.slot = {"east", slot_state, Lsn{500}}}};
+  StatusSnapshot snapshot;
+  snapshot.witnesses.emplace("host-home-1", std::optional(status));
+
+  const ReconfigurationOptions options;
+  const ClusterState cluster;
+  WitnessChange change(options, cluster, record, {.unreachable_nodes = {"host-home-0"}}, 5, {});
+  change.handle_event({}, event::TimerExpired{});
+  change.handle_event({}, event::MarksPolled{});
+  change.handle_event({}, event::PrimaryFenced{FenceWitnessesResponse{.barrier_lsn = Lsn{1000}}});
+  change.handle_event({}, event::SnapshotChanged{snapshot, /*is_complete=*/true});
+  return change.get_step();
+}
+
+TEST(WitnessDropTest, WaitsWhileAnOutdatedCopyOfTheSlotsShowsNoneActive) {
+  EXPECT_EQ(confirm_owner_removal(SlotState::kBroken, /*is_copy_current=*/false), Step::kConfirm);
+  EXPECT_EQ(confirm_owner_removal(SlotState::kBroken, /*is_copy_current=*/true), Step::kDrop);
+  EXPECT_EQ(confirm_owner_removal(SlotState::kActive, /*is_copy_current=*/false), Step::kDrop);
 }
 
 TEST_F(WitnessChangeTest, HostThatPromisedALostClaimJoinsInANewTerm) {

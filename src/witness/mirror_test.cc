@@ -297,6 +297,25 @@ TEST_F(MirrorTest, StaysIntactWhenSynchronizedAfterRestartAndLag) {
   EXPECT_TRUE(get_value(call(mirror_, Seal{configuration_, Term{3}})).is_log_intact);
 }
 
+TEST_F(MirrorTest, IsIntactWhenAnAbandonedClaimRefilledItAboveItsCommitLsn) {
+  add_mirror();
+  const auto near = open_reader(stream_, "near");
+  commit_on_both(5000);
+  world_.run_for(1s);
+  mirror_.machine.lose_power();
+  mirror_.machine.get_disk().restore_image({});
+  start_host(mirror_);
+  const SealResponse owner_seal = get_value(call(owner_, Seal{configuration_, Term{2}}));
+  ASSERT_FALSE(get_value(call(mirror_, Seal{configuration_, Term{2}})).is_log_intact);
+  get_value(synchronize(
+      mirror_, make_synchronize(stream_, Term{2}, owner_seal.flush_lsn, owner_seal.slots)));
+
+  const SealResponse seal = get_value(call(mirror_, Seal{configuration_, Term{3}}));
+  ASSERT_GT(seal.start_lsn, seal.commit_lsn);
+  EXPECT_TRUE(seal.is_log_intact);
+  EXPECT_EQ(seal.flush_lsn, stream_.get_end_lsn());
+}
+
 TEST_F(WitnessTest, SavesNoMetadataWhileNewHeadRunIsNotDurable) {
   std::unique_ptr<LogStore> log = create_memory_log_store(loop_);
   const LogStore& stored = *log;
