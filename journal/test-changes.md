@@ -31,6 +31,8 @@ That of e72df29 read the changed unit tests, integration tests and native oracle
 | e72df29 | Damage and rollbacks with two witnesses | **Narrower,** as the guarantees are. The next damage waits until the damaged witness is dropped or acknowledges again, and a rollback waits for a majority's mark of the last add or removal |
 | 7c0ee50 | 4734b91, a rolled-back record that lacks a witness | As strict. The exception needs a rollback, the join's own claim and a witness that never began to leave, so it covers no real drop |
 | 7c0ee50 | 4734b91, no drain while a stream is rolled back | **Narrower,** and the runbook prescribed that order. The guarantees now name the limit, and the runbook drains a running host after the recovery |
+| 49a336d | 4734b91, the oracle, again | The oracle was wrong. The check of a witness that a restored record lacks is only postponed to the recovery, whose higher `claimed_term` ends the exception. An edit of an earlier term gets no check of its drop, but the later term's activation has already been checked for lost commits |
+| 49a336d | 4734b91 and 713437e, no drain and no cancellation during a rollback | The simulator was wrong: in seed 1119909 every node that knew the lost terms was down, and the operator moved the votes. No poll can tell that from the documented drain of a lost host. But the exclusion was **wider than the guarantee's.** Since 49a336d every change is made once a host has reported the rollback, and before that if the hosts with the lost marks keep a majority under every subset of the changes so far. Seeds 1 to 1,500 made 167 such changes and omitted 4 |
 
 ## The promise check
 
@@ -111,6 +113,8 @@ average of up to 115.
 | e72df29 | b433e4d, `FindsAGapAboveTheMostAdvancedSlot` | Follows the new behavior: one gap is tolerated, and a second skip is still found within 2 s |
 | e72df29 | 2955dcd, `TermContinuesIfStalledDiskRecoversBeforeItsReplacement` | Waits 10 s instead of 4 s for the disk. Correct: the old set-up still had a blocked write, which now moves the stream. The assertion is unchanged |
 | 7c0ee50 | 65c6dda, `WaitsLongerForAPrimaryThatReachesAnotherZone` is split | The same limits, but **narrower:** neither test has a lasting partition after a short one |
+| 49a336d | 65c6dda, again | The test was wrong: it required a promotion, but a move to a host of another zone is a valid repair, and faster. With first partitions of 1.0 to 3.8 s, 27 of 29 cases moved, and the longest pause was 5.16 s. `RepeatedPartitionTest` restores the sequence, and applies the same 5.5 s to the pause of the commits |
+| 49a336d | a7b35d2, `DelayedEditKeepsTheOnlyReplicaOfARolledBackRecord` | **It passed without the fix,** because the witness refused the removal before the substitute was usable. It now waits for that, and fails without the fix |
 
 ## Limits, TLS and status
 

@@ -118,6 +118,26 @@ TEST_F(PauseTest, ReplacesAPrimaryThatStaysCutOffFromTheHostsOfItsZone) {
   EXPECT_LT(measure_time([&] { return get_active().primary.name != "s0-home"; }), 5500);
 }
 
+/// The parameter is the duration of the first partition in milliseconds.
+class RepeatedPartitionTest : public PauseTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RepeatedPartitionTest, CommitsResumeDuringALastingPartitionAfterAShortOne) {
+  create_streams();
+  start_leader();
+  for (const char* host : {"host-home-0", "host-home-1"}) partition("s0-home", host);
+  world_.run_for(GetParam() * 1ms);
+  world_.get_fabric().heal_all();
+  world_.run_for(10s);
+  ASSERT_EQ(get_active().primary.name, "s0-home");
+  for (const char* host : {"host-home-0", "host-home-1"}) partition("s0-home", host);
+  // After some first partitions, the repair is a host of another zone instead of a promotion.
+  expect_convergence();
+  EXPECT_LT(record_time(get_longest_pause()), 5500);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, RepeatedPartitionTest,
+                         testing::Values(1000, 2000, 3700, 3800));
+
 TEST_F(PauseTest, DrainsALostHostAtOnce) {
   create_streams(40);
   get_machine("host-home-0").lose_power();
