@@ -387,6 +387,18 @@ The promise is that no write commits, and no read on a primary returns, while no
 The other checks, such as that for lost writes, are unchanged. To close the gap, a history would have to record
 the listed witnesses of each revision.
 
+## Delayed edits, archive order and copy priority
+
+Pass 11 found no lost commit and no wrong answer.
+
+| Change | Finding | Result |
+|---|---|---|
+| 7c0421e, history files queued before a promotion | Correct: `pgarch.c` takes history files first within a scan, in ascending order. But `rescanLatestTimeLine` adopts the newest ID that it finds, and then refuses each timeline that does not descend from it. So a standby outside the stream that follows the archive can stop at a skipped ID. PostgreSQL 15.20 did so with two such files, written 2 s apart, and read the newer one after a restart | **Not fixed,** and documented. The server writes the new timeline's history file, which need not list the skipped IDs. The stream's own standbys have no `restore_command` |
+| a7b35d2, a delayed removal | Correct. Four other edits also refuse only a newer record, and so accept a restored one: the controller's maintenance, the pruning of `drain`, and both removals of the asynchronous mark | Not changed. By reading, none raises `claimed_term`, so a lost term or change of witnesses is still detected |
+| a579e88, the server ID of `attach` | Needs no new privilege: the state query already reads `postmaster.pid` | |
+| 37a45bb, the priority of a backfill's reads | Changes only pacing. Without a dependable slot, every read of an adapter or another witness gets that priority | |
+| f0e2f6a and 526ebc5 | Had no test | `WitnessDropTest` and `IsIntactWhenAnAbandonedClaimRefilledItAboveItsCommitLsn`. Each fails without its change |
+
 ## Structure
 
 A search for repeated runs of six lines found almost only imports and declarations of similar shape.
@@ -425,6 +437,7 @@ printer.
 | 8 | At `c70a076`, the components below, with their documentation |
 | 9 | From `2594046` to `feed3ea`: the changes to `src/{postgres,postgres_control,registry}`, all of `src/postgres_module`, the journal's write path and the loop, the seal rules and the change of witnesses, the native writer, blocks, admission control, and most of the witness's mirror code. Not the controller's monitors and policies, backfill, the socket scheduler, `src/postgres_agent` or the commands. It compared them with parts of PostgreSQL's `syncrep.c`, `walsender.c`, `slotfuncs.c`, `xlogrecovery.c` and `pg_rewind.c`, etcd's `txn.go` and `quota.go`, and Patroni's `rewind.py` |
 | 10 | The product's changes from `e971143` to `7c0ee50`. It compared the history files with a 2013 version of PostgreSQL's `timeline.c` and Patroni 3.0.2's `parse_history`, and the archiver's order with an excerpt of `pgarch.c`. It found no lost commit or wrong answer. f0e2f6a and 526ebc5 change safety rules and add no test |
+| 11 | The product's changes from `7c0ee50` to `49a336d`, the change of witnesses, the seal rules, the mark poll and the archive plan. It compared them with `pgarch_readyXlog` of PostgreSQL's development branch and `rescanLatestTimeLine` of release 15 |
 
 | Component | Read |
 |---|---|

@@ -197,7 +197,7 @@ The drafts answered an earlier run whose list of failures was lost. We found see
 | 63379, 89074 | A node held a later revision than the recovered record, so every attempt suspected another rollback | The recovery skips revisions |
 | 7018 | A report of the rollback outlasted the recovery | A host reads its report every 10 s, and withdraws it |
 | 72595, 79289 | `promote --trust-disk` found no host with space for the backlog | It defers the backlog, as a failover does |
-| 81998 | A witness whose log started above its `commit_lsn` was sealed as damaged | Log below its start does not count. The seed passes with only this change; no unit test reaches that state |
+| 81998 | A witness whose log started above its `commit_lsn` was sealed as damaged | Log below its start does not count. The seed passes with only this change |
 | Not found again | Both witnesses had skipped, so no replica appeared promotable; a lost count or drop was overtaken; a lost joining witness conflicted with the recovered one | See 64058cc and 7c0ee50. Each has a test that fails without it |
 | 139458, 204604 | **A wrong answer.** A deposed primary adopted a history that had pruned its term, took "not comparable" for a divergence at 0, and told clients that committed writes were not executed. It does not depend on two witnesses | It resyncs, and reports an unknown outcome |
 | 350393 | The only free host had promised a claim that a rollback lost, and refused to join for ever | A change that stays refused takes a new term |
