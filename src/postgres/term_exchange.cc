@@ -38,6 +38,7 @@ void TermExchange::send_confirmation() {
   if (!is_unsealed()) return;
   send_time_ = stream_.get_loop().get_time();
   auto on_request = [this](const Bytes& message) {
+    stream_.get_loop().allow_polling();
     if (is_unsealed()) connection_.send_copy_data(message.view());
   };
   auto on_done = [this](const Result<PqResult>& result) {

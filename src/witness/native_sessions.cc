@@ -118,6 +118,7 @@ Status NativeWriterSession::handle_frame(const Frame& frame) {
   // Fencing destroys the session, so the term is current for as long as frames arrive here.
   if (append.confirm_sequence > confirm_sequence_) {
     confirm_sequence_ = append.confirm_sequence;
+    stream_.get_loop().allow_polling();
     request_acknowledge();
   }
   return {};
