@@ -79,21 +79,16 @@ ReadPriority SlotTracker::get_read_priority(const LogCursor& reader, uint64_t ca
            other->get_next_lsn() >= forwarder_.get_tail().get_start_lsn();
   });
   if (has_better_replica || reader.get_replica().empty()) return ReadPriority::kBackground;
-  return get_awaited_priority(reader.get_next_lsn(), cap_bytes);
+  // Commits are about to wait for this replica.
+  const bool is_near_cap = context_.get_commit_lsn() - reader.get_next_lsn() >= cap_bytes / 2;
+  return is_near_cap ? ReadPriority::kForeground : ReadPriority::kGuaranteed;
 }
 
-ReadPriority SlotTracker::get_copy_priority(Lsn begin_lsn, uint64_t cap_bytes) const {
+ReadPriority SlotTracker::get_copy_priority(Lsn begin_lsn) const {
   const bool has_replica_past_it = std::ranges::any_of(slot_table_.slots, [&](const Slot& slot) {
     return is_dependable(slot) && slot.flush_lsn > begin_lsn;
   });
-  return has_replica_past_it ? ReadPriority::kBackground
-                             : get_awaited_priority(begin_lsn, cap_bytes);
-}
-
-ReadPriority SlotTracker::get_awaited_priority(Lsn begin_lsn, uint64_t cap_bytes) const {
-  // Commits are about to wait for the replica that needs this log.
-  const bool is_near_cap = context_.get_commit_lsn() - begin_lsn >= cap_bytes / 2;
-  return is_near_cap ? ReadPriority::kForeground : ReadPriority::kGuaranteed;
+  return has_replica_past_it ? ReadPriority::kBackground : ReadPriority::kGuaranteed;
 }
 
 /// Compares the positions with their saved values. Without slots, commit_lsn alone frees log.

@@ -35,7 +35,7 @@ class SlotTracker {
   ReadPriority get_read_priority(const LogCursor& reader, uint64_t cap_bytes) const;
   /// For a read by another witness or by the adapter. Every replica can be waiting at the gap that
   /// such a read fills.
-  ReadPriority get_copy_priority(Lsn begin_lsn, uint64_t cap_bytes) const;
+  ReadPriority get_copy_priority(Lsn begin_lsn) const;
   bool has_slot_advanced(uint64_t min_bytes) const;
 
   /// Returns the first position that a slot can need whose pin has not reached this mirror yet.
@@ -50,8 +50,6 @@ class SlotTracker {
 
  private:
   Lsn get_needed_lsn(const Slot& slot) const;
-  /// For log that the most advanced replica lacks.
-  ReadPriority get_awaited_priority(Lsn begin_lsn, uint64_t cap_bytes) const;
 
   StreamContext context_;
   SlotTable& slot_table_;

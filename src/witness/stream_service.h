@@ -25,9 +25,7 @@ class StreamService {
   Acknowledger& get_acknowledger() { return acknowledger_; }
   SlotRequests& get_slot_requests() { return slot_requests_; }
   ArchiveRetention& get_archive() { return retention_.get_archive(); }
-  ReadPriority get_copy_priority(Lsn begin_lsn) const {
-    return slots_.get_copy_priority(begin_lsn, retention_.get_limits().cap_bytes);
-  }
+  const SlotTracker& get_slots() const { return slots_; }
 
   /// Acts on new positions: breaks slots, and notifies the writer and the readers.
   void update();
