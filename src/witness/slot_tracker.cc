@@ -84,13 +84,6 @@ ReadPriority SlotTracker::get_read_priority(const LogCursor& reader, uint64_t ca
   return is_near_cap ? ReadPriority::kForeground : ReadPriority::kGuaranteed;
 }
 
-ReadPriority SlotTracker::get_copy_priority(Lsn begin_lsn) const {
-  const bool has_replica_past_it = std::ranges::any_of(slot_table_.slots, [&](const Slot& slot) {
-    return is_dependable(slot) && slot.flush_lsn > begin_lsn;
-  });
-  return has_replica_past_it ? ReadPriority::kBackground : ReadPriority::kGuaranteed;
-}
-
 /// Compares the positions with their saved values. Without slots, commit_lsn alone frees log.
 bool SlotTracker::has_slot_advanced(uint64_t min_bytes) const {
   const std::vector<Slot>& durable = context_.store.get_durable_slots();

@@ -33,9 +33,6 @@ class SlotTracker {
   /// Returns the first position that each slot needs, unless none of them meets a gap.
   std::vector<Lsn> list_needed_lsns() const;
   ReadPriority get_read_priority(const LogCursor& reader, uint64_t cap_bytes) const;
-  /// For a read by another witness or by the adapter. Every replica can be waiting at the gap that
-  /// such a read fills.
-  ReadPriority get_copy_priority(Lsn begin_lsn) const;
   bool has_slot_advanced(uint64_t min_bytes) const;
 
   /// Returns the first position that a slot can need whose pin has not reached this mirror yet.

@@ -190,9 +190,7 @@ void Stream::set_primary_asynchronous(bool is_asynchronous) {
 }
 
 void Stream::read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
-  const ReadPriority priority =
-      service_ ? service_->get_slots().get_copy_priority(begin_lsn) : ReadPriority::kBackground;
-  make_context().read_log(begin_lsn, max_bytes, priority, std::move(on_done));
+  make_context().read_log(begin_lsn, max_bytes, ReadPriority::kBackground, std::move(on_done));
 }
 
 void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply) {

@@ -25,7 +25,6 @@ class StreamService {
   Acknowledger& get_acknowledger() { return acknowledger_; }
   SlotRequests& get_slot_requests() { return slot_requests_; }
   ArchiveRetention& get_archive() { return retention_.get_archive(); }
-  const SlotTracker& get_slots() const { return slots_; }
 
   /// Acts on new positions: breaks slots, and notifies the writer and the readers.
   void update();
