@@ -119,6 +119,24 @@ TEST_F(AdapterTest, BackfillsMarginOnNewWitness) {
             stream_.log.substr(segment_lsn_.value));
 }
 
+// A slot whose position no member knew starts at the oldest log, far below its replica.
+TEST_F(AdapterTest, BackfillsAtReaderBeforeLogBelowIt) {
+  TestHost& target = start_adapter_host("host-b");
+  get_value(call(hosts_[0], Seal{stream_.configuration, Term{2}}));
+  world_.get_fabric().partition(hosts_[0].machine, target.machine);
+  stream_.start_lsn = segment_lsn_;
+  auto request =
+      make_synchronize(stream_, Term{2}, end_lsn_, {{"east", SlotState::kResyncing, Lsn{}}});
+  request.start_lsn = end_lsn_;
+  start_term(stream_, target, request);
+  EXPECT_EQ(get_value(read_to_end({"east", segment_lsn_, false})),
+            stream_.log.substr(segment_lsn_.value));
+
+  get_adapter().reader->report_flush_lsn(end_lsn_);
+  poll_until([&] { return !get_status(stream_, target).is_backfilling; });
+  EXPECT_EQ(get_slot(stream_, target, "east").slot, (Slot{"east", SlotState::kActive, end_lsn_}));
+}
+
 TEST_F(AdapterTest, RecoversMetadataAndCommitsDurableLog) {
   std::optional<Status> saved;
   get_adapter().stream.put_adapter_metadata("timeline 2", [&](Status status) { saved = status; });

@@ -56,15 +56,18 @@ Lsn SlotTracker::get_floor_lsn() const {
   return floor_lsn;
 }
 
-/// Connected replicas come first, and then those that need the least.
+/// Connected replicas come first, and then those that need the least. A reader can be far above its
+/// slot, which advances only after the reader has received log, so its own position is listed too.
 std::vector<Lsn> SlotTracker::list_needed_lsns() const {
   if (!context_.log.find_gap({get_floor_lsn(), context_.get_commit_lsn()})) return {};
   std::vector<Lsn> needed_lsns;
   for (const bool is_connected_group : {true, false}) {
     const size_t group_start = needed_lsns.size();
     for (const Slot& slot : slot_table_.slots) {
-      if (is_retained(slot) && is_connected(slot) == is_connected_group) {
-        needed_lsns.push_back(get_needed_lsn(slot));
+      if (!is_retained(slot) || is_connected(slot) != is_connected_group) continue;
+      needed_lsns.push_back(get_needed_lsn(slot));
+      if (const LogCursor* reader = forwarder_.find_reader(slot.replica)) {
+        needed_lsns.push_back(reader->get_next_lsn());
       }
     }
     std::sort(needed_lsns.begin() + group_start, needed_lsns.end(), std::greater());

@@ -30,7 +30,7 @@ class SlotTracker {
   bool is_awaited_source(const std::string& replica) const;
   /// Returns the first position that any slot needs, which is at most commit_lsn.
   Lsn get_floor_lsn() const;
-  /// Returns the first position that each slot needs, unless none of them meets a gap.
+  /// Returns the first position that each slot and its reader need, unless none meets a gap.
   std::vector<Lsn> list_needed_lsns() const;
   ReadPriority get_read_priority(const LogCursor& reader, uint64_t cap_bytes) const;
   bool has_slot_advanced(uint64_t min_bytes) const;
