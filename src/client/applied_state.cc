@@ -255,7 +255,10 @@ void AppliedState::install_snapshot(std::unique_ptr<CheckpointFile> file, Lsn ap
     damage_begin_lsn_ = kMaxLsn;
     damage_end_lsn_ = {};
     discarded_lsn_.reset();
-    restore_snapshot(finish);
+    // The slot becomes active at applied_lsn, so the log must not fall back below it.
+    log_.get_store().flush([this, finish](const Status& flushed) {
+      flushed ? restore_snapshot(finish) : finish(flushed);
+    });
   });
 }
 
