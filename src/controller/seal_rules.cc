@@ -66,15 +66,19 @@ bool are_witnesses_current(const Configuration& base, const SealResponses& respo
   });
 }
 
+bool have_witnesses_answered(const Configuration& base, const SealResponses& responses) {
+  return std::ranges::all_of(list_witnesses(base), [&](const Member& witness) {
+    return responses.contains(witness.name);
+  });
+}
+
 /// Succeeds if no record can have been committed beyond the members' logs. Each commit is on the
 /// primary, and on at least one of the listed witnesses.
 Status check_completeness(const Configuration& base, const SealResponses& responses,
                           const StatusSnapshot& snapshot, const CommitEvidence& evidence,
                           bool trust_disk) {
-  bool have_all_answered = responses.contains(base.primary.name);
-  for (const Member& witness : list_witnesses(base)) {
-    have_all_answered &= responses.contains(witness.name);
-  }
+  const bool have_all_answered =
+      responses.contains(base.primary.name) && have_witnesses_answered(base, responses);
   bool has_complete_log = false;
   for (const std::vector<Member>& copy : {std::vector{base.primary}, list_witnesses(base)}) {
     bool is_intact = true;
@@ -144,9 +148,10 @@ bool should_end_at_witness(const Configuration& base, const SealResponses& respo
   if (are_witnesses_current(base, responses)) {
     return is_rest_dropped || (is_rest_unusable && outcome.data_loss.empty());
   }
-  // A primary that has its incarnation reports every commit of its term in its commit_lsn.
+  // A primary that has its incarnation reports every commit of its term in its commit_lsn. A silent
+  // witness may have acknowledged more, and no term ends below an acknowledgement.
   return is_rest_dropped && !next_primary.writes_without_term &&
-         has_current_log(base.primary, responses);
+         has_current_log(base.primary, responses) && have_witnesses_answered(base, responses);
 }
 
 SealResponse predict_database_response(const Configuration& base, const DatabaseStatus& status) {

@@ -193,9 +193,12 @@ TEST_P(MirroredSealRulesTest, RestartedPrimaryNeedsEveryAnswer) {
   EXPECT_EQ(decide().value().end_lsn, Lsn{600});
 }
 
-TEST_P(MirroredSealRulesTest, OneWitnessEndsTheLogOnlyIfItCoversThePrimarysCommits) {
+TEST_P(MirroredSealRulesTest, DropsLogOnlyIfEveryWitnessAnswersAndOneCoversTheCommits) {
   const NextPrimary primary{.name = "home", .may_drop_uncommitted_log = true};
   seal_primary({kConfigured, true, Lsn{}, Lsn{700}, Lsn{600}});
+  seal_witness(make_seal_response(600));
+  EXPECT_EQ(decide({}, primary).value().end_lsn, Lsn{700});
+  responses_["mirror"] = make_seal_response(400, kRestarted);
   seal_witness(make_seal_response(500));
   EXPECT_EQ(decide({}, primary).value().end_lsn, Lsn{700});
   seal_witness(make_seal_response(600));
