@@ -87,6 +87,18 @@ TEST_F(ReplicaRemovalTest, DelayedEditKeepsTheOnlyReplicaOfARolledBackRecord) {
   EXPECT_EQ(get_active().replicas.size(), 1);
 }
 
+TEST_F(ReplicaRemovalTest, RecoveryDiscardsADelayedEditWhosePreparationALostEditEnded) {
+  start_removal();
+  start_second_operator();
+  const simulation::RegistryServer::Image image = world_.get_registry_server().copy_image();
+  ASSERT_TRUE(run_command<Configuration>(&Operator::set_stream, SetStreamRequest{"s0", 2 * kMiB}));
+  world_.get_registry_server().restore_image(image);
+  ASSERT_TRUE(finish_removal());
+  ASSERT_TRUE(run_command<void>(&Operator::recover_registry, std::set<std::string>{})) << progress_;
+  EXPECT_EQ(get_active().replicas.size(), 2);
+  EXPECT_EQ(get_active().retention_cap_bytes, 2 * kMiB);
+}
+
 TEST_F(ReplicaRemovalTest, RemainingReplicaDoesNotBreakAfterAWitnessRestart) {
   start_removal();
   get_node("west").crash();

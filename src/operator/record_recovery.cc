@@ -85,7 +85,12 @@ void RecordRecovery::adopt_response(const std::string& node,
   if (const Status status = validate_configuration(reported); !status) {
     return record_failure(node, status.error());
   }
-  if (reported.stream == name_ && is_newer(reported, newest_)) newest_ = reported;
+  if (reported.stream != name_) return;
+  // A delayed edit can give a restored record the revision of a lost one. The owner's slots follow
+  // its own version, so it decides.
+  const bool is_owner_tied =
+      node == newest_.witness.name && node == reported.witness.name && !is_newer(newest_, reported);
+  if (is_owner_tied || is_newer(reported, newest_)) newest_ = reported;
 }
 
 void RecordRecovery::record_failure(const std::string& node, const Error& error) {
