@@ -141,6 +141,8 @@ typedef Answers {
   bool has_current_witness;
   bool has_restarted_witness;
   bool has_damaged_witness;
+  /* A damaged witness that is not joining. */
+  bool has_damaged_member;
   bool has_witness_lsn;
   byte witness_lsn;
   bool has_primary;
@@ -164,7 +166,7 @@ Answers answers;
 #define ALL_FIX_END \
   (answers.has_primary && \
    (HAS(RESTARTED_SEAL_ALL) -> HAS_ALL_WITNESSES : answers.has_current_witness) && \
-   (answers.is_primary_intact || !answers.has_damaged_witness))
+   (answers.is_primary_intact || !answers.has_damaged_member))
 #define MAY_END_AT_WITNESS \
   (WITNESSES_FIX_END || \
    (PRIMARY_FIXES_END && answers.has_witness_lsn && (!POSTGRES || !HAS(WAL_END)) && \
@@ -178,7 +180,10 @@ Answers answers;
     hosts[host].promised_term = registry.term + 1; \
     REQUIRE(witness_is_intact, hosts[host].flush_lsn >= hosts[host].commit_lsn); \
     if \
-    :: !hosts[host].has_log -> answers.has_damaged_witness = true \
+    :: !hosts[host].has_log -> \
+       answers.has_damaged_member = answers.has_damaged_member || registry.states[host] != JOINING; \
+       answers.has_damaged_witness = \
+         answers.has_damaged_member || answers.has_damaged_witness || HAS(DAMAGED_JOINING) \
     :: hosts[host].has_log && registry.is_current[host] -> answers.has_current_witness = true \
     :: else -> answers.has_restarted_witness = true \
     fi; \
@@ -196,6 +201,7 @@ inline clear_answers() {
   for (cursor : 0 .. LAST_HOST) { answers.is_awaited[cursor] = false }
   for (lsn : 0 .. MAX_LSN - 1) { answers.log[lsn] = 0 }
   answers.has_current_witness = false; answers.has_restarted_witness = false;
+  answers.has_damaged_member = false;
   answers.has_damaged_witness = false; answers.has_witness_lsn = false; answers.witness_lsn = 0;
   answers.has_primary = false; answers.is_primary_current = false;
   answers.is_primary_intact = false; answers.primary_lsn = 0; answers.primary_commit_lsn = 0

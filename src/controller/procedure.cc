@@ -7,9 +7,9 @@ namespace {
 
 std::string_view get_step_name(Step step) {
   constexpr auto kNames = std::to_array<std::string_view>(
-      {"probe", "authorize", "origin",   "precopy",     "verify",   "recheck", "claim",
-       "mark",  "fence",     "seal",     "synchronize", "activate", "notify",  "check",
-       "join",  "count",     "catch_up", "leave",       "barrier",  "confirm", "drop"});
+      {"probe", "authorize", "origin",      "precopy",  "verify",  "recheck", "claim", "mark",
+       "fence", "seal",      "synchronize", "activate", "notify",  "check",   "join",  "adopt",
+       "count", "catch_up",  "leave",       "barrier",  "confirm", "drop"});
   static_assert(kNames.size() == static_cast<size_t>(Step::kDrop) + 1);
   return kNames.at(static_cast<size_t>(step));
 }

@@ -22,6 +22,7 @@ enum class Step : uint8_t {
   kNotify,       ///< Announces it to the nodes.
   kCheck,        ///< Checks the record with the log hosts, before kJoin or kLeave.
   kJoin,         ///< Lists a witness, so that each seal includes it.
+  kAdopt,        ///< Waits until it serves, because it can have lost its copy before kJoin.
   kCount,        ///< Lets the primary commit through it.
   kCatchUp,      ///< Waits until a witness that stays is as fast as the others.
   kLeave,        ///< Marks a witness as leaving.

@@ -62,7 +62,8 @@ void Reconfiguration::handle_change(const AttemptResult& change, StoredStream st
                                                   : change.status.error();
   finish({.configuration = make_error(error),
           .failed_nodes = failed_hosts_,
-          .is_change_blocked = change.step == Step::kBarrier || change.step == Step::kConfirm ||
+          .is_change_blocked = change.step == Step::kAdopt || change.step == Step::kBarrier ||
+                               change.step == Step::kConfirm ||
                                change.status.error().code == ErrorCode::kStaleTerm},
          active.stream, change.end_time);
 }

@@ -60,6 +60,19 @@ std::optional<Member> find_longest_witness(const Configuration& base,
   return longest;
 }
 
+/// Omits a joining witness that is sealed and has lost its log. No commit rests on it, unless a
+/// rollback has undone its count. A silent primary could then hold the only copy of that commit.
+std::vector<Member> list_required_witnesses(const Configuration& base,
+                                            const SealResponses& responses, bool trust_disk) {
+  std::vector<Member> witnesses = list_witnesses(base);
+  if (!trust_disk && !responses.contains(base.primary.name)) return witnesses;
+  std::erase_if(witnesses, [&](const Member& witness) {
+    const SealResponse* response = find_response(witness, responses);
+    return witness.state == WitnessState::kJoining && response && !response->is_log_intact;
+  });
+  return witnesses;
+}
+
 bool are_witnesses_current(const Configuration& base, const SealResponses& responses) {
   return std::ranges::all_of(list_witnesses(base), [&](const Member& witness) {
     return has_current_log(witness, responses);
@@ -79,8 +92,9 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
                           bool trust_disk) {
   const bool have_all_answered =
       responses.contains(base.primary.name) && have_witnesses_answered(base, responses);
+  const std::vector<Member> witnesses = list_required_witnesses(base, responses, trust_disk);
   bool has_complete_log = false;
-  for (const std::vector<Member>& copy : {std::vector{base.primary}, list_witnesses(base)}) {
+  for (const std::vector<Member>& copy : {std::vector{base.primary}, witnesses}) {
     bool is_intact = true;
     bool is_current = true;
     Lsn flush_lsn;

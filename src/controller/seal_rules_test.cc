@@ -178,6 +178,9 @@ TEST_P(MirroredSealRulesTest, WithoutThePrimaryEveryWitnessMustBeCurrent) {
   EXPECT_THAT(decide({.trust_disk = true}), has_error(ErrorCode::kUnavailable, "mirror did not"));
   responses_["mirror"] = make_seal_response(600, kRestarted);
   EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "--trust-disk"));
+  responses_["mirror"] = {.incarnation = kRestarted, .is_log_intact = false};
+  EXPECT_FALSE(decide());
+  EXPECT_EQ(decide({.trust_disk = true}).has_value(), GetParam() == WitnessState::kJoining);
   responses_["mirror"] = make_seal_response(600);
   EXPECT_EQ(decide({}, {"east"}).value().end_lsn, Lsn{600});
 }
@@ -188,7 +191,12 @@ TEST_P(MirroredSealRulesTest, RestartedPrimaryNeedsEveryAnswer) {
   EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "--trust-disk"));
   responses_["mirror"] = {.incarnation = kRestarted, .is_log_intact = false};
   responses_["home"].is_log_intact = false;
+  if (GetParam() == WitnessState::kJoining) {
+    EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+    responses_["host-home-0"].is_log_intact = false;
+  }
   EXPECT_THAT(decide(), has_error(ErrorCode::kDataLoss, "--allow-data-loss"));
+  seal_witness(make_seal_response(500));
   responses_["mirror"] = make_seal_response(600, kRestarted);
   EXPECT_EQ(decide().value().end_lsn, Lsn{600});
 }

@@ -57,6 +57,7 @@ void WitnessChange::apply_event(event::SnapshotChanged& event) {
   }
   std::erase_if(awaited_nodes_,
                 [&](const auto& name) { return snapshot_.witnesses.contains(name); });
+  if (get_step() == Step::kAdopt) return review_adoption();
   get_step() == Step::kCatchUp ? review_catch_up() : review_confirmation();
 }
 
@@ -244,7 +245,8 @@ void WitnessChange::apply_event(const event::MarksPolled& event) {
   if (!event.status) return fail(event.status.error());
   if (get_step() == Step::kMark) {
     if (find_witness_in_state(base_, WitnessState::kJoining)) {
-      return start_edit(Step::kCount, count_joining_witnesses);
+      enter_step(Step::kAdopt);
+      return poll_witnesses();
     }
     enter_step(Step::kBarrier);
     actions_.emplace_back(action::FencePrimary{record_.active});
@@ -306,7 +308,7 @@ void WitnessChange::apply_event(const event::RecordEdited& event) {
   choose_step();
 }
 
-// Step::kCatchUp, Step::kBarrier and Step::kConfirm
+// Step::kAdopt, Step::kCatchUp, Step::kBarrier and Step::kConfirm
 
 void WitnessChange::poll_witnesses() {
   enter_step(get_step());
@@ -314,8 +316,10 @@ void WitnessChange::poll_witnesses() {
   for (const Member& node : list_database_nodes(base_)) skipped_nodes.insert(node.name);
   for (const Member& host : list_log_hosts(base_)) {
     const Member* witness = find_witness(base_, host.name);
-    const bool is_asked = witness && witness->state == WitnessState::kCounted &&
-                          !request_.unreachable_nodes.contains(host.name);
+    const bool is_asked = witness && (get_step() == Step::kAdopt
+                                          ? witness->state == WitnessState::kJoining
+                                          : witness->state == WitnessState::kCounted &&
+                                                !request_.unreachable_nodes.contains(host.name));
     (is_asked ? awaited_nodes_ : skipped_nodes).insert(host.name);
   }
   actions_.emplace_back(action::ProbeNodes{std::move(skipped_nodes)});
@@ -323,6 +327,23 @@ void WitnessChange::poll_witnesses() {
 
 void WitnessChange::set_poll_timer() {
   set_timer(std::clamp(get_step_duration() / 8, kMinPollInterval, kMaxPollInterval));
+}
+
+/// A seal can ignore a witness without log only while it is joining. So one that does not serve
+/// stays in that state, until a new term drops it.
+void WitnessChange::review_adoption() {
+  if (!awaited_nodes_.empty() || is_timer_started_) return;
+  for (const Member& witness : list_witnesses(base_)) {
+    if (witness.state != WitnessState::kJoining || find_serving_status(witness)) continue;
+    const StreamStatus* status = snapshot_.find_witness(witness.name);
+    const bool has_restarted = status && status->incarnation != witness.incarnation;
+    if (!has_restarted && get_step_duration() < options_.probe_timeout) return set_poll_timer();
+    result_.needs_new_term = true;
+    return fail({ErrorCode::kUnavailable,
+                 fmt::format("joining log host {} {}", witness.name,
+                             has_restarted ? "has restarted" : "does not serve the stream")});
+  }
+  start_edit(Step::kCount, count_joining_witnesses);
 }
 
 /// A witness has caught up when it holds what any had one poll earlier.

@@ -7,7 +7,7 @@ namespace walwitness {
 
 /// Adds and removes witnesses within the active term, while commits continue.
 ///
-///     add:     kProbe kVerify kPrecopy kCheck kJoin kMark kCount kCatchUp
+///     add:     kProbe kVerify kPrecopy kCheck kJoin kMark kAdopt kCount kCatchUp
 ///     remove:  kCatchUp kCheck kLeave kMark kBarrier kConfirm kDrop
 ///
 /// It first finishes what the record shows as joining or leaving, so any process can resume another
@@ -43,6 +43,7 @@ class WitnessChange final : public Procedure {
   void start_edit(Step step, const std::function<void(StreamRecord&)>& change);
   void poll_witnesses();
   void set_poll_timer();
+  void review_adoption();
   void review_catch_up();
   void abandon_catch_up(Error error);
   void review_confirmation();

@@ -294,6 +294,53 @@ TEST(WitnessDropTest, WaitsWhileAnOutdatedCopyOfTheSlotsShowsNoneActive) {
   EXPECT_EQ(confirm_owner_removal(SlotState::kActive, /*is_copy_current=*/false), Step::kDrop);
 }
 
+/// host-home-1 loses its disk after its copy, while the edit that lists it is delayed.
+class DelayedJoinTest : public WitnessChangeTest {
+ protected:
+  DelayedJoinTest() {
+    create_streams();
+    start_leader();
+    replace_disk("host-home-1");
+    start_host("host-home-1");
+    world_.run_for(1s);
+  }
+
+  void write_join() {
+    StreamRecord record = get_record();
+    list_joining_witness(record, {"host-home-1", "host-home-1:1", kConfigured}, 1);
+    ASSERT_TRUE(
+        world_.get_registry_server().write({kStreamKeyPrefix + "s0", encode_record(record)}));
+  }
+};
+
+TEST_F(DelayedJoinTest, CommitsResumeAfterThePrimaryLostItsDisk) {
+  write_join();
+  replace_disk("s0-home");
+  start_database("s0", "home");
+  expect_convergence();
+  EXPECT_GT(get_active().term, Term{1});
+}
+
+TEST_F(DelayedJoinTest, ReplacementOfASilentPrimaryNeedsTrustDisk) {
+  write_join();
+  get_machine("s0-home").lose_power();
+  world_.run_for(10s);
+  EXPECT_EQ(get_active().term, Term{1});
+  ASSERT_TRUE(promote({.stream = "s0", .trust_disk = true})) << progress_;
+  expect_convergence();
+}
+
+TEST_F(DelayedJoinTest, HostIsDroppedWithoutEverBeingCounted) {
+  write_join();
+  world_.get_registry_server().on_change = [this](const RegistryEntry&) {
+    for (const Member& mirror : get_active().mirrors)
+      EXPECT_EQ(mirror.state, WitnessState::kJoining);
+  };
+  EXPECT_TRUE(wait_until([&] { return get_active().mirrors.empty(); }));
+  expect_convergence();
+  EXPECT_EQ(get_active().primary.name, "s0-home");
+}
+
 TEST_F(WitnessChangeTest, HostThatPromisedALostClaimJoinsInANewTerm) {
   create_streams();
   for (const char* name : {"host-home-1", "host-home-2", "host-east-0", "host-west-0"}) {
