@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/local_files.h"
+#include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -59,6 +60,12 @@ void NodeSupervisor::observe_and_repair() {
       return;
   } else {
     ready_time_.reset();
+  }
+  // A controller stops a diverged standby with a fast shutdown, as an operator would.
+  if (node.server == ServerState::kShutDown &&
+      directory_.read_setting("primary_slot_name").value_or("") == kDivergedSlotName) {
+    node.server = ServerState::kStopped;
+    node.defect = "a controller has stopped it as diverged";
   }
   node.start_count = start_count_;
   node.has_replaced_data = has_replaced_data_;

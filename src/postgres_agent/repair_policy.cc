@@ -17,7 +17,7 @@ RepairAction choose_replica_repair(const NodeObservation& node) {
   if (node.start_count >= kMaxStartCount && !node.has_replaced_data) {
     return {kReplaceData, "the server keeps failing"};
   }
-  if (is_running) return {kRejoin, node.defect};
+  if (!node.defect.empty()) return {kRejoin, node.defect};
   // A rejoin needs a primary, and a failover may need this standby.
   return {kStart, "the server does not run"};
 }

@@ -9,8 +9,8 @@ namespace walwitness::postgres {
 enum class ServerState : uint8_t {
   kRunning,
   kStopping,
-  kShutDown,  ///< By a smart or fast shutdown that the agent did not request.
-  kStopped,   ///< By a crash, an immediate shutdown, a failed start or the agent.
+  kShutDown,  ///< By a smart or fast shutdown that no agent or controller requested.
+  kStopped,   ///< By a crash, an immediate shutdown, a failed start, the agent or a controller.
   kNoData,    ///< The directory is empty, or a rejoin has changed a part of it.
 };
 

@@ -36,6 +36,11 @@ TEST(RepairPolicyTest, StartsAStandbyButNoPrimaryWithoutTheRegistry) {
   EXPECT_EQ(choose_repair({ServerState::kStopped, false, Membership::kPrimary}).kind, kStart);
 }
 
+TEST(RepairPolicyTest, RejoinsAStoppedStandbyWithADefect) {
+  EXPECT_EQ(choose_repair({ServerState::kStopped, true, Membership::kReplica, "diverged"}).kind,
+            kRejoin);
+}
+
 TEST(RepairPolicyTest, ReplacesTheDataOfAFailingStandbyOnce) {
   NodeObservation node{ServerState::kStopped, true, Membership::kReplica, "", false, 2};
   EXPECT_EQ(choose_repair(node).kind, kStart);

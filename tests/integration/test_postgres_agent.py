@@ -99,6 +99,17 @@ def test_server_that_was_shut_down_stays_down_and_resyncs_after_its_start(start_
     workload.verify_nodes()
 
 
+def test_standby_that_a_controller_stopped_as_diverged_is_rejoined(start_postgres):
+    lab, workload = start_postgres("--agents")
+    wait_for_roles(lab)
+    # What a controller does: this setting, and then a fast shutdown.
+    lab.query(WEST_NODE, "ALTER SYSTEM SET primary_slot_name = 'walwitness_diverged'")
+    lab.stop_nodes(WEST_NODE)
+    wait_until(lambda: "a controller has stopped it" in lab.read_log(WEST_NODE), "it is rejoined")
+    wait_for_roles(lab)
+    workload.verify_nodes()
+
+
 def test_only_copy_of_dropped_commits_is_kept(start_postgres):
     lab, workload = start_postgres("--agents", "--no-auto-failover")
     workload.stop_threads()
