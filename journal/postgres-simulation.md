@@ -30,6 +30,7 @@ commit, and a replay after another row than its parent is a divergence. A seed t
 | 1 of 2,500 | A standby still fetched its log from that rejected primary | It is no source |
 | 22 of 2,500 | A standby's fetch of history files was interrupted among skipped IDs. It targeted an empty timeline, and never followed the real one | Its next session gets files that list those IDs as ancestors |
 | 1 of 3,000 | An owner that never reached the new primary passed on the old timeline, while its mirror had log of the new one | The metadata comes from the longest witness |
+| 1 of 11,000 | No witness had reached the new primary, and a restarted mirror made the term end at the primary's log. The owner passed on the old timeline, so no node could synchronize. Taking the primary's metadata alone failed too: after an interrupted attempt, the owner held the copied log and still had the old timeline | The primary's metadata applies then, and a witness stores it before it copies the term's first log |
 | 1 of 3,000 | A standby reported the log of an unfinished handover as committed, which blocked every seal | Such log counts only on the reserved timeline |
 
 For the interrupted fetch, two other fixes were rejected by reading. A file that no standby targets also

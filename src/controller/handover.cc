@@ -31,6 +31,13 @@ std::string choose_adapter_metadata(const SealedLog& log) {
     if (!report || entry == log.responses.end() || entry->second.adapter_metadata.empty()) continue;
     if (entry->second.flush_lsn > report->flush_lsn) report = &entry->second;
   }
+  // If no witness has reached the primary, only its metadata describes the log of this term.
+  const auto primary = log.responses.find(log.base.primary.name);
+  const Lsn term_start_lsn = log.base.history.back().start_lsn;
+  if (report && report->flush_lsn <= term_start_lsn && log.outcome.end_lsn > term_start_lsn &&
+      primary != log.responses.end() && !primary->second.adapter_metadata.empty()) {
+    report = &primary->second;
+  }
   if (report) return report->adapter_metadata;
   for (const auto& [name, response] : log.responses) {
     if (response.adapter_metadata.empty()) continue;

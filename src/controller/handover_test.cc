@@ -51,6 +51,17 @@ TEST_F(HandoverTest, SlotsComeFromThePrimaryIfTheWitnessRestarted) {
   EXPECT_EQ(plan("home").slots, responses_["home"].slots);
 }
 
+TEST_F(HandoverTest, MetadataComesFromThePrimaryIfTheWitnessHasNoLogOfTheTerm) {
+  responses_["home"] = make_seal_response(1000);
+  responses_["home"].adapter_metadata = "primary";
+  get_witness().adapter_metadata = "witness";
+  get_witness().flush_lsn = Lsn{900};
+  base_.history.back().start_lsn = Lsn{899};
+  EXPECT_EQ(plan("home").adapter_metadata, "witness");
+  base_.history.back().start_lsn = Lsn{900};
+  EXPECT_EQ(plan("home").adapter_metadata, "primary");
+}
+
 TEST_F(HandoverTest, WitnessHoldsWhatActivationCommitsEvenWithoutAnActiveSlot) {
   for (Slot& slot : get_witness().slots) slot.state = SlotState::kBroken;
   EXPECT_EQ(plan("home").start_lsn, Lsn{900});

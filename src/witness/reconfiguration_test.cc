@@ -134,6 +134,19 @@ TEST_F(ReconfigurationTest, CarriesAdapterMetadataAndAnyStartLsn) {
   EXPECT_EQ(seal.flush_lsn, end_lsn);
 }
 
+TEST_F(ReconfigurationTest, FailedAttemptKeepsTheMetadataOfTheFirstLogOfATerm) {
+  TestStream& stream = add_stream("unreached", {});
+  create_stream(stream, new_host_);
+  for (const uint64_t term : {2, 4}) {
+    Synchronize request = make_synchronize(stream, Term{term}, stream.add_records(2000), {});
+    request.adapter_metadata = fmt::format("attempt {}", term);
+    get_value(synchronize(new_host_, request));
+    restart_host(new_host_);
+    const Seal seal{stream.configuration, Term{term + 1}};
+    EXPECT_EQ(get_value(call(new_host_, seal)).adapter_metadata, "attempt 2");
+  }
+}
+
 TEST_F(ReconfigurationTest, RecreatedStreamReplacesTheOldOne) {
   const Configuration deleted = stream_.configuration;
   const auto old_writer = open_writer(stream_);

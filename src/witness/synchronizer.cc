@@ -11,12 +11,23 @@ Synchronizer::Synchronizer(StreamContext context, Synchronize request, bool is_l
   if (request_.adapter_metadata.empty()) {
     request_.adapter_metadata = context_.metadata.adapter_metadata;
   }
+  // The attempt can fail after the copy, and the next seal must get the metadata of the copied log.
+  if (copies_first_log_of_term()) context_.metadata.adapter_metadata = request_.adapter_metadata;
   prepare_log(is_log_current);
   // The run list must be durable before a new head run can hold anything that matters.
   context_.store.save(lifetime_.guard([this](const Status& status) {
     if (!status) return finish(status);
     copy_next_gap();
   }));
+}
+
+bool Synchronizer::copies_first_log_of_term() const {
+  const Configuration& base = request_.base;
+  if (!is_fencing() || !find_witness(base, context_.shard.witness_name) || base.history.empty()) {
+    return false;
+  }
+  const Lsn term_start_lsn = base.history.back().start_lsn;
+  return context_.log.get_end_lsn() <= term_start_lsn && request_.end_lsn > term_start_lsn;
 }
 
 void Synchronizer::prepare_log(bool is_log_current) {

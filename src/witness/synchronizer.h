@@ -32,6 +32,7 @@ class Synchronizer {
   };
 
   bool is_fencing() const { return request_.term > request_.base.term; }
+  bool copies_first_log_of_term() const;
   void prepare_log(bool is_log_current);
   void copy_next_gap();
   void save_result();
