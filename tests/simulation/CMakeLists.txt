@@ -16,4 +16,6 @@ foreach(first_seed RANGE 1 1000 50)
     break()
   endif()
 endforeach()
+add_test(NAME Simulator.PostgresSeparateMarkers
+         COMMAND walwitness-simulator --postgres --separate-markers --seeds 1..50 --jobs 1)
 add_test(NAME Simulator.MutationsApply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_mutations.py --dry-run)

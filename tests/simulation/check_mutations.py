@@ -88,6 +88,7 @@ def find_failure(
     """Returns the lowest failing seed with its violation."""
     command = [str(simulator), "--seeds", seeds, "--jobs", str(job_count), "--max-failures", "1"]
     command += ["--postgres"] * name.startswith("postgres_")
+    command += ["--separate-markers"] * name.endswith("_empty_record")
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     failures = re.findall(r"^seed (\d+) failed: (.*)$", result.stdout, re.MULTILINE)
     if result.returncode != 0 and not failures:

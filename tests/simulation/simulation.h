@@ -9,6 +9,8 @@ struct SimulationOptions {
   bool is_tracing = false;
   /// Creates every stream with two witnesses. Otherwise the seed decides.
   bool uses_two_witnesses = false;
+  /// Makes a PostgreSQL primary flush each empty record apart from the row before it.
+  bool has_separate_markers = false;
 };
 
 /// Runs the whole system under the workload and faults that `seed` determines, and checks it.

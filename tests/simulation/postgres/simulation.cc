@@ -22,7 +22,8 @@ class PostgresSimulation {
   PostgresSimulation(uint64_t seed, SimulationOptions options)
       : world_(seed),
         report_(world_, options.is_tracing),
-        deployment_(world_, report_, options.uses_two_witnesses) {
+        deployment_(world_, report_, options.uses_two_witnesses),
+        has_separate_markers_(options.has_separate_markers) {
     for (PostgresNode* node : deployment_.list_nodes(kDatabase)) {
       agents_.emplace_back(deployment_, *node);
     }
@@ -58,6 +59,10 @@ class PostgresSimulation {
     for (const PostgresNode* node : deployment_.list_nodes(kDatabase)) {
       Server* server = node->find_server();
       if (!server || server->recovery || node->process->is_paused()) continue;
+      if (has_separate_markers_ && random_.draw_bool(0.3)) {
+        server->insert_record({});
+        continue;
+      }
       server->commit_row(random_.draw_between(32, random_.draw_bool(0.05) ? 3000 : 100));
       // The module's marker, which a standby does not replay while it ends the log.
       if (random_.draw_bool(0.3)) server->insert_record({});
@@ -115,6 +120,7 @@ class PostgresSimulation {
   Random& random_ = world_.get_random();
   Report report_;
   Deployment deployment_;
+  const bool has_separate_markers_;
   PostgresFaults faults_{deployment_};
   std::list<Agent> agents_;
   const Duration write_interval_ = random_.draw_element({20ms, 100ms, 600ms});
