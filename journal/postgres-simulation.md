@@ -45,9 +45,22 @@ Four failures were faults of the model: servers that started in the same microse
 the operator's promotions superseded each other, a standby read the newest timeline's file while its receiver
 wrote an older one, and it waited before an empty record even on a page that it had read.
 
+## Open: a sealed witness does not backfill
+
+A standby streams from the start of its segment, and from one server. A candidate therefore needs one witness that holds
+everything from there to the sealed end. A new witness backfills the first part later, and stops when it is sealed. If the
+primary's log is lost meanwhile, every attempt ends with `made no progress`, and the stream stays fenced. Nothing is lost.
+
+Seeds 2983 and 3900 on eefd747 show it, and 5140 and 6354 on fd4295a look alike: about 1 in 4,000. In 6354, the restarted
+candidate also kept streaming from the deposed primary, so its seal found no end. The likely fix is to backfill for a
+connected reader while sealed. It was not tried: a log has one fetcher, which the synchronization also uses.
+
 ## Mutations
 
 Seven mutations are detected within 400 seeds. Removing the fence or the comparison of an old disk loses
 commits. The others reuse a timeline or stop the stream, because the witness refuses a primary that forked
 below its log. Two were not detected in 800 seeds and were left out: the node's refusal of a stale term, and
 the barrier of a witness's removal. The faults do not aim at either window yet.
+
+Once the model replayed an empty record from a page that it had read, `postgres_promotion_after_empty_record` passed 3,300
+seeds, because each marker was flushed with its row. With `--separate-markers`, seed 7 detects it.
