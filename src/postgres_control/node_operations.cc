@@ -348,9 +348,13 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
         (has_witness && (!primary || request_.commit_lsn == request_.end_lsn))) {
       return choose_witness(0);
     }
-    repoint(base, kHandoverApplicationName,
-            make_database_source(base, primary ? *primary : request_.database_sources.front()),
-            [this] { respond(false); });
+    const WalSource source =
+        make_database_source(base, primary ? *primary : request_.database_sources.front());
+    // Without metadata, no timeline is known to be skipped.
+    const Result<ClusterMetadata> stream = decode_metadata(request_.adapter_metadata);
+    run_statements(stream ? plan_history_copy(*stream, state_) : Statements{}, [this, source] {
+      repoint(request_.base, kHandoverApplicationName, source, [this] { respond(false); });
+    });
   }
 
   /// Takes the longest log that reaches back to the standby's. An added witness can start later.

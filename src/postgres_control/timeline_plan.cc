@@ -26,6 +26,18 @@ Statements plan_timeline_skip(const Configuration& configuration, const NodeStat
   return {make_program_statement("cd pg_wal/archive_status && sh -e", commands)};
 }
 
+Statements plan_history_copy(const ClusterMetadata& stream, const NodeState& state) {
+  const TimelineId newest_timeline = state.newest_metadata.timeline;
+  bool has_skipped_timeline = false;
+  std::vector<std::string> commands;
+  for (TimelineId id = newest_timeline + 1; id <= stream.timeline; ++id) {
+    has_skipped_timeline |= is_skipped_timeline(stream, id - 1);
+    commands.push_back(make_history_file_command(id, make_gapless_history_file(stream, id)));
+  }
+  if (!state.is_in_recovery || !has_skipped_timeline) return {};
+  return {make_program_statement("cd pg_wal/archive_status && sh -e", commands)};
+}
+
 std::string make_history_file_command(TimelineId timeline, const std::string& content) {
   return fmt::format("test -e ../{0} || {{ echo {1} | base64 -d > {2}; sync {2}; mv {2} ../{0}; }}",
                      get_history_file_name(timeline), encode_base64(content),

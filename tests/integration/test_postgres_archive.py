@@ -260,6 +260,24 @@ def test_history_files_reach_a_slow_archive_before_the_new_timeline(start_archiv
     assert archive.recover_row_count() == archive.row_count
 
 
+def test_candidate_that_targets_a_skipped_timeline_catches_up_from_the_primary(start_archive):
+    lab, _ = start_archive("--no-auto-failover")
+    lab.kill_nodes(WEST_NODE)
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    lab.commit_on_primary("INSERT INTO payment VALUES (1)")
+    # As if its fetch of the history files had been interrupted.
+    east, west = (lab.get_data_directory(name) / "pg_wal" for name in (EAST_NODE, WEST_NODE))
+    shutil.copy(east / "00000002.history", west)
+    give_to_server_user(west, is_recursive=True)
+    lab.kill_nodes(lab.get_stream()["log_host"], wipe=True)
+    lab.start_nodes(WEST_NODE)
+    retry_sql(lambda: lab.query(WEST_NODE, "SELECT 1"), f"{WEST_NODE} accepts connections")
+    lab.run_walwitness("promote", STREAM, "--to", WEST_NODE)
+    assert lab.query(WEST_NODE, "TABLE payment") == [1]
+    lab.wait_until_stopped(EAST_NODE)
+
+
 def test_readable_archive_reveals_any_number_of_foreign_timelines(start_archive):
     lab, archive = start_archive()
     archive.wait_until_complete()
