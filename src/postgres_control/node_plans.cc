@@ -8,6 +8,7 @@
 #include "controller/database_driver.h"
 #include "postgres/naming.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/timeline_reservation.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -197,6 +198,11 @@ Result<bool> has_complete_log(const Synchronize& request, const NodeState& state
                         "its timeline {} leaves the history of the stream's timeline {} at {}",
                         state.metadata.timeline, stream.timeline, format_lsn(divergence_lsn));
     }
+    // A witness stores a new timeline before its first log, and serves none that is empty. The next
+    // promotion cannot reuse an ID that was reserved.
+    has_timeline |= find_timeline(stream, stream.timeline)->begin_lsn >= request.end_lsn &&
+                    divergence_lsn >= request.end_lsn &&
+                    get_reserved_timeline(request.base) >= stream.timeline;
   }
   if (has_timeline && has_replayed(state, request.end_lsn)) return true;
   if (state.is_in_recovery && !state.has_apply_delay) return false;

@@ -6,6 +6,7 @@
 #include "postgres/naming.h"
 #include "postgres_control/commands.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/timeline_reservation.h"
 #include "postgres_control/wal_sample.h"
 
 namespace walwitness::postgres {
@@ -70,6 +71,18 @@ TEST(CompleteLogTest, WaitsForReplayAndForTheStreamsTimeline) {
   EXPECT_FALSE(*check_log(make_standby(kForkLsn), stream, kForkLsn));
   EXPECT_FALSE(*check_log(make_standby(kForkLsn, stream), stream, kForkLsn + 8));
   EXPECT_TRUE(*check_log(make_standby(kForkLsn + 8, stream), stream, kForkLsn + 8));
+}
+
+TEST(CompleteLogTest, NeedsNoReservedTimelineOfWhichTheStreamHasNoLog) {
+  Synchronize request{.end_lsn = kForkLsn,
+                      .adapter_metadata = encode_metadata(make_second_timeline())};
+  request.base.settings[kTimelineSetting] = "2";
+  EXPECT_TRUE(*has_complete_log(request, make_standby(kForkLsn)));
+  EXPECT_FALSE(*has_complete_log(request, make_standby(Lsn{0x2000000})));
+  EXPECT_EQ(has_complete_log(request, make_standby(kForkLsn + 8)).error().code,
+            ErrorCode::kHistoryDiverged);
+  request.end_lsn = kForkLsn + 8;
+  EXPECT_FALSE(*has_complete_log(request, make_standby(kForkLsn)));
 }
 
 TEST(CompleteLogTest, AcceptsAPrimaryWhoseTimelineNoWitnessHasSeen) {
