@@ -45,15 +45,27 @@ Four failures were faults of the model: servers that started in the same microse
 the operator's promotions superseded each other, a standby read the newest timeline's file while its receiver
 wrote an older one, and it waited before an empty record even on a page that it had read.
 
-## Open: a sealed witness does not backfill
+## A sealed witness does not backfill
 
 A standby streams from the start of its segment, and from one server. A candidate therefore needs one witness that holds
 everything from there to the sealed end. A new witness backfills the first part later, and stops when it is sealed. If the
-primary's log is lost meanwhile, every attempt ends with `made no progress`, and the stream stays fenced. Nothing is lost.
+primary's log was lost meanwhile, every attempt ended with `made no progress`, and the stream stayed fenced. Nothing was lost.
 
 Seeds 2983 and 3900 on eefd747 show it, and 5140 and 6354 on fd4295a look alike: about 1 in 4,000. In 6354, the restarted
-candidate also kept streaming from the deposed primary, so its seal found no end. The likely fix is to backfill for a
-connected reader while sealed. It was not tried: a log has one fetcher, which the synchronization also uses.
+candidate also kept streaming from the deposed primary, so its seal found no end. A backfill while sealed was not tried: a
+log has one fetcher, which the synchronization also uses. Instead, when the candidate's source cannot advance it, the driver
+sends the claim's `Synchronize` to the longest witness too, from the start of the candidate's segment. The candidate itself is
+the first source of that copy.
+
+## Two more ways to stay fenced
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Seed 97 on 8a9cc38 | A candidate fetched history files from the old primary, and was interrupted among the skipped IDs. Only a witness lists those as ancestors, so it never followed the real timeline. Reproduced on PostgreSQL 15 | The driver writes the missing files before it points the candidate at a database node |
+| Reading | A witness stores a new timeline before its first log. If the primary was lost between the two, a candidate needed that timeline, which the witness does not serve while it is empty | A reserved timeline without log is not needed |
+
+The second window lasts one write, and no seed hit it. A temporary fault that erased the primary there failed all 16 runs
+in which it fired. With the fix, 3 of 194 failed, each with only former primaries left to promote.
 
 ## Mutations
 

@@ -6,6 +6,7 @@
 #include "postgres/naming.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/postgres_driver.h"
+#include "postgres_control/segment_fill.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_plan.h"
 #include "postgres_control/wal_sample.h"
@@ -361,12 +362,17 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
   void choose_witness(size_t index) {
     const std::vector<Member> witnesses = list_witness_sources();
     const Member witness = witnesses.empty() ? request_.base.witness : witnesses[index];
-    const Task on_chosen = [this, witness] {
+    const Lsn needed_lsn = get_segment_start(state_.end_lsn, state_.metadata.segment_bytes);
+    const Task on_chosen = [=, this] {
+      if (!witnesses.empty()) {
+        start_segment_fill(context_.witnesses, request_,
+                           {context_.node, state_.end_lsn, needed_lsn}, witness, witnesses.front(),
+                           context_.timeout);
+      }
       repoint_to_witness(request_.base, witness, [this] { respond(false); });
     };
     if (index + 1 >= witnesses.size()) return on_chosen();
     auto on_status = [=, this](const Result<HostStatus>& host) {
-      const Lsn needed_lsn = get_segment_start(state_.end_lsn, state_.metadata.segment_bytes);
       const bool has_log =
           host && !host->streams.empty() && host->streams.front().start_lsn <= needed_lsn;
       has_log ? on_chosen() : choose_witness(index + 1);

@@ -17,6 +17,13 @@ TEST(PostgresSimulationTest, SeedReplaysExactly) {
   EXPECT_EQ(run_postgres_simulation(1, {}).counters, first.counters);
 }
 
+/// In both runs, the longest sealed witness lacked the start of the candidate's segment.
+TEST(PostgresSimulationTest, PromotionSucceedsAfterAnInterruptedBackfill) {
+  for (const uint64_t seed : {2983, 3900}) {
+    EXPECT_EQ(run_postgres_simulation(seed, {}).violation, "") << seed;
+  }
+}
+
 class RowOracleTest : public testing::Test {
  protected:
   std::string get_violation() const { return report_.get_result().violation; }
