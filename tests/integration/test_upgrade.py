@@ -288,7 +288,13 @@ def test_previous_controller_does_not_misread_a_maintenance_pause(start_previous
     with pytest.raises(CommandError, match=f"upgrade controller-.*{LOG_HOST}.*{HOME_NODE}"):
         lab.run_walwitness(*command)
     new_controller, *old_controllers = CONTROLLERS
-    for name in (*upgrade.list_nodes("witness", "database"), new_controller):
+    # A slow restart would move the witness, and its return would raise the record's version too.
+    with lab.pause_nodes(*CONTROLLERS):
+        for name in upgrade.list_nodes("witness"):
+            lab.stop_nodes(name)
+            lab.start_nodes(name)
+            lab.set_on_primary("key", name)
+    for name in (*upgrade.list_nodes("database"), new_controller):
         lab.stop_nodes(name)
         lab.start_nodes(name)
         lab.set_on_primary("key", name)
