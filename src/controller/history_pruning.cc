@@ -23,12 +23,16 @@ History plan_history(const Configuration& next, const std::vector<Slot>& slots,
 
   size_t kept_count = limits.min_timeline_count;
   std::optional<Lsn> advanced_lsn;
+  std::optional<Lsn> lowest_lsn;
   for (const Slot& slot : slots) {
     if (slot.state == SlotState::kBroken) continue;
     kept_count = std::max(kept_count, std::min(count_timelines_from(history, slot.flush_lsn),
                                                limits.max_timeline_count));
+    lowest_lsn = std::min(lowest_lsn.value_or(kMaxLsn), slot.flush_lsn);
     if (slot.state == SlotState::kActive) advanced_lsn = std::max(advanced_lsn, {slot.flush_lsn});
   }
+  // The slot of a silent replica is resyncing if no sealed member knew its position.
+  if (!advanced_lsn) advanced_lsn = lowest_lsn;
   if (advanced_lsn) kept_count = std::max(kept_count, count_timelines_from(history, *advanced_lsn));
 
   const size_t timeline_bytes = encode_struct(Timeline{}).size();

@@ -13,7 +13,8 @@ struct HistoryLimits {
   /// At least 2, so that consecutive configurations have a term in common.
   size_t min_timeline_count = 100;
   /// Up to this many are kept for any slot that is not broken. The most advanced active slot keeps
-  /// as many as fit, because its replica may be the last.
+  /// as many as fit, because its replica may be the last. Without an active slot, every other one
+  /// does.
   size_t max_timeline_count = 1000;
 };
 

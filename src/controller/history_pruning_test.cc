@@ -55,6 +55,13 @@ TEST_F(HistoryPlanTest, KeepsAsManyTermsAsFitForTheLastActiveSlot) {
   EXPECT_GT(active_.history.size(), 6000);
 }
 
+TEST_F(HistoryPlanTest, KeepsTheTermsOfAResyncingSlotWhileNoneIsActive) {
+  lagging_slots_ = {{"silent", SlotState::kResyncing, Lsn{15}}};
+  current_state_ = SlotState::kResyncing;
+  add_terms(1100);
+  EXPECT_EQ(get_pruned_term(active_.history), Term{});
+}
+
 TEST_F(HistoryPlanTest, BeginsWithoutSupportOnlyWhereTheOldReleaseWouldStop) {
   is_format_supported_ = false;
   add_terms(6500);
