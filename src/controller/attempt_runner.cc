@@ -51,7 +51,7 @@ void AttemptRunner::finish(AttemptResult result) {
                                       is_abandoned ? result.attempt_id : 0);
   }
   claim_.reset();
-  cluster_.store_stream(stream, stream_.revision);
+  cluster_.store_stream(stream, &stream_);
   std::exchange(on_done_, {})(std::move(result), std::move(stream));
 }
 
@@ -160,7 +160,7 @@ void AttemptRunner::execute_action(const action::EditRecord& action) {
   auto on_updated = [this](const Result<StoredStream>& updated) {
     if (!updated) return deliver_event(event::RecordEdited{make_error(updated.error())});
     if (updated->revision != 0) {
-      cluster_.store_stream(*updated, stream_.revision);
+      cluster_.store_stream(*updated, &stream_);
       stream_ = *updated;
     }
     deliver_event(event::RecordEdited{updated->record});

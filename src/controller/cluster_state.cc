@@ -59,7 +59,7 @@ Status ClusterState::apply_entry(const RegistryEntry& entry) {
   return {};
 }
 
-void ClusterState::store_stream(StoredStream stream, int64_t replaced_revision) {
+void ClusterState::store_stream(StoredStream stream, const StoredStream* replaced) {
   const std::string name = stream.record.active.stream;
   StoredStream& stored = streams_[name];
   // Revisions start again from a lower value when the registry is restored from a snapshot.
@@ -67,7 +67,11 @@ void ClusterState::store_stream(StoredStream stream, int64_t replaced_revision) 
   const RegistryMark stored_mark = make_stream_mark(stored.record);
   const bool is_newer = supersedes(mark, stored_mark) ||
                         (stream.revision > stored.revision && !supersedes(stored_mark, mark));
-  if (!is_newer && (replaced_revision == 0 || stored.revision != replaced_revision)) return;
+  // A restored registry can give another record the same revision.
+  const bool is_replaced = replaced && replaced->revision != 0 &&
+                           stored.revision == replaced->revision &&
+                           encode_record(stored.record) == encode_record(replaced->record);
+  if (!is_newer && !is_replaced) return;
   index_stream(name, false);
   stored = std::move(stream);
   index_stream(name, true);

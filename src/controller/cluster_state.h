@@ -46,8 +46,8 @@ class ClusterState {
   /// Applies a changed or deleted key. An error leaves the state unchanged. Ignores other keys
   /// than those of streams, nodes, drains and reports of a rollback.
   Status apply_entry(const RegistryEntry& entry);
-  /// Ignores a record that is older than the stored one, unless that has `replaced_revision`.
-  void store_stream(StoredStream stream, int64_t replaced_revision = 0);
+  /// Ignores a record that is older than the stored one, unless that equals `replaced`.
+  void store_stream(StoredStream stream, const StoredStream* replaced = nullptr);
   void store_node(const NodeRecord& node);
   void set_draining(const std::string& host, bool is_draining);
   void record_host_status(const std::string& host, const Result<HostStatus>& status);

@@ -154,6 +154,18 @@ TEST_F(RollbackTest, RecoveredRecordIsNewerThanALostEditThatNoNodeHasReceived) {
   expect_convergence();
 }
 
+TEST_F(RollbackTest, RecordOfAnEarlierAttemptDoesNotReplaceARecoveredOneOfTheSameRevision) {
+  const StoredStream lost{get_record(), 40};
+  StoredStream recovered = lost;
+  recovered.record.claimed_term.value += 1000;
+  ClusterState cluster;
+  cluster.store_stream(recovered);
+  cluster.store_stream(lost, &lost);
+  EXPECT_EQ(cluster.find_stream("s0")->record.claimed_term, recovered.record.claimed_term);
+  cluster.store_stream(lost, &recovered);
+  EXPECT_EQ(cluster.find_stream("s0")->record.claimed_term, lost.record.claimed_term);
+}
+
 TEST_F(RollbackTest, LostZoneAndLostHostBlockNoClaim) {
   isolate("host-west-0");
   isolate("s0-west");
