@@ -70,14 +70,21 @@ bool BatchPlanner::has_urgent_mutations() const {
   });
 }
 
-RetentionClass BatchPlanner::choose_class() {
+RetentionClass BatchPlanner::get_class(const SharedLog& log) const {
+  const RetentionClass retention = log.retention;
+  const bool is_merged = retention == RetentionClass::kExpendable && !separates_expendable_log_;
+  return is_merged ? RetentionClass::kRetained : retention;
+}
+
+RetentionClass BatchPlanner::choose_class(bool separates_expendable_log) {
+  separates_expendable_log_ = separates_expendable_log;
   using enum RetentionClass;
   std::array<uint64_t, kRetentionClassCount> class_bytes{};
   const auto get_bytes = [&](RetentionClass retention) -> uint64_t& {
     return class_bytes[static_cast<size_t>(retention)];
   };
   for (const SharedLogPointer& log : pending_logs_)
-    get_bytes(log->retention) += log->staging.queued_bytes;
+    get_bytes(get_class(*log)) += log->staging.queued_bytes;
   const auto can_carry_transient_logs = [&](RetentionClass retention) {
     return get_bytes(kTransient) * kMinSizeRatioToJoin <= get_bytes(retention);
   };
@@ -104,7 +111,7 @@ void BatchPlanner::fill_batch(Batch& batch, Admission admission, uint64_t group_
   demands_.clear();
   for (size_t index = 0; index < pending_logs_.size(); ++index) {
     const SharedLog& log = *pending_logs_[index];
-    const RetentionClass retention = log.retention;
+    const RetentionClass retention = get_class(log);
     if (retention == class_ || log.staging.queued_bytes == 0 || admission != Admission::kAll ||
         (retention == RetentionClass::kTransient && includes_transient_logs_)) {
       // A log that waits for space comes first, because its release may be what frees that space.

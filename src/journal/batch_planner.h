@@ -31,12 +31,13 @@ class BatchPlanner {
 
   /// Returns the next class that has log bytes. They take turns, because a batch goes to one
   /// segment.
-  RetentionClass choose_class();
+  RetentionClass choose_class(bool separates_expendable_log);
   /// Shares `batch` among the logs of the chosen class, and those without log bytes. A log's
   /// limit covers all batches with the same `group_number`.
   void fill_batch(Batch& batch, Admission admission, uint64_t group_number, TimePoint now);
 
  private:
+  RetentionClass get_class(const SharedLog& log) const;
   uint64_t get_max_share(const SharedLog& log, TimePoint now) const;
 
   const uint64_t min_share_bytes_;
@@ -44,6 +45,7 @@ class BatchPlanner {
   /// Logs with queued mutations, the least recently served first.
   std::vector<SharedLogPointer> pending_logs_;
   RetentionClass class_ = RetentionClass::kTransient;
+  bool separates_expendable_log_ = false;
   bool includes_transient_logs_ = true;
   /// The queued bytes and the index in pending_logs_ of each log of a batch.
   std::vector<std::pair<uint64_t, size_t>> demands_;

@@ -44,7 +44,7 @@ std::vector<LogId> choose_logs_to_evict(const Catalog& catalog,
   }
   if (best_extents.empty()) return {};
 
-  // A log that began to lag later shares only the last segments, so the median byte decides.
+  // The first segments also hold the other lanes' log, so the median byte decides.
   auto median = best_extents.begin();
   for (uint64_t byte_count = median->size; 2 * byte_count < best_bytes;)
     byte_count += (++median)->size;

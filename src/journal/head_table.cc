@@ -4,6 +4,12 @@
 
 namespace walwitness::journal {
 
+size_t get_head_index(RetentionClass retention, size_t lane_index) {
+  const auto index = static_cast<size_t>(retention);
+  return retention == RetentionClass::kExpendable ? index + lane_index % (kHeadCount - index)
+                                                  : index;
+}
+
 void HeadTable::update_supply(std::vector<Head> new_successors, uint64_t other_available_count) {
   std::ranges::move(new_successors, std::back_inserter(successors_));
   other_available_count_ = other_available_count;
@@ -28,8 +34,7 @@ std::vector<SegmentId> HeadTable::list_next_segments() const {
   return segment_ids;
 }
 
-Head* HeadTable::find_or_open_head(RetentionClass retention) {
-  auto index = static_cast<size_t>(retention);
+Head* HeadTable::find_or_open_head(size_t index) {
   if (index > 0 && !heads_[index].is_open()) {
     // Head 0 keeps a successor, and can take it without limiting appends.
     is_extra_head_missing_ =

@@ -27,10 +27,13 @@ struct Head {
   bool is_open() const { return segment_id != kNoSegment; }
 };
 
-/// The segments that take batches, one per RetentionClass, because each costs a write in every
-/// group; see journal/segment-lifetimes.md. Head 0 takes transient log, and whatever the others
-/// cannot: they exist only while space is plentiful, so the reserves need to cover one head.
-/// Performs no I/O. Not thread-safe.
+/// Returns the head for the log bytes of one class from one lane. Expendable log is divided by
+/// lane, so that dropping a part of it frees whole segments.
+size_t get_head_index(RetentionClass retention, size_t lane_index);
+
+/// The segments that take batches. Head 0 takes transient log, and whatever the others cannot: they
+/// exist only while space is plentiful, so the reserves need to cover one head. Performs no I/O.
+/// Not thread-safe.
 class HeadTable {
  public:
   explicit HeadTable(const Limits& limits) : limits_(limits) {}
@@ -44,8 +47,8 @@ class HeadTable {
   /// Returns head 0 if it is open, and the successors, in the order in which they are written.
   std::vector<SegmentId> list_next_segments() const;
 
-  /// Returns the head of `retention` or else head 0, from a successor if necessary, or nullptr.
-  Head* find_or_open_head(RetentionClass retention);
+  /// Returns head `index` or else head 0, from a successor if necessary, or nullptr without one.
+  Head* find_or_open_head(size_t index);
   /// Returns the most bytes that a batch in `head` may have.
   uint64_t get_free_bytes(const Head& head) const;
   /// Retires `head` if the batch fills it.
@@ -62,7 +65,7 @@ class HeadTable {
   void retire_head(Head& head) { retired_heads_.push_back(std::exchange(head, {})); }
 
   const Limits limits_;
-  std::array<Head, kRetentionClassCount> heads_;
+  std::array<Head, kHeadCount> heads_;
   std::deque<Head> successors_;
   std::vector<Head> retired_heads_;
   uint64_t other_available_count_ = 0;

@@ -19,6 +19,8 @@ constexpr uint64_t kTicksPerProbe = 10;
 /// A head other than 0 is closed if it took no batch between two reviews.
 constexpr uint64_t kTicksPerHeadReview = 30;
 constexpr Duration kCacheTimeout = std::chrono::seconds(10);
+/// Expendable log is separated once this part of the usable space is live.
+constexpr uint64_t kSeparationDivisor = 3;
 /// Each run skips more sequences than can be in flight. Otherwise an older copy of the directory,
 /// with unacknowledged batches that a crash lost, could reach a later watermark.
 constexpr uint64_t kSequenceGap = 1 << 20;
@@ -138,6 +140,8 @@ class SegmentJournal final : public Journal, private JournalPort {
     pool_.run_maintenance();
     checkpointer_.run_maintenance();
     if (context_.is_opening()) return;
+    lanes_->separates_expendable_log =
+        logs_.get_live_bytes() >= context_.usable_bytes / kSeparationDivisor;
     evictor_.run_maintenance();
     compactor_.run_maintenance();
     pool_.publish_supply();

@@ -147,7 +147,7 @@ void Lane::stage_batches(TimePoint now) {
                                                max_batch_bytes / kDeadlineBatchDivisor));
   std::bitset<kRetentionClassCount> staged_classes;
   while (has_due_mutations()) {
-    const RetentionClass retention = planner_.choose_class();
+    const RetentionClass retention = planner_.choose_class(context_->separates_expendable_log);
     if (staged_classes[static_cast<size_t>(retention)]) break;
     staged_classes.set(static_cast<size_t>(retention));
     stage_batch(retention, max_bytes, now);
@@ -163,7 +163,7 @@ void Lane::stage_batch(RetentionClass retention, uint64_t max_bytes, TimePoint n
     return batch_;
   };
   std::optional<DurableBatch> placed =
-      context_->sequencer.place_batch(index_, retention, std::ref(stage));
+      context_->sequencer.place_batch(index_, get_head_index(retention, index_), std::ref(stage));
   if (!placed) return;
   staging_time_ = now;
   placed->queue_time = queue_time_.value_or(now);

@@ -29,6 +29,9 @@ struct LaneContext {
   const Limits limits;
   Sequencer sequencer;
   RecentAppends recent_appends;
+  /// Expendable log has its own segments, one series per lane, only while an eviction may follow,
+  /// because each series costs a write in every group. Otherwise it counts as retained.
+  std::atomic<bool> separates_expendable_log = false;
 };
 
 /// The commit path of the logs that one loop has opened. It copies their mutations into batches

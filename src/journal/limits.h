@@ -12,6 +12,8 @@ inline constexpr uint64_t kAppendThresholdCount = kReservedSegmentCount + 1;
 inline constexpr uint64_t kOverheadSegmentCount = kAppendThresholdCount + 2;
 /// A journal allocates these when it opens, so that it can store log on a file system that fills.
 inline constexpr uint64_t kMinSegmentCount = kOverheadSegmentCount + 2;
+/// For transient log, for retained log, and four for expendable log.
+inline constexpr size_t kHeadCount = 6;
 
 /// Sizes derived from JournalOptions.
 struct Limits {

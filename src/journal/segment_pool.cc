@@ -15,8 +15,6 @@ namespace {
 constexpr double kUsableFraction = 0.8;
 /// Segments that the manifest names in advance for head 0, so that rotation does not wait for it.
 constexpr size_t kSuccessorCount = 2;
-/// Appends may fill this many segments before an eviction or a compaction has freed one.
-constexpr uint64_t kMaxLowSegmentCount = 12;
 
 }  // namespace
 
@@ -70,7 +68,7 @@ uint64_t SegmentPool::get_spare_segment_count() const {
 
 uint64_t SegmentPool::get_low_segment_count() const {
   return std::clamp(get_segment_limit() / 6, kAppendThresholdCount + 1,
-                    kAppendThresholdCount + kMaxLowSegmentCount);
+                    kAppendThresholdCount + 2 * kHeadCount);
 }
 
 void SegmentPool::publish_supply() {

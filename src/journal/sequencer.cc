@@ -47,13 +47,13 @@ std::optional<Sequencer::Progress> Sequencer::get_progress(size_t lane_index, bo
   return progress;
 }
 
-std::optional<DurableBatch> Sequencer::place_batch(size_t lane_index, RetentionClass retention,
+std::optional<DurableBatch> Sequencer::place_batch(size_t lane_index, size_t head_index,
                                                    const Stager& stage) {
   const std::unique_lock lock = spin_and_lock(mutex_);
   if (!is_running_) return std::nullopt;
   LaneState& lane = lanes_[lane_index];
   const auto supply = std::pair(heads_.count_successors(), heads_.count_extra_heads());
-  Head* head = is_paused_ ? nullptr : heads_.find_or_open_head(retention);
+  Head* head = is_paused_ ? nullptr : heads_.find_or_open_head(head_index);
   if (supply != std::pair(heads_.count_successors(), heads_.count_extra_heads())) report_change();
   const Batch* batch =
       head ? &stage(heads_.get_free_bytes(*head), heads_.get_admission()) : nullptr;

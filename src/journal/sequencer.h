@@ -49,7 +49,7 @@ class Sequencer {
   /// Returns the segment and header of a new batch, which the lane must seal. Returns nullopt if
   /// `stage` left it empty or was not called, and then wakes the lane once another attempt may have
   /// another result.
-  std::optional<DurableBatch> place_batch(size_t lane_index, RetentionClass retention,
+  std::optional<DurableBatch> place_batch(size_t lane_index, size_t head_index,
                                           const Stager& stage);
   /// Wakes the writer if it is idle.
   void seal_batch(DurableBatch batch, Bytes blocks);

@@ -263,16 +263,12 @@ TEST_F(SpaceTest, WritesRetainedLogOnceAndReadsNothing) {
   for (uint64_t id = 0; id < 8; ++id) EXPECT_TRUE(has_appended_bytes(id));
 }
 
-TEST_F(SpaceTest, EvictsTheLogsThatShareMostSegmentsBeforeAnAppendWaits) {
+TEST_F(SpaceTest, EvictsTheLogsOfOneLaneBeforeAnAppendWaits) {
   use_large_journal();
   options.capacity_bytes = 64 * kMiB;
   options.segment_bytes = kMiB;
   start();
-  uint64_t lagging_count = 0;
-  const auto set_lagging_count = [&](uint64_t count) {
-    while (lagging_count < count)
-      get_log(lagging_count++).set_retention_class(RetentionClass::kExpendable);
-  };
+  for (uint64_t id = 0; id < 40; ++id) get_log(id).set_retention_class(RetentionClass::kExpendable);
   std::set<uint64_t> evicted_ids;
   const auto get_lag_bytes = [&](uint64_t id) {
     if (get_log(id).take_eviction_lsn() != Lsn{}) {
@@ -282,16 +278,12 @@ TEST_F(SpaceTest, EvictsTheLogsThatShareMostSegmentsBeforeAnAppendWaits) {
       evicted_ids.insert(id);
       get_log(id).set_retention_class(RetentionClass::kTransient);
     }
-    return id >= lagging_count || evicted_ids.contains(id) ? 0 : kGiB;
+    return evicted_ids.contains(id) ? 0 : kGiB;
   };
-  set_lagging_count(30);
-  while (journal->get_space().live_bytes < journal->get_space().usable_bytes * 3 / 4)
-    run_rounds(1, get_lag_bytes);
-  set_lagging_count(32);
   while (evicted_ids.empty() && !HasFailure()) run_rounds(1, get_lag_bytes);
   run_rounds(10, get_lag_bytes);
-  ASSERT_EQ(evicted_ids.size(), 30);
-  EXPECT_EQ(*evicted_ids.rbegin(), 29);
+  ASSERT_THAT(evicted_ids.size(), testing::AnyOf(13, 14));
+  for (const uint64_t id : evicted_ids) EXPECT_EQ(id % 3, *evicted_ids.begin() % 3);
   run_rounds(400, get_lag_bytes);
   EXPECT_LE(journal->get_statistics().compacted_bytes, 2 * options.segment_bytes);
 }
