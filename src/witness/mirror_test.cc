@@ -209,6 +209,32 @@ TEST_F(MirrorTest, KeepsLogThatLaggingOwnerCanPin) {
   EXPECT_EQ(get_status(stream_, mirror_).start_lsn, owner_lsn);
 }
 
+TEST_F(MirrorTest, KeepsLogAboveOwnerWhenRevisionRemovesOnlyActiveSlotOfItsCopy) {
+  add_mirror();
+  auto near = open_reader(stream_, "near");
+  for (int round = 0; round < 15; ++round) commit_on_both(100000);
+  poll_until([&] {
+    return get_slot(stream_, mirror_, "far").slot.state == SlotState::kBroken &&
+           get_slot(stream_, mirror_, "near").slot.flush_lsn == stream_.get_end_lsn();
+  });
+  const Lsn owner_lsn = stream_.get_end_lsn();
+  owner_writer_.reset();
+  stream_.add_records(3 * kMiB / 2, /*record_bytes=*/3 * kMiB / 2);
+  mirror_writer_->send_log();
+  wait_until([&] { return mirror_writer_->commit_lsn == stream_.get_end_lsn(); });
+
+  // The owner may have activated "far" at owner_lsn, and then permitted the removal of "near".
+  owner_.process->pause();
+  configuration_.replicas.erase(configuration_.replicas.begin());
+  revise_stream(stream_, mirror_);
+  const Lsn commit_lsn = stream_.get_end_lsn();
+  stream_.add_records(kMiB);
+  mirror_writer_->send_log();
+  world_.run_for(3s);
+  EXPECT_EQ(get_status(stream_, mirror_).start_lsn, owner_lsn);
+  EXPECT_LE(get_status(stream_, mirror_).flush_lsn, commit_lsn + kMiB / 4);
+}
+
 TEST_F(MirrorTest, SkipsAndAcknowledgesBeforeGapIsBackfilled) {
   add_mirror();
   mirror_writer_.reset();
@@ -319,7 +345,8 @@ TEST_F(MirrorTest, IsIntactWhenAnAbandonedClaimRefilledItAboveItsCommitLsn) {
 TEST_F(WitnessTest, SavesNoMetadataWhileNewHeadRunIsNotDurable) {
   std::unique_ptr<LogStore> log = create_memory_log_store(loop_);
   const LogStore& stored = *log;
-  MetadataStore store(std::move(log), {}, [] {}, [](const Error&) {});
+  MetadataStore store(
+      std::move(log), {}, [] {}, [](const Error&) {});
   store.get_metadata().runs.head = 7;
   store.hold_saves();
   store.save();

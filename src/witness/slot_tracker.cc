@@ -18,6 +18,8 @@ bool SlotTracker::is_retained(const Slot& slot) const {
 
 Lsn SlotTracker::get_unreported_lsn(uint64_t cap_bytes) const {
   if (slot_table_.slots.empty() || !context_.is_mirror()) return kMaxLsn;
+  // The only copy of the log above the owner's end can be here, and one record can exceed the cap.
+  if (context_.metadata.configuration.require_replica) return follower_.get_owner_commit_lsn();
   return std::max(follower_.get_owner_commit_lsn(),
                   Lsn{context_.get_commit_lsn() - Lsn{cap_bytes}});
 }

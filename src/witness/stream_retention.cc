@@ -87,7 +87,19 @@ Lsn StreamRetention::apply_policy(Lsn record_end_lsn) {
     last_throttle_ = {input.now,
                       decision.limiting_slot ? slots[*decision.limiting_slot].replica : ""};
   }
-  return std::min(window_end_lsn, decision.limit_lsn);
+  return std::min({window_end_lsn, decision.limit_lsn, get_unreported_limit_lsn()});
+}
+
+/// Bounds the log that a mirror keeps for the owner while no slot of its copy limits the stream.
+Lsn StreamRetention::get_unreported_limit_lsn() const {
+  if (!context_.is_mirror() || !context_.metadata.configuration.require_replica ||
+      slot_table_.slots.empty() || std::ranges::any_of(slot_table_.slots, [this](const Slot& slot) {
+        return slots_.is_retained(slot);
+      })) {
+    return kMaxLsn;
+  }
+  return std::max(slots_.get_unreported_lsn(limits_.cap_bytes), context_.log.get_start_lsn()) +
+         limits_.cap_bytes;
 }
 
 void StreamRetention::evict_slots(SlotSet evictable_slots) {
