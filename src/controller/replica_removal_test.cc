@@ -99,6 +99,25 @@ TEST_F(ReplicaRemovalTest, RecoveryDiscardsADelayedEditWhosePreparationALostEdit
   EXPECT_EQ(get_active().retention_cap_bytes, 2 * kMiB);
 }
 
+TEST_F(ReplicaRemovalTest, DelayedEditWithTheRevisionOfALostEditDoesNotHideTheRollback) {
+  start_removal();
+  start_second_operator();
+  const simulation::RegistryServer::Image image = world_.get_registry_server().copy_image();
+  ASSERT_TRUE(run_command<Configuration>(&Operator::set_stream, SetStreamRequest{"s0", 2 * kMiB}));
+  world_.get_registry_server().restore_image(image);
+  ASSERT_TRUE(finish_removal());
+  world_.run_for(2s);
+  // This edit would deliver the removal, whose preparation the lost edit has ended.
+  const SetStreamRequest edit{"s0", 3 * kMiB};
+  EXPECT_THAT(run_command<Configuration>(&Operator::set_stream, edit),
+              has_error(ErrorCode::kDataLoss, "registry recover"));
+
+  ASSERT_TRUE(run_command<void>(&Operator::recover_registry, std::set<std::string>{})) << progress_;
+  world_.run_for(2s);
+  EXPECT_TRUE(run_command<Configuration>(&Operator::set_stream, edit));
+  EXPECT_EQ(get_active().replicas.size(), 2);
+}
+
 TEST_F(ReplicaRemovalTest, RemainingReplicaDoesNotBreakAfterAWitnessRestart) {
   start_removal();
   get_node("west").crash();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "protocol/messages.h"
 
 /// Requests about the marks by which log hosts detect a rollback of the registry. See
@@ -9,6 +11,10 @@ namespace walwitness {
 /// The version of one registry record. (claimed_term, term, revision) never falls in a registry
 /// that loses no write.
 struct RegistryMark {
+  /// Replaces a revision of which a log host has seen two versions. Only a higher claimed_term,
+  /// which a recovery writes, is newer.
+  static constexpr uint64_t kForkedRevision = std::numeric_limits<uint64_t>::max();
+
   /// A stream's name, or "shutdown/" and a log host's name.
   std::string subject;
   Term claimed_term;

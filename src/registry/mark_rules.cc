@@ -31,6 +31,10 @@ bool supersedes(const RegistryMark& known, const RegistryMark& offered) {
 std::string describe_conflict(const std::string& host, const RegistryMark& known,
                               const RegistryMark& offered) {
   const auto describe_mark = [](const RegistryMark& mark) {
+    if (mark.revision == RegistryMark::kForkedRevision) {
+      return fmt::format("two versions of one revision of term={} at claimed_term={}", mark.term,
+                         mark.claimed_term);
+    }
     return fmt::format("term={} revision={} claimed_term={} attempt_id={}", mark.term,
                        mark.revision, mark.claimed_term, mark.attempt_id);
   };

@@ -1,5 +1,6 @@
 #include "witness/rollback_detector.h"
 
+#include "base/codec.h"
 #include "base/logging.h"
 
 namespace walwitness {
@@ -26,7 +27,23 @@ RollbackDetector::RollbackDetector(EventLoop& loop, Registry& registry, MarkStor
 
 void RollbackDetector::observe_record(const std::string& stream, const StreamRecord* record) {
   observed_marks_.erase(stream);
-  if (record) store_.raise_mark(observed_marks_[stream] = make_stream_mark(*record));
+  if (!record) return;
+  store_.raise_mark(observed_marks_[stream] = make_stream_mark(*record));
+  detect_fork(*record);
+}
+
+/// A delayed edit can give a restored record the revision of a lost edit. The marks are then equal,
+/// but the nodes hold another configuration, on which the next edit would not be based.
+void RollbackDetector::detect_fork(const StreamRecord& record) {
+  RegistryMark mark = make_stream_mark(record);
+  if (mark.term == Term{}) return;
+  const Version version{{mark.claimed_term, mark.term, mark.revision},
+                        std::hash<std::string>{}(encode_struct(record.active))};
+  Version& newest = newest_versions_[mark.subject];
+  if (version.position > newest.position) newest = version;
+  if (version.position != newest.position || version.hash == newest.hash) return;
+  mark.revision = RegistryMark::kForkedRevision;
+  store_.raise_mark(mark);
 }
 
 void RollbackDetector::schedule_review() {
@@ -64,6 +81,7 @@ void RollbackDetector::read_record(const RegistryMark& known) {
     if (supersedes(known, current))
       return report_rollback(describe_conflict(host_, known, current));
     observed_marks_[known.subject] = current;
+    if (record && record->active.stream == known.subject) detect_fork(*record);
     finish_review({});
   });
 }

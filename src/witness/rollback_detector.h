@@ -17,6 +17,14 @@ class RollbackDetector {
   void schedule_review();
 
  private:
+  struct Version {
+    /// claimed_term, and the term and revision of the active configuration.
+    std::tuple<Term, Term, uint64_t> position;
+    /// Of the active configuration.
+    size_t hash = 0;
+  };
+
+  void detect_fork(const StreamRecord& record);
   void review_marks();
   void read_record(const RegistryMark& known);
   void report_rollback(const std::string& reason);
@@ -30,6 +38,8 @@ class RollbackDetector {
   const std::string host_;
   /// The marks of the records as they were last seen, which can lag behind the registry.
   std::map<std::string, RegistryMark> observed_marks_;
+  /// Per stream: the newest record that this process has seen.
+  std::map<std::string, Version> newest_versions_;
   bool is_reviewing_ = false;
   /// The shutdown key may hold a report, also one of an earlier process.
   bool may_have_report_ = true;
