@@ -296,6 +296,7 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
 void StreamSupervisor::run_request(const StoredStream& stream, Diagnosis diagnosis,
                                    ReconfigurationRequest request) {
   const Configuration& active = stream.record.active;
+  if (reconfiguration_) witness_policy_.record_interruption(get_time());
   // A change of witnesses can be resumed from the record.
   reconfiguration_.reset();
   reconfiguration_permits_.clear();

@@ -205,6 +205,27 @@ TEST_F(WitnessChangeTest, MirrorInAnotherZoneReturns) {
   expect_no_pause();
 }
 
+TEST_F(WitnessChangeTest, AdditionsOfAHostThatNeverCatchesUpBackOff) {
+  create_mirrored_stream();
+  for (const char* host : {"host-home-2", "host-east-0", "host-west-0"}) {
+    ASSERT_TRUE(run_command<void>(&Operator::drain_host, host));
+  }
+  start_leader();
+  auto& latency = get_machine("host-home-1").get_disk().options.latency;
+  const auto fast_latency = std::exchange(latency, {1500ms, 1500ms});
+  // The disk is slow only while the host is counted, so its removal ends each addition.
+  std::set<uint64_t> added_revisions;
+  world_.get_registry_server().on_change = [&](const RegistryEntry&) {
+    const bool is_counted = list_counted_names().size() == 2;
+    latency = is_counted ? simulation::DurationRange{1500ms, 1500ms} : fast_latency;
+    if (is_counted) added_revisions.insert(get_active().mirrors.at(0).added_revision);
+  };
+  world_.run_for(40s);
+  world_.get_registry_server().on_change = {};
+  EXPECT_GE(added_revisions.size(), 3);
+  EXPECT_LE(added_revisions.size(), 6);
+}
+
 TEST_F(WitnessChangeTest, LossOfBothHostsTakesANewTerm) {
   create_mirrored_stream();
   start_leader();

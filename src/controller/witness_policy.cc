@@ -84,6 +84,11 @@ void WitnessPolicy::record_start(const ReconfigurationRequest& request) {
   is_change_stuck_ = false;
 }
 
+/// An addition runs until its host has caught up, so the removal of a slow host always ends it.
+void WitnessPolicy::record_interruption(TimePoint now) {
+  if (own_request_ && own_request_->may_place) addition_backoff_.record_event(now);
+}
+
 void WitnessPolicy::record_result(const ReconfigurationResult& result, TimePoint now) {
   if (!own_request_) return;
   if (own_request_->may_place && (result.configuration || !result.failed_nodes.empty())) {

@@ -30,6 +30,8 @@ class WitnessPolicy {
   /// Call them for each of the controller's reconfigurations.
   void record_start(const ReconfigurationRequest& request);
   void record_result(const ReconfigurationResult& result, TimePoint now);
+  /// Replaces record_result for a reconfiguration that another one ends.
+  void record_interruption(TimePoint now);
   /// True if only a new term is likely to let a witness leave or join.
   bool is_change_stuck() const { return is_change_stuck_; }
 
