@@ -157,3 +157,12 @@ between lanes by its load; and a lane for bulk loads.
 All runs above had two. With TLS at 600,000/s they could not keep up: the replicas' p99 lag was 252 and 474 ms, against 8
 and 12 ms with three, for 0.5 more cores (alternating runs of 4 s). The default is therefore one per lane. With a write per lane
 and LZ4 per record, 1,600,000 ledger commits/s had a p99 of 1,661, 3.9 and 998 ms in runs of 20 s, and 0.1.0 had 58, 28 and 2.9 ms.
+
+## What else did not help
+
+At 1,100,000 commits/s, in runs of 2 to 3 s, the p99 was 2.6 to 5.4 ms on 5.4 cores; the probe had 2.5 to 3.3 on 2.5, and 0.1.0 had 3.4 to 914
+on 10.6. None of these lowered it: no polling, Reno, huge pages, the index in the group's write, a send interval of 250 µs, four
+lanes, and forwarding on the lanes.
+
+Polling only while a lane has one active log saved 0.6 cores at 100,000 commits/s (3.2 against 3.8), but raised the p99 from 1.59 to 1.9 ms. It
+made no difference at 900,000, and was not adopted.

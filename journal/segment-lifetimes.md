@@ -67,3 +67,38 @@ then picks its group by the median byte, because the median segment is a shared 
 That change, reads of 256 KiB and a deeper queue were tried only on machines with 5 to 35% steal time. There the bytes read per
 byte fell to about 1.05, and at a fixed pace the larger, deeper reads doubled the catch-up, to 547 and 603 MB/s. Latency could
 not be compared, so the size and depth are unchanged.
+
+## One series for all lanes
+
+Each head costs a write in every group. With a fifth of the streams lagging at 600,000/s, in two runs of 8 s each with at most 0.1%
+steal time:
+
+| Variant | p99 (ms) |
+|---|---|
+| An expendable head per lane | 4.79, 3.9 |
+| The same, and a group's writes in sequence | 6.42, 5.05 |
+| One expendable head | 3.64, 3.08 |
+| One head, and writes in sequence | 3.67, 3.38 |
+| One head, and the writer polls for 500 µs | 3.18, 3.25 |
+| No backlog | 1.7, 1.74 |
+
+64fcfca built the single head. In full runs its worst window was 3.5 to 4.1 ms, against 4.3 to 9.7. But an eviction then broke all 40
+lagging slots instead of 27, and the outage had windows of 881, 187 and 998 ms. We blamed the eviction, and 7bb0925 reverted it.
+**That guess was wrong:** the next three runs, with a head per lane, stalled too. The revert stays, because it saves a third of the
+replicas a resync for about 1 ms.
+
+## Stalls
+
+All on 7bb0925, with the device's counters sampled every 2 s.
+
+**A region returns at 600,000/s.** Commits failed in three of three runs. After about 11, 22 and 22 GB, the device's writes fell from
+950 to between 400 and 650 MB/s, and a request took 3 to 5.6 ms instead of 0.1 to 0.4, with reads at 10 MB/s or less. `fio` alone,
+writing a new file at 955 MB/s on another machine, fell to about 410 MB/s after 13 to 14 GB in three of three runs. So pacing cannot help: the log
+alone exceeds what the device sustains. An earlier `fio` run held 900 MB/s for 30 s, and two of three runs of 7c0ee50 had no stall, so
+the threshold depends on the machine.
+
+**An outage fills the host.** The worst windows were 2,181, 323 and 1,812 ms on one machine, with no trace. On a second one, six runs
+had 4.7 to 12.2 ms, except 34.6 with 10.7% steal time, and the device never slowed; a pause of 45 s before the run made no
+difference. The case writes 12 GB of new blocks, near the threshold above, and the quiet streams' p99 rose to 25 to 45 ms in the
+stalled runs. That suggests the device, but does not show it. In the run with 10.7% steal time, the last status before the first break showed
+65% of usable space, below the rule's 70%; whether that sample was stale was not examined.

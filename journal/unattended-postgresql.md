@@ -85,6 +85,24 @@ Two reports were the check's own errors. It first took every `walkv` read withou
 90 s for an archive that needed longer, and that was complete afterwards. In round 1 a power loss also cut short its unsynced edit of
 `postgresql.conf`, so that round's repair times mean nothing.
 
+## Later checks
+
+Each used a new driver and checker, written from the documents, with one and two witnesses.
+
+| Commit | Machines | Faults | Result |
+|---|---|---|---|
+| `8f5187d` | Separate | 32, and 201 primaries that failed during a step of an add or a removal | No violation |
+| `49a336d` | Separate | 12 | No commit lost |
+| `40ba7f9` | Separate | 36 on two clusters | No commit lost, and 12 right recoveries from the archive. Repairs took at most 27.8 s. A backfill began below a connected reader, which 4161a15 fixed |
+| `3f4a628` | One | 67 | No violation |
+| `9b37146` | Separate | Unknown | The record was lost before it was checked |
+| `7bb0925` | One | 250 on PostgreSQL 15 and 18, and 107 on `walkv` | No commit lost and no wrong read. [A history file was offered with two contents](wal-archive.md#restored-copies) |
+
+The last one had 405 changes of a primary, 194 wiped disks, 583,305 acknowledged writes, 856,913 reads and 316,287 subscribed rows. Every
+fault was repaired within 17.5 s with no command, and each of its 14 checks detected an inserted violation. Four archives were recovered to the final
+state; in two more rounds the driver split the archive, so those say nothing about it. It used TLS except for PostgreSQL's logins, lost no unsynced write, and did not look
+for gaps in the subscribed rows.
+
 ## Limits
 
 The agents ran under a restart loop, not systemd, and HAProxy had a configuration of its own. etcd was never wiped or restored.

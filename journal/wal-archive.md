@@ -100,3 +100,9 @@ forks. Each promotion therefore delays the segments by eight archive calls.
 
 Not fixed: what a predecessor left unarchived, segment or history file, and a file that was deferred after a failure, can
 still follow the new primary's first segments. `archived_lsn` shows how far a recovery gets.
+
+A check on 7bb0925 saw one history file offered with two contents. A promoted primary archived its file and was replaced before
+any witness had its timeline, so its successor offered the file of a skipped ID, which has one line less. In a second case,
+inferred from logs, the gapless form of a standby's file reached a primary. Every archive recovered whole. With a read command the
+report ends by itself. Without one, a refusing archive holds `archived_lsn` until an operator resets it, as for any duplicate.
+Not fixed: the successor cannot know what its predecessor archived.
