@@ -94,5 +94,5 @@ Overlap alone is kept. What separates the log host from `pg_receivewal` in the s
 A confirmation costs about 20 µs of CPU time per read, the log host's included. Under this load polling is no dearer
 than the wakeups that it replaces. For one `tpcb-like` client, confirmations cost 0.8 cores.
 
-After the log host's lanes had stopped polling for reads, `select-only` fell to 0.71 of the rate with `off` (7c0ee50). Since aa79ea1 the log
+A lane polled only after a write, so `select-only` had 0.71 of the rate with `off` (7c0ee50). Since aa79ea1 the log
 host polls while it confirms a term, and the ratio is 0.87 to 0.89.

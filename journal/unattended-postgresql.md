@@ -92,7 +92,7 @@ Each used a new driver and checker, written from the documents, with one and two
 | Commit | Machines | Faults | Result |
 |---|---|---|---|
 | `8f5187d` | Separate | 32, and 201 primaries that failed during a step of an add or a removal | No violation |
-| `49a336d` | Separate | 12 | No commit lost |
+| `49a336d` | Separate | 12 | The record was not kept |
 | `40ba7f9` | Separate | 36 on two clusters | No commit lost, and 12 right recoveries from the archive. Repairs took at most 27.8 s. A backfill began below a connected reader, which 4161a15 fixed |
 | `3f4a628` | One | 67 | No violation |
 | `9b37146` | Separate | Unknown | The record was lost before it was checked |
