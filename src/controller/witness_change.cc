@@ -424,7 +424,7 @@ void WitnessChange::review_confirmation() {
   for (const Member& witness : list_counted_witnesses(base_)) {
     const StreamStatus* status = find_serving_status(witness);
     if (!status || status->revision < base_.revision) continue;
-    if (!has_contiguous_log(*status)) continue;
+    if (!has_required_log(base_, *status)) continue;
     // A replica may have become active since this copy of the slots, and need log that is not here.
     const bool has_current_slots =
         witness.name == owner.name || status->slot_revision >= base_.revision;

@@ -283,9 +283,11 @@ TEST(WitnessRevisionTest, LostCountOrDropIsNewerThanADelayedEditAndSettings) {
 }
 
 /// Resumes the removal of an unreachable owner. Returns the step that follows the report of a
-/// mirror that has skipped to LSN 500, and whose only slot is at that LSN.
-Step confirm_owner_removal(SlotState slot_state, bool is_copy_current) {
+/// mirror that has skipped to LSN 500, and whose only slot is at `slot_lsn`. Its cap is 600 bytes.
+Step confirm_owner_removal(SlotState slot_state, bool is_copy_current, Lsn slot_lsn = Lsn{500},
+                           bool require_replica = true) {
   StreamRecord record{.active = make_base()};
+  record.active.require_replica = require_replica;
   record.claimed_term = record.active.term;
   list_joining_witness(record, {"host-home-1", "host-home-1:1", kConfigured}, 1);
   count_joining_witnesses(record);
@@ -295,7 +297,10 @@ Step confirm_owner_removal(SlotState slot_state, bool is_copy_current) {
   status.revision = record.active.revision;
   if (is_copy_current) status.slot_revision = record.active.revision;
   status.start_lsn = Lsn{500};
-  status.slots = {{.slot = {"east", slot_state, Lsn{500}}}};
+  status.commit_lsn = status.flush_lsn;
+  status.effective_cap_bytes = 600;
+  status.is_mirror = true;
+  status.slots = {{.slot = {"east", slot_state, slot_lsn}}};
   StatusSnapshot snapshot;
   snapshot.witnesses.emplace("host-home-1", std::optional(status));
 
@@ -313,6 +318,16 @@ TEST(WitnessDropTest, WaitsWhileAnOutdatedCopyOfTheSlotsShowsNoneActive) {
   EXPECT_EQ(confirm_owner_removal(SlotState::kBroken, /*is_copy_current=*/false), Step::kConfirm);
   EXPECT_EQ(confirm_owner_removal(SlotState::kBroken, /*is_copy_current=*/true), Step::kDrop);
   EXPECT_EQ(confirm_owner_removal(SlotState::kActive, /*is_copy_current=*/false), Step::kDrop);
+}
+
+TEST(WitnessDropTest, WaitsForTheLogOfASlotUnlessItMayBreakAndIsPastTheCap) {
+  const auto confirm_removal = [](Lsn slot_lsn, bool require_replica) {
+    return confirm_owner_removal(SlotState::kActive, /*is_copy_current=*/true, slot_lsn,
+                                 require_replica);
+  };
+  EXPECT_EQ(confirm_removal(Lsn{399}, /*require_replica=*/true), Step::kConfirm);
+  EXPECT_EQ(confirm_removal(Lsn{400}, /*require_replica=*/false), Step::kConfirm);
+  EXPECT_EQ(confirm_removal(Lsn{399}, /*require_replica=*/false), Step::kDrop);
 }
 
 /// host-home-1 loses its disk after its copy, while the edit that lists it is delayed.

@@ -39,7 +39,7 @@ void WitnessMonitor::record_report(const Configuration& active, const std::strin
   if (!was_healthy) observation.healthy_start_time = request_time;
   observation.is_throttled = is_serving && !status->throttle_reason.empty();
   observation.flush_lsn = is_serving ? status->flush_lsn : Lsn{};
-  const bool has_gap = observation.is_healthy && !has_contiguous_log(*status);
+  const bool has_gap = observation.is_healthy && !has_required_log(active, *status);
   observation.is_skipping =
       has_gap &&
       (observation.is_skipping || status->start_lsn > observation.gap_end_lsn.value_or(kMaxLsn));

@@ -70,6 +70,23 @@ TEST_F(WitnessMonitorTest, ToleratesOneGapButNotRepeatedSkips) {
   EXPECT_EQ(find_cause(), Cause::kWitnessSlow);
 }
 
+TEST_F(WitnessMonitorTest, FindsASlowOwnerWhoseSlotsTheMirrorHasReleased) {
+  active_.require_replica = false;
+  mirror_.is_mirror = true;
+  mirror_.effective_cap_bytes = 100;
+  mirror_step_bytes_ = 1000;
+  for (int round = 0; round < 25; ++round) {
+    mirror_.slots = {{.slot = {"east", SlotState::kActive, owner_.flush_lsn}}};
+    mirror_.commit_lsn = mirror_.flush_lsn;
+    mirror_.start_lsn = Lsn{mirror_.commit_lsn.value - mirror_.effective_cap_bytes};
+    run_for(200ms);
+  }
+  const std::optional<WitnessFailure> failure = monitor_.find_failure(now_);
+  ASSERT_TRUE(failure);
+  EXPECT_EQ(failure->name, "host-home-0");
+  EXPECT_EQ(failure->cause, Cause::kWitnessSlow);
+}
+
 TEST_F(WitnessMonitorTest, ResyncingSlotNeedsItsLogWhileNoneIsActive) {
   mirror_.start_lsn = Lsn{400};
   mirror_.slots = {{.slot = {"east", SlotState::kResyncing, Lsn{300}}}};

@@ -45,6 +45,12 @@ bool has_contiguous_log(const StreamStatus& status) {
   return status.start_lsn <= find_protected_lsn(status).value_or(kMaxLsn);
 }
 
+bool has_required_log(const Configuration& active, const StreamStatus& status) {
+  return has_contiguous_log(status) ||
+         (!active.require_replica && status.is_mirror &&
+          status.commit_lsn > *find_protected_lsn(status) + status.effective_cap_bytes);
+}
+
 const Member* find_witness_in_state(const Configuration& active, WitnessState state) {
   if (active.witness.state == state) return &active.witness;
   const auto mirror = std::ranges::find(active.mirrors, state, &Member::state);

@@ -19,6 +19,9 @@ bool is_witness_serving(const Configuration& active, const Member& witness,
 std::optional<Lsn> find_protected_lsn(const StreamStatus& status);
 /// Returns true if the witness stores all log from that position to its flush_lsn.
 bool has_contiguous_log(const StreamStatus& status);
+/// Also returns true for a mirror whose slots may break and are past its cap. It has released their
+/// log and never backfills it, so its gap shows that the owner lags.
+bool has_required_log(const Configuration& active, const StreamStatus& status);
 
 /// Returns the witness whose reports stand for the stream: the owner, unless that is leaving.
 const Member& get_leading_witness(const Configuration& active);
