@@ -345,8 +345,7 @@ TEST_F(MirrorTest, IsIntactWhenAnAbandonedClaimRefilledItAboveItsCommitLsn) {
 TEST_F(WitnessTest, SavesNoMetadataWhileNewHeadRunIsNotDurable) {
   std::unique_ptr<LogStore> log = create_memory_log_store(loop_);
   const LogStore& stored = *log;
-  MetadataStore store(
-      std::move(log), {}, [] {}, [](const Error&) {});
+  MetadataStore store(std::move(log), {}, [] {}, [](const Error&) {});
   store.get_metadata().runs.head = 7;
   store.hold_saves();
   store.save();

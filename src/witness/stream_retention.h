@@ -53,8 +53,8 @@ class StreamRetention {
 
  private:
   RetentionPolicyInput make_policy_input() const;
-  /// Breaks the evictable slots if the journal has asked for their space.
   Lsn get_unreported_limit_lsn() const;
+  /// Breaks the evictable slots if the journal has asked for their space.
   void evict_slots(SlotSet evictable_slots);
   void update_retention_class(TimePoint now);
   void release_log();
