@@ -189,6 +189,12 @@ All runs used `--two-witnesses`. **No million has passed on one commit.**
 | 9fe508a | From 1, in batches that a time limit could cut short | At most 128,000 | 6 |
 | 9fe508a with drafts of the next table's first five fixes | 1 to 384,000, except 84,001 to 96,000, whose batch timed out | 372,000 | 3 |
 | 7c0ee50 | 64 ranges that start at 1, 100,001 and so on | 1,098,000 | 2 |
+| 49a336d | Not recorded | 140,000 | 0 |
+| 4161a15 | Not recorded | 945,100 | 5 |
+| 8a9cc38 | Not recorded | At least 912,150 | 3 |
+| 7bb0925 | 100,000,001 to 100,768,000, the finished part of a planned million | 768,000 | 6 |
+| 610e209 | 200,000,001 to 200,060,000 | 60,000 | 0 |
+| e12883a | 1 to 6,000 | 6,000 | 0 |
 
 The drafts answered an earlier run whose list of failures was lost. We found seeds for some of them again.
 
@@ -204,7 +210,35 @@ The drafts answered an earlier run whose list of failures was lost. We found see
 | 4302070 | A delayed `replica remove` was applied to a restored record that lacked the substitute, and left no replica | It requires the configuration that was checked |
 | 1119909 | **Two primaries and lost commits.** The restored registry had one of two hosts drained. The other and the primary, which alone knew the lost terms, were down, and the controller rightly waited. The simulated operator then canceled the drain, which gave half of the votes to the host that knew nothing | None in the product. It is the documented limit of the detection, which now names this case. The simulator changes no drain until the recovery. A poll before the cancellation would not be enough, because a new host gets a vote too |
 
-The last two changes came after the third run. Their seeds pass, and no large run followed.
+The last two changes came after the third run. The next table has the failures of the later runs. The seed numbers of
+the five on 4161a15 are lost; four commits fixed them.
+
+| Run and seeds | Cause | Fix |
+|---|---|---|
+| 4161a15 | A resynced replica's slot became active at the snapshot while its durable log still ended below it | 56df54b: the log's reset is durable first |
+| 4161a15 | A term dropped uncommitted log that a silent witness had acknowledged. No commit was lost | fd4295a: every listed witness must answer |
+| 4161a15 | A lost edit ended the preparation of a replica's removal, and the substitute broke. The delayed removal then changed the restored record, and the recovery kept that version | 68d5258: the owner decides between two versions of a revision |
+| 4161a15 | A host lost its disk between its copy and a delayed edit, and was counted. The loss of the primary's disk then needed `--allow-data-loss` | 8a9cc38: it stays `joining` until it serves |
+| 8a9cc38: 54303805 | **Lost commits**, with the simulator's history limit of 2 terms. Pruning made the only replica resync, and the primary then returned on an old disk | 6ce3006: the history stays while no slot is active |
+| 8a9cc38: 53600284 | A change of witnesses from before a rollback replaced the recovered record in the controller's cache, and every later poll failed | 8f12915: the cache keeps the recovered record |
+| 8a9cc38: 67001173 | Paced reads never let a new mirror backfill near the cap, so it was removed as slow and added again about 80 times. Nothing was lost | **Open.** The seed passes on 7bb0925, where it takes another course. 610e209 spaces such additions, but the pacing is unchanged |
+| 7bb0925: 100365743 | **Lost commits.** A mirror alone committed a record of 44 KiB under a cap of 32 KiB. The lagging owner activated a second replica and permitted the removal of the first. That revision left only a broken slot in the mirror's copy, so the mirror kept just one cap of log, and released the record's start. The primary then returned on an old disk | ac84138: with `require_replica`, a mirror keeps all log above the owner's last reported `commit_lsn`, and throttles at the cap instead |
+| 7bb0925: 100142850, 100694682 | The case of 68d5258 without a recovery. The delayed removal gave the restored record the mark of the lost edit, so the hosts withdrew their reports. The controller's next edit removed the last active slot | edaf47d: a host that sees two configurations with one mark reports the rollback until a recovery |
+| 7bb0925: 100294583, 100636062 | No free host could keep up with the writes. Each removal ended the running addition, which therefore never raised the backoff. A change was always running, so the previous witnesses were never released | 610e209: an interrupted addition counts too. The unit test has at most 6 additions in 40 s, against 21 |
+| 7bb0925: 100480323 | Without `require_replica`, a mirror released the log of slots that a distant owner held back. The controller took that gap for repeated skips and removed the faster witness. Commits then waited up to a minute for the owner | e12883a: that gap neither marks a mirror as slow nor blocks the owner's removal |
+
+Each fix after 7bb0925 has a unit test that fails without it, and these seeds pass on e12883a. No check of the simulator
+changed. Only the two small runs above followed these four fixes, and no check on separate machines.
+
+For the delayed edit we also considered keeping every report until a recovery. That misses an edit that arrives before
+the first report, and would require a recovery after the right data had been restored. Two cases stay open. We found
+them by reading the code, and no seed has shown them:
+
+- A host keeps the first version's hash in memory. If every host that saw it restarts before the delayed edit, or if a
+  further edit precedes the report, the rollback stays unnoticed.
+- A delayed edit of the witnesses skips 1,000 revisions, so it overtakes lost edits of the replicas and undoes them.
+
+Either can leave a stream without an active replica. Commits then wait for a resync.
 
 ## Mutations
 
