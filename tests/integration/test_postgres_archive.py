@@ -120,16 +120,22 @@ class Archive:
 
 
 @pytest.fixture
-def start_archive(start_lab):
+def archive_server():
     server = StandalonePostgres()
+    yield server
+    server.log_path.touch()
+    server.destroy_cluster()
+
+
+@pytest.fixture
+def start_archive(archive_server, start_lab):
+    """The lab stops first, because its archivers write to the directory of archive_server."""
 
     def start(*flags, on_duplicate="compare"):
         lab = start_lab("--database-flags=--archive_mode=on", *flags, lab_type=PostgresLab)
-        return lab, Archive(lab, server, on_duplicate)
+        return lab, Archive(lab, archive_server, on_duplicate)
 
-    yield start
-    server.log_path.touch()
-    server.destroy_cluster()
+    return start
 
 
 def fail_primary(lab):
