@@ -457,12 +457,36 @@ class ConfigurationChange final : public Operation<Configuration, void> {
   }
 
   void configure_standby() {
-    // The second test protects the real primary from an address that now leads to it.
     if ((state_.promised_term == Term{} && list_primary_slots(state_).empty()) ||
-        state_.incarnation == request_.primary.incarnation ||
         !list_term_slots(state_, request_.term).empty()) {
       return finish({});
     }
+    state_.incarnation == request_.primary.incarnation ? compare_with_primary() : follow_witness();
+  }
+
+  /// Either the node's address now leads to the primary, which must not be stopped, or two servers
+  /// started in the same microsecond. The node has no slot of the term, and gets none while this
+  /// session holds its lock, so a primary with such a slot or a new start time is another server.
+  void compare_with_primary() {
+    const Callback<NodeState> on_state =
+        session_.guard(keep_alive([this](const Result<NodeState>& primary) {
+          if (!primary) return session_.fail(primary.error());
+          if (primary->incarnation != state_.incarnation ||
+              !list_term_slots(*primary, request_.term).empty()) {
+            return follow_witness();
+          }
+          finish(make_error(ErrorCode::kUnavailable,
+                            "{} has the start time of primary {}, which has not begun term={}",
+                            context_.node.name, request_.primary.name, request_.term));
+        }));
+    NodeSession& session = context_.sessions.open_session(
+        make_admin_options(request_, request_.primary.address), session_.get_remaining_time(),
+        [on_state](Error error) { on_state(make_error(std::move(error))); });
+    session.read_state(
+        [on_state, &session](const NodeState& state) { session.finish(on_state, state); });
+  }
+
+  void follow_witness() {
     if (has_external_leader(request_)) return publish_witness();
     verify_history(
         [this] { repoint_to_witness(request_, request_.witness, [this] { accept_standby(); }); });

@@ -11,6 +11,7 @@ namespace walwitness::postgres {
 /// The referents outlive the session.
 struct OperationContext {
   NodeSession& session;
+  SessionPool& sessions;
   Registry& registry;
   NodeClient& witnesses;
   Member node;

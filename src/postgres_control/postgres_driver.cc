@@ -116,7 +116,7 @@ class PostgresDriver final : public DatabaseDriver {
     NodeSession& session =
         sessions_.open_session(make_admin_options(configuration, node.address), timeout,
                                [on_done](Error error) { on_done(make_error(std::move(error))); });
-    return {session, registry_, witnesses_, node, timeout};
+    return {session, sessions_, registry_, witnesses_, node, timeout};
   }
 
   /// The reply time comes from the witness's clock, so only a change of it means anything.

@@ -13,7 +13,8 @@ Server::Server(Process& server_process, Report& seed_report, RowOracle& row_orac
       oracle(row_oracle),
       files(server_files),
       behavior(server_behavior),
-      incarnation(loop.generate_random() >> 1),
+      incarnation(loop.get_time().time_since_epoch() / std::chrono::microseconds(1) + 1 +
+                  loop.generate_random() % 2),
       settings(files.settings),
       position(files.checkpoint),
       flush_timer_(loop.create_timer([this] { flush_records(); })) {
@@ -81,6 +82,8 @@ void Server::release_commits(Lsn flush_lsn, Term term) {
 }
 
 void Server::create_checkpoint() {
+  // A promotion has stored its timeline, which a restart point keeps in minRecoveryPointTLI.
+  if (position.timeline < files.checkpoint.timeline) return;
   files.checkpoint = position;
   Lsn needed_lsn = position.previous_record_lsn;
   for (const auto& [name, restart_lsn] : files.slots) {

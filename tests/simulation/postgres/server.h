@@ -78,6 +78,7 @@ class Server {
   RowOracle& oracle;
   ServerFiles& files;
   ServerBehavior& behavior;
+  /// The start time in microseconds. Servers that start together often have the same one.
   const Incarnation incarnation;
   /// The values in effect, as an SQL session sees them.
   ServerSettings settings;
