@@ -41,7 +41,7 @@ at the primary for a handover, and fetched the real file there. It follows again
 A mirror that joins while the stream is marked asynchronous refuses promotions until its own first checks,
 about 200 ms. That lies within `attach`, so the faults begin a second after it.
 
-Four failures were faults of the model: servers that started in the same microsecond had one incarnation,
+Three failures were faults of the model:
 the operator's promotions superseded each other, a standby read the newest timeline's file while its receiver
 wrote an older one, and it waited before an empty record even on a page that it had read.
 
@@ -66,6 +66,37 @@ the first source of that copy.
 
 The second window lasts one write, and no seed hit it. A temporary fault that erased the primary there failed all 16 runs
 in which it fired. With the fix, 3 of 194 failed, each with only former primaries left to promote.
+
+## Shared start times
+
+Servers of the model that started in the same microsecond had one incarnation. We took that for a fault of the model and made the
+value random, which was wrong. The driver skipped any standby with the primary's incarnation, in case its address led to the primary.
+A fault test on 09f7381 then had a standby that was never repointed. Its startup process and the new primary's had adjacent PIDs,
+so we infer a shared start time. On a loaded machine, 1 of 993 pairs of simultaneous starts of PostgreSQL 15 had one.
+
+Adding the PID to the incarnation would break an upgrade, since a 0.1.0 witness computes the value too. So the driver asks the
+primary's address, and treats the node as another server if the primary has the term's slot or has restarted. The model
+shares start times again: 185 of 1,000 seeds fail without the fix. `attach` still refuses a copy of another stream's
+primary that has its start time, until one of them restarts.
+
+The changed schedules also showed a fault of the model. A checkpoint during a promotion restored the old timeline, which
+`minRecoveryPointTLI` prevents in PostgreSQL.
+
+## A candidate that is not promoted
+
+A candidate that fetches the log's end from the old primary also gets commits past the seal. The module refuses reads while the WAL
+receiver has the handover's name. If another node was promoted, the driver repointed the candidate without comparing its log, so
+**clients could read commits that the stream had dropped**, until the standby fetched the history file and was stopped. A check
+of the rows that a repointing exposes failed 6 of 10,000 seeds, and `test_postgres_handover.py` reproduces it on PostgreSQL 15.
+
+| Option | Fault |
+|---|---|
+| Stop every such standby | Each abandoned switchover needs a rejoin, and removes a candidate |
+| Compare, then repoint | The log can grow between the two |
+| Clear `primary_conninfo` first | Loses its security parameters |
+| Set a slot name that no server has, compare once the receiver has ended, then repoint | Chosen |
+
+The seal sets that name too. A restarted candidate used to keep streaming from the deposed primary, so its seal found no end.
 
 ## Mutations
 

@@ -9,6 +9,7 @@
 #include "postgres_control/segment_fill.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_plan.h"
+#include "postgres_control/timeline_reservation.h"
 #include "postgres_control/wal_sample.h"
 #include "postgres_control/witness_plans.h"
 #include "protocol/archive_messages.h"
@@ -261,8 +262,10 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
     promise_term([this] {
       // The slot of its term shows describe_divergence whether the node needs a rewind.
       if (state_.is_in_recovery && has_external_leader(request_.base)) return wait_for_log_end();
-      run_statements(plan_handover(state_),
-                     [this] { state_.is_in_recovery ? wait_for_log_end() : end_log(); });
+      run_statements(plan_handover(state_), [this] {
+        if (!state_.is_in_recovery) return end_log();
+        run_statements(plan_handover_end(state_), [this] { wait_for_log_end(); });
+      });
     });
   }
 
@@ -343,6 +346,8 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
   /// Log that is not known to be committed ends where the old primary was sealed.
   void choose_source() {
     const Configuration& base = request_.base;
+    // It needs no source, and a witness as its source would let clients read the log past the end.
+    if (is_in_handover(state_) && state_.flush_lsn > request_.end_lsn) return respond(false);
     const bool has_witness = !list_witness_sources().empty();
     const Member* primary = find_member(request_.database_sources, base.primary.name);
     if (request_.database_sources.empty() ||
@@ -488,8 +493,21 @@ class ConfigurationChange final : public Operation<Configuration, void> {
 
   void follow_witness() {
     if (has_external_leader(request_)) return publish_witness();
+    if (may_receive_handover_log(state_) && describe_divergence(request_, state_).empty()) {
+      return end_handover();
+    }
     verify_history(
         [this] { repoint_to_witness(request_, request_.witness, [this] { accept_standby(); }); });
+  }
+
+  /// Only a log with a fixed end can be verified. The controller repeats the request, because a
+  /// wait with the node's lock would delay a failover.
+  void end_handover() {
+    run_statements(plan_handover_end(state_), [this] {
+      run_statements(plan_replay_unblock(state_), [this] {
+        finish(make_error(ErrorCode::kUnavailable, "{} is leaving a handover", context_.node.name));
+      });
+    });
   }
 
   /// A standby's promised term records that it was verified.
@@ -502,16 +520,24 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     if (const std::string cause = describe_divergence(request_, state_); !cause.empty()) {
       return reject_standby(cause);
     }
-    if (!may_hold_dropped_log(request_, state_)) return on_verified();
+    const bool is_dropped = may_hold_dropped_log(request_, state_);
+    if (!is_dropped && !is_in_handover(state_)) return on_verified();
+    // After a handover without a promotion, the witness has yet to receive the same log.
+    const bool may_be_ahead =
+        !is_dropped && state_.metadata.timeline >= get_reserved_timeline(request_);
     const Callback<bool> on_compared = [this, on_verified](const Result<bool>& is_equal) {
       if (!is_equal.has_value()) return session_.fail(is_equal.error());
       *is_equal ? on_verified() : reject_standby("it holds log that a promotion has dropped");
     };
-    auto on_status = [this, on_compared](const Result<HostStatus>& host) {
+    auto on_status = [=, this](const Result<HostStatus>& host) {
       if (!host) return session_.fail(host.error());
       const bool is_beyond_end = !host->streams.empty() &&
                                  host->streams.front().term == request_.term &&
                                  host->streams.front().flush_lsn < state_.end_lsn;
+      if (is_beyond_end && may_be_ahead) {
+        return finish(make_error(ErrorCode::kUnavailable, "{} has unconfirmed log up to {}",
+                                 context_.node.name, format_lsn(state_.end_lsn)));
+      }
       if (is_beyond_end) return on_compared(false);
       compare_log(request_, request_.witness, state_.end_lsn, on_compared);
     };

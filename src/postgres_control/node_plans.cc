@@ -163,6 +163,12 @@ Result<Statements> plan_repoint(const Configuration& configuration, const std::s
   return statements;
 }
 
+Statements plan_handover_end(const NodeState& state) {
+  if (!is_in_handover(state) || !state.primary_slot_name.empty()) return {};
+  return {make_set_statement("primary_slot_name", kUnverifiedSlotName),
+          std::string(kReloadStatement)};
+}
+
 // PostgreSQL does not tell which query holds a buffer pin or an old snapshot, so every open
 // transaction is ended.
 Statements plan_replay_unblock(const NodeState& state) {

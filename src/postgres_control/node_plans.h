@@ -46,6 +46,9 @@ Result<std::map<std::string, std::string>> make_standby_settings(
 Result<Statements> plan_repoint(const Configuration& configuration, const std::string& name,
                                 const WalSource& source, const NodeState& state);
 
+/// Makes a standby that is_in_handover stop receiving log.
+Statements plan_handover_end(const NodeState& state);
+
 /// Resumes paused replay, and ends the sessions that replay may be waiting for.
 Statements plan_replay_unblock(const NodeState& state);
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "controller/database_driver.h"
+#include "postgres/module_protocol.h"
 #include "postgres/naming.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_reservation.h"
@@ -20,7 +21,8 @@ constexpr uint64_t kEmptyRecordBytes = 24;
 // which is switching timelines never appears to have passed the end of the old one. A promotion
 // creates its first segment before the history file.
 constexpr std::string_view kStateQuery = R"(
-WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby),
+WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby,
+    EXISTS (SELECT FROM pg_stat_wal_receiver WHERE slot_name IS NULL) AS has_slotless_receiver),
   files AS MATERIALIZED (SELECT name COLLATE "C" FROM pg_ls_dir('pg_wal') AS name),
   segments AS (SELECT name FROM files WHERE name ~ '^[0-9A-F]{24}$'
     AND (left(name, 8) = '00000001' OR left(name, 8) || '.history' IN (TABLE files))),
@@ -62,7 +64,7 @@ SELECT is_standby,
     WHERE NOT starts_with(application_name, 'walwitness_')),
   strpos(pg_read_file('postmaster.pid'), E'\nstopping') > 0,
   lower(current_setting('walwitness.enforce', true)) IN ('detached', 'allow_data_loss'),
-  current_setting('archive_mode') <> 'off'
+  current_setting('archive_mode') <> 'off', has_slotless_receiver
 FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
@@ -204,6 +206,7 @@ Result<NodeState> parse_state(const PqResult& result) {
   state.is_shutting_down = take_column() == "t";
   state.is_module_disabled = take_column() == "t";
   state.has_archive = take_column() == "t";
+  state.has_slotless_receiver = take_column() == "t";
   return state;
 }
 
@@ -244,6 +247,16 @@ bool may_hold_dropped_log(const Configuration& configuration, const NodeState& s
   return missed != history.end() && missed->start_lsn <= loss_lsn &&
          state.end_lsn > missed->start_lsn &&
          get_timeline_at(state.metadata, state.end_lsn).begin_lsn < loss_lsn;
+}
+
+bool is_in_handover(const NodeState& state) {
+  return state.is_in_recovery &&
+         parse_conninfo(state.primary_conninfo)["application_name"] == kHandoverApplicationName;
+}
+
+bool may_receive_handover_log(const NodeState& state) {
+  return is_in_handover(state) &&
+         (state.primary_slot_name.empty() || state.has_slotless_receiver || !state.is_end_exact);
 }
 
 std::vector<std::string> list_primary_slots(const NodeState& state) {

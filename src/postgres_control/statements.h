@@ -15,6 +15,9 @@ inline constexpr std::string_view kHandoverSlotName = "walwitness_handover";
 /// The primary_slot_name of a node that was stopped because it left the stream's history. No
 /// witness has this slot, so the node neither streams nor catches up if it is started again.
 inline constexpr std::string_view kDivergedSlotName = "walwitness_diverged";
+/// The primary_slot_name that ends a handover. No server has this slot, so the standby receives no
+/// more log, and the module still refuses its reads.
+inline constexpr std::string_view kUnverifiedSlotName = "walwitness_unverified";
 inline constexpr std::string_view kReloadStatement = "SELECT pg_reload_conf()";
 
 std::string quote_literal(std::string_view text);

@@ -127,6 +127,9 @@ const std::vector<std::pair<std::string_view, Column>> kColumns = {
      })},
     {"'archive_mode'",
      make_column([](Server& server) { return format_bool(server.behavior.has_archive); })},
+    {"has_slotless_receiver", make_column([](Server& server) {
+       return format_bool(server.recovery && server.recovery->has_slotless_receiver());
+     })},
     {"'max_replication_slots'", make_constant("10")},
     {"'max_wal_senders'", make_constant("10")},
     {"recovery_min_apply_delay", make_constant("f")},

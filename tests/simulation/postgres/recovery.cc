@@ -1,6 +1,7 @@
 #include "tests/simulation/postgres/recovery.h"
 
 #include "postgres/copy_messages.h"
+#include "postgres/module_protocol.h"
 #include "postgres_control/conninfo.h"
 
 namespace walwitness::simulation {
@@ -176,6 +177,12 @@ void Recovery::start_receiver() {
   wake_startup();
   postgres::ConnectionParameters login = postgres::parse_conninfo(settings_["primary_conninfo"]);
   if (login.empty()) return;
+  // The module refuses reads only until a receiver starts with another name.
+  const bool is_in_handover = login["application_name"] == postgres::kHandoverApplicationName;
+  if (std::exchange(is_in_handover_, is_in_handover) && !is_in_handover) {
+    server_.oracle.confirm_row(server_.get_name(), server_.position.last_row);
+  }
+  receiver_slot_ = settings_["primary_slot_name"];
   const Lsn lsn = server_.position.lsn;
   const TimelineId timeline = postgres::get_timeline_at(target_, lsn).timeline;
   if (std::exchange(receive_timeline_, timeline) != timeline) receive_lsn_ = get_segment_lsn(lsn);
@@ -206,7 +213,7 @@ void Recovery::fetch_history_files(TimelineId timeline, TimelineId last_timeline
 }
 
 void Recovery::start_streaming() {
-  const std::string& slot = settings_["primary_slot_name"];
+  const std::string& slot = receiver_slot_;
   auto on_done = [this](const Result<PqResult>& result) {
     if (!result) sqlstate_ = connection_->get_sqlstate();
     if (!result || result->rows.empty()) return stop_receiver();

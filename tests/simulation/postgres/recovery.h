@@ -22,6 +22,7 @@ class Recovery {
   Lsn get_receive_lsn() const { return receive_lsn_; }
   /// As pg_stat_wal_receiver.received_tli, or 0.
   TimelineId get_receiver_timeline() const { return connection_ ? receive_timeline_ : 0; }
+  bool has_slotless_receiver() const { return connection_ && receiver_slot_.empty(); }
   /// As GetStandbyFlushRecPtr.
   Lsn get_flush_lsn() const;
   const std::string& get_wait_event() const { return wait_event_; }
@@ -61,6 +62,8 @@ class Recovery {
   std::unique_ptr<postgres::PqConnection> connection_;
   std::unique_ptr<Timer> silence_timer_;
   std::unique_ptr<Timer> disk_timer_;
+  bool is_in_handover_ = false;
+  std::string receiver_slot_;
   TimelineId receive_timeline_ = 0;
   Lsn receive_lsn_;
   /// The end of what the running receiver has written.

@@ -20,6 +20,8 @@ class RowOracle {
   void check_acknowledgement(const std::string& node, uint64_t row, Term witness_term);
   /// With `is_visible`, the row came from a witness, so that clients of the standby may read it.
   void check_replay(const std::string& node, uint64_t last_row, uint64_t row, bool is_visible);
+  /// Clients of `node` can read the row.
+  void confirm_row(const std::string& node, uint64_t row);
   void check_promotion(const std::string& node, TimelineId timeline, uint64_t last_row);
 
   uint64_t get_newest_row() const { return rows_.size() - 1; }
@@ -33,8 +35,6 @@ class RowOracle {
     /// The active term when the row was written.
     Term term;
   };
-
-  void confirm_row(const std::string& node, uint64_t row);
 
   Report& report_;
   std::vector<Row> rows_{1};
