@@ -98,6 +98,10 @@ of the rows that a repointing exposes failed 6 of 10,000 seeds, and `test_postgr
 
 The seal sets that name too. A restarted candidate used to keep streaming from the deposed primary, so its seal found no end.
 
+On 70fb71c, 2 of 20,000 seeds fail, both without a loss, and both are open. In 2430, the new slot name interrupts a fetch of
+history files among skipped IDs, so the standby targets an empty timeline, as above. In 15263, the primary is lost a second after
+`attach`, before the mirror has seen it synchronous, so no promotion is permitted.
+
 ## Mutations
 
 Seven mutations are detected within 400 seeds. Removing the fence or the comparison of an old disk loses

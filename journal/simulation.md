@@ -195,6 +195,7 @@ All runs used `--two-witnesses`. **No million has passed on one commit.**
 | 7bb0925 | 100,000,001 to 100,768,000, the finished part of a planned million | 768,000 | 6 |
 | 610e209 | 200,000,001 to 200,060,000 | 60,000 | 0 |
 | e12883a | 1 to 6,000 | 6,000 | 0 |
+| 4fa5147 and 09f7381, which have the same C++ | 110,000,001 to 110,520,000 | 520,000 | 1 |
 
 The drafts answered an earlier run whose list of failures was lost. We found seeds for some of them again.
 
@@ -226,9 +227,10 @@ the five on 4161a15 are lost; four commits fixed them.
 | 7bb0925: 100142850, 100694682 | The case of 68d5258 without a recovery. The delayed removal gave the restored record the mark of the lost edit, so the hosts withdrew their reports. The controller's next edit removed the last active slot | edaf47d: a host that sees two configurations with one mark reports the rollback until a recovery |
 | 7bb0925: 100294583, 100636062 | No free host could keep up with the writes. Each removal ended the running addition, which therefore never raised the backoff. A change was always running, so the previous witnesses were never released | 610e209: an interrupted addition counts too. The unit test has at most 6 additions in 40 s, against 21 |
 | 7bb0925: 100480323 | Without `require_replica`, a mirror released the log of slots that a distant owner held back. The controller took that gap for repeated skips and removed the faster witness. Commits then waited up to a minute for the owner | e12883a: that gap neither marks a mirror as slow nor blocks the owner's removal |
+| 09f7381: 110431563 | Every added mirror fell behind the owner and was removed as slow, so the stream kept one witness. Commits continued, and nothing was lost | **Open.** Why the mirrors could not catch up was not established |
 
 Each fix after 7bb0925 has a unit test that fails without it, and these seeds pass on e12883a. No check of the simulator
-changed. Only the two small runs above followed these four fixes, and no check on separate machines.
+changed. No check on separate machines followed these four fixes.
 
 For the delayed edit we also considered keeping every report until a recovery. That misses an edit that arrives before
 the first report, and would require a recovery after the right data had been restored. Two cases stay open. We found
