@@ -84,8 +84,8 @@ The changed schedules also showed a fault of the model. A checkpoint during a pr
 
 ## A candidate that is not promoted
 
-A candidate that fetches the log's end from the old primary also gets commits past the seal. The module refuses reads while the WAL
-receiver has the handover's name. If another node was promoted, the driver repointed the candidate without comparing its log, so
+A candidate that fetches the log's end from the old primary also gets commits past the seal. The module refused reads while the WAL
+receiver had the handover's name. If another node was promoted, the driver repointed the candidate without comparing its log, so
 **clients could read commits that the stream had dropped**, until the standby fetched the history file and was stopped. A check
 of the rows that a repointing exposes failed 6 of 10,000 seeds, and `test_postgres_handover.py` reproduces it on PostgreSQL 15.
 
@@ -94,9 +94,15 @@ of the rows that a repointing exposes failed 6 of 10,000 seeds, and `test_postgr
 | Stop every such standby | Each abandoned switchover needs a rejoin, and removes a candidate |
 | Compare, then repoint | The log can grow between the two |
 | Clear `primary_conninfo` first | Loses its security parameters |
-| Set a slot name that no server has, compare once the receiver has ended, then repoint | Chosen |
+| Set a slot name that no server has, compare once the receiver has ended, then repoint | Built in 70fb71c. See below |
+| A durable setting makes the module refuse reads. Repoint at once, and clear the setting after the comparison | Chosen |
 
-The seal sets that name too. A restarted candidate used to keep streaming from the deposed primary, so its seal found no end.
+An independent review of 70fb71c lost no row in 155 interrupted switchovers, but its directed tests found five defects. Patroni, `rejoin` and a second
+synchronization each rewrote `primary_conninfo`, which lifted the block. 2 of 3.5 million reads passed it, probably because the module read the
+receiver's connection string during a rewrite. And at the cap, the candidate waited for the witness's log while the witness waited for its slot. The setting
+depends on no connection, so it removes all five causes.
+
+The seal still sets the slot name. A restarted candidate used to keep streaming from the deposed primary, so its seal found no end.
 
 On 70fb71c, 2 of 20,000 seeds fail, both without a loss, and both are open. In 2430, the new slot name interrupts a fetch of
 history files among skipped IDs, so the standby targets an empty timeline, as above. In 15263, the primary is lost a second after

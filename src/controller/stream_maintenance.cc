@@ -46,15 +46,27 @@ void StreamMaintenance::review_report(const StoredStream& stream, const std::str
   if (!status->is_primary_connected) disconnected_nodes.push_back(active.primary);
   for (const SlotStatus& slot : status->slots) {
     // A cluster manager connects a former primary that has not received the configuration. After a
-    // data loss, a replica is usable only once the driver has verified its log.
+    // data loss, a replica is usable only once the driver has verified its log. Another database's
+    // driver can need the replica's connection for that.
+    const bool is_native = active.database == DatabaseKind::kNative;
+    if (!is_native) track_connection(slot);
     const bool is_configured = slot.is_connected && !has_external_leader(active) &&
-                               (!active.settings.contains(kDataLossSetting) ||
+                               ((is_native && !active.settings.contains(kDataLossSetting)) ||
                                 configured_nodes_.contains(slot.slot.replica));
     const Member* replica =
         is_configured ? nullptr : find_member(active.replicas, slot.slot.replica);
     if (replica) disconnected_nodes.push_back(*replica);
   }
   if (!disconnected_nodes.empty()) resend_configuration(active, disconnected_nodes);
+}
+
+void StreamMaintenance::track_connection(const SlotStatus& slot) {
+  if (!slot.is_connected) {
+    disconnected_replicas_.insert(slot.slot.replica);
+  } else if (disconnected_replicas_.erase(slot.slot.replica) > 0) {
+    configured_nodes_.erase(slot.slot.replica);
+    resend_backoff_.reset();
+  }
 }
 
 void StreamMaintenance::maintain_archive(const Configuration& active, const StreamStatus& status) {

@@ -69,6 +69,10 @@ inline WitnessName decode_witness_name(std::string_view text) {
 
 /// The application_name of a standby that fetches the end of a sealed primary's log, to replace it.
 inline constexpr char kHandoverApplicationName[] = "walwitness_handover";
+/// On from before such a fetch until a controller has compared the standby's log with the
+/// witness's. The module refuses reads meanwhile. That of 0.1.0 rejects unknown names in
+/// `walwitness.`.
+inline constexpr char kUnverifiedLogSetting[] = "walwitness_standby.unverified_log";
 /// A base backup also gets all WAL: commits can be waiting for the standby that it creates.
 inline constexpr char kBaseBackupApplicationName[] = "pg_basebackup";
 

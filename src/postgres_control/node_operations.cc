@@ -9,7 +9,6 @@
 #include "postgres_control/segment_fill.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_plan.h"
-#include "postgres_control/timeline_reservation.h"
 #include "postgres_control/wal_sample.h"
 #include "postgres_control/witness_plans.h"
 #include "protocol/archive_messages.h"
@@ -20,6 +19,7 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(3);
 /// A standby whose log does not grow for this long has received what its source has.
 constexpr Duration kSettleInterval = std::chrono::milliseconds(50);
+constexpr char kDroppedLogCause[] = "it holds log that a promotion has dropped";
 
 /// The session's callbacks own the operation.
 template <typename Request, typename Response>
@@ -346,8 +346,6 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
   /// Log that is not known to be committed ends where the old primary was sealed.
   void choose_source() {
     const Configuration& base = request_.base;
-    // It needs no source, and a witness as its source would let clients read the log past the end.
-    if (is_in_handover(state_) && state_.flush_lsn > request_.end_lsn) return respond(false);
     const bool has_witness = !list_witness_sources().empty();
     const Member* primary = find_member(request_.database_sources, base.primary.name);
     if (request_.database_sources.empty() ||
@@ -358,7 +356,12 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
         make_database_source(base, primary ? *primary : request_.database_sources.front());
     // Without metadata, no timeline is known to be skipped.
     const Result<ClusterMetadata> stream = decode_metadata(request_.adapter_metadata);
-    run_statements(stream ? plan_history_copy(*stream, state_) : Statements{}, [this, source] {
+    Statements statements = stream ? plan_history_copy(*stream, state_) : Statements{};
+    if (!is_in_handover(state_) || !state_.has_unverified_log) {
+      std::ranges::copy(plan_log_marker(/*has_unverified_log=*/true),
+                        std::back_inserter(statements));
+    }
+    run_statements(statements, [this, source] {
       repoint(request_.base, kHandoverApplicationName, source, [this] { respond(false); });
     });
   }
@@ -457,8 +460,13 @@ class ConfigurationChange final : public Operation<Configuration, void> {
   }
 
   void wait_for_promotion() {
-    if (!state_.is_in_recovery) return finish({});
+    if (!state_.is_in_recovery) return clear_log_marker();
     advance_replay(kPollInterval, [this] { wait_for_promotion(); });
+  }
+
+  void clear_log_marker() {
+    if (!state_.has_unverified_log) return finish({});
+    run_statements(plan_log_marker(/*has_unverified_log=*/false), [this] { finish({}); });
   }
 
   void configure_standby() {
@@ -471,15 +479,12 @@ class ConfigurationChange final : public Operation<Configuration, void> {
 
   /// Either the node's address now leads to the primary, which must not be stopped, or two servers
   /// started in the same microsecond. The node has no slot of the term, and gets none while this
-  /// session holds its lock, so a primary with such a slot or a new start time is another server.
+  /// session holds its lock, so a primary that has one is another server.
   void compare_with_primary() {
     const Callback<NodeState> on_state =
         session_.guard(keep_alive([this](const Result<NodeState>& primary) {
           if (!primary) return session_.fail(primary.error());
-          if (primary->incarnation != state_.incarnation ||
-              !list_term_slots(*primary, request_.term).empty()) {
-            return follow_witness();
-          }
+          if (!list_term_slots(*primary, request_.term).empty()) return follow_witness();
           finish(make_error(ErrorCode::kUnavailable,
                             "{} has the start time of primary {}, which has not begun term={}",
                             context_.node.name, request_.primary.name, request_.term));
@@ -493,26 +498,26 @@ class ConfigurationChange final : public Operation<Configuration, void> {
 
   void follow_witness() {
     if (has_external_leader(request_)) return publish_witness();
-    if (may_receive_handover_log(state_) && describe_divergence(request_, state_).empty()) {
-      return end_handover();
-    }
     verify_history(
         [this] { repoint_to_witness(request_, request_.witness, [this] { accept_standby(); }); });
   }
 
-  /// Only a log with a fixed end can be verified. The controller repeats the request, because a
-  /// wait with the node's lock would delay a failover.
-  void end_handover() {
-    run_statements(plan_handover_end(state_), [this] {
-      run_statements(plan_replay_unblock(state_), [this] {
-        finish(make_error(ErrorCode::kUnavailable, "{} is leaving a handover", context_.node.name));
-      });
-    });
-  }
-
   /// A standby's promised term records that it was verified.
   void accept_standby() {
-    promise_term([this] { run_statements(plan_slot_removal(state_), [this] { finish({}); }); });
+    promise_term(
+        [this] { run_statements(plan_slot_removal(state_), [this] { verify_handover_log(); }); });
+  }
+
+  /// The log of a handover can grow until another WAL receiver runs. The controller repeats a
+  /// failed request, whereas a wait with the node's lock would delay a failover.
+  void verify_handover_log() {
+    if (!state_.has_unverified_log) return finish({});
+    const Task on_unconfirmed = [this] {
+      finish(make_error(ErrorCode::kUnavailable, "{} can hold unconfirmed log of a handover",
+                        context_.node.name));
+    };
+    if (is_in_handover(state_) || !state_.has_own_receiver) return on_unconfirmed();
+    verify_log_end([this] { clear_log_marker(); }, on_unconfirmed);
   }
 
   /// Calls `on_verified` only if the node's log is a prefix of the stream's.
@@ -520,25 +525,22 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     if (const std::string cause = describe_divergence(request_, state_); !cause.empty()) {
       return reject_standby(cause);
     }
-    const bool is_dropped = may_hold_dropped_log(request_, state_);
-    if (!is_dropped && !is_in_handover(state_)) return on_verified();
-    // After a handover without a promotion, the witness has yet to receive the same log.
-    const bool may_be_ahead =
-        !is_dropped && state_.metadata.timeline >= get_reserved_timeline(request_);
+    if (!may_hold_dropped_log(request_, state_)) return on_verified();
+    verify_log_end(on_verified, [this] { reject_standby(kDroppedLogCause); });
+  }
+
+  /// Rejects the node if the end of its log differs from the witness's log.
+  void verify_log_end(const Task& on_verified, const Task& on_beyond_end) {
     const Callback<bool> on_compared = [this, on_verified](const Result<bool>& is_equal) {
       if (!is_equal.has_value()) return session_.fail(is_equal.error());
-      *is_equal ? on_verified() : reject_standby("it holds log that a promotion has dropped");
+      *is_equal ? on_verified() : reject_standby(kDroppedLogCause);
     };
     auto on_status = [=, this](const Result<HostStatus>& host) {
       if (!host) return session_.fail(host.error());
       const bool is_beyond_end = !host->streams.empty() &&
                                  host->streams.front().term == request_.term &&
                                  host->streams.front().flush_lsn < state_.end_lsn;
-      if (is_beyond_end && may_be_ahead) {
-        return finish(make_error(ErrorCode::kUnavailable, "{} has unconfirmed log up to {}",
-                                 context_.node.name, format_lsn(state_.end_lsn)));
-      }
-      if (is_beyond_end) return on_compared(false);
+      if (is_beyond_end) return on_beyond_end();
       compare_log(request_, request_.witness, state_.end_lsn, on_compared);
     };
     context_.witnesses.get_host_status(request_.witness, request_.stream, context_.timeout,

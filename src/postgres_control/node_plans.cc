@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "controller/database_driver.h"
+#include "postgres/module_protocol.h"
 #include "postgres/naming.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_reservation.h"
@@ -161,6 +162,13 @@ Result<Statements> plan_repoint(const Configuration& configuration, const std::s
   }
   if (!statements.empty()) statements.emplace_back(kReloadStatement);
   return statements;
+}
+
+// Before PostgreSQL 17, ALTER SYSTEM accepts only a name that the session knows.
+Statements plan_log_marker(bool has_unverified_log) {
+  return {fmt::format("SELECT set_config('{}', 'on', true)", kUnverifiedLogSetting),
+          make_set_statement(kUnverifiedLogSetting, has_unverified_log ? "on" : "off"),
+          std::string(kReloadStatement)};
 }
 
 Statements plan_handover_end(const NodeState& state) {

@@ -46,6 +46,8 @@ Result<std::map<std::string, std::string>> make_standby_settings(
 Result<Statements> plan_repoint(const Configuration& configuration, const std::string& name,
                                 const WalSource& source, const NodeState& state);
 
+/// Sets kUnverifiedLogSetting.
+Statements plan_log_marker(bool has_unverified_log);
 /// Makes a standby that is_in_handover stop receiving log.
 Statements plan_handover_end(const NodeState& state);
 

@@ -22,7 +22,9 @@ constexpr uint64_t kEmptyRecordBytes = 24;
 // creates its first segment before the history file.
 constexpr std::string_view kStateQuery = R"(
 WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby,
-    EXISTS (SELECT FROM pg_stat_wal_receiver WHERE slot_name IS NULL) AS has_slotless_receiver),
+    EXISTS (SELECT FROM pg_stat_wal_receiver WHERE conninfo !~ 'walwitness_handover')
+      AS has_own_receiver),
+  file_values AS MATERIALIZED (SELECT name, setting, seqno FROM pg_file_settings),
   files AS MATERIALIZED (SELECT name COLLATE "C" FROM pg_ls_dir('pg_wal') AS name),
   segments AS (SELECT name FROM files WHERE name ~ '^[0-9A-F]{24}$'
     AND (left(name, 8) = '00000001' OR left(name, 8) || '.history' IN (TABLE files))),
@@ -49,7 +51,7 @@ SELECT is_standby,
   current_setting('wal_segment_size'), current_setting('wal_block_size'),
   current_setting('server_version'), current_setting('data_directory_mode'),
   current_setting('synchronous_standby_names'),
-  (SELECT setting FROM pg_file_settings WHERE name = 'synchronous_standby_names'
+  (SELECT setting FROM file_values WHERE name = 'synchronous_standby_names'
      ORDER BY seqno DESC LIMIT 1),
   (SELECT string_agg(slot_name || ' ' || coalesce(restart_lsn, '0/0'), ' ')
      FROM pg_replication_slots WHERE starts_with(slot_name, 'walwitness_')),
@@ -64,7 +66,9 @@ SELECT is_standby,
     WHERE NOT starts_with(application_name, 'walwitness_')),
   strpos(pg_read_file('postmaster.pid'), E'\nstopping') > 0,
   lower(current_setting('walwitness.enforce', true)) IN ('detached', 'allow_data_loss'),
-  current_setting('archive_mode') <> 'off', has_slotless_receiver
+  current_setting('archive_mode') <> 'off', has_own_receiver,
+  'on' IN (current_setting('walwitness_standby.unverified_log', true), (SELECT setting
+    FROM file_values WHERE name = 'walwitness_standby.unverified_log' ORDER BY seqno DESC LIMIT 1))
 FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
@@ -206,7 +210,8 @@ Result<NodeState> parse_state(const PqResult& result) {
   state.is_shutting_down = take_column() == "t";
   state.is_module_disabled = take_column() == "t";
   state.has_archive = take_column() == "t";
-  state.has_slotless_receiver = take_column() == "t";
+  state.has_own_receiver = take_column() == "t";
+  state.has_unverified_log = take_column() == "t";
   return state;
 }
 
@@ -252,11 +257,6 @@ bool may_hold_dropped_log(const Configuration& configuration, const NodeState& s
 bool is_in_handover(const NodeState& state) {
   return state.is_in_recovery &&
          parse_conninfo(state.primary_conninfo)["application_name"] == kHandoverApplicationName;
-}
-
-bool may_receive_handover_log(const NodeState& state) {
-  return is_in_handover(state) &&
-         (state.primary_slot_name.empty() || state.has_slotless_receiver || !state.is_end_exact);
 }
 
 std::vector<std::string> list_primary_slots(const NodeState& state) {
@@ -322,7 +322,8 @@ DatabaseStatus make_database_status(const Configuration& configuration, const st
     if (has_applied_term) commit_lsn = std::max(commit_lsn, state.slots.at(slot));
   }
   // A standby that has missed the last promotion can have log of an unfinished handover.
-  if (state.is_in_recovery && state.primary_slot_name == get_slot_name(name) &&
+  if (state.is_in_recovery && !state.has_unverified_log &&
+      state.primary_slot_name == get_slot_name(name) &&
       state.metadata.timeline >= get_reserved_timeline(configuration)) {
     commit_lsn = kMaxLsn;
   }

@@ -57,8 +57,10 @@ struct NodeState {
   bool is_module_disabled = false;
   /// archive_mode is not off.
   bool has_archive = false;
-  /// A WAL receiver ran without a slot just before the positions were read.
-  bool has_slotless_receiver = false;
+  /// A WAL receiver other than that of a handover was connected before the positions were read.
+  bool has_own_receiver = false;
+  /// kUnverifiedLogSetting is on, in effect or in the configuration files.
+  bool has_unverified_log = false;
 
   /// True if commits on this node wait for a witness, or would after a promotion.
   bool is_attached() const { return required_term != Term{}; }
@@ -83,8 +85,6 @@ bool may_hold_dropped_log(const Configuration& configuration, const NodeState& s
 /// Returns true for a standby that was pointed at a database node, to be promoted. That node can
 /// have sent it log which no witness has confirmed.
 bool is_in_handover(const NodeState& state);
-/// Returns true for such a standby until its end_lsn is final.
-bool may_receive_handover_log(const NodeState& state);
 
 /// Returns the slots of terms and the handover slot. Only a primary or a former primary has any.
 std::vector<std::string> list_primary_slots(const NodeState& state);

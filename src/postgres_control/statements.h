@@ -16,7 +16,7 @@ inline constexpr std::string_view kHandoverSlotName = "walwitness_handover";
 /// witness has this slot, so the node neither streams nor catches up if it is started again.
 inline constexpr std::string_view kDivergedSlotName = "walwitness_diverged";
 /// The primary_slot_name that ends a handover. No server has this slot, so the standby receives no
-/// more log, and the module still refuses its reads.
+/// more log.
 inline constexpr std::string_view kUnverifiedSlotName = "walwitness_unverified";
 inline constexpr std::string_view kReloadStatement = "SELECT pg_reload_conf()";
 

@@ -144,6 +144,7 @@ bool is_exempt_statement(bool accesses_user_data) {
 /// Runs after the statement's snapshot is taken, so it covers every commit in that snapshot.
 void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   deliver_deferred_cancel();
+  load_standby_settings();
   if (!has_caught_up() && is_session_covered() && !is_exempt_statement(accesses_user_data)) {
     refuse_during_replay();
   }

@@ -2,6 +2,7 @@
 
 #include "postgres/module_protocol.h"
 #include "postgres_module/server_headers.h"
+#include "postgres_module/settings.h"
 #include "postgres_module/shared_memory.h"
 
 namespace walwitness::postgres_module {
@@ -23,12 +24,6 @@ bool is_caught_up = false;
 /// An archive holds log that the witness has not confirmed, so the witness's end is no bound.
 bool has_restore_command() {
   return recoveryRestoreCommand[0] != '\0';
-}
-
-/// Such a standby replays the unconfirmed end of a sealed primary's log. The server keeps
-/// `conninfo` terminated during an update.
-bool is_in_handover() {
-  return strstr(WalRcv->conninfo, postgres::kHandoverApplicationName) != nullptr;
 }
 
 /// The LSN is invalid until the WAL receiver, which starts after the local WAL is replayed, has
@@ -75,8 +70,17 @@ void refresh_replay_state() {
   is_caught_up = is_caught_up || !RecoveryInProgress() || has_replayed(sample_target());
 }
 
+void load_standby_settings() {
+  if (!ConfigReloadPending || !RecoveryInProgress() || IsInParallelMode() ||
+      MyBackendType != B_BACKEND)
+    return;
+  ConfigReloadPending = false;
+  ProcessConfigFile(PGC_SIGHUP);
+}
+
 bool has_caught_up() {
-  return is_caught_up && !(RecoveryInProgress() && (has_restore_command() || is_in_handover()));
+  return is_caught_up &&
+         !(RecoveryInProgress() && (has_restore_command() || settings.has_unverified_log));
 }
 
 void refuse_during_replay() {
@@ -89,10 +93,11 @@ void refuse_during_replay() {
         errhint("Reset restore_command, or set walwitness.enforce to detached on a server that is "
                 "not a node of a stream."));
   }
-  if (is_in_handover()) {
-    ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
-            errmsg("the standby is fetching unconfirmed WAL from the primary that it replaces"),
-            errhint("Retry the transaction after the switchover."));
+  if (settings.has_unverified_log && RecoveryInProgress()) {
+    ereport(
+        ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+        errmsg("the standby can hold unconfirmed WAL from a switchover"),
+        errhint("Retry the transaction once a controller has promoted or verified the standby."));
   }
   ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
           errmsg("the standby has not caught up with its witness since it started"),

@@ -15,9 +15,13 @@ void wait_for_catch_up(bool may_wait);
 /// statement has its snapshot before any hook runs.
 void refresh_replay_state();
 
+/// Call before a statement. The server reloads only between a client's messages, and one message
+/// can take a snapshot after a handover has begun.
+void load_standby_settings();
+
 /// Whether, before the current transaction began, the server had replayed up to an end of log that
 /// the current witness reported after the server's start. False with a `restore_command`, and
-/// during a handover.
+/// with unverified log.
 bool has_caught_up();
 
 /// Raises the error for a statement that cannot run until `has_caught_up`.

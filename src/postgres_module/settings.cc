@@ -2,6 +2,7 @@
 
 #include <climits>
 
+#include "postgres/module_protocol.h"
 #include "postgres_module/coverage.h"
 #include "postgres_module/server_headers.h"
 
@@ -65,6 +66,11 @@ void define_settings() {
       "walwitness.administrative", "Exempts this session from walwitness.enforce.",
       "Its commits can be acknowledged with one durable copy.", &settings.administrative,
       kDefaults.administrative, PGC_SUSET, GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable(postgres::kUnverifiedLogSetting,
+                           "Makes a standby refuse reads, because it can hold unconfirmed WAL.",
+                           "Controllers set and clear it.", &settings.has_unverified_log,
+                           kDefaults.has_unverified_log, PGC_SUSET, GUC_NOT_IN_SAMPLE, nullptr,
+                           nullptr, nullptr);
   DefineCustomBoolVariable("walwitness.confirm_reads",
                            "Makes statements on a primary confirm its term with the witness.",
                            "Without it, a deposed primary can return stale rows.",

@@ -18,6 +18,7 @@ struct Settings {
   int deferral_window_ms = 20;
   int poll_duration_us = 200;
   bool covers_replication = false;
+  bool has_unverified_log = false;
   char* version = nullptr;
 };
 

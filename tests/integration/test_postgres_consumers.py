@@ -171,11 +171,12 @@ def test_standby_in_a_handover_receives_all_log_but_shows_none(stream):
     wait_until(can_read, "the standby has caught up")
     with pause_witness(stream):
         commit_unconfirmed_row(stream.primary)
+        standby.alter_system("walwitness_standby.unverified_log", "on")
         standby.alter_system("primary_slot_name", "")
         conninfo = f"{stream.primary.conninfo} application_name=walwitness_handover"
         standby.alter_system("primary_conninfo", conninfo)
         standby.wait_for_rows(1)
-        with pytest.raises(errors.CannotConnectNow, match="fetching unconfirmed WAL"):
+        with pytest.raises(errors.CannotConnectNow, match="can hold unconfirmed WAL"):
             client.execute("TABLE payment")
 
 

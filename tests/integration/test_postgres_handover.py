@@ -9,25 +9,30 @@ from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE, 
 from postgres_lab import ADMINISTRATIVE, PostgresLab, retry_sql
 
 READ = "TABLE ledger"
+MARKER = "walwitness_standby.unverified_log"
 
 
 @pytest.fixture
-def handover(start_lab):
-    """Returns a lab with paused controllers, and an open session on the candidate, WEST_NODE."""
+def candidate(start_lab):
+    """Returns a lab, and an open session on the candidate, WEST_NODE."""
     lab = start_lab("--no-auto-failover", lab_type=PostgresLab)
     lab.commit_on_primary("CREATE TABLE ledger (id int)")
-    reader = lab.connect(WEST_NODE)
-    retry_sql(lambda: reader.execute(READ, prepare=False), "the candidate has the table")
+    with contextlib.closing(lab.connect(WEST_NODE)) as reader:
+        retry_sql(lambda: reader.execute(READ, prepare=False), "the candidate has the table")
+        yield lab, reader
+
+
+def fetch_unconfirmed_row(lab):
+    """Leaves the controllers paused, and the primary cut off from its witness."""
     lab.run_lab("pause", *CONTROLLERS)
     lab.run_lab("partition", HOME_NODE, LOG_HOST)
-    writer = lab.connect(HOME_NODE, ADMINISTRATIVE)
-    writer.pgconn.send_query(b"INSERT INTO ledger VALUES (1)")
+    options = f"{ADMINISTRATIVE} -c synchronous_commit=local"
+    lab.query(HOME_NODE, "INSERT INTO ledger VALUES (1)", options)
     source = f"{lab.get_conninfo(HOME_NODE)} application_name=walwitness_handover"
+    lab.alter_system(WEST_NODE, MARKER, "on")
     lab.alter_system(WEST_NODE, "primary_conninfo", source)
     lab.alter_system(WEST_NODE, "primary_slot_name", "")
     wait_until(lambda: lab.query(WEST_NODE, READ), "the candidate has the unconfirmed row")
-    with reader, contextlib.closing(writer):
-        yield lab, reader
 
 
 def read_rows(reader):
@@ -37,17 +42,25 @@ def read_rows(reader):
         return []
 
 
-def test_candidate_never_shows_log_that_another_promotion_dropped(handover):
-    lab, reader = handover
+def test_switchover_marks_the_candidate_before_it_fetches_log(candidate):
+    lab, _ = candidate
+    lab.run_lab("pause", *CONTROLLERS, LOG_HOST)
+    lab.expected_dead_nodes.add(HOME_NODE)
+    lab.run_walwitness("promote", STREAM, "--to", WEST_NODE)
+    log = lab.read_log(WEST_NODE)
+    assert log.index(f'"{MARKER}" changed to "on"') < log.index("name=walwitness_handover")
+    wait_until(lambda: lab.query(WEST_NODE, f"SHOW {MARKER}") == ["off"], "the marker is cleared")
+
+
+def test_candidate_never_shows_log_that_another_promotion_dropped(candidate):
+    lab, reader = candidate
+    fetch_unconfirmed_row(lab)
     lab.kill_nodes(HOME_NODE)
-    # The history file of a witness would reveal the fork, and so shorten the window.
-    for name in lab.nodes:
-        if name.startswith("host-"):
-            lab.run_lab("partition", WEST_NODE, name)
     lab.expected_dead_nodes.add(WEST_NODE)
     lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
-    lab.run_lab("resume", *CONTROLLERS)
     assert lab.query(EAST_NODE, READ) == []
+    assert read_rows(reader) == []
+    lab.run_lab("resume", *CONTROLLERS)
 
     def is_stopped():
         assert read_rows(reader) == []
@@ -56,16 +69,25 @@ def test_candidate_never_shows_log_that_another_promotion_dropped(handover):
     wait_until(is_stopped, "the candidate is stopped")
 
 
-def test_candidate_returns_once_the_witness_has_its_log(handover):
-    lab, reader = handover
+def test_candidate_answers_once_the_witness_has_its_log(candidate):
+    lab, reader = candidate
+    fetch_unconfirmed_row(lab)
     lab.run_lab("resume", *CONTROLLERS)
-
-    def has_left_primary():
+    statement = "SELECT true FROM pg_stat_wal_receiver WHERE slot_name = 'stream_0_west'"
+    wait_until(lambda: lab.query(WEST_NODE, statement), "the candidate connects to the witness")
+    for _ in range(1000):
         assert read_rows(reader) == []
-        return lab.read_log(WEST_NODE).count('"walwitness_unverified" does not exist') >= 10
-
-    wait_until(has_left_primary, "the primary refuses the candidate's WAL receiver")
     lab.run_lab("heal")
     wait_until(lambda: read_rows(reader) == [(1,)], "the candidate shows the row")
-    lab.commit_on_primary("INSERT INTO ledger VALUES (2)")
-    wait_until(lambda: len(read_rows(reader)) == 2, "the candidate follows the witness")
+
+
+def test_message_that_began_before_the_handover_reads_nothing(candidate):
+    lab, reader = candidate
+    with lab.connect(WEST_NODE, ADMINISTRATIVE) as lock_owner:
+        lock_owner.execute("SELECT pg_advisory_lock(1)")
+        reader.pgconn.send_query(f"SELECT pg_advisory_lock(1); {READ}".encode())
+        statement = "SELECT pid FROM pg_locks WHERE NOT granted"
+        wait_until(lambda: lab.query(WEST_NODE, statement), "the reader waits")
+        fetch_unconfirmed_row(lab)
+    results = list(iter(reader.pgconn.get_result, None))
+    assert b"can hold unconfirmed WAL" in results[-1].error_message

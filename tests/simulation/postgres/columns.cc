@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/check.h"
+#include "postgres/module_protocol.h"
 #include "tests/simulation/postgres/recovery.h"
 #include "tests/simulation/postgres/session.h"
 #include "tests/simulation/postgres/sql_text.h"
@@ -11,6 +12,7 @@ namespace walwitness::simulation {
 namespace {
 
 using postgres::format_lsn;
+using postgres::kUnverifiedLogSetting;
 using Value = std::optional<std::string>;
 using Column = std::function<Value(Server& server, const std::string& expression)>;
 
@@ -115,7 +117,11 @@ const std::vector<std::pair<std::string_view, Column>> kColumns = {
     {"system_identifier", make_constant(std::to_string(kPostgresSystemId.value))},
     {"pg_postmaster_start_time",
      make_column([](Server& server) { return std::to_string(server.incarnation.value); })},
-    {"pg_file_settings", make_column([](Server& server) {
+    {kUnverifiedLogSetting, make_column([](Server& server) {
+       return format_bool(server.settings[kUnverifiedLogSetting] == "on" ||
+                          server.files.settings[kUnverifiedLogSetting] == "on");
+     })},
+    {"file_values", make_column([](Server& server) {
        return server.files.settings["synchronous_standby_names"];
      })},
     {"restart_lsn", make_column(list_slots)},
@@ -127,8 +133,8 @@ const std::vector<std::pair<std::string_view, Column>> kColumns = {
      })},
     {"'archive_mode'",
      make_column([](Server& server) { return format_bool(server.behavior.has_archive); })},
-    {"has_slotless_receiver", make_column([](Server& server) {
-       return format_bool(server.recovery && server.recovery->has_slotless_receiver());
+    {"has_own_receiver", make_column([](Server& server) {
+       return format_bool(server.recovery && server.recovery->has_own_receiver());
      })},
     {"'max_replication_slots'", make_constant("10")},
     {"'max_wal_senders'", make_constant("10")},

@@ -49,11 +49,18 @@ void Recovery::request_promotion() {
 
 void Recovery::reload_settings() {
   ServerSettings previous = std::exchange(settings_, server_.files.settings);
+  if (previous[postgres::kUnverifiedLogSetting] == "on" && !are_reads_refused()) {
+    server_.oracle.confirm_row(server_.get_name(), server_.position.last_row);
+  }
   for (const char* name : {"primary_conninfo", "primary_slot_name"}) {
     is_restart_requested_ |= previous[name] != settings_[name] && connection_;
   }
   if (source_ == Source::kRetryInterval) startup_timer_->cancel();
   wake_startup();
+}
+
+bool Recovery::are_reads_refused() {
+  return settings_[postgres::kUnverifiedLogSetting] == "on";
 }
 
 void Recovery::wake_startup() {
@@ -109,8 +116,9 @@ bool Recovery::replay_record() {
       return true;
     }
     const bool is_from_witness = next.lsn <= write_lsn_ && !settings_["primary_slot_name"].empty();
-    server_.oracle.check_replay(server_.get_name(), next.last_row, record->value,
-                                is_from_witness && !is_restart_requested_);
+    server_.oracle.check_replay(
+        server_.get_name(), next.last_row, record->value,
+        (is_in_handover_ || (is_from_witness && !is_restart_requested_)) && !are_reads_refused());
     next.last_row = record->value;
   }
   server_.position = next;
@@ -177,11 +185,11 @@ void Recovery::start_receiver() {
   wake_startup();
   postgres::ConnectionParameters login = postgres::parse_conninfo(settings_["primary_conninfo"]);
   if (login.empty()) return;
-  // The module refuses reads only until a receiver starts with another name.
   const bool is_in_handover = login["application_name"] == postgres::kHandoverApplicationName;
-  if (std::exchange(is_in_handover_, is_in_handover) && !is_in_handover) {
+  if (std::exchange(is_in_handover_, is_in_handover) && !are_reads_refused()) {
     server_.oracle.confirm_row(server_.get_name(), server_.position.last_row);
   }
+  is_connected_ = false;
   receiver_slot_ = settings_["primary_slot_name"];
   const Lsn lsn = server_.position.lsn;
   const TimelineId timeline = postgres::get_timeline_at(target_, lsn).timeline;
@@ -194,6 +202,7 @@ void Recovery::start_receiver() {
 }
 
 void Recovery::handle_identity(const Result<PqResult>& result) {
+  is_connected_ = result.has_value();
   const TimelineId source_timeline =
       result ? postgres::parse_timeline_id(result->get_text(0, 1)).value() : 0;
   if (source_timeline < receive_timeline_) return stop_receiver();

@@ -17,12 +17,15 @@ class Recovery {
   void request_promotion();
   void reload_settings();
   void wake_startup();
+  /// As the module, while the log is unverified.
+  bool are_reads_refused();
 
   /// As pg_last_wal_receive_lsn, or 0.
   Lsn get_receive_lsn() const { return receive_lsn_; }
   /// As pg_stat_wal_receiver.received_tli, or 0.
   TimelineId get_receiver_timeline() const { return connection_ ? receive_timeline_ : 0; }
-  bool has_slotless_receiver() const { return connection_ && receiver_slot_.empty(); }
+  /// pg_stat_wal_receiver has no row until the receiver has connected.
+  bool has_own_receiver() const { return connection_ && is_connected_ && !is_in_handover_; }
   /// As GetStandbyFlushRecPtr.
   Lsn get_flush_lsn() const;
   const std::string& get_wait_event() const { return wait_event_; }
@@ -63,6 +66,7 @@ class Recovery {
   std::unique_ptr<Timer> silence_timer_;
   std::unique_ptr<Timer> disk_timer_;
   bool is_in_handover_ = false;
+  bool is_connected_ = false;
   std::string receiver_slot_;
   TimelineId receive_timeline_ = 0;
   Lsn receive_lsn_;

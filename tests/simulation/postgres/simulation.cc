@@ -99,6 +99,7 @@ class PostgresSimulation {
     for (const Member& replica : active.replicas) {
       const Server* server = deployment_.find_node(replica.name)->find_server();
       if (!server || !server->recovery) return replica.name + " is no standby";
+      if (server->recovery->are_reads_refused()) return replica.name + " refuses reads";
       const uint64_t last_row = server->position.last_row;
       if (last_row > row && oracle.is_ancestor(last_row, oracle.get_confirmed_row())) continue;
       return fmt::format("{} has replayed row {}, expected one after {}", replica.name, last_row,
