@@ -42,16 +42,18 @@ void StreamMaintenance::review_report(const StoredStream& stream, const std::str
   }
   if (status->is_primary_connected) maintain_archive(active, *status);
   if (status->has_prepared_removal) cancel_abandoned_removal(stream);
+  const bool is_native = active.database == DatabaseKind::kNative;
+  if (!is_native) track_connection(active.primary.name, status->is_primary_connected);
   std::vector<Member> disconnected_nodes;
   if (!status->is_primary_connected) disconnected_nodes.push_back(active.primary);
   for (const SlotStatus& slot : status->slots) {
     // A cluster manager connects a former primary that has not received the configuration. After a
     // data loss, a replica is usable only once the driver has verified its log. Another database's
     // driver can need the replica's connection for that.
-    const bool is_native = active.database == DatabaseKind::kNative;
-    if (!is_native) track_connection(slot);
+    if (!is_native) track_connection(slot.slot.replica, slot.is_connected);
     const bool is_configured = slot.is_connected && !has_external_leader(active) &&
-                               ((is_native && !active.settings.contains(kDataLossSetting)) ||
+                               !reconnected_nodes_.contains(slot.slot.replica) &&
+                               (!active.settings.contains(kDataLossSetting) ||
                                 configured_nodes_.contains(slot.slot.replica));
     const Member* replica =
         is_configured ? nullptr : find_member(active.replicas, slot.slot.replica);
@@ -60,11 +62,11 @@ void StreamMaintenance::review_report(const StoredStream& stream, const std::str
   if (!disconnected_nodes.empty()) resend_configuration(active, disconnected_nodes);
 }
 
-void StreamMaintenance::track_connection(const SlotStatus& slot) {
-  if (!slot.is_connected) {
-    disconnected_replicas_.insert(slot.slot.replica);
-  } else if (disconnected_replicas_.erase(slot.slot.replica) > 0) {
-    configured_nodes_.erase(slot.slot.replica);
+void StreamMaintenance::track_connection(const std::string& node, bool is_connected) {
+  if (!is_connected) {
+    disconnected_nodes_.insert(node);
+  } else if (disconnected_nodes_.erase(node) > 0) {
+    reconnected_nodes_.insert(node);
     resend_backoff_.reset();
   }
 }
@@ -113,6 +115,7 @@ void StreamMaintenance::resend_configuration(const Configuration& configuration,
     auto on_applied = [this, permit, name = node.name](const Status& status) {
       if (!status) return log_debug("cannot send a configuration to {}: {}", name, status.error());
       configured_nodes_.insert(name);
+      reconnected_nodes_.erase(name);
     };
     context.nodes.apply_configuration(node, configuration, context.options.request_timeout,
                                       configuration_lifetime_.guard(on_applied));

@@ -27,8 +27,8 @@ class StreamMaintenance {
   void resend_configuration(const Configuration& configuration, const std::vector<Member>& nodes);
 
  private:
-  /// A replica that has connected again gets the configuration at once.
-  void track_connection(const SlotStatus& slot);
+  /// Permits an immediate resend once `node` has connected again.
+  void track_connection(const std::string& node, bool is_connected);
   void maintain_archive(const Configuration& active, const StreamStatus& status);
   void cancel_abandoned_removal(const StoredStream& stream);
   void start_edit(const StoredStream& stream, Configuration edited, std::string description);
@@ -39,7 +39,9 @@ class StreamMaintenance {
   std::optional<TimePoint> removal_time_;
   /// The nodes that have acknowledged a resend of the active configuration.
   std::set<std::string> configured_nodes_;
-  std::set<std::string> disconnected_replicas_;
+  std::set<std::string> disconnected_nodes_;
+  /// Those that have connected again, until they acknowledge a resend.
+  std::set<std::string> reconnected_nodes_;
   Backoff edit_backoff_;
   Backoff resend_backoff_;
   ConcurrencyLimit::Permit edit_permit_;

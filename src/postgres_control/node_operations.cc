@@ -438,7 +438,7 @@ class ConfigurationChange final : public Operation<Configuration, void> {
         return finish({});
       }
     } else if (has_list && !state_.is_in_recovery) {
-      return adopt_witnesses(request_, [this] { finish({}); });
+      return adopt_witnesses(request_, [this] { clear_log_marker(); });
     } else if (state_.required_term != request_.term) {
       return promise_term([this] { refresh_state(kPollInterval, [this] { handle_state(); }); });
     }
@@ -517,7 +517,8 @@ class ConfigurationChange final : public Operation<Configuration, void> {
                         context_.node.name));
     };
     if (is_in_handover(state_) || !state_.has_own_receiver) return on_unconfirmed();
-    verify_log_end([this] { clear_log_marker(); }, on_unconfirmed);
+    // Replay can lag, and then end_lsn omits received records.
+    verify_log_end(state_.flush_lsn, [this] { clear_log_marker(); }, on_unconfirmed);
   }
 
   /// Calls `on_verified` only if the node's log is a prefix of the stream's.
@@ -526,11 +527,11 @@ class ConfigurationChange final : public Operation<Configuration, void> {
       return reject_standby(cause);
     }
     if (!may_hold_dropped_log(request_, state_)) return on_verified();
-    verify_log_end(on_verified, [this] { reject_standby(kDroppedLogCause); });
+    verify_log_end(state_.end_lsn, on_verified, [this] { reject_standby(kDroppedLogCause); });
   }
 
-  /// Rejects the node if the end of its log differs from the witness's log.
-  void verify_log_end(const Task& on_verified, const Task& on_beyond_end) {
+  /// Rejects the node if its last bytes below `end_lsn` differ from the witness's.
+  void verify_log_end(Lsn end_lsn, const Task& on_verified, const Task& on_beyond_end) {
     const Callback<bool> on_compared = [this, on_verified](const Result<bool>& is_equal) {
       if (!is_equal.has_value()) return session_.fail(is_equal.error());
       *is_equal ? on_verified() : reject_standby(kDroppedLogCause);
@@ -539,9 +540,9 @@ class ConfigurationChange final : public Operation<Configuration, void> {
       if (!host) return session_.fail(host.error());
       const bool is_beyond_end = !host->streams.empty() &&
                                  host->streams.front().term == request_.term &&
-                                 host->streams.front().flush_lsn < state_.end_lsn;
+                                 host->streams.front().flush_lsn < end_lsn;
       if (is_beyond_end) return on_beyond_end();
-      compare_log(request_, request_.witness, state_.end_lsn, on_compared);
+      compare_log(request_, request_.witness, end_lsn, on_compared);
     };
     context_.witnesses.get_host_status(request_.witness, request_.stream, context_.timeout,
                                        session_.guard(keep_alive(on_status)));

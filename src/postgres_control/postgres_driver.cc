@@ -92,7 +92,11 @@ class PostgresDriver final : public DatabaseDriver {
                        Callback<NodeReadiness> on_done) override {
     const auto check = checks_.emplace(checks_.end());
     check->emplace(loop_, configuration, node, hosts, failover_slots_[configuration.stream],
-                   timeout, [this, check, on_done](Result<NodeReadiness> readiness) {
+                   timeout, [=, this](Result<NodeReadiness> readiness) {
+                     // A controller resends nothing to a standby that it never saw disconnected.
+                     if ((*check)->has_unverified_log()) {
+                       apply_configuration(node, configuration, timeout, [](const Status&) {});
+                     }
                      checks_.erase(check);
                      on_done(std::move(readiness));
                    });

@@ -16,6 +16,8 @@ class ReadinessCheck {
                  std::vector<NodeRecord> hosts, std::vector<std::string>& failover_slots,
                  Duration timeout, Callback<NodeReadiness> on_done);
 
+  bool has_unverified_log() const { return standby_state_ && standby_state_->has_unverified_log; }
+
  private:
   /// One thing that a failover would do or rely on.
   struct Step {

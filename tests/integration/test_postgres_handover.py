@@ -1,6 +1,7 @@
 """A candidate has fetched unconfirmed log from the primary, and is then not promoted."""
 
 import contextlib
+import time
 
 import psycopg
 import pytest
@@ -22,16 +23,24 @@ def candidate(start_lab):
         yield lab, reader
 
 
-def fetch_unconfirmed_row(lab):
-    """Leaves the controllers paused, and the primary cut off from its witness."""
-    lab.run_lab("pause", *CONTROLLERS)
+def commit_unconfirmed_row(lab):
     lab.run_lab("partition", HOME_NODE, LOG_HOST)
     options = f"{ADMINISTRATIVE} -c synchronous_commit=local"
     lab.query(HOME_NODE, "INSERT INTO ledger VALUES (1)", options)
+
+
+def begin_handover(lab):
     source = f"{lab.get_conninfo(HOME_NODE)} application_name=walwitness_handover"
     lab.alter_system(WEST_NODE, MARKER, "on")
     lab.alter_system(WEST_NODE, "primary_conninfo", source)
     lab.alter_system(WEST_NODE, "primary_slot_name", "")
+
+
+def fetch_unconfirmed_row(lab):
+    """Leaves the controllers paused, and the primary cut off from its witness."""
+    lab.run_lab("pause", *CONTROLLERS)
+    commit_unconfirmed_row(lab)
+    begin_handover(lab)
     wait_until(lambda: lab.query(WEST_NODE, READ), "the candidate has the unconfirmed row")
 
 
@@ -79,6 +88,34 @@ def test_candidate_answers_once_the_witness_has_its_log(candidate):
         assert read_rows(reader) == []
     lab.run_lab("heal")
     wait_until(lambda: read_rows(reader) == [(1,)], "the candidate shows the row")
+
+
+def test_received_log_is_verified_before_its_replay(candidate):
+    lab, reader = candidate
+    lab.run_lab("pause", *CONTROLLERS)
+    begin_handover(lab)
+    statement = "SELECT true FROM pg_stat_wal_receiver WHERE conninfo ~ 'handover'"
+    wait_until(lambda: lab.query(WEST_NODE, statement), "the candidate connects to the primary")
+    # The witness's receiver starts at the segment switch, while row 0 still delays replay.
+    lab.alter_system(WEST_NODE, "recovery_min_apply_delay", "12s")
+    lab.commit_on_primary("INSERT INTO ledger VALUES (-1)")
+    lab.query(HOME_NODE, "SELECT pg_switch_wal()")
+    time.sleep(5)
+    lab.commit_on_primary("INSERT INTO ledger VALUES (0)")
+    commit_unconfirmed_row(lab)
+    (lsn,) = lab.query(HOME_NODE, "SELECT pg_switch_wal()::text")
+    statement = f"SELECT true WHERE pg_last_wal_receive_lsn() >= '{lsn}'"
+    wait_until(lambda: lab.query(WEST_NODE, statement), "the candidate has received the row")
+    lab.run_lab("partition", HOME_NODE, WEST_NODE)
+    lab.run_lab("resume", *CONTROLLERS)
+    wait_until(lambda: 1 in lab.query(WEST_NODE, READ), "the candidate has replayed the row")
+    assert read_rows(reader) == []
+
+
+def test_connected_standby_is_verified(candidate):
+    lab, _ = candidate
+    lab.alter_system(WEST_NODE, MARKER, "on")
+    wait_until(lambda: f'"{MARKER}" changed to "off"' in lab.read_log(WEST_NODE), "it is cleared")
 
 
 def test_message_that_began_before_the_handover_reads_nothing(candidate):
