@@ -100,13 +100,20 @@ of the rows that a repointing exposes failed 6 of 10,000 seeds, and `test_postgr
 An independent review of 70fb71c lost no row in 155 interrupted switchovers, but its directed tests found five defects. Patroni, `rejoin` and a second
 synchronization each rewrote `primary_conninfo`, which lifted the block. 2 of 3.5 million reads passed it, probably because the module read the
 receiver's connection string during a rewrite. And at the cap, the candidate waited for the witness's log while the witness waited for its slot. The setting
-depends on no connection, so it removes all five causes.
+depends on no connection, which removes the first four.
+
+A second review, of 5d23c51, lost no row in 69 interrupted switchovers, and found one more wrong read. If the received log ended at a page boundary
+and replay lagged, only the replayed part was compared. 5ef9d1c compares at the received end. Its author ran that review's load again, with no
+lost row in 40 switchovers. All of this ran on one machine, with PostgreSQL 15.
+
+**The stall at the cap is open.** The witness refuses a standby that starts beyond its end, so the slot never advances. We did not let such a
+request advance the slot, because that would release log on the word of an unverified standby. Raising the cap ended the stall.
 
 The seal still sets the slot name. A restarted candidate used to keep streaming from the deposed primary, so its seal found no end.
 
-On 70fb71c, 2 of 20,000 seeds fail, both without a loss, and both are open. In 2430, the new slot name interrupts a fetch of
-history files among skipped IDs, so the standby targets an empty timeline, as above. In 15263, the primary is lost a second after
-`attach`, before the mirror has seen it synchronous, so no promotion is permitted.
+On 5ef9d1c, 2 of 20,000 seeds fail, both without a loss or a handover, and both are open. In 15012, a standby targets a skipped
+timeline, as above. In 10312, a lost primary still counts as asynchronous, so no promotion is permitted. On the commit before 70fb71c,
+seeds 10795 and 18807 also stayed fenced, for lack of log that a source had removed. We did not find their cause.
 
 ## Mutations
 
