@@ -41,6 +41,16 @@ class ReplicaRemovalTest : public ClusterTest {
     operator_ = &process.own(
         create_operator(process.get_loop(), process.get_registry(), operator_options_));
   }
+  /// The rollback loses an edit that sets the cap to 2 MiB.
+  void delay_removal_across_rollback() {
+    start_removal();
+    start_second_operator();
+    const simulation::RegistryServer::Image image = world_.get_registry_server().copy_image();
+    ASSERT_TRUE(
+        run_command<Configuration>(&Operator::set_stream, SetStreamRequest{"s0", 2 * kMiB}));
+    world_.get_registry_server().restore_image(image);
+    ASSERT_TRUE(finish_removal());
+  }
   StreamSummary get_summary() {
     return run_command<ClusterStatus>(&Operator::get_status)->streams.at(0);
   }
@@ -88,24 +98,14 @@ TEST_F(ReplicaRemovalTest, DelayedEditKeepsTheOnlyReplicaOfARolledBackRecord) {
 }
 
 TEST_F(ReplicaRemovalTest, RecoveryDiscardsADelayedEditWhosePreparationALostEditEnded) {
-  start_removal();
-  start_second_operator();
-  const simulation::RegistryServer::Image image = world_.get_registry_server().copy_image();
-  ASSERT_TRUE(run_command<Configuration>(&Operator::set_stream, SetStreamRequest{"s0", 2 * kMiB}));
-  world_.get_registry_server().restore_image(image);
-  ASSERT_TRUE(finish_removal());
+  ASSERT_NO_FATAL_FAILURE(delay_removal_across_rollback());
   ASSERT_TRUE(run_command<void>(&Operator::recover_registry, std::set<std::string>{})) << progress_;
   EXPECT_EQ(get_active().replicas.size(), 2);
   EXPECT_EQ(get_active().retention_cap_bytes, 2 * kMiB);
 }
 
 TEST_F(ReplicaRemovalTest, DelayedEditWithTheRevisionOfALostEditDoesNotHideTheRollback) {
-  start_removal();
-  start_second_operator();
-  const simulation::RegistryServer::Image image = world_.get_registry_server().copy_image();
-  ASSERT_TRUE(run_command<Configuration>(&Operator::set_stream, SetStreamRequest{"s0", 2 * kMiB}));
-  world_.get_registry_server().restore_image(image);
-  ASSERT_TRUE(finish_removal());
+  ASSERT_NO_FATAL_FAILURE(delay_removal_across_rollback());
   world_.run_for(2s);
   // This edit would deliver the removal, whose preparation the lost edit has ended.
   const SetStreamRequest edit{"s0", 3 * kMiB};
