@@ -75,7 +75,8 @@ A fault test on 09f7381 then had a standby that was never repointed. Its startup
 so we infer a shared start time. On a loaded machine, 1 of 993 pairs of simultaneous starts of PostgreSQL 15 had one.
 
 Adding the PID to the incarnation would break an upgrade, since a 0.1.0 witness computes the value too. So the driver asks the
-primary's address, and treats the node as another server if the primary has the term's slot or has restarted. The model
+primary's address, and treats the node as another server if the primary has the term's slot. 70fb71c also accepted another start time,
+which could stop the real primary if two addresses were swapped. The model
 shares start times again: 185 of 1,000 seeds fail without the fix. `attach` still refuses a copy of another stream's
 primary that has its start time, until one of them restarts.
 
@@ -97,7 +98,7 @@ of the rows that a repointing exposes failed 6 of 10,000 seeds, and `test_postgr
 | Set a slot name that no server has, compare once the receiver has ended, then repoint | Built in 70fb71c. See below |
 | A durable setting makes the module refuse reads. Repoint at once, and clear the setting after the comparison | Chosen |
 
-An independent review of 70fb71c lost no row in 155 interrupted switchovers, but its directed tests found five defects. Patroni, `rejoin` and a second
+An independent review of 70fb71c lost no row in 155 interrupted switchovers, and left two more unchecked. But its directed tests found five defects. Patroni, `rejoin` and a second
 synchronization each rewrote `primary_conninfo`, which lifted the block. 2 of 3.5 million reads passed it, probably because the module read the
 receiver's connection string during a rewrite. And at the cap, the candidate waited for the witness's log while the witness waited for its slot. The setting
 depends on no connection, which removes the first four.
@@ -105,6 +106,10 @@ depends on no connection, which removes the first four.
 A second review, of 5d23c51, lost no row in 69 interrupted switchovers, and found one more wrong read. If the received log ended at a page boundary
 and replay lagged, only the replayed part was compared. 5ef9d1c compares at the received end. Its author ran that review's load again, with no
 lost row in 40 switchovers. All of this ran on one machine, with PostgreSQL 15.
+
+The comparison needs a connected standby, to which a controller otherwise sends nothing. In 5d23c51 a new leader therefore sent the
+configuration to every standby: 19,494 requests in the test with 10,000 streams, against 10,278 for its readiness checks alone. Now it
+resends after a reconnection, and the readiness check covers the rest every 5 s.
 
 **The stall at the cap is open.** The witness refuses a standby that starts beyond its end, so the slot never advances. We did not let such a
 request advance the slot, because that would release log on the word of an unverified standby. Raising the cap ended the stall.
