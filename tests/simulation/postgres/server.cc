@@ -87,7 +87,7 @@ void Server::create_checkpoint() {
   files.checkpoint = position;
   Lsn needed_lsn = position.previous_record_lsn;
   for (const auto& [name, restart_lsn] : files.slots) {
-    needed_lsn = std::min(needed_lsn, restart_lsn);
+    if (restart_lsn != Lsn{}) needed_lsn = std::min(needed_lsn, restart_lsn);
   }
   std::erase_if(files.wal.segments,
                 [&](const auto& file) { return file.first.first < get_segment_lsn(needed_lsn); });

@@ -112,7 +112,8 @@ void Session::create_slot(const std::string& statement) {
     return finish_statement();
   }
   if (is_copy && !slots.contains(names[0])) return fail_statement("42704", "no slot to copy");
-  const Lsn lsn = is_copy ? slots.at(names[0]) : server_.files.checkpoint.lsn;
+  const Lsn reserved_lsn = statement.ends_with(", false)") ? Lsn{} : server_.files.checkpoint.lsn;
+  const Lsn lsn = is_copy ? slots.at(names[0]) : reserved_lsn;
   if (!slots.try_emplace(name, lsn).second) return fail_statement("42710", "the slot exists");
   server_.report.add_trace("{} creates slot {} at {}", server_.get_name(), name, format_lsn(lsn));
   finish_statement();
