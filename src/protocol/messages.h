@@ -326,8 +326,10 @@ struct Synchronize {
   /// With term == base.term: the witness also keeps slots, adapter_metadata and archive, and serves
   /// once a revision of that term lists it.
   bool is_joining = false;
+  /// No node has all the log below start_lsn, so even a witness whose log is current starts there.
+  bool should_skip_log = false;
   WALWITNESS_FIELDS(base, term, start_lsn, end_lsn, witness_sources, database_sources, slots,
-                    adapter_metadata, commit_lsn, archive, is_joining)
+                    adapter_metadata, commit_lsn, archive, is_joining, should_skip_log)
 };
 
 /// Announces a configuration that is or was active, as the registry also does. Older ones are
