@@ -69,6 +69,7 @@ enum class PrimaryStall : uint8_t {
   kDisk = 1,       ///< Its file system is full, or its writes do not complete.
   kRetention = 2,  ///< Its log is full of records that no replica has received.
   kAdmission = 3,  ///< It admits no new client. Only a witness's adapter finds this.
+  kReplay = 4,     ///< It still applies the log of earlier terms.
 };
 
 enum class SlotState : uint8_t { kActive, kResyncing, kBroken };

@@ -22,7 +22,7 @@ enum class NodeRole : uint8_t {
   kLoading,  ///< Catching up or resyncing. Serve nothing.
   kReplica,  ///< Serve reads that may be stale.
   kPrimary,  ///< Accept writes, and confirm the term before each read.
-  kSealed,   ///< Was the primary, and a reconfiguration is under way. Hold requests until it ends.
+  kSealed,   ///< Is the old or the new primary of a reconfiguration. Hold requests until it ends.
 };
 
 /// What a database implements. Every method runs on the node's loop.

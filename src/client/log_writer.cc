@@ -64,7 +64,12 @@ class NativeLogWriter final : public LogWriter {
   }
   bool is_at_cap() const override { return outgoing_.records.get_end_lsn() >= cap_lsn_; }
   Lsn get_commit_lsn() const override { return outgoing_.commit_lsn; }
-  void set_stall(PrimaryStall stall) override { outgoing_.stall = stall; }
+
+  void set_stall(PrimaryStall stall) override {
+    if (std::exchange(outgoing_.stall, stall) == stall) return;
+    for (WitnessLink& link : links_) link.request_append();
+    schedule_iteration();
+  }
 
   Duration get_witness_silence() const override {
     return std::ranges::min_element(links_, {}, &WitnessLink::get_silence)->get_silence();

@@ -38,6 +38,18 @@ TEST_F(NodeRolesTest, AppliesNothingThatOnlyOneNodeStores) {
   wait_for_convergence();
 }
 
+TEST_F(NodeRolesTest, CandidateHoldsRequestsUntilItsClaimIsDecided) {
+  commit_records(3);
+  seal(active_.witness);
+  ASSERT_TRUE(synchronize(get_member(second_), claimed_term_));
+  EXPECT_EQ(second_.role, NodeRole::kSealed);
+  EXPECT_EQ(third_.role, NodeRole::kReplica);
+
+  promote(third_);
+  wait_for_convergence();
+  EXPECT_TRUE(world_.run_until([&] { return second_.role == NodeRole::kReplica; }));
+}
+
 TEST_F(NodeRolesTest, PromotedReplicaAppliesWitnessTailOnlyAfterActivation) {
   fabric_.partition(second_.machine, witness_);
   commit_records(3);
@@ -53,7 +65,7 @@ TEST_F(NodeRolesTest, PromotedReplicaAppliesWitnessTailOnlyAfterActivation) {
   world_.run_for(1s);
   EXPECT_EQ(second_.node->get_status().flush_lsn, end_lsn_);
   EXPECT_LE(second_.records.size(), 3);
-  EXPECT_EQ(second_.role, NodeRole::kReplica);
+  EXPECT_EQ(second_.role, NodeRole::kSealed);
 
   activate(second_, witness_);
   EXPECT_EQ(second_.records, expected_records_);

@@ -14,6 +14,11 @@ PrimaryRole::PrimaryRole(NodeContext context, std::unique_ptr<SystemLoop> backgr
   busy_reporter_.emplace(context.loop, std::move(background_loop), context.options.busy_timeout);
 }
 
+bool PrimaryRole::is_replaying() const {
+  return writer_ && context_.state.get_applied_lsn() <
+                        context_.membership.configuration->history.back().start_lsn;
+}
+
 void PrimaryRole::reconcile(const std::string& resync_reason) {
   const Membership& membership = context_.membership;
   if (!membership.is_term_current() || !membership.is_configured_primary()) {

@@ -26,6 +26,8 @@ class PrimaryRole {
   /// Returns nullptr if the node has no writer.
   LogWriter* find_writer() const { return writer_.get(); }
   bool is_serving() const { return writer_ && !is_fenced_; }
+  /// Returns true if the node has a writer, but has not applied all log of earlier terms.
+  bool is_replaying() const;
   /// Returns the end of this incarnation's own records that were not abandoned.
   Lsn get_appended_lsn() const { return appended_lsn_; }
 

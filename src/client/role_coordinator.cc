@@ -167,6 +167,8 @@ void RoleCoordinator::start_synchronization(Synchronize request) {
   if (synchronization_) {
     synchronization_->cancel({ErrorCode::kConflict, "a newer Synchronize replaced the request"});
   }
+  if (is_claimed) candidate_term_ = request.term;
+  update_role();
   replica_.stop_resync();
   if (!primary_.find_writer()) {
     context_.state.get_applier().advance_commit_lsn(
@@ -241,15 +243,13 @@ void RoleCoordinator::handle_applied_records() {
 NodeRole RoleCoordinator::select_role() const {
   if (membership_.is_stopped() || !replica_.get_resync_reason().empty()) return NodeRole::kLoading;
   if (!membership_.is_configured_primary()) {
-    return replica_.is_readable() && membership_.is_configured_replica() ? NodeRole::kReplica
-                                                                         : NodeRole::kLoading;
+    if (!replica_.is_readable() || !membership_.is_configured_replica()) return NodeRole::kLoading;
+    // Clients can learn of a candidate's activation before the candidate does.
+    return candidate_term_ > context_.log.get_active_term() ? NodeRole::kSealed
+                                                            : NodeRole::kReplica;
   }
-  if (primary_.is_serving() &&
-      context_.state.get_applied_lsn() >= membership_.configuration->history.back().start_lsn) {
-    return NodeRole::kPrimary;
-  }
-  if (role_ == NodeRole::kPrimary || role_ == NodeRole::kSealed) return NodeRole::kSealed;
-  return replica_.is_readable() ? NodeRole::kReplica : NodeRole::kLoading;
+  if (primary_.is_serving() && !primary_.is_replaying()) return NodeRole::kPrimary;
+  return replica_.is_readable() ? NodeRole::kSealed : NodeRole::kLoading;
 }
 
 void RoleCoordinator::update_role() {
@@ -267,6 +267,7 @@ void RoleCoordinator::update_role() {
       on_done(make_error(ErrorCode::kNotPrimary, "node {} is not the primary", name));
     }
   }
+  storage_.report_stall();
   if (primary_.is_serving() && role_ != NodeRole::kPrimary) return;
   for (const auto& reply : std::exchange(role_replies_, {})) reply(EmptyResponse{});
 }

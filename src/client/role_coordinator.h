@@ -50,6 +50,8 @@ class RoleCoordinator {
   const NodeContext context_;
   Membership& membership_;
   NodeRole role_ = NodeRole::kLoading;
+  /// The last claimed term for which this node was synchronized as the next primary.
+  Term candidate_term_;
   std::vector<Callback<EmptyResponse>> role_replies_;
   SnapshotServer snapshot_server_;
   PrimaryRole primary_;

@@ -89,6 +89,14 @@ void StorageMonitor::report_available_space() {
   context_.state_machine.handle_space_available();
 }
 
+void StorageMonitor::report_stall() const {
+  LogWriter* writer = primary_.find_writer();
+  if (!writer) return;
+  const PrimaryStall stall = stall_detector_.get_stall();
+  writer->set_stall(stall == PrimaryStall::kNone && primary_.is_replaying() ? PrimaryStall::kReplay
+                                                                            : stall);
+}
+
 void StorageMonitor::detect_stall() {
   const DatabaseNodeOptions& options = context_.options;
   stall_timer_->start(options.stall_timeout / StallDetector::kSampleCount);
@@ -104,7 +112,7 @@ void StorageMonitor::detect_stall() {
        .checkpoint_part_count = context_.state.get_checkpoint_part_count(),
        .checkpoint_error = context_.state.get_checkpoint_error()});
   const PrimaryStall stall = stall_detector_.get_stall();
-  if (LogWriter* writer = primary_.find_writer()) writer->set_stall(stall);
+  report_stall();
   if (stall == PrimaryStall::kDisk && stall != previous_stall) {
     log_error("node {}: the disk has made no progress for stall_timeout={}: {}", options.name,
               format_duration(options.stall_timeout), stall_detector_.get_disk_problem());

@@ -27,6 +27,8 @@ class StorageMonitor {
   void schedule_maintenance() const;
   /// Notifies the database if it waits for space, and is_full has become false.
   void report_available_space();
+  /// Tells the witnesses of a primary why its commits wait.
+  void report_stall() const;
 
  private:
   void maintain_log();

@@ -17,6 +17,7 @@ std::string get_stream_state(const StreamRecord& record, const StreamStatus* sta
   if (status->role == WitnessRole::kStale) return "stale_witness";
   if (status->role != WitnessRole::kServing) return "not_serving";
   if (status->is_primary_stalled) return "primary_stalled";
+  if (status->is_primary_replaying) return "reconfiguring";
   return status->is_primary_connected ? "serving" : "no_primary";
 }
 

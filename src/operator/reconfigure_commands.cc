@@ -105,8 +105,10 @@ class ReconfigureCommand : public Command {
     }
     cluster_.refresh_addresses(active);
     auto on_status = [this, active](const Result<DatabaseStatus>& status) {
-      if (status && status->is_serving_primary && status->term >= active.term)
+      if (status && status->is_serving_primary && !status->is_replaying &&
+          status->term >= active.term)
         return finish(active);
+      if (status && status->is_replaying) extend_retry_deadline();
       const Error error{
           ErrorCode::kUnavailable,
           fmt::format("{} is the primary of term {}, but does not serve yet{}", active.primary.name,

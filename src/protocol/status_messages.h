@@ -64,12 +64,14 @@ struct StreamStatus {
   /// How long the primary's log waits for the disk: the oldest unacknowledged record, or the one
   /// that was acknowledged a moment ago.
   Duration acknowledge_delay{};
+  /// The connected primary reports PrimaryStall::kReplay.
+  bool is_primary_replaying = false;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
                     unprotected_reason, host_cap_bytes, has_prepared_removal,
                     is_primary_asynchronous, is_primary_stalled, archive, readiness, slot_revision,
-                    is_mirror, acknowledge_delay)
+                    is_mirror, acknowledge_delay, is_primary_replaying)
 };
 
 struct HostStatus {
@@ -142,10 +144,15 @@ struct DatabaseStatus {
   std::string mirror_problem;
   /// The node can apply the native log's blocks.
   bool supports_blocks = false;
+  /// The serving primary holds requests until it has applied the log of earlier terms.
+  bool is_replaying = false;
+  /// The largest record that the native node's log can store. 0 if the node does not report it.
+  uint64_t max_record_bytes = 0;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
                     is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline, has_archive,
-                    supports_mirrors, mirror_problem, supports_blocks)
+                    supports_mirrors, mirror_problem, supports_blocks, is_replaying,
+                    max_record_bytes)
 };
 
 struct GetDatabaseStatus {

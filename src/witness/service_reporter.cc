@@ -82,6 +82,7 @@ void ServiceReporter::fill_status(StreamStatus& status) const {
   status.is_primary_connected = writer != nullptr;
   status.is_primary_stalled = writer && (writer->get_stall() == PrimaryStall::kDisk ||
                                          writer->get_stall() == PrimaryStall::kAdmission);
+  status.is_primary_replaying = writer && writer->get_stall() == PrimaryStall::kReplay;
   status.primary_silence =
       context_.shard.loop.get_time() - acknowledger_.get_primary_message_time();
   if (writer && acknowledger_.may_acknowledge()) {

@@ -131,7 +131,7 @@ class RecordingClients:
             is_linearizable = info["role"] == "primary" and not readonly
             position = (int(sequence), last_row, row_count)
             self.history.reads.append(
-                Read(node, send_time, time.monotonic(), *position, is_linearizable)
+                Read(node, send_time, time.monotonic(), *position, is_linearizable, readonly)
             )
 
     def _observe_registry(self):

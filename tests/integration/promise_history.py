@@ -39,6 +39,7 @@ class Read:
     """None if the read did not count the rows."""
     is_linearizable: bool
     """The node reported role:primary, and the connection was not READONLY."""
+    is_readonly: bool = True
 
 
 @dataclass(slots=True)
@@ -129,25 +130,29 @@ def find_order_violations(history):
                 yield "backward_read", read
             if read.is_linearizable and read.sequence < get_stream_floor(read.send_time):
                 yield "stale_primary_read", read
+    plain_reads = [read for read in history.reads if not read.is_readonly]
+    for record, read in list_by_interval(history, plain_reads, lambda record: record.term):
+        if read.node == record.primary and read.sequence < get_stream_floor(read.send_time):
+            yield "stale_primary_read", read
 
 
-def list_commits_by_interval(history, get_key):
-    """Yields (observation, write) for each commit within an interval in which `get_key` of the
-    registry's record did not change."""
-    commits = history.list_commits()
+def list_by_interval(history, operations, get_key):
+    """Yields (observation, operation) for each operation within an interval in which `get_key` of
+    the registry's record did not change."""
     for _, group in itertools.groupby(history.observations, get_key):
         observations = list(group)
         first, last = observations[0], observations[-1]
-        for write in commits:
-            if first.reply_time <= write.send_time and write.reply_time <= last.send_time:
-                yield first, write
+        for operation in operations:
+            if first.reply_time <= operation.send_time and operation.reply_time <= last.send_time:
+                yield first, operation
 
 
 def find_fencing_violations(history):
-    for record, write in list_commits_by_interval(history, lambda record: record.term):
+    commits = history.list_commits()
+    for record, write in list_by_interval(history, commits, lambda record: record.term):
         if write.node != record.primary:
             yield "stale_term_commit", write
-    for record, write in list_commits_by_interval(history, lambda r: (r.term, r.revision)):
+    for record, write in list_by_interval(history, commits, lambda r: (r.term, r.revision)):
         failed_nodes = {
             outage.node
             for outage in history.outages

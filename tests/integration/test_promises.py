@@ -185,6 +185,7 @@ def test_checker_accepts_a_correct_history():
         ("reordered_commit", {"writes": [replace(COMMITS[0], send_time=5), COMMITS[1]]}),
         ("backward_read", {"reads": [Read("b", 5, 6, 2, b"y", 2, False), OLD_READ]}),
         ("stale_primary_read", {"reads": [replace(OLD_READ, is_linearizable=True)]}),
+        ("stale_primary_read", {"reads": [replace(OLD_READ, node="a", is_readonly=False)]}),
         ("stale_term_commit", {"writes": [COMMITS[0], replace(COMMITS[1], node="b")]}),
         ("commit_without_log_host", {"outages": [Outage("host", 2.5, 5), Outage("mirror", 2, 6)]}),
     ],

@@ -50,13 +50,21 @@ void Workload::send_burst() {
   send_read(random_.draw_below(stream_.nodes.size()), Purpose::kReplicaRead);
 }
 
-/// Prefers the nodes that believe that they are the primary.
+/// Returns the term of which the registry names the node as the primary, if it does.
+std::optional<Term> Workload::find_primary_term(size_t node_index) const {
+  const Configuration& active = stream_.record.active;
+  if (stream_.is_rolled_back || active.primary.name != stream_.nodes[node_index]->get_name())
+    return std::nullopt;
+  return active.term;
+}
+
+/// Prefers the registry's primary, and the nodes that believe that they are the primary.
 size_t Workload::draw_primary_index() {
   std::vector<size_t> indexes;
   for (size_t index = 0; index < stream_.nodes.size(); ++index) {
     const kv::Server* server = stream_.nodes[index]->get_database();
     const NodeRole role = server != nullptr ? server->get_status().role : NodeRole::kLoading;
-    if (role == NodeRole::kPrimary || role == NodeRole::kSealed) indexes.push_back(index);
+    if (kv::is_primary(role) || find_primary_term(index)) indexes.push_back(index);
   }
   if (indexes.empty() || random_.draw_bool(0.03)) return random_.draw_below(stream_.nodes.size());
   return random_.draw_element(indexes);
@@ -117,7 +125,9 @@ void Workload::send_read(size_t node_index, Purpose purpose) {
       .send_time = loop_.get_time(),
       .key_index = static_cast<uint32_t>(random_.draw_below(cluster_.get_scenario().key_count)),
       .node_index = static_cast<uint16_t>(node_index)});
+  std::optional<Term> primary_term;
   if (purpose == Purpose::kPrimaryRead) {
+    primary_term = find_primary_term(node_index);
     connection.send(std::array{checker::Command{"INFO", "replication"}},
                     [read](const Result<bench::KvReply>& reply) {
                       if (!reply || reply->text->find("role:primary") == std::string::npos) return;
@@ -125,9 +135,11 @@ void Workload::send_read(size_t node_index, Purpose purpose) {
                     });
   }
   connection.send(std::array{key_space_.build_read(read->key_index)},
-                  [this, read](const Result<bench::KvReply>& reply) {
+                  [this, read, primary_term](const Result<bench::KvReply>& reply) {
                     if (!reply) return;
                     if (reply->is_error) return report_error(read->node_index, *reply->text);
+                    if (primary_term && primary_term == find_primary_term(read->node_index))
+                      read->mode = checker::ReadMode::kPrimary;
                     read->reply_time = loop_.get_time();
                     checker::parse_read_reply(reply->elements, *read);
                     stream_.history.reads.push_back(*read);

@@ -26,6 +26,7 @@ class Workload {
 
   void send_burst();
   void send_probe();
+  std::optional<Term> find_primary_term(size_t node_index) const;
   size_t draw_primary_index();
   bench::KvConnection& get_connection(size_t node_index, Purpose purpose);
   void send_write(size_t node_index);
