@@ -82,12 +82,6 @@ Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& req
                     refused_count, request.stream, blocking_reasons);
 }
 
-/// Returns an empty string for a loopback address.
-std::string_view get_machine_name(std::string_view address) {
-  const std::string_view name = address.substr(0, address.rfind(':'));
-  return name.starts_with("127.") || name == "localhost" || name == "[::1]" ? "" : name;
-}
-
 /// After a rollback of the registry, a node can lack its record and still be a member.
 std::string_view find_address(const ClusterState& cluster, const std::string& node) {
   if (const NodeRecord* record = cluster.find_node(node)) return record->address;
@@ -133,6 +127,11 @@ Status check_host(const ClusterState& cluster, const std::string& host, const st
   const bool is_transient = !state.node || state.health != HostState::Health::kUsable;
   return make_error(is_transient ? ErrorCode::kUnavailable : ErrorCode::kInvalidArgument, "{} {}",
                     host, blocking_reason);
+}
+
+std::string_view get_machine_name(std::string_view address) {
+  const std::string_view name = address.substr(0, address.rfind(':'));
+  return name.starts_with("127.") || name == "localhost" || name == "[::1]" ? "" : name;
 }
 
 std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node) {

@@ -67,6 +67,11 @@ void NodeSupervisor::observe_and_repair() {
     node.server = ServerState::kStopped;
     node.defect = "a controller has stopped it as diverged";
   }
+  if (!lock_file_ && node.server != ServerState::kNoData && directory_.is_demoted()) {
+    node.server = ServerState::kStopped;
+    // After a failed rejoin the server starts as it is.
+    if (progress_.empty()) node.defect = "a switchover has stopped it";
+  }
   node.start_count = start_count_;
   node.has_replaced_data = has_replaced_data_;
   observe_stream(node);

@@ -7,7 +7,9 @@
 
 #include "base/check.h"
 #include "io/local_files.h"
+#include "postgres/module_protocol.h"
 #include "postgres_control/lock_file.h"
+#include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -81,6 +83,18 @@ std::vector<std::string> DataDirectory::list_slots() const {
     names.push_back(entry.path().filename());
   }
   return names;
+}
+
+bool DataDirectory::has_primary_slot() const {
+  return std::ranges::any_of(list_slots(), [](const std::string& name) {
+    return name == kHandoverSlotName || decode_witness_name(name).term != 0;
+  });
+}
+
+bool DataDirectory::is_demoted() const {
+  if (!has_file("standby.signal") || has_primary_slot()) return false;
+  const Result<ControlData> data = read_control_data();
+  return data && data->is_shut_down && !data->was_standby;
 }
 
 Result<ControlData> DataDirectory::read_control_data() const {

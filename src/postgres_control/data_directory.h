@@ -36,7 +36,11 @@ class DataDirectory {
   }
   /// Returns the names of the replication slots.
   std::vector<std::string> list_slots() const;
+  /// Returns true if it has a term's slot or the handover slot, as only a former primary does.
+  bool has_primary_slot() const;
   Result<ControlData> read_control_data() const;
+  /// Returns true if a switchover has shut the server down as a primary, to start as a standby.
+  bool is_demoted() const;
   /// Returns the value that the configuration files give to a setting.
   Result<std::string> read_setting(const std::string& name) const;
 

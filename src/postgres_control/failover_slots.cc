@@ -117,6 +117,8 @@ Status copy_slot(ClusterClient& client, const Configuration& active,
   const filesystem::path temporary_directory = slot_directory.string() + ".tmp";
   filesystem::create_directory(temporary_directory, directory.get_path());
   RETURN_IF_ERROR(write_file(temporary_directory / "state", file.get_bytes()));
+  // A demoted primary has the original, which PostgreSQL would not synchronize.
+  filesystem::remove_all(slot_directory);
   filesystem::rename(temporary_directory, slot_directory);
   return sync_path(slot_directory.parent_path());
 }

@@ -4,6 +4,8 @@
 #include "base/logging.h"
 #include "postgres/module_protocol.h"
 #include "postgres/naming.h"
+#include "postgres_control/demotion_operations.h"
+#include "postgres_control/demotion_plans.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/segment_fill.h"
@@ -445,7 +447,11 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     if (state_.is_in_recovery && !has_replayed(state_, request_.history.back().start_lsn)) {
       return advance_replay(kPollInterval, [this] { handle_state(); });
     }
-    run_statements(plan_timeline_skip(request_, state_), [this] { start_term(); });
+    receive_final_log(context_, request_, state_, keep_alive([this](const NodeState& state) {
+                        state_ = state;
+                        run_statements(plan_timeline_skip(request_, state_),
+                                       [this] { start_term(); });
+                      }));
   }
 
   void start_term() {
@@ -498,14 +504,32 @@ class ConfigurationChange final : public Operation<Configuration, void> {
 
   void follow_witness() {
     if (has_external_leader(request_)) return publish_witness();
+    if (is_awaiting_demotion(request_, context_.node.name, state_)) return demote_node();
     verify_history(
         [this] { repoint_to_witness(request_, request_.witness, [this] { accept_standby(); }); });
   }
 
+  void demote_node() {
+    read_witness_address(request_.witness, [this](const std::string& address) {
+      wait_for_successor(context_, request_, keep_alive([this, address](bool may_demote) {
+                           if (!may_demote) return reject_standby(describe_divergence(state_));
+                           const std::string& name = context_.node.name;
+                           const Result<Statements> statements =
+                               plan_demotion(request_, name,
+                                             make_witness_source(request_, address, name), state_);
+                           if (!statements) return session_.fail(statements.error());
+                           log_info("stream {}: shutting down {}, which starts again as a standby",
+                                    request_.stream, name);
+                           run_statements(*statements, [this] { finish({}); });
+                         }));
+    });
+  }
+
   /// A standby's promised term records that it was verified.
   void accept_standby() {
-    promise_term(
-        [this] { run_statements(plan_slot_removal(state_), [this] { verify_handover_log(); }); });
+    Statements statements = plan_client_slot_removal(state_);
+    std::ranges::copy(plan_slot_removal(state_), std::back_inserter(statements));
+    promise_term([=, this] { run_statements(statements, [this] { verify_handover_log(); }); });
   }
 
   /// The log of a handover can grow until another WAL receiver runs. The controller repeats a

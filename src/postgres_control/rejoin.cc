@@ -30,6 +30,8 @@ constexpr std::string_view kWorkDirectorySuffix = ".rejoin";
 /// Times RejoinRequest::timeout. A base backup prints nothing until its checkpoint has ended.
 constexpr int kStallTimeoutFactor = 3;
 constexpr Duration kBackfillTimeout = std::chrono::seconds(5);
+/// How long a demoted node waits for the promotion of its successor.
+constexpr Duration kSuccessorTimeout = std::chrono::seconds(3);
 
 /// pg_rewind and pg_basebackup replace these with the primary's.
 bool is_local_file(const filesystem::path& name) {
@@ -79,6 +81,12 @@ class Rejoin {
           "Patroni would recover a stopped base backup as a primary; omit --no-start, "
           "and start Patroni once the server runs");
     }
+    const bool is_demoted = !request_.needs_base_backup && !is_incomplete() &&
+                            !read_lock_file(directory_.get_path()) && directory_.is_demoted();
+    if (is_demoted && !wait_for_stream(kSuccessorTimeout)) {
+      report_progress("the stream has no primary, and the node is a standby that can take over");
+      return request_.should_start ? directory_.start_server(request_.timeout) : Status{};
+    }
     RETURN_IF_ERROR(wait_for_stream());
     RETURN_IF_ERROR(check_directory());
     RETURN_IF_ERROR(check_config_file());
@@ -99,7 +107,7 @@ class Rejoin {
     RETURN_IF_ERROR(check_directory());
     RETURN_IF_ERROR(restore_data());
     RETURN_IF_ERROR(configure_standby());
-    if (is_incomplete()) copy_slots();
+    if (is_incomplete() || is_demoted) copy_slots();
     filesystem::remove(work_directory_ / kIncompleteMarker);
     RETURN_IF_ERROR(sync_path(work_directory_));
     filesystem::remove_all(work_directory_);
@@ -147,8 +155,10 @@ class Rejoin {
   }
 
   /// The node's data can be replaced only while another node is a primary that the witness accepts.
-  Status wait_for_stream() {
-    return client_.wait_until(request_.timeout, [&]() -> Status {
+  Status wait_for_stream() { return wait_for_stream(request_.timeout); }
+
+  Status wait_for_stream(Duration timeout) {
+    return client_.wait_until(timeout, [&]() -> Status {
       ASSIGN_OR_RETURN(const StreamRecord record, read_membership());
       ASSIGN_OR_RETURN(const StreamStatus witness, client_.get_stream_status(active_));
       ASSIGN_OR_RETURN(primary_, client_.read_state(active_, active_.primary));
@@ -196,8 +206,7 @@ class Rejoin {
   }
 
   Result<bool> is_standby_on_history(const ControlData& data) const {
-    const auto is_own_slot = [](const std::string& name) { return name.starts_with(kNamePrefix); };
-    if (!data.was_standby || std::ranges::any_of(directory_.list_slots(), is_own_slot) ||
+    if (!(data.was_standby || directory_.is_demoted()) || directory_.has_primary_slot() ||
         !find_timeline(primary_.metadata, data.metadata.timeline) ||
         data.min_recovery_lsn > find_timeline_divergence(data.metadata, primary_.metadata)) {
       return false;
