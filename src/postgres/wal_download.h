@@ -25,6 +25,7 @@ class WalDownload {
 
  private:
   TimelineId select_timeline() const;
+  bool has_empty_successor() const;
   void start_timeline();
   void handle_message(const Bytes& body);
   void handle_command_end(const Result<PqResult>& result);
@@ -34,6 +35,8 @@ class WalDownload {
   const ClusterMetadata metadata_;
   const std::string slot_name_;
   Lsn next_lsn_;
+  /// The position of the node's next message. Below next_lsn_ after an aligned start.
+  Lsn message_lsn_;
   /// Shared, so that a running handler survives the destruction of this object.
   const std::shared_ptr<Handlers> handlers_;
   TimelineId timeline_ = 0;

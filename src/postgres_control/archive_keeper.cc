@@ -7,6 +7,7 @@
 #include "io/base64.h"
 #include "postgres_control/server_program.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/timeline_plan.h"
 #include "protocol/archive_messages.h"
 
 namespace walwitness::postgres {
@@ -66,13 +67,15 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
         may_read_archive_(may_read_archive),
         on_done_(std::move(on_done)) {}
 
+  /// A round is the first request that follows every promotion, also one by a cluster manager.
   void start() {
-    session_.run_query(
-        "SHOW archive_mode", keep_alive([this](const PqResult& result) {
-          is_archiving_ = result.get_text(0, 0) != "off";
-          if (!is_archiving_ && !archive_.archived_lsn) return finish(std::nullopt);
-          session_.read_state(keep_alive([this](const NodeState& state) { handle_state(state); }));
-        }));
+    session_.run_query("SHOW recovery_end_command", keep_alive([this](const PqResult& result) {
+                         if (result.get_text(0, 0) != kRecoveryEndCommand)
+                           return read_archive_mode();
+                         session_.run_statements({make_reset_statement("recovery_end_command"),
+                                                  std::string(kReloadStatement)},
+                                                 keep_alive([this] { read_archive_mode(); }));
+                       }));
   }
 
  private:
@@ -85,6 +88,15 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
   template <typename Function>
   Continuation<Function> keep_alive(Function function) {
     return {shared_from_this(), std::move(function)};
+  }
+
+  void read_archive_mode() {
+    session_.run_query(
+        "SHOW archive_mode", keep_alive([this](const PqResult& result) {
+          is_archiving_ = result.get_text(0, 0) != "off";
+          if (!is_archiving_ && !archive_.archived_lsn) return finish(std::nullopt);
+          session_.read_state(keep_alive([this](const NodeState& state) { handle_state(state); }));
+        }));
   }
 
   void handle_state(const NodeState& state) {

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "io/base64.h"
+#include "postgres_control/archive_barrier.h"
 #include "postgres_control/timeline_plan.h"
 #include "postgres_control/timeline_reservation.h"
 
@@ -18,7 +19,7 @@ namespace {
 constexpr int kMaxEagerRetryCount = 3;
 /// The archiver takes history files first, so those of skipped IDs would starve the segments of a
 /// slow archive. From this many waiting segments on, they are queued one at a time, and only
-/// after the segments below their fork. A promotion has already queued those of its own fork.
+/// after the segments below their fork. A promotion has queued all but one for its own fork.
 constexpr size_t kMaxSegmentBacklog = 4;
 /// Bounds the files and the timelines that one round reads from the archive.
 constexpr size_t kMaxReadCount = 8;
@@ -60,6 +61,7 @@ class ArchivePlanner {
     plan_history_files(start_lsn);
     plan_.report.add_archived_range(own_start_lsn, own_end_lsn);
     plan_other_files();
+    plan_barrier_removal();
     finish_report();
     const std::string& failed_file = listing_.failed_file;
     plan_.should_wake_archiver =
@@ -91,6 +93,7 @@ class ArchivePlanner {
     report.archived_lsn = unarchived_lsn_;
     std::erase_if(report.archived_ranges,
                   [&](const ArchivedRange& range) { return range.end_lsn <= unarchived_lsn_; });
+    std::ranges::sort(plan_.refused_files);
     const std::string history_file = get_history_file_name(metadata_.timeline);
     if (has_status(history_file, "done")) {
       report.archived_timelines.push_back(metadata_.timeline);
@@ -193,22 +196,25 @@ class ArchivePlanner {
     return waiting_segments_.empty() || waiting_segments_.front() >= lsn ? 1 : 0;
   }
 
-  /// Includes timelines that are no ancestors: a recovery stops its search at a missing ID.
+  /// Includes timelines that are no ancestors: a recovery stops its search at a missing ID. A
+  /// standby that follows the archive adopts the last ID that this search finds, and never leaves a
+  /// skipped one (rescanLatestTimeLine). So the first skipped ID of a fork waits for all higher
+  /// IDs.
   void plan_history_files(Lsn start_lsn) {
     size_t queued_count = 0;
-    const std::vector<TimelineEnd> ancestors = get_ancestors(metadata_);
-    for (size_t index = 0; index < ancestors.size(); ++index) {
-      const Lsn lsn = get_segment_start(ancestors[index].end_lsn, metadata_.segment_bytes);
-      if (lsn < start_lsn) continue;
+    bool has_pending_successor = ready_files_.contains(get_history_file_name(metadata_.timeline));
+    TimelineId id = metadata_.timeline - 1;
+    for (const TimelineEnd& ancestor : get_ancestors(metadata_) | std::views::reverse) {
+      const Lsn lsn = get_segment_start(ancestor.end_lsn, metadata_.segment_bytes);
+      if (lsn < start_lsn) break;
       const size_t max_queued_count = get_skipped_file_limit(lsn);
-      const TimelineId last_timeline =
-          index + 1 < ancestors.size() ? ancestors[index + 1].timeline : metadata_.timeline - 1;
-      for (TimelineId id = ancestors[index].timeline + 1; id <= last_timeline; ++id) {
+      for (; id > ancestor.timeline; --id) {
         const std::string name = get_history_file_name(id);
         const bool is_archived = std::ranges::count(archive_.archived_timelines, id) > 0;
         const bool is_skipped = is_skipped_timeline(metadata_, id);
         const bool is_held = is_skipped && !is_archived && !markers_.contains(name) &&
-                             queued_count >= max_queued_count;
+                             (queued_count >= max_queued_count ||
+                              (has_pending_successor && !is_skipped_timeline(metadata_, id - 1)));
         if (is_held) {
           plan_.has_inherited_files = true;
           planned_files_.insert(name);
@@ -217,6 +223,8 @@ class ArchivePlanner {
           continue;
         }
         queued_count += is_skipped && !is_refused(name);
+        has_pending_successor |= is_pending(name);
+        has_pending_file_ |= is_pending(name);
         unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
         // A base backup copies only the newest history file.
         if (!listing_.wal_files.contains(name)) {
@@ -224,6 +232,29 @@ class ArchivePlanner {
         }
       }
     }
+    std::ranges::reverse(plan_.report.archived_timelines);
+  }
+
+  /// A barrier of another timeline is left from an abandoned promotion, or copied by pg_rewind.
+  void plan_barrier_removal() {
+    for (const std::string& name : listing_.status_files) {
+      if (!name.ends_with(".ready") || !is_archive_barrier_name(name)) continue;
+      if (has_pending_file_ && name == get_archive_barrier_name(metadata_.timeline)) continue;
+      plan_.commands.push_back("rm -df " + name);
+    }
+  }
+
+  /// Returns true if later files wait for the unarchived `file`: the archiver has not tried it, or
+  /// tries it again after a success, which can be the end of an outage.
+  bool is_pending(const std::string& file) const {
+    if (!is_refused(file)) return true;
+    const Marker& marker = markers_.at(file);
+    return marker.state == kQueued ? !is_failing(file) : is_eager_retry_due(marker);
+  }
+
+  bool is_eager_retry_due(const Marker& marker) const {
+    return marker.state == kDeferred && listing_.has_succeeded &&
+           marker.round_count < kMaxEagerRetryCount;
   }
 
   bool is_refused(const std::string& file) const {
@@ -248,6 +279,7 @@ class ArchivePlanner {
       }
       queued_bytes += segment_bytes;
       if (!is_refused(name)) waiting_segments_.push_back(lsn);
+      has_pending_file_ |= is_pending(name);
       unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
     }
   }
@@ -309,8 +341,7 @@ class ArchivePlanner {
       }
       if (is_needed) plan_.refused_files.push_back(file);
     }
-    if (marker.state == kDeferred && listing_.has_succeeded &&
-        marker.round_count < kMaxEagerRetryCount) {
+    if (is_eager_retry_due(marker)) {
       set_marker(file, {std::string(kQueued), marker.round_count + 1});
       plan_.commands.push_back(fmt::format(": > {}.ready", file));
     } else if (!is_ready && (marker.state == kQueued || ready_files_.empty())) {
@@ -354,6 +385,7 @@ class ArchivePlanner {
   std::set<std::string> planned_files_;
   /// The unarchived inherited segments that the archiver has not refused, in ascending order.
   std::vector<Lsn> waiting_segments_;
+  bool has_pending_file_ = false;
   std::optional<Lsn> recorded_lsn_;
   Lsn unarchived_lsn_;
   ArchivePlan plan_;

@@ -9,6 +9,9 @@
 /// earlier timelines that its predecessors may not have archived. A standby marks each file that it
 /// streams as archived, so PostgreSQL itself never does. Performs no I/O.
 ///
+/// The primary's own segments wait at an archive barrier until each inherited file is archived,
+/// refused or lost.
+///
 /// The progress of each file is a marker, FILE.walwitness_TIMELINE_STATE in pg_wal/archive_status,
 /// so any controller can continue after any interruption.
 namespace walwitness::postgres {

@@ -4,6 +4,8 @@
 
 #include <sstream>
 
+#include "postgres_control/archive_barrier.h"
+
 namespace walwitness::postgres {
 namespace {
 
@@ -118,12 +120,47 @@ TEST_F(ArchivePlanTest, SkippedTimelinesAndSegmentsDoNotStarveEachOther) {
   EXPECT_THAT(queue_timelines(), IsEmpty());
   archive_file(get_name(1, 3));
   archive_file(get_name(1, 4));
-  EXPECT_THAT(queue_timelines(), ElementsAre(2));
-  EXPECT_THAT(queue_timelines(), ElementsAre(2));
-  archive_file(get_history_file_name(2));
-  EXPECT_THAT(queue_timelines(), ElementsAre(3));
+  EXPECT_THAT(queue_timelines(), ElementsAre(19));
+  EXPECT_THAT(queue_timelines(), ElementsAre(19));
+  archive_file(get_history_file_name(19));
+  EXPECT_THAT(queue_timelines(), ElementsAre(18));
   archive_file(get_name(20, 5));
-  EXPECT_THAT(queue_timelines(), ElementsAre(3, 4, 5, 6, 7, 8, 9));
+  EXPECT_THAT(queue_timelines(), ElementsAre(12, 13, 14, 15, 16, 17, 18));
+}
+
+TEST_F(ArchivePlanTest, QueuesTheFirstSkippedTimelineAfterAllHigherOnes) {
+  primary_.metadata.timeline = 4;
+  primary_.metadata.history_files = {{4, "1\t0/5000100\n"}};
+  archive_.archived_timelines.clear();
+  for (TimelineId id = 2; id <= 4; ++id) listing_.wal_files.insert(get_history_file_name(id));
+  listing_.status_files.insert("00000004.history.ready");
+  for (const char* file : {"00000003.history", "00000004.history"}) {
+    run_round();
+    ASSERT_TRUE(is_ready(file));
+    EXPECT_FALSE(is_ready("00000002.history"));
+    archive_file(file);
+  }
+  run_round();
+  EXPECT_TRUE(is_ready("00000002.history"));
+}
+
+TEST_F(ArchivePlanTest, KeepsItsBarrierUntilEachInheritedFileIsArchivedOrRefused) {
+  const std::string barrier = get_archive_barrier_name(3);
+  listing_.status_files.insert({barrier, get_archive_barrier_name(2)});
+  const auto has_barrier_after_round = [&] {
+    run_round();
+    return listing_.status_files.contains(barrier);
+  };
+  EXPECT_TRUE(has_barrier_after_round());
+  EXPECT_FALSE(listing_.status_files.contains(get_archive_barrier_name(2)));
+  fail_file(get_name(1, 3));
+  EXPECT_TRUE(has_barrier_after_round());
+  // The success can be the end of an outage, so the deferred file is tried again.
+  archive_file(get_name(1, 4));
+  EXPECT_TRUE(has_barrier_after_round());
+  EXPECT_TRUE(has_barrier_after_round());
+  fail_file(get_name(1, 3));
+  EXPECT_FALSE(has_barrier_after_round());
 }
 
 TEST_F(ArchivePlanTest, CopiesASegmentThatACheckpointRemovedWhileItWasQueued) {

@@ -7,6 +7,7 @@
 #include "postgres_control/readiness_queries.h"
 #include "postgres_control/setting_checks.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/timeline_plan.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -35,7 +36,7 @@ std::vector<std::string> list_setting_problems(const Configuration& configuratio
         "it does not load the walwitness module; run 'walwitness postgres attach' again");
   }
   if (const auto entry = settings.find("recovery_end_command");
-      entry != settings.end() && !entry->second.empty()) {
+      entry != settings.end() && !entry->second.empty() && entry->second != kRecoveryEndCommand) {
     problems.emplace_back("recovery_end_command is set, and a promotion waits for it; reset it");
   }
   return problems;

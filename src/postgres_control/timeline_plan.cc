@@ -1,8 +1,10 @@
 #include "postgres_control/timeline_plan.h"
 
 #include "io/base64.h"
+#include "postgres_control/archive_barrier.h"
 #include "postgres_control/archive_plan.h"
 #include "postgres_control/server_program.h"
+#include "postgres_control/statements.h"
 #include "postgres_control/timeline_reservation.h"
 
 namespace walwitness::postgres {
@@ -16,14 +18,17 @@ Statements plan_timeline_skip(const Configuration& configuration, const NodeStat
   std::vector<std::string> commands;
   for (TimelineId id = metadata.timeline + 1; id < reserved_timeline; ++id) {
     commands.push_back(make_history_file_command(id, content));
-    if (!state.has_archive) continue;
-    // A recovery finds the new timeline only through these files. The archiver sorts history files
-    // first, but only within one scan, so they must be queued before it starts.
+    // plan_archiving queues the first skipped ID after all others.
+    if (!state.has_archive || id == metadata.timeline + 1) continue;
     const std::string name = get_history_file_name(id);
     commands.back() += fmt::format("; test -e {0}.ready || test -e {0}.done || {{ {1}; }}", name,
                                    make_queue_command(name, reserved_timeline));
   }
-  return {make_program_statement("cd pg_wal/archive_status && sh -e", commands)};
+  Statements statements{make_set_statement("recovery_end_command", kRecoveryEndCommand),
+                        std::string(kReloadStatement),
+                        make_program_statement("cd pg_wal/archive_status && sh -e", commands)};
+  if (state.has_archive) statements.push_back(make_create_barrier_statement(reserved_timeline));
+  return statements;
 }
 
 Statements plan_history_copy(const ClusterMetadata& stream, const NodeState& state) {

@@ -7,6 +7,7 @@ import pytest
 
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, WEST_NODE, wait_until
 from postgres_lab import PostgresLab, retry_sql
+from postgres_stream import format_lsn
 from standalone_postgres import StandalonePostgres, query_value
 from walwitness_lab.postgres_programs import give_to_server_user
 
@@ -94,8 +95,16 @@ class Archive:
         backup_directory.rename(self.server.data_directory)
         give_to_server_user(self.server.data_directory, is_recursive=True)
 
-    def recover_row_count(self, **settings):
-        """Recovers the base backup to the end of the archive."""
+    def record_order(self, delay_seconds):
+        """Delays each archive call, and returns the file that lists the archived names in order."""
+        order_path = self.server.directory / "order"
+        (command,) = self.lab.query(HOME_NODE, "SHOW archive_command")
+        self.alter_nodes(
+            "archive_command", f"sleep {delay_seconds}; {command} && echo %f >> {order_path}"
+        )
+        return order_path
+
+    def start_backup(self, signal_file, **settings):
         settings |= {
             "walwitness.enforce": "detached",
             "synchronous_standby_names": "",
@@ -106,8 +115,12 @@ class Archive:
         with (self.server.data_directory / "postgresql.auto.conf").open("a") as file:
             file.writelines(f"{name} = '{value}'\n" for name, value in settings.items())
         (self.server.data_directory / "pg_hba.conf").write_text("local all all trust\n")
-        (self.server.data_directory / "recovery.signal").touch()
+        (self.server.data_directory / signal_file).touch()
         self.server.start_server()
+
+    def recover_row_count(self, **settings):
+        """Recovers the base backup to the end of the archive."""
+        self.start_backup("recovery.signal", **settings)
         admin = self.server.admin
         wait_until(lambda: not query_value(admin, "SELECT pg_is_in_recovery()"), "recovery ends")
         return query_value(admin, "SELECT count(*) FROM payment")
@@ -256,14 +269,73 @@ def test_promotion_avoids_the_timelines_of_restored_copies(start_archive, on_dup
 def test_history_files_reach_a_slow_archive_before_the_new_timeline(start_archive):
     lab, archive = start_archive()
     archive.wait_until_complete()
-    order_path = archive.server.directory / "order"
-    (command,) = lab.query(HOME_NODE, "SHOW archive_command")
-    archive.alter_nodes("archive_command", f"sleep 0.5; {command} && echo %f >> {order_path}")
+    order_path = archive.record_order(0.5)
     fail_primary(lab)
     segment = archive.write_segments(5)
     wait_until((archive.directory / segment).exists, f"{segment} is archived")
-    assert order_path.read_text().split()[:8] == [f"{index:08X}.history" for index in range(2, 10)]
+    names = [name for name in order_path.read_text().split() if not name.startswith("00000001")]
+    assert names[:8] == [f"{index:08X}.history" for index in (*range(3, 10), 2)]
     assert archive.recover_row_count() == archive.row_count
+
+
+def test_inherited_segments_reach_the_archive_before_the_new_timeline(start_archive):
+    lab, archive = start_archive()
+    archive.wait_until_complete()
+    order_path = archive.record_order(0)
+    archive.outage_path.touch()
+    segment = archive.write_segments(6)
+    for standby in (EAST_NODE, WEST_NODE):
+        archive.remove_from_standby(standby, segment)
+    lab.kill_nodes(HOME_NODE, wipe=True)
+    archive.outage_path.unlink()
+    lab.wait_for_new_primary(HOME_NODE)
+    archive.write_segments(1)
+    archive.verify_recovery()
+    segments = [name for name in order_path.read_text().split() if "." not in name]
+    assert segment in segments
+    assert segments == sorted(segments)
+
+
+def test_standby_that_follows_the_archive_passes_a_switchover(start_archive):
+    lab, archive = start_archive()
+    archive.wait_until_complete()
+    archive.record_order(0.5)
+    archive.start_backup("standby.signal", wal_retrieve_retry_interval="50ms")
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    archive.write_segments(1)
+    query = "SELECT count(*) FROM payment"
+    wait_until(
+        lambda: query_value(archive.server.admin, query) == archive.row_count,
+        "the standby replays the new timeline",
+    )
+
+
+def test_pg_receivewal_resumes_on_the_new_primary(start_archive):
+    lab, archive = start_archive()
+    archive.alter_nodes("wal_keep_size", "256MB")
+    output_directory = archive.server.directory / "received"
+    output_directory.mkdir()
+    give_to_server_user(output_directory, is_recursive=False)
+
+    def receive_wal(name):
+        end_lsn = lab.commit_marker(name)
+        lab.commit_marker(name)
+        flags = ("--no-loop", f"--endpos={format_lsn(end_lsn)}", f"--directory={output_directory}")
+        archive.server.run_program("pg_receivewal", f"--dbname={lab.get_conninfo(name)}", *flags)
+
+    receive_wal(HOME_NODE)
+    archive.write_segments(1)
+    receive_wal(HOME_NODE)
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    archive.write_segments(1)
+    receive_wal(EAST_NODE)
+    assert len((output_directory / "00000009.history").read_text().splitlines()) == 1
+    wait_until(
+        lambda: lab.query(EAST_NODE, "SHOW recovery_end_command") == [""],
+        "recovery_end_command is reset",
+    )
 
 
 def test_candidate_that_targets_a_skipped_timeline_catches_up_from_the_primary(start_archive):

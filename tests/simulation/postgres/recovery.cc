@@ -3,6 +3,7 @@
 #include "postgres/copy_messages.h"
 #include "postgres/module_protocol.h"
 #include "postgres_control/conninfo.h"
+#include "postgres_control/timeline_plan.h"
 
 namespace walwitness::simulation {
 namespace {
@@ -167,6 +168,10 @@ void Recovery::begin_promotion() {
       fmt::format("{}{}\t{}\tno recovery target specified\n",
                   target_.timeline > 1 ? wal_.history_files.at(target_.timeline) + "\n" : "",
                   target_.timeline, postgres::format_lsn(position.lsn));
+  if (settings_["recovery_end_command"] == postgres::kRecoveryEndCommand &&
+      postgres::find_timeline(target_, target_.timeline)->begin_lsn == position.lsn) {
+    wal_.history_files[position.timeline] = wal_.history_files.at(target_.timeline);
+  }
   wal_.write_record(position, {WalRecord::Kind::kEndOfRecovery, position.timeline, 48});
   server_.oracle.check_promotion(server_.get_name(), position.timeline, position.last_row);
   server_.files.is_standby = false;

@@ -20,6 +20,7 @@ using postgres::parse_lsn;
 constexpr std::string_view kEmptyStatements[] = {"WITH file_settings",
                                                  "ALTER SYSTEM RESET application_name",
                                                  "readiness_check",
+                                                 "mkdir -p pg_wal/archive_status/",
                                                  "AS slot",
                                                  "SET LOCAL",
                                                  "SELECT set_config(",
@@ -92,6 +93,8 @@ void Session::apply_set_statement(const std::string& statement) {
   if (statement.starts_with("ALTER SYSTEM SET ")) {
     server_.report.add_trace("{}: {}", server_.get_name(), statement);
     server_.files.settings[words[3]] = list_literals(statement).front();
+  } else if (statement == "ALTER SYSTEM RESET recovery_end_command") {
+    server_.files.settings[words[3]].clear();
   } else if (words[1] == "idle_session_timeout") {
     has_idle_timeout_ = words[3] != "0";
   } else {

@@ -1,0 +1,35 @@
+# A new primary archived its own segments before inherited ones
+
+Recorded as not fixed in [wal-archive.md](wal-archive.md), and reproduced by an independent model-run test of the known defects.
+
+## Symptom
+
+The primary failed while its archiver was six segments behind. The archive soon held the new primary's first segment, but not
+the six before it. A recovery succeeded with 2 of 10 rows, and neither `pg_stat_archiver` nor `archive_problem` showed a fault.
+
+## Cause
+
+A controller copies inherited segments from the witness after the promotion, while the archiver already runs.
+
+## Fix
+
+Before the promotion, the candidate gets an archive barrier: a directory in `pg_wal/archive_status` that is named like a status
+file, and sorts between the earlier timelines and the new one. The archiver takes it for an orphan, cannot unlink it, and ends
+its pass there. A controller removes it once every inherited file is archived, lost past the cap, or refused. A file that failed
+before a success is tried again first, because that success can be the end of an outage.
+
+Copying the backlog before the promotion would delay the failover by up to the cap. Changing `archive_command` conflicts with
+Patroni, pgBackRest's check and `archive_library`.
+
+An outage that begins after the new history file is archived looks like a refusal of every inherited file. The barrier then goes,
+and `archive_problem` reports the files until they are archived. A command that pushes later `.ready` files by itself, as
+pgBackRest's asynchronous mode does, is not held by the barrier. `archive_mode = always` gets none.
+
+## Tests
+
+`test_inherited_segments_reach_the_archive_before_the_new_timeline` and `KeepsItsBarrierUntilEachInheritedFileIsArchivedOrRefused`.
+
+## Cost
+
+After a promotion, the primary archives no segment of its own until a controller has worked through the backlog, and keeps that
+WAL meanwhile. A controller of release 0.2.0 does not remove a barrier.

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "postgres/cluster_metadata.h"
+
+/// An archive barrier stops a primary's archiver before the segments of one timeline, without a
+/// change of archive_command. It is a directory in pg_wal/archive_status with the name of a status
+/// file, which sorts after all files of earlier timelines. The archiver takes it for an orphan,
+/// fails to unlink it, and ends its pass (pgarch_ArchiverCopyLoop in pgarch.c).
+namespace walwitness::postgres {
+
+std::string get_archive_barrier_name(TimelineId timeline);
+bool is_archive_barrier_name(const std::string& name);
+
+/// Has no effect unless archive_mode is on: with `always`, the barrier would stop a standby too.
+std::string make_create_barrier_statement(TimelineId timeline);
+/// Removes the barriers of all timelines.
+std::string make_remove_barriers_statement();
+
+}  // namespace walwitness::postgres
