@@ -23,16 +23,22 @@ void print_summary(const OfflineJournal::Summary& summary) {
 Status list_streams(OfflineJournal& journal) {
   ASSIGN_OR_RETURN(const std::vector<OfflineStream> streams, list_offline_streams(journal));
   if (streams.empty()) return {};
-  constexpr std::string_view kRow = "{:<20} {:>16} {:>16} {:>16} {:>16} {:>10}\n";
+  constexpr std::string_view kRow = "{:<20} {:>16} {:>16} {:>16} {:>16} {:>10} {:>10}\n";
   fmt::print("\n");
-  fmt::print(kRow, "STREAM", "TERM", "START_LSN", "COMMIT_LSN", "END_LSN", "RETAINED");
+  fmt::print(kRow, "STREAM", "TERM", "START_LSN", "COMMIT_LSN", "END_LSN", "RETAINED", "REVISION");
   for (const OfflineStream& stream : streams) {
     const Configuration& configuration = stream.get_metadata().configuration;
     fmt::print(kRow, configuration.stream, configuration.term,
                format_position(configuration.database, stream.get_start_lsn()),
                format_position(configuration.database, stream.get_commit_lsn()),
                format_position(configuration.database, stream.get_end_lsn()),
-               format_size(stream.get_end_lsn() - stream.get_start_lsn()));
+               format_size(stream.get_end_lsn() - stream.get_start_lsn()), configuration.revision);
+  }
+  for (const OfflineStream& stream : streams) {
+    const std::string uncertainty = stream.describe_uncertain_end();
+    if (uncertainty.empty()) continue;
+    fmt::print("stream {} may lack acknowledged commits: {}\n",
+               stream.get_metadata().configuration.stream, uncertainty);
   }
   return {};
 }
@@ -50,7 +56,14 @@ Status list_logs(FileSystem&, OfflineJournal& journal) {
 }
 
 Status verify_journal(FileSystem&, OfflineJournal& journal) {
-  ASSIGN_OR_RETURN(const OfflineJournal::Verification verification, journal.verify());
+  ASSIGN_OR_RETURN(OfflineJournal::Verification verification, journal.verify());
+  const Result<std::vector<OfflineStream>> streams = list_offline_streams(journal);
+  if (!streams) verification.problems.push_back(streams.error().message);
+  for (const OfflineStream& stream : streams.value_or(std::vector<OfflineStream>())) {
+    if (!stream.is_short()) continue;
+    verification.problems.push_back(fmt::format("stream {} has lost the end of its log",
+                                                stream.get_metadata().configuration.stream));
+  }
   fmt::print("verified {} batches, {}\n", verification.batch_count,
              format_size(verification.verified_bytes));
   for (const std::string& problem : verification.problems) fmt::print("{}\n", problem);

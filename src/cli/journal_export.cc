@@ -1,5 +1,7 @@
 #include "cli/journal_export.h"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
@@ -63,6 +65,12 @@ Result<Lsn> write_log(FileSystem& file_system, const OfflineStream& stream, Lsn 
                                    std::bind_front(&OfflineStream::read, &stream));
 }
 
+std::vector<std::string> list_witness_names(const Configuration& configuration) {
+  std::vector<std::string> names;
+  for (const Member& witness : list_witnesses(configuration)) names.push_back(witness.name);
+  return names;
+}
+
 Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn start_lsn,
                       bool is_end_uncertain, const std::string& directory) {
   const Configuration& configuration = stream.get_metadata().configuration;
@@ -70,6 +78,8 @@ Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn 
                                      {"stream", configuration.stream},
                                      {"system_id", configuration.system_id.value},
                                      {"term", configuration.term.value},
+                                     {"revision", configuration.revision},
+                                     {"witnesses", list_witness_names(configuration)},
                                      {"start_lsn", start_lsn.value},
                                      {"commit_lsn", stream.get_commit_lsn().value},
                                      {"end_lsn", stream.get_end_lsn().value},
@@ -100,16 +110,24 @@ Status export_stream(FileSystem& file_system, OfflineJournal& journal,
   const std::string& directory = request.output_directory;
   RETURN_IF_ERROR(create_empty_directory(file_system, directory));
   ASSIGN_OR_RETURN(start_lsn, write_log(file_system, stream, start_lsn, directory));
-  const bool is_end_uncertain = journal.get_summary().is_short;
-  RETURN_IF_ERROR(write_manifest(file_system, stream, start_lsn, is_end_uncertain, directory));
+  const std::string uncertainty = stream.describe_uncertain_end();
+  RETURN_IF_ERROR(write_manifest(file_system, stream, start_lsn, !uncertainty.empty(), directory));
+  const Configuration& configuration = stream.get_metadata().configuration;
   fmt::print("exported [{}, {}) of stream {}, {}, to {}\n", format_lsn(start_lsn),
              format_lsn(stream.get_end_lsn()), request.stream,
              format_size(stream.get_end_lsn() - start_lsn), directory);
-  if (!is_end_uncertain) return {};
+  const std::string names = fmt::format("{}", fmt::join(list_witness_names(configuration), ", "));
+  fmt::print(
+      "the last configuration that this host knew has term={}, revision={} and witnesses={}\n",
+      configuration.term, configuration.revision, names);
+  if (!configuration.mirrors.empty()) {
+    fmt::print("a commit may be on one witness only; export each, and use the highest end_lsn\n");
+  }
+  if (uncertainty.empty()) return {};
   return make_error(ErrorCode::kCorruption,
-                    "the journal has lost durable writes, so the export may lack acknowledged "
-                    "commits after end_lsn={}; 'journal verify' lists the damage",
-                    format_lsn(stream.get_end_lsn()));
+                    "{}, so the export may lack acknowledged commits after end_lsn={}; 'journal "
+                    "verify' lists any damage",
+                    uncertainty, format_lsn(stream.get_end_lsn()));
 }
 
 }  // namespace walwitness

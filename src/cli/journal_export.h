@@ -13,7 +13,7 @@ struct ExportRequest {
 };
 
 /// Writes a stream's log and then manifest.json, durably. If part of the log is unreadable, keeps
-/// the log before it, writes no manifest and fails. If the end of the log may be lost, writes
+/// the log before it, writes no manifest and fails. If the log may be short or outdated, writes
 /// everything and fails.
 Status export_stream(FileSystem& file_system, OfflineJournal& journal,
                      const ExportRequest& request);

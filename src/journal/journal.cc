@@ -215,7 +215,10 @@ void begin_run(EventLoop& loop, const Limits& limits, const std::optional<Waterm
   journal.batch_sequence = std::max({journal.batch_sequence, recovered.unlisted_sequence,
                                      watermark ? watermark->batch_sequence : 0}) +
                            kSequenceGap;
-  if (!recovered.reaches_watermark) journal.incarnation = Incarnation{loop.generate_random() | 1};
+  if (recovered.reaches_watermark) return;
+  const uint64_t kept_mask = journal.incarnation == Incarnation{} ? 0 : kJournalIdMask;
+  journal.incarnation = Incarnation{(journal.incarnation.value & kept_mask) |
+                                    (loop.generate_random() & ~kept_mask) | 1};
 }
 
 }  // namespace
@@ -234,6 +237,9 @@ Result<std::unique_ptr<Journal>> open_journal(EventLoop& loop, const JournalOpti
 
   ASSIGN_OR_RETURN(RecoveredJournal recovered,
                    recover_journal(file_system, directory, *manifest, watermark, false));
+  for (const auto& [log_id, log] : recovered.catalog.get_logs()) {
+    if (options.check_metadata) RETURN_IF_ERROR(options.check_metadata(log_id, log.metadata.value));
+  }
   for (const std::string& problem : recovered.problems) log_warning("journal: {}", problem);
   ASSIGN_OR_RETURN(const JournalOptions resolved_options,
                    resolve_options(file_system, options, recovered.catalog.journal));

@@ -73,6 +73,9 @@ struct JournalOptions {
   std::string watermark_path;
   /// The result of get_watermark at a clean shutdown, used if watermark_path holds none.
   std::optional<Watermark> trusted_watermark;
+  /// If set, is called with each recovered log before the journal's content or watermark changes.
+  /// An error fails open_journal.
+  std::function<Status(LogId log_id, std::string_view metadata)> check_metadata;
   /// Read rate of the background scrub. 0 disables it.
   uint64_t scrub_bytes_per_second = 8 * kMiB;
   /// Time from the write or the last scrub of a segment to its next scrub. Recovered segments are

@@ -111,6 +111,13 @@ class Recovery {
     return watermark_ && watermark_->incarnation == catalog_.journal.incarnation;
   }
 
+  /// Requires a watermark. An empty directory may have held the watermark's journal.
+  bool is_watermark_foreign() const {
+    const Incarnation incarnation = catalog_.journal.incarnation;
+    return incarnation != Incarnation{} &&
+           ((incarnation.value ^ watermark_->incarnation.value) & kJournalIdMask) != 0;
+  }
+
   void find_durable_batches() {
     durable_sequence_ = catalog_.journal.batch_sequence;
     if (is_watermark_applicable()) {
@@ -247,7 +254,8 @@ class Recovery {
 
   void evaluate_completeness() {
     const JournalRecord& journal = catalog_.journal;
-    const bool is_behind = watermark_ && watermark_->batch_sequence > journal.batch_sequence;
+    const bool is_behind = watermark_ && !is_watermark_foreign() &&
+                           watermark_->batch_sequence > journal.batch_sequence;
     const bool is_end_known = is_watermark_applicable() && !is_behind;
     if (is_behind && !result_.is_short) {
       add_problem("{} ends at batch {}, but batch {} was durable", directory_,

@@ -6,6 +6,10 @@
 
 namespace walwitness::journal {
 
+/// These bits are equal in all incarnations of one journal. They distinguish the watermark of a
+/// later run, which an old copy of the directory does not reach, from that of another journal.
+inline constexpr uint64_t kJournalIdMask = ~uint64_t{0} << 44;
+
 struct RecoveredJournal {
   /// The segments that were active have their `index`, and their `file` if it exists.
   Catalog catalog;

@@ -163,6 +163,34 @@ TEST_F(RecoveryTest, RefusesAWatermarkOfAnotherIncarnation) {
   EXPECT_NE(journal->get_incarnation(), options.trusted_watermark->incarnation);
 }
 
+TEST_F(RecoveryTest, IsNotShortBecauseOfAnotherJournalsWatermark) {
+  start();
+  append_durably(1, 1000);
+  const Incarnation incarnation = journal->get_incarnation();
+  kill_process();
+  const DiskImage image = get_disk().copy_image();
+  get_disk().restore_image({});
+  start();
+  kill_process();
+  get_disk().restore_image(image);
+  start();
+  EXPECT_FALSE(journal->was_recovered_short());
+  EXPECT_NE(journal->get_incarnation(), incarnation);
+  EXPECT_EQ(get_flush_lsn(1), Lsn{1000});
+}
+
+TEST_F(RecoveryTest, IsShortOnACopyFromAnEarlierIncarnation) {
+  start();
+  append_durably(1, 1000);
+  const DiskImage old_image = get_disk().copy_image();
+  start_from(old_image);
+  append_durably(1, 1000);
+  kill_process();
+  get_disk().restore_image(old_image);
+  start();
+  EXPECT_TRUE(journal->was_recovered_short());
+}
+
 TEST_F(RecoveryTest, RemembersAShortRecoveryUntilTheNextBatch) {
   start();
   append_durably(1, 1000);

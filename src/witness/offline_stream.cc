@@ -30,6 +30,24 @@ OfflineStream::OfflineStream(OfflineJournal& journal, StreamMetadata metadata,
   }
 }
 
+bool OfflineStream::is_short() const {
+  return find_own_member() && !metadata_.is_log_complete;
+}
+
+std::string OfflineStream::describe_uncertain_end() const {
+  if (journal_->get_summary().is_short) return "the journal has lost durable writes";
+  if (is_short()) return "the witness has lost the end of its log";
+  const Configuration& configuration = metadata_.configuration;
+  const Member* member = find_own_member();
+  const bool is_counted =
+      metadata_.is_synchronized && (!member || member->state == WitnessState::kCounted);
+  // The previous term was sealed before this copy, and the claimed one has not begun here.
+  const bool has_sealed_log = metadata_.pending && !metadata_.is_joining();
+  if (metadata_.is_log_complete && (is_counted || has_sealed_log)) return {};
+  return fmt::format("the log is not that of a counted witness in term={} and revision={}",
+                     configuration.term, configuration.revision);
+}
+
 Result<Bytes> OfflineStream::read(Lsn begin_lsn, size_t max_bytes) const {
   Result<Bytes> data = make_error(ErrorCode::kLogNotRetained,
                                   "lsn={} is outside the stored log [{}, {}) of stream {}",
@@ -62,7 +80,10 @@ Result<std::vector<OfflineStream>> list_offline_streams(OfflineJournal& journal)
     }
     streams.emplace_back(journal, std::move(metadata), std::move(runs));
   }
-  std::ranges::sort(streams, {}, [](const OfflineStream& stream) {
+  std::ranges::sort(streams, std::greater(), [](const OfflineStream& stream) {
+    return CopyRank(stream.get_metadata(), stream.get_end_lsn());
+  });
+  std::ranges::stable_sort(streams, {}, [](const OfflineStream& stream) {
     return stream.get_metadata().configuration.stream;
   });
   return streams;

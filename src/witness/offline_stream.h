@@ -21,11 +21,22 @@ class OfflineStream {
   /// Returns the end of the last complete record.
   Lsn get_end_lsn() const { return end_lsn_; }
 
+  /// Returns true if this witness is listed in the configuration, and has lost the end of its log.
+  bool is_short() const;
+  /// Returns why acknowledged commits may follow get_end_lsn, or an empty string. The journal
+  /// cannot tell what happened after its host stopped, or what only another witness acknowledged.
+  std::string describe_uncertain_end() const;
+
   /// Reads between 1 and `max_bytes` verified bytes below get_end_lsn, from any run that has them.
   /// Fails with kLogNotRetained or kCorruption.
   Result<Bytes> read(Lsn begin_lsn, size_t max_bytes) const;
 
  private:
+  /// Returns nullptr if the configuration does not list this witness, or its name is unknown.
+  const Member* find_own_member() const {
+    return find_witness(metadata_.configuration, metadata_.witness_name);
+  }
+
   OfflineJournal* journal_;
   StreamMetadata metadata_;
   std::vector<OfflineJournal::Log> runs_;
@@ -34,7 +45,7 @@ class OfflineStream {
   Lsn end_lsn_;
 };
 
-/// Returns the streams that have log in `journal`, sorted by name.
+/// Returns the streams that have log in `journal`, sorted by name and then by falling CopyRank.
 Result<std::vector<OfflineStream>> list_offline_streams(OfflineJournal& journal);
 
 }  // namespace walwitness

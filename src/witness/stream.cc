@@ -32,6 +32,7 @@ Stream::Stream(ShardContext& shard, Device& device, StreamId stream_id,
             .on_failed = [this](const Error& error) { handle_device_failure(error); }}),
       adapter_kind_(metadata_.configuration.database),
       last_use_time_(shard.loop.get_time()) {
+  metadata_.witness_name = identity_.name;
   const LogStore* head = log_.find_head();
   if (head) metadata_.commit_lsn = std::max(metadata_.commit_lsn, head->get_positions().commit_lsn);
   if (!head || device.journal->was_recovered_short()) metadata_.is_log_complete = false;

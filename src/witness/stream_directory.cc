@@ -10,6 +10,17 @@ namespace {
 
 constexpr Duration kCheckpointTimeout = std::chrono::seconds(1);
 
+Status check_log_owner(const std::string& directory, const std::string& witness_name, LogId log_id,
+                       std::string_view encoded) {
+  if (get_run_id(log_id) != kMetadataRunId || encoded.empty()) return {};
+  const Result<StreamMetadata> metadata = decode_stream_metadata(encoded);
+  const Status status =
+      metadata ? check_witness_name(*metadata, witness_name) : make_error(metadata.error());
+  if (status) return {};
+  return make_error(status.error().code, "cannot use data directory {}: {}", directory,
+                    status.error().message);
+}
+
 }  // namespace
 
 StreamDirectory::StreamDirectory(const WitnessLoops& loops, const WitnessOptions& options,
@@ -61,6 +72,7 @@ void StreamDirectory::recover(const std::vector<JournalOptions>& journal_options
       [this, journal_options](size_t index) -> Status {
         JournalOptions options = journal_options[index];
         if (!loops_.writers.empty()) options.writer_loop = loops_.writers[index];
+        options.check_metadata = std::bind_front(check_log_owner, options.directory, options_.name);
         ASSIGN_OR_RETURN(devices_[index].journal, open_journal(*loops_.devices[index], options));
         return {};
       },
@@ -100,9 +112,7 @@ void StreamDirectory::recover_streams(Callback<void> on_done) {
           const StreamMetadata& metadata = stream->get_metadata();
           streams.push_back({{index, key},
                              metadata.configuration.stream,
-                             metadata.runs.head.has_value(),
-                             metadata.configuration.term,
-                             metadata.promised_term});
+                             CopyRank(metadata, stream->get_flush_lsn())});
         }
         return streams;
       },
@@ -122,16 +132,15 @@ void StreamDirectory::recover_streams(Callback<void> on_done) {
 void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
   std::map<std::string, Term> promised_terms;
   for (const RecoveredStream& stream : streams) {
-    promised_terms[stream.name] = std::max(promised_terms[stream.name], stream.promised_term);
+    promised_terms[stream.name] = std::max(promised_terms[stream.name], stream.rank.promised_term);
   }
-  std::ranges::stable_sort(streams, std::greater(), [](const RecoveredStream& stream) {
-    return std::tuple(stream.has_log, stream.term, stream.promised_term);
-  });
+  std::ranges::stable_sort(streams, std::greater(), &RecoveredStream::rank);
   for (const RecoveredStream& stream : streams) {
     Shard& shard = get_shard(stream.location);
     const StreamKey key = stream.location.key;
     if (locations_.contains(stream.name)) {
-      log_warning("stream {}: ignoring a second copy with term={} in {}", stream.name, stream.term,
+      log_warning("stream {}: ignoring a second copy with term={} and end_lsn={} in {}",
+                  stream.name, stream.rank.term, stream.rank.end_lsn,
                   options_.data_directories[key.device_index]);
       shard.post([&shard, key] { shard.close_stream(key); });
       continue;

@@ -44,9 +44,7 @@ class StreamDirectory {
   struct RecoveredStream {
     Location location;
     std::string name;
-    bool has_log = false;
-    Term term;
-    Term promised_term;
+    CopyRank rank;
   };
 
   /// Runs each `work` on its loop, and then `on_done` with the results on the control loop.

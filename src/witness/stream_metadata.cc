@@ -48,6 +48,31 @@ Result<StreamMetadata> decode_stream_metadata(std::string_view encoded) {
   return metadata;
 }
 
+Status check_witness_name(const StreamMetadata& metadata, std::string_view witness_name) {
+  const Configuration& configuration = metadata.configuration;
+  std::string expected_name = metadata.witness_name;
+  // Without a recorded name, is_synchronized still shows that the configuration lists the witness.
+  if (expected_name.empty() && metadata.is_synchronized &&
+      !find_witness(configuration, witness_name)) {
+    expected_name = configuration.witness.name;
+    for (const Member& mirror : configuration.mirrors) expected_name += " or " + mirror.name;
+  }
+  if (!metadata.runs.head || expected_name.empty() || expected_name == witness_name) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "its log of stream {} belongs to log host {}, not {}, and may be the only copy "
+                    "of acknowledged commits; start it with --name {}",
+                    configuration.stream, expected_name, witness_name, expected_name);
+}
+
+CopyRank::CopyRank(const StreamMetadata& metadata, Lsn log_end_lsn)
+    : has_log(metadata.runs.head.has_value()),
+      term(metadata.configuration.term),
+      synchronized_term(metadata.pending ? metadata.pending->term : term),
+      end_lsn(log_end_lsn),
+      is_log_complete(metadata.is_log_complete),
+      revision(metadata.configuration.revision),
+      promised_term(metadata.promised_term) {}
+
 std::string encode_run_metadata(const History& history, Lsn start_lsn) {
   return encode_struct(RunMetadata{trim_history(history, start_lsn)});
 }

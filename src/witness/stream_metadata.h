@@ -78,17 +78,40 @@ struct StreamMetadata {
   ArchiveState archive;
   /// On a mirror: the slots were copied from a leaving owner, so their states are final.
   bool has_final_slots = false;
+  /// The witness that stored the log. Empty if it was saved by release 0.2.0 or earlier.
+  std::string witness_name;
 
   /// Returns true if a later revision of the current term may list this witness.
   bool is_joining() const { return pending && pending->term == configuration.term; }
   WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
                     is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
                     adapter_metadata, runs, prepared_removals, is_primary_asynchronous, archive,
-                    has_final_slots)
+                    has_final_slots, witness_name)
 };
 
 /// Fails with kUnsupportedVersion or kCorruption.
 Result<StreamMetadata> decode_stream_metadata(std::string_view encoded);
+
+/// Fails if `metadata` has log that was stored by another witness than `witness_name`. Under that
+/// name the log would count as retired, and be deleted.
+Status check_witness_name(const StreamMetadata& metadata, std::string_view witness_name);
+
+/// Orders the copies of one stream on one host. The copy with the highest rank is used.
+struct CopyRank {
+  CopyRank(const StreamMetadata& metadata, Lsn log_end_lsn);
+  auto operator<=>(const CopyRank&) const = default;
+
+  bool has_log;
+  Term term;
+  /// The higher of `term` and the claimed term for which the copy is synchronized.
+  Term synchronized_term;
+  /// Within a term, every copy is a prefix of the primary's log. The revision says less, because a
+  /// witness also applies the revisions that it has no log for.
+  Lsn end_lsn;
+  bool is_log_complete;
+  uint64_t revision;
+  Term promised_term;
+};
 
 /// Returns the metadata of a run that holds the log of `history` from `start_lsn`.
 std::string encode_run_metadata(const History& history, Lsn start_lsn);

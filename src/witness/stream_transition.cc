@@ -193,7 +193,8 @@ void Stream::reset_stream(Configuration configuration) {
   metadata_ = {.configuration = std::move(configuration),
                .promised_term = metadata_.promised_term,
                .deleted_term = metadata_.deleted_term,
-               .created_term = metadata_.created_term};
+               .created_term = metadata_.created_term,
+               .witness_name = identity_.name};
   update_role();
 }
 

@@ -4,7 +4,18 @@ import json
 import struct
 
 import pytest
-from lab import EAST_NODE, LOG_HOST, STREAM, WEST_NODE, CommandError, run_program
+from lab import (
+    EAST_NODE,
+    HOME_NODE,
+    LOG_HOST,
+    SPARE_HOST,
+    STREAM,
+    WEST_NODE,
+    CommandError,
+    list_witnesses,
+    run_program,
+    wait_until,
+)
 
 VALUES = [f"value-{index:04}-".encode() * 2000 for index in range(50)]
 
@@ -97,6 +108,57 @@ def test_export_fails_if_the_end_of_the_log_is_lost(start_lab, tmp_path):
         assert manifest["is_end_uncertain"] is True
         assert manifest["end_lsn"] < intact_manifest["end_lsn"]
     assert VALUES[0] in (tmp_path / "short/log.bin").read_bytes()
+
+
+def test_lost_end_is_still_reported_after_a_restart(start_lab, tmp_path):
+    lab = start_lab("--log-hosts=1", "--no-auto-failover")
+    lab.kill_nodes(EAST_NODE, WEST_NODE)
+    lab.copy_data_directory(LOG_HOST)
+    lab.set_on_primary("key", "last-value")
+    lab.kill_nodes(LOG_HOST, HOME_NODE)
+    lab.restore_data_directory(LOG_HOST)
+    lab.start_nodes(LOG_HOST)
+    wait_until(lambda: "stale with term" in lab.read_log(LOG_HOST), "the stream has started")
+    lab.stop_nodes(LOG_HOST)
+
+    data_directory = lab.get_data_directory(LOG_HOST)
+    with pytest.raises(CommandError, match="may lack acknowledged commits"):
+        export_stream(data_directory, tmp_path)
+    assert json.loads((tmp_path / "manifest.json").read_text())["is_end_uncertain"] is True
+    with pytest.raises(CommandError, match="problems: 1"):
+        run_program("walwitness", "journal", "verify", data_directory)
+
+
+@pytest.mark.parametrize("flags", [(), ("--new-term",)], ids=["same_term", "new_term"])
+def test_export_of_a_former_witness_fails(start_lab, tmp_path, flags):
+    lab = start_lab("--no-auto-failover", "--witness-flags=--retired-grace-period=1h")
+    lab.kill_nodes(WEST_NODE)
+    lab.set_on_primary("key", "first-value")
+    lab.retry_walwitness("move", STREAM, "--to", SPARE_HOST, *flags)
+    lab.wait_for_witnesses(1, excluded_hosts=[LOG_HOST])
+    lab.set_on_primary("key", "last-value")
+    wait_until(lambda: "retired with term" in lab.read_log(LOG_HOST), "the witness has retired")
+    lab.stop_nodes(LOG_HOST, SPARE_HOST)
+
+    data_directory = lab.get_data_directory(LOG_HOST)
+    with pytest.raises(CommandError, match="not that of a counted witness"):
+        export_stream(data_directory, tmp_path / "former")
+    assert json.loads((tmp_path / "former/manifest.json").read_text())["is_end_uncertain"] is True
+    run_program("walwitness", "journal", "verify", data_directory)
+    manifest = export_stream(lab.get_data_directory(SPARE_HOST), tmp_path / "current")
+    assert manifest["witnesses"] == [SPARE_HOST]
+    assert b"last-value" in read_records(tmp_path / "current")[-1]
+
+
+def test_export_of_a_replaced_witness_has_an_older_revision(start_lab, tmp_path):
+    lab = start_lab("--witnesses=2", "--log-hosts=3")
+    witnesses = list_witnesses(lab.wait_for_witnesses(2))
+    lab.kill_nodes(witnesses[0])
+    entry = lab.wait_for_witnesses(2, excluded_hosts=witnesses[:1])
+
+    manifest = export_stream(lab.get_data_directory(witnesses[0]), tmp_path)
+    assert manifest["witnesses"] == witnesses
+    assert (manifest["term"], manifest["revision"]) < (entry["term"], entry["revision"])
 
 
 def damage_value(data_directory, value):

@@ -1,0 +1,16 @@
+# Of two copies of a stream on one host, the older one won
+
+**Found by** an independent model-run test of storage.
+
+**Symptom.** A drained device was left out for a time, and a stream returned to another device of that host. After a
+restart with both devices and the loss of the primary, the host used the old copy: 0 of 200 commits survived.
+
+**Cause.** Copies were ranked by term and promised term. A move keeps the term, so they tied.
+
+**Fix.** `CopyRank` orders by term, then by the claimed term for which a copy is synchronized, then by the end of the log.
+The offline commands use the same order. Ranking by revision would be wrong: while the device with the log is absent, a
+partial copy on another device adopts newer revisions.
+
+**Test.** `SecondCopyTest` in `src/witness/data_directory_test.cc`.
+
+**Cost.** None. The ignored copy keeps its space until a start finds no better copy and retires it.

@@ -1,0 +1,79 @@
+#include "witness/stream_metadata.h"
+#include "witness/witness_testing.h"
+
+namespace walwitness {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class DataDirectoryTest : public WitnessTest {
+ protected:
+  TestHost& host_ = add_host("host-a", 16 * kMiB);
+  TestStream& stream_ = add_stream("ledger", {"east"});
+};
+
+TEST_F(DataDirectoryTest, RefusesTheLogOfAnotherNameAndKeepsItsIncarnation) {
+  create_stream(stream_, start_host(host_));
+  commit_records(stream_, *open_writer(stream_), 5000);
+  host_.process->crash();
+  host_.options.name = "host-b";
+  host_.options.runtime_directory = "/dev/shm/other";
+  launch_host(host_);
+  world_.run_for(2min);
+  ASSERT_FALSE(host_.start_status.value());
+  EXPECT_THAT(host_.start_status->error().message, HasSubstr("belongs to log host host-a"));
+
+  host_.options.name = "host-a";
+  host_.options.runtime_directory = "/dev/shm/walwitness";
+  restart_host(host_);
+  commit_records(stream_, *open_writer(stream_), 5000);
+  expect_whole_log(stream_, *open_reader(stream_, "east"));
+}
+
+TEST_F(DataDirectoryTest, AcceptsAnotherNameOnceTheRetiredLogIsDeleted) {
+  create_stream(stream_, start_host(host_));
+  move_stream(stream_, host_, start_host(add_host("host-b")));
+  stream_.configuration.previous_witnesses.clear();
+  revise_stream(stream_, host_);
+  world_.run_for(1min);
+  host_.process->crash();
+  host_.options.name = "host-c";
+  launch_host(host_);
+  wait_until([&] { return host_.start_status.has_value(); });
+  EXPECT_TRUE(*host_.start_status);
+}
+
+TEST_F(DataDirectoryTest, InfersTheNameFromMetadataThatHasNone) {
+  const StreamMetadata metadata{
+      .configuration = {.term = Term{1}, .witness = {"host-a"}, .mirrors = {{"host-b"}}},
+      .is_synchronized = true,
+      .runs = {.head = 1}};
+  EXPECT_TRUE(check_witness_name(metadata, "host-a"));
+  EXPECT_TRUE(check_witness_name(metadata, "host-b"));
+  EXPECT_FALSE(check_witness_name(metadata, "host-c"));
+}
+
+class SecondCopyTest : public DataDirectoryTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(BothDirectoryOrders, SecondCopyTest, testing::Bool());
+
+TEST_P(SecondCopyTest, UsesTheLongerCopyOfATerm) {
+  create_stream(stream_, start_host(host_));
+  commit_records(stream_, *open_writer(stream_), 5000);
+  const simulation::DiskImage old_image = host_.machine.get_disk().copy_image();
+  commit_records(stream_, *open_writer(stream_), 5000);
+  host_.process->crash();
+  simulation::Disk& disk = host_.machine.get_disk();
+  disk.add_directory("/old");
+  for (const auto& [path, inode] : old_image.files) {
+    disk.put_file("/old" + path.substr(path.rfind('/')), inode);
+  }
+  host_.options.data_directories = {"/old", "/data"};
+  if (GetParam()) std::ranges::reverse(host_.options.data_directories);
+  start_host(host_);
+  ASSERT_EQ(get_status(stream_, host_).flush_lsn, stream_.get_end_lsn());
+  commit_records(stream_, *open_writer(stream_), 5000);
+}
+
+}  // namespace
+}  // namespace walwitness
