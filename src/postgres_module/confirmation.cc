@@ -1,7 +1,6 @@
 #include "postgres_module/confirmation.h"
 
 #include "postgres/module_protocol.h"
-#include "postgres_module/output.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shared_memory.h"
 
@@ -34,6 +33,14 @@ WitnessProgress& get_witness_progress() {
   return *witness_progress;
 }
 
+void attach_unconfirmed_lsn() {
+  if (unconfirmed_lsn != nullptr) return;
+  get_witness_progress();
+  unconfirmed_lsn = attach_shared_memory<pg_atomic_uint64>(
+      "walwitness unconfirmed_lsn v1",
+      [](pg_atomic_uint64& lsn) { pg_atomic_init_u64(&lsn, kEndOfLog); });
+}
+
 bool is_witness_name(const char* name) {
   const postgres::WitnessName parsed = postgres::decode_witness_name(name);
   return parsed.term != 0 && !parsed.is_marker;
@@ -56,16 +63,11 @@ bool is_server_wait_enabled() {
   return (control->sync_standbys_status & SYNC_STANDBY_DEFINED) != 0;
 }
 
-/// Whether the server's wait for `lsn` is known to have been ended by the witness. A reload since
-/// `require_protection` may have let another standby advance the position.
-bool is_server_wait_confirmed(XLogRecPtr lsn) {
-  const volatile WalSndCtlData* control = WalSndCtl;
-  return control->lsn[SYNC_REP_WAIT_FLUSH] >= lsn && !ConfigReloadPending;
-}
-
+/// Starts at the previous result, because each commit can call this.
 bool is_witness_process(pid_t pid) {
+  static int index = 0;
   const volatile PgBackendStatus* entries = get_status_array();
-  for (int index = 0; index < MaxBackends; ++index) {
+  for (int count = 0; count < MaxBackends; ++count, index = (index + 1) % MaxBackends) {
     if (entries[index].st_procpid == pid) return is_witness_name(entries[index].st_appname);
   }
   return false;
@@ -76,7 +78,7 @@ void refresh_unconfirmed_lsn() {
   uint64 current_lsn = pg_atomic_read_u64(unconfirmed_lsn);
   if (current_lsn == kEndOfLog) {
     pg_atomic_compare_exchange_u64(unconfirmed_lsn, &current_lsn, write_marker_record());
-  } else if (is_lsn_confirmed(current_lsn)) {
+  } else if (current_lsn != kAllConfirmed && is_lsn_confirmed(current_lsn)) {
     pg_atomic_compare_exchange_u64(unconfirmed_lsn, &current_lsn, kAllConfirmed);
   }
 }
@@ -89,18 +91,6 @@ bool wait_for_next_poll(TimestampTz start_time) {
   return (events & WL_POSTMASTER_DEATH) == 0 &&
          !TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(),
                                      settings.confirmation_timeout_ms);
-}
-
-/// An error would claim that the transaction aborted, so the client gets a warning and then EOF.
-void end_session_without_reply(XLogRecPtr lsn) {
-  discard_output();
-  ereport(WARNING, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
-          errmsg("terminating connection because the witness has not confirmed LSN %X/%X",
-                 static_cast<uint32>(lsn >> 32), static_cast<uint32>(lsn)),
-          errdetail("The transaction has committed locally, but a failover can lose it."));
-  whereToSendOutput = DestNone;
-  ProcDiePending = true;
-  InterruptPending = true;
 }
 
 }  // namespace
@@ -183,12 +173,7 @@ void require_protection() {
                    SyncRepStandbyNames),
             errhint("Restore the setting. %s", kDetachHint));
   }
-  if (unconfirmed_lsn == nullptr) {
-    get_witness_progress();
-    unconfirmed_lsn = attach_shared_memory<pg_atomic_uint64>(
-        "walwitness unconfirmed_lsn v1",
-        [](pg_atomic_uint64& lsn) { pg_atomic_init_u64(&lsn, kEndOfLog); });
-  }
+  attach_unconfirmed_lsn();
   const TimestampTz start_time = GetCurrentTimestamp();
   for (refresh_unconfirmed_lsn(); !is_protected(); refresh_unconfirmed_lsn()) {
     CHECK_FOR_INTERRUPTS();
@@ -202,23 +187,34 @@ void require_protection() {
   }
 }
 
-void confirm_commit(XLogRecPtr lsn) {
-  if (is_server_wait_confirmed(lsn)) {
-    return raise_atomic_value(&get_witness_progress().confirmed_lsn, lsn);
-  }
-  if (is_lsn_confirmed(lsn)) return;
+void record_unconfirmed_commit(XLogRecPtr lsn) {
   raise_atomic_value(unconfirmed_lsn, lsn);
-  const TimestampTz start_time = GetCurrentTimestamp();
-  while (!is_lsn_confirmed(lsn)) {
-    if (ProcDiePending || !wait_for_next_poll(start_time)) return end_session_without_reply(lsn);
-  }
-  refresh_unconfirmed_lsn();
 }
 
-void confirm_prepare() {
-  // Only a reload or a shutdown can end the wait with the witness inside the record.
-  if (is_server_wait_confirmed(ProcLastRecPtr + 1) && !ProcDiePending) return;
-  confirm_commit(write_marker_record());
+bool has_unconfirmed_commit() {
+  attach_unconfirmed_lsn();
+  refresh_unconfirmed_lsn();
+  return pg_atomic_read_u64(unconfirmed_lsn) != kAllConfirmed;
+}
+
+void require_confirmed_lsn(XLogRecPtr lsn) {
+  if (is_lsn_confirmed(lsn)) return;
+  // `lsn` can be unflushed, or inside a record.
+  write_marker_record();
+  const TimestampTz start_time = GetCurrentTimestamp();
+  while (!is_lsn_confirmed(lsn)) {
+    if (TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(),
+                                   settings.confirmation_timeout_ms)) {
+      ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+              errmsg("witness %s has not confirmed LSN %X/%X within "
+                     "walwitness.confirmation_timeout (%d ms)",
+                     SyncRepStandbyNames, static_cast<uint32>(lsn >> 32), static_cast<uint32>(lsn),
+                     settings.confirmation_timeout_ms),
+              errdetail("A failover could lose WAL that this statement depends on."),
+              errhint("Check the stream with \"walwitness status\"."));
+    }
+    wait_for_witness_progress();
+  }
 }
 
 }  // namespace walwitness::postgres_module

@@ -44,14 +44,15 @@ bool is_protected();
 /// is canceled, or after `walwitness.confirmation_timeout`. Requires that recovery has ended.
 void require_protection();
 
-/// Call after the server's own wait for the record that ends at `lsn`. Returns at once if the
-/// witness ended that wait. Otherwise waits for the witness, and holds other sessions in
-/// `require_protection` meanwhile; on shutdown or timeout, ends the session with no reply. Raises
-/// no error, since the transaction is already committed locally.
-/// Requires an earlier `require_protection`.
-void confirm_commit(XLogRecPtr lsn);
+/// Holds all sessions in `require_protection` until the witness has confirmed `lsn`. Raises no
+/// error. Requires an earlier `require_protection`.
+void record_unconfirmed_commit(XLogRecPtr lsn);
 
-/// The same for the last record that this process wrote, whose end PREPARE TRANSACTION discards.
-void confirm_prepare();
+/// Whether a commit that the witness lacks can be visible. Requires that recovery has ended.
+bool has_unconfirmed_commit();
+
+/// Returns once the witness has confirmed `lsn`, which must not exceed the insert position. Raises
+/// an error if the statement is canceled, or after `walwitness.confirmation_timeout`.
+void require_confirmed_lsn(XLogRecPtr lsn);
 
 }  // namespace walwitness::postgres_module

@@ -6,8 +6,6 @@
 namespace walwitness::postgres_module {
 namespace {
 
-/// How long a call waits for log that is flushed here and still on its way to the witness.
-constexpr int kMaxWaitMs = 100;
 constexpr int kUptoLsnIndex = 1;
 
 uint64 prepared_call_count = 0;
@@ -20,18 +18,12 @@ bool is_decoding_function(Oid function) {
 
 Datum decode_confirmed_log(FunctionCallInfo call) {
   if (is_session_covered() && !RecoveryInProgress()) {
-    const XLogRecPtr flush_lsn = GetFlushRecPtr(nullptr);
-    const TimestampTz start_time = GetCurrentTimestamp();
-    while (!is_lsn_confirmed(flush_lsn) &&
-           !TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(), kMaxWaitMs)) {
-      wait_for_witness_progress();
-    }
-    // 0 would mean no limit.
-    XLogRecPtr limit_lsn = Max(get_confirmed_lsn(), 1);
     NullableDatum& upto_lsn = call->args[kUptoLsnIndex];
+    XLogRecPtr limit_lsn = GetFlushRecPtr(nullptr);
     if (!upto_lsn.isnull && DatumGetLSN(upto_lsn.value) != InvalidXLogRecPtr) {
       limit_lsn = Min(limit_lsn, DatumGetLSN(upto_lsn.value));
     }
+    require_confirmed_lsn(limit_lsn);
     upto_lsn = {LSNGetDatum(limit_lsn), false};
   }
   FmgrInfo function;

@@ -1,6 +1,7 @@
-/// Ends `pg_logical_slot_get_changes` and its siblings at the position that the witness has
-/// confirmed. An error after the call would lose the changes that it consumed, so the call's
-/// `upto_lsn` is lowered instead. No hook covers built-in functions, so this edits executor state.
+/// Makes `pg_logical_slot_get_changes` and its siblings wait until the witness has confirmed the
+/// log that they would decode. An error after the call would lose the changes that it consumed, so
+/// the wait precedes it, and `upto_lsn` excludes log that is flushed meanwhile. No hook covers
+/// built-in functions, so this edits executor state.
 #pragma once
 
 #include "postgres_module/server_headers.h"

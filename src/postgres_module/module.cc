@@ -1,10 +1,10 @@
 /// A preload module that keeps PostgreSQL from acknowledging, or acting on, a commit that the
 /// witness has not confirmed. This file holds the server hooks. See docs/postgresql-module.md.
 
+#include "postgres_module/commit_wait.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/decoding.h"
 #include "postgres_module/deferral.h"
-#include "postgres_module/interrupts.h"
 #include "postgres_module/output.h"
 #include "postgres_module/replay.h"
 #include "postgres_module/rewind_filter.h"
@@ -13,6 +13,7 @@
 #include "postgres_module/server_headers.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/status_query.h"
+#include "postgres_module/subscription.h"
 #include "postgres_module/term.h"
 #include "postgres_module/term_exchange.h"
 
@@ -35,39 +36,9 @@ bool has_deferred_write = false;
 bool has_overlapped_statement = false;
 /// Whether the current transaction prepared a call for which `has_effect_without_transaction`.
 bool has_nontransactional_effect = false;
-/// Whether the process is between `begin_protected_commit` and `end_protected_commit`.
-bool is_commit_protected = false;
-int session_synchronous_commit = SYNCHRONOUS_COMMIT_ON;
 
 bool is_enforced() {
   return is_session_covered() && !RecoveryInProgress();
-}
-
-/// Bypasses the GUC machinery, which would allocate and add an entry to the transaction's stack.
-void set_synchronous_commit(int level) {
-  synchronous_commit = level;
-  assign_synchronous_commit(level, nullptr);
-}
-
-/// Makes the server's next wait for synchronous replication mandatory and uninterruptible.
-void begin_protected_commit() {
-  if (synchronous_commit == SYNCHRONOUS_COMMIT_REMOTE_APPLY) {
-    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("synchronous_commit is \"remote_apply\", but the witness never applies WAL"),
-            errhint("Set synchronous_commit to on."));
-  }
-  require_protection();
-  session_synchronous_commit = synchronous_commit;
-  is_commit_protected = true;
-  set_synchronous_commit(SYNCHRONOUS_COMMIT_REMOTE_FLUSH);
-  defer_interrupts();
-}
-
-void end_protected_commit() {
-  if (!is_commit_protected) return;
-  is_commit_protected = false;
-  set_synchronous_commit(session_synchronous_commit);
-  resume_interrupts();
 }
 
 /// The condition under which the server waits for synchronous replication at commit.
@@ -75,20 +46,34 @@ bool has_written_log() {
   return TransactionIdIsValid(GetTopTransactionIdIfAny()) && XactLastRecEnd != InvalidXLogRecPtr;
 }
 
-/// `nextval` can return a value from a range that an uncommitted transaction has logged, and a
-/// non-transactional message needs no transaction ID. The server waits for neither at commit.
+/// `nextval` can return a value from a range that an uncommitted transaction has logged. A
+/// non-transactional message and a replication origin need no transaction ID. The server waits for
+/// none of them at commit.
 bool has_effect_without_transaction(Oid function) {
   // The names of these OIDs depend on the server's version.
   constexpr Oid kEmitTextMessage = 3577;
   constexpr Oid kEmitBinaryMessage = 3578;
-  return function == F_NEXTVAL || function == kEmitTextMessage || function == kEmitBinaryMessage;
+  return function == F_NEXTVAL || function == kEmitTextMessage || function == kEmitBinaryMessage ||
+         function == F_PG_REPLICATION_ORIGIN_ADVANCE;
+}
+
+/// Call after COMMIT PREPARED or ROLLBACK PREPARED.
+void finish_second_phase() {
+  HOLD_INTERRUPTS();
+  // A subscription's worker can have skipped the rollback, and written other records.
+  XLogFlush(XactLastRecEnd);
+  confirm_protected_commit(XactLastRecEnd);
+  end_protected_commit();
+  RESUME_INTERRUPTS();
 }
 
 void handle_pre_commit(bool is_prepare) {
+  if (is_commit_protected()) finish_second_phase();
   wait_for_catch_up(/*may_wait=*/is_session_covered());
   if (!has_deferred_write || !has_written_log()) confirm_output();
+  protect_subscription_worker();
   if (!is_enforced()) return;
-  if (has_nontransactional_effect && !TransactionIdIsValid(GetTopTransactionIdIfAny())) {
+  if (has_nontransactional_effect && !has_written_log()) {
     GetTopTransactionId();
     insert_empty_record();
   }
@@ -106,20 +91,22 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
     case XACT_EVENT_PRE_PREPARE:
       return handle_pre_commit(event == XACT_EVENT_PRE_PREPARE);
     case XACT_EVENT_COMMIT:
-      if (is_commit_protected) confirm_commit(XactLastCommitEnd);
-      if (is_commit_protected && has_deferred_write) {
+      if (is_commit_protected()) confirm_protected_commit(XactLastCommitEnd);
+      if (is_commit_protected() && has_deferred_write) {
         release_output();
         record_confirmation_time();
       }
       break;
     case XACT_EVENT_PREPARE:
-      if (is_commit_protected) confirm_prepare();
+      // The server has discarded the record's end.
+      if (is_commit_protected()) confirm_protected_commit(ProcLastRecPtr + 1);
       break;
     default:
       break;
   }
   end_protected_commit();
   has_accessed_user_data = false;
+  set_data_output(false);
   has_deferred_write = false;
   has_overlapped_statement = false;
   has_nontransactional_effect = false;
@@ -150,6 +137,7 @@ void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   }
   if (!is_enforced()) return;
   has_accessed_user_data |= accesses_user_data;
+  set_data_output(has_accessed_user_data);
   if (is_exempt_statement(accesses_user_data)) return confirm_output();
   require_protection();
   if (settings.confirm_reads) require_current_term(is_silent_write);
@@ -197,6 +185,7 @@ void start_executor(QueryDesc* query, int flags) {
     require_protection();
     if (!is_deferred) start_confirmation();
     has_accessed_user_data = true;
+    set_data_output(true);
     (is_deferred ? has_deferred_write : has_overlapped_statement) = true;
     hold_output();
   } else {
@@ -311,12 +300,7 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
                        receiver, completion);
   if (is_shown_read_only) XactReadOnly = false;
   set_error_exemption(false);
-  if (is_second_phase) {
-    HOLD_INTERRUPTS();
-    confirm_commit(XactLastRecEnd);
-    end_protected_commit();
-    RESUME_INTERRUPTS();
-  }
+  if (is_second_phase) finish_second_phase();
 }
 
 void handle_authentication(Port* port, int status) {

@@ -13,6 +13,8 @@ constexpr char kEmptyMessageTypes[] = "123n";
 /// The same, ParameterDescription, RowDescription, DataRow and CommandComplete. An error can
 /// replace these without a loss of session state.
 constexpr char kReplaceableMessageTypes[] = "123ntTDC";
+/// DataRow, CopyData, FunctionCallResponse, NoticeResponse and CommandComplete.
+constexpr char kDataMessageTypes[] = "DdVNC";
 constexpr size_t kMaxBufferBytes = 8192;
 
 struct MessageHeader {
@@ -32,6 +34,7 @@ TermRequest hold_request;
 bool is_hold_before_catch_up = false;
 bool is_error_exempt = false;
 bool is_callback_registered = false;
+bool is_data_output = false;
 
 bool needs_confirmation() {
   if (MyBackendType != B_BACKEND || MessageContext == nullptr || !is_session_covered()) {
@@ -106,7 +109,33 @@ void prepare_error(const char* body) {
   MemoryContextRegisterResetCallback(MessageContext, &error_callback);
 }
 
+/// The server cannot send a notification again, so a timeout ends the session.
+void wait_for_notifying_commit() {
+  const TimestampTz start_time = GetCurrentTimestamp();
+  while (is_session_covered() && !RecoveryInProgress() && has_unconfirmed_commit()) {
+    if (TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(),
+                                   settings.confirmation_timeout_ms)) {
+      ereport(FATAL, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+              errmsg("terminating connection because the witness has not confirmed the commit of "
+                     "a notification within walwitness.confirmation_timeout (%d ms)",
+                     settings.confirmation_timeout_ms));
+    }
+    HOLD_CANCEL_INTERRUPTS();
+    wait_for_witness_progress();
+    RESUME_CANCEL_INTERRUPTS();
+    if (!ConfigReloadPending) continue;
+    ConfigReloadPending = false;
+    ProcessConfigFile(PGC_SIGHUP);
+  }
+}
+
 int put_message(char type, const char* body, size_t body_bytes) {
+  // A commit can give up its wait while this session listens, runs a statement or waits for a lock.
+  if (type == 'A') wait_for_notifying_commit();
+  if (is_data_output && !is_holding && !is_error_exempt && can_raise_error() &&
+      strchr(kDataMessageTypes, type) != nullptr && has_unconfirmed_commit()) {
+    hold_output();
+  }
   if (type == 'E') {
     prepare_error(body);
   } else if (is_holding && can_raise_error() &&
@@ -171,6 +200,10 @@ void release_output() {
 void discard_output() {
   send_buffer(/*is_confirmed=*/!is_holding);
   is_holding = false;
+}
+
+void set_data_output(bool shows_data) {
+  is_data_output = shows_data;
 }
 
 void set_error_exemption(bool is_exempt) {

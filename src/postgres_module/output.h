@@ -22,6 +22,10 @@ void release_output();
 /// Ends a hold that will never be confirmed, and drops its messages.
 void discard_output();
 
+/// While `shows_data`, a reply starts a hold if a commit that the witness lacks can be visible.
+/// Requires that recovery has ended.
+void set_data_output(bool shows_data);
+
 /// While `is_exempt`, errors are sent without confirmation. Any other error starts a hold. Reset it
 /// at each abort of a transaction or subtransaction.
 void set_error_exemption(bool is_exempt);

@@ -3,6 +3,7 @@
 #include "postgres/module_protocol.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/settings.h"
+#include "postgres_module/shutdown.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -38,18 +39,6 @@ bool is_sender_held() {
           strcmp(application_name, postgres::kBaseBackupApplicationName) != 0);
 }
 
-/// A shutdown waits for the WAL senders, and tells them so through a private variable.
-bool is_server_stopping() {
-  FILE* file = AllocateFile("postmaster.pid", "r");
-  if (file == nullptr) return false;
-  char line[MAXPGPATH] = "";
-  for (int number = 1; number <= LOCK_FILE_LINE_PM_STATUS; ++number) {
-    if (fgets(line, sizeof(line), file) == nullptr) break;
-  }
-  FreeFile(file);
-  return strncmp(line, PM_STATUS_STOPPING, strlen(PM_STATUS_STOPPING)) == 0;
-}
-
 void send_keepalive(bool is_reply_requested) {
   StringInfoData message;
   initStringInfo(&message);
@@ -79,6 +68,7 @@ void wait_for_witness(XLogRecPtr lsn, bool is_streaming) {
     const TimestampTz now = GetCurrentTimestamp();
     if (!TimestampDifferenceExceeds(check_time, now, kKeepaliveIntervalMs)) continue;
     check_time = now;
+    // A shutdown waits for the WAL senders, and tells them so through a private variable.
     if (!pq_check_connection() || is_server_stopping()) {
       whereToSendOutput = DestNone;
       proc_exit(0);

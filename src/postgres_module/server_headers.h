@@ -34,6 +34,9 @@ extern "C" {
 #include <optimizer/planner.h>
 #include <parser/analyze.h>
 #include <postmaster/interrupt.h>
+#include <replication/logicalproto.h>
+#include <replication/logicalworker.h>
+#include <replication/origin.h>
 #include <replication/slot.h>
 #include <replication/syncrep.h>
 #include <replication/walreceiver.h>

@@ -1,5 +1,7 @@
 """A PostgreSQL server for the module's tests, with pg_receivewal in the role of the witness."""
 
+import contextlib
+import re
 from concurrent import futures
 
 from lab import TIMEOUT_SECONDS, wait_until
@@ -7,6 +9,17 @@ from standalone_postgres import StandalonePostgres, query_value
 
 WITNESS = "walwitness_1"
 COUNT = "SELECT count(*) FROM payment"
+NAMES = "synchronous_standby_names"
+SCHEMA = """
+    SET LOCAL synchronous_commit = local;
+    CREATE ROLE application LOGIN;
+    GRANT CREATE ON SCHEMA public TO application;
+    CREATE TABLE payment (id int PRIMARY KEY);
+    ALTER TABLE payment OWNER TO application;
+    CREATE PROCEDURE insert_payments(row_count int) LANGUAGE plpgsql AS $$ BEGIN
+      FOR id IN 1..row_count LOOP INSERT INTO payment VALUES (id); COMMIT; END LOOP;
+    END $$"""
+PRELOAD_SETTINGS = ["session_preload_libraries", "shared_preload_libraries"]
 
 
 class ModuleServer(StandalonePostgres):
@@ -49,3 +62,28 @@ class ModuleServer(StandalonePostgres):
 
     def count_visible_rows(self):
         return query_value(self.admin, COUNT)
+
+
+@contextlib.contextmanager
+def run_module_server(preload_setting, **extra_settings):
+    """A primary whose witness confirmed the whole log and then disconnected."""
+    server = ModuleServer()
+    settings = {NAMES: WITNESS, "max_prepared_transactions": 2, "fsync": "off"}
+    settings["walwitness.confirmation_timeout"] = f"{TIMEOUT_SECONDS}s"
+    # Statements must reach their commit while no witness is connected.
+    settings["walwitness.confirm_reads"] = "off"
+    if preload_setting:
+        settings[preload_setting] = server.module_path
+        server.has_module = True
+    try:
+        server.create_cluster(**settings | extra_settings)
+        server.start_server()
+        server.admin.execute(SCHEMA)
+        server.start_receiver(WITNESS)
+        server.connect_client().execute("TRUNCATE payment")
+        server.disconnect_witness()
+        yield server
+    finally:
+        log = server.destroy_cluster()
+        print(log)
+    assert not re.search(r"PANIC|terminated by signal", log)

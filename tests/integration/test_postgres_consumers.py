@@ -91,19 +91,27 @@ def test_logical_sender_holds_unconfirmed_changes_and_positions(stream, is_conne
     ],
     ids=["get", "peek", "get_binary", "peek_binary"],
 )
-def test_sql_function_ends_at_the_confirmed_position(stream, statement):
+def test_sql_function_decodes_all_that_was_asked_or_fails(stream, statement):
     def read_changes():
         return str(client.execute(statement, prepare=True).fetchall())
 
     stream.primary.admin.execute(CREATE_SLOT)
     stream.commit_rows(1)
     client = stream.primary.connect(options="-c walwitness.confirm_reads=off")
-    with pause_witness(stream):
+    confirmed_lsn = stream.primary.query("SELECT pg_current_wal_flush_lsn()")
+    stream.commit_rows(1)
+    with futures.ThreadPoolExecutor(1) as executor, pause_witness(stream):
         commit_unconfirmed_row(stream.primary)
-        changes = read_changes()
-        assert CONFIRMED_CHANGE in changes
-        assert UNCONFIRMED_CHANGE not in changes + read_changes()
-    wait_until(lambda: UNCONFIRMED_CHANGE in read_changes(), "the confirmed change is decoded")
+        peek = "SELECT data FROM pg_logical_slot_peek_changes('consumer', %s, NULL)"
+        changes = str(client.execute(peek, [confirmed_lsn]).fetchall())
+        assert CONFIRMED_CHANGE in changes and UNCONFIRMED_CHANGE not in changes
+        client.execute("SET walwitness.confirmation_timeout = '300ms'")
+        with pytest.raises(errors.CannotConnectNow, match="has not confirmed LSN"):
+            read_changes()
+        client.execute(f"SET walwitness.confirmation_timeout = '{TIMEOUT_SECONDS}s'")
+        read = executor.submit(read_changes)
+        assert not futures.wait([read], OBSERVATION_SECONDS).done
+    assert CONFIRMED_CHANGE in read.result() and UNCONFIRMED_CHANGE in read.result()
 
 
 @with_shared_preload

@@ -13,23 +13,12 @@ import pytest
 from psycopg import errors
 
 from lab import TIMEOUT_SECONDS, wait_until
-from module_server import COUNT, WITNESS, ModuleServer
+from module_server import COUNT, NAMES, PRELOAD_SETTINGS, WITNESS, run_module_server
 from standalone_postgres import query_value
 
-NAMES = "synchronous_standby_names"
 INSERT = "INSERT INTO payment VALUES (1)"
 RETRY = f"{INSERT} ON CONFLICT DO NOTHING"
 CANCEL_WARNING = "canceling wait for synchronous replication due to user request"
-SCHEMA = """
-    SET LOCAL synchronous_commit = local;
-    CREATE ROLE application LOGIN;
-    GRANT CREATE ON SCHEMA public TO application;
-    CREATE TABLE payment (id int PRIMARY KEY);
-    ALTER TABLE payment OWNER TO application;
-    CREATE PROCEDURE insert_payments(row_count int) LANGUAGE plpgsql AS $$ BEGIN
-      FOR id IN 1..row_count LOOP INSERT INTO payment VALUES (id); COMMIT; END LOOP;
-    END $$"""
-PRELOAD_SETTINGS = ["session_preload_libraries", "shared_preload_libraries"]
 # A receiver that is no witness, and that the module lets flush unconfirmed WAL.
 STANDBY = "pg_basebackup"
 
@@ -39,27 +28,8 @@ without_module = pytest.mark.parametrize("server", [None], indirect=True)
 
 @pytest.fixture(params=[None, *PRELOAD_SETTINGS])
 def server(request):
-    """A primary whose witness confirmed the whole log and then disconnected."""
-    server = ModuleServer()
-    settings = {NAMES: WITNESS, "max_prepared_transactions": 2, "fsync": "off"}
-    settings["walwitness.confirmation_timeout"] = f"{TIMEOUT_SECONDS}s"
-    # Statements must reach their commit while no witness is connected.
-    settings["walwitness.confirm_reads"] = "off"
-    if request.param:
-        settings[request.param] = server.module_path
-        server.has_module = True
-    try:
-        server.create_cluster(**settings)
-        server.start_server()
-        server.admin.execute(SCHEMA)
-        server.start_receiver(WITNESS)
-        server.connect_client().execute("TRUNCATE payment")
-        server.disconnect_witness()
+    with run_module_server(request.param) as server:
         yield server
-    finally:
-        log = server.destroy_cluster()
-        print(log)
-    assert not re.search(r"PANIC|terminated by signal", log)
 
 
 @pytest.mark.parametrize(

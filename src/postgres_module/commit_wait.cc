@@ -1,0 +1,151 @@
+#include <csignal>
+
+#include "postgres_module/commit_wait.h"
+#include "postgres_module/confirmation.h"
+#include "postgres_module/output.h"
+#include "postgres_module/settings.h"
+#include "postgres_module/shutdown.h"
+
+namespace walwitness::postgres_module {
+namespace {
+
+/// What `end_protected_commit` restores.
+struct SessionState {
+  int synchronous_commit;
+  int log_min_messages;
+  emit_log_hook_type log_hook;
+  sigset_t signal_mask;
+};
+
+SessionState session_state;
+bool is_protecting = false;
+bool has_waited = false;
+bool is_cancel_deferred = false;
+TimestampTz canceled_statement_start_time = 0;
+
+/// Bypasses the GUC machinery, which would allocate and add an entry to the transaction's stack.
+void set_synchronous_commit(int level) {
+  synchronous_commit = level;
+  assign_synchronous_commit(level, nullptr);
+}
+
+/// A negative `timeout_ms` means no timeout. If the postmaster is dead, exits without the cleanup
+/// that would make the commit visible and release its locks; the next start needs crash recovery
+/// in any case.
+void wait_for_latch(long timeout_ms, uint32 wait_event) {
+  const int events = WL_LATCH_SET | WL_POSTMASTER_DEATH | (timeout_ms >= 0 ? WL_TIMEOUT : 0);
+  if ((WaitLatch(MyLatch, events, timeout_ms, wait_event) & WL_POSTMASTER_DEATH) != 0) _exit(2);
+  ResetLatch(MyLatch);
+}
+
+/// Unlike a shutdown, `pg_terminate_backend` takes effect only after the wait.
+bool is_shutdown_requested() {
+  return ProcDiePending && is_server_stopping();
+}
+
+/// An error would claim that the transaction aborted, so the client gets a warning and then EOF.
+void end_session_without_reply(XLogRecPtr lsn) {
+  discard_output();
+  ereport(WARNING, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
+          errmsg("terminating connection because the witness has not confirmed LSN %X/%X",
+                 static_cast<uint32>(lsn >> 32), static_cast<uint32>(lsn)),
+          errdetail("The transaction has committed locally, but a failover can lose it."));
+  whereToSendOutput = DestNone;
+  ProcDiePending = true;
+  InterruptPending = true;
+}
+
+/// For a commit that is in none of the server's queues. It cannot reload the configuration to
+/// notice an override, so it gives up after a timeout. Other sessions are held before it does.
+void poll_for_confirmation(XLogRecPtr lsn) {
+  if (is_lsn_confirmed(lsn)) return;
+  record_unconfirmed_commit(lsn);
+  const TimestampTz start_time = GetCurrentTimestamp();
+  while (!is_lsn_confirmed(lsn)) {
+    if (is_shutdown_requested() || TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(),
+                                                              settings.confirmation_timeout_ms)) {
+      return end_session_without_reply(lsn);
+    }
+    wait_for_latch(kPollIntervalMs, PG_WAIT_EXTENSION);
+  }
+}
+
+/// The process is in the server's queue, and leaves it once this returns.
+void handle_log_message(ErrorData* message) {
+  if (message->elevel != WARNING || message->funcname == nullptr ||
+      strcmp(message->funcname, "SyncRepWaitForLSN") != 0) {
+    if (session_state.log_hook != nullptr) session_state.log_hook(message);
+    return;
+  }
+  message->output_to_server = false;
+  message->output_to_client = false;
+  const volatile PGPROC* process = MyProc;
+  while (process->syncRepState == SYNC_REP_WAITING && !is_shutdown_requested()) {
+    wait_for_latch(/*timeout_ms=*/-1, WAIT_EVENT_SYNC_REP);
+  }
+  confirm_protected_commit(process->waitLSN);
+}
+
+}  // namespace
+
+void begin_protected_commit() {
+  if (synchronous_commit == SYNCHRONOUS_COMMIT_REMOTE_APPLY) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("synchronous_commit is \"remote_apply\", but the witness never applies WAL"),
+            errhint("Set synchronous_commit to on."));
+  }
+  require_protection();
+  deliver_deferred_cancel();
+  session_state = {synchronous_commit, log_min_messages, emit_log_hook, {}};
+  sigset_t cancel_signal;
+  sigemptyset(&cancel_signal);
+  sigaddset(&cancel_signal, SIGINT);
+  sigprocmask(SIG_BLOCK, &cancel_signal, &session_state.signal_mask);
+  is_protecting = true;
+  has_waited = false;
+  CHECK_FOR_INTERRUPTS();
+  set_synchronous_commit(SYNCHRONOUS_COMMIT_REMOTE_FLUSH);
+  // The server calls the hook only for a message that it would log.
+  if (log_min_messages == LOG || log_min_messages > WARNING) log_min_messages = WARNING;
+  emit_log_hook = handle_log_message;
+  // Only the wait for synchronous replication ignores this count.
+  QueryCancelHoldoffCount = 1;
+  QueryCancelPending = true;
+}
+
+bool is_commit_protected() {
+  return is_protecting;
+}
+
+void confirm_protected_commit(XLogRecPtr lsn) {
+  if (has_waited) return;
+  has_waited = true;
+  poll_for_confirmation(lsn);
+}
+
+void end_protected_commit() {
+  if (!is_protecting) return;
+  is_protecting = false;
+  set_synchronous_commit(session_state.synchronous_commit);
+  log_min_messages = session_state.log_min_messages;
+  emit_log_hook = session_state.log_hook;
+  QueryCancelPending = false;
+  QueryCancelHoldoffCount = 0;
+  // The handler of a pending SIGINT runs before this returns.
+  sigprocmask(SIG_SETMASK, &session_state.signal_mask, nullptr);
+  if (!QueryCancelPending) return;
+  QueryCancelPending = false;
+  is_cancel_deferred = true;
+  canceled_statement_start_time = GetCurrentStatementStartTimestamp();
+}
+
+void deliver_deferred_cancel() {
+  if (!is_cancel_deferred || is_protecting) return;
+  is_cancel_deferred = false;
+  if (canceled_statement_start_time != GetCurrentStatementStartTimestamp()) return;
+  QueryCancelPending = true;
+  InterruptPending = true;
+  CHECK_FOR_INTERRUPTS();
+}
+
+}  // namespace walwitness::postgres_module

@@ -1,0 +1,89 @@
+"""A primary that subscribes to another server reports only what the witness has confirmed."""
+
+import signal
+import time
+
+import pytest
+
+from lab import wait_until
+from module_server import WITNESS, run_module_server
+from standalone_postgres import StandalonePostgres, query_value
+
+# Longer than wal_receiver_status_interval.
+OBSERVATION_SECONDS = 1.5
+WORKER_PID = "SELECT max(pid) FROM pg_stat_subscription"
+PREPARED_COUNT = "SELECT count(*) FROM pg_prepared_xacts"
+
+
+@pytest.fixture
+def publisher():
+    publisher = StandalonePostgres()
+    try:
+        publisher.create_cluster(wal_level="logical", max_prepared_transactions=2, fsync="off")
+        publisher.start_server()
+        publisher.admin.execute("CREATE TABLE payment (id int PRIMARY KEY)")
+        publisher.admin.execute("CREATE PUBLICATION everything FOR ALL TABLES")
+        yield publisher
+    finally:
+        publisher.destroy_cluster()
+
+
+@pytest.fixture
+def server(publisher):
+    settings = {"wal_receiver_status_interval": "1s", "wal_retrieve_retry_interval": "100ms"}
+    with run_module_server("shared_preload_libraries", **settings) as server:
+        server.start_receiver(WITNESS)
+        server.admin.execute(
+            f"CREATE SUBSCRIPTION copy CONNECTION 'host={publisher.directory} user=postgres'"
+            " PUBLICATION everything WITH (two_phase = on, copy_data = off)"
+        )
+        publisher.admin.execute("INSERT INTO payment VALUES (1)")
+        wait_until(server.count_visible_rows, "the subscription applies a row")
+        yield server
+
+
+def run_and_get_lsn(publisher, statement):
+    publisher.admin.execute(statement)
+    return query_value(publisher.admin, "SELECT pg_current_wal_flush_lsn()")
+
+
+def is_reported(publisher, lsn):
+    statement = "SELECT confirmed_flush_lsn >= %s FROM pg_replication_slots"
+    return query_value(publisher.admin, statement, lsn)
+
+
+@pytest.mark.parametrize("action, row_count", [("COMMIT", 2), ("ROLLBACK", 1)])
+def test_second_phase_waits_for_the_witness(publisher, server, action, row_count):
+    publisher.admin.execute("BEGIN; INSERT INTO payment VALUES (2)")
+    lsn = run_and_get_lsn(publisher, "PREPARE TRANSACTION 'a'")
+    wait_until(lambda: is_reported(publisher, lsn), "the subscription prepares")
+    server.disconnect_witness()
+    pid = query_value(server.admin, WORKER_PID)
+
+    lsn = run_and_get_lsn(publisher, f"{action} PREPARED 'a'")
+
+    server.wait_for_event(pid, "SyncRep")
+    server.admin.execute("SELECT pg_cancel_backend(%s), pg_terminate_backend(%s)", [pid, pid])
+    time.sleep(OBSERVATION_SECONDS)
+    assert not is_reported(publisher, lsn)
+    assert (server.count_visible_rows(), query_value(server.admin, PREPARED_COUNT)) == (1, 1)
+    server.start_receiver(WITNESS)
+    wait_until(lambda: is_reported(publisher, lsn), "the subscription reports the second phase")
+    assert server.count_visible_rows() == row_count
+    assert query_value(server.admin, PREPARED_COUNT) == 0
+
+
+def test_restart_does_not_report_an_unconfirmed_commit(publisher, server):
+    server.disconnect_witness()
+    lsn = run_and_get_lsn(publisher, "INSERT INTO payment VALUES (2)")
+    server.wait_for_event(query_value(server.admin, WORKER_PID), "SyncRep")
+
+    server.stop_server(signal.SIGQUIT)
+    server.start_server()
+
+    wait_until(lambda: query_value(server.admin, WORKER_PID), "a worker runs")
+    time.sleep(OBSERVATION_SECONDS)
+    assert not is_reported(publisher, lsn)
+    server.start_receiver(WITNESS)
+    wait_until(lambda: is_reported(publisher, lsn), "the subscription reports the commit")
+    assert server.count_visible_rows() == 2
