@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "postgres/naming.h"
+#include "postgres/session_options.h"
 #include "protocol/messages.h"
 
 namespace walwitness::postgres {
@@ -96,19 +97,19 @@ PqOptions make_node_options(const Configuration& configuration, const Member& no
                     .connect_timeout = kSessionTimeout};
   if (!password_file.empty()) options.parameters["passfile"] = password_file;
   if (purpose == ConnectionPurpose::kMonitor || purpose == ConnectionPurpose::kCheckIncarnation) {
-    // Such a session runs SQL too, and connects while clients use up max_connections.
-    if (purpose == ConnectionPurpose::kCheckIncarnation)
-      options.parameters["replication"] = "database";
     options.parameters["dbname"] = get_setting(configuration, kDatabaseSetting);
-    // Closing a connection cancels no statement unless the server checks for that.
-    options.parameters["options"] =
-        "-c search_path=pg_catalog -c client_connection_check_interval=1s";
+    options.parameters["options"] = make_session_options("-c statement_timeout=4s");
+    if (purpose == ConnectionPurpose::kMonitor) return options;
+    // Such a session runs SQL too, and connects while clients use up max_connections. Without the
+    // module, it fires login triggers, whose commits must not wait for this witness.
+    options.parameters["replication"] = "database";
+    options.parameters["options"] = make_session_options("-c synchronous_commit=local");
     return options;
   }
   options.parameters["dbname"] = "replication";
   options.parameters["replication"] = "true";
   // Until this timeout, a half-open connection holds the slot and blocks a shutdown.
-  options.parameters["options"] = "-c wal_sender_timeout=5s";
+  options.parameters["options"] = make_session_options("-c wal_sender_timeout=5s");
   return options;
 }
 

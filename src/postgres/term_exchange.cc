@@ -8,11 +8,6 @@ namespace {
 
 constexpr Duration kReplyTimeout = std::chrono::milliseconds(kMaxTermExchangeMs) + kSessionTimeout;
 
-PqOptions disable_statement_timeout(PqOptions options) {
-  options.parameters["options"] += " -c statement_timeout=0";
-  return options;
-}
-
 }  // namespace
 
 TermExchange::TermExchange(AdapterStream& stream, const std::string& witness_name,
@@ -21,7 +16,7 @@ TermExchange::TermExchange(AdapterStream& stream, const std::string& witness_nam
       term_(stream.get_configuration().term),
       statement_(fmt::format("SET {} = '{}' {}", kTermExchangeSetting, witness_name,
                              kCopyExchangeComment)),
-      connection_(stream.get_loop(), disable_statement_timeout(std::move(options))) {
+      connection_(stream.get_loop(), std::move(options)) {
   send_confirmation();
 }
 

@@ -1,6 +1,7 @@
 #include "postgres_agent/role_probe.h"
 
 #include "postgres/primary_settings.h"
+#include "postgres/session_options.h"
 #include "postgres_control/lock_file.h"
 
 namespace walwitness::postgres {
@@ -16,10 +17,8 @@ constexpr std::string_view kReadQuery = "SELECT pg_is_in_recovery(), to_regclass
 constexpr std::string_view kCommitQuery =
     "SELECT pg_is_in_recovery(), pg_logical_emit_message(true, 'walwitness', '')";
 
-/// Overrides the role's defaults. A timeout would end a commit's wait with success.
 constexpr std::string_view kSessionOptions =
-    "-c walwitness.administrative=off -c walwitness.confirm_reads=on -c synchronous_commit=on "
-    "-c statement_timeout=0 -c idle_session_timeout=0 -c search_path=pg_catalog";
+    "-c walwitness.administrative=off -c walwitness.confirm_reads=on -c synchronous_commit=on";
 
 }  // namespace
 
@@ -53,7 +52,7 @@ void RoleProbe::start_probe() {
         loop_, PqOptions{lock_file->address,
                          {{"application_name", "walwitness_agent"},
                           {"sslmode", "prefer"},
-                          {"options", std::string(kSessionOptions)}}});
+                          {"options", make_session_options(kSessionOptions)}}});
   }
   connection_->execute(std::string(kStateQuery), [=, this](const Result<PqResult>& state) {
     if (state) return handle_state(*state);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "postgres/naming.h"
+#include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -14,6 +15,7 @@ constexpr std::string_view kInspectionFormat = R"(
 WITH file_settings AS MATERIALIZED (SELECT * FROM pg_file_settings),
   sessions AS MATERIALIZED (
     SELECT backend_type FROM pg_stat_activity WHERE NOT starts_with(application_name, {prefix})),
+  insufficient AS MATERIALIZED ({insufficient_settings}),
   limits(name, free_count, required_count) AS (VALUES
     ('max_replication_slots', current_setting('max_replication_slots')::int -
       (SELECT count(*) FROM pg_replication_slots
@@ -43,8 +45,12 @@ UNION ALL SELECT format('%s sets default_transaction_read_only, so clients could
 UNION ALL SELECT format('%s leaves %s free, and a primary needs %s; free some, or raise the limit',
     name, greatest(free_count, 0), required_count)
   FROM limits WHERE free_count < required_count
+UNION ALL SELECT format('%1$s=%2$s is below the primary''s, so its replay has stopped; run ALTER '
+    'SYSTEM SET %1$s = %3$s and restart', name, current_setting(name), required_value)
+  FROM insufficient
 UNION ALL SELECT 'its replay is paused; run SELECT pg_wal_replay_resume()'
   WHERE CASE WHEN pg_is_in_recovery() THEN pg_is_wal_replay_paused() END
+    AND NOT EXISTS (TABLE insufficient)
 UNION ALL SELECT 'its standby.signal is missing, so a promotion would end the server; create it'
   WHERE pg_is_in_recovery() AND (pg_stat_file('standby.signal', true)).size IS NULL)";
 
@@ -98,6 +104,7 @@ std::string make_script_query(std::string_view script,
 std::string make_inspection_query(const Configuration& configuration) {
   return fmt::format(
       kInspectionFormat, fmt::arg("prefix", quote_literal(kNamePrefix)),
+      fmt::arg("insufficient_settings", get_insufficient_setting_query()),
       fmt::arg("slot_prefix", quote_literal(kSlotPrefix)),
       fmt::arg("user", quote_literal(get_setting(configuration, kReplicationUserSetting))));
 }

@@ -3,17 +3,13 @@
 #include "base/check.h"
 #include "io/socket_address.h"
 #include "postgres/naming.h"
+#include "postgres/session_options.h"
 
 namespace walwitness::postgres {
 namespace {
 
-/// Overrides the defaults of the role and the database, on which the statements must not depend.
-/// Closing a connection cancels no statement unless the server checks for that.
 constexpr std::string_view kSessionOptions =
-    "-c walwitness.administrative=on -c search_path=pg_catalog -c statement_timeout=60s "
-    "-c lock_timeout=0 -c default_transaction_read_only=off "
-    "-c default_transaction_isolation=read\\ committed -c jit=off "
-    "-c client_connection_check_interval=1s";
+    "-c walwitness.administrative=on -c statement_timeout=60s";
 
 }  // namespace
 
@@ -28,7 +24,7 @@ PqOptions make_admin_options(const Configuration& configuration, const std::stri
            {"sslmode", get_setting(configuration, kSslModeSetting)},
            {"application_name", "walwitness_control"},
            {"client_encoding", "SQL_ASCII"},
-           {"options", std::string(kSessionOptions)}}};
+           {"options", make_session_options(kSessionOptions)}}};
 }
 
 Result<ConnectionParameters> make_login(const Configuration& configuration,
@@ -56,10 +52,26 @@ std::string make_create_slot_statement(std::string_view slot, std::string_view s
                      quote_literal(slot));
 }
 
+std::string make_create_unreserved_slot_statement(std::string_view slot) {
+  return fmt::format("SELECT pg_create_physical_replication_slot({}, false)", quote_literal(slot));
+}
+
 std::string_view get_configuration_error_query() {
   return R"(SELECT coalesce(string_agg(format('%s:%s: %s', sourcefile, sourceline, error), '; '),
       'its postmaster does not reload, or its command line has that setting')
     FROM pg_file_settings WHERE error IS NOT NULL)";
+}
+
+// No SQL function returns these fields of ControlFileData. Their positions are the same in
+// PostgreSQL 15 to 18.
+std::string_view get_insufficient_setting_query() {
+  return R"(SELECT name, required_value FROM (VALUES ('max_connections', 180),
+        ('max_worker_processes', 184), ('max_wal_senders', 188), ('max_prepared_transactions', 192),
+        ('max_locks_per_transaction', 196)) AS field(name, start),
+      pg_read_binary_file('global/pg_control', start, 4) AS bytes,
+      LATERAL (SELECT sum(get_byte(bytes, index) << 8 * index) FROM generate_series(0, 3) AS index)
+        AS control(required_value)
+    WHERE pg_is_in_recovery() AND required_value > current_setting(name)::int)";
 }
 
 // The flush position can lie inside a record. The local commit flushes the restore point.

@@ -34,11 +34,17 @@ std::string make_reset_statement(std::string_view name);
 
 /// Reserves WAL from the position of `source_slot`, or from the last checkpoint if that is empty.
 std::string make_create_slot_statement(std::string_view slot, std::string_view source_slot = "");
+/// The slot has no position, and keeps no WAL, until its client reports one.
+std::string make_create_unreserved_slot_statement(std::string_view slot);
 /// Ends the slot's walsender, if it has one. Does nothing if the slot does not exist.
 std::string make_drop_slot_statement(std::string_view slot);
 
 /// Its result tells why a reload has no effect.
 std::string_view get_configuration_error_query();
+
+/// Has a row with `name` and `required_value` for each setting of a standby that is below the
+/// primary's. Replay then pauses, and pg_wal_replay_resume() ends the server.
+std::string_view get_insufficient_setting_query();
 
 /// Its first column is a flushed record end above all log that the primary has written before.
 std::string make_end_record_query(std::string_view name);
