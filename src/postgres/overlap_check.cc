@@ -1,8 +1,9 @@
 #include "postgres/overlap_check.h"
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/logging.h"
-#include "postgres/cluster_metadata.h"
+#include "postgres/wal_format.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -19,12 +20,15 @@ Lsn choose_begin_lsn(Lsn end_lsn, uint64_t segment_bytes) {
 
 }  // namespace
 
-OverlapCheck::OverlapCheck(AdapterStream& stream, uint64_t segment_bytes, Task on_ready)
+OverlapCheck::OverlapCheck(AdapterStream& stream, const ClusterMetadata& metadata, Task on_ready)
     : stream_(stream),
       on_ready_(std::move(on_ready)),
+      page_bytes_(metadata.page_bytes),
       end_lsn_(stream.get_flush_lsn()),
-      begin_lsn_(std::max(stream.get_start_lsn(), choose_begin_lsn(end_lsn_, segment_bytes))),
+      begin_lsn_(
+          std::max(stream.get_start_lsn(), choose_begin_lsn(end_lsn_, metadata.segment_bytes))),
       received_lsn_(begin_lsn_) {
+  compared_lsn_ = begin_lsn_;
   stream.get_loop().defer(lifetime_.guard([this] { read_stored(begin_lsn_); }));
 }
 
@@ -53,15 +57,33 @@ void OverlapCheck::read_stored(Lsn lsn) {
                        skip_range();
                        return read_stored(end_lsn_);
                      }
-                     EVP_DigestUpdate(stored_digest_.get(), data->data(), data->size());
-                     read_stored(lsn + data->size());
+                     read_stored(add_stored(data->view()) ? lsn + data->size() : end_lsn_);
                    }));
+}
+
+bool OverlapCheck::add_stored(std::string_view data) {
+  while (!data.empty()) {
+    const uint64_t offset = compared_lsn_.value % page_bytes_;
+    const uint64_t size = std::min(page_bytes_ - offset, end_lsn_ - compared_lsn_);
+    const std::string_view part = data.substr(0, size - page_.size());
+    page_ += part;
+    data.remove_prefix(part.size());
+    if (page_.size() < size) break;
+    if (size == page_bytes_ && load_unaligned<PageHeader>(page_.data()).page_lsn != compared_lsn_) {
+      return false;
+    }
+    EVP_DigestUpdate(stored_digest_.get(), page_.data(), size);
+    compared_lsn_ += size;
+    page_.clear();
+  }
+  return true;
 }
 
 Status OverlapCheck::consume_received(Bytes& data) {
   if (is_complete()) return {};
   const size_t size = std::min(data.size(), end_lsn_ - received_lsn_);
-  EVP_DigestUpdate(received_digest_.get(), data.data(), size);
+  EVP_DigestUpdate(received_digest_.get(), data.data(),
+                   std::min(size, compared_lsn_ - received_lsn_));
   data.remove_prefix(size);
   received_lsn_ += size;
   if (!is_complete() || finish_digest(stored_digest_) == finish_digest(received_digest_)) return {};

@@ -55,8 +55,7 @@ void WalReceiver::handle_identity(Result<NodeIdentity> identity) {
   if (!identity) return end_session(identity.error());
   if (const Status status = check_identity(*identity); !status) return end_session(status.error());
   metadata_ = std::move(identity->metadata);
-  overlap_ = std::make_unique<OverlapCheck>(stream_, metadata_.segment_bytes,
-                                            [this] { start_download(); });
+  overlap_ = std::make_unique<OverlapCheck>(stream_, metadata_, [this] { start_download(); });
 }
 
 void WalReceiver::start_download() {

@@ -4,6 +4,8 @@
 
 #include <span>
 
+#include "base/codec.h"
+#include "postgres/wal_format.h"
 #include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
@@ -30,8 +32,15 @@ WalSample locate_wal_sample(const Configuration& configuration, const ClusterMet
 
 Lsn find_sample_end(const ClusterMetadata& node, Lsn end_lsn, std::string_view segment) {
   const Lsn segment_lsn = get_segment_start(Lsn{end_lsn.value - 1}, node.segment_bytes);
-  const size_t offset = segment.substr(0, end_lsn - segment_lsn).find_last_not_of('\0');
-  return offset == std::string_view::npos ? end_lsn : segment_lsn + (offset + 1);
+  for (segment = segment.substr(0, end_lsn - segment_lsn); !segment.empty();) {
+    const size_t start = (segment.size() - 1) / node.page_bytes * node.page_bytes;
+    if (segment.size() - start >= sizeof(PageHeader) &&
+        load_unaligned<PageHeader>(segment.data() + start).page_lsn == segment_lsn + start) {
+      return segment_lsn + (segment.find_last_not_of('\0') + 1);
+    }
+    segment = segment.substr(0, start);
+  }
+  return end_lsn;
 }
 
 // Reads backward by page, because a segment can exceed the size limit of a bytea.
@@ -39,11 +48,14 @@ std::string make_sample_end_query(const ClusterMetadata& node, Lsn end_lsn) {
   const WalSample sample = locate_wal_sample({}, node, end_lsn);
   const uint64_t end_offset = sample.offset + sample.size;
   return fmt::format(R"(
-SELECT '{0}'::pg_lsn - coalesce((SELECT {1} - start - length(page)
+SELECT '{0}'::pg_lsn - coalesce((SELECT {1} - start - length(content)
   FROM generate_series(({1} - 1) / {2} * {2}, 0, -{2}) AS start,
-    rtrim(pg_read_binary_file({3}, start, least({2}, {1} - start), true), decode('00', 'hex')) page
-  WHERE length(page) > 0 LIMIT 1), 0))",
-                     format_lsn(end_lsn), end_offset, node.page_bytes, quote_literal(sample.path));
+    pg_read_binary_file({3}, start, least({2}, {1} - start), true) page,
+    rtrim(page, decode('00', 'hex')) content
+  WHERE {4} + start = (SELECT sum(get_byte(page, index) * 256::numeric ^ (index - 8))
+    FROM generate_series(8, least(15, length(page) - 1)) AS index) LIMIT 1), 0))",
+                     format_lsn(end_lsn), end_offset, node.page_bytes, quote_literal(sample.path),
+                     end_lsn.value - end_offset);
 }
 
 std::string make_comparison_query(const WalSample& sample, std::string_view expected_bytes) {

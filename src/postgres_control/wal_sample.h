@@ -21,9 +21,11 @@ struct WalSample {
 WalSample locate_wal_sample(const Configuration& configuration, const ClusterMetadata& node,
                             Lsn end_lsn, Lsn start_lsn = {});
 
-/// The zeros that follow a segment switch are equal in every log, so a sample must end before them.
-/// Both functions give the position after the last nonzero byte of a node's file below `end_lsn`,
-/// or `end_lsn` if it has none. `segment` is that file's content.
+/// A sample must end before the padding of a segment switch: its zeros are equal in every log, and
+/// a standby can have a recycled file's pages in its position.
+/// Both functions give the position after the last nonzero byte of the last page below `end_lsn`
+/// that has its own address, or `end_lsn` if the node's file has none. `segment` is that file's
+/// content.
 Lsn find_sample_end(const ClusterMetadata& node, Lsn end_lsn, std::string_view segment);
 std::string make_sample_end_query(const ClusterMetadata& node, Lsn end_lsn);
 
