@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "io/socket_address.h"
 #include "postgres/naming.h"
 #include "postgres_control/attachment.h"
 #include "postgres_control/commands.h"
@@ -52,14 +53,26 @@ Status release_commits(ClusterClient& client, const Configuration& configuration
   });
 }
 
-Status detach_standby(ClusterClient& client, const Configuration& configuration,
-                      const Member& standby) {
+/// An attach repoints a standby before it gives it a term.
+bool follows_log_host(const ClusterState& cluster, const NodeState& state) {
+  ConnectionParameters source = parse_conninfo(state.primary_conninfo);
+  return std::ranges::any_of(cluster.get_hosts(), [&](const auto& entry) {
+    if (!entry.second.node) return false;
+    const Result<HostAndPort> address = parse_address(entry.second.node->client_address);
+    return address && address->host == source["host"] &&
+           std::to_string(address->port) == source["port"];
+  });
+}
+
+Status detach_standby(ClusterClient& client, const ClusterState& cluster,
+                      const Configuration& configuration, const Member& standby) {
   bool was_attached = false;
   const WalSource source = make_database_source(configuration, configuration.primary);
   RETURN_IF_ERROR(
       client.change_node(configuration, standby, [&](const NodeState& state) -> Result<Statements> {
         Statements statements = plan_slot_removal(state);
-        was_attached = state.is_in_recovery && state.promised_term != Term{};
+        was_attached = state.is_in_recovery &&
+                       (state.promised_term != Term{} || follows_log_host(cluster, state));
         if (!was_attached || has_external_leader(configuration)) return statements;
         ASSIGN_OR_RETURN(const Statements repoint,
                          plan_repoint(configuration, standby.name, source, state));
@@ -80,7 +93,8 @@ Status detach_standby(ClusterClient& client, const Configuration& configuration,
   });
 }
 
-Status detach_nodes(ClusterClient& client, const Configuration& configuration) {
+Status detach_nodes(ClusterClient& client, const ClusterState& cluster,
+                    const Configuration& configuration) {
   std::vector<std::string> failures;
   const auto record_failure = [&](const Status& status) {
     if (!status) failures.push_back(status.error().message);
@@ -91,7 +105,7 @@ Status detach_nodes(ClusterClient& client, const Configuration& configuration) {
     record_failure(client.write_registry({get_witness_member_key(configuration), std::nullopt}));
   }
   for (const Member& standby : configuration.replicas) {
-    record_failure(detach_standby(client, configuration, standby));
+    record_failure(detach_standby(client, cluster, configuration, standby));
   }
   for (const Member& node : list_database_nodes(configuration)) {
     record_failure(replace_synchronized_slot(client, configuration, node, kConfirmedSlotName, ""));
@@ -107,11 +121,28 @@ Status detach_nodes(ClusterClient& client, const Configuration& configuration) {
                     configuration.stream, fmt::join(failures, "; "));
 }
 
-/// The nodes of a deleted stream can belong to a newer one by now.
-bool has_successor(const ClusterState& cluster, const Configuration& deleted) {
+/// Returns each node's address, and its start time, which also identifies it at another address.
+std::set<std::string> list_server_identities(ClusterClient& client,
+                                             const Configuration& configuration) {
+  std::set<std::string> identities;
+  for (const Member& node : list_database_nodes(configuration)) {
+    identities.insert(node.address);
+    const Result<NodeState> state = client.read_state(configuration, node);
+    if (state) identities.insert(std::to_string(state->incarnation.value));
+  }
+  return identities;
+}
+
+/// The nodes of a deleted stream can belong to a newer one by now. A restored backup has the same
+/// system_id, but other nodes.
+bool has_successor(ClusterClient& client, const ClusterState& cluster,
+                   const Configuration& deleted) {
   return std::ranges::any_of(cluster.get_streams(), [&](const auto& entry) {
     const StreamRecord& record = entry.second.record;
-    return !record.is_deleted && record.active.system_id == deleted.system_id;
+    if (record.is_deleted || record.active.system_id != deleted.system_id) return false;
+    const std::set<std::string> identities = list_server_identities(client, deleted);
+    return std::ranges::any_of(list_server_identities(client, record.active),
+                               [&](const auto& identity) { return identities.contains(identity); });
   });
 }
 
@@ -155,8 +186,8 @@ Status delete_stream(ClusterClient& client, const std::string& stream, bool forc
   const StreamRecord record =
       entry == cluster.get_streams().end() ? StreamRecord{} : entry->second.record;
   const bool is_postgres = record.active.database == DatabaseKind::kPostgres;
-  if (is_postgres && record.is_deleted && !has_successor(cluster, record.active)) {
-    return detach_nodes(client, record.active);
+  if (is_postgres && record.is_deleted && !has_successor(client, cluster, record.active)) {
+    return detach_nodes(client, cluster, record.active);
   }
   if (is_postgres && !record.is_deleted && !force) {
     RETURN_IF_ERROR(check_primary(client, record));
@@ -171,7 +202,7 @@ Status delete_stream(ClusterClient& client, const std::string& stream, bool forc
   ASSIGN_OR_RETURN(cluster, client.read_cluster());
   const auto deleted = cluster.get_streams().find(stream);
   if (deleted == cluster.get_streams().end() || !deleted->second.record.is_deleted) return {};
-  return detach_nodes(client, deleted->second.record.active);
+  return detach_nodes(client, cluster, deleted->second.record.active);
 }
 
 }  // namespace walwitness::postgres
