@@ -80,7 +80,9 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
   }
   probe_->handle_tick(now);
   const AdmissionProbe::Finding finding = probe_->get_finding();
-  receiver_->set_stall(finding == AdmissionProbe::Finding::kNone ? PrimaryStall::kNone
+  const bool has_disk_problem = monitor_ && !monitor_->get_disk_problem().empty();
+  const PrimaryStall disk_stall = has_disk_problem ? PrimaryStall::kDisk : PrimaryStall::kNone;
+  receiver_->set_stall(finding == AdmissionProbe::Finding::kNone ? disk_stall
                                                                  : PrimaryStall::kAdmission);
   // A smart shutdown waits for SQL sessions, but not for the receiver, which its commits need.
   if (finding == AdmissionProbe::Finding::kShuttingDown) return monitor_.reset();
@@ -90,14 +92,18 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
     });
   }
   // A throttled receiver reads no keepalives, so the monitor's answers stand in for them.
-  monitor_->handle_tick(now, /*is_urgent=*/receiver_->is_throttled());
+  monitor_->handle_tick(now, /*is_urgent=*/receiver_->is_throttled(),
+                        receiver_->is_throttled() || receiver_->is_withholding());
 }
 
 std::string PrimaryLink::get_unprotected_reason() const {
   if (probe_ && probe_->get_finding() != AdmissionProbe::Finding::kNone) {
     return "the primary is shutting down, or its postmaster hangs";
   }
-  if (monitor_) return monitor_->get_problems();
+  if (monitor_) {
+    const std::string disk_problem = monitor_->get_disk_problem();
+    return disk_problem.empty() ? monitor_->get_problems() : disk_problem;
+  }
   if (receiver_ && receiver_->is_acknowledging()) return std::string(PrimaryMonitor::kNotChecked);
   return fmt::format("the witness does not acknowledge primary {}: {}",
                      cluster_.get_stream().get_configuration().primary.name, last_failure_);

@@ -52,7 +52,9 @@ PrimaryMonitor::PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_
   start_check();
 }
 
-void PrimaryMonitor::handle_tick(TimePoint now, bool is_urgent) {
+void PrimaryMonitor::handle_tick(TimePoint now, bool is_urgent, bool do_commits_wait) {
+  do_commits_wait_ = do_commits_wait;
+  if (do_commits_wait) disk_probe_.clear_failure();
   is_urgent |= term_request_index_ != cluster_.get_term_request_count();
   review_catch_up();
   is_urgent |= synchronous_check_count_ > 0 && synchronous_check_count_ < kRequiredCheckCount;
@@ -70,12 +72,17 @@ void PrimaryMonitor::start_check() {
   term_request_index_ = cluster_.get_term_request_count();
   const uint64_t revision = stream.get_configuration().revision;
   if (std::exchange(checked_revision_, revision) != revision) synchronous_check_count_ = 0;
+  const bool was_connected = connection_ != nullptr;
+  if (was_connected) disk_probe_.record_request(check_time_);
   if (!connection_) connection_ = std::make_unique<PqConnection>(stream.get_loop(), options_);
   connection_->execute(build_retention_commands(), [this](const Result<PqResult>& result) {
     retention_error_ = result ? std::nullopt : std::optional(result.error());
   });
   connection_->execute(get_settings_query(), {witness_name_},
-                       [this](const Result<PqResult>& result) { finish_check(result); });
+                       [this, was_connected](const Result<PqResult>& result) {
+                         if (result || was_connected) disk_probe_.record_answer();
+                         finish_check(result);
+                       });
 }
 
 std::string PrimaryMonitor::build_retention_commands() const {
@@ -126,7 +133,13 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
                                 : fmt::format("on the primary, {}", fmt::join(problems, "; ")));
   track_asynchrony(*settings);
   refresh_failover_slots(settings->server_version_number);
-  if (settings->is_session_outdated) connection_.reset();
+  if (settings->is_session_outdated) {
+    connection_.reset();
+  } else if (!do_commits_wait_ && is_term_current(*settings, configuration)) {
+    disk_probe_.start_probe(*connection_, settings->flush_lsn, check_time_);
+  } else {
+    disk_probe_.clear_failure();
+  }
   on_answered_();
 }
 

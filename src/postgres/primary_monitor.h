@@ -1,6 +1,7 @@
 #pragma once
 
 #include "postgres/cluster_view.h"
+#include "postgres/disk_probe.h"
 #include "postgres/primary_settings.h"
 #include "postgres/term_exchange.h"
 
@@ -19,8 +20,12 @@ class PrimaryMonitor {
   PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_answered);
   ~PrimaryMonitor() { cluster_.set_failover_slots(std::nullopt); }
 
-  /// If `is_urgent`, a check starts without waiting for the interval.
-  void handle_tick(TimePoint now, bool is_urgent);
+  /// If `is_urgent`, a check starts without waiting for the interval. `do_commits_wait` means
+  /// that the witness holds them back.
+  void handle_tick(TimePoint now, bool is_urgent, bool do_commits_wait);
+  std::string get_disk_problem() const {
+    return disk_probe_.get_problem(cluster_.get_stream().get_loop().get_time());
+  }
   /// Returns an empty string if the last check found no problem.
   const std::string& get_problems() const { return problems_; }
 
@@ -37,6 +42,8 @@ class PrimaryMonitor {
   const std::string witness_name_;
   const PqOptions options_;
   Task on_answered_;
+  DiskProbe disk_probe_;
+  bool do_commits_wait_ = true;
   std::unique_ptr<PqConnection> connection_;
   /// Exists while the primary has the module.
   std::unique_ptr<TermExchange> term_exchange_;

@@ -25,6 +25,8 @@ class WalReceiver {
   bool is_acknowledging() const { return writer_ != nullptr; }
   /// Returns true while flow control keeps the primary's messages unread.
   bool is_throttled() const { return writer_ && is_throttled_; }
+  /// Returns true if the witness stores log that it does not acknowledge.
+  bool is_withholding() const { return progress_.flush_lsn < stream_.get_commit_lsn(); }
   /// Shows the stream that the primary is alive. Requires is_acknowledging().
   void record_liveness();
   /// Requires is_acknowledging().
