@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/log_gap.h"
 #include "protocol/position_format.h"
 #include "protocol/protection.h"
 
@@ -421,6 +422,14 @@ void Attempt::start_synchronization() {
   witness_request_ = request;
   set_sources(request, log, primary);
   set_sources(witness_request_, log, witness);
+  if (outcome_.has_log_gap) {
+    report_progress(fmt::format(
+        "{} has removed log above lsn={} that no witness has; commits wait for a replica's resync",
+        primary, format_position(base_.database, outcome_.commit_lsn)));
+    witness_request_.start_lsn = outcome_.end_lsn;
+    witness_request_.should_skip_log = true;
+    deactivate_slots_below_start(witness_request_, log);
+  }
 
   // A witness with its new slots may release log, so it waits while the primary copies from it.
   const bool is_primary_complete = seal_responses_.contains(primary) &&
@@ -460,6 +469,8 @@ void Attempt::start_activation() {
   enter_step(Step::kActivate);
   next_ = build_next_configuration(base_, record_.claimed_term, choice_.primary, choice_.witness,
                                    outcome_.end_lsn);
+  if (choice_.primary.name != base_.primary.name) next_.settings.erase(kLogGapSetting);
+  if (outcome_.has_log_gap) next_.settings[kLogGapSetting] = std::to_string(outcome_.end_lsn.value);
   rules_.amend_configuration(next_, {base_, snapshot_, seal_responses_, outcome_});
   next_.history = plan_history(next_, witness_request_.slots, options_.history_limits,
                                cluster_.supports_pruning(next_));

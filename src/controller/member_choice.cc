@@ -49,14 +49,21 @@ class MemberChooser {
       for (const std::string& name : list_complete_members(base_, responses)) {
         ranges_.at(name).end_lsn = end_lsn_;
       }
+      has_log_gap_ = has_outrun_witnesses(base_, responses);
     }
     Refusals refusals;
+    std::optional<MemberChoice> best;
     for (const Assignment& assignment : request_.assignments) {
       const Result<MemberChoice> choice = choose_with_primary(assignment.primary);
-      if (choice) return choice;
-      refusals.add(choice.error());
+      if (!choice) {
+        refusals.add(choice.error());
+        continue;
+      }
+      // With that primary, commits would wait until a replica has resynced.
+      if (!has_log_gap_ || assignment.primary != base_.primary.name) return choice;
+      best = *choice;
+      break;
     }
-    std::optional<MemberChoice> best;
     const std::vector<std::string> candidates = list_promotion_candidates();
     for (const std::string& primary : candidates) {
       const Result<MemberChoice> choice = choose_with_primary(primary);
@@ -68,10 +75,9 @@ class MemberChooser {
     }
     if (!best) return make_error(refusals.get_error("the stream has no replica to promote"));
     for (const std::string& name : candidates) {
-      if (snapshot_.databases.contains(name) ||
-          rank_candidate(name) >= rank_candidate(best->primary.name)) {
-        continue;
-      }
+      const bool is_preferred = rank_candidate(name) < rank_candidate(best->primary.name) ||
+                                (has_log_gap_ && best->primary.name == base_.primary.name);
+      if (snapshot_.databases.contains(name) || !is_preferred) continue;
       return make_error(ErrorCode::kUnavailable, "{} is preferred, and has not answered yet", name);
     }
     return *best;
@@ -220,6 +226,7 @@ class MemberChooser {
   const StatusSnapshot& snapshot_;
   const ClusterState& cluster_;
   Lsn end_lsn_;
+  bool has_log_gap_ = false;
   std::map<std::string, AvailableLog> ranges_;
 };
 

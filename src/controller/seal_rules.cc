@@ -79,10 +79,34 @@ bool are_witnesses_current(const Configuration& base, const SealResponses& respo
   });
 }
 
+/// Returns kMaxLsn, or a position above which nothing was committed. A node that writes or copies
+/// log without a term can hold more, for example from a base backup, and cannot tell.
+Lsn find_commit_limit(const Configuration& base, const SealResponses& responses) {
+  if (base.database == DatabaseKind::kNative || !are_witnesses_current(base, responses)) {
+    return kMaxLsn;
+  }
+  return std::max(responses.at(find_longest_witness(base, responses)->name).flush_lsn,
+                  base.history.back().start_lsn);
+}
+
 bool have_witnesses_answered(const Configuration& base, const SealResponses& responses) {
   return std::ranges::all_of(list_witnesses(base), [&](const Member& witness) {
     return responses.contains(witness.name);
   });
+}
+
+/// Returns a replica that has not answered, if a member has lost its log. The other member's disk
+/// can be old, and then only the replicas can show that.
+const Member* find_awaited_replica(const Configuration& base, const SealResponses& responses,
+                                   const StatusSnapshot& snapshot, std::vector<Member> members) {
+  members.push_back(base.primary);
+  const bool has_lost_log = std::ranges::any_of(members, [&](const Member& member) {
+    const SealResponse* response = find_response(member, responses);
+    return response && !response->is_log_intact;
+  });
+  const auto replica = std::ranges::find_if(
+      base.replicas, [&](const Member& node) { return !snapshot.find_database(node.name); });
+  return has_lost_log && replica != base.replicas.end() ? &*replica : nullptr;
 }
 
 /// Succeeds if no record can have been committed beyond the members' logs. Each commit is on the
@@ -93,6 +117,8 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
   const bool have_all_answered =
       responses.contains(base.primary.name) && have_witnesses_answered(base, responses);
   const std::vector<Member> witnesses = list_required_witnesses(base, responses, trust_disk);
+  const Member* awaited_replica =
+      have_all_answered ? find_awaited_replica(base, responses, snapshot, witnesses) : nullptr;
   bool has_complete_log = false;
   for (const std::vector<Member>& copy : {std::vector{base.primary}, witnesses}) {
     bool is_intact = true;
@@ -105,7 +131,7 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
       if (response) flush_lsn = std::max(flush_lsn, response->flush_lsn);
     }
     if (!is_intact || flush_lsn < evidence.lsn) continue;
-    if (is_current || have_all_answered || trust_disk) return {};
+    if (is_current || (have_all_answered && !awaited_replica) || trust_disk) return {};
     has_complete_log = true;
   }
   std::string members = "primary " + describe_member(base.primary, responses, snapshot);
@@ -115,9 +141,10 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
   members += ", and " + evidence.description;
   if (has_complete_log) {
     return make_error(ErrorCode::kUnavailable,
-                      "a restarted member cannot show that its disk is current: {}; wait for the "
-                      "other member, or declare the disk current with promote --trust-disk",
-                      members);
+                      "a restarted member cannot show that its disk is current: {}; wait for {}, "
+                      "or declare the disk current with promote --trust-disk",
+                      members,
+                      awaited_replica ? "replica " + awaited_replica->name : "the other member");
   }
   if (!have_all_answered) {
     return make_error(ErrorCode::kUnavailable,
@@ -207,11 +234,19 @@ std::vector<std::string> list_complete_members(const Configuration& base,
   return names;
 }
 
+bool has_outrun_witnesses(const Configuration& base, const SealResponses& responses) {
+  const SealResponse* primary = find_response(base.primary, responses);
+  return primary && primary->start_lsn > find_commit_limit(base, responses);
+}
+
 Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponses& responses,
                                    const StatusSnapshot& snapshot, SealPolicy policy,
                                    const NextPrimary& next_primary) {
   RETURN_IF_ERROR(check_comparisons(base, responses));
-  const CommitEvidence evidence = find_commit_evidence(base, responses, snapshot);
+  CommitEvidence evidence = find_commit_evidence(base, responses, snapshot);
+  // A replica keeps log above the limit only if the primary that wrote it stays.
+  const Lsn replica_lsn = next_primary.name == base.primary.name ? evidence.lsn : Lsn{};
+  evidence.lsn = std::min(evidence.lsn, find_commit_limit(base, responses));
   const Status completeness =
       check_completeness(base, responses, snapshot, evidence, policy.trust_disk);
   if (!policy.allow_data_loss) RETURN_IF_ERROR(completeness);
@@ -226,9 +261,22 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
   const std::string& primary = next_primary.name;
   if (primary.empty()) return outcome;
 
-  if (const std::optional<Member> witness = find_longest_witness(base, responses)) {
+  const SealResponse* kept_primary =
+      primary == base.primary.name ? find_response(base.primary, responses) : nullptr;
+  outcome.has_log_gap = kept_primary && next_primary.writes_without_term &&
+                        kept_primary->start_lsn > outcome.commit_lsn;
+  if (outcome.has_log_gap) {
+    if (!has_current_log(base.primary, responses) && !policy.is_forced()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "primary {} has restarted, and its log starts at lsn={}, above "
+                        "commit_lsn={}; promote a replica, or declare its disk current with "
+                        "promote --trust-disk",
+                        primary, kept_primary->start_lsn, outcome.commit_lsn);
+    }
+  } else if (const std::optional<Member> witness = find_longest_witness(base, responses)) {
     const Lsn witness_lsn = responses.at(witness->name).flush_lsn;
-    if (should_end_at_witness(base, responses, witness_lsn, outcome, next_primary)) {
+    if (witness_lsn >= replica_lsn &&
+        should_end_at_witness(base, responses, witness_lsn, outcome, next_primary)) {
       outcome.end_lsn = std::min(outcome.end_lsn, witness_lsn);
     }
   }

@@ -38,6 +38,8 @@ struct SealOutcome {
   Lsn commit_lsn;
   /// Empty, or why committed log may lie beyond end_lsn. Set only if the policy allows that.
   std::string data_loss;
+  /// The primary stays, and has removed log above commit_lsn. See protocol/log_gap.h.
+  bool has_log_gap = false;
 };
 
 /// Returns true if the member is sealed, and still has all the log that it has acknowledged.
@@ -47,6 +49,10 @@ bool has_current_log(const Member& member, const SealResponses& responses);
 /// the witness with the longest log if all are current.
 std::vector<std::string> list_complete_members(const Configuration& base,
                                                const SealResponses& responses);
+
+/// Returns true if a primary that writes without a term has removed log that no witness has, while
+/// the witnesses hold every commit. A replica can then take over without a resync.
+bool has_outrun_witnesses(const Configuration& base, const SealResponses& responses);
 
 /// The one decision of where the log ends: at the highest flush_lsn of the sealed members, lowered
 /// for `next_primary` where the rest is uncommitted, or where allow_data_loss waives what it cannot

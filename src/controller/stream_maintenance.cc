@@ -1,6 +1,7 @@
 #include "controller/stream_maintenance.h"
 
 #include "base/logging.h"
+#include "protocol/log_gap.h"
 
 namespace walwitness {
 
@@ -39,6 +40,11 @@ void StreamMaintenance::review_report(const StoredStream& stream, const std::str
     Configuration edited = active;
     edited.previous_witnesses.clear();
     start_edit(stream, std::move(edited), "released the previous witnesses");
+  }
+  if (is_log_gap_closed(active, *status)) {
+    Configuration edited = active;
+    edited.settings.erase(kLogGapSetting);
+    start_edit(stream, std::move(edited), "a replica has resynced past the gap in the log");
   }
   if (status->is_primary_connected) maintain_archive(active, *status);
   if (status->has_prepared_removal) cancel_abandoned_removal(stream);

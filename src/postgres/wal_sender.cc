@@ -36,6 +36,7 @@ void WalSender::open_reader() {
   is_opening_ = true;
   is_slot_reader_ = slot_limit_lsn_.has_value();
   is_reading_stale_log_ = cluster_.is_stale_and_sealed();
+  skipped_lsn_ = start_lsn_;
   if (is_reading_stale_log_) {
     return stream_.get_loop().defer(lifetime_.guard(
         [this] { handle_reader(create_stored_log_reader(stream_, unsent_.get_end_lsn())); }));
@@ -45,12 +46,18 @@ void WalSender::open_reader() {
     const Error error = make_broken_slot_error(cluster_.get_name(), *slot);
     return stream_.get_loop().defer(lifetime_.guard([this, error] { fail(error); }));
   }
+  // A base backup can end above the log, which then may not grow until the standby's slot advances.
+  Lsn read_lsn = unsent_.get_end_lsn();
+  if (slot_limit_lsn_ >= start_lsn_ && start_lsn_ > cluster_.get_end_lsn() &&
+      read_lsn == start_lsn_) {
+    read_lsn = skipped_lsn_ = cluster_.get_end_lsn();
+    record_end_lsns_ = {read_lsn};
+  }
   // A standby asks for the start of a segment, which says nothing about the end of its log.
-  stream_.open_reader(
-      {is_slot_reader_ ? replica_ : "", unsent_.get_end_lsn(), /*is_replica_position=*/false},
-      lifetime_.guard([this](Result<std::unique_ptr<StreamReader>> reader) {
-        handle_reader(std::move(reader));
-      }));
+  stream_.open_reader({is_slot_reader_ ? replica_ : "", read_lsn, /*is_replica_position=*/false},
+                      lifetime_.guard([this](Result<std::unique_ptr<StreamReader>> reader) {
+                        handle_reader(std::move(reader));
+                      }));
 }
 
 void WalSender::handle_reader(Result<std::unique_ptr<StreamReader>> reader) {
@@ -112,12 +119,21 @@ void WalSender::send_available_wal() {
     return;
   }
   if (const Status status = check_history(); !status) return fail(status.error());
-  while (connection_.get_queued_bytes() < stream_.get_options().read_bytes && send_next_message()) {
+  while (connection_.get_queued_bytes() < stream_.get_options().read_bytes &&
+         (skipped_lsn_ < start_lsn_ ? skip_client_log() : send_next_message())) {
   }
   report_flush_lsn();
   if (unsent_.get_start_lsn() == timeline_.end_lsn && cluster_.get_end_lsn() > timeline_.end_lsn) {
     std::exchange(handlers_, {}).on_timeline_end(timeline_);
   }
+}
+
+bool WalSender::skip_client_log() {
+  const size_t size = reader_->take_log(start_lsn_ - skipped_lsn_, parts_);
+  parts_.clear();
+  skipped_lsn_ = skipped_lsn_ + size;
+  if (skipped_lsn_ == cluster_.get_end_lsn()) record_end_lsns_ = {skipped_lsn_};
+  return size > 0;
 }
 
 bool WalSender::send_next_message() {
@@ -173,7 +189,7 @@ void WalSender::set_slot_limit(std::optional<Lsn> limit_lsn) {
 
 void WalSender::report_flush_lsn() {
   if (!reader_ || !slot_limit_lsn_) return;
-  const Lsn durable_lsn = std::min(client_flush_lsn_, *slot_limit_lsn_);
+  const Lsn durable_lsn = std::min(get_client_lsn(), *slot_limit_lsn_);
   std::optional<Lsn> flush_lsn;
   while (!record_end_lsns_.empty() && record_end_lsns_.front() <= durable_lsn) {
     flush_lsn = record_end_lsns_.front();

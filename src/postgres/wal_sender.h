@@ -50,7 +50,8 @@ class WalSender {
   void handle_reader(Result<std::unique_ptr<StreamReader>> reader);
   void handle_reader_error(const Error& error);
   Status check_history();
-  /// Returns false if no log was available.
+  /// Both return false if no log was available.
+  bool skip_client_log();
   bool send_next_message();
   Lsn find_record_end() const;
   void report_flush_lsn();
@@ -76,6 +77,8 @@ class WalSender {
   /// Whether slot_limit_lsn_ was set when reader_ was requested.
   bool is_slot_reader_ = false;
   TimePoint open_deadline_;
+  /// The next position of reader_ while that is below start_lsn_, and otherwise start_lsn_.
+  Lsn skipped_lsn_;
   /// Read but not sent.
   LogQueue unsent_;
   /// Ascending record ends that were sent, but that the client has not reported as durable.

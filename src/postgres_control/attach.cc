@@ -135,6 +135,8 @@ Status check_primary_is_free(const ClusterState& cluster, const Configuration& c
 void undo_attachment(ClusterClient& client, const Configuration& configuration,
                      Attachment& attachment) {
   client.report_progress("undoing the changes");
+  // Otherwise the deletion would give the standbys a login that they did not have.
+  attachment.restore_settings();
   const Result<StreamRecord> record = client.read_stream(configuration.stream);
   const bool is_absent = !record && record.error().code == ErrorCode::kNotFound;
   const Status status =
@@ -210,10 +212,15 @@ Status add_standby(ClusterClient& client, const std::string& stream,
   if (options.is_dry_run) return check_failover(client, configuration, {standby});
 
   // A copy of an attached node is repointed as soon as it is a member, so it catches up first.
+  // While commits wait, the primary sends it nothing. Its slot will keep the witness's last
+  // segment.
   ASSIGN_OR_RETURN(const StreamStatus witness, client.get_stream_status(configuration));
-  RETURN_IF_ERROR(client.wait_until(options.timeout, [&] {
-    return check_replay(client, configuration, node, witness.commit_lsn);
-  }));
+  ASSIGN_OR_RETURN(const NodeState state, client.read_state(configuration, node));
+  const Lsn needed_lsn = witness.throttle_reason.empty()
+                             ? witness.commit_lsn
+                             : get_segment_start(witness.commit_lsn, state.metadata.segment_bytes);
+  RETURN_IF_ERROR(client.wait_until(
+      options.timeout, [&] { return check_replay(client, configuration, node, needed_lsn); }));
   RETURN_IF_ERROR(register_node(client, stream, standby));
   RETURN_IF_ERROR(client.wait_for_result<Configuration>([&](auto on_done) {
     client.get_operator().add_replica({stream, node.name}, std::move(on_done));

@@ -37,6 +37,17 @@ std::string find_oldest_slot(const NodeState& state) {
   return oldest_name;
 }
 
+/// The position of a primary slot proves that a witness has the log below it. So a new one copies
+/// `source` only if that is not above such a position, and otherwise gets its first position from
+/// its witness. Before the attachment, no commit rests on a slot.
+std::string plan_slot_creation(const std::string& slot, const std::string& source,
+                               const NodeState& state) {
+  const std::string newest = find_newest_slot(state);
+  const bool is_proven = !newest.empty() && state.slots.at(source) <= state.slots.at(newest);
+  return is_proven || state.promised_term == Term{} ? make_create_slot_statement(slot, source)
+                                                    : make_create_unreserved_slot_statement(slot);
+}
+
 /// Leaves `slots` as the node's only primary slots.
 Statements replace_primary_slots(const std::vector<std::string>& slots, const NodeState& state) {
   Statements statements;
@@ -50,14 +61,15 @@ Statements replace_primary_slots(const std::vector<std::string>& slots, const No
     if (state.free_slot_count == 0 && existing == state.slots.end() &&
         retention != state.slots.end() && retention->second != Lsn{}) {
       // Clients have taken every other slot. The retention slot keeps the WAL meanwhile.
-      statements.push_back(make_create_slot_statement(slot, kRetentionSlotName));
+      statements.push_back(plan_slot_creation(slot, retention->first, state));
       continue;
     }
     // An added witness resumes where its copy of the owner's log ended, some time ago.
     const bool is_added = decode_witness_name(slot).revision > 0;
-    statements.insert(statements.begin(),
-                      make_create_slot_statement(
-                          slot, is_added ? find_oldest_slot(state) : find_newest_slot(state)));
+    statements.insert(
+        statements.begin(),
+        plan_slot_creation(slot, is_added ? find_oldest_slot(state) : find_newest_slot(state),
+                           state));
     if (existing != state.slots.end()) {
       statements.insert(statements.begin(), make_drop_slot_statement(slot));
     }
@@ -178,15 +190,22 @@ Statements plan_handover_end(const NodeState& state) {
 }
 
 // PostgreSQL does not tell which query holds a buffer pin or an old snapshot, so every open
-// transaction is ended.
+// transaction is ended. A client that retried would block the next record, so the marker makes the
+// module refuse reads until the node is promoted or a controller has verified it.
 Statements plan_replay_unblock(const NodeState& state) {
   if (!state.is_in_recovery || !state.is_replay_blocked) return {};
-  return {R"(SELECT pg_wal_replay_resume() WHERE pg_is_in_recovery()
-      AND pg_is_wal_replay_paused();
+  Statements statements;
+  if (!state.is_replay_delayed && !state.has_unverified_log) {
+    statements = plan_log_marker(/*has_unverified_log=*/true);
+  }
+  statements.push_back(fmt::format(R"(SELECT pg_wal_replay_resume() WHERE pg_is_in_recovery()
+      AND pg_is_wal_replay_paused() AND NOT EXISTS ({});
     SELECT pg_terminate_backend(pid) FROM pg_stat_activity
     WHERE pg_is_in_recovery() AND backend_type IN ('client backend', 'walsender')
       AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'virtualxid' AND granted)
-      AND (usename, application_name) <> (session_user, current_setting('application_name')))"};
+      AND (usename, application_name) <> (session_user, current_setting('application_name')))",
+                                   get_insufficient_setting_query()));
+  return statements;
 }
 
 // The settings apply if something restarts the node. The first makes clients that ask for

@@ -139,7 +139,18 @@ TEST(SlotPlanTest, CopiesASlotBeforeDroppingIt) {
   state.slots["walwitness_3"] = Lsn{};
   EXPECT_THAT(plan_primary_slots({Term{3}, 0, {"walwitness_3"}}, state),
               ElementsAre(make_drop_slot_statement("walwitness_3") + "; " +
-                          make_create_slot_statement("walwitness_3")));
+                          make_create_unreserved_slot_statement("walwitness_3")));
+}
+
+TEST(SlotPlanTest, CopiesNoPositionThatAWitnessHasNotReported) {
+  NodeState state = make_primary(kForkLsn);
+  state.slots[std::string(kRetentionSlotName)] = state.slots.at("walwitness_3") + 8;
+  state.free_slot_count = 0;
+  const Statements expected = {make_drop_slot_statement("walwitness_3") + "; " +
+                               make_create_unreserved_slot_statement(kHandoverSlotName)};
+  EXPECT_EQ(plan_handover(state), expected);
+  state.slots["walwitness_3"] = Lsn{};
+  EXPECT_EQ(plan_handover(state), expected);
 }
 
 TEST(SlotPlanTest, NeedsNoFreeSlot) {

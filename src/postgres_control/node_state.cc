@@ -53,7 +53,8 @@ SELECT is_standby,
   current_setting('synchronous_standby_names'),
   (SELECT setting FROM file_values WHERE name = 'synchronous_standby_names'
      ORDER BY seqno DESC LIMIT 1),
-  (SELECT string_agg(slot_name || ' ' || coalesce(restart_lsn, '0/0'), ' ')
+  (SELECT string_agg(slot_name || ' ' ||
+       coalesce(CASE WHEN wal_status <> 'lost' THEN restart_lsn END, '0/0'), ' ')
      FROM pg_replication_slots WHERE starts_with(slot_name, 'walwitness_')),
   (SELECT string_agg(coalesce(reply_time, backend_start)::text, ' ' ORDER BY pid)
      FROM pg_stat_replication
@@ -318,8 +319,8 @@ DatabaseStatus make_database_status(const Configuration& configuration, const st
       !state.is_in_recovery && !list_term_slots(state, configuration.term).empty();
   // Only log that came from a witness is known to be committed.
   Lsn commit_lsn = history.empty() ? Lsn{} : history.back().start_lsn;
-  for (const std::string& slot : list_term_slots(state, configuration.term)) {
-    if (has_applied_term) commit_lsn = std::max(commit_lsn, state.slots.at(slot));
+  if (const std::string slot = find_newest_slot(state); !state.is_in_recovery && !slot.empty()) {
+    commit_lsn = std::max(commit_lsn, state.slots.at(slot));
   }
   // A standby that has missed the last promotion can have log of an unfinished handover.
   if (state.is_in_recovery && !state.has_unverified_log &&

@@ -28,12 +28,15 @@ bool has_restore_command() {
 
 /// The LSN is invalid until the WAL receiver, which starts after the local WAL is replayed, has
 /// received a confirmed end. Any other end can be that of a replaced witness or a deposed primary.
+/// That end must also cover the local WAL, since a base backup can hold unconfirmed commits.
 ReplayTarget sample_target() {
   if (shared_target == nullptr) return {};
   const TimestampTz now = GetCurrentTimestamp();
+  const XLogRecPtr replay_lsn = GetXLogReplayRecPtr(nullptr);
   SpinLockAcquire(&WalRcv->mutex);
   const XLogRecPtr end_lsn = WalRcv->latestWalEnd & ~postgres::kConfirmedEndFlag;
-  const bool is_confirmed = end_lsn != WalRcv->latestWalEnd;
+  const bool is_confirmed =
+      end_lsn != WalRcv->latestWalEnd && end_lsn >= replay_lsn && end_lsn >= WalRcv->flushedUpto;
   // A lower end replaces the sample, because a promotion has dropped the log above it.
   if (is_confirmed && (shared_target->lsn == InvalidXLogRecPtr || end_lsn < shared_target->lsn)) {
     *shared_target = {end_lsn, now};
@@ -96,7 +99,7 @@ void refuse_during_replay() {
   if (settings.has_unverified_log && RecoveryInProgress()) {
     ereport(
         ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
-        errmsg("the standby can hold unconfirmed WAL from a switchover"),
+        errmsg("the standby is being promoted, or can hold unconfirmed WAL from a switchover"),
         errhint("Retry the transaction once a controller has promoted or verified the standby."));
   }
   ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/log_gap.h"
+
 namespace walwitness {
 
 Acknowledger::Acknowledger(StreamContext context, const SlotTracker& slots,
@@ -11,9 +13,9 @@ Acknowledger::Acknowledger(StreamContext context, const SlotTracker& slots,
       retention_(retention),
       tail_(tail),
       on_commit_(std::move(on_commit)),
-      acknowledged_lsn_(context.adapter.is_durable_log_committed()
-                            ? context.metadata.configuration.history.back().start_lsn
-                            : context.get_commit_lsn()),
+      // Such a primary can have waiting commits below the start of the term.
+      acknowledged_lsn_(context.adapter.is_durable_log_committed() ? Lsn{}
+                                                                   : context.get_commit_lsn()),
       skipped_end_lsn_(context.log.get_end_lsn()),
       primary_message_time_(context.shard.loop.get_time()) {}
 
@@ -72,7 +74,8 @@ bool Acknowledger::protects_slot(const Slot& slot) const {
 }
 
 bool Acknowledger::may_acknowledge() const {
-  return !context_.metadata.configuration.require_replica ||
+  const Configuration& configuration = context_.metadata.configuration;
+  return (!configuration.require_replica && !configuration.settings.contains(kLogGapSetting)) ||
          (std::ranges::any_of(context_.metadata.slot_table.slots,
                               [this](const Slot& slot) { return protects_slot(slot); }) &&
           has_active_slot(context_.store.get_durable_slots()));

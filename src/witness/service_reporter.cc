@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/units.h"
+#include "protocol/log_gap.h"
 
 namespace walwitness {
 namespace {
@@ -35,6 +36,10 @@ void ServiceReporter::sample_rates(TimePoint now) {
 
 std::string ServiceReporter::describe_throttle() const {
   if (!acknowledger_.may_acknowledge()) {
+    if (context_.metadata.configuration.settings.contains(kLogGapSetting)) {
+      return "commits wait until a replica has resynced, because the primary has removed log that "
+             "no witness had; rejoin a standby with --base-backup, or add one";
+    }
     if (!context_.metadata.prepared_removals.empty())
       return "commits wait because no replica is usable";
     return has_active_slot(slot_table_.slots)

@@ -86,6 +86,12 @@ void Stream::start_synchronizer(const Synchronize& request, Callback<Synchronize
     metadata_.is_synchronized = false;
     update_role();
   }
+  // A service would count the skipped log as committed, before the registry records the gap.
+  if (is_fencing && request.should_skip_log && log_.get_end_lsn() < request.start_lsn) {
+    stop_activity(make_term_end_error(request.term));
+    metadata_.is_synchronized = metadata_.is_log_complete = false;
+    update_role();
+  }
   synchronizer_ = std::make_unique<Synchronizer>(make_context(), request, service_ != nullptr);
   synchronizer_->add_waiter(request, std::move(reply));
 }

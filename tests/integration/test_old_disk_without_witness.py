@@ -3,12 +3,10 @@
 import contextlib
 import time
 
-import pytest
 import redis
 from lab import EAST_NODE, HOME_NODE, LOG_HOST, WEST_NODE
 
 
-@pytest.mark.xfail(reason="a controller starts a term from the old disk alone", strict=False)
 def test_replicas_keep_commits_that_both_members_have_lost(start_lab):
     lab = start_lab()
     assert lab.create_client(HOME_NODE).set("key", "old")

@@ -2,8 +2,6 @@
 
 from concurrent import futures
 
-import pytest
-
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, wait_until
 
 DROP_INACTIVE_SLOTS = """SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
@@ -12,10 +10,6 @@ COUNT_WAITING_COMMITS = "SELECT count(*) FROM pg_stat_activity WHERE wait_event 
 OBSERVATION_SECONDS = 15
 
 
-@pytest.mark.xfail(
-    reason="the next witness starts at a recreated slot, and acknowledges the log below it",
-    strict=False,
-)
 def test_commit_whose_log_was_removed_is_not_acknowledged(start_postgres):
     lab, workload = start_postgres()
     workload.stop_threads()
@@ -33,6 +27,8 @@ def test_commit_whose_log_was_removed_is_not_acknowledged(start_postgres):
         lab.query(HOME_NODE, "SELECT pg_create_restore_point('padding'), pg_switch_wal()")
         lab.query(HOME_NODE, "CHECKPOINT")
     lab.start_nodes(LOG_HOST, *CONTROLLERS)
+    # A controller stops it if a standby takes over.
+    lab.expected_dead_nodes.add(HOME_NODE)
 
     if futures.wait([commit], OBSERVATION_SECONDS).not_done or commit.exception():
         return

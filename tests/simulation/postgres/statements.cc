@@ -49,7 +49,7 @@ void Session::run_statement() {
   if (has("pg_replication_slot_advance(")) return advance_slot(statement);
   if (has("pg_create_restore_point(")) return write_end_record();
   if (has("TO PROGRAM")) return run_program(statement);
-  if (has("pg_read_binary_file(")) return read_wal_sample(statement);
+  if (has("pg_read_binary_file(") && has("pg_wal/")) return read_wal_sample(statement);
 
   Rows rows;
   if (has("pg_advisory_unlock_all()")) {
