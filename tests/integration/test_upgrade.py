@@ -1,7 +1,7 @@
-"""Upgrades a cluster of the previous release under load, as docs/deployment.md describes.
+"""Upgrades a cluster of an earlier release under load, as docs/deployment.md describes.
 
-The previous release's lab starts every process, so this version also gets that release's flags.
-scripts/build-previous-release.sh builds it.
+That release's lab starts every process, so this version also gets that release's flags.
+scripts/build-previous-release.sh builds the releases.
 """
 
 import json
@@ -31,6 +31,7 @@ from postgres_lab import PostgresLab, PostgresWorkload, retry_sql
 PREVIOUS_RELEASE = Path(
     os.environ.get("WALWITNESS_PREVIOUS_RELEASE", REPOSITORY_DIRECTORY / "build/previous-release")
 ).resolve()
+RELEASE_DIRECTORIES = {"0.1.0": PREVIOUS_RELEASE, "0.2.0": PREVIOUS_RELEASE / "0.2.0"}
 PACKAGE_FILES = ("bin/walwitness", "bin/walkv", "lib/walwitness.so")
 LAGGING_REPLICA = WEST_NODE
 BACKLOG_MEBIBYTES = 4
@@ -47,16 +48,22 @@ def get_program_version(path):
 
 
 @pytest.fixture
-def prefix():
-    """An installation of the previous release that PostgreSQL's user can read."""
-    assert PREVIOUS_RELEASE.is_dir(), "run scripts/build-previous-release.sh first"
+def release():
+    return "0.1.0"
+
+
+@pytest.fixture
+def prefix(release):
+    """An installation of `release` that PostgreSQL's user can read."""
+    release_directory = RELEASE_DIRECTORIES[release]
+    assert release_directory.is_dir(), "run scripts/build-previous-release.sh first"
     with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
         directory = Path(name)
         directory.chmod(0o755)
-        shutil.copytree(PREVIOUS_RELEASE / "lib/walwitness", directory / "lib/walwitness")
+        shutil.copytree(release_directory / "lib/walwitness", directory / "lib/walwitness")
         (directory / "bin").mkdir()
         for file_name in (*PACKAGE_FILES, "bin/walwitness-lab"):
-            shutil.copy(PREVIOUS_RELEASE / file_name, directory / file_name)
+            shutil.copy(release_directory / file_name, directory / file_name)
         yield directory
 
 
@@ -81,7 +88,7 @@ class Upgrade:
     def __init__(self, lab, workload):
         self.lab = lab
         self.workload = workload
-        self.previous_version = get_program_version(PREVIOUS_RELEASE / "bin/walwitness")
+        self.previous_version = get_program_version(lab.program_directory / "walwitness")
         self.current_version = get_program_version(PROGRAM_DIRECTORY / "walwitness")
         assert self.previous_version != self.current_version
 
@@ -142,7 +149,8 @@ class Upgrade:
         self.workload.wait_for_commits()
         arguments = ("status", "--json", f"--etcd={self.lab.etcd_url}")
         arguments += tuple(f"--tls-{name}={path}" for name, path in self.lab.tls_files.items())
-        status = json.loads(run_program(PREVIOUS_RELEASE / "bin/walwitness", *arguments))
+        previous_program = RELEASE_DIRECTORIES[self.previous_version] / "bin/walwitness"
+        status = json.loads(run_program(previous_program, *arguments))
         assert status["streams"][0]["term"] >= entry["term"]
         self.lab.start_nodes(old_primary)
         self.wait_for_cluster()
@@ -200,6 +208,7 @@ class PostgresUpgrade(Upgrade):
         )
 
 
+@pytest.mark.parametrize("release", RELEASE_DIRECTORIES)
 @pytest.mark.parametrize("order", ORDERS)
 def test_upgrade_of_walkv_loses_nothing(start_previous_lab, start_workload, order):
     tls_flags = ["--tls"] if order[0] == "controller" else []
@@ -213,6 +222,7 @@ def test_upgrade_of_walkv_loses_nothing(start_previous_lab, start_workload, orde
     assert lab.count_resyncs(LAGGING_REPLICA) == resync_count
 
 
+@pytest.mark.parametrize("release", RELEASE_DIRECTORIES)
 @pytest.mark.parametrize("order", ORDERS)
 def test_upgrade_of_postgres_loses_nothing(prefix, start_previous_lab, order):
     # With session_preload_libraries, sessions of both versions share one server.
@@ -231,6 +241,30 @@ def test_upgrade_of_postgres_loses_nothing(prefix, start_previous_lab, order):
     finally:
         workload.stop_threads()
     assert lab.count_base_backups() == 0
+
+
+@pytest.mark.parametrize("release", ["0.2.0"])
+def test_upgrade_with_two_witnesses_loses_nothing(start_previous_lab, start_workload):
+    lab = start_previous_lab(Lab, "--witnesses=2", "--log-hosts=3")
+    workload = start_workload(lab, payload_bytes=20_000)
+    KvUpgrade(lab, workload).run_procedure(("witness", "database", "controller"))
+    workload.verify_history()
+
+
+def test_previous_replica_applies_a_transaction_with_client_commands(start_previous_lab):
+    lab = start_previous_lab(Lab)
+    KvUpgrade(lab, workload=None).install_package()
+    with lab.pause_nodes(*CONTROLLERS):
+        lab.stop_nodes(HOME_NODE)
+        lab.start_nodes(HOME_NODE)
+    lab.retry_walwitness("promote", STREAM, "--to", HOME_NODE)
+
+    def commit_transaction():
+        return lab.create_client(HOME_NODE).pipeline().client_setname("a").set("key", 1).execute()
+
+    assert wait_until(commit_transaction, "the primary commits") == [True, True]
+    replica = lab.create_client(WEST_NODE, readonly=True)
+    wait_until(lambda: replica.get("key") == b"1", "the replica applies the transaction")
 
 
 def test_second_witness_is_refused_until_every_node_is_upgraded(start_previous_lab, start_workload):
