@@ -106,6 +106,11 @@ def count_registered_nodes(lab: Lab, member: Node) -> int:
     return int(response.get("count", 0))
 
 
+def wait_until_serving(lab: Lab, member: Node) -> None:
+    """A joining member accepts connections long before it has the data to answer them."""
+    wait_until_ready(lab, member, lambda: count_registered_nodes(lab, member))
+
+
 def replace_member(lab: Lab, member: Node) -> None:
     """Gives a member that lost its data a new identity; Raft forbids it to vote under the old."""
     peers = [peer for peer in lab.select_nodes("etcd") if peer is not member]
@@ -124,4 +129,4 @@ def replace_member(lab: Lab, member: Node) -> None:
 
     wait_until_ready(lab, peers[0], update_membership)
     # The joining member validates its peer list against whichever peer answers first.
-    wait_until_ready(lab, peers[1], lambda: count_registered_nodes(lab, peers[1]))
+    wait_until_serving(lab, peers[1])

@@ -161,6 +161,8 @@ def restart_nodes(lab: Lab, nodes: Sequence[Node]) -> None:
             PostgresDatabase(lab).request_start(node)
         else:
             spawn_node(lab, node, is_joining_etcd)
+        if is_joining_etcd:
+            etcd.wait_until_serving(lab, node)
     start_agents(lab, nodes)
     for node in nodes:
         wait_until_listening(lab, node)
