@@ -30,6 +30,7 @@ AdmissionControl::AdmissionControl(Duration commit_timeout, Lsn start_lsn)
     : commit_timeout_(commit_timeout), applied_lsn_(start_lsn) {}
 
 void AdmissionControl::record_append(TimePoint now, Lsn end_lsn, Duration wait_duration) {
+  if (appends_.empty()) idle_duration_ += now - progress_time_;
   if (appends_.empty() ||
       now - appends_.back().time >= scale_timeout(commit_timeout_, kSampleInterval)) {
     return appends_.push_back({now, end_lsn, wait_duration});
@@ -47,11 +48,12 @@ void AdmissionControl::record_progress(TimePoint now, Lsn applied_lsn) {
   const uint64_t byte_count = applied_lsn - std::exchange(applied_lsn_, applied_lsn);
   const uint64_t previous_bytes = std::exchange(
       counted_bytes_, counted_bytes_ + byte_count / (1 + static_cast<uint64_t>(elapsed / span)));
+  const TimePoint busy_time = now - idle_duration_;
   if (progress_.empty() ||
-      now - progress_.back().time >= scale_timeout(commit_timeout_, kSampleInterval)) {
-    progress_.push_back({now, previous_bytes});
+      busy_time - progress_.back().time >= scale_timeout(commit_timeout_, kSampleInterval)) {
+    progress_.push_back({busy_time, previous_bytes});
   }
-  while (now - progress_.front().time > scale_timeout(commit_timeout_, kBacklogSpan)) {
+  while (busy_time - progress_.front().time > scale_timeout(commit_timeout_, kBacklogSpan)) {
     progress_.pop_front();
   }
 
@@ -75,7 +77,7 @@ bool AdmissionControl::is_congested(TimePoint now) const {
   if (!was_commit_slow_ || appends_.empty()) return false;
   const Duration span =
       scale_timeout(commit_timeout_, is_overloaded(now) ? kOverloadBacklogSpan : kBacklogSpan);
-  return appends_.back().end_lsn - applied_lsn_ > count_applied_bytes(now - span);
+  return appends_.back().end_lsn - applied_lsn_ > count_applied_bytes(now - idle_duration_ - span);
 }
 
 /// A record that was appended in the period keeps it open, however long it takes to commit.

@@ -35,6 +35,7 @@ class AdmissionControl {
     Duration min_wait_duration;
   };
   struct ProgressSample {
+    /// Less idle_duration_, because time without a backlog says nothing about the capacity.
     TimePoint time;
     /// The value of counted_bytes_ before `time`.
     uint64_t previous_bytes = 0;
@@ -46,6 +47,7 @@ class AdmissionControl {
   const Duration commit_timeout_;
   Lsn applied_lsn_;
   TimePoint progress_time_;
+  Duration idle_duration_{};
   uint64_t counted_bytes_ = 0;
   /// The records that are not applied yet.
   std::deque<AppendSample> appends_;

@@ -80,6 +80,19 @@ TEST_F(NodeOverloadTest, RefusesTheExcessAndRecoversAtOnce) {
   wait_for_convergence();
 }
 
+TEST_F(NodeOverloadTest, OverloadEndsUnderPeriodicBursts) {
+  fabric_.options.socket_buffer_bytes = 25'000;
+  fabric_.set_latency(first_.machine, witness_, {50ms, 50ms});
+  ASSERT_GT(offer_writes(2500, 10s).refused_count, 0);
+  for (int index = 0; index < 10; ++index) {
+    world_.run_for(900ms);
+    const size_t refused_count = offer_writes(10'000, 2ms).refused_count;
+    if (index > 0) {
+      EXPECT_EQ(refused_count, 0) << "burst " << index;
+    }
+  }
+}
+
 TEST_F(NodeOverloadTest, BacklogFollowsAVeryLowCapacity) {
   fabric_.options.socket_buffer_bytes = 1000;
   fabric_.set_latency(first_.machine, witness_, {50ms, 50ms});

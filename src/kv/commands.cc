@@ -1,13 +1,12 @@
 #include "kv/commands.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 #include <array>
 #include <cctype>
 #include <span>
 
 #include "base/check.h"
+#include "kv/pattern.h"
 
 namespace walwitness::kv {
 namespace {
@@ -21,13 +20,6 @@ std::span<const std::string_view> get_operands(const Arguments& arguments) {
 void add_value(const KeyStore& store, std::string_view key, Reply& reply) {
   const std::optional<std::string_view> value = store.find_value(key);
   value ? reply.add_string(*value) : reply.add_null();
-}
-
-/// fnmatch ends its arguments at a NUL byte, so NUL is compared as byte 1.
-bool matches_pattern(std::string pattern, std::string key) {
-  std::ranges::replace(pattern, '\0', '\1');
-  std::ranges::replace(key, '\0', '\1');
-  return fnmatch(pattern.c_str(), key.c_str(), 0) == 0;
 }
 
 void execute_ping(KeyStore&, const Arguments& arguments, Reply& reply) {
@@ -60,7 +52,7 @@ void execute_dbsize(KeyStore& store, const Arguments&, Reply& reply) {
 void execute_scan(KeyStore& store, const Arguments& arguments, Reply& reply) {
   const int64_t cursor = parse_integer(arguments[1]).value_or(-1);
   int64_t min_key_count = 10;
-  std::optional<std::string> pattern;
+  std::optional<std::string_view> pattern;
   bool is_valid = cursor >= 0 && arguments.size() % 2 == 0;
   for (size_t index = 2; is_valid && index < arguments.size(); index += 2) {
     if (is_keyword(arguments[index], "match")) {
@@ -76,9 +68,8 @@ void execute_scan(KeyStore& store, const Arguments& arguments, Reply& reply) {
   }
   std::vector<std::string_view> keys;
   const size_t next_cursor = store.scan_keys(cursor, min_key_count, keys);
-  std::erase_if(keys, [&](std::string_view key) {
-    return pattern && !matches_pattern(*pattern, std::string(key));
-  });
+  std::erase_if(keys,
+                [&](std::string_view key) { return pattern && !matches_pattern(*pattern, key); });
   reply.add_array(2).add_string(std::to_string(next_cursor)).add_array(keys.size());
   for (const std::string_view key : keys) reply.add_string(key);
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "kv/commands.h"
+#include "kv/pattern.h"
 
 namespace walwitness::kv {
 namespace {
@@ -42,6 +43,51 @@ TEST(RequestParserTest, RejectsMalformedAndOversizedRequests) {
   EXPECT_EQ(execute_requests(store, "*1048577\r\n"), "limit_exceeded");
   EXPECT_EQ(execute_requests(store, "*1\r\n$134217728\r\n"), "limit_exceeded");
   EXPECT_EQ(execute_requests(store, std::string(kMaxLineBytes + 1, 'a')), "limit_exceeded");
+}
+
+TEST(RequestParserTest, UnquotesInlineArguments) {
+  KeyStore store(4);
+  const auto echo_argument = [&](const std::string& text) {
+    const std::string reply = execute_requests(store, "ECHO " + text + "\r\n");
+    const size_t index = reply.find('\n') + 1;
+    return reply.starts_with('$') ? reply.substr(index, reply.size() - index - 2) : reply;
+  };
+  EXPECT_EQ(echo_argument(R"("New York" )"), "New York");
+  EXPECT_EQ(echo_argument(R"("")"), "");
+  EXPECT_EQ(echo_argument(R"("\x41\x4\n\"\\")"), "Ax4\n\"\\");
+  EXPECT_EQ(echo_argument(R"('it\'s \n')"), R"(it's \n)");
+  EXPECT_EQ(echo_argument(R"(a\n"b c")"), R"(a\nb c)");
+  for (const char* text : {R"("a)", R"("a"b)", R"('a)", R"("a\")", R"("a\)"})
+    EXPECT_EQ(echo_argument(text), "protocol_error") << text;
+}
+
+TEST(PatternTest, MatchesAsRedisDoes) {
+  using namespace std::string_view_literals;
+  using Cases = std::initializer_list<std::pair<std::string_view, std::string_view>>;
+  for (const auto& [pattern, key] : Cases{{"*", ""},
+                                          {"a*b?", "abbbc"},
+                                          {"*a*a", "bababa"},
+                                          {"[!a]", "!"},
+                                          {"[!a]", "a"},
+                                          {"[^a]", "b"},
+                                          {"[c-a]", "b"},
+                                          {"\\*", "*"},
+                                          {"[\\]]", "]"},
+                                          {"[ab", "b"},
+                                          {"a\\", "a\\"},
+                                          {"a\0"sv, "a\0"sv}}) {
+    EXPECT_TRUE(matches_pattern(pattern, key)) << pattern;
+  }
+  for (const auto& [pattern, key] : Cases{{"", "a"},
+                                          {"?", ""},
+                                          {"a*b", "abc"},
+                                          {"[!a]", "b"},
+                                          {"[^a]", "a"},
+                                          {"\\*", "a"},
+                                          {"[]", "]"},
+                                          {"a\0"sv, "a\1"}}) {
+    EXPECT_FALSE(matches_pattern(pattern, key)) << pattern;
+  }
 }
 
 TEST(CommandsTest, IncrementsOnlyCanonicalIntegersWithoutOverflow) {

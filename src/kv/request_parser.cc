@@ -1,8 +1,6 @@
 #include "kv/request_parser.h"
 
 #include <charconv>
-#include <iterator>
-#include <sstream>
 
 #include "base/check.h"
 #include "kv/fields.h"
@@ -23,6 +21,44 @@ Result<size_t> parse_size_line(std::string_view line, char prefix, size_t limit)
                       prefix, *size, kMaxArgumentCount, kMaxRequestBytes);
   }
   return *size;
+}
+
+constexpr std::string_view kWhiteSpace = " \t\r\v\f";
+
+/// Consumes the text after a backslash between double quotes, and returns the byte that it encodes.
+char take_escape(std::string_view& line) {
+  if (unsigned char code = 0;
+      line.size() >= 3 && line.front() == 'x' &&
+      std::from_chars(&line[1], &line[1] + 2, code, 16).ptr == &line[1] + 2) {
+    line.remove_prefix(3);
+    return static_cast<char>(code);
+  }
+  const char letter = line.front();
+  line.remove_prefix(1);
+  const size_t index = std::string_view("nrtba").find(letter);
+  return index == std::string_view::npos ? letter : "\n\r\t\b\a"[index];
+}
+
+/// Consumes one argument of an inline command, with Redis's rules for quotes.
+Result<std::string> take_inline_argument(std::string_view& line) {
+  const size_t size = std::min(line.find_first_of(" \t\r\"'"), line.size());
+  std::string argument(line.substr(0, size));
+  line.remove_prefix(size);
+  if (!line.starts_with('"') && !line.starts_with('\'')) return argument;
+  const char quote = line.front();
+  line.remove_prefix(1);
+  while (!line.empty()) {
+    const char character = line.front();
+    line.remove_prefix(1);
+    if (character == quote) {
+      if (line.empty() || kWhiteSpace.find(line.front()) != std::string_view::npos) return argument;
+      break;
+    }
+    const bool is_escape =
+        character == '\\' && !line.empty() && (quote == '"' || line.front() == quote);
+    argument += is_escape ? take_escape(line) : character;
+  }
+  return make_error(ErrorCode::kProtocolError, "unbalanced quotes in an inline command");
 }
 
 }  // namespace
@@ -68,8 +104,12 @@ Status RequestParser::parse_line(std::string_view line) {
     ASSIGN_OR_RETURN(remaining_argument_count_, parse_size_line(line, '*', kMaxArgumentCount));
     begin_request(remaining_argument_count_);
   } else {
-    std::istringstream stream{std::string(line)};
-    const std::vector<std::string> words(std::istream_iterator<std::string>{stream}, {});
+    std::vector<std::string> words;
+    for (size_t index = 0;
+         (index = line.find_first_not_of(kWhiteSpace)) != std::string_view::npos;) {
+      line.remove_prefix(index);
+      ASSIGN_OR_RETURN(words.emplace_back(), take_inline_argument(line));
+    }
     begin_request(words.size());
     for (const std::string& word : words) append_field(request_, word);
   }

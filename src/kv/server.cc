@@ -93,11 +93,12 @@ void Server::clear_state() {
 void Server::handle_role_change(NodeRole role) {
   if (has_failed_) return;
   role_ = role;
-  wake_sessions();
+  for (const auto& [session_id, session] : sessions_) session->schedule_processing();
+  handle_space_available();
 }
 
 void Server::handle_space_available() {
-  if (std::exchange(is_space_awaited_, false)) wake_sessions();
+  if (!waiting_session_ids_.empty()) loop_.defer(lifetime_.guard([this] { grant_write_turns(); }));
 }
 
 void Server::handle_failure(const Error& error) {
@@ -105,8 +106,12 @@ void Server::handle_failure(const Error& error) {
   if (!std::exchange(has_failed_, true)) on_failed_(error);
 }
 
-void Server::wake_sessions() {
-  for (const auto& [session_id, session] : sessions_) session->schedule_processing();
+void Server::grant_write_turns() {
+  while (!waiting_session_ids_.empty() && !node_->is_full()) {
+    Session* session = find_session(waiting_session_ids_.front());
+    waiting_session_ids_.pop_front();
+    if (session != nullptr) session->take_write_turn();
+  }
 }
 
 }  // namespace walwitness::kv

@@ -69,7 +69,7 @@ class Server final : private StateMachine {
   void accept_connection(std::unique_ptr<Connection> connection);
   Session* find_session(uint64_t session_id) const;
   void fail_writes_above(Lsn end_lsn, std::string_view message);
-  void wake_sessions();
+  void grant_write_turns();
   void remove_session(uint64_t session_id);
   /// May destroy any session.
   void record_memory_usage(uint64_t session_id, size_t byte_count);
@@ -80,14 +80,16 @@ class Server final : private StateMachine {
   KeyStore store_;
   NodeRole role_ = NodeRole::kLoading;
   bool has_failed_ = false;
-  /// True if a session waits for DatabaseNode::is_full to become false.
-  bool is_space_awaited_ = false;
+  /// The sessions that wait for DatabaseNode::is_full to become false. They append one write each,
+  /// in turn.
+  std::deque<uint64_t> waiting_session_ids_;
   std::deque<AppendedWrite> appended_writes_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   ClientMemory client_memory_{options_.client_memory_bytes};
   uint64_t last_session_id_ = 0;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<DatabaseNode> node_;
+  Lifetime lifetime_;
 };
 
 }  // namespace walwitness::kv

@@ -33,10 +33,16 @@ Session::Session(Server& server, uint64_t session_id, std::unique_ptr<Connection
     : server_(server),
       session_id_(session_id),
       connection_(std::move(connection)),
-      deadline_timer_(server.loop_.create_timer([this] { handle_deadline(); })) {
+      deadline_timer_(server.loop_.create_timer([this] { handle_deadline(); })),
+      output_timer_(server.loop_.create_timer([this] {
+        announce_close(
+            {ErrorCode::kLimitExceeded,
+             "the unread replies exceed half of --client-memory, and the client reads none"});
+        server_.remove_session(session_id_);
+      })) {
   connection_->set_handlers(
       {.on_data = [this](const Bytes& data) { receive_data(data); },
-       .on_sent = [this] { process_requests(); },
+       .on_sent = [this] { handle_sent_output(); },
        .on_closed = [this](const Error&) { server_.remove_session(session_id_); }});
   schedule_processing();
   authorization_timer_ = server.loop_.create_timer([this] {
@@ -54,19 +60,32 @@ void Session::schedule_processing() {
   }));
 }
 
+void Session::take_write_turn() {
+  is_awaiting_turn_ = false;
+  has_write_turn_ = true;
+  process_requests();
+}
+
 /// May destroy the session.
 void Session::process_requests() {
+  if (was_output_full_) resume_time_ = server_.loop_.get_time();
   while (!requests_.empty() && !is_output_full() && held_output_bytes_ < kMaxHeldOutputBytes &&
          try_start_request(requests_.front())) {
     request_bytes_ -= requests_.front().held_bytes;
     requests_.pop_front();
     ++first_request_index_;
   }
-  connection_->set_reading_paused(is_closing_ || requests_.size() > kMaxWaitingRequestCount ||
-                                  request_bytes_ > kMaxWaitingRequestBytes);
+  has_write_turn_ = false;
+  was_output_full_ = is_output_full();
+  const bool is_input_full =
+      requests_.size() > kMaxWaitingRequestCount || request_bytes_ > kMaxWaitingRequestBytes;
+  connection_->set_reading_paused(is_closing_ || is_input_full);
+  if (is_input_full && was_output_full_ && !output_timer_->is_started()) {
+    output_timer_->start(server_.options_.commit_timeout);
+  }
   if (!pending_writes_.empty() || !requests_.empty()) {
-    const TimePoint deadline =
-        pending_writes_.empty() ? requests_.front().deadline : pending_writes_.front().deadline;
+    const TimePoint deadline = pending_writes_.empty() ? get_deadline(requests_.front())
+                                                       : pending_writes_.front().deadline;
     if (!deadline_timer_->is_started() && !is_output_full()) {
       deadline_timer_->start(deadline - server_.loop_.get_time());
     }
@@ -74,6 +93,10 @@ void Session::process_requests() {
     return server_.remove_session(session_id_);
   }
   server_.record_memory_usage(session_id_, count_held_bytes());
+}
+
+TimePoint Session::get_deadline(const Request& request) const {
+  return std::max(request.arrival_time, resume_time_) + server_.options_.commit_timeout;
 }
 
 size_t Session::count_held_bytes() const {
@@ -116,21 +139,24 @@ bool Session::try_start_request(Request& request) {
 bool Session::try_append_write(Request& request) {
   if (server_.role_ == NodeRole::kSealed) return try_expire_request(request, kNotPrimaryError);
   if (pending_writes_.size() >= kMaxPendingWriteCount) return false;
-  if (server_.role_ == NodeRole::kPrimary && server_.node_->is_full()) {
-    server_.is_space_awaited_ = true;
+  const bool has_turn =
+      std::exchange(has_write_turn_, false) || server_.waiting_session_ids_.empty();
+  if (server_.role_ == NodeRole::kPrimary && (!has_turn || server_.node_->is_full())) {
+    if (!std::exchange(is_awaiting_turn_, true))
+      server_.waiting_session_ids_.push_back(session_id_);
     return try_expire_request(request, "TIMEOUT earlier writes are not committing");
   }
-  const TimePoint arrival_time = request.deadline - server_.options_.commit_timeout;
+  const TimePoint deadline = get_deadline(request);
+  const TimePoint start_time = deadline - server_.options_.commit_timeout;
   const Result<Lsn> end_lsn =
-      server_.node_->append(request.commands, server_.loop_.get_time() - arrival_time);
+      server_.node_->append(request.commands, server_.loop_.get_time() - start_time);
   if (!end_lsn) {
     send_reply(Reply().add_error(format_append_error(end_lsn.error())));
     return true;
   }
   server_.appended_writes_.push_back(
       {*end_lsn, session_id_, first_write_index_ + pending_writes_.size()});
-  pending_writes_.push_back(
-      {request.deadline, request.command_count, request.reply.get_protocol()});
+  pending_writes_.push_back({deadline, request.command_count, request.reply.get_protocol()});
   return true;
 }
 
@@ -148,12 +174,15 @@ bool Session::try_execute_read(Request& request) {
     return try_expire_request(request,
                               "TIMEOUT the witness did not confirm that this node is the primary");
   }
+  // After a timeout of the writes before it, the rest of the pipeline times out with them.
+  if (const TimePoint now = server_.loop_.get_time(); now < get_deadline(request))
+    resume_time_ = now;
   execute_request(request);
   return true;
 }
 
 bool Session::try_expire_request(const Request& request, std::string_view message) {
-  if (server_.loop_.get_time() < request.deadline) return false;
+  if (server_.loop_.get_time() < get_deadline(request)) return false;
   send_reply(Reply().add_error(message));
   return true;
 }
@@ -206,6 +235,11 @@ void Session::complete_write(uint64_t write_index, const Reply& reply) {
     pending_writes_.pop_front();
   }
   schedule_processing();
+}
+
+void Session::handle_sent_output() {
+  output_timer_->cancel();
+  process_requests();
 }
 
 void Session::handle_deadline() {

@@ -19,6 +19,8 @@ class Session {
   void complete_write(uint64_t write_index, const Reply& reply);
   /// Continues with the waiting requests later in this loop iteration.
   void schedule_processing();
+  /// Continues at once, ahead of the sessions that wait for space. May destroy the session.
+  void take_write_turn();
   /// Precedes the destruction of a session whose client has not closed it.
   void announce_close(const Error& error);
 
@@ -34,7 +36,7 @@ class Session {
     std::optional<size_t> command_count;
     /// The value of READONLY when the request arrived.
     bool allows_stale_read = false;
-    TimePoint deadline;
+    TimePoint arrival_time;
     /// Its part of request_bytes_.
     size_t held_bytes = 0;
   };
@@ -50,6 +52,7 @@ class Session {
   void receive_data(const Bytes& data);
   Status authorize_client();
   void receive_command(std::string command);
+  void refuse_command(Reply error);
   bool receive_session_command();
   Reply negotiate_protocol();
   void receive_exec();
@@ -58,6 +61,8 @@ class Session {
   Reply describe_replication() const;
 
   void process_requests();
+  /// Time that a request spends behind its own connection's reads and replies does not count.
+  TimePoint get_deadline(const Request& request) const;
   size_t count_held_bytes() const;
   /// Returns true if the client must read before a further request starts.
   bool is_output_full() const;
@@ -71,12 +76,15 @@ class Session {
   void confirm_term();
 
   void send_reply(const Reply& reply);
+  void handle_sent_output();
   void handle_deadline();
 
   Server& server_;
   uint64_t session_id_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Timer> deadline_timer_;
+  /// Runs while neither side of the connection can send, because neither reads.
+  std::unique_ptr<Timer> output_timer_;
   std::unique_ptr<Timer> authorization_timer_;
   RequestParser parser_;
   Arguments arguments_;
@@ -91,6 +99,12 @@ class Session {
   bool is_authorized_ = false;
   bool is_closing_ = false;
   bool is_processing_scheduled_ = false;
+  bool was_output_full_ = false;
+  /// True while the session is in Server::waiting_session_ids_.
+  bool is_awaiting_turn_ = false;
+  bool has_write_turn_ = false;
+  /// When the requests last ceased to wait for one of the connection's own reads or replies.
+  TimePoint resume_time_;
 
   std::deque<Request> requests_;
   size_t request_bytes_ = 0;

@@ -46,24 +46,42 @@ void Session::receive_command(std::string command) {
     found = make_error(ErrorCode::kLimitExceeded, "ERR the transaction exceeds {} bytes",
                        kMaxRequestBytes);
   }
-  if (!found) {
-    is_transaction_aborted_ = transaction_.has_value();
-    return enqueue_reply(Reply().add_error(found.error().message));
-  }
+  if (!found) return refuse_command(Reply().add_error(found.error().message));
   if (!transaction_)
     return enqueue_request({(*found)->access, std::move(command), Reply(protocol_)});
+  // A replica of release 0.1.0 exits at a logged CLIENT. SELECT 0 has its reply and no effect
+  // either.
+  if ((*found)->name == "client") {
+    Reply reply;
+    (*found)->execute(server_.store_, arguments_, reply);
+    if (reply.get_text().starts_with('-')) return refuse_command(std::move(reply));
+    std::string_view line = "SELECT 0\n";
+    command = **RequestParser().parse_next(line);
+  }
   transaction_->access = std::max(transaction_->access, (*found)->access);
   transaction_->commands += command;
   ++*transaction_->command_count;
   enqueue_reply(Reply().add_status("QUEUED"));
 }
 
+void Session::refuse_command(Reply error) {
+  is_transaction_aborted_ = transaction_.has_value();
+  enqueue_reply(std::move(error));
+}
+
 /// Handles the commands that concern the connection or the node. Returns false for any other.
 bool Session::receive_session_command() {
   const std::string_view name = arguments_[0];
   Reply reply;
+  const bool has_operands = arguments_.size() > 1;
   if (is_keyword(name, "exec") && transaction_) {
+    is_transaction_aborted_ |= has_operands;
     receive_exec();
+    return true;
+  }
+  if (has_operands && (is_keyword(name, "multi") || is_keyword(name, "discard"))) {
+    refuse_command(
+        reply.add_error(fmt::format("ERR wrong number of arguments for '{}' command", name)));
     return true;
   }
   if (is_keyword(name, "multi")) {
@@ -132,7 +150,7 @@ void Session::receive_exec() {
 
 void Session::enqueue_request(Request request) {
   request.allows_stale_read = allows_stale_read_;
-  request.deadline = server_.loop_.get_time() + server_.options_.commit_timeout;
+  request.arrival_time = server_.loop_.get_time();
   request.held_bytes = sizeof request + request.commands.size() + request.reply.get_text().size();
   request_bytes_ += request.held_bytes;
   requests_.push_back(std::move(request));

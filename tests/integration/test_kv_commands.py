@@ -203,6 +203,18 @@ def test_client_library_can_name_its_connection(lab, primary):
         assert [reply.split()[0] for reply in replies] == [b"+OK", b"+OK", b"-ERR"]
 
 
+def test_inline_arguments_can_be_quoted(lab, primary):
+    assert exchange_commands(lab, HOME_NODE, "MSET city \"New York\" state 'NY'") == b"+OK\r\n"
+    assert primary.mget("city", "state") == [b"New York", b"NY"]
+
+
+@pytest.mark.parametrize("commands", [("EXEC x",), ("DISCARD x", "EXEC"), ("CLIENT x", "EXEC")])
+def test_malformed_command_aborts_a_transaction(lab, primary, commands):
+    replies = exchange_commands(lab, HOME_NODE, "MULTI", "SET key 1", *commands).splitlines()
+    assert replies[-1].startswith(b"-EXECABORT")
+    assert primary.get("key") is None
+
+
 def test_handshake_of_redis_py_8(lab, primary):
     """That client ignores an error reply to MAINT_NOTIFICATIONS."""
     commands = ["HELLO 3", "CLIENT MAINT_NOTIFICATIONS ON moving-endpoint-type internal-ip"]
