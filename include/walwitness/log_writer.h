@@ -41,8 +41,9 @@ class LogWriter {
   struct Handlers {
     /// Records that end at or below `commit_lsn` are durable locally and on a counted witness.
     std::function<void(Lsn commit_lsn)> on_commit;
-    /// A witness has promised a higher term, or every counted one refuses this term for good or
-    /// has a log that contradicts its acknowledgements (kDataLoss). Nothing more commits.
+    /// A witness has promised a higher term, or every counted one refuses this term for good, has
+    /// no space for a record (kNoSpace) or has a log that contradicts its acknowledgements
+    /// (kDataLoss). Nothing more commits.
     std::function<void(Error error)> on_fenced;
     /// Optional. The owner reported the replicas' positions.
     std::function<void(const std::vector<Slot>& slots)> on_slots;

@@ -53,6 +53,11 @@ TEST_F(NodeBlockTest, WritesNoBlockWhileAReplicaCannotApplyIt) {
   supports_blocks = true;
   world_.run_for(2s);
   EXPECT_TRUE(commit_burst());
+
+  // The replica is downgraded.
+  supports_blocks = false;
+  world_.run_for(2s);
+  EXPECT_FALSE(commit_burst());
   wait_for_convergence();
 }
 

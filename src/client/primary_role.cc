@@ -9,7 +9,7 @@ PrimaryRole::PrimaryRole(NodeContext context, std::unique_ptr<SystemLoop> backgr
                          Handlers handlers)
     : context_(context),
       handlers_(std::move(handlers)),
-      block_support_(context.loop, context.options.name, [this] { update_block_support(); }) {
+      peers_(context.loop, context.options.name, [this] { update_block_support(); }) {
   if (!background_loop) return;
   busy_reporter_.emplace(context.loop, std::move(background_loop), context.options.busy_timeout);
 }
@@ -27,12 +27,12 @@ void PrimaryRole::reconcile(const std::string& resync_reason) {
     start_writer(resync_reason);
   }
   update_busy_reporter();
-  if (membership.configuration) block_support_.set_configuration(*membership.configuration);
+  if (membership.configuration) peers_.set_configuration(*membership.configuration);
   update_block_support();
 }
 
 void PrimaryRole::update_block_support() {
-  if (writer_) writer_->allow_blocks(block_support_.is_supported());
+  if (writer_) writer_->allow_blocks(peers_.supports_blocks());
 }
 
 void PrimaryRole::start_writer(const std::string& resync_reason) {

@@ -3,9 +3,9 @@
 #include <deque>
 
 #include "client/admission_control.h"
-#include "client/block_support_check.h"
 #include "client/busy_reporter.h"
 #include "client/membership.h"
+#include "client/peer_monitor.h"
 
 namespace walwitness {
 
@@ -30,6 +30,7 @@ class PrimaryRole {
   bool is_replaying() const;
   /// Returns the end of this incarnation's own records that were not abandoned.
   Lsn get_appended_lsn() const { return appended_lsn_; }
+  const PeerMonitor& get_peers() const { return peers_; }
 
   /// Starts or stops the writer, as the membership requires. See ReplicaRole::get_resync_reason.
   void reconcile(const std::string& resync_reason);
@@ -59,7 +60,7 @@ class PrimaryRole {
   const NodeContext context_;
   const Handlers handlers_;
   std::optional<BusyReporter> busy_reporter_;
-  BlockSupportCheck block_support_;
+  PeerMonitor peers_;
   std::unique_ptr<LogWriter> writer_;
   std::unique_ptr<AdmissionControl> admission_;
   /// The last term that had a writer. A second writer could reuse the first one's positions.

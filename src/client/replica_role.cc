@@ -91,13 +91,14 @@ void ReplicaRole::start_receiver() {
                     LogReceiver::Handlers{
                         .on_connected = on_connected,
                         .on_slots = handlers_.on_slots,
-                        .on_stopped = std::bind_front(&ReplicaRole::handle_receiver_stop, this)});
+                        .on_stopped = std::bind_front(&ReplicaRole::handle_receiver_stop, this)},
+                    context_.log.get_max_record_bytes());
 }
 
 void ReplicaRole::handle_receiver_stop(const Error& error) {
   receiver_.reset();
   if (error.code == ErrorCode::kResyncRequired || error.code == ErrorCode::kHistoryDiverged) {
-    witness_refusal_ = fmt::format("the witness answered {}", error);
+    witness_refusal_ = fmt::format("its session with the witness ended with {}", error);
   } else {
     log_info("node {}: the witness refuses term={}: {}", context_.options.name,
              context_.membership.configuration->term, error);

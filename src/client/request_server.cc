@@ -59,7 +59,7 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
       .term = log_.get_active_term(),
       .revision = membership_.configuration ? membership_.configuration->revision : 0,
       .promised_term = metadata.promised_term,
-      .is_serving_primary = writer != nullptr,
+      .is_serving_primary = roles_.get_primary().is_serving(),
       .witness_silence = writer ? writer->get_witness_silence() : Duration{},
       .unusable_reason = roles_.get_unusable_reason() + roles_.get_replica().describe_resync(),
       .start_lsn = positions.start_lsn,
@@ -69,7 +69,9 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
       .replay_lsn = state_.get_applier().get_applied_lsn(),
       .supports_mirrors = true,
       .supports_blocks = true,
-      .is_replaying = roles_.get_primary().is_replaying()});
+      .is_replaying = roles_.get_primary().is_replaying(),
+      .max_record_bytes = log_.get_max_record_bytes(),
+      .has_complete_state = roles_.is_resync_optional()});
   return {};
 }
 

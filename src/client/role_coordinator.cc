@@ -40,6 +40,12 @@ std::string RoleCoordinator::get_unusable_reason() const {
   return context_.state.get_log_damage();
 }
 
+bool RoleCoordinator::is_resync_optional() const {
+  return !replica_.get_resync_reason().empty() && !membership_.is_stopped() &&
+         !membership_.is_configured_primary() && context_.state.get_invalid_reason().empty() &&
+         context_.state.get_log_damage().empty();
+}
+
 Status RoleCoordinator::accept_configuration(const Configuration& configuration, Term term) {
   RETURN_IF_ERROR(membership_.check_stream(configuration.stream));
   RETURN_IF_ERROR(validate_configuration(configuration));

@@ -22,6 +22,8 @@ class RoleCoordinator {
   const StorageMonitor& get_storage() const { return storage_; }
   SnapshotServer& get_snapshot_server() { return snapshot_server_; }
   std::string get_unusable_reason() const;
+  /// See DatabaseStatus::has_complete_state.
+  bool is_resync_optional() const;
 
   /// Validates `configuration`, and gives an empty node its system_id. `term` is the highest term
   /// that the sender knows.

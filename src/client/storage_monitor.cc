@@ -14,7 +14,6 @@ StorageMonitor::StorageMonitor(NodeContext context, const PrimaryRole& primary)
     : context_(context),
       primary_(primary),
       max_log_bytes_(context.log.get_usable_bytes() / 8 * 7),
-      max_record_bytes_(context.log.get_max_usable_bytes() / 16 * 7),
       maintenance_timer_(context.loop.create_timer([this] { maintain_log(); })),
       stall_timer_(context.loop.create_timer([this] { detect_stall(); })) {
   detect_stall();
@@ -38,12 +37,12 @@ bool StorageMonitor::is_full() const {
   return is_full;
 }
 
-/// A record is released only after it is applied, so a larger one could fill the log for good.
 Status StorageMonitor::check_record_size(size_t size) const {
-  if (size <= max_record_bytes_) return {};
+  const uint64_t max_bytes = context_.log.get_max_record_bytes();
+  if (size <= max_bytes) return primary_.get_peers().check_record_size(size);
   return make_error(ErrorCode::kLimitExceeded,
                     "record has size={}; the local log's capacity permits {} bytes", size,
-                    max_record_bytes_);
+                    max_bytes);
 }
 
 void StorageMonitor::receive_slots(const std::vector<Slot>& slots) {

@@ -42,7 +42,6 @@ class StorageMonitor {
   ReportedSlots slot_report_;
   /// The local log counts as full above this size.
   uint64_t max_log_bytes_;
-  const uint64_t max_record_bytes_;
   mutable bool is_space_awaited_ = false;
   std::unique_ptr<Timer> maintenance_timer_;
   StallDetector stall_detector_;

@@ -28,7 +28,7 @@ WitnessLink::WitnessLink(EventLoop& loop, const Configuration& configuration, co
       sent_lsn_(progress_.flush_lsn),
       session_(loop, fmt::format("stream {}: writer", configuration.stream), witness.address,
                {ErrorCode::kStaleTerm, ErrorCode::kWrongSystemId, ErrorCode::kWrongIncarnation,
-                ErrorCode::kDataLoss},
+                ErrorCode::kDataLoss, ErrorCode::kNoSpace},
                create_session_handlers()) {}
 
 WitnessSession::Handlers WitnessLink::create_session_handlers() {

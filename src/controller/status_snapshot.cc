@@ -70,7 +70,7 @@ Status check_record_current(const StreamRecord& record, const StatusSnapshot& sn
 }
 
 Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseStatus& node) {
-  if (!node.unusable_reason.empty()) {
+  if (!node.unusable_reason.empty() && !node.has_complete_state) {
     return make_error(ErrorCode::kUnavailable, "{} is unusable: {}", node.name,
                       node.unusable_reason);
   }

@@ -31,7 +31,7 @@ ReplicaSummary summarize_replica(const Configuration& active, const std::string&
   }
   if (const DatabaseStatus* status = snapshot.find_database(name)) {
     summary.is_known = true;
-    if (get_usable_end(active, *status)) {
+    if (status->unusable_reason.empty() && get_usable_end(active, *status)) {
       summary.status.slot = {name, SlotState::kActive, status->commit_position.lsn};
     }
   }

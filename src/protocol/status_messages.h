@@ -148,11 +148,14 @@ struct DatabaseStatus {
   bool is_replaying = false;
   /// The largest record that the native node's log can store. 0 if the node does not report it.
   uint64_t max_record_bytes = 0;
+  /// unusable_reason names only a resync that has discarded nothing yet, so a claim may use the
+  /// node.
+  bool has_complete_state = false;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
                     is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline, has_archive,
                     supports_mirrors, mirror_problem, supports_blocks, is_replaying,
-                    max_record_bytes)
+                    max_record_bytes, has_complete_state)
 };
 
 struct GetDatabaseStatus {
