@@ -54,18 +54,19 @@ class ClusterTest : public testing::Test {
     machines_.push_back(&machine);
     return machine;
   }
-  simulation::Process& start_process(const std::string& name) {
+  /// The default machine has the process's name.
+  simulation::Process& start_process(const std::string& name, const std::string& machine = "") {
     if (processes_.contains(name)) processes_[name]->crash();
-    return *(processes_[name] = &get_machine(name).start_process());
+    return *(processes_[name] = &get_machine(machine.empty() ? name : machine).start_process());
   }
-  void start_host(const std::string& name, int port = 1) {
-    simulation::Process& process = start_process(name);
+  void start_host(const std::string& name, int port = 1, const std::string& machine = "") {
+    simulation::Process& process = start_process(name, machine);
     EventLoop* loop = &process.get_loop();
     const WitnessOptions options{
         .name = name,
         .zone = get_zone(name),
-        .listen_address = fmt::format("{}:{}", name, port),
-        .data_directories = {"/data"},
+        .listen_address = fmt::format("{}:{}", machine.empty() ? name : machine, port),
+        .data_directories = {machine.empty() ? "/data" : "/" + name},
         .runtime_directory = "/run",
         .journal = {.capacity_bytes = host_capacity_bytes_, .spare_bytes = kMiB},
         .max_write_rate = max_write_rate_,

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "controller/placement.h"
+#include "protocol/colocation.h"
 #include "protocol/failover_policy.h"
 #include "protocol/protection.h"
 
@@ -58,6 +59,11 @@ void ReadinessMonitor::follow_record(const std::string& stream) {
   const Configuration& active = stored->record.active;
   outdated_hosts_.insert(active.witness.name);
   Stream& state = streams_[stream];
+  if (!stored->record.pending) {
+    state.claim_time.reset();
+  } else if (!state.claim_time) {
+    state.claim_time = get_time();
+  }
   std::erase_if(state.stale_witnesses,
                 [&](const auto& name) { return !find_witness(active, name); });
   if (std::exchange(state.term, active.term) != active.term) state.replicas.clear();
@@ -146,6 +152,7 @@ Result<std::string> ReadinessMonitor::choose_failover_host(const Configuration& 
                                                            Replica& replica) const {
   PlacementRequest request{active.stream, cluster_.get_zone(name), active.witness.name,
                            list_colocated_hosts(cluster_, name)};
+  request.excluded_hosts.merge(list_colocated_hosts(cluster_, active.primary.name));
   std::erase_if(replica.refusals, [&](const auto& entry) { return entry.second <= get_time(); });
   for (const auto& [host, retry_time] : replica.refusals) request.avoided_hosts.insert(host);
   for (const auto& [host, problem] : host_checks_.get_problems())
@@ -186,8 +193,9 @@ void ReadinessMonitor::finish_check(Run run, const CandidateReadiness& result) {
   replica.check.reset();
   ReplicaReadiness finding{run.replica, result.node_problem, "", result.replay_lsn};
   if (finding.problem.empty() && !run.host) {
-    finding.problem = fmt::format("{}; a failover needs a log host on another machine than {}",
-                                  run.host.error().message, run.replica);
+    finding.problem =
+        fmt::format("{}; a failover needs a log host on another machine than {} and the primary",
+                    run.host.error().message, run.replica);
   } else if (finding.problem.empty() && host_checks_.get_problems().contains(*run.host)) {
     finding.problem = fmt::format("log host {}: {}; repair it, or start another one", *run.host,
                                   host_checks_.get_problems().at(*run.host));
@@ -248,12 +256,33 @@ std::string ReadinessMonitor::describe_common_problem() const {
     return describe_rollback(reason);
   }
   if (context_.registry.get_health().is_full) return std::string(kRegistryFullMessage);
-  if (!registry_problem_.empty()) return registry_problem_;
+  return registry_problem_.empty() ? describe_vote_problem({}) : registry_problem_;
+}
+
+std::string ReadinessMonitor::describe_stream_problem(const StreamRecord& record,
+                                                      const std::string& host) const {
+  const Configuration& active = record.active;
+  const std::optional<TimePoint>& claim_time = streams_.at(active.stream).claim_time;
+  if (record.pending && claim_time && get_time() - *claim_time >= kCheckInterval) {
+    return fmt::format(
+        "the reconfiguration to primary {} and log host {} is unfinished, and a failover may have "
+        "to wait for them; see the controller's log",
+        record.pending->primary, record.pending->witness);
+  }
+  if (std::string problem = describe_witness_problem(active, host); !problem.empty())
+    return problem;
+  const std::set<std::string> lost_hosts = list_colocated_hosts(cluster_, active.primary.name);
+  return lost_hosts.empty() ? "" : describe_vote_problem(lost_hosts);
+}
+
+std::string ReadinessMonitor::describe_vote_problem(const std::set<std::string>& lost_hosts) const {
   std::set<std::string> usable_hosts;
   std::string host_problems;
   const std::vector<Voter> voters = cluster_.list_voters();
   for (const Voter& voter : voters) {
-    const std::string problem = host_checks_.describe_problem(voter.name);
+    const std::string problem = lost_hosts.contains(voter.name)
+                                    ? "it would be lost with the primary's machine"
+                                    : host_checks_.describe_problem(voter.name);
     if (problem.empty()) {
       usable_hosts.insert(voter.name);
     } else {
@@ -289,16 +318,20 @@ void ReadinessMonitor::send_report(const std::string& host, const std::string& p
     const auto state = streams_.find(stream);
     const StoredStream* stored = cluster_.find_stream(stream);
     if (state == streams_.end() || !stored) continue;
-    const Configuration& active = stored->record.active;
-    StreamReadiness readiness{stream, state->second.term,
-                              problem.empty() ? describe_witness_problem(active, host) : problem};
+    Configuration active = stored->record.active;
+    cluster_.refresh_addresses(active);
+    StreamReadiness readiness{
+        stream, state->second.term,
+        problem.empty() ? describe_stream_problem(stored->record, host) : problem};
     readiness.is_auto_failover_enabled =
         options_.is_auto_failover_enabled && is_auto_failover_enabled(active);
     bool has_ready_replica = false;
     for (const auto& [name, replica] : state->second.replicas) {
       if (!replica.finding) continue;
-      readiness.replicas.emplace_back(*replica.finding).needs_operator =
-          get_priority(active, name) == 0;
+      ReplicaReadiness& finding = readiness.replicas.emplace_back(*replica.finding);
+      finding.needs_operator = get_priority(active, name) == 0;
+      const Member* member = find_member(active.replicas, name);
+      finding.is_colocated = member && are_colocated(member->address, active.primary.address);
       has_ready_replica |= replica.is_ready();
     }
     const bool is_decided = has_ready_replica || !readiness.problem.empty() ||

@@ -42,6 +42,8 @@ class ReadinessMonitor {
     std::map<std::string, Replica> replicas;
     /// The listed witnesses whose last report showed that they cannot be sealed.
     std::set<std::string> stale_witnesses;
+    /// Since when the record has had a claim, during which no check runs.
+    std::optional<TimePoint> claim_time;
   };
   /// One run of a replica's check.
   struct Run {
@@ -64,6 +66,11 @@ class ReadinessMonitor {
   void check_registry();
   /// Returns why no stream could fail over, or an empty string.
   std::string describe_common_problem() const;
+  /// Returns why the stream could not fail over after the loss of its primary's machine, whichever
+  /// replica is chosen, or an empty string. `host` receives the report.
+  std::string describe_stream_problem(const StreamRecord& record, const std::string& host) const;
+  /// Returns an empty string if the usable log hosts outside `lost_hosts` have enough votes.
+  std::string describe_vote_problem(const std::set<std::string>& lost_hosts) const;
   /// Returns why a listed witness other than `host` would block a promotion, or an empty string.
   std::string describe_witness_problem(const Configuration& active, const std::string& host) const;
   void send_report(const std::string& host, const std::string& problem);

@@ -102,6 +102,56 @@ TEST_F(ReadinessMonitorTest, NeedsHalfOfTheLogHostsVotes) {
   EXPECT_THAT(get_reason(), HasSubstr("less than half of the votes"));
 }
 
+TEST_F(ReadinessMonitorTest, CountsNoVoteOnThePrimarysMachine) {
+  start_host("host-home-1", 2, "s0-home");
+  expect_protection(kDetectionTime);
+  get_machine("host-east-0").lose_power();
+  world_.run_for(kDetectionTime);
+  EXPECT_EQ(get_reason(), "");
+  ASSERT_TRUE(world_.get_registry_server().write(
+      {kDrainKeyPrefix + std::string("host-home-0"), encode_record(DrainRecord{"host-home-0"})}));
+  world_.run_for(kDetectionTime);
+  EXPECT_THAT(get_reason(), HasSubstr("host-home-1: it would be lost with the primary's machine"));
+}
+
+TEST_F(ReadinessMonitorTest, NeedsAHostOutsideThePrimarysMachine) {
+  start_host("host-home-1", 2, "s0-home");
+  for (const char* host : {"host-home-0", "host-east-0", "host-west-0"}) {
+    ASSERT_TRUE(world_.get_registry_server().write(
+        {kDrainKeyPrefix + host, encode_record(DrainRecord{host})}));
+  }
+  world_.run_for(kDetectionTime);
+  EXPECT_THAT(get_summary().replicas.at(0).unpromotable_reason,
+              HasSubstr("host-home-1 is excluded"));
+}
+
+TEST_F(ReadinessMonitorTest, NeedsAReplicaOutsideThePrimarysMachine) {
+  ListDatabase local(get_machine("s0-home"), get_node("home").options);
+  local.options.name = "s0-home-replica";
+  local.options.data_directory = "/replica";
+  local.options.listen_address = "s0-home:2";
+  ASSERT_TRUE(local.start());
+  ASSERT_TRUE(
+      run_command<Configuration>(&Operator::add_replica, ReplicaRequest{"s0", local.options.name}));
+  expect_protection(kDetectionTime);
+  for (const char* zone : {"east", "west"}) get_node(zone).crash();
+  world_.run_for(kDetectionTime);
+  EXPECT_THAT(get_reason(),
+              HasSubstr("s0-home-replica: it would be lost with the primary's machine"));
+  local.crash();
+}
+
+TEST_F(ReadinessMonitorTest, NeedsEveryClaimToEnd) {
+  for (const char* name : {"s0-east", "host-east-0"}) get_machine(name).lose_power();
+  StreamRecord record = get_record();
+  ++record.claimed_term.value;
+  record.pending = {"s0-east", "host-east-0", "promote", 1};
+  ASSERT_TRUE(world_.get_registry_server().write(
+      {kStreamKeyPrefix + std::string("s0"), encode_record(record)}));
+  world_.run_for(kDetectionTime);
+  EXPECT_THAT(get_reason(), HasSubstr("is unfinished"));
+}
+
 TEST_F(ReadinessMonitorTest, NeedsAController) {
   processes_.at("controller-west")->crash();
   world_.run_for(kDetectionTime);

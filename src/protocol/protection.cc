@@ -47,6 +47,8 @@ std::string describe_unprotected(const StreamStatus& status) {
     const ReplicaReadiness* readiness = find_replica_readiness(status, name);
     if (reason.empty() && readiness && readiness->needs_operator) {
       reason = "its priority is 0, so only 'walwitness promote' would promote it";
+    } else if (reason.empty() && readiness && readiness->is_colocated) {
+      reason = "it would be lost with the primary's machine; add a replica on another one";
     }
     if (!reason.empty()) replica_reasons.push_back(fmt::format("{}: {}", name, reason));
   }

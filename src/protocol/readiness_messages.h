@@ -48,7 +48,9 @@ struct ReplicaReadiness {
   Lsn replay_lsn;
   /// Its priority is 0.
   bool needs_operator = false;
-  WALWITNESS_FIELDS(name, problem, log_host, replay_lsn, needs_operator)
+  /// It runs on the primary's machine.
+  bool is_colocated = false;
+  WALWITNESS_FIELDS(name, problem, log_host, replay_lsn, needs_operator, is_colocated)
 };
 
 /// The leading controller's findings for one term of a stream.

@@ -34,6 +34,10 @@ void Backfill::stop() {
   if (std::exchange(is_fetching_, false)) context_.log.cancel_fetch();
 }
 
+bool Backfill::is_stalled() const {
+  return last_error_ && context_.shard.loop.get_time() - first_failure_time_ >= kSessionTimeout;
+}
+
 void Backfill::start_fetch(LsnRange gap) {
   if (!last_error_) {
     log_info("stream {}: backfilling [{}, {})", context_.get_name(), gap.begin_lsn, gap.end_lsn);
@@ -54,7 +58,7 @@ std::vector<std::unique_ptr<LogSource>> Backfill::create_sources() const {
   }
   std::ranges::copy(configuration.previous_witnesses, std::back_inserter(witnesses));
   std::vector<Member> databases = configuration.replicas;
-  if (last_error_ && context_.shard.loop.get_time() - first_failure_time_ >= kSessionTimeout) {
+  if (is_stalled()) {
     std::erase_if(databases,
                   [this](const Member& replica) { return !handlers_.is_awaited(replica.name); });
   }

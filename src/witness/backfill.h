@@ -29,6 +29,8 @@ class Backfill {
   void stop();
   /// Returns the failure of the last fetch, unless the gap has shrunk since.
   const std::optional<Error>& get_last_error() const { return last_error_; }
+  /// Returns true if fetches have failed at one position for longer than a reconnection takes.
+  bool is_stalled() const;
 
  private:
   void start_fetch(LsnRange gap);

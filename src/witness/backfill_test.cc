@@ -94,7 +94,7 @@ TEST_F(BackfillTest, RetriesUnreachableSourceUntilTheTimeout) {
 
 TEST_F(BackfillTest, ResyncsConnectedReplicaThatOnlyLostCurrentReplicaCouldSupply) {
   stream_.start_lsn = stream_.get_end_lsn();
-  stream_.configuration.replicas[0].address = "database:7001";
+  stream_.configuration.replicas[0].address = "replicas:7001";
   world_.get_fabric().partition(host_a_.machine, host_b_.machine);
   move_stream(stream_, host_a_, host_b_);
   stream_.configuration.previous_witnesses.clear();
@@ -105,6 +105,33 @@ TEST_F(BackfillTest, ResyncsConnectedReplicaThatOnlyLostCurrentReplicaCouldSuppl
   const auto west = open_reader(stream_, "west");
   wait_until([&] { return west->error.has_value(); });
   EXPECT_EQ(get_error_code(*west), ErrorCode::kResyncRequired);
+}
+
+TEST_F(BackfillTest, BreaksConnectedSlotAtItsCapIfOnlyASilentWitnessHasItsLog) {
+  stream_.start_lsn = stream_.get_end_lsn();
+  stream_.configuration.retention_cap_bytes = kMiB;
+  world_.get_fabric().partition(host_a_.machine, host_b_.machine);
+  move_stream(stream_, host_a_, host_b_);
+  const auto west = open_reader(stream_, "west");
+  world_.run_for(30s);
+  EXPECT_EQ(get_west_state(host_b_), SlotState::kActive);
+
+  commit_records(stream_, *open_writer(stream_), 500'000);
+  poll_until([&] { return get_west_state(host_b_) == SlotState::kBroken; });
+  EXPECT_EQ(get_slot(stream_, host_b_, "east").slot.state, SlotState::kActive);
+}
+
+TEST_F(BackfillTest, ReplicaOnThePrimarysMachineLetsNoOtherSlotBreak) {
+  stream_.configuration.retention_cap_bytes = kMiB;
+  stream_.configuration.replicas[0].address = "database:7002";
+  revise_stream(stream_, host_a_);
+  const auto east = open_reader(stream_, "east", stream_.get_end_lsn());
+  const auto writer = open_writer(stream_);
+  stream_.add_records(1'000'000);
+  writer->send_log();
+  world_.run_for(30s);
+  EXPECT_EQ(get_west_state(host_a_), SlotState::kActive);
+  EXPECT_THAT(get_status(stream_, host_a_).throttle_reason, testing::HasSubstr("replica west"));
 }
 
 TEST_F(BackfillTest, JoinsTheLogsOfTwoPreviousWitnesses) {

@@ -75,6 +75,15 @@ class MirrorTest : public WitnessTest {
   std::unique_ptr<TestWriter> mirror_writer_;
 };
 
+TEST_F(MirrorTest, ReportsNoConnectedReplicaWhileTheOwnerIsSilent) {
+  add_mirror();
+  const auto reader = open_reader(stream_, "near");
+  poll_until([&] { return get_slot(stream_, mirror_, "near").is_connected; });
+  owner_.machine.lose_power();
+  world_.run_for(3s);
+  EXPECT_FALSE(get_slot(stream_, mirror_, "near").is_connected);
+}
+
 TEST_F(MirrorTest, JoinsWithoutInterruptingOwnerAndSurvivesRestart) {
   add_mirror();
   commit_on_both(5000);

@@ -13,13 +13,18 @@ constexpr uint32_t kMaxResyncThrottleDoublings = 12;
 
 SlotSet RetentionPolicy::find_usable_slots(const SlotTable& table,
                                            const RetentionPolicyInput& input) {
-  SlotSet usable;
+  return find_current_slots(table, input) & ~input.colocated_slots;
+}
+
+SlotSet RetentionPolicy::find_current_slots(const SlotTable& table,
+                                            const RetentionPolicyInput& input) {
+  SlotSet current;
   for (size_t index = 0; index < table.slots.size(); ++index) {
     const Slot& slot = table.slots[index];
-    usable[index] = slot.state == SlotState::kActive && input.connected_slots[index] &&
-                    input.commit_lsn - slot.flush_lsn <= input.limits.cap_bytes / 2;
+    current[index] = slot.state == SlotState::kActive && input.connected_slots[index] &&
+                     input.commit_lsn - slot.flush_lsn <= input.limits.cap_bytes / 2;
   }
-  return usable;
+  return current;
 }
 
 RetentionDecision RetentionPolicy::evaluate(const SlotTable& table,
@@ -32,7 +37,7 @@ RetentionDecision RetentionPolicy::evaluate(const SlotTable& table,
     const Slot& slot = table.slots[index];
     if (slot.state == SlotState::kBroken) continue;
     const uint64_t cap_bytes = get_slot_cap(table, slot, input.limits);
-    const bool has_substitute = SlotSet(usable).reset(index).any();
+    const bool has_substitute = SlotSet(usable).reset(index).any() || input.stranded_slots[index];
     if (input.is_sealed || (input.require_replica && !has_substitute) ||
         is_protected_by_resync(table, slot, input)) {
       if (slot.flush_lsn + cap_bytes < floor_lsn_ + cap_bytes_) {
@@ -75,9 +80,9 @@ void RetentionPolicy::record_boundary_step(Lsn previous_lsn, Lsn record_end_lsn)
 
 void RetentionPolicy::clear_finished_resyncs(SlotTable& table, const RetentionPolicyInput& input) {
   if (table.resync_counts.empty()) return;
-  const SlotSet usable = find_usable_slots(table, input);
+  const SlotSet current = find_current_slots(table, input);
   for (size_t index = 0; index < table.slots.size(); ++index) {
-    if (usable[index]) table.resync_counts.erase(table.slots[index].replica);
+    if (current[index]) table.resync_counts.erase(table.slots[index].replica);
   }
 }
 
@@ -86,8 +91,9 @@ uint64_t RetentionPolicy::get_slot_cap(const SlotTable& table, const Slot& slot,
   return table.get_resync_count(slot.replica) > 0 ? limits.resync_cap_bytes : limits.cap_bytes;
 }
 
-/// From a replica's second attempt on, the stream is throttled for a time that doubles, so that
-/// some attempt finishes at any load, while a replica that has died costs one bounded delay.
+/// Each time the slot of a resync breaks, the next attempts throttle the stream for twice as long.
+/// So some attempt finishes at any load, and a replica that has died costs one delay of at most
+/// twice what its attempts have needed.
 bool RetentionPolicy::is_protected_by_resync(const SlotTable& table, const Slot& slot,
                                              const RetentionPolicyInput& input) {
   const uint32_t resync_count = table.get_resync_count(slot.replica);
@@ -96,10 +102,13 @@ bool RetentionPolicy::is_protected_by_resync(const SlotTable& table, const Slot&
     return false;
   }
   ResyncThrottle& throttle = resync_throttles_[slot.replica];
-  if (throttle.resync_count != resync_count) {
+  const bool is_pinned_again =
+      slot.state == SlotState::kResyncing && slot.flush_lsn != throttle.pinned_lsn;
+  if (throttle.resync_count != resync_count || is_pinned_again) {
     if (input.write_lsn - slot.flush_lsn < input.limits.resync_cap_bytes / 4 * 3) return true;
     const uint32_t doublings = std::min(resync_count - 2, kMaxResyncThrottleDoublings);
-    throttle = {resync_count, input.now + options_.resync_throttle_duration * (1 << doublings)};
+    throttle = {resync_count, slot.flush_lsn,
+                input.now + options_.resync_throttle_duration * (1 << doublings)};
   }
   return input.now < throttle.deadline;
 }

@@ -17,6 +17,11 @@ struct RetentionPolicyInput {
   /// The active replicas that are connected, are not being removed, and whose remaining log is
   /// stored.
   SlotSet connected_slots;
+  /// The replicas on the primary's machine, which would be lost with it.
+  SlotSet colocated_slots;
+  /// The connected replicas that wait for log which no source supplies, while another replica can
+  /// take over. They need no substitute to break.
+  SlotSet stranded_slots;
   bool require_replica = true;
   bool is_sealed = false;
   Lsn commit_lsn;
@@ -54,8 +59,8 @@ class RetentionPolicy {
   /// not break merely because one large record committed.
   void record_boundary_step(Lsn previous_lsn, Lsn record_end_lsn);
 
-  /// Returns the replicas that could replace any other one: active, connected and well within the
-  /// cap.
+  /// Returns the replicas that could replace any other one: active, connected, well within the cap,
+  /// and not on the primary's machine.
   static SlotSet find_usable_slots(const SlotTable& table, const RetentionPolicyInput& input);
   /// Forgets the resync attempts of replicas that have caught up.
   static void clear_finished_resyncs(SlotTable& table, const RetentionPolicyInput& input);
@@ -65,9 +70,11 @@ class RetentionPolicy {
  private:
   struct ResyncThrottle {
     uint32_t resync_count = 0;
+    Lsn pinned_lsn;
     TimePoint deadline;
   };
 
+  static SlotSet find_current_slots(const SlotTable& table, const RetentionPolicyInput& input);
   bool is_protected_by_resync(const SlotTable& table, const Slot& slot,
                               const RetentionPolicyInput& input);
   Lsn get_soft_limit() const { return floor_lsn_ + cap_bytes_ / 4 * 3; }

@@ -83,6 +83,7 @@ TEST_F(RetentionPolicyTest, ThrottlesLongerForEachRepeatedResync) {
   EXPECT_EQ(evaluate_at(4000).slots_to_break, 0);
   EXPECT_EQ(evaluate_at(4001).slots_to_break, 0b01);
   for (const Duration duration : {1s, 2s, 4s}) {
+    table_.slots[0].state = SlotState::kBroken;
     table_.begin_resync(table_.slots[0], Lsn{0});
     EXPECT_EQ(evaluate_at(4001).limiting_slot, 0);
     input_.now += duration - 1ns;
@@ -90,6 +91,19 @@ TEST_F(RetentionPolicyTest, ThrottlesLongerForEachRepeatedResync) {
     input_.now += 1ns;
     EXPECT_EQ(evaluate_at(4001).slots_to_break, 0b01);
   }
+}
+
+TEST_F(RetentionPolicyTest, AttemptsThatFailBeforeTheCapDoNotLengthenTheThrottle) {
+  table_.slots[1].flush_lsn = Lsn{10'000};
+  table_.begin_resync(table_.slots[0], Lsn{0});
+  table_.slots[0].state = SlotState::kBroken;
+  for (uint64_t offset = 0; offset < 20; ++offset) {
+    table_.begin_resync(table_.slots[0], Lsn{offset});
+    EXPECT_EQ(evaluate_at(5000).slots_to_break, 0);
+    input_.now += 900ms;
+  }
+  input_.now += 100ms;
+  EXPECT_EQ(evaluate_at(5000).slots_to_break, 0b01);
 }
 
 TEST(HostCapTest, StreamsAtTheirCapsLeaveRoomForEveryWindow) {

@@ -27,7 +27,8 @@ void SlotFollower::apply_revision() {
 }
 
 bool SlotFollower::is_connected(const Slot& slot) const {
-  return std::ranges::count(connected_replicas_, slot.replica) > 0;
+  return context_.shard.loop.get_time() - answer_time_ < kSessionTimeout &&
+         std::ranges::count(connected_replicas_, slot.replica) > 0;
 }
 
 void SlotFollower::request_table() {
@@ -71,6 +72,7 @@ void SlotFollower::copy_table(GetSlotTableResponse table) {
                 [&](const std::string& replica) { return !slot_table.find_slot(replica); });
   metadata.archive = std::move(table.archive);
   connected_replicas_ = std::move(table.connected_replicas);
+  answer_time_ = context_.shard.loop.get_time();
   owner_commit_lsn_ = table.commit_lsn;
   metadata.has_final_slots |= metadata.configuration.witness.state == WitnessState::kLeaving &&
                               table.revision >= metadata.configuration.revision;

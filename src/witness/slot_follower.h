@@ -20,7 +20,7 @@ class SlotFollower {
   /// Polls, unless a request is pending.
   void request_table();
 
-  /// Returns true if the replica was connected to the owner at its last answer.
+  /// Returns true if the replica was connected to the owner at its last answer, and that is recent.
   bool is_connected(const Slot& slot) const;
   /// Returns a position below which the owner pins no slot that the copy lacks.
   Lsn get_owner_commit_lsn() const { return owner_commit_lsn_; }
@@ -35,6 +35,7 @@ class SlotFollower {
   Task on_copied_;
   std::optional<RpcClient> client_;
   TimePoint request_time_;
+  TimePoint answer_time_;
   /// commit_lsn at request_time_.
   Lsn request_lsn_;
   /// The last answer changed nothing.

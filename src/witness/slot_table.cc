@@ -59,9 +59,11 @@ void SlotTable::reopen_broken_slots(Lsn commit_lsn) {
 }
 
 void SlotTable::begin_resync(Slot& slot, Lsn commit_lsn) {
+  // An attempt that has failed for another reason than its cap needs no more time.
+  uint32_t& resync_count = resync_counts[slot.replica];
+  if (resync_count == 0 || slot.state == SlotState::kBroken) ++resync_count;
   slot.state = SlotState::kResyncing;
   slot.flush_lsn = commit_lsn;
-  ++resync_counts[slot.replica];
 }
 
 const Slot* find_slot(const std::vector<Slot>& slots, std::string_view replica) {

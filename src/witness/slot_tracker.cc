@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "protocol/colocation.h"
 
 namespace walwitness {
 
@@ -24,6 +25,12 @@ Lsn SlotTracker::get_unreported_lsn(uint64_t cap_bytes) const {
                   Lsn{context_.get_commit_lsn() - Lsn{cap_bytes}});
 }
 
+bool SlotTracker::is_colocated(const Slot& slot) const {
+  const Configuration& configuration = context_.metadata.configuration;
+  const Member* replica = find_member(configuration.replicas, slot.replica);
+  return replica && are_colocated(replica->address, configuration.primary.address);
+}
+
 bool SlotTracker::is_removal_prepared(const Slot& slot) const {
   return std::ranges::count(context_.metadata.prepared_removals, slot.replica) > 0;
 }
@@ -38,7 +45,7 @@ bool SlotTracker::can_take_over(const Slot& slot) const {
 
 bool SlotTracker::is_awaited_source(const std::string& replica) const {
   const Slot* source = slot_table_.find_slot(replica);
-  return !source || is_connected(*source) || !can_take_over(*source) ||
+  return !source || is_connected(*source) || !can_take_over(*source) || is_colocated(*source) ||
          std::ranges::none_of(slot_table_.slots, [this](const Slot& slot) {
            return is_connected(slot) && is_dependable(slot) && !can_take_over(slot);
          });

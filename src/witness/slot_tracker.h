@@ -19,6 +19,8 @@ class SlotTracker {
   bool is_connected(const Slot& slot) const;
   /// Returns true unless the slot is broken, or this witness is a mirror that has given up its log.
   bool is_retained(const Slot& slot) const;
+  /// Returns true if the replica is on the primary's machine.
+  bool is_colocated(const Slot& slot) const;
   bool is_removal_prepared(const Slot& slot) const;
   /// Returns true if the slot is active and retained, and its removal is not prepared.
   bool is_dependable(const Slot& slot) const;

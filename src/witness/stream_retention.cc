@@ -49,9 +49,19 @@ RetentionPolicyInput StreamRetention::make_policy_input() const {
                              .write_lsn = head.write_lsn,
                              .now = context_.shard.loop.get_time()};
   const std::vector<Slot>& slots = slot_table_.slots;
+  SlotSet complete_slots;
+  SlotSet waiting_slots;
   for (size_t index = 0; index < slots.size(); ++index) {
-    input.connected_slots[index] =
-        slots_.is_connected(slots[index]) && slots_.can_take_over(slots[index]);
+    const Slot& slot = slots[index];
+    const bool is_connected = slots_.is_connected(slot);
+    complete_slots[index] = slots_.can_take_over(slot);
+    input.connected_slots[index] = is_connected && complete_slots[index];
+    input.colocated_slots[index] = slots_.is_colocated(slot);
+    waiting_slots[index] = is_connected && !complete_slots[index] && slots_.is_dependable(slot);
+  }
+  if (!context_.is_mirror() && backfill_.is_stalled() &&
+      (complete_slots & ~input.colocated_slots).any()) {
+    input.stranded_slots = waiting_slots;
   }
   return input;
 }

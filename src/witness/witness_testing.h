@@ -71,16 +71,19 @@ class WitnessTest : public testing::Test {
 
   WitnessTest() {
     set_log_level(std::getenv("WALWITNESS_TEST_LOG") ? LogLevel::kDebug : LogLevel::kOff);
-    database_server_.add_request_handler<ReadLog>(
-        [this](const Identity&, const ReadLog& request, const Callback<ReadLogResponse>& reply) {
-          const TestStream& stream = streams_.at(request.stream);
-          if (request.begin_lsn < stream.start_lsn || request.end_lsn > stream.get_end_lsn()) {
-            return reply(make_error(ErrorCode::kLogNotRetained, "not retained by the primary"));
-          }
-          reply(ReadLogResponse{
-              stream.log.substr(request.begin_lsn.value, request.end_lsn - request.begin_lsn)});
-        });
-    CHECK(database_server_.listen("database:7000").has_value(), "cannot listen");
+    const auto read_primary_log = [this](const Identity&, const ReadLog& request,
+                                         const Callback<ReadLogResponse>& reply) {
+      const TestStream& stream = streams_.at(request.stream);
+      if (request.begin_lsn < stream.start_lsn || request.end_lsn > stream.get_end_lsn()) {
+        return reply(make_error(ErrorCode::kLogNotRetained, "not retained by the primary"));
+      }
+      reply(ReadLogResponse{
+          stream.log.substr(request.begin_lsn.value, request.end_lsn - request.begin_lsn)});
+    };
+    database_server_.add_request_handler<ReadLog>(read_primary_log);
+    replica_server_.add_request_handler<ReadLog>(read_primary_log);
+    CHECK(database_server_.listen("database:7000") && replica_server_.listen("replicas:7000"),
+          "cannot listen");
   }
 
   TestHost& add_host(const std::string& name, uint64_t capacity_bytes = 64 * kMiB) {
@@ -153,7 +156,7 @@ class WitnessTest : public testing::Test {
                                             .primary = {"primary", "database:7000", Incarnation{5}},
                                             .require_replica = !replicas.empty()}};
     for (const std::string& replica : replicas) {
-      stream.configuration.replicas.push_back({replica, "database:7000"});
+      stream.configuration.replicas.push_back({replica, "replicas:7000"});
     }
     return stream;
   }
@@ -290,6 +293,7 @@ class WitnessTest : public testing::Test {
   simulation::Machine& database_machine_ = world_.add_machine("database");
   EventLoop& loop_ = database_machine_.start_process().get_loop();
   RpcServer database_server_{loop_};
+  RpcServer replica_server_{world_.add_machine("replicas").start_process().get_loop()};
   bool has_registry_ = false;
   std::deque<TestHost> hosts_;
   std::map<std::string, TestStream> streams_;
