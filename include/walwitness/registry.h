@@ -28,6 +28,8 @@ struct RegistryWrite {
   /// As expected_revision, for the value. A store that was restored from a snapshot reuses
   /// revisions.
   std::optional<std::string> expected_value;
+  /// If set, the write fails with kConflict if this other key exists.
+  std::optional<std::string> absent_key;
 };
 
 struct RegistryHealth {

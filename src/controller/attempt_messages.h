@@ -84,6 +84,8 @@ struct ReadSlotTable {};
 /// RecordEdited. `edit` may run on several versions of the record, and returns false to keep one.
 struct EditRecord {
   std::function<bool(StreamRecord&)> edit;
+  /// See StreamUpdate.
+  std::string added_host;
 };
 /// PrimaryFenced.
 struct FencePrimary {

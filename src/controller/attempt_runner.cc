@@ -167,7 +167,8 @@ void AttemptRunner::execute_action(const action::EditRecord& action) {
   };
   update_ = std::make_unique<StreamUpdate>(
       context_, stream_.record.active.stream, stream_,
-      [edit = action.edit](StoredStream& stream) { return edit(stream.record); }, on_updated);
+      [edit = action.edit](StoredStream& stream) { return edit(stream.record); }, on_updated,
+      action.added_host);
 }
 
 void AttemptRunner::execute_action(const action::FencePrimary& action) {

@@ -11,11 +11,12 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& stream,
                            std::optional<StoredStream> known, Edit edit,
-                           Callback<StoredStream> on_done)
+                           Callback<StoredStream> on_done, std::string added_host)
     : context_(context),
       key_(kStreamKeyPrefix + stream),
       edit_(std::move(edit)),
       on_done_(std::move(on_done)),
+      added_host_(std::move(added_host)),
       should_read_reports_(!known),
       deadline_(context.loop.get_time() + context.options.registry_timeout),
       retry_timer_(context.loop.create_timer([this] { read_record(); })) {
@@ -32,6 +33,7 @@ StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& str
 void StreamUpdate::read_record() {
   std::vector keys = {key_};
   if (should_read_reports_) keys.insert(keys.end(), {kRecoveryKey, kShutdownKeyPrefix});
+  if (!added_host_.empty()) keys.push_back(kDrainKeyPrefix + added_host_);
   const auto unread_count = std::make_shared<size_t>(keys.size());
   const auto stream = std::make_shared<Result<StoredStream>>();
   const auto value = std::make_shared<std::string>();
@@ -45,6 +47,7 @@ void StreamUpdate::read_record() {
         *stream = decode_stream_entry(entry);
         *value = entry.value;
       }
+      is_added_host_draining_ |= entry.key.starts_with(kDrainKeyPrefix);
       if (const std::string reason = decode_rollback_reason(entry); !reason.empty()) {
         *stream = make_error(ErrorCode::kDataLoss, "{}", describe_rollback(reason));
       }
@@ -67,7 +70,11 @@ void StreamUpdate::edit_record(StoredStream stream, std::string value) {
   if (const Status status = validate_configuration(stream.record.active); !status) {
     return finish(make_error(status.error()));
   }
+  if (is_added_host_draining_) {
+    return finish(make_error(ErrorCode::kConflict, "{} is draining", added_host_));
+  }
   RegistryWrite request{key_, encode_record(stream.record), stream.revision};
+  if (!added_host_.empty()) request.absent_key = kDrainKeyPrefix + added_host_;
   if (stream.revision != 0) request.expected_value = std::move(value);
   auto on_written = [this, record = std::move(stream.record)](const Result<int64_t>& revision) {
     if (!revision) return retry_update(revision.error());

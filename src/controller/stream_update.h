@@ -17,9 +17,11 @@ class StreamUpdate {
 
   /// `known` saves the first read. Without it, the update fails with kDataLoss while a rollback of
   /// the registry is reported. `on_done` receives the record as it is stored, and may destroy the
-  /// update. After kTimeout the change may still take effect.
+  /// update. After kTimeout the change may still take effect. If the edit places the stream on
+  /// `added_host`, it fails with kConflict once a drain of that host has begun.
   StreamUpdate(const ControlContext& context, const std::string& stream,
-               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done);
+               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done,
+               std::string added_host = "");
 
  private:
   void read_record();
@@ -32,6 +34,8 @@ class StreamUpdate {
   std::string key_;
   Edit edit_;
   Callback<StoredStream> on_done_;
+  std::string added_host_;
+  bool is_added_host_draining_ = false;
   /// True until one read has found no report of a rollback.
   bool should_read_reports_;
   TimePoint deadline_;

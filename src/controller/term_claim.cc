@@ -47,10 +47,12 @@ TermClaim::TermClaim(const ControlContext& context, StoredStream observed,
     record.pending = pending_;
     return true;
   };
-  start_update(claim_term, [this, on_claimed = std::move(on_claimed)](const Status& status) {
+  auto on_updated = [this, on_claimed = std::move(on_claimed)](const Status& status) {
     if (status) heartbeat_timer_->start(context_.options.heartbeat_interval);
     on_claimed(status);
-  });
+  };
+  const bool is_listed = find_witness(stream_.record.active, pending_.witness) != nullptr;
+  start_update(claim_term, std::move(on_updated), is_listed ? "" : pending_.witness);
 }
 
 void TermClaim::activate(Configuration next, bool is_placement_temporary, std::string summary,
@@ -87,14 +89,16 @@ Error TermClaim::describe_conflict(const StreamRecord& record) const {
                       term_, record.active.term, record.active.revision, record.claimed_term)};
 }
 
-void TermClaim::start_update(StreamUpdate::Edit edit, Callback<void> on_done) {
+void TermClaim::start_update(StreamUpdate::Edit edit, Callback<void> on_done,
+                             std::string added_host) {
   auto on_updated = [this, on_done = std::move(on_done)](Result<StoredStream> stream) {
     if (!stream) return on_done(make_error(stream.error()));
     stream_ = std::move(*stream);
     on_done({});
   };
-  update_ = std::make_unique<StreamUpdate>(context_, stream_.record.active.stream, stream_,
-                                           std::move(edit), std::move(on_updated));
+  update_ =
+      std::make_unique<StreamUpdate>(context_, stream_.record.active.stream, stream_,
+                                     std::move(edit), std::move(on_updated), std::move(added_host));
 }
 
 void TermClaim::write_heartbeat() {

@@ -278,7 +278,8 @@ void WitnessChange::start_edit(Step step, const std::function<void(StreamRecord&
     change(record);
     return true;
   };
-  actions_.emplace_back(action::EditRecord{std::move(edit)});
+  actions_.emplace_back(
+      action::EditRecord{std::move(edit), step == Step::kJoin ? joining_host_->name : ""});
 }
 
 void WitnessChange::apply_event(const event::RecordEdited& event) {

@@ -182,8 +182,9 @@ class MoveCommand final : public ReconfigureCommand {
         takes_new_term_(takes_new_term) {}
 
  private:
-  bool is_goal_reached(const Configuration&, const Configuration& active) const override {
-    return active.witness.name == host_ && active.witness.state == WitnessState::kCounted;
+  bool is_goal_reached(const Configuration& first, const Configuration& active) const override {
+    return active.witness.name == host_ && active.witness.state == WitnessState::kCounted &&
+           (!takes_new_term_ || active.term != first.term);
   }
 
   Result<ReconfigurationRequest> make_request(const StreamRecord& record) const override {

@@ -55,12 +55,14 @@ Json encode_transaction(const std::vector<RegistryWrite>& writes) {
       operation["request_delete_range"]["key"] = key;
     }
     body["success"].push_back(std::move(operation));
-    if (write.expected_revision) {
-      body["compare"].push_back({{"key", key},
+    const auto compare_revision = [&](const std::string& encoded_key, int64_t revision) {
+      body["compare"].push_back({{"key", encoded_key},
                                  {"target", "MOD"},
                                  {"result", "EQUAL"},
-                                 {"mod_revision", std::to_string(*write.expected_revision)}});
-    }
+                                 {"mod_revision", std::to_string(revision)}});
+    };
+    if (write.expected_revision) compare_revision(key, *write.expected_revision);
+    if (write.absent_key) compare_revision(encode_base64(*write.absent_key), 0);
     if (write.expected_value) {
       body["compare"].push_back({{"key", key},
                                  {"target", "VALUE"},

@@ -51,6 +51,9 @@ Result<int64_t> RegistryServer::write(const RegistryWrite& request) {
       (existing.empty() || existing.front().value != *request.expected_value)) {
     return make_error(ErrorCode::kConflict, "key {} does not have expected_value", request.key);
   }
+  if (request.absent_key && !read(*request.absent_key, Registry::Match::kKey).empty()) {
+    return make_error(ErrorCode::kConflict, "absent_key={} exists", *request.absent_key);
+  }
   if (request.lease_id != 0 && !leases_.contains(request.lease_id)) {
     return make_error(ErrorCode::kNotFound, "lease_id={} expired", request.lease_id);
   }

@@ -1,10 +1,8 @@
 """The changelog's step before a downgrade, in a zone that has one log host."""
 
-import pytest
 from lab import LOG_HOST, STREAM
 
 
-@pytest.mark.xfail(reason="--new-term is ignored for the stream's present host", strict=False)
 def test_move_to_the_present_host_takes_a_new_term(start_lab):
     lab = start_lab("--log-hosts=1")
     lab.retry_walwitness("move", STREAM, "--to", "host-east-0")
