@@ -1,0 +1,31 @@
+"""After a loss of etcd's data, the registry has no record of a running stream."""
+
+import pytest
+from lab import ETCD_MEMBERS, LOG_HOST, CommandError, wait_until
+
+
+@pytest.mark.xfail(reason="recover asks no database node of an unknown stream", strict=False)
+def test_stream_is_recovered_without_its_witness(start_lab, start_workload):
+    lab = start_lab()
+    workload = start_workload(lab)
+    lab.kill_nodes(*ETCD_MEMBERS, wipe=True)
+    lab.kill_nodes(LOG_HOST, wipe=True)
+    lab.start_nodes(*ETCD_MEMBERS, LOG_HOST)
+    hosts = [name for name, node in lab.nodes.items() if node["kind"] == "witness"]
+    for name in hosts:
+        wait_until(lambda: name in lab.run_walwitness("status"), f"{name} has registered")
+
+    lab.run_walwitness("registry", "recover")
+
+    workload.verify_history()
+
+
+@pytest.mark.xfail(reason="--check looks only at streams that etcd still lists", strict=False)
+def test_status_check_fails_after_etcd_has_lost_every_stream(start_lab):
+    lab = start_lab()
+    lab.kill_nodes(*ETCD_MEMBERS, wipe=True)
+    lab.start_nodes(*ETCD_MEMBERS)
+    wait_until(lambda: "lost writes" in lab.run_walwitness("status"), "the loss is detected")
+
+    with pytest.raises(CommandError):
+        lab.run_walwitness("status", "--check")
