@@ -98,3 +98,45 @@ def test_table_synchronization_continues_on_the_new_primary(publisher, start_pos
     while lab.query(primary, "SELECT count(*) FROM payment") != [2]:
         assert time.monotonic() < deadline, lab.read_log(primary)[-500:]
         time.sleep(0.1)
+
+
+@pytest.mark.xfail(
+    reason="after crash recovery, the apply worker confirms a commit that the witness lacks",
+    strict=False,
+)
+def test_change_in_progress_at_a_backend_crash_reaches_the_new_primary(publisher, start_postgres):
+    def insert_row(name, row_id):
+        publisher.admin.execute("INSERT INTO payment VALUES (%s)", (row_id,))
+        statement = f"SELECT id FROM payment WHERE id = {row_id}"
+        wait_until(lambda: lab.query(name, statement), f"{name} has id={row_id}")
+
+    lab, workload = start_postgres(f"{RETRY_FLAGS} --wal_receiver_status_interval=1s")
+    workload.stop_threads()
+    publisher.admin.execute(f"{CREATE_TABLE}; CREATE PUBLICATION payments FOR TABLE payment")
+    lab.commit_on_primary(CREATE_TABLE)
+    lab.commit_on_primary(
+        f"CREATE SUBSCRIPTION payments CONNECTION '{publisher.conninfo}' PUBLICATION payments"
+        " WITH (copy_data = false)"
+    )
+    insert_row(HOME_NODE, 1)
+
+    # The paused sender leaves a commit unsent, as a crash under load can. The partition has the
+    # effect of a crash recovery that outlasts the failure timeout.
+    slot_query = "SELECT active_pid FROM pg_replication_slots WHERE slot_name = 'walwitness_1'"
+    (sender_pid,) = lab.query(HOME_NODE, slot_query)
+    os.kill(sender_pid, signal.SIGSTOP)
+    try:
+        publisher.admin.execute("INSERT INTO payment VALUES (2)")
+        wait_query = "SELECT pid FROM pg_stat_activity JOIN pg_stat_subscription USING (pid)"
+        wait_query += " WHERE wait_event = 'SyncRep'"
+        wait_until(lambda: lab.query(HOME_NODE, wait_query), "the apply worker's commit waits")
+        lab.run_lab("partition", HOME_NODE)
+    finally:
+        os.kill(sender_pid, signal.SIGKILL)
+    primary = lab.wait_for_new_primary(HOME_NODE)
+    time.sleep(OBSERVATION_SECONDS)
+    lab.run_lab("heal")
+    lab.wait_until_stopped(HOME_NODE)
+
+    insert_row(primary, 3)
+    assert lab.query(primary, "SELECT id FROM payment ORDER BY id") == [1, 2, 3]
