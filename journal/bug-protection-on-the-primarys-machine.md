@@ -1,0 +1,24 @@
+# Protection relied on the primary's own machine, or on old findings
+
+**Found by** independent model-run tests of reconfiguration and of the core.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A replica beside the primary let the only remote slot break. The loss of that machine lost 16 MiB of acknowledged commits | Only witnesses were compared by machine | Such a replica is never the substitute for another slot, a removal or a resync, and does not make the stream protected |
+| After a drain, the stream was protected only through the log host or the vote of the primary's machine, and then did not fail over | The readiness check excluded the replica's machine alone | It excludes the primary's machine too, for the host and for the votes |
+| A log host that restarted cleanly on its primary's machine kept the term | Machines were compared only when members were chosen | The stream shows as unprotected, and a controller moves the witness to any other machine |
+| An unfinished claim blocked every failover, and the stream stayed protected | No check runs during a claim, but its old findings were renewed | A claim older than 5 s is a problem of the stream |
+| While the owner of two witnesses was down, dead replicas showed as connected | The mirror kept the owner's last list | That list expires after 3 s |
+
+Refusing a replica on the primary's machine was rejected. It is a valid read replica, and a failover creates the same layout from
+two replicas on one machine.
+
+**Not fixed.** The check does not know where etcd's members and the standby controllers run. Between a witness's return on the primary's machine and
+its move, commits have both copies on that machine.
+
+**Tests.** `BackfillTest.ReplicaOnThePrimarysMachineLetsNoOtherSlotBreak`, the `ReadinessMonitorTest` cases that end in
+`ThePrimarysMachine`, `ReadinessMonitorTest.NeedsEveryClaimToEnd`, `MirrorTest.ReportsNoConnectedReplicaWhileTheOwnerIsSilent` and
+`test_changed_machine.py`.
+
+**Cost.** A stream whose only current replica is on the primary's machine waits at the cap for the remote one. `ReplicaReadiness` has one
+more optional field.
