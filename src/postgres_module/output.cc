@@ -10,12 +10,16 @@ namespace {
 
 /// ParseComplete, BindComplete, CloseComplete and NoData, which have no body.
 constexpr char kEmptyMessageTypes[] = "123n";
-/// The same, ParameterDescription, RowDescription, DataRow and CommandComplete. An error can
-/// replace these without a loss of session state.
-constexpr char kReplaceableMessageTypes[] = "123ntTDC";
+/// The same, ParameterDescription, RowDescription, DataRow, CopyData and CommandComplete. An error
+/// can replace these without a loss of session state.
+constexpr char kReplaceableMessageTypes[] = "123ntTDdC";
+/// RowDescription, DataRow and CopyData.
+constexpr char kResultMessageTypes[] = "TDd";
 /// DataRow, CopyData, FunctionCallResponse, NoticeResponse and CommandComplete.
 constexpr char kDataMessageTypes[] = "DdVNC";
 constexpr size_t kMaxBufferBytes = 8192;
+/// How long an exempt error waits for the confirmation of the replies that precede it.
+constexpr int kMaxErrorDelayMs = 1000;
 
 struct MessageHeader {
   char type;
@@ -34,6 +38,8 @@ TermRequest hold_request;
 bool is_hold_before_catch_up = false;
 bool is_error_exempt = false;
 bool is_callback_registered = false;
+/// Whether the buffer has an exempt error, which is sent even without a confirmation.
+bool has_delayed_error = false;
 bool is_data_output = false;
 
 bool needs_confirmation() {
@@ -56,17 +62,44 @@ void buffer_message(char type, const char* body, size_t body_bytes) {
   appendBinaryStringInfo(&buffer, body, static_cast<int>(body_bytes));
 }
 
-/// Empties the buffer. Without `is_confirmed`, drops everything from the first message with a body.
-void send_buffer(bool is_confirmed) {
-  const auto end_offset = static_cast<size_t>(buffer.len);
-  buffer.len = 0;
+/// Calls `visit(type, body, body_bytes)` for each message in the first `buffer_bytes`.
+template <typename Visitor>
+void visit_messages(int buffer_bytes, Visitor visit) {
   MessageHeader header{};
-  for (size_t offset = 0; offset < end_offset; offset += header.body_bytes) {
+  for (size_t offset = 0; offset < static_cast<size_t>(buffer_bytes); offset += header.body_bytes) {
     memcpy(&header, buffer.data + offset, sizeof(header));
     offset += sizeof(header);
-    if (!is_confirmed && strchr(kEmptyMessageTypes, header.type) == nullptr) return;
-    next_methods->putmessage(header.type, buffer.data + offset, header.body_bytes);
+    visit(header.type, buffer.data + offset, header.body_bytes);
   }
+}
+
+/// Empties the buffer. Without `is_confirmed`, drops everything from the first message with a body,
+/// up to any delayed error.
+void send_buffer(bool is_confirmed) {
+  const int buffer_bytes = buffer.len;
+  buffer.len = 0;
+  bool is_dropping = false;
+  visit_messages(buffer_bytes, [&](char type, const char* body, size_t body_bytes) {
+    is_dropping |= !is_confirmed && strchr(kEmptyMessageTypes, type) == nullptr;
+    if (!is_dropping || (type == 'E' && has_delayed_error)) {
+      next_methods->putmessage(type, body, body_bytes);
+    }
+  });
+  has_delayed_error = false;
+}
+
+/// Whether dropping the buffer would lose more than the rows of a failing statement. The client
+/// would then blame the wrong statement, or not know which ones are prepared.
+bool has_completion_after_body() {
+  bool has_body = false;
+  bool has_completion = false;
+  bool has_error = false;
+  visit_messages(buffer.len, [&](char type, const char* /*body*/, size_t /*body_bytes*/) {
+    has_body |= strchr(kEmptyMessageTypes, type) == nullptr;
+    has_completion |= has_body && strchr(kResultMessageTypes, type) == nullptr;
+    has_error |= type == 'E';
+  });
+  return has_completion && !has_error;
 }
 
 /// Returns the field `code` of an ErrorResponse, or an empty string.
@@ -97,13 +130,31 @@ MemoryContextCallback error_callback{.func = [](void*) {
   pq_flush();
 }};
 
+/// An error with SQLSTATE 57P03 follows a confirmation that has already failed.
+bool must_delay_exempt_error(const char* body) {
+  return is_holding && !is_hold_before_catch_up && is_protected() && has_completion_after_body() &&
+         strcmp(get_error_field(body, PG_DIAG_SEVERITY_NONLOCALIZED), "ERROR") == 0 &&
+         strcmp(get_error_field(body, PG_DIAG_SQLSTATE), "57P03") != 0;
+}
+
+void send_delayed_error() {
+  TermRequest request = send_term_request();
+  // The server delivers each cancel request as two signals.
+  HOLD_CANCEL_INTERRUPTS();
+  const bool has_response = wait_for_term_response(request, kMaxErrorDelayMs);
+  RESUME_CANCEL_INTERRUPTS();
+  send_buffer(has_response && is_protected());
+  is_holding = false;
+}
+
 void prepare_error(const char* body) {
   if (is_exempt_error(body)) {
-    discard_output();
     is_error_exempt = false;
-    return;
+    has_delayed_error = must_delay_exempt_error(body);
+    if (!has_delayed_error) return discard_output();
+  } else {
+    hold_output();
   }
-  hold_output();
   if (!is_holding || is_callback_registered) return;
   is_callback_registered = true;
   MemoryContextRegisterResetCallback(MessageContext, &error_callback);
@@ -182,6 +233,7 @@ void hold_output() {
 
 void confirm_output() {
   if (!is_holding) return;
+  if (has_delayed_error) return send_delayed_error();
   const bool was_error_exempt = is_error_exempt;
   is_error_exempt = true;
   if (is_hold_before_catch_up) refuse_during_replay();

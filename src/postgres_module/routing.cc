@@ -19,8 +19,8 @@ TermRequest probe;
 bool is_reported_read_only = false;
 
 bool has_probe_failed() {
-  if (MyBackendType != B_BACKEND || !is_session_covered() || !settings.confirm_reads ||
-      RecoveryInProgress() || postgres::is_internal_connection(application_name)) {
+  if (!is_session_covered() || !settings.confirm_reads || RecoveryInProgress() ||
+      postgres::is_internal_connection(application_name)) {
     return false;
   }
   probe = send_term_request();
@@ -36,6 +36,9 @@ int put_message(char type, const char* body, size_t body_bytes) {
   if (type == 'S' && is_session_starting && !DefaultXactReadOnly &&
       strcmp(body, kReadWriteStatus) == 0 && has_probe_failed()) {
     is_reported_read_only = true;
+    // A pooler would repeat a false status to all later clients. Without any status, a client runs
+    // SHOW transaction_read_only, which passes no hook on a replication connection.
+    if (!am_walsender) return 0;
     return next_methods->putmessage('S', kReadOnlyStatus, sizeof(kReadOnlyStatus));
   }
   if (type == 'Z' && is_reported_read_only && !is_still_unconfirmed()) {

@@ -2,6 +2,7 @@
 
 #include "postgres/module_protocol.h"
 #include "postgres_module/confirmation.h"
+#include "postgres_module/replay.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shutdown.h"
 
@@ -30,13 +31,31 @@ bool has_logical_slot() {
   return MyReplicationSlot != nullptr && SlotIsLogical(MyReplicationSlot);
 }
 
-/// A standby's log was confirmed before it arrived. Until a witness is configured, standbys have no
-/// other source.
+/// Until a witness is configured, a primary's standbys have no other source.
 bool is_sender_held() {
-  if (settings.enforce != kOn || settings.administrative || RecoveryInProgress()) return false;
+  if (settings.enforce != kOn || settings.administrative) return false;
   return has_logical_slot() ||
-         (is_witness_configured() && !postgres::is_internal_connection(application_name) &&
+         ((RecoveryInProgress() || is_witness_configured()) &&
+          !postgres::is_internal_connection(application_name) &&
           strcmp(application_name, postgres::kBaseBackupApplicationName) != 0);
+}
+
+void load_settings() {
+  if (!ConfigReloadPending) return;
+  ConfigReloadPending = false;
+  ProcessConfigFile(PGC_SIGHUP);
+  SyncRepInitConfig();
+}
+
+/// Whether the client may have the log below `lsn`. A standby's log is confirmed as a whole,
+/// whenever the standby may answer reads.
+bool can_send(XLogRecPtr lsn) {
+  if (!RecoveryInProgress()) return !is_sender_held() || is_lsn_confirmed(lsn);
+  load_settings();
+  wait_for_catch_up(/*may_wait=*/false);
+  refresh_replay_state();
+  // A promotion also ends the catch-up.
+  return !is_sender_held() || (has_caught_up() && RecoveryInProgress());
 }
 
 void send_keepalive(bool is_reply_requested) {
@@ -50,21 +69,17 @@ void send_keepalive(bool is_reply_requested) {
   pfree(message.data);
 }
 
-/// Returns once the witness has confirmed `lsn`, with no timeout. Ends the process if the client
+/// Returns once `can_send(lsn)`, with no timeout. Ends the process if the client
 /// disconnects or the server shuts down.
 void wait_for_witness(XLogRecPtr lsn, bool is_streaming) {
-  if (is_lsn_confirmed(lsn)) return;
+  if (can_send(lsn)) return;
   TimestampTz check_time = GetCurrentTimestamp();
   // The server reads no reply meanwhile, and one is enough to reset wal_sender_timeout afterwards.
   bool is_reply_requested = true;
-  while (is_sender_held() && !is_lsn_confirmed(lsn)) {
+  while (!can_send(lsn)) {
     next_methods->flush_if_writable();
     wait_for_witness_progress();
-    if (ConfigReloadPending) {
-      ConfigReloadPending = false;
-      ProcessConfigFile(PGC_SIGHUP);
-      SyncRepInitConfig();
-    }
+    load_settings();
     const TimestampTz now = GetCurrentTimestamp();
     if (!TimestampDifferenceExceeds(check_time, now, kKeepaliveIntervalMs)) continue;
     check_time = now;
@@ -90,7 +105,8 @@ void send_physical_wal(const char* body, size_t body_bytes) {
   initStringInfo(&part);
   for (const char* data = body + kWalHeaderBytes; begin_lsn < end_lsn;) {
     wait_for_witness(begin_lsn + 1, /*is_streaming=*/true);
-    const XLogRecPtr part_end_lsn = is_sender_held() ? Min(get_confirmed_lsn(), end_lsn) : end_lsn;
+    const XLogRecPtr part_end_lsn = can_send(end_lsn) ? end_lsn : Min(get_confirmed_lsn(), end_lsn);
+    if (part_end_lsn <= begin_lsn) continue;
     resetStringInfo(&part);
     pq_sendbyte(&part, 'w');
     pq_sendint64(&part, begin_lsn);

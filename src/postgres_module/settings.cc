@@ -23,6 +23,28 @@ bool check_enforcement(int* value, void** /*extra*/, GucSource /*source*/) {
   return false;
 }
 
+bool has_unverified_log_source = false;
+
+// NOLINTNEXTLINE(readability-non-const-parameter): the server defines the signature.
+bool check_unverified_log(bool* /*value*/, void** /*extra*/, GucSource source) {
+  has_unverified_log_source |= source != PGC_S_DEFAULT;
+  return true;
+}
+
+void define_unverified_log() {
+  const bool has_placeholder = GetConfigOption(postgres::kUnverifiedLogSetting, /*missing_ok=*/true,
+                                               /*restrict_privileged=*/false) != nullptr;
+  DefineCustomBoolVariable(postgres::kUnverifiedLogSetting,
+                           "Makes a standby refuse reads, because it can hold unconfirmed WAL.",
+                           "Controllers set and clear it.", &settings.has_unverified_log,
+                           Settings{}.has_unverified_log, PGC_SUSET, GUC_NOT_IN_SAMPLE,
+                           check_unverified_log, nullptr, nullptr);
+  // Until this definition, any user's connection option could replace the configured value. The
+  // server has now refused that option, and would continue with the default.
+  if (has_placeholder && !has_unverified_log_source && IsUnderPostmaster)
+    ConfigReloadPending = true;
+}
+
 }  // namespace
 
 constinit Settings settings;
@@ -66,11 +88,7 @@ void define_settings() {
       "walwitness.administrative", "Exempts this session from walwitness.enforce.",
       "Its commits can be acknowledged with one durable copy.", &settings.administrative,
       kDefaults.administrative, PGC_SUSET, GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
-  DefineCustomBoolVariable(postgres::kUnverifiedLogSetting,
-                           "Makes a standby refuse reads, because it can hold unconfirmed WAL.",
-                           "Controllers set and clear it.", &settings.has_unverified_log,
-                           kDefaults.has_unverified_log, PGC_SUSET, GUC_NOT_IN_SAMPLE, nullptr,
-                           nullptr, nullptr);
+  define_unverified_log();
   DefineCustomBoolVariable("walwitness.confirm_reads",
                            "Makes statements on a primary confirm its term with the witness.",
                            "Without it, a deposed primary can return stale rows.",

@@ -3,6 +3,7 @@
 #include "postgres_module/commit_wait.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/settings.h"
+#include "postgres_module/term.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -10,8 +11,37 @@ namespace {
 /// XLogData ('w') is followed by two LSNs and a time, and then by the logical message's type.
 constexpr int kMessageTypeOffset = 25;
 
-walrcv_receive_fn next_receive = nullptr;
+const WalReceiverFunctionsType* next_functions = nullptr;
 WalReceiverFunctionsType functions;
+
+/// A deposed primary skips changes to rows that only its successor has, and writes no WAL for them.
+/// The exit leaves the publisher's slot to the successor; an error could disable the subscription.
+void require_worker_term() {
+  if (!is_session_covered()) return;
+  TermRequest request = send_term_request();
+  if (!wait_for_term_response(request, settings.confirmation_timeout_ms)) {
+    ereport(FATAL, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+            errmsg("terminating logical replication worker because witness %s has not confirmed "
+                   "that this server is still the primary within "
+                   "walwitness.confirmation_timeout (%d ms)",
+                   SyncRepStandbyNames, settings.confirmation_timeout_ms));
+  }
+  // The worker's loop may have missed a wakeup.
+  SetLatch(MyLatch);
+}
+
+/// A worker sends only its position.
+void send_message(WalReceiverConn* connection, const char* body, int body_bytes) {
+  require_worker_term();
+  (next_functions->walrcv_send)(connection, body, body_bytes);
+}
+
+/// A table synchronization drops its slot with such a command.
+WalRcvExecResult* run_command(WalReceiverConn* connection, const char* command, int column_count,
+                              const Oid* column_types) {
+  require_worker_term();
+  return (next_functions->walrcv_exec)(connection, command, column_count, column_types);
+}
 
 bool is_second_phase_message(const char* body, int body_bytes) {
   if (body_bytes <= kMessageTypeOffset || body[0] != 'w') return false;
@@ -22,7 +52,7 @@ bool is_second_phase_message(const char* body, int body_bytes) {
 int receive_message(WalReceiverConn* connection, char** body, pgsocket* socket) {
   // The worker starts no transaction for the rollback of one that it has not prepared.
   end_protected_commit();
-  const int body_bytes = next_receive(connection, body, socket);
+  const int body_bytes = (next_functions->walrcv_receive)(connection, body, socket);
   if (is_second_phase_message(*body, body_bytes) && is_session_covered()) {
     // The worker can reapply the subscription's value before it commits, with a lower priority.
     SetConfigOption("synchronous_commit", "on", PGC_SUSET, PGC_S_SESSION);
@@ -35,11 +65,15 @@ int receive_message(WalReceiverConn* connection, char** body, pgsocket* socket) 
 
 void protect_subscription_worker() {
   if (MyBackendType != B_BG_WORKER) return;
-  if (IsLogicalWorker() && next_receive == nullptr && WalReceiverFunctions != nullptr) {
-    functions = *WalReceiverFunctions;
-    next_receive = functions.walrcv_receive;
+  if (IsLogicalWorker() && next_functions == nullptr && WalReceiverFunctions != nullptr) {
+    next_functions = WalReceiverFunctions;
+    functions = *next_functions;
     functions.walrcv_receive = receive_message;
+    functions.walrcv_send = send_message;
+    functions.walrcv_exec = run_command;
     WalReceiverFunctions = &functions;
+    // The worker has not acquired the publisher's slot yet.
+    require_worker_term();
   }
   // The workers of replication extensions have an origin too.
   if (is_session_covered() &&

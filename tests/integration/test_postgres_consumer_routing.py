@@ -6,19 +6,7 @@ import pytest
 from lab import HOME_NODE
 
 
-@pytest.mark.parametrize(
-    "replication",
-    [
-        "false",
-        pytest.param(
-            "database",
-            marks=pytest.mark.xfail(
-                reason="a deposed primary reports a replication connection as read-write",
-                strict=False,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("replication", ["false", "database"])
 def test_new_connection_skips_a_deposed_primary(start_postgres, replication):
     lab, workload = start_postgres()
     workload.stop_threads()

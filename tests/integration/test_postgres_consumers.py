@@ -189,6 +189,44 @@ def test_standby_in_a_handover_receives_all_log_but_shows_none(stream):
 
 
 @with_shared_preload
+@pytest.mark.parametrize("kind", ["physical", "logical"])
+def test_standby_in_a_handover_sends_no_log_until_it_is_verified(stream, kind):
+    if kind == "logical" and stream.primary.admin.info.server_version < 160000:
+        pytest.skip("a standby decodes since PostgreSQL 16")
+    standby = stream.add_standby(hot_standby_feedback="on")
+    if kind == "logical":
+        with futures.ThreadPoolExecutor(1) as executor:
+            creation = executor.submit(standby.admin.execute, CREATE_SLOT)
+            log_snapshot = "SELECT pg_log_standby_snapshot()"
+            wait_until(lambda: stream.primary.query(log_snapshot) and creation.done(), "a slot")
+        consumer = Consumer(standby)
+    else:
+        cascade = stream.copy_primary("cascade")
+        (cascade.data_directory / "standby.signal").touch()
+        cascade.append_settings(primary_conninfo=standby.conninfo, **{SHARED_PRELOAD: ""})
+        cascade.start_server()
+
+    def has_row(change, row_count):
+        if kind == "logical":
+            return consumer.has_change(change)
+        return cascade.count_rows() == row_count
+
+    stream.commit_rows(1)
+    wait_until(lambda: has_row(CONFIRMED_CHANGE, 1), "the standby sends the confirmed row")
+    with pause_witness(stream):
+        commit_unconfirmed_row(stream.primary)
+        standby.alter_system("walwitness_standby.unverified_log", "on")
+        standby.alter_system("primary_slot_name", "")
+        conninfo = f"{stream.primary.conninfo} application_name=walwitness_handover"
+        standby.alter_system("primary_conninfo", conninfo)
+        standby.wait_for_rows(2)
+        time.sleep(OBSERVATION_SECONDS)
+        assert not has_row(UNCONFIRMED_CHANGE, 2)
+    standby.alter_system("walwitness_standby.unverified_log", "off")
+    wait_until(lambda: has_row(UNCONFIRMED_CHANGE, 2), "the standby sends the verified row")
+
+
+@with_shared_preload
 def test_held_senders_block_no_base_backup_and_no_shutdown(stream):
     primary = stream.primary
     primary.admin.execute(CREATE_SLOT)

@@ -203,6 +203,14 @@ def test_current_primary_sends_every_reply_in_order(stream):
     assert query_value(stream.primary.connect(), "SELECT count(*) FROM account") == 2
 
 
+def test_timeout_on_a_current_primary_follows_the_earlier_replies(stream):
+    client = stream.primary.connect()
+    send_pipeline(client, [INSERT, "INSERT INTO cache SELECT 1 FROM pg_sleep(600)"])
+    wait_for_event(stream.primary, client, "PgSleep")
+    client.cancel()
+    assert [read_result(client) for _ in range(2)] == [b"INSERT 0 1", b"57014"]
+
+
 def test_lock_that_is_granted_while_a_notice_is_held_is_not_missed(stream):
     node, client = stream.primary, stream.primary.connect()
     # The server sends "still waiting" after it has read the lock's state and before it sleeps.

@@ -24,10 +24,6 @@ def publisher():
     node.destroy_cluster()
 
 
-@pytest.mark.xfail(
-    reason="the deposed primary's apply worker confirms an update of a row that it lacks",
-    strict=False,
-)
 def test_update_of_a_row_from_after_the_failover_reaches_the_new_primary(publisher, start_postgres):
     def get_state(name, row_id):
         return lab.query(name, f"SELECT state FROM payment WHERE id = {row_id}")
@@ -61,10 +57,6 @@ def test_update_of_a_row_from_after_the_failover_reaches_the_new_primary(publish
     assert get_state(primary, 2) == ["settled"]
 
 
-@pytest.mark.xfail(
-    reason="the deposed primary's table synchronization worker drops the successor's slot",
-    strict=False,
-)
 def test_table_synchronization_continues_on_the_new_primary(publisher, start_postgres):
     lab, workload = start_postgres(RETRY_FLAGS)
     workload.stop_threads()

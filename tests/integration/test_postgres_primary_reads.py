@@ -80,7 +80,7 @@ def test_clients_skip_a_primary_until_it_confirms_its_term(stream):
             primary.connect(target_session_attrs="read-write", options=options)
         reader, writer = primary.connect(), primary.connect("application")
         assert query_value(reader, "SELECT pg_is_in_recovery()") is False
-        assert get_reported_state(reader) == ("on", "on")
+        assert get_reported_state(reader) == ("on", None)
     writer.execute(INSERT)
     assert get_reported_state(writer) == get_reported_state(reader) == ("off", "off")
     primary.connect("application", target_session_attrs="read-write").execute(INSERT)

@@ -229,3 +229,14 @@ def test_standby_that_has_caught_up_answers_without_a_primary(postgres_stream):
         WHERE pid <> %s AND latest_end_lsn = pg_last_wal_replay_lsn()"""
     wait_until(lambda: standby.query(is_unconfirmed, old_pid), "the standby reconnects")
     assert count_rows(standby.connect()) == 1
+
+
+def test_connection_option_of_a_user_does_not_reset_unverified_log(postgres_stream):
+    stream = postgres_stream.start_default()
+    stream.primary.admin.execute("CREATE ROLE reader LOGIN; GRANT SELECT ON payment TO reader")
+    standby = add_standby(stream, "session_preload_libraries")
+    assert wait_for_first_count(standby.connect("reader")) == 0
+    standby.alter_system("walwitness_standby.unverified_log", "on")
+    client = standby.connect("reader", options="-c walwitness_standby.unverified_log=off")
+    with pytest.raises(errors.CannotConnectNow, match="can hold unconfirmed WAL"):
+        client.execute(COUNT)

@@ -1,0 +1,17 @@
+# A deposed primary changed its subscriptions' slots
+
+An independent model-run test of the connectors found two cases in which a partitioned primary still reached its publisher.
+
+- The publisher updated a row that only the successor had. The deposed worker found no row, wrote no WAL, and confirmed the
+  change, so the successor never received it.
+- A table synchronization dropped its slot, and only then waited in its commit. The successor's synchronization failed forever.
+
+Both act on the publisher without a commit, and the module checked only commits. It now wraps the worker's connection, and confirms
+the term before the worker connects, reports a position or runs a command. A worker without a confirmation exits after
+`confirmation_timeout`, which frees the slot for the successor. A confirmation at each commit without WAL would cost more round trips,
+and would miss changes of tables that only the successor subscribes to.
+
+The server still drops the slot before it commits. A failure between the confirmation and that commit leaves the second case, as
+the crash of any subscriber does. Delaying the drop would trade that error for a slot that silently retains WAL.
+
+Test: `tests/integration/test_postgres_deposed_subscriber.py`. Each report to a publisher costs one round trip to the witness.
