@@ -10,6 +10,8 @@ namespace {
 
 /// An idle connection delays the smart shutdown of a node that nobody queries.
 constexpr Duration kIdleTimeout = std::chrono::seconds(5);
+/// Long enough for a promotion. A session of template1 delays CREATE DATABASE.
+constexpr Duration kBlockedDuration = std::chrono::seconds(10);
 /// A standby cancels a statement whose snapshot delays replay.
 constexpr std::string_view kRecoveryConflictState = "40001";
 constexpr std::string_view kTooManyConnectionsState = "53300";
@@ -22,21 +24,28 @@ NodeSession::NodeSession(SessionPool& pool, PqOptions options, Duration timeout,
       options_(std::move(options)),
       deadline_(pool.loop_.get_time() + timeout),
       on_failed_(std::move(on_failed)),
-      connection_(pool.take_connection(options_)),
-      may_reconnect_(connection_ != nullptr),
+      uses_other_database_(pool.blocked_until_[options_.address] > pool.loop_.get_time()),
+      connection_(uses_other_database_ ? nullptr : pool.take_connection(options_)),
+      may_reconnect_(connection_ != nullptr || uses_other_database_),
       timeout_timer_(pool.loop_.create_timer([this, timeout] {
         connection_.reset();
+        if (!has_answered_) {
+          pool_.blocked_until_[options_.address] =
+              uses_other_database_ ? TimePoint{} : pool_.loop_.get_time() + kBlockedDuration;
+        }
         fail({ErrorCode::kTimeout, fmt::format("PostgreSQL at {} did not finish a request in {}",
                                                options_.address, format_duration(timeout))});
       })) {
-  if (!connection_) connection_ = std::make_unique<PqConnection>(pool.loop_, options_);
+  if (!connection_) connection_ = open_connection();
   timeout_timer_->start(timeout);
 }
 
 void NodeSession::run_query(std::string text, std::function<void(const PqResult&)> on_result) {
   auto on_done = [this, text, on_result = std::move(on_result)](const Result<PqResult>& result) {
     if (std::exchange(may_reconnect_, false) && connection_->has_failed()) {
-      connection_ = std::make_unique<PqConnection>(pool_.loop_, options_);
+      // pg_hba.conf may not admit the other database.
+      if (std::exchange(uses_other_database_, false)) pool_.blocked_until_.erase(options_.address);
+      connection_ = open_connection();
       return run_query(text, on_result);
     }
     if (connection_->has_failed() && connection_->get_sqlstate() == kTooManyConnectionsState &&
@@ -47,6 +56,7 @@ void NodeSession::run_query(std::string text, std::function<void(const PqResult&
     if (!connection_->has_failed() && connection_->get_sqlstate() == kRecoveryConflictState) {
       return run_query(text, on_result);
     }
+    has_answered_ = true;
     result ? on_result(*result) : fail(result.error());
   };
   connection_->execute(std::move(text), guard(std::move(on_done)));
@@ -99,8 +109,19 @@ void NodeSession::read_replay_timeline(NodeState state,
   replication_connection_->execute("IDENTIFY_SYSTEM", std::move(on_system));
 }
 
-std::unique_ptr<PqConnection> NodeSession::open_wal_sender() const {
+PqOptions NodeSession::get_connection_options() const {
   PqOptions options = options_;
+  std::string& database = options.parameters["dbname"];
+  if (uses_other_database_) database = database == "template1" ? "postgres" : "template1";
+  return options;
+}
+
+std::unique_ptr<PqConnection> NodeSession::open_connection() const {
+  return std::make_unique<PqConnection>(pool_.loop_, get_connection_options());
+}
+
+std::unique_ptr<PqConnection> NodeSession::open_wal_sender() const {
+  PqOptions options = get_connection_options();
   options.parameters["replication"] = "database";
   return std::make_unique<PqConnection>(pool_.loop_, std::move(options));
 }
@@ -124,7 +145,7 @@ void NodeSession::release() {
   if (is_node_stopping_) {
     pool_.idle_connections_.erase(options_.address);
   } else if (connection_ && connection_->is_idle() && !connection_->has_failed() &&
-             !is_wal_sender_ && !should_close_) {
+             !is_wal_sender_ && !should_close_ && !uses_other_database_) {
     if (holds_lock_) connection_->execute(std::string(get_unlock_statements()), [](const auto&) {});
     pool_.store_connection(options_, std::move(connection_));
   }

@@ -45,6 +45,10 @@ class NodeSession {
   void query_state(const std::string& prefix, std::function<void(const NodeState&)> on_state);
   /// Corrects state.replay_timeline, which no SQL function returns.
   void read_replay_timeline(NodeState state, std::function<void(const NodeState&)> on_state);
+  /// An exclusive lock on a catalog blocks the sessions of its database, and a standby keeps one
+  /// that it has replayed until its promotion. So after a timeout, sessions use another database.
+  std::unique_ptr<PqConnection> open_connection() const;
+  PqOptions get_connection_options() const;
   /// Such a connection runs SQL too, and does not count against max_connections.
   std::unique_ptr<PqConnection> open_wal_sender() const;
   void release();
@@ -53,10 +57,12 @@ class NodeSession {
   const PqOptions options_;
   const TimePoint deadline_;
   FailureHandler on_failed_;
+  bool uses_other_database_;
   std::unique_ptr<PqConnection> connection_;
   std::unique_ptr<PqConnection> replication_connection_;
   /// True until a pooled connection has answered. Its server may have restarted.
   bool may_reconnect_ = false;
+  bool has_answered_ = false;
   bool holds_lock_ = false;
   /// Either keeps connection_ out of the pool: a witness can need the WAL sender, and a smart
   /// shutdown waits for every session.
@@ -94,6 +100,8 @@ class SessionPool {
   std::multimap<std::string, IdleConnection> idle_connections_;
   /// By address: the last timeline that a standby was seen to replay.
   std::map<std::string, std::pair<Incarnation, TimelineId>> replay_timelines_;
+  /// By address: until when sessions avoid the configured database.
+  std::map<std::string, TimePoint> blocked_until_;
   std::unique_ptr<Timer> idle_timer_;
   std::list<NodeSession> sessions_;
 };

@@ -6,6 +6,7 @@
 #include "postgres_module/decoding.h"
 #include "postgres_module/deferral.h"
 #include "postgres_module/output.h"
+#include "postgres_module/own_logins.h"
 #include "postgres_module/replay.h"
 #include "postgres_module/rewind_filter.h"
 #include "postgres_module/routing.h"
@@ -72,7 +73,8 @@ void handle_pre_commit(bool is_prepare) {
   wait_for_catch_up(/*may_wait=*/is_session_covered());
   if (!has_deferred_write || !has_written_log()) confirm_output();
   protect_subscription_worker();
-  if (!is_enforced()) return;
+  skip_login_triggers();
+  if (begin_catalog_commit() || !is_enforced()) return;
   if (has_nontransactional_effect && !has_written_log()) {
     GetTopTransactionId();
     insert_empty_record();
@@ -105,6 +107,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       break;
   }
   end_protected_commit();
+  end_catalog_commit();
   has_accessed_user_data = false;
   set_data_output(false);
   has_deferred_write = false;
@@ -174,6 +177,7 @@ void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int 
 }
 
 void start_executor(QueryDesc* query, int flags) {
+  track_maintenance(nullptr, /*is_top_level=*/false);
   const PlannedStmt* statement = query->plannedstmt;
   const bool returns_no_rows = statement->commandType != CMD_SELECT && !statement->hasReturning;
   const bool is_deferred = returns_no_rows && is_enforced() && can_defer_confirmation(statement);
@@ -292,6 +296,7 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
     // EXECUTE can parse and plan its statement again.
     set_error_exemption(!IsA(statement->utilityStmt, ExecuteStmt));
   }
+  track_maintenance(statement->utilityStmt, context == PROCESS_UTILITY_TOPLEVEL);
   if (is_second_phase) begin_protected_commit();
   // The abort after an error restores the variable.
   const bool is_shown_read_only = !XactReadOnly && must_show_read_only(statement->utilityStmt);

@@ -52,10 +52,11 @@ def test_primary_that_cannot_write_is_replaced(mount_point, server_directory, st
         else:
             run_command("fsfreeze", "--freeze", mount_point)
             connection.pgconn.send_query(b"INSERT INTO payment SELECT 3 FROM payment")
-        entry = lab.wait_for_stream(
-            "status names the disk", lambda entry: "its disk" in (entry["unprotected_reason"] or "")
+        lab.wait_for_stream(
+            "status names the disk",
+            lambda entry: entry["state"] == "primary_stalled"
+            and "its disk" in entry["unprotected_reason"],
         )
-        assert entry["state"] == "primary_stalled"
         lab.run_walwitness("stream", "set", STREAM, "--auto-failover")
         lab.wait_for_new_primary(HOME_NODE)
         lab.commit_on_primary("INSERT INTO payment VALUES (2)")

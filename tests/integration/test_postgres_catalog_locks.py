@@ -1,0 +1,65 @@
+"""An exclusive lock on a system catalog blocks logins, which every reconfiguration needs."""
+
+import contextlib
+import time
+
+import pytest
+
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, wait_until
+from postgres_lab import PostgresLab
+
+SHARED_CATALOG = pytest.param(
+    "pg_authid",
+    marks=pytest.mark.xfail(reason="no controller can log in to the standby", strict=True),
+)
+
+
+@pytest.mark.parametrize(
+    "statement", ["VACUUM FULL pg_authid", "VACUUM FULL pg_attribute", "REINDEX TABLE pg_class"]
+)
+def test_maintenance_of_a_catalog_keeps_no_lock_while_the_witness_is_down(start_lab, statement):
+    lab = start_lab("--replicas=1", lab_type=PostgresLab)
+    with contextlib.closing(lab.connect(HOME_NODE, "-c walwitness.confirm_reads=off")) as client:
+        client.execute("CREATE TABLE payment (id int)")
+        with lab.pause_nodes(*CONTROLLERS):
+            lab.kill_nodes(LOG_HOST)
+            client.pgconn.send_query(statement.encode())
+
+            def is_finished():
+                client.pgconn.consume_input()
+                return not client.pgconn.is_busy()
+
+            wait_until(is_finished, "the statement finishes")
+            while result := client.pgconn.get_result():
+                assert not result.error_message
+            client.pgconn.send_query(b"INSERT INTO payment VALUES (1)")
+            waits = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+            wait_until(lambda: lab.query(HOME_NODE, waits), "the next commit waits")
+        wait_until(is_finished, "another witness acknowledges that commit")
+
+
+@pytest.mark.parametrize("catalog", ["pg_attribute", SHARED_CATALOG])
+def test_replayed_catalog_lock_blocks_no_failover(start_lab, catalog):
+    lab = start_lab("--replicas=1", lab_type=PostgresLab)
+    lock_query = f"""SELECT count(*) FROM pg_locks
+        WHERE relation = {lab.query(HOME_NODE, f"SELECT '{catalog}'::regclass::oid")[0]}
+          AND mode = 'AccessExclusiveLock'"""
+    message = "SELECT pg_logical_emit_message(true, 'test', '')"
+    with contextlib.ExitStack() as stack:
+        locker, writer, observer = (
+            stack.enter_context(contextlib.closing(lab.connect(name)))
+            for name in (HOME_NODE, HOME_NODE, EAST_NODE)
+        )
+        # These load the sessions' catalog caches.
+        observer.execute(lock_query)
+        writer.execute(message)
+        # The first step of VACUUM FULL. The commit then flushes the lock's record.
+        locker.execute(f"BEGIN; LOCK TABLE {catalog}")
+        writer.execute(message)
+        wait_until(lambda: observer.execute(lock_query).fetchone()[0], "the standby has the lock")
+        lab.kill_nodes(HOME_NODE, wipe=True)
+    if catalog == "pg_authid":
+        time.sleep(15)
+        assert lab.get_stream()["primary"] == EAST_NODE
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    lab.commit_on_primary("CREATE TABLE payment ()")
