@@ -82,6 +82,7 @@ class PostgresStreamAdapter final : public StreamAdapter {
 
   Lsn get_retained_lsn(Lsn slot_lsn) const override { return cluster_.get_retained_lsn(slot_lsn); }
   bool is_durable_log_committed() const override { return true; }
+  uint64_t get_unverified_bytes() const override { return slot_ownership_.get_unverified_bytes(); }
 
   std::string get_unprotected_reason() const override {
     if (options_.listen_address.empty()) return "standbys cannot connect: set --postgres-listen";

@@ -5,7 +5,9 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "base/units.h"
+#include "postgres/error_cause.h"
 #include "postgres/node_identity.h"
+#include "witness/slot_table.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -32,6 +34,7 @@ void SlotOwnership::handle_tick(TimePoint now) {
     for (StandbySession* session : sessions) session->set_slot_limit(std::nullopt);
     return true;
   });
+  unverified_bytes_ = 0;
   for (const Member& replica : replicas) review_replica(replica, now);
 }
 
@@ -40,8 +43,13 @@ void SlotOwnership::review_replica(const Member& replica, TimePoint now) {
   if (sessions.empty()) return;
   const auto [entry, is_new] = queries_.try_emplace(replica.name);
   NodeQuery& query = entry->second;
+  const Slot* slot = find_slot(cluster_.get_stream().get_durable_slots(), replica.name);
   bool has_news = false;
   for (StandbySession* session : sessions) {
+    if (query.is_starting && slot && slot->state != SlotState::kBroken) {
+      unverified_bytes_ =
+          std::max(unverified_bytes_, session->get_checked_lsn().value_or(Lsn{}) - slot->flush_lsn);
+    }
     if (now - query.answer_time >= kSessionTimeout) session->set_slot_limit(std::nullopt);
     has_news |= session->has_unchecked_position();
   }
@@ -89,6 +97,7 @@ Result<Lsn> SlotOwnership::parse_flush_lsn(const Result<PqResult>& result) const
 
 void SlotOwnership::handle_answer(const std::string& replica, const Result<Lsn>& flush_lsn) {
   NodeQuery& query = queries_.at(replica);
+  query.is_starting = !flush_lsn && query.connection->get_sqlstate() == kCannotConnectNowState;
   if (!flush_lsn) {
     if (std::exchange(query.last_failure, flush_lsn.error().message) != flush_lsn.error().message) {
       log_warning("stream {}: slot {} does not advance until the node at {} reports its log: {}",

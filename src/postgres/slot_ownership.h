@@ -20,6 +20,9 @@ class SlotOwnership {
       : cluster_(cluster), sessions_(sessions), password_file_(std::move(password_file)) {}
 
   void handle_tick(TimePoint now);
+  /// A standby that restarts during a transaction with over 64 subtransactions streams, but admits
+  /// no connection until that has ended. See StreamAdapter::get_unverified_bytes.
+  uint64_t get_unverified_bytes() const { return unverified_bytes_; }
 
  private:
   /// Exists while a session names the replica.
@@ -29,6 +32,8 @@ class SlotOwnership {
     TimePoint request_time;
     TimePoint answer_time;
     std::string last_failure;
+    /// The node's last answer was that it is starting.
+    bool is_starting = false;
   };
 
   std::vector<StandbySession*> list_sessions(const std::string& replica) const;
@@ -40,6 +45,7 @@ class SlotOwnership {
   std::list<StandbySession>& sessions_;
   const std::string password_file_;
   std::map<std::string, NodeQuery> queries_;
+  uint64_t unverified_bytes_ = 0;
 };
 
 }  // namespace walwitness::postgres

@@ -181,6 +181,9 @@ class StreamAdapter {
   /// Returns true if the primary sends only what it has flushed, so that commit_lsn is the durable
   /// record boundary.
   virtual bool is_durable_log_committed() const { return false; }
+  /// Returns how far a replica has streamed past its slot while it cannot prove that. The slot
+  /// keeps that log, but it does not count against the stream cap.
+  virtual uint64_t get_unverified_bytes() const { return 0; }
   /// See StreamStatus::unprotected_reason.
   virtual std::string get_unprotected_reason() const { return {}; }
 };

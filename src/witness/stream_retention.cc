@@ -77,6 +77,10 @@ Lsn StreamRetention::apply_policy(Lsn record_end_lsn) {
   context_.device.report_usage(usage);
   limits_ = compute_stream_limits(context_.shard.options, usage, context_.log.get_stored_bytes(),
                                   configuration.retention_cap_bytes);
+  for (uint64_t* cap_bytes : {&limits_.cap_bytes, &limits_.resync_cap_bytes}) {
+    *cap_bytes =
+        std::min(*cap_bytes + context_.adapter.get_unverified_bytes(), limits_.host_cap_bytes);
+  }
   RetentionPolicyInput input = make_policy_input();
   input.record_end_lsn = record_end_lsn;
   std::vector<Slot>& slots = slot_table_.slots;

@@ -1,0 +1,57 @@
+"""A standby that restarts during a transaction with over 64 subtransactions streams and replays,
+but admits no connection until that transaction has ended."""
+
+import contextlib
+import time
+
+import pytest
+
+from lab import EAST_NODE, HOME_NODE, wait_until
+from postgres_lab import PostgresLab, retry_sql
+
+SUBTRANSACTIONS = """DO $$ BEGIN FOR row_id IN 1..100 LOOP
+    BEGIN INSERT INTO payment VALUES (row_id); EXCEPTION WHEN unique_violation THEN NULL; END;
+END LOOP; END $$"""
+
+
+@contextlib.contextmanager
+def restart_standby_in_transaction(lab):
+    """Yields the connection of the open transaction."""
+    lab.commit_on_primary("CREATE TABLE payment (id int)")
+    with contextlib.closing(lab.connect(HOME_NODE)) as connection:
+        connection.execute("BEGIN")
+        connection.execute(SUBTRANSACTIONS)
+        lab.query(HOME_NODE, "CHECKPOINT")
+        lsn = lab.commit_marker(HOME_NODE)
+        wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the checkpoint")
+        lab.query(EAST_NODE, "CHECKPOINT")
+        host = lab.get_stream()["log_host"]
+        log_length = len(lab.read_log(host))
+        lab.stop_nodes(EAST_NODE)
+        lab.start_nodes(EAST_NODE)
+        wait_until(
+            lambda: "not yet accepting connections" in lab.read_log(host)[log_length:]
+            or "is starting up" in lab.read_log(host)[log_length:],
+            "the standby streams, and refuses the witness",
+        )
+        yield connection
+
+
+def test_transaction_larger_than_the_cap_commits(start_lab):
+    lab = start_lab("--replicas=1", "--stream-cap=16MiB", lab_type=PostgresLab)
+    with restart_standby_in_transaction(lab) as connection:
+        message = "pg_logical_emit_message(true, 'test', repeat('x', 1048576))"
+        statement = f"SELECT count({message}) FROM generate_series(1, 40); COMMIT"
+        connection.pgconn.send_query(statement.encode())
+        wait_until(lambda: lab.query(HOME_NODE, "TABLE payment"), "the transaction commits")
+    lab.query(HOME_NODE, "CHECKPOINT")
+    retry_sql(lambda: len(lab.query(EAST_NODE, "TABLE payment")) == 100, "the standby opens")
+
+
+@pytest.mark.xfail(reason="no controller can log in to the standby, to promote it", strict=True)
+def test_standby_takes_over(start_lab):
+    lab = start_lab("--replicas=1", lab_type=PostgresLab)
+    with restart_standby_in_transaction(lab):
+        lab.kill_nodes(HOME_NODE, wipe=True)
+    time.sleep(15)
+    assert lab.get_stream()["primary"] == EAST_NODE
