@@ -73,19 +73,24 @@ Status detach_standby(ClusterClient& client, const ClusterState& cluster,
         Statements statements = plan_slot_removal(state);
         was_attached = state.is_in_recovery &&
                        (state.promised_term != Term{} || follows_log_host(cluster, state));
-        if (!was_attached || has_external_leader(configuration)) return statements;
+        if (!state.is_in_recovery || has_external_leader(configuration)) return statements;
         ASSIGN_OR_RETURN(const Statements repoint,
                          plan_repoint(configuration, standby.name, source, state));
+        // An earlier run can have repointed it.
+        was_attached |= repoint.empty();
+        if (!was_attached) return statements;
         statements.insert(statements.end(), repoint.begin(), repoint.end());
         return statements;
       }));
   RETURN_IF_ERROR(release_commits(client, configuration, standby));
   if (!was_attached) return {};
   return client.wait_until(kStreamingTimeout, [&]() -> Status {
-    ASSIGN_OR_RETURN(const PqResult result,
-                     client.run_query(configuration, configuration.primary,
-                                      "SELECT FROM pg_stat_replication WHERE application_name = " +
-                                          quote_literal(standby.name)));
+    ASSIGN_OR_RETURN(
+        const PqResult result,
+        client.run_query(configuration, configuration.primary,
+                         "SELECT FROM pg_stat_replication WHERE state = 'streaming' AND "
+                         "application_name = " +
+                             quote_literal(standby.name)));
     if (!result.rows.empty()) return {};
     return make_error(ErrorCode::kTimeout,
                       "{} does not stream from {} as user {}; its server log has the cause",
@@ -94,7 +99,7 @@ Status detach_standby(ClusterClient& client, const ClusterState& cluster,
 }
 
 Status detach_nodes(ClusterClient& client, const ClusterState& cluster,
-                    const Configuration& configuration) {
+                    const Configuration& configuration, bool force) {
   std::vector<std::string> failures;
   const auto record_failure = [&](const Status& status) {
     if (!status) failures.push_back(status.error().message);
@@ -111,7 +116,9 @@ Status detach_nodes(ClusterClient& client, const ClusterState& cluster,
     record_failure(replace_synchronized_slot(client, configuration, node, kConfirmedSlotName, ""));
   }
   // Last, because the slots keep the WAL that the standbys have not received.
-  if (released) {
+  if (released && !failures.empty() && !force) {
+    failures.emplace_back("until then the primary keeps all WAL, unless you pass --force");
+  } else if (released) {
     record_failure(client.change_node(configuration, configuration.primary, plan_slot_removal));
   }
   if (failures.empty()) return {};
@@ -187,7 +194,7 @@ Status delete_stream(ClusterClient& client, const std::string& stream, bool forc
       entry == cluster.get_streams().end() ? StreamRecord{} : entry->second.record;
   const bool is_postgres = record.active.database == DatabaseKind::kPostgres;
   if (is_postgres && record.is_deleted && !has_successor(client, cluster, record.active)) {
-    return detach_nodes(client, cluster, record.active);
+    return detach_nodes(client, cluster, record.active, force);
   }
   if (is_postgres && !record.is_deleted && !force) {
     RETURN_IF_ERROR(check_primary(client, record));
@@ -202,7 +209,7 @@ Status delete_stream(ClusterClient& client, const std::string& stream, bool forc
   ASSIGN_OR_RETURN(cluster, client.read_cluster());
   const auto deleted = cluster.get_streams().find(stream);
   if (deleted == cluster.get_streams().end() || !deleted->second.record.is_deleted) return {};
-  return detach_nodes(client, cluster, deleted->second.record.active);
+  return detach_nodes(client, cluster, deleted->second.record.active, force);
 }
 
 }  // namespace walwitness::postgres

@@ -3,12 +3,10 @@
 import contextlib
 import signal
 
-import pytest
 from lab import CommandError
 from test_postgres_attach import STREAM, cluster  # noqa: F401
 
 
-@pytest.mark.xfail(reason="the failed run drops the slots that keep the WAL", strict=False)
 def test_standby_streams_after_the_repeated_delete(cluster):  # noqa: F811
     lab, primary, standby = cluster.lab, cluster.primary, cluster.standby
     cluster.attach()
