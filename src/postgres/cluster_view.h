@@ -82,6 +82,10 @@ class ClusterView {
   /// Returns the merged feedback of the replicas whose slots are active, and forgets the others.
   Feedback collect_replica_feedback();
 
+  /// As of the last check. No copy of the primary has more log.
+  Lsn get_primary_flush_lsn() const { return primary_flush_lsn_; }
+  void set_primary_flush_lsn(Lsn lsn) { primary_flush_lsn_ = lsn; }
+
   /// nullopt unless the current primary answered the last query.
   const std::optional<FailoverSlots>& get_failover_slots() const { return failover_slots_; }
   void set_failover_slots(std::optional<FailoverSlots> slots) {
@@ -98,6 +102,7 @@ class ClusterView {
   uint64_t metadata_version_ = 0;
   uint64_t term_request_count_ = 0;
   uint64_t confirmed_request_index_ = 0;
+  Lsn primary_flush_lsn_;
   std::map<std::string, Feedback> replica_feedback_;
   std::optional<FailoverSlots> failover_slots_;
 };

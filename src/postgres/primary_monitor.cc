@@ -131,6 +131,7 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   }
   set_problems(problems.empty() ? ""
                                 : fmt::format("on the primary, {}", fmt::join(problems, "; ")));
+  cluster_.set_primary_flush_lsn(settings->flush_lsn);
   track_asynchrony(*settings);
   refresh_failover_slots(settings->server_version_number);
   if (settings->is_session_outdated) {

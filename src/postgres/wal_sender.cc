@@ -49,7 +49,7 @@ void WalSender::open_reader() {
   // A base backup can end above the log, which then may not grow until the standby's slot advances.
   Lsn read_lsn = unsent_.get_end_lsn();
   if (slot_limit_lsn_ >= start_lsn_ && start_lsn_ > cluster_.get_end_lsn() &&
-      read_lsn == start_lsn_) {
+      start_lsn_ <= cluster_.get_primary_flush_lsn() && read_lsn == start_lsn_) {
     read_lsn = skipped_lsn_ = cluster_.get_end_lsn();
     record_end_lsns_ = {read_lsn};
   }

@@ -328,7 +328,10 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
     if (state_.promised_term == Term{} || state_.required_term == request_.term) {
       const bool is_restarted_primary =
           !state_.is_in_recovery && state_.incarnation != request_.base.primary.incarnation;
-      return is_restarted_primary ? compare_with_witness() : respond(true);
+      // Unlike the log of a handover or a witness, that of a copy has an unknown origin.
+      const bool is_leading_standby =
+          state_.is_in_recovery && state_.end_lsn > request_.end_lsn && !is_in_handover(state_);
+      return is_restarted_primary || is_leading_standby ? compare_with_witness() : respond(true);
     }
     if (session_.get_remaining_time() > context_.timeout / 2) {
       return refresh_state(kPollInterval, [this] { wait_for_promise(); });
@@ -405,7 +408,7 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
           if (*is_equal) return respond(true);
           session_.fail({ErrorCode::kHistoryDiverged,
                          fmt::format("its log below {} differs from the witness's, so it has "
-                                     "restarted from an old disk",
+                                     "restarted from an old disk, or written log of its own",
                                      format_lsn(request_.commit_lsn))});
         });
   }
