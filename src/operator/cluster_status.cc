@@ -134,6 +134,11 @@ StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& ho
                                      host->error().message)
                        : fmt::format("log host {} does not report the stream", active.witness.name);
   }
+  // Each witness checks the primary by itself, and any of them can forbid a promotion.
+  for (const Member& witness : list_witnesses(active)) {
+    const StreamStatus* other = find_stream_report(active, find_answer(hosts, witness.name));
+    status.is_primary_asynchronous |= other && other->is_primary_asynchronous;
+  }
   if (is_marked_asynchronous(active) || status.is_primary_asynchronous) {
     if (!status.unprotected_reason.empty()) status.unprotected_reason += "; ";
     status.unprotected_reason += describe_asynchronous_primary(active);
