@@ -18,7 +18,7 @@ def test_stream_is_unprotected_while_the_mirror_finds_the_primary_asynchronous(s
     log_lengths = {host: len(lab.read_log(host)) for host in (owner, mirror)}
 
     def has_logged(host, text):
-        return text in lab.read_log(host)[log_lengths[host] :]
+        return text in lab.read_log(host)[log_lengths[host]:]
 
     lab.alter_system(HOME_NODE, NAMES, "")
     wait_until(lambda: all(has_logged(host, NAMES) for host in log_lengths), "both see the change")
