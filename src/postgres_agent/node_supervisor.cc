@@ -56,8 +56,10 @@ void NodeSupervisor::observe_and_repair() {
       has_replaced_data_ = false;
     }
     if (progress_.empty() && !stall_time_ && get_time() < next_stream_check_time_ &&
-        is_serving_locally())
+        is_serving_locally()) {
+      start_count_ = 0;
       return;
+    }
   } else {
     ready_time_.reset();
   }
@@ -139,6 +141,13 @@ void NodeSupervisor::observe_stream(NodeObservation& node) {
   } else {
     stall_time_.reset();
   }
+  if (node.membership == Membership::kReplica && node.server == ServerState::kStopped &&
+      start_count_ > 0) {
+    const Result<StreamStatus> witness = client_.get_stream_status(active);
+    node.has_primary = witness && witness->is_primary_connected;
+    // A failover can be waiting for this node.
+    if (std::exchange(had_primary_, node.has_primary) && !node.has_primary) backoff_.reset();
+  }
 }
 
 void NodeSupervisor::find_defect(const Configuration& active, NodeObservation& node) {
@@ -194,7 +203,11 @@ Status NodeSupervisor::run_repair(const RepairAction& action) {
   request.should_start = false;
   request.on_stopping = [this] { return write_file(repair_marker_, ""); };
   request.on_progress = report_step;
-  RETURN_IF_ERROR(rejoin_node(client_, request));
+  if (const Status status = rejoin_node(client_, request); !status) {
+    // Data that cannot be replaced gets another start.
+    if (request.needs_base_backup) start_count_ = std::max(start_count_ - 1, 0);
+    return status;
+  }
   has_replaced_data_ |= request.needs_base_backup;
   return start_server();
 }

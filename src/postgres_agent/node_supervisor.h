@@ -48,6 +48,7 @@ class NodeSupervisor {
   std::string stall_position_;
   int start_count_ = 0;
   bool has_replaced_data_ = false;
+  bool had_primary_ = true;
 };
 
 }  // namespace walwitness::postgres

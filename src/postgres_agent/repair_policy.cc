@@ -14,7 +14,7 @@ RepairAction choose_replica_repair(const NodeObservation& node) {
   if (is_running && node.defect.empty()) return {};
   if (node.needs_new_data) return {kReplaceData, node.defect};
   // A copy cannot repair a wrong setting, so a second one would only load the primary.
-  if (node.start_count >= kMaxStartCount && !node.has_replaced_data) {
+  if (node.start_count >= kMaxStartCount && !node.has_replaced_data && node.has_primary) {
     return {kReplaceData, "the server keeps failing"};
   }
   if (!node.defect.empty()) return {kRejoin, node.defect};

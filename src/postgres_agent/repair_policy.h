@@ -31,10 +31,12 @@ struct NodeObservation {
   std::string defect;
   /// The defect is that the log which the node needs is gone.
   bool needs_new_data = false;
-  /// The agent's starts since the server last ran for a while.
+  /// The agent's starts since the server last streamed, or ran for a while.
   int start_count = 0;
   /// The agent has replaced the data because of failed starts, and the server has not run since.
   bool has_replaced_data = false;
+  /// False if the witness has no primary from which data could be copied.
+  bool has_primary = true;
 };
 
 struct RepairAction {

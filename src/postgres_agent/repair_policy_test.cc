@@ -50,5 +50,11 @@ TEST(RepairPolicyTest, ReplacesTheDataOfAFailingStandbyOnce) {
   EXPECT_EQ(choose_repair(node).kind, kStart);
 }
 
+TEST(RepairPolicyTest, StartsAFailingStandbyWhileNoPrimaryCouldReplaceItsData) {
+  NodeObservation node{ServerState::kStopped, true, Membership::kReplica, "", false, 3};
+  node.has_primary = false;
+  EXPECT_EQ(choose_repair(node).kind, kStart);
+}
+
 }  // namespace
 }  // namespace walwitness::postgres

@@ -5,6 +5,7 @@
 #include "postgres/primary_settings.h"
 #include "postgres_control/node_checks.h"
 #include "postgres_control/patroni.h"
+#include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/witness_plans.h"
 #include "protocol/asynchronous_primary.h"
@@ -237,6 +238,9 @@ Status Attachment::finish_node(const Member& node) {
     RETURN_IF_ERROR(check_claim(active_, active_.term, state));
     Statements statements = plan_promise(active_.term, state);
     statements.push_back(make_set_statement("wal_retrieve_retry_interval", kRetryInterval));
+    // Before PostgreSQL 17, ALTER SYSTEM accepts only a name that the session knows.
+    statements.push_back(fmt::format("SELECT set_config('{}', '', true)", kStreamSetting));
+    statements.push_back(make_set_statement(kStreamSetting, active_.stream));
     if (!is_preloaded && !options_.module.empty()) {
       statements.push_back("LOAD " + quote_literal(options_.module));
       statements.push_back(make_preload_statement(libraries, options_.module));

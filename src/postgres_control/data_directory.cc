@@ -37,6 +37,14 @@ std::string find_field(const std::string& output, std::string_view label) {
   return start == std::string::npos ? "" : output.substr(start, output.find('\n', start) - start);
 }
 
+bool is_empty_directory(const filesystem::path& directory) {
+  return !filesystem::exists(directory) ||
+         std::ranges::all_of(filesystem::directory_iterator(directory), [](const auto& entry) {
+           const filesystem::path name = entry.path().filename();
+           return name == "lost+found" || (name == "pg_wal" && is_empty_directory(entry));
+         });
+}
+
 /// pg_ctl passes its --options to a shell.
 std::string quote_for_shell(std::string_view text) {
   std::string quoted = "'";
@@ -64,7 +72,7 @@ bool DataDirectory::has_file(const filesystem::path& name) const {
 }
 
 bool DataDirectory::is_empty() const {
-  return !filesystem::exists(path_) || filesystem::is_empty(path_);
+  return is_empty_directory(path_);
 }
 
 Status DataDirectory::check_owner() const {
@@ -123,8 +131,17 @@ Result<ControlData> DataDirectory::read_control_data() const {
   return data;
 }
 
+Result<SystemId> DataDirectory::read_system_id() const {
+  constexpr std::string_view kLabel = "Database system identifier";
+  ASSIGN_OR_RETURN(const std::string output, run_program("pg_controldata", {path_}));
+  ASSIGN_OR_RETURN(const uint64_t value, parse_unsigned(kLabel, find_field(output, kLabel)));
+  return SystemId{value};
+}
+
 Result<std::string> DataDirectory::read_setting(const std::string& name) const {
-  std::vector<std::string> arguments = {"-C", name, "-D", path_, "--log_min_messages=fatal"};
+  // The configuration file can name another data directory, with another postgresql.auto.conf.
+  std::vector<std::string> arguments = {
+      "-C", name, "-D", path_, "--data_directory=" + path_.string(), "--log_min_messages=fatal"};
   const char* local_file = has_file("postgresql.conf") ? "postgresql.conf" : "postgresql.auto.conf";
   arguments.push_back("--config-file=" +
                       (config_file_.empty() ? (path_ / local_file).string() : config_file_));
@@ -141,6 +158,7 @@ Status DataDirectory::stop_server() const {
 }
 
 Status DataDirectory::start_server(Duration timeout) const {
+  remove_stale_lock_files(path_);
   const std::string seconds =
       std::to_string(std::chrono::ceil<std::chrono::seconds>(timeout).count());
   if (!start_command_.empty()) {
@@ -165,9 +183,11 @@ Status DataDirectory::start_server(Duration timeout) const {
 }
 
 Status DataDirectory::run_crash_recovery() const {
+  remove_stale_lock_files(path_);
   std::vector<std::string> arguments = {"--single",
                                         "-D",
                                         path_,
+                                        "--data_directory=" + path_.string(),
                                         "--wal_keep_size=2147483647",
                                         "--archive_mode=off",
                                         "--shared_preload_libraries=",
@@ -217,12 +237,11 @@ Status DataDirectory::run_rewind(const std::string& conninfo, const ProcessMonit
   return make_error(ErrorCode::kHistoryDiverged, "pg_rewind does not see where the logs fork");
 }
 
-Status DataDirectory::run_base_backup(const std::string& conninfo,
+Status DataDirectory::run_base_backup(const std::string& conninfo, std::vector<std::string> options,
                                       const ProcessMonitor& monitor) const {
-  RETURN_IF_ERROR(run_program("pg_basebackup",
-                              {"--no-password", "--no-sync", "--progress", "--checkpoint=fast",
-                               "--dbname", conninfo, "--pgdata", path_},
-                              monitor));
+  options.insert(options.end(), {"--no-password", "--no-sync", "--progress", "--checkpoint=fast",
+                                 "--dbname", conninfo, "--pgdata", path_});
+  RETURN_IF_ERROR(run_program("pg_basebackup", std::move(options), monitor));
   return {};
 }
 

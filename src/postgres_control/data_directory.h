@@ -8,6 +8,8 @@
 
 namespace walwitness::postgres {
 
+inline constexpr std::string_view kAutoConfigurationFile = "postgresql.auto.conf";
+
 /// What pg_controldata and the history files say about a stopped server.
 struct ControlData {
   ClusterMetadata metadata;
@@ -27,6 +29,7 @@ class DataDirectory {
   /// Returns the path of a directory beside this one.
   std::filesystem::path get_sibling(std::string_view suffix) const;
   bool has_file(const std::filesystem::path& name) const;
+  /// Ignores what a mount point leaves: lost+found, and an empty pg_wal.
   bool is_empty() const;
   /// Fails unless this process is of the directory's owner, and not of root.
   Status check_owner() const;
@@ -39,6 +42,8 @@ class DataDirectory {
   /// Returns true if it has a term's slot or the handover slot, as only a former primary does.
   bool has_primary_slot() const;
   Result<ControlData> read_control_data() const;
+  /// Needs no history file, which a restored backup can lack.
+  Result<SystemId> read_system_id() const;
   /// Returns true if a switchover has shut the server down as a primary, to start as a standby.
   bool is_demoted() const;
   /// Returns the value that the configuration files give to a setting.
@@ -59,7 +64,8 @@ class DataDirectory {
 
   /// Fails if pg_rewind finds nothing to do, which means that timeline IDs have collided.
   Status run_rewind(const std::string& conninfo, const ProcessMonitor& monitor) const;
-  Status run_base_backup(const std::string& conninfo, const ProcessMonitor& monitor) const;
+  Status run_base_backup(const std::string& conninfo, std::vector<std::string> options,
+                         const ProcessMonitor& monitor) const;
   Status run_restore_command(const std::string& command, const ProcessMonitor& monitor) const;
 
  private:

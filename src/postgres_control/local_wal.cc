@@ -88,6 +88,18 @@ Result<bool> has_diverged_wal(const filesystem::path& wal_directory, const Clust
   return false;
 }
 
+Result<bool> has_wal_up_to(const filesystem::path& wal_directory, const ClusterMetadata& primary,
+                           Lsn lsn) {
+  // A standby without the next timeline has the segment of the fork under the earlier name.
+  const Lsn last_lsn{lsn.value - 1};
+  ClusterMetadata node = primary;
+  node.timeline = get_timeline_at(primary, last_lsn).timeline;
+  if (node.timeline > 1)
+    node.history_files[node.timeline] = get_history_file(primary, node.timeline);
+  ASSIGN_OR_RETURN(const bool has_record, has_record_after(wal_directory, node, last_lsn));
+  return has_record ? true : has_record_after(wal_directory, primary, last_lsn);
+}
+
 Status fetch_missing_wal(ClusterClient& client, const Configuration& active,
                          const NodeState& primary, Lsn fork_lsn,
                          const filesystem::path& wal_directory) {

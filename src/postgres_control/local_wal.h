@@ -12,6 +12,11 @@ namespace walwitness::postgres {
 Result<bool> has_diverged_wal(const std::filesystem::path& wal_directory,
                               const ClusterMetadata& control, const ClusterMetadata& primary);
 
+/// Returns true if the WAL of a stopped standby that has not diverged reaches `lsn`. Blocks, and
+/// throws filesystem_error.
+Result<bool> has_wal_up_to(const std::filesystem::path& wal_directory,
+                           const ClusterMetadata& primary, Lsn lsn);
+
 /// Copies the committed log that a node lacks after pg_rewind, from the witness or else the
 /// primary. A server accepts no connection until it has replayed that, so no controller could
 /// repoint it if the witness moved first. `primary` is the primary's state before pg_rewind began.

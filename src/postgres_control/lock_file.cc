@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kPidLine = 0;
 constexpr size_t kPortLine = 3;
+constexpr size_t kSocketDirectoryLine = 4;
 constexpr size_t kHostLine = 5;
 constexpr size_t kStatusLine = 7;
 
@@ -24,23 +25,59 @@ std::string format_local_address(const std::string& host, const std::string& por
   return fmt::format("[{}]:{}", host == "::" ? "::1" : host, port);
 }
 
-/// After a reboot another process can have the PID, but not the same working directory.
-bool is_server_process(const std::string& pid_text, const std::filesystem::path& data_directory) {
+using LockFileLines = std::array<std::string, kStatusLine + 1>;
+
+LockFileLines read_lines(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  LockFileLines lines;
+  for (std::string& line : lines) std::getline(file, line);
+  return lines;
+}
+
+/// A single-user server stores its PID negated.
+pid_t parse_pid(const std::string& text) {
   pid_t pid = 0;
-  std::istringstream(pid_text) >> pid;
-  if (pid <= 0 || ::kill(pid, 0) != 0) return false;
+  std::istringstream(text) >> pid;
+  return pid;
+}
+
+bool is_own_process(pid_t pid) {
+  return pid > 0 && ::kill(pid, 0) == 0;
+}
+
+/// After a reboot another process can have the PID, but not the same working directory.
+bool is_server_process(pid_t pid, const std::filesystem::path& data_directory) {
+  if (!is_own_process(pid)) return false;
   std::error_code error;
-  return std::filesystem::equivalent(fmt::format("/proc/{}/cwd", pid), data_directory, error) ||
-         error == std::errc::permission_denied;
+  if (std::filesystem::equivalent(fmt::format("/proc/{}/cwd", pid), data_directory, error))
+    return true;
+  return error == std::errc::permission_denied &&
+         read_lines(fmt::format("/proc/{}/comm", pid)).front().starts_with("post");
 }
 
 }  // namespace
 
+void remove_stale_lock_files(const std::filesystem::path& data_directory) {
+  const LockFileLines lines = read_lines(data_directory / "postmaster.pid");
+  const pid_t pid = std::abs(parse_pid(lines[kPidLine]));
+  if (!is_own_process(pid) || is_server_process(pid, data_directory) ||
+      !check_no_orphan(data_directory)) {
+    return;
+  }
+  std::error_code error;
+  const std::filesystem::path socket_lock_path = data_directory / lines[kSocketDirectoryLine] /
+                                                 fmt::format(".s.PGSQL.{}.lock", lines[kPortLine]);
+  const LockFileLines socket_lines = read_lines(socket_lock_path);
+  // The first lines hold the PID, the data directory and the start time.
+  if (std::equal(lines.begin(), lines.begin() + kPortLine, socket_lines.begin())) {
+    std::filesystem::remove(socket_lock_path, error);
+  }
+  std::filesystem::remove(data_directory / "postmaster.pid", error);
+}
+
 std::optional<LockFile> read_lock_file(const std::filesystem::path& data_directory) {
-  std::ifstream file(data_directory / "postmaster.pid");
-  std::array<std::string, kStatusLine + 1> lines;
-  for (std::string& line : lines) std::getline(file, line);
-  if (!is_server_process(lines[kPidLine], data_directory)) return std::nullopt;
+  const LockFileLines lines = read_lines(data_directory / "postmaster.pid");
+  if (!is_server_process(parse_pid(lines[kPidLine]), data_directory)) return std::nullopt;
   const std::string& status = lines[kStatusLine];
   LockFile lock_file{.address = format_local_address(lines[kHostLine], lines[kPortLine]),
                      .pid = lines[kPidLine]};
@@ -52,8 +89,7 @@ std::optional<LockFile> read_lock_file(const std::filesystem::path& data_directo
 Status check_no_orphan(const std::filesystem::path& data_directory) {
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
-    pid_t pid = 0;
-    std::istringstream(entry.path().filename()) >> pid;
+    const pid_t pid = parse_pid(entry.path().filename());
     if (pid <= 0 || !std::filesystem::equivalent(entry.path() / "cwd", data_directory, error))
       continue;
     const pid_t session_id = ::getsid(pid);

@@ -22,6 +22,10 @@ struct LockFile {
 /// Returns nullopt unless a server runs in `data_directory`.
 std::optional<LockFile> read_lock_file(const std::filesystem::path& data_directory);
 
+/// Removes the lock files of a server that no longer runs, if another process has its PID, as after
+/// a reboot. PostgreSQL would take that process for the server, and refuse to start.
+void remove_stale_lock_files(const std::filesystem::path& data_directory);
+
 /// Fails while a process that a killed server left still works in `data_directory`: one of the
 /// server's own, or a command whose session leader is gone, such as an archive_command.
 Status check_no_orphan(const std::filesystem::path& data_directory);

@@ -6,14 +6,18 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "controller/placement.h"
 #include "io/file_descriptor.h"
 #include "io/local_files.h"
 #include "postgres/naming.h"
 #include "postgres/rewind_protocol.h"
+#include "postgres/session_options.h"
 #include "postgres_control/copy_monitor.h"
+#include "postgres_control/directory_checks.h"
 #include "postgres_control/failover_slots.h"
 #include "postgres_control/local_wal.h"
 #include "postgres_control/lock_file.h"
+#include "postgres_control/rejoin_files.h"
 #include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/wal_sample.h"
@@ -23,21 +27,21 @@ namespace {
 
 namespace filesystem = std::filesystem;
 
-constexpr std::string_view kAutoConfigurationFile = "postgresql.auto.conf";
-/// In the work directory while the data directory is being changed.
-constexpr std::string_view kIncompleteMarker = "incomplete";
-constexpr std::string_view kWorkDirectorySuffix = ".rejoin";
 /// Times RejoinRequest::timeout. A base backup prints nothing until its checkpoint has ended.
 constexpr int kStallTimeoutFactor = 3;
 constexpr Duration kBackfillTimeout = std::chrono::seconds(5);
 /// How long a demoted node waits for the promotion of its successor.
 constexpr Duration kSuccessorTimeout = std::chrono::seconds(3);
 
-/// pg_rewind and pg_basebackup replace these with the primary's.
-bool is_local_file(const filesystem::path& name) {
-  const filesystem::path extension = name.extension();
-  return extension == ".conf" || extension == ".crt" || extension == ".key" || extension == ".crl";
-}
+/// How long another standby may take to connect to the witness of a new term.
+constexpr Duration kOtherStandbyTimeout = std::chrono::seconds(3);
+/// A throttled witness whose commit_lsn stands still for this long waits at its cap.
+constexpr Duration kCapStallTimeout = std::chrono::seconds(3);
+
+constexpr std::string_view kTablespaceQuery = R"(
+SELECT format('PG_%s_%s', current_setting('server_version_num')::int / 10000, catalog_version_no),
+  oid, location FROM pg_control_system() LEFT JOIN (pg_tablespace
+    CROSS JOIN pg_tablespace_location(oid) AS location) ON starts_with(location, '/'))";
 
 /// The result has no symbolic link and no trailing slash.
 filesystem::path resolve_path(const filesystem::path& path) {
@@ -62,15 +66,16 @@ void remove_orphaned_status_files(const filesystem::path& wal_directory) {
   }
 }
 
-/// Keeps the node's configuration files in a work directory beside the data directory until the
-/// node is a standby, so that an interrupted run loses nothing and the next one starts afresh.
+/// Changes the node's data in place only while another standby could take over. Otherwise it
+/// prepares a copy beside the data, and needs no primary once it has begun to install that.
 class Rejoin {
  public:
   Rejoin(ClusterClient& client, const RejoinRequest& request)
       : client_(client),
         request_(request),
         directory_(make_data_directory(request)),
-        work_directory_(directory_.get_sibling(kWorkDirectorySuffix)) {}
+        files_(directory_),
+        work_directory_(files_.get_work_directory()) {}
 
   Status run() {
     RETURN_IF_ERROR(directory_.check_owner());
@@ -88,8 +93,9 @@ class Rejoin {
       return request_.should_start ? directory_.start_server(request_.timeout) : Status{};
     }
     RETURN_IF_ERROR(wait_for_stream());
-    RETURN_IF_ERROR(check_directory());
     RETURN_IF_ERROR(check_config_file());
+    RETURN_IF_ERROR(check_directory());
+    RETURN_IF_ERROR(check_server());
     filesystem::create_directories(work_directory_);
     filesystem::permissions(work_directory_, filesystem::perms::owner_all);
     const FileDescriptor lock(::open(work_directory_.c_str(), O_RDONLY | O_CLOEXEC));
@@ -108,14 +114,12 @@ class Rejoin {
     RETURN_IF_ERROR(restore_data());
     RETURN_IF_ERROR(configure_standby());
     if (is_incomplete() || is_demoted) copy_slots();
-    filesystem::remove(work_directory_ / kIncompleteMarker);
-    RETURN_IF_ERROR(sync_path(work_directory_));
-    filesystem::remove_all(work_directory_);
+    RETURN_IF_ERROR(files_.finish_rejoin());
     return request_.should_start ? start_standby() : Status{};
   }
 
  private:
-  bool is_incomplete() const { return is_rejoin_incomplete(directory_); }
+  bool is_incomplete() const { return files_.is_incomplete(); }
 
   void report_progress(const std::string& step) const {
     client_.report_progress(step);
@@ -134,7 +138,8 @@ class Rejoin {
 
   /// Without a valid file crash recovery fails, and a base backup would replace reusable data.
   Status check_config_file() const {
-    if (directory_.is_empty() || is_incomplete()) return {};
+    // check_directory refuses a directory without a control file.
+    if (!directory_.has_file("global/pg_control") || is_incomplete()) return {};
     if (!request_.config_file.empty() || directory_.has_file("postgresql.conf")) {
       RETURN_IF_ERROR(directory_.read_setting("primary_conninfo"));
       return {};
@@ -177,22 +182,31 @@ class Rejoin {
       return make_error(ErrorCode::kInvalidArgument, "{} belongs to the primary, {}", path,
                         active_.primary.name);
     }
-    if (is_incomplete()) {
-      ASSIGN_OR_RETURN(const std::string owner, read_file(work_directory_ / kIncompleteMarker));
-      if (owner == std::to_string(active_.system_id.value)) return {};
-    } else {
-      ASSIGN_OR_RETURN(const ControlData data, directory_.read_control_data());
-      if (data.metadata.system_id == active_.system_id) return check_lost_commits(data);
+    if (files_.is_checked(active_.system_id)) return {};
+    ASSIGN_OR_RETURN(const SystemId system_id, directory_.read_system_id());
+    if (system_id != active_.system_id) {
+      return make_error(ErrorCode::kWrongSystemId,
+                        "{} holds another database than stream {}, and is left unchanged", path,
+                        request_.stream);
     }
-    return make_error(ErrorCode::kWrongSystemId,
-                      "{} holds another database than stream {}, and is left unchanged", path,
-                      request_.stream);
+    RETURN_IF_ERROR(check_attached_stream(directory_, active_));
+    if (request_.may_discard_commits) return {};
+    ASSIGN_OR_RETURN(const ControlData data, directory_.read_control_data());
+    RETURN_IF_ERROR(check_lost_commits(data));
+    return check_no_override(directory_, data);
+  }
+
+  Status check_server() const {
+    if (directory_.is_empty()) return {};
+    RETURN_IF_ERROR(check_running_server(
+        client_, active_, *find_member(active_.replicas, request_.node), directory_));
+    return check_exclusive_links(client_, active_, files_.list_links());
   }
 
   /// Log beyond the fork is unacknowledged, unless a promotion was allowed to lose commits.
   Status check_lost_commits(const ControlData& data) const {
     const auto setting = active_.settings.find(kDataLossSetting);
-    if (setting == active_.settings.end() || request_.may_discard_commits) return {};
+    if (setting == active_.settings.end()) return {};
     ASSIGN_OR_RETURN(const uint64_t loss_lsn, parse_unsigned(setting->first, setting->second));
     const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
     const Lsn loss_end_lsn = get_timeline_at(primary_.metadata, Lsn{loss_lsn - 1}).end_lsn;
@@ -217,15 +231,50 @@ class Rejoin {
     return slot_name != kDivergedSlotName && !has_diverged;
   }
 
-  Status restore_data() {
-    const bool was_incomplete = is_incomplete();
-    if (!was_incomplete) RETURN_IF_ERROR(save_local_files());
-    if (!request_.needs_base_backup && !was_incomplete && !directory_.is_empty()) {
-      Status status = reuse_data();
-      if (status && is_incomplete()) {
-        RETURN_IF_ERROR(confirm_copied_log());
-        status = complete_rewound_log();
+  Status read_tablespaces() {
+    ASSIGN_OR_RETURN(const PqResult result,
+                     client_.run_query(active_, active_.primary, std::string(kTablespaceQuery)));
+    tablespaces_ = {result.get_text(0, 0)};
+    for (size_t row_index = 0; row_index < result.rows.size(); ++row_index) {
+      const std::string oid = result.get_text(row_index, 1);
+      if (!oid.empty()) tablespaces_.locations[oid] = result.get_text(row_index, 2);
+    }
+    return {};
+  }
+
+  /// Returns false if the loss of the primary's machine could leave this node's data as the only
+  /// complete copy.
+  bool has_other_standby() {
+    const std::string_view primary_machine = get_machine_name(active_.primary.address);
+    bool is_connected = false;
+    std::ignore = client_.wait_until(kOtherStandbyTimeout, [&]() -> Status {
+      ASSIGN_OR_RETURN(const StreamStatus witness, client_.get_stream_status(active_));
+      Status status;
+      for (const SlotStatus& other : witness.slots) {
+        const Member* replica = find_member(active_.replicas, other.slot.replica);
+        if (!replica || replica->name == request_.node || other.slot.state != SlotState::kActive ||
+            (!primary_machine.empty() && primary_machine == get_machine_name(replica->address))) {
+          continue;
+        }
+        is_connected |= other.is_connected;
+        status = make_error(ErrorCode::kUnavailable, "{} is not connected", replica->name);
       }
+      return is_connected ? Status{} : status;
+    });
+    return is_connected;
+  }
+
+  Status restore_data() {
+    RETURN_IF_ERROR(read_tablespaces());
+    RETURN_IF_ERROR(files_.restore_local_files());
+    files_.remove_copy(tablespaces_);
+    if (const Status status = files_.check_tablespaces(tablespaces_); !status) {
+      report_progress("the existing data is incomplete: " + status.error().message);
+      RETURN_IF_ERROR(files_.invalidate_data(active_.system_id));
+    }
+    if (!request_.needs_base_backup && !is_incomplete() && !directory_.is_empty()) {
+      Status status = reuse_data();
+      RETURN_IF_ERROR(files_.restore_local_files());
       if (status) return {};
       // A copy of the whole database is no remedy for a primary that does not answer.
       const ErrorCode code = status.error().code;
@@ -241,7 +290,7 @@ class Rejoin {
 
   /// The slot stays at the fork until the server has replayed its local WAL. If it could break
   /// meanwhile, a resync moves it to the end of the log, and the node gets the WAL up to there now.
-  Status complete_rewound_log() {
+  Status complete_rewound_log(const DataDirectory& target) {
     ASSIGN_OR_RETURN(const StreamStatus witness, client_.get_stream_status(active_));
     ASSIGN_OR_RETURN(const SlotStatus own, client_.get_slot_status(active_, request_.node));
     const bool is_near_cap =
@@ -252,7 +301,7 @@ class Rejoin {
     const bool needs_resync = own.slot.state == SlotState::kBroken || (is_near_cap && may_break);
     if (needs_resync) RETURN_IF_ERROR(begin_resync());
     Status status =
-        fetch_missing_wal(client_, active_, primary_, fork_lsn_, directory_.get_path() / "pg_wal");
+        fetch_missing_wal(client_, active_, primary_, fork_lsn_, target.get_path() / "pg_wal");
     if (status || needs_resync || own.slot.state == SlotState::kResyncing) return status;
     // The rewound data is valid without it, and a failure would cost a base backup.
     report_progress("the server must stream WAL before it opens: " + status.error().message);
@@ -306,32 +355,22 @@ class Rejoin {
     if (witness.commit_lsn >= end_lsn) return {};
     // At its cap the witness takes no log, and the copy needs none of what this slot retains.
     ASSIGN_OR_RETURN(const SlotStatus slot, client_.get_slot_status(active_, request_.node));
+    const TimePoint now = client_.get_loop().get_time();
+    if (std::exchange(stall_lsn_, witness.commit_lsn) != witness.commit_lsn) stall_time_ = now;
+    const auto is_further_behind = [&](const SlotStatus& other) {
+      return other.slot.state == SlotState::kActive && other.slot.flush_lsn < slot.slot.flush_lsn;
+    };
+    // The incomplete record at the end of the log counts against the cap, but not in commit_lsn.
+    const bool is_record_blocked = slot.slot.state == SlotState::kActive &&
+                                   now - stall_time_ >= kCapStallTimeout &&
+                                   std::ranges::none_of(witness.slots, is_further_behind);
     if (!witness.throttle_reason.empty() &&
-        slot.slot.flush_lsn + witness.effective_cap_bytes / 2 < witness.commit_lsn) {
+        (is_record_blocked ||
+         slot.slot.flush_lsn + witness.effective_cap_bytes / 2 < witness.commit_lsn)) {
       RETURN_IF_ERROR(begin_resync());
     }
     return make_error(ErrorCode::kTimeout, "its log ends at {}, below {}. {}",
                       format_lsn(witness.commit_lsn), format_lsn(end_lsn), witness.throttle_reason);
-  }
-
-  Status save_local_files() {
-    filesystem::remove_all(work_directory_ / "files");
-    filesystem::create_directory(work_directory_ / "files");
-    if (directory_.is_empty()) return {};
-    return copy_local_files(directory_.get_path(), work_directory_ / "files");
-  }
-
-  static Status copy_local_files(const filesystem::path& source, const filesystem::path& target) {
-    for (const auto& entry : filesystem::directory_iterator(source)) {
-      if (!entry.is_regular_file() || !is_local_file(entry.path().filename())) continue;
-      ASSIGN_OR_RETURN(const std::string content, read_file(entry));
-      RETURN_IF_ERROR(write_file(target / entry.path().filename(), content));
-    }
-    return {};
-  }
-
-  Status mark_incomplete() {
-    return write_file(work_directory_ / kIncompleteMarker, std::to_string(active_.system_id.value));
   }
 
   Status reuse_data() {
@@ -349,6 +388,7 @@ class Rejoin {
     }
     ASSIGN_OR_RETURN(const bool is_on_history, is_standby_on_history(data));
     if (is_on_history) {
+      RETURN_IF_ERROR(check_log_continues(data));
       report_progress("the node is already a standby on the stream's history");
       return {};
     }
@@ -360,11 +400,32 @@ class Rejoin {
         ConnectionParameters login,
         make_login(active_, active_.primary.address, get_setting(active_, kAdminUserSetting)));
     login["dbname"] = get_setting(active_, kDatabaseSetting);
-    login["options"] =
+    login["application_name"] = "walwitness_rewind";
+    login["options"] = make_session_options(
         fmt::format("-c walwitness.administrative=on -c {}={}", kRewindSegmentSetting,
-                    fork_lsn_.value / data.metadata.segment_bytes);
-    RETURN_IF_ERROR(mark_incomplete());
-    return rewind_and_keep_log(format_conninfo(login), data.metadata, fork_lsn_);
+                    fork_lsn_.value / data.metadata.segment_bytes));
+    const std::string conninfo = format_conninfo(login);
+    if (has_other_standby() && files_.save_local_files()) {
+      RETURN_IF_ERROR(files_.mark_incomplete(active_.system_id));
+      files_.remove_local_files();
+      return rewind_and_keep_log(directory_, conninfo, data.metadata, fork_lsn_);
+    }
+    RETURN_IF_ERROR(files_.copy_data(
+        tablespaces_, monitor_copy("copying the data, which stays until its rewind ends", false)));
+    RETURN_IF_ERROR(rewind_and_keep_log(files_.get_copy(), conninfo, data.metadata, fork_lsn_));
+    return install_copy();
+  }
+
+  /// A resync, such as that of an interrupted rejoin, can have moved the slot past the node's log.
+  Status check_log_continues(const ControlData& data) {
+    ASSIGN_OR_RETURN(const SlotStatus own, client_.get_slot_status(active_, request_.node));
+    const Lsn slot_lsn = own.slot.flush_lsn;
+    if (own.slot.state == SlotState::kActive || data.min_recovery_lsn >= slot_lsn) return {};
+    ASSIGN_OR_RETURN(const bool has_wal,
+                     has_wal_up_to(directory_.get_path() / "pg_wal", primary_.metadata, slot_lsn));
+    if (has_wal) return {};
+    return make_error(ErrorCode::kLogNotRetained, "its slot keeps no log below {}",
+                      format_lsn(slot_lsn));
   }
 
   /// With a broken slot, only a rewind can supply the missing WAL, and only from the primary.
@@ -380,9 +441,9 @@ class Rejoin {
 
   /// pg_rewind deletes the segments that the primary does not list, even those after the redo
   /// position of the last common checkpoint, where the node's replay starts.
-  Status rewind_and_keep_log(const std::string& conninfo, const ClusterMetadata& metadata,
-                             Lsn fork_lsn) {
-    const filesystem::path wal_directory = directory_.get_path() / "pg_wal";
+  Status rewind_and_keep_log(const DataDirectory& target, const std::string& conninfo,
+                             const ClusterMetadata& metadata, Lsn fork_lsn) {
+    const filesystem::path wal_directory = target.get_path() / "pg_wal";
     const filesystem::path kept_directory = work_directory_ / "wal";
     filesystem::remove_all(kept_directory);
     filesystem::create_directory(kept_directory);
@@ -398,24 +459,26 @@ class Rejoin {
       names.push_back(name);
     }
     const std::string step = fmt::format("rewinding to {} with pg_rewind", format_lsn(fork_lsn));
-    RETURN_IF_ERROR(directory_.run_rewind(conninfo, monitor_copy(step, true)));
+    RETURN_IF_ERROR(target.run_rewind(conninfo, monitor_copy(step, true)));
     for (const std::string& name : names) {
       if (filesystem::exists(wal_directory / name)) continue;
       link_or_copy_file(kept_directory / name, wal_directory / name);
     }
-    RETURN_IF_ERROR(fetch_replay_log(fork_lsn));
+    RETURN_IF_ERROR(fetch_replay_log(target, fork_lsn));
     remove_orphaned_status_files(wal_directory);
-    return directory_.sync_files();
+    RETURN_IF_ERROR(target.sync_files());
+    RETURN_IF_ERROR(confirm_copied_log());
+    return complete_rewound_log(target);
   }
 
   /// Without the WAL from its redo position, a rewound server would wait forever.
-  Status fetch_replay_log(Lsn fork_lsn) {
+  Status fetch_replay_log(const DataDirectory& target, Lsn fork_lsn) {
     constexpr std::string_view kPrefix = "START WAL LOCATION: ";
-    ASSIGN_OR_RETURN(const std::string label, read_file(directory_.get_path() / "backup_label"));
+    ASSIGN_OR_RETURN(const std::string label, read_file(target.get_path() / "backup_label"));
     const std::string location = label.substr(std::min(kPrefix.size(), label.size()));
     ASSIGN_OR_RETURN(const Lsn redo_lsn, parse_lsn(location.substr(0, location.find(' '))));
     return fetch_primary_segments(client_, active_, primary_.metadata, redo_lsn, fork_lsn,
-                                  directory_.get_path() / "pg_wal");
+                                  target.get_path() / "pg_wal");
   }
 
   /// pg_rewind trusts timeline IDs, and would corrupt a node whose log forked before `fork_lsn`.
@@ -446,29 +509,43 @@ class Rejoin {
                       format_lsn(fork_lsn));
   }
 
-  /// The old data stays until the new copy is complete.
+  /// The old data stays until the new copy is complete, unless a restore command needs the
+  /// directories that it links.
   Status replace_data() {
-    const DataDirectory copy = directory_.make_copy(work_directory_ / "backup");
-    filesystem::remove_all(copy.get_path());
-    RETURN_IF_ERROR(request_.restore_command.empty() ? copy_base_backup(copy)
-                                                     : restore_backup(copy));
+    const DataDirectory copy = files_.get_copy();
+    files_.remove_copy(tablespaces_);
+    bool should_restore = !request_.restore_command.empty();
+    if (should_restore && !files_.list_links().empty()) {
+      should_restore = is_incomplete() || has_other_standby();
+      if (should_restore) {
+        RETURN_IF_ERROR(files_.invalidate_data(active_.system_id));
+        files_.remove_tablespaces(tablespaces_);
+      }
+    }
+    RETURN_IF_ERROR(should_restore ? restore_backup(copy) : copy_base_backup(copy));
     RETURN_IF_ERROR(copy.sync_files());
     RETURN_IF_ERROR(confirm_copied_log());
-    RETURN_IF_ERROR(mark_incomplete());
-    filesystem::remove_all(work_directory_ / "replaced");
-    if (filesystem::exists(directory_.get_path())) {
-      filesystem::rename(directory_.get_path(), work_directory_ / "replaced");
+    return install_copy();
+  }
+
+  Status install_copy() {
+    // A failover can have chosen the node, if somebody has started its server meanwhile.
+    RETURN_IF_ERROR(read_membership());
+    if (read_lock_file(directory_.get_path())) {
+      return make_error(ErrorCode::kConflict, "a server has been started in {} during the rejoin",
+                        directory_.get_path().string());
     }
-    filesystem::rename(copy.get_path(), directory_.get_path());
-    return sync_path(directory_.get_path().parent_path());
+    RETURN_IF_ERROR(files_.invalidate_data(active_.system_id));
+    return files_.install_copy(tablespaces_);
   }
 
   Status copy_base_backup(const DataDirectory& copy) {
     ASSIGN_OR_RETURN(const ConnectionParameters login,
                      make_login(active_, active_.primary.address,
                                 get_setting(active_, kReplicationUserSetting)));
+    ASSIGN_OR_RETURN(std::vector<std::string> options, files_.map_tablespaces(tablespaces_));
     return copy.run_base_backup(
-        format_conninfo(login),
+        format_conninfo(login), std::move(options),
         monitor_copy("copying a base backup from " + active_.primary.name, true));
   }
 
@@ -477,8 +554,8 @@ class Rejoin {
   Status restore_backup(const DataDirectory& copy) {
     RETURN_IF_ERROR(copy.run_restore_command(request_.restore_command,
                                              monitor_copy("running the restore command", false)));
-    ASSIGN_OR_RETURN(const ControlData data, copy.read_control_data());
-    if (data.metadata.system_id != active_.system_id) {
+    ASSIGN_OR_RETURN(const SystemId system_id, copy.read_system_id());
+    if (system_id != active_.system_id) {
       return make_error(ErrorCode::kWrongSystemId,
                         "the restore command restored another database than stream {}",
                         request_.stream);
@@ -501,8 +578,11 @@ class Rejoin {
   }
 
   Status configure_standby() {
-    RETURN_IF_ERROR(wait_for_stream());
-    RETURN_IF_ERROR(copy_local_files(work_directory_ / "files", directory_.get_path()));
+    // The data is complete, and a failover may need it, so this waits for no primary.
+    RETURN_IF_ERROR(client_.wait_until(request_.timeout, [&]() -> Status {
+      RETURN_IF_ERROR(read_membership());
+      return {};
+    }));
     const filesystem::path path = directory_.get_path() / kAutoConfigurationFile;
     ASSIGN_OR_RETURN(const std::string old_content, read_file(path));
     ASSIGN_OR_RETURN(const std::string address, client_.read_witness_address(active_));
@@ -532,11 +612,16 @@ class Rejoin {
   ClusterClient& client_;
   const RejoinRequest& request_;
   DataDirectory directory_;
+  RejoinFiles files_;
   filesystem::path work_directory_;
   Configuration active_;
   NodeState primary_;
   /// Where the node's history leaves the primary's. Set by reuse_data.
   Lsn fork_lsn_;
+  TablespaceLayout tablespaces_;
+  /// The witness's commit_lsn, and when check_witness_log first saw it.
+  Lsn stall_lsn_;
+  TimePoint stall_time_;
 };
 
 }  // namespace
@@ -548,12 +633,12 @@ DataDirectory make_data_directory(const RejoinRequest& request) {
 
 bool is_rejoin_running(const DataDirectory& directory) {
   const FileDescriptor lock(
-      ::open(directory.get_sibling(kWorkDirectorySuffix).c_str(), O_RDONLY | O_CLOEXEC));
+      ::open(RejoinFiles(directory).get_work_directory().c_str(), O_RDONLY | O_CLOEXEC));
   return lock.is_open() && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
 bool is_rejoin_incomplete(const DataDirectory& directory) {
-  return filesystem::exists(directory.get_sibling(kWorkDirectorySuffix) / kIncompleteMarker);
+  return RejoinFiles(directory).is_incomplete();
 }
 
 Status rejoin_node(ClusterClient& client, const RejoinRequest& request) {

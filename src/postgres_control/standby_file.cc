@@ -17,7 +17,8 @@ constexpr std::string_view kOwnedSettings[] = {"default_transaction_read_only",
                                                "recovery_target_timeline",
                                                "restore_command",
                                                "synchronous_standby_names",
-                                               "walwitness.enforce"};
+                                               "walwitness.enforce",
+                                               kStreamSetting};
 
 }  // namespace
 
@@ -38,6 +39,7 @@ Result<std::string> make_standby_file(const Configuration& configuration, const 
   parameters.try_emplace("dbname", get_setting(configuration, kDatabaseSetting));
   settings["primary_conninfo"] = format_conninfo(parameters);
   settings["synchronous_standby_names"] = get_witness_name(configuration.term);
+  settings[std::string(kStreamSetting)] = configuration.stream;
   for (const auto& [name, value] : settings) {
     // A configuration file has the escapes of an E'' literal.
     content += fmt::format("{} = {}\n", name, quote_literal(value).substr(1));

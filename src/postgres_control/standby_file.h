@@ -6,6 +6,9 @@
 
 namespace walwitness::postgres {
 
+/// Names the stream to which a node was last attached. No code in the server reads it.
+inline constexpr std::string_view kStreamSetting = "walwitness_node.stream";
+
 /// Returns the postgresql.auto.conf with which `node` streams from `witness_address`. It keeps the
 /// lines of `old_content` that set nothing which walwitness owns.
 Result<std::string> make_standby_file(const Configuration& configuration, const std::string& node,

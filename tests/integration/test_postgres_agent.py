@@ -10,7 +10,9 @@ import pytest
 
 from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, STREAM, WEST_NODE
 from lab import CommandError, wait_until
-from standalone_postgres import SERVER_USER_ARGUMENTS
+from postgres_lab import retry_sql
+from postgres_rejoin import run_as_server_user, run_rejoin
+from standalone_postgres import POSTGRES_DIRECTORY, SERVER_USER_ARGUMENTS
 from walwitness_lab.postgres_programs import give_to_server_user
 
 
@@ -179,33 +181,111 @@ def test_standby_that_starts_from_an_old_disk_gets_new_data(start_postgres):
     workload.verify_nodes()
 
 
-@pytest.mark.skipif(
+def stop_immediately(lab, name):
+    directory = lab.get_data_directory(name)
+    run_as_server_user(POSTGRES_DIRECTORY / "pg_ctl", "stop", "--mode=immediate", "-D", directory)
+
+
+def test_standby_that_has_crashed_repeatedly_is_started_for_a_failover(start_postgres):
+    lab, workload = start_postgres("--agents", "--replicas=1")
+    for _ in range(3):
+        stop_immediately(lab, EAST_NODE)
+        retry_sql(lambda: lab.query(EAST_NODE, "SELECT 1"), "the agent starts the standby")
+    agent_pid = lab.nodes[EAST_NODE]["agent_pid"]
+    os.kill(agent_pid, signal.SIGSTOP)
+    try:
+        stop_immediately(lab, EAST_NODE)
+        lab.kill_nodes(HOME_NODE, wipe=True)
+    finally:
+        os.kill(agent_pid, signal.SIGCONT)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    workload.verify_nodes()
+
+
+def test_server_starts_although_another_process_has_its_old_pid(start_postgres):
+    lab, workload = start_postgres("--agents")
+    lock_path = lab.get_data_directory(WEST_NODE) / "postmaster.pid"
+    lines = lock_path.read_text().splitlines(keepends=True)
+    agent_pid = lab.nodes[WEST_NODE]["agent_pid"]
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, **SERVER_USER_ARGUMENTS) as process:
+        os.kill(agent_pid, signal.SIGSTOP)
+        try:
+            stop_immediately(lab, WEST_NODE)
+            lock_path.write_text("".join([f"{process.pid}\n", *lines[1:]]))
+            give_to_server_user(lock_path, is_recursive=False)
+        finally:
+            os.kill(agent_pid, signal.SIGCONT)
+        retry_sql(lambda: lab.query(WEST_NODE, "SELECT 1"), "the agent starts the standby")
+    assert lab.count_base_backups() == 0
+    workload.verify_nodes()
+
+
+NEEDS_PGBACKREST = pytest.mark.skipif(
     "WALWITNESS_POSTGRES_BIN" in os.environ, reason="Debian's pgBackRest knows only version 15"
 )
-def test_wiped_node_is_restored_with_pgbackrest(start_postgres, server_directory):
+
+
+def get_pgbackrest_command(server_directory):
+    return f"pgbackrest --config={server_directory}/pgbackrest.conf --stanza=main"
+
+
+def get_restore_command(server_directory):
+    return f'{get_pgbackrest_command(server_directory)} --pg1-path="$PGDATA" --type=standby restore'
+
+
+def get_archive_flags(server_directory):
+    return f"--database-flags=--archive_mode=on --unix_socket_directories={server_directory}"
+
+
+def take_old_backup(lab, primary, server_directory):
     """The backup is older than the witness's log, so the archive must supply the rest."""
-    config_path = server_directory / "pgbackrest.conf"
-    pgbackrest = f"pgbackrest --config={config_path} --stanza=main"
-    restore_command = f'{pgbackrest} --pg1-path="$PGDATA" --type=standby restore'
-    lab, workload = start_postgres(
-        "--agents",
-        "--agent-flags=" + shlex.join(["--restore-command", restore_command]),
-        f"--database-flags=--archive_mode=on --unix_socket_directories={server_directory}",
-    )
-    config_path.write_text(
+    pgbackrest = get_pgbackrest_command(server_directory)
+    (server_directory / "pgbackrest.conf").write_text(
         f"[global]\nrepo1-path={server_directory}/repository\nlock-path={server_directory}\n"
         "log-level-file=off\nstart-fast=y\ncompress-type=lz4\nrepo1-bundle=y\n[main]\n"
-        f"pg1-path={lab.get_data_directory(HOME_NODE)}\npg1-port={lab.get_port(HOME_NODE)}\n"
+        f"pg1-path={lab.get_data_directory(primary)}\npg1-port={lab.get_port(primary)}\n"
         f"pg1-socket-path={server_directory}\npg1-user=postgres\n"
     )
-    with (lab.get_data_directory(HOME_NODE) / "pg_hba.conf").open("a") as file:
+    with (lab.get_data_directory(primary) / "pg_hba.conf").open("a") as file:
         file.write("local all all trust\n")
-    lab.alter_system(HOME_NODE, "archive_command", f"{pgbackrest} archive-push %p")
+    lab.alter_system(primary, "archive_command", f"{pgbackrest} archive-push %p")
     for command in ("stanza-create", "backup"):
         subprocess.run([*pgbackrest.split(), command], check=True, cwd="/", **SERVER_USER_ARGUMENTS)
-    backup_lsn = lab.commit_marker(HOME_NODE)
+    backup_lsn = lab.commit_marker(primary)
     lab.write_log(40)
     lab.wait_for_stream("the log is released", lambda entry: entry["start_lsn"] > backup_lsn)
+
+
+@NEEDS_PGBACKREST
+@pytest.mark.parametrize("variant", ["after_promotion", "external_configuration"])
+def test_rejoin_restores_with_pgbackrest(start_postgres, server_directory, variant):
+    lab, workload = start_postgres(get_archive_flags(server_directory))
+    flags = ["--restore-command", get_restore_command(server_directory)]
+    if variant == "after_promotion":
+        lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+        lab.wait_until_stopped(HOME_NODE)
+        lab.start_nodes(HOME_NODE)
+    else:
+        # As on Debian, the file names the data directory.
+        directory = lab.get_data_directory(WEST_NODE)
+        settings = (directory / "postgresql.conf").read_text() + f"data_directory = '{directory}'\n"
+        (server_directory / "postgresql.conf").write_text(settings)
+        flags.append(f"--config-file={server_directory}/postgresql.conf")
+    take_old_backup(lab, lab.get_stream()["primary"], server_directory)
+    lab.kill_nodes(WEST_NODE, wipe=True)
+    assert "replaying the archive" in run_rejoin(lab, WEST_NODE, *flags)
+    lab.start_nodes(WEST_NODE)
+    workload.verify_nodes()
+
+
+@NEEDS_PGBACKREST
+def test_wiped_node_is_restored_with_pgbackrest(start_postgres, server_directory):
+    lab, workload = start_postgres(
+        "--agents",
+        "--agent-flags=" + shlex.join(["--restore-command", get_restore_command(server_directory)]),
+        get_archive_flags(server_directory),
+    )
+    take_old_backup(lab, HOME_NODE, server_directory)
     lab.kill_nodes(WEST_NODE, wipe=True)
     wait_for_roles(lab)
     assert lab.count_base_backups() == 0

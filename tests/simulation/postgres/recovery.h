@@ -26,6 +26,7 @@ class Recovery {
   TimelineId get_receiver_timeline() const { return connection_ ? receive_timeline_ : 0; }
   /// pg_stat_wal_receiver has no row until the receiver has connected.
   bool has_own_receiver() const { return connection_ && is_connected_ && !is_in_handover_; }
+  bool has_handover_receiver() const { return connection_ && is_connected_ && is_in_handover_; }
   /// As GetStandbyFlushRecPtr.
   Lsn get_flush_lsn() const;
   const std::string& get_wait_event() const { return wait_event_; }

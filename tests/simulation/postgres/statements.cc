@@ -62,6 +62,13 @@ void Session::run_statement() {
     server_.behavior.is_replay_paused = false;
   } else if (has("locktype = 'virtualxid'")) {
     server_.behavior.is_replay_blocked = false;
+  } else if (has("conninfo ~ 'walwitness_handover'")) {
+    rows = {{recovery && recovery->has_handover_receiver() ? "t" : "f", "f", "f"}};
+  } else if (has("'catchup'")) {
+    const bool has_sender = std::ranges::any_of(server_.sessions, [](const Session& session) {
+      return session.is_streaming() && session.get_application_name() == "walwitness_handover";
+    });
+    rows = {{has_sender ? "t" : "f"}};
   } else if (has("error IS NOT NULL")) {
     rows = {{"its postmaster does not reload"}};
   } else if (has("FROM pg_catalog.pg_settings")) {
@@ -153,6 +160,12 @@ void Session::write_end_record() {
 }
 
 void Session::run_program(const std::string& statement) {
+  if (contains_text(statement, "touch standby.signal")) {
+    server_.report.add_count("total: demotions");
+    server_.files.is_standby = true;
+    return finish_statement();
+  }
+  // No shutdown is clean, so a demoted node can have log that its successor lacks.
   if (contains_text(statement, "kill -")) {
     server_.report.add_count("total: nodes stopped by a controller");
     return server_.process.crash();

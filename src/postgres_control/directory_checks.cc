@@ -1,0 +1,103 @@
+#include "postgres_control/directory_checks.h"
+
+#include <strings.h>
+
+#include "base/check.h"
+#include "io/local_files.h"
+#include "postgres/witness_list.h"
+#include "postgres_control/lock_file.h"
+#include "postgres_control/standby_file.h"
+#include "postgres_control/statements.h"
+
+namespace walwitness::postgres {
+namespace {
+
+namespace filesystem = std::filesystem;
+
+constexpr Duration kServerQueryTimeout = std::chrono::seconds(3);
+
+/// Returns the lines of a postmaster.pid with the PID, the directory and the start time.
+std::string_view get_server_identity(std::string_view lock_file) {
+  size_t end = 0;
+  for (int line_index = 0; line_index < 3; ++line_index) end = lock_file.find('\n', end) + 1;
+  return lock_file.substr(0, end);
+}
+
+std::string_view get_port(std::string_view address) {
+  return address.substr(address.rfind(':') + 1);
+}
+
+}  // namespace
+
+Status check_attached_stream(const DataDirectory& directory, const Configuration& active) {
+  const std::string stream =
+      directory.read_setting(std::string(kStreamSetting)).value_or(active.stream);
+  if (stream == active.stream) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} belongs to stream {}, not to {}, and is left unchanged",
+                    directory.get_path().string(), stream, active.stream);
+}
+
+Status check_running_server(ClusterClient& client, const Configuration& active, const Member& node,
+                            const DataDirectory& directory) {
+  const filesystem::path path = directory.get_path() / "postmaster.pid";
+  const std::string earlier_file = read_file(path).value_or("");
+  const Result<PqResult> answer =
+      client.run_query(active, node, "SELECT pg_read_file('postmaster.pid')", kServerQueryTimeout);
+  if (answer) {
+    const std::string node_file = answer->get_text(0, 0);
+    for (const std::string& file : {earlier_file, read_file(path).value_or("")}) {
+      if (get_server_identity(file) == get_server_identity(node_file)) return {};
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the server of {} at {} does not run in {}, which is left unchanged",
+                      node.name, node.address, directory.get_path().string());
+  }
+  const std::optional<LockFile> server = read_lock_file(directory.get_path());
+  if (!server || server->phase != LockFile::Phase::kReady ||
+      get_port(server->address) == get_port(node.address)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the server in {} does not answer at {}, the address of {}, and is left "
+                    "unchanged; stop it first if it is that node",
+                    directory.get_path().string(), node.address, node.name);
+}
+
+Status check_exclusive_links(ClusterClient& client, const Configuration& active,
+                             const std::map<std::string, filesystem::path>& links) {
+  const std::string name = fmt::format("pgsql_tmp.{}", client.get_loop().generate_random());
+  for (const auto& [link, location] : links) {
+    if (!filesystem::is_directory(location)) continue;
+    RETURN_IF_ERROR(write_file(location / name, ""));
+    const Result<PqResult> answer =
+        client.run_query(active, active.primary,
+                         fmt::format("SELECT size IS NOT NULL FROM pg_stat_file({}, true)",
+                                     quote_literal(fmt::format("{}/{}", link, name))));
+    filesystem::remove(location / name);
+    RETURN_IF_ERROR(answer);
+    if (answer->get_text(0, 0) != "t") continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} links {}, which belongs to the primary, {}; link another directory", link,
+                      location.string(), active.primary.name);
+  }
+  return {};
+}
+
+Status check_no_override(const DataDirectory& directory, const ControlData& data) {
+  // A backup has not run since it was taken.
+  if (data.was_standby || directory.has_file("backup_label")) return {};
+  const std::string mode = directory.read_setting("walwitness.enforce").value_or("");
+  const bool is_overridden = ::strcasecmp(mode.c_str(), "allow_data_loss") == 0 ||
+                             ::strcasecmp(mode.c_str(), "detached") == 0;
+  ASSIGN_OR_RETURN(const std::string names, directory.read_setting("synchronous_standby_names"));
+  if (!is_overridden && parse_witness_list(names).term != Term{}) return {};
+  return make_error(
+      ErrorCode::kDataLoss,
+      "{} may hold the only copy of commits, because it has run as a primary with {}; "
+      "save what you need, then pass --discard-lost-commits",
+      directory.get_path().string(),
+      is_overridden ? "walwitness.enforce = " + mode : "no witness in synchronous_standby_names");
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "postgres_control/cluster_client.h"
+#include "postgres_control/data_directory.h"
+
+/// Checks that a rejoin may replace what a data directory holds. A system identifier does not show
+/// that, because every restored backup has it too.
+namespace walwitness::postgres {
+
+/// Fails if the directory was attached to another stream.
+Status check_attached_stream(const DataDirectory& directory, const Configuration& active);
+
+/// Fails if another server than that of `node` runs in the directory, or that server runs
+/// elsewhere.
+Status check_running_server(ClusterClient& client, const Configuration& active, const Member& node,
+                            const DataDirectory& directory);
+
+/// Fails if the primary has the same directory as this node under one of the relative paths in
+/// `links`, as it does for a plain copy of its data directory on its own machine.
+Status check_exclusive_links(ClusterClient& client, const Configuration& active,
+                             const std::map<std::string, std::filesystem::path>& links);
+
+/// Fails if the directory is that of a primary whose settings let it commit without a witness.
+Status check_no_override(const DataDirectory& directory, const ControlData& data);
+
+}  // namespace walwitness::postgres
