@@ -22,25 +22,6 @@ struct WitnessProgress {
 
 WitnessProgress* witness_progress = nullptr;
 
-/// Raises no error after `require_protection`.
-WitnessProgress& get_witness_progress() {
-  if (witness_progress != nullptr) return *witness_progress;
-  witness_progress =
-      attach_shared_memory<WitnessProgress>("walwitness progress v1", [](WitnessProgress& state) {
-        pg_atomic_init_u64(&state.confirmed_lsn, InvalidXLogRecPtr);
-        ConditionVariableInit(&state.condition);
-      });
-  return *witness_progress;
-}
-
-void attach_unconfirmed_lsn() {
-  if (unconfirmed_lsn != nullptr) return;
-  get_witness_progress();
-  unconfirmed_lsn = attach_shared_memory<pg_atomic_uint64>(
-      "walwitness unconfirmed_lsn v1",
-      [](pg_atomic_uint64& lsn) { pg_atomic_init_u64(&lsn, kEndOfLog); });
-}
-
 bool is_witness_name(const char* name) {
   const postgres::WitnessName parsed = postgres::decode_witness_name(name);
   return parsed.term != 0 && !parsed.is_marker;
@@ -95,6 +76,17 @@ bool wait_for_next_poll(TimestampTz start_time) {
 
 }  // namespace
 
+void attach_confirmation_state() {
+  witness_progress =
+      attach_shared_memory<WitnessProgress>("walwitness progress v1", [](WitnessProgress& state) {
+        pg_atomic_init_u64(&state.confirmed_lsn, InvalidXLogRecPtr);
+        ConditionVariableInit(&state.condition);
+      });
+  unconfirmed_lsn = attach_shared_memory<pg_atomic_uint64>(
+      "walwitness unconfirmed_lsn v1",
+      [](pg_atomic_uint64& lsn) { pg_atomic_init_u64(&lsn, kEndOfLog); });
+}
+
 bool is_witness_configured() {
   if (SyncRepConfig == nullptr || SyncRepConfig->num_sync != 1) return false;
   const uint64 term = postgres::decode_witness_name(SyncRepConfig->member_names).term;
@@ -104,7 +96,7 @@ bool is_witness_configured() {
 }
 
 XLogRecPtr get_confirmed_lsn() {
-  pg_atomic_uint64* confirmed_lsn = &get_witness_progress().confirmed_lsn;
+  pg_atomic_uint64* confirmed_lsn = &witness_progress->confirmed_lsn;
   for (int index = 0; index < max_wal_senders; ++index) {
     WalSnd* sender = &WalSndCtl->walsnds[index];
     SpinLockAcquire(&sender->mutex);
@@ -119,19 +111,18 @@ XLogRecPtr get_confirmed_lsn() {
 }
 
 bool is_lsn_confirmed(XLogRecPtr lsn) {
-  return pg_atomic_read_u64(&get_witness_progress().confirmed_lsn) >= lsn ||
-         get_confirmed_lsn() >= lsn;
+  return pg_atomic_read_u64(&witness_progress->confirmed_lsn) >= lsn || get_confirmed_lsn() >= lsn;
 }
 
 void publish_confirmed_lsn(XLogRecPtr lsn) {
-  WitnessProgress& progress = get_witness_progress();
+  WitnessProgress& progress = *witness_progress;
   if (lsn <= pg_atomic_read_u64(&progress.confirmed_lsn)) return;
   raise_atomic_value(&progress.confirmed_lsn, lsn);
   ConditionVariableBroadcast(&progress.condition);
 }
 
 void wait_for_witness_progress() {
-  ConditionVariable* condition = &get_witness_progress().condition;
+  ConditionVariable* condition = &witness_progress->condition;
   ConditionVariablePrepareToSleep(condition);
   ConditionVariableTimedSleep(condition, kPollIntervalMs, PG_WAIT_EXTENSION);
   ConditionVariableCancelSleep();
@@ -160,8 +151,8 @@ bool is_configured_witness(const char* name) {
 }
 
 bool is_protected() {
-  return unconfirmed_lsn != nullptr && pg_atomic_read_u64(unconfirmed_lsn) == kAllConfirmed &&
-         is_server_wait_enabled() && is_witness_configured();
+  return pg_atomic_read_u64(unconfirmed_lsn) == kAllConfirmed && is_server_wait_enabled() &&
+         is_witness_configured();
 }
 
 void require_protection() {
@@ -173,7 +164,6 @@ void require_protection() {
                    SyncRepStandbyNames),
             errhint("Restore the setting. %s", kDetachHint));
   }
-  attach_unconfirmed_lsn();
   const TimestampTz start_time = GetCurrentTimestamp();
   for (refresh_unconfirmed_lsn(); !is_protected(); refresh_unconfirmed_lsn()) {
     CHECK_FOR_INTERRUPTS();
@@ -192,7 +182,6 @@ void record_unconfirmed_commit(XLogRecPtr lsn) {
 }
 
 bool has_unconfirmed_commit() {
-  attach_unconfirmed_lsn();
   refresh_unconfirmed_lsn();
   return pg_atomic_read_u64(unconfirmed_lsn) != kAllConfirmed;
 }

@@ -9,6 +9,8 @@ namespace walwitness::postgres_module {
 /// How often a session that waits for the witness reads its position.
 inline constexpr long kPollIntervalMs = 2;
 
+void attach_confirmation_state();
+
 /// Whether `synchronous_standby_names` lets any one of a term's witnesses, and nothing else,
 /// release a commit.
 bool is_witness_configured();
@@ -45,7 +47,7 @@ bool is_protected();
 void require_protection();
 
 /// Holds all sessions in `require_protection` until the witness has confirmed `lsn`. Raises no
-/// error. Requires an earlier `require_protection`.
+/// error.
 void record_unconfirmed_commit(XLogRecPtr lsn);
 
 /// Whether a commit that the witness lacks can be visible. Requires that recovery has ended.

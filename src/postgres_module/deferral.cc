@@ -29,13 +29,17 @@ bool can_write_unconfirmed(const PlannedStmt* plan) {
       !has_recent_confirmation()) {
     return false;
   }
+  return uses_only_plain_relations(plan);
+}
+
+}  // namespace
+
+bool uses_only_plain_relations(const PlannedStmt* plan) {
   for (int index = 0; index < list_length(plan->relationOids); ++index) {
     if (!is_plain_relation(list_nth_oid(plan->relationOids, index))) return false;
   }
   return true;
 }
-
-}  // namespace
 
 bool can_defer_confirmation(const PlannedStmt* plan) {
   return !IsTransactionBlock() && can_write_unconfirmed(plan);

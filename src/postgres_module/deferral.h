@@ -6,6 +6,9 @@
 
 namespace walwitness::postgres_module {
 
+/// Whether `plan` uses only sequences and ordinary tables without triggers or foreign keys.
+bool uses_only_plain_relations(const PlannedStmt* plan);
+
 /// `plan` is an INSERT, UPDATE, DELETE or MERGE without RETURNING, on a primary.
 bool can_defer_confirmation(const PlannedStmt* plan);
 

@@ -8,11 +8,13 @@
 #include "postgres_module/output.h"
 #include "postgres_module/own_logins.h"
 #include "postgres_module/replay.h"
+#include "postgres_module/reply_log.h"
 #include "postgres_module/rewind_filter.h"
 #include "postgres_module/routing.h"
 #include "postgres_module/sender.h"
 #include "postgres_module/server_headers.h"
 #include "postgres_module/settings.h"
+#include "postgres_module/shared_memory.h"
 #include "postgres_module/status_query.h"
 #include "postgres_module/subscription.h"
 #include "postgres_module/term.h"
@@ -31,10 +33,12 @@ ProcessUtility_hook_type next_process_utility = nullptr;
 
 /// Whether the current transaction ran a statement that can depend on other sessions' commits.
 bool has_accessed_user_data = false;
-/// Whether the current transaction ran a write before it confirmed the term.
+/// Whether the current transaction's commit is to confirm its held replies.
 bool has_deferred_write = false;
 /// Whether the current transaction has started a statement whose confirmation may be outstanding.
 bool has_overlapped_statement = false;
+/// Whether the current transaction's last write relied on an earlier statement's confirmation.
+bool has_silent_write = false;
 /// Whether the current transaction prepared a call for which `has_effect_without_transaction`.
 bool has_nontransactional_effect = false;
 
@@ -71,6 +75,7 @@ void finish_second_phase() {
 void handle_pre_commit(bool is_prepare) {
   if (is_commit_protected()) finish_second_phase();
   wait_for_catch_up(/*may_wait=*/is_session_covered());
+  has_deferred_write |= is_output_held_for_log();
   if (!has_deferred_write || !has_written_log()) confirm_output();
   protect_subscription_worker();
   skip_login_triggers();
@@ -112,6 +117,8 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   set_data_output(false);
   has_deferred_write = false;
   has_overlapped_statement = false;
+  has_silent_write = false;
+  reset_reply_log();
   has_nontransactional_effect = false;
   reset_transaction_term();
   refresh_replay_state();
@@ -144,7 +151,8 @@ void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   if (is_exempt_statement(accesses_user_data)) return confirm_output();
   require_protection();
   if (settings.confirm_reads) require_current_term(is_silent_write);
-  release_output();
+  has_silent_write = is_silent_write && settings.confirm_reads;
+  if (!is_output_held_for_log()) release_output();
 }
 
 PlannedStmt* plan_query(Query* query, const char* query_text, int options,
@@ -169,7 +177,12 @@ void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int 
     // Such a function can have effects that no abort undoes.
     confirm_output();
   }
+  if (access == OAT_FUNCTION_EXECUTE && object >= FirstNormalObjectId && has_silent_write) {
+    // It can also show the rows that it is given.
+    admit_statement(/*accesses_user_data=*/true);
+  }
   if (access == OAT_FUNCTION_EXECUTE) {
+    if (is_enforced()) track_function_call(object);
     count_decoding_call(object);
     has_nontransactional_effect |= has_effect_without_transaction(object);
   }
@@ -193,8 +206,10 @@ void start_executor(QueryDesc* query, int flags) {
     (is_deferred ? has_deferred_write : has_overlapped_statement) = true;
     hold_output();
   } else {
-    admit_statement(is_data_plan(statement), returns_no_rows && has_written_log());
+    admit_statement(is_data_plan(statement),
+                    returns_no_rows && has_written_log() && uses_only_plain_relations(statement));
   }
+  if (is_enforced()) track_system_columns(statement);
   start_with_decoding_limit(next_executor_start, query, flags);
 }
 
@@ -343,6 +358,7 @@ extern "C" {
 PG_MODULE_MAGIC;
 
 void _PG_init() {  // NOLINT(bugprone-reserved-identifier, readability-identifier-naming)
+  walwitness::postgres_module::install_shared_memory();
   walwitness::postgres_module::define_settings();
   walwitness::postgres_module::install_hooks();
 }

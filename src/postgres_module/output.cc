@@ -2,6 +2,7 @@
 
 #include "postgres_module/confirmation.h"
 #include "postgres_module/replay.h"
+#include "postgres_module/reply_log.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/term.h"
 
@@ -36,16 +37,20 @@ bool is_holding = false;
 TermRequest hold_request;
 /// Whether the hold began before the standby had caught up, which no later event can confirm.
 bool is_hold_before_catch_up = false;
+/// Whether the hold covers a message for which `depends_on_log`.
+bool is_hold_for_log = false;
 bool is_error_exempt = false;
 bool is_callback_registered = false;
 /// Whether the buffer has an exempt error, which is sent even without a confirmation.
 bool has_delayed_error = false;
 bool is_data_output = false;
 
+bool can_hold_output() {
+  return MyBackendType == B_BACKEND && MessageContext != nullptr && is_session_covered();
+}
+
 bool needs_confirmation() {
-  if (MyBackendType != B_BACKEND || MessageContext == nullptr || !is_session_covered()) {
-    return false;
-  }
+  if (!can_hold_output()) return false;
   if (!has_caught_up()) return true;
   if (RecoveryInProgress()) return false;
   return !is_protected() || (settings.confirm_reads && !is_term_confirmed());
@@ -130,6 +135,17 @@ MemoryContextCallback error_callback{.func = [](void*) {
   pq_flush();
 }};
 
+void hold_output_for_log(char type) {
+  if (is_hold_for_log || !depends_on_log(type) || !can_hold_output()) return;
+  if (!is_holding) {
+    send_buffer(/*is_confirmed=*/true);
+    hold_request = get_message_request();
+    is_hold_before_catch_up = false;
+  }
+  is_holding = true;
+  is_hold_for_log = true;
+}
+
 /// An error with SQLSTATE 57P03 follows a confirmation that has already failed.
 bool must_delay_exempt_error(const char* body) {
   return is_holding && !is_hold_before_catch_up && is_protected() && has_completion_after_body() &&
@@ -141,10 +157,12 @@ void send_delayed_error() {
   TermRequest request = send_term_request();
   // The server delivers each cancel request as two signals.
   HOLD_CANCEL_INTERRUPTS();
+  // Only the witness's flush of a new record also covers the log.
+  if (is_hold_for_log) request = {.index = PG_UINT64_MAX, .marker_lsn = write_marker_record()};
   const bool has_response = wait_for_term_response(request, kMaxErrorDelayMs);
   RESUME_CANCEL_INTERRUPTS();
   send_buffer(has_response && is_protected());
-  is_holding = false;
+  release_output();
 }
 
 void prepare_error(const char* body) {
@@ -154,6 +172,7 @@ void prepare_error(const char* body) {
     if (!has_delayed_error) return discard_output();
   } else {
     hold_output();
+    hold_output_for_log('E');
   }
   if (!is_holding || is_callback_registered) return;
   is_callback_registered = true;
@@ -183,9 +202,9 @@ void wait_for_notifying_commit() {
 int put_message(char type, const char* body, size_t body_bytes) {
   // A commit can give up its wait while this session listens, runs a statement or waits for a lock.
   if (type == 'A') wait_for_notifying_commit();
-  if (is_data_output && !is_holding && !is_error_exempt && can_raise_error() &&
-      strchr(kDataMessageTypes, type) != nullptr && has_unconfirmed_commit()) {
-    hold_output();
+  if (is_data_output && !is_error_exempt && strchr(kDataMessageTypes, type) != nullptr) {
+    if (!is_holding && can_raise_error() && has_unconfirmed_commit()) hold_output();
+    hold_output_for_log(type);
   }
   if (type == 'E') {
     prepare_error(body);
@@ -240,18 +259,24 @@ void confirm_output() {
   if (is_session_covered()) {
     require_protection();
     if (settings.confirm_reads) confirm_request(hold_request);
+    if (is_hold_for_log) confirm_reply_log();
   }
   is_error_exempt = was_error_exempt;
   release_output();
 }
 
+bool is_output_held_for_log() {
+  return is_hold_for_log;
+}
+
 void release_output() {
   is_holding = false;
+  is_hold_for_log = false;
 }
 
 void discard_output() {
   send_buffer(/*is_confirmed=*/!is_holding);
-  is_holding = false;
+  release_output();
 }
 
 void set_data_output(bool shows_data) {

@@ -16,14 +16,17 @@ void hold_output();
 /// `confirm_request` and `refuse_during_replay`, which then replace the buffered messages.
 void confirm_output();
 
-/// Ends a hold. Requires that the caller has confirmed the request.
+/// Whether the hold also needs `confirm_reply_log`, or a commit, which proves the same.
+bool is_output_held_for_log();
+
+/// Ends a hold. Requires that the caller has confirmed all that it needs.
 void release_output();
 
 /// Ends a hold that will never be confirmed, and drops its messages.
 void discard_output();
 
-/// While `shows_data`, a reply starts a hold if a commit that the witness lacks can be visible.
-/// Requires that recovery has ended.
+/// While `shows_data`, a reply starts a hold if a commit that the witness lacks can be visible, or
+/// if it `depends_on_log`. Requires that recovery has ended.
 void set_data_output(bool shows_data);
 
 /// While `is_exempt`, errors are sent without confirmation. Any other error starts a hold. Reset it

@@ -19,6 +19,8 @@ struct ReplayTarget {
 
 /// In shared memory, guarded by `WalRcv->mutex`.
 ReplayTarget* shared_target = nullptr;
+/// In shared memory: when a process first found that the server had caught up, or 0.
+pg_atomic_uint64* catch_up_time = nullptr;
 bool is_caught_up = false;
 
 /// An archive holds log that the witness has not confirmed, so the witness's end is no bound.
@@ -30,7 +32,6 @@ bool has_restore_command() {
 /// received a confirmed end. Any other end can be that of a replaced witness or a deposed primary.
 /// That end must also cover the local WAL, since a base backup can hold unconfirmed commits.
 ReplayTarget sample_target() {
-  if (shared_target == nullptr) return {};
   const TimestampTz now = GetCurrentTimestamp();
   const XLogRecPtr replay_lsn = GetXLogReplayRecPtr(nullptr);
   SpinLockAcquire(&WalRcv->mutex);
@@ -55,12 +56,15 @@ bool has_replayed(const ReplayTarget& target) {
 
 }  // namespace
 
+void attach_replay_state() {
+  shared_target = attach_shared_memory<ReplayTarget>("walwitness replay target v1",
+                                                     [](ReplayTarget& target) { target = {}; });
+  catch_up_time = attach_shared_memory<pg_atomic_uint64>(
+      "walwitness catch-up time v1", [](pg_atomic_uint64& time) { pg_atomic_init_u64(&time, 0); });
+}
+
 void wait_for_catch_up(bool may_wait) {
   if (is_caught_up || !RecoveryInProgress()) return;
-  if (shared_target == nullptr) {
-    shared_target = attach_shared_memory<ReplayTarget>("walwitness replay target v1",
-                                                       [](ReplayTarget& target) { target = {}; });
-  }
   const ReplayTarget target = sample_target();
   while (may_wait && target.lsn != InvalidXLogRecPtr && !has_replayed(target) &&
          !TimestampDifferenceExceeds(target.sample_time, GetCurrentTimestamp(), kMaxWaitMs)) {
@@ -70,7 +74,11 @@ void wait_for_catch_up(bool may_wait) {
 }
 
 void refresh_replay_state() {
-  is_caught_up = is_caught_up || !RecoveryInProgress() || has_replayed(sample_target());
+  if (is_caught_up || (RecoveryInProgress() && !has_replayed(sample_target()))) return;
+  is_caught_up = true;
+  uint64 unset_time = 0;
+  pg_atomic_compare_exchange_u64(catch_up_time, &unset_time,
+                                 static_cast<uint64>(GetCurrentTimestamp()));
 }
 
 void load_standby_settings() {
@@ -82,6 +90,11 @@ void load_standby_settings() {
 }
 
 bool has_caught_up() {
+  if (!is_caught_up) {
+    // The session may have been idle since before that time.
+    const auto time = static_cast<TimestampTz>(pg_atomic_read_u64(catch_up_time));
+    is_caught_up = time != 0 && time < GetCurrentTransactionStartTimestamp();
+  }
   return is_caught_up &&
          !(RecoveryInProgress() && (has_restore_command() || settings.has_unverified_log));
 }

@@ -6,6 +6,8 @@
 
 namespace walwitness::postgres_module {
 
+void attach_replay_state();
+
 /// Call before each commit, the first of which ends a session's start. With `may_wait`, waits at
 /// most one second, so that a standby's ordinary lag does not fail the first sessions. Can raise an
 /// error.

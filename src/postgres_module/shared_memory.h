@@ -4,8 +4,12 @@
 
 namespace walwitness::postgres_module {
 
-/// Returns the shared object `name`, which the first process passes to `initialize`. Allocates from
-/// the server's reserve, which unlike a request also works after startup.
+/// Attaches all shared objects: at the server's start if the module is in
+/// `shared_preload_libraries`, and otherwise now, from the server's reserve. The lock table grows
+/// into that reserve, so a later allocation could fail. Raises an error if it already has.
+void install_shared_memory();
+
+/// Returns the shared object `name`, which the first process passes to `initialize`.
 template <typename Object, typename Initializer>
 Object* attach_shared_memory(const char* name, Initializer initialize) {
   bool is_initialized = false;

@@ -48,7 +48,7 @@ void require_current_term(bool is_silent_write);
 /// Whether any session received a confirmation within `walwitness.deferral_window`.
 bool has_recent_confirmation();
 
-/// Raises no error. Requires an earlier `has_recent_confirmation` or `confirm_request`.
+/// Raises no error.
 void record_confirmation_time();
 
 /// Call at the end of each transaction.

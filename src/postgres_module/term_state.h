@@ -17,11 +17,10 @@ struct TermState {
   ConditionVariable confirmation_condition;
 };
 
-/// Only the first call in a process can raise an error.
-inline TermState& get_term_state() {
-  static TermState* shared_state = nullptr;
-  if (shared_state != nullptr) return *shared_state;
-  shared_state = attach_shared_memory<TermState>("walwitness term v1", [](TermState& state) {
+inline TermState* shared_term_state = nullptr;
+
+inline void attach_term_state() {
+  shared_term_state = attach_shared_memory<TermState>("walwitness term v1", [](TermState& state) {
     pg_atomic_init_u64(&state.request_count, 0);
     pg_atomic_init_u64(&state.confirmed_request_index, 0);
     pg_atomic_init_u64(&state.confirmation_time, 0);
@@ -29,7 +28,10 @@ inline TermState& get_term_state() {
     ConditionVariableInit(&state.request_condition);
     ConditionVariableInit(&state.confirmation_condition);
   });
-  return *shared_state;
+}
+
+inline TermState& get_term_state() {
+  return *shared_term_state;
 }
 
 }  // namespace walwitness::postgres_module

@@ -15,16 +15,7 @@ struct WakeupState {
   pg_atomic_uint32 slots[kSlotCount];
 };
 
-WakeupState& get_wakeup_state() {
-  static WakeupState* shared_state = nullptr;
-  if (shared_state != nullptr) return *shared_state;
-  shared_state = attach_shared_memory<WakeupState>("walwitness wakeup v1", [](WakeupState& state) {
-    pg_atomic_init_u32(&state.waking_session_count, 0);
-    pg_atomic_init_u64(&state.woken_request_index, 0);
-    for (pg_atomic_uint32& slot : state.slots) pg_atomic_init_u32(&slot, 0);
-  });
-  return *shared_state;
-}
+WakeupState* shared_state = nullptr;
 
 uint64 get_confirmed_index() {
   return pg_atomic_read_u64(&get_term_state().confirmed_request_index);
@@ -32,12 +23,20 @@ uint64 get_confirmed_index() {
 
 }  // namespace
 
+void attach_wakeup_state() {
+  shared_state = attach_shared_memory<WakeupState>("walwitness wakeup v1", [](WakeupState& state) {
+    pg_atomic_init_u32(&state.waking_session_count, 0);
+    pg_atomic_init_u64(&state.woken_request_index, 0);
+    for (pg_atomic_uint32& slot : state.slots) pg_atomic_init_u32(&slot, 0);
+  });
+}
+
 void count_waking_session(int difference) {
-  pg_atomic_add_fetch_u32(&get_wakeup_state().waking_session_count, difference);
+  pg_atomic_add_fetch_u32(&shared_state->waking_session_count, difference);
 }
 
 void sleep_until_confirmed(uint64 request_index, long timeout_ms) {
-  WakeupState& state = get_wakeup_state();
+  WakeupState& state = *shared_state;
   pg_atomic_uint32* slot = &state.slots[request_index % kSlotCount];
   auto own_value = static_cast<uint32>(MyProc - ProcGlobal->allProcs + 1);
   uint32 free_value = 0;
@@ -60,7 +59,7 @@ void sleep_until_confirmed(uint64 request_index, long timeout_ms) {
 }
 
 void wake_confirmed_sessions() {
-  WakeupState& state = get_wakeup_state();
+  WakeupState& state = *shared_state;
   const uint64 confirmed_index = get_confirmed_index();
   if (confirmed_index > kSlotCount) {
     raise_atomic_value(&state.woken_request_index, confirmed_index - kSlotCount);

@@ -7,6 +7,8 @@
 
 namespace walwitness::postgres_module {
 
+void attach_wakeup_state();
+
 /// Call in the witness's session when it starts and when it ends.
 void count_waking_session(int difference);
 

@@ -114,11 +114,13 @@ def test_extension_can_install_a_signal_handler(server, is_chained):
 @pytest.mark.parametrize("event", ["fast_shutdown", "timeout"])
 def test_abandoned_commit_shows_no_notification_and_no_row(server, event):
     server.admin.execute(INSERT)
+    server.start_receiver(WITNESS)
     server.admin.execute("ALTER ROLE application SET walwitness.confirmation_timeout = '500ms'")
     # The postmaster signals its newest child first.
     reader = server.connect_client()
     listeners = [start_listener(server) for _ in range(60)]
     writer = server.connect_client()
+    server.disconnect_witness()
     commit = server.start_waiting(writer, "UPDATE payment SET id = 2; NOTIFY payments, 'paid'")
     reader.execute("BEGIN")
     read = server.start_waiting(reader, "SELECT id FROM payment FOR SHARE", "transactionid")

@@ -92,10 +92,6 @@ def test_table_synchronization_continues_on_the_new_primary(publisher, start_pos
         time.sleep(0.1)
 
 
-@pytest.mark.xfail(
-    reason="after crash recovery, the apply worker confirms a commit that the witness lacks",
-    strict=False,
-)
 def test_change_in_progress_at_a_backend_crash_reaches_the_new_primary(publisher, start_postgres):
     def insert_row(name, row_id):
         publisher.admin.execute("INSERT INTO payment VALUES (%s)", (row_id,))

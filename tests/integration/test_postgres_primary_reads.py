@@ -144,6 +144,29 @@ def test_open_transactions_on_a_deposed_primary(stream):
     assert_refused(writer, f"{INSERT} RETURNING id")
 
 
+def test_later_write_of_a_transaction_passes_no_stale_row_to_a_function(stream):
+    stream.primary.admin.execute(
+        """CREATE TABLE account AS SELECT 100 AS balance;
+        CREATE TABLE audited AS TABLE account;
+        CREATE FUNCTION report(balance int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+          RAISE NOTICE 'balance=%', balance; RETURN balance; END $$;
+        CREATE FUNCTION report_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          RAISE NOTICE 'balance=%', OLD.balance; RETURN NEW; END $$;
+        CREATE TRIGGER audit BEFORE UPDATE ON audited FOR EACH ROW EXECUTE FUNCTION report_row()"""
+    )
+    statements = ["UPDATE audited SET balance = 1", "UPDATE account SET balance = report(balance)"]
+    clients = [connect_client(stream.primary) for _ in statements]
+    for client, statement in zip(clients, statements):
+        # After one run, the function's expressions pass no hook of the parser.
+        client.execute(statement)
+        client.notices.clear()
+        client.execute(f"BEGIN; {INSERT}")
+    depose_primary(stream)
+    for client, statement in zip(clients, statements):
+        assert_refused(client, statement)
+        assert client.notices == []
+
+
 @pytest.mark.parametrize("seal", ["setting", "slot"])
 def test_sealed_primary_ignores_a_witness_that_is_not_sealed(stream, seal):
     """The test's own session stands for a witness that has not noticed the seal."""

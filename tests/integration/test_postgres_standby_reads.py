@@ -240,3 +240,14 @@ def test_connection_option_of_a_user_does_not_reset_unverified_log(postgres_stre
     client = standby.connect("reader", options="-c walwitness_standby.unverified_log=off")
     with pytest.raises(errors.CannotConnectNow, match="can hold unconfirmed WAL"):
         client.execute(COUNT)
+
+
+@pytest.mark.parametrize("preload_setting", PRELOAD_SETTINGS)
+def test_session_that_was_idle_during_the_catch_up_is_not_refused(postgres_stream, preload_setting):
+    stream = postgres_stream.start_default()
+    standby = add_standby(stream, preload_setting)
+    restart_with_old_disk(stream, standby, primary_conninfo=stream.witness.get_conninfo("other"))
+    idle_client = standby.connect()
+    standby.alter_system("primary_conninfo", stream.get_standby_conninfo())
+    assert wait_for_first_count(standby.connect()) == 1
+    assert count_rows(idle_client) == 1

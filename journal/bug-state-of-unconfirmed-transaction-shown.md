@@ -1,0 +1,28 @@
+# Replies showed the ID or the outcome of a transaction that a failover forgot
+
+An independent model-run test of the PostgreSQL module found two cases.
+
+- `pg_xact_status()` on the new primary said `committed` for 5 of 5 dropped transactions. No confirmed record held their IDs, so the
+  successor assigned them again.
+- `pg_prepared_xacts` and `pg_xact_commit_timestamp()` showed transactions that still waited for the witness.
+
+The server publishes this state before its WAL is confirmed, and no snapshot hides it. The module confirmed only the term.
+
+## Fix
+
+Once a transaction has called such a function, or has read `xmin` or `xmax` while it has an ID, its replies are buffered until the
+witness has the log up to the insert position. For an ID, the module first writes a record that carries it. The positions of
+replication origins and of a new logical slot are treated alike.
+
+| Alternative | Why it was not built |
+|---|---|
+| Skip IDs at a promotion | Autovacuum and administrative sessions can take IDs first, and subtransactions make the gap unbounded |
+| Wait before the statement | The functions read the state later |
+
+Not covered: the ID of a subtransaction that starts after the confirmation, and other sessions' IDs in `xmax`, `pg_locks` or
+`pg_stat_activity`.
+
+## Test and cost
+
+`tests/integration/test_postgres_transaction_state.py`. A transaction block that returns its ID takes one more flush and round trip;
+an autocommit write shares its commit's. A reply with commit state takes up to one per 8 kB. Both wait while the stream is throttled.
