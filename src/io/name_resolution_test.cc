@@ -3,30 +3,31 @@
 
 #include <atomic>
 
+#include "io/address_cache.h"
 #include "io/connection_testing.h"
 
 namespace {
 
 constexpr std::string_view kSlowHost = "slow.invalid";
+std::atomic<const char*> slow_host_address = nullptr;
 std::atomic<int> slow_lookup_count = 0;
 std::atomic<bool> may_finish_lookup = false;
 
 }  // namespace
 
-/// Replaces the C library's function. A lookup of kSlowHost blocks until may_finish_lookup is set.
+/// Replaces the C library's function. A lookup of kSlowHost blocks until may_finish_lookup is set,
+/// and then finds slow_host_address.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints,
                            addrinfo** result) {
-  if (host == nullptr || host != kSlowHost) {
-    static auto* const original =
-        reinterpret_cast<decltype(getaddrinfo)*>(::dlsym(RTLD_NEXT, "getaddrinfo"));
-    return original(host, port, hints, result);
-  }
-  if ((hints->ai_flags & AI_NUMERICHOST) == 0) {
-    ++slow_lookup_count;
-    may_finish_lookup.wait(false);
-  }
-  return EAI_NONAME;
+  static auto* const original =
+      reinterpret_cast<decltype(getaddrinfo)*>(::dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (host == nullptr || host != kSlowHost) return original(host, port, hints, result);
+  if ((hints->ai_flags & AI_NUMERICHOST) != 0) return EAI_NONAME;
+  ++slow_lookup_count;
+  may_finish_lookup.wait(false);
+  const char* address = slow_host_address;
+  return address == nullptr ? EAI_NONAME : original(address, port, hints, result);
 }
 
 namespace walwitness {
@@ -50,6 +51,27 @@ TEST(NameResolutionTest, SkipsQueuedLookupsOfDestroyedConnections) {
 
   ASSERT_TRUE(run_until(*loop, [&] { return last.error.has_value(); }));
   EXPECT_LT(slow_lookup_count, kAbandonedCount / 2);
+}
+
+TEST(NameResolutionTest, UsesTheLastAddressWhileALookupHangs) {
+  const std::string address = fmt::format("{}:2", kSlowHost);
+  const auto resolve_text = [&] { return format_address(resolve_peer_address(address)->front()); };
+  slow_host_address = "127.0.0.1";
+  may_finish_lookup = true;
+  EXPECT_EQ(resolve_text(), "127.0.0.1:2");
+
+  may_finish_lookup = false;
+  slow_host_address = "127.0.0.2";
+  slow_lookup_count = 0;
+  const std::unique_ptr<SystemLoop> loop = get_value(create_system_loop());
+  EXPECT_TRUE(
+      run_until(*loop, [&] { return resolve_text() == "127.0.0.1:2" && slow_lookup_count > 0; }));
+  EXPECT_EQ(format_address(get_cached_addresses(address).at(0)), "127.0.0.1:2");
+
+  may_finish_lookup = true;
+  may_finish_lookup.notify_all();
+  EXPECT_TRUE(run_until(*loop, [&] { return resolve_text() == "127.0.0.2:2"; }));
+  slow_host_address = nullptr;
 }
 
 }  // namespace

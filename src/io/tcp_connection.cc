@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "io/address_cache.h"
 #include "io/posix_file.h"
 
 namespace walwitness {
@@ -119,7 +120,7 @@ void TcpConnection::resolve_peer() {
   network_->get_resolvers().submit(
       [addresses, address = peer_address_, token = lifetime_.get_token()] {
         // Lookups of destroyed connections would delay later ones, each by the resolver's timeout.
-        if (!token.expired()) *addresses = resolve_address(address, true);
+        if (!token.expired()) *addresses = resolve_peer_address(address);
       },
       lifetime_.guard([this, addresses] { connect_to_peer(std::move(*addresses)); }));
 }

@@ -1,5 +1,6 @@
 #include "postgres/pq_connection.h"
 
+#include <fmt/ranges.h>
 #include <libpq-fe.h>
 #include <openssl/ssl.h>
 #include <poll.h>
@@ -7,8 +8,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/logging.h"
-#include "io/socket_address.h"
+#include "io/address_cache.h"
 #include "postgres/error_cause.h"
 
 namespace walwitness::postgres {
@@ -40,6 +42,27 @@ bool has_default_host_address() {
   return false;
 }
 
+/// Gives libpq the addresses of the host, which it would otherwise look up for each connection.
+Status add_host_addresses(std::map<std::string, std::string>& parameters,
+                          const std::string& address) {
+  if (has_default_host_address()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "unset PGHOSTADDR, or a PGSERVICE with hostaddr, which would replace the address {}",
+        address);
+  }
+  const std::string host = parameters.at("host");
+  if (host.starts_with('/') || host.starts_with('@')) return {};
+  ASSIGN_OR_RETURN(const std::vector<SocketAddress> peers, resolve_peer_address(address));
+  std::vector<std::string> numeric_hosts;
+  numeric_hosts.reserve(peers.size());
+  for (const SocketAddress& peer : peers)
+    numeric_hosts.push_back(parse_address(format_address(peer))->host);
+  parameters["host"] = fmt::format("{}", fmt::join(std::vector(peers.size(), host), ","));
+  parameters["hostaddr"] = fmt::format("{}", fmt::join(numeric_hosts, ","));
+  return {};
+}
+
 PGconn* start_connection(const std::map<std::string, std::string>& parameters) {
   std::vector<const char*> keywords;
   std::vector<const char*> values;
@@ -69,6 +92,7 @@ struct PqConnection::Handle {
   std::map<std::string, std::string> parameters;
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection{nullptr, PQfinish};
   PostgresPollingStatusType polling_status = PGRES_POLLING_WRITING;
+  Status resolution;
 };
 
 PqConnection::PqConnection(EventLoop& loop, PqOptions options)
@@ -105,27 +129,23 @@ PGconn* PqConnection::get_connection() const {
 void PqConnection::run_handshake_step() {
   watch_.reset();
   loop_.run_blocking(
-      [weak_handle = std::weak_ptr(handle_)] {
+      [weak_handle = std::weak_ptr(handle_), address = options_.address] {
         // Steps that wait behind a silent name server must not outlast their connections.
         const std::shared_ptr<Handle> handle = weak_handle.lock();
         if (!handle) return;
         if (handle->connection) {
           handle->polling_status = PQconnectPoll(handle->connection.get());
-        } else if (!has_default_host_address()) {
-          handle->connection.reset(start_connection(handle->parameters));
+          return;
         }
+        handle->resolution = add_host_addresses(handle->parameters, address);
+        if (handle->resolution) handle->connection.reset(start_connection(handle->parameters));
       },
       lifetime_.guard([this] { finish_handshake_step(); }));
 }
 
 void PqConnection::finish_handshake_step() {
   if (failure_) return;
-  if (get_connection() == nullptr) {
-    return fail({ErrorCode::kInvalidArgument,
-                 fmt::format("unset PGHOSTADDR, or a PGSERVICE with hostaddr, which would replace "
-                             "the address {}",
-                             options_.address)});
-  }
+  if (!handle_->resolution) return fail(handle_->resolution.error());
   if (PQstatus(get_connection()) == CONNECTION_BAD) {
     const HandshakeFailure failure = parse_handshake_failure(PQerrorMessage(get_connection()));
     handshake_sqlstate_ = failure.sqlstate;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "io/address_cache.h"
 
 namespace walwitness::etcd {
 namespace {
@@ -28,6 +29,18 @@ curl_slist* create_headers(const std::string& token) {
   return token.empty() ? headers : curl_slist_append(headers, ("Authorization: " + token).c_str());
 }
 
+/// Returns a value of CURLOPT_RESOLVE, with which a new connection waits for no name server.
+curl_slist* create_host_addresses(const std::string& url) {
+  const size_t begin_index = url.find("//") + 2;
+  const std::string authority = url.substr(begin_index, url.find('/', begin_index) - begin_index);
+  std::string entry;
+  for (const SocketAddress& address : get_cached_addresses(authority)) {
+    const std::string text = format_address(address);
+    entry += (entry.empty() ? authority + ":" : ",") + text.substr(0, text.rfind(':'));
+  }
+  return entry.empty() ? nullptr : curl_slist_append(nullptr, entry.c_str());
+}
+
 }  // namespace
 
 struct HttpClient::Transfer {
@@ -35,6 +48,7 @@ struct HttpClient::Transfer {
     curl_multi_remove_handle(client.multi_, handle);
     curl_easy_cleanup(handle);
     curl_slist_free_all(headers);
+    curl_slist_free_all(host_addresses);
   }
 
   static size_t handle_body(char* data, size_t, size_t size, void* argument) {
@@ -61,6 +75,7 @@ struct HttpClient::Transfer {
   bool is_streaming;
   CURL* handle = curl_easy_init();
   curl_slist* headers = create_headers(request.token);
+  curl_slist* host_addresses = create_host_addresses(request.url);
   HttpResponse response;
   char error_text[CURL_ERROR_SIZE] = "";
 };
@@ -130,6 +145,7 @@ void HttpClient::add_transfer(RequestId request_id, HttpRequest request, bool is
   curl_easy_setopt(handle, CURLOPT_PRIVATE, transfer);
   curl_easy_setopt(handle, CURLOPT_URL, transfer->request.url.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, transfer->headers);
+  curl_easy_setopt(handle, CURLOPT_RESOLVE, transfer->host_addresses);
   curl_easy_setopt(handle, CURLOPT_POSTFIELDS, transfer->request.body.c_str());
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, count_milliseconds(transfer->request.timeout));
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS,
