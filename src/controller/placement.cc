@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "protocol/colocation.h"
 
 namespace walwitness {
 namespace {
@@ -129,17 +130,11 @@ Status check_host(const ClusterState& cluster, const std::string& host, const st
                     host, blocking_reason);
 }
 
-std::string_view get_machine_name(std::string_view address) {
-  const std::string_view name = address.substr(0, address.rfind(':'));
-  return name.starts_with("127.") || name == "localhost" || name == "[::1]" ? "" : name;
-}
-
 std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node) {
-  const std::string_view machine = get_machine_name(find_address(cluster, node));
+  const std::string_view address = find_address(cluster, node);
   std::set<std::string> names;
   for (const auto& [name, host] : cluster.get_hosts()) {
-    if (!machine.empty() && get_machine_name(find_address(cluster, name)) == machine)
-      names.insert(name);
+    if (are_colocated(address, find_address(cluster, name))) names.insert(name);
   }
   return names;
 }

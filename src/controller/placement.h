@@ -37,8 +37,6 @@ int classify_load(const ClusterState& cluster, const std::string& host, const st
 /// Succeeds if `host` is usable, is not draining and has room for `stream`.
 Status check_host(const ClusterState& cluster, const std::string& host, const std::string& stream);
 
-/// Returns an empty string for a loopback address.
-std::string_view get_machine_name(std::string_view address);
 /// Returns the hosts that advertise the same host name or IP address as `node`. They must not be
 /// its witness, because one machine would then hold both copies. Loopback addresses never match.
 std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node);

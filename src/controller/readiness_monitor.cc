@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "controller/placement.h"
+#include "controller/witness_rules.h"
 #include "protocol/colocation.h"
 #include "protocol/failover_policy.h"
 #include "protocol/protection.h"
@@ -271,6 +272,11 @@ std::string ReadinessMonitor::describe_stream_problem(const StreamRecord& record
   }
   if (std::string problem = describe_witness_problem(active, host); !problem.empty())
     return problem;
+  if (const std::string witness = find_colocated_witness(cluster_, active); !witness.empty()) {
+    return fmt::format(
+        "log host {} shares a machine with the primary or another witness; move the stream",
+        witness);
+  }
   const std::set<std::string> lost_hosts = list_colocated_hosts(cluster_, active.primary.name);
   return lost_hosts.empty() ? "" : describe_vote_problem(lost_hosts);
 }

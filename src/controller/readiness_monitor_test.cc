@@ -141,6 +141,14 @@ TEST_F(ReadinessMonitorTest, NeedsAReplicaOutsideThePrimarysMachine) {
   local.crash();
 }
 
+TEST_F(ReadinessMonitorTest, NeedsAWitnessOutsideThePrimarysMachine) {
+  controller_options_.is_auto_failover_enabled = false;
+  start_leader();
+  start_host("host-home-0", 2, "s0-home");
+  EXPECT_TRUE(wait_until(
+      [&] { return get_reason().find("host-home-0 shares a machine") != std::string::npos; }));
+}
+
 TEST_F(ReadinessMonitorTest, NeedsEveryClaimToEnd) {
   for (const char* name : {"s0-east", "host-east-0"}) get_machine(name).lose_power();
   StreamRecord record = get_record();

@@ -131,7 +131,19 @@ void StreamSupervisor::review_pending(const StoredStream& stream) {
       supervision_.context.options.pending_timeout * (is_unclaimed ? kUnclaimedTimeoutFactor : 1);
   const bool is_own = record.pending && record.pending->attempt_id == own_attempt_id_;
   if (is_own || get_time() - record_time_ >= timeout) {
-    start_reconfiguration(stream, {Cause::kUnfinished});
+    return start_reconfiguration(stream, {Cause::kUnfinished});
+  }
+  // Another process renews its claim while it waits for a primary that has failed meanwhile.
+  if (record.active.term == Term{} || record.pending->primary != record.active.primary.name) {
+    return;
+  }
+  const HostContact host = supervision_.get_contact(leading_witness_.name);
+  const Diagnosis diagnosis = detector_.diagnose(get_time(), host);
+  if (diagnosis.cause == Cause::kPrimaryFailed && !diagnosis.is_primary_running) {
+    start_reconfiguration(stream, diagnosis);
+  }
+  if (!reconfiguration_ && !probe_permit_ && detector_.is_probe_due(get_time(), host)) {
+    probe_primary(record.active);
   }
 }
 
@@ -208,16 +220,20 @@ void StreamSupervisor::review_placement(const StoredStream& stream) {
   }
   const ClusterState& cluster = supervision_.cluster;
   const Configuration& active = stream.record.active;
-  ReconfigurationRequest request{.cause = Cause::kReturnToZone,
-                                 .assignments = {{active.primary.name, ""}},
-                                 .may_place = true,
-                                 .avoided_nodes = list_avoided_nodes(),
-                                 .removed_witness = find_misplaced_witness(cluster, stream.record)};
+  const std::string colocated_witness = find_colocated_witness(cluster, active);
+  ReconfigurationRequest request{
+      .cause = Cause::kReturnToZone,
+      .assignments = {{active.primary.name, ""}},
+      .may_place = true,
+      .avoided_nodes = list_avoided_nodes(),
+      .removed_witness = colocated_witness.empty() ? find_misplaced_witness(cluster, stream.record)
+                                                   : colocated_witness};
   if (request.removed_witness.empty()) return;
   request.excluded_nodes = {request.removed_witness};
   const Result<std::string> host = choose_joining_host(request, active, cluster);
-  if (host && cluster.get_zone(*host) == cluster.get_zone(active.primary.name) &&
-      !cluster.get_hosts().at(*host).is_unstable) {
+  const bool is_better = host && cluster.get_zone(*host) == cluster.get_zone(active.primary.name) &&
+                         !cluster.get_hosts().at(*host).is_unstable;
+  if (is_better || (host && !colocated_witness.empty())) {
     start_witness_change(stream, std::move(request));
   } else {
     placement_backoff_.restart(get_time());
@@ -284,6 +300,8 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
         fmt::format("cause={} is left to the {}", get_cause_name(cause),
                     has_external_leader(active) ? "cluster manager or the operator" : "operator"));
   }
+  // A blocked change of witnesses is no failure of the primary, which may only be busy.
+  if (cause == Cause::kUnfinished && !stream.record.pending) request->may_promote = false;
   request->is_primary_running = diagnosis.is_primary_running;
   request->avoided_nodes = list_avoided_nodes();
   request->unreachable_nodes = list_silent_witnesses(active);

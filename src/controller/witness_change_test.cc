@@ -113,6 +113,15 @@ TEST_P(WitnessFailureTest, PromotionWaitsForTheHostThatMayHaveCommittedAlone) {
   EXPECT_TRUE(wait_until([&] { return list_counted_names().size() == 2; }));
 }
 
+TEST_P(WitnessFailureTest, BlockedRemovalDeposesNoPrimaryThatCommits) {
+  partition("s0-home", "controller-west");
+  partition("s0-home", GetParam());
+  world_.run_for(15s);
+  EXPECT_EQ(get_active().primary.name, "s0-home");
+  world_.get_fabric().heal_all();
+  EXPECT_TRUE(wait_until([&] { return list_counted_names().size() == 2; }));
+}
+
 TEST_P(WitnessFailureTest, DrainOfARunningHostPausesNothing) {
   ASSERT_TRUE(run_command<void>(&Operator::drain_host, GetParam()));
   expect_replacement(GetParam());

@@ -64,6 +64,15 @@ const Member& get_leading_witness(const Configuration& active) {
   return *witness;
 }
 
+std::string find_colocated_witness(const ClusterState& cluster, const Configuration& active) {
+  std::set<std::string> hosts = list_colocated_hosts(cluster, active.primary.name);
+  for (const Member& witness : list_counted_witnesses(active)) {
+    if (hosts.contains(witness.name)) return witness.name;
+    hosts.merge(list_colocated_hosts(cluster, witness.name));
+  }
+  return "";
+}
+
 std::string find_misplaced_witness(const ClusterState& cluster, const StreamRecord& record) {
   const Configuration& active = record.active;
   if (record.is_placement_temporary) return active.witness.name;

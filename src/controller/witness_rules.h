@@ -31,6 +31,8 @@ const Member* find_witness_in_state(const Configuration& active, WitnessState st
 /// Returns a witness that is outside the primary's zone without an operator's intent, or an empty
 /// string.
 std::string find_misplaced_witness(const ClusterState& cluster, const StreamRecord& record);
+/// Returns a witness that has come to share a machine with another member, or an empty string.
+std::string find_colocated_witness(const ClusterState& cluster, const Configuration& active);
 
 /// Returns the hosts that cannot join: the listed ones, and those on the machine of the primary or
 /// of a witness other than `removed_witness`.

@@ -42,6 +42,16 @@ TEST_F(RepairTest, PlacesNoStreamOnAHostWhoseDrainBeginsDuringTheMove) {
   }
 }
 
+TEST_F(RepairTest, FailoverDoesNotWaitForAMoveThatNeedsThePrimary) {
+  start_leader();
+  create_streams();
+  operator_->move_stream_in_new_term("s0", "host-home-1", [](const auto&) {});
+  ASSERT_TRUE(world_.run_until([&] { return get_record().pending.has_value(); }));
+  get_node("home").process->pause();
+  EXPECT_TRUE(wait_until([&] { return get_active().primary.name != "s0-home"; }, 3s));
+  expect_convergence();
+}
+
 /// The record fits in the database nodes' logs, but not in the journal of "host-home-small".
 class OversizedRecordTest : public ClusterTest {
  protected:

@@ -4,10 +4,10 @@
 
 #include "base/check.h"
 #include "controller/database_driver.h"
-#include "controller/placement.h"
 #include "postgres/module_protocol.h"
 #include "postgres/naming.h"
 #include "postgres_control/statements.h"
+#include "protocol/colocation.h"
 #include "protocol/failover_policy.h"
 
 namespace walwitness::postgres {
@@ -41,13 +41,12 @@ bool has_other_candidate(const Configuration& next, const SealedLog& log) {
   const StreamStatus* witness = log.snapshot.find_witness(log.base.witness.name);
   return std::ranges::any_of(log.base.replicas, [&](const Member& replica) {
     const DatabaseStatus* status = log.snapshot.find_database(replica.name);
-    const std::string_view machine = get_machine_name(replica.address);
     const auto is_inactive = [&](const SlotStatus& entry) {
       return entry.slot.replica == replica.name && entry.slot.state != SlotState::kActive;
     };
     return replica.name != next.primary.name && status && get_usable_end(log.base, *status) &&
            get_priority(next, replica.name) > 0 &&
-           (machine.empty() || machine != get_machine_name(next.primary.address)) &&
+           !are_colocated(replica.address, next.primary.address) &&
            !(witness && std::ranges::any_of(witness->slots, is_inactive));
   });
 }

@@ -2,10 +2,8 @@
 
 import contextlib
 import subprocess
-import time
 from pathlib import Path
 
-import pytest
 from lab import HOME_NODE, LOG_HOST, STREAM
 
 # Resolves to 127.0.0.1, but is not one of the loopback names that placement exempts.
@@ -26,7 +24,6 @@ def restart_on_machine(lab, name):
             process.kill()
 
 
-@pytest.mark.xfail(reason="the term continues with both copies on one machine", strict=False)
 def test_witness_that_moves_to_the_machine_of_its_primary_is_replaced(start_lab):
     lab = start_lab()
     lab.run_walwitness("stream", "set", STREAM, "--no-auto-failover")
@@ -35,8 +32,6 @@ def test_witness_that_moves_to_the_machine_of_its_primary_is_replaced(start_lab)
         lab.run_walwitness("stream", "set", STREAM, "--auto-failover")
         assert lab.get_stream()["log_host"] == LOG_HOST
         with restart_on_machine(lab, LOG_HOST):
-            time.sleep(15)
-            lab.set_on_primary("key", "value")
-            entry = lab.get_stream()
+            entry = lab.wait_for_stream("it moves", lambda entry: entry["log_host"] != LOG_HOST)
             assert entry["primary"] == HOME_NODE
-            assert entry["log_host"] != LOG_HOST or not entry["is_protected"]
+            lab.set_on_primary("key", "value")
