@@ -253,17 +253,22 @@ Status Attachment::finish_node(const Member& node) {
   });
 }
 
-/// The slot through which a standby streamed from the primary would keep WAL forever.
+/// The slot through which a standby streamed from another node would keep WAL forever.
 Status Attachment::drop_former_slot(const std::string& slot) {
   RETURN_IF_ERROR(
       replace_synchronized_slot(client_, active_, active_.primary, slot, kConfirmedSlotName));
-  ASSIGN_OR_RETURN(const PqResult result,
-                   client_.run_query(active_, active_.primary,
-                                     "SELECT pg_drop_replication_slot(slot_name) FROM "
-                                     "pg_replication_slots WHERE NOT active AND slot_type = "
-                                     "'physical' AND slot_name = " +
-                                         quote_literal(slot)));
-  if (!result.rows.empty()) client_.report_progress("dropped the primary's unused slot " + slot);
+  if (slot.empty()) return {};
+  for (const Member& node : list_database_nodes(active_)) {
+    const Result<PqResult> result =
+        client_.run_query(active_, node,
+                          "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots "
+                          "WHERE NOT active AND slot_type = 'physical' AND slot_name = " +
+                              quote_literal(slot));
+    // A standby that is down does not hinder the addition of another.
+    if (!result && node.name == active_.primary.name) return make_error(result.error());
+    if (!result || result->rows.empty()) continue;
+    client_.report_progress(fmt::format("dropped the unused slot {} of {}", slot, node.name));
+  }
   return {};
 }
 

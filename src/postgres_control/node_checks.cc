@@ -9,6 +9,7 @@
 #include "postgres_control/patroni.h"
 #include "postgres_control/setting_checks.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/wal_sample.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -27,7 +28,11 @@ class NodeChecker {
     RETURN_IF_ERROR(check_privileges(node));
     ASSIGN_OR_RETURN(const NodeState state, client_.read_state(configuration_, node));
     ASSIGN_OR_RETURN(const std::string server_id, read_server_id(node));
+    const size_t problem_count = problems_.size();
     check_role(node, server_id, state, primary);
+    if (state.is_in_recovery && !primary.is_in_recovery && problems_.size() == problem_count) {
+      RETURN_IF_ERROR(check_standby_log(node, state));
+    }
     check_second_name(node, state);
     check_ssl_mode(node, state);
     ASSIGN_OR_RETURN(const PqResult result,
@@ -106,7 +111,35 @@ class NodeChecker {
       add_problem(node, fmt::format("synchronous_standby_names is {}, from another stream; run "
                                     "'walwitness stream delete' for that stream",
                                     get_witness_name(state.promised_term)));
+    } else if (state.promised_term > std::max(configuration_.term, primary.promised_term)) {
+      add_problem(node, fmt::format("synchronous_standby_names is {}, from another stream; run "
+                                    "ALTER SYSTEM RESET synchronous_standby_names and reload",
+                                    get_witness_name(state.promised_term)));
     }
+  }
+
+  /// A copy that has run as a primary has log of its own under the same timeline ID.
+  Status check_standby_log(const Member& node, const NodeState& state) {
+    const Member& source = configuration_.primary;
+    ASSIGN_OR_RETURN(const NodeState primary, client_.read_state(configuration_, source));
+    ASSIGN_OR_RETURN(const PqResult end,
+                     client_.run_query(configuration_, node,
+                                       make_sample_end_query(state.metadata, state.replay_lsn)));
+    ASSIGN_OR_RETURN(const Lsn end_lsn, parse_lsn(end.get_text(0, 0)));
+    std::set<std::string> hashes;
+    for (const auto& [member, metadata] :
+         {std::pair{node, state.metadata}, std::pair{source, primary.metadata}}) {
+      const WalSample sample = locate_wal_sample(configuration_, metadata, end_lsn);
+      ASSIGN_OR_RETURN(const PqResult hash,
+                       client_.run_query(configuration_, member, make_sample_hash_query(sample)));
+      if (!hash.get_text(0, 0).empty()) hashes.emplace(hash.get_text(0, 0));
+    }
+    if (hashes.size() > 1 || state.end_lsn > primary.end_lsn) {
+      add_problem(node, fmt::format("its WAL below {} is not the primary's; create it again with "
+                                    "pg_basebackup --write-recovery-conf",
+                                    format_lsn(state.end_lsn)));
+    }
+    return {};
   }
 
   /// Only its settings can show that the node is a standby whose registered address is unreachable.

@@ -58,6 +58,11 @@ SELECT '{0}'::pg_lsn - coalesce((SELECT {1} - start - length(content)
                      end_lsn.value - end_offset);
 }
 
+std::string make_sample_hash_query(const WalSample& sample) {
+  return fmt::format("SELECT sha256(pg_read_binary_file({}, {}, {}, true))",
+                     quote_literal(sample.path), sample.offset, sample.size);
+}
+
 std::string make_comparison_query(const WalSample& sample, std::string_view expected_bytes) {
   const std::span bytes(reinterpret_cast<const uint8_t*>(expected_bytes.data()),
                         expected_bytes.size());

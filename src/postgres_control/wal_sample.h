@@ -29,6 +29,8 @@ WalSample locate_wal_sample(const Configuration& configuration, const ClusterMet
 Lsn find_sample_end(const ClusterMetadata& node, Lsn end_lsn, std::string_view segment);
 std::string make_sample_end_query(const ClusterMetadata& node, Lsn end_lsn);
 
+/// Returns a query for a hash of the sample in the node's file, which is null without that file.
+std::string make_sample_hash_query(const WalSample& sample);
 /// Returns a query whose result is 't' if the node's file holds `expected_bytes`.
 std::string make_comparison_query(const WalSample& sample, std::string_view expected_bytes);
 

@@ -22,7 +22,6 @@ def copy_server(source, target, *flags):
     target.run_program("pg_basebackup", f"--dbname=host=127.0.0.1 port={source.port}", *flags)
 
 
-@pytest.mark.xfail(reason="the refused node stays, and its LSN counts as committed", strict=False)
 def test_failed_add_standby_blocks_no_failover(cluster, third_node):  # noqa: F811
     lab, primary = cluster.lab, cluster.primary
     cluster.attach()
@@ -49,7 +48,6 @@ def test_failed_add_standby_blocks_no_failover(cluster, third_node):  # noqa: F8
     assert cluster.standby.count_rows() == 1
 
 
-@pytest.mark.xfail(reason="attach drops former slots only on the primary", strict=False)
 def test_attach_drops_the_slot_of_a_cascading_standby(cluster, third_node):  # noqa: F811
     copy_server(cluster.standby, third_node, "--create-slot", "--slot=cascade")
     third_node.listen_on_port()
@@ -59,7 +57,6 @@ def test_attach_drops_the_slot_of_a_cascading_standby(cluster, third_node):  # n
     assert query_value(cluster.standby.admin, SLOT_QUERY) == []
 
 
-@pytest.mark.xfail(reason="the former stream's term looks like a rollback of etcd", strict=False)
 def test_standby_of_a_former_stream_blocks_no_failover(cluster, third_node):  # noqa: F811
     lab, primary = cluster.lab, cluster.primary
     cluster.attach(f"--log-host={LOG_HOST}")
