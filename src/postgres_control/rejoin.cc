@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "controller/placement.h"
 #include "io/file_descriptor.h"
 #include "io/local_files.h"
 #include "postgres/naming.h"
@@ -21,6 +20,7 @@
 #include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/wal_sample.h"
+#include "protocol/colocation.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -245,7 +245,6 @@ class Rejoin {
   /// Returns false if the loss of the primary's machine could leave this node's data as the only
   /// complete copy.
   bool has_other_standby() {
-    const std::string_view primary_machine = get_machine_name(active_.primary.address);
     bool is_connected = false;
     std::ignore = client_.wait_until(kOtherStandbyTimeout, [&]() -> Status {
       ASSIGN_OR_RETURN(const StreamStatus witness, client_.get_stream_status(active_));
@@ -253,7 +252,7 @@ class Rejoin {
       for (const SlotStatus& other : witness.slots) {
         const Member* replica = find_member(active_.replicas, other.slot.replica);
         if (!replica || replica->name == request_.node || other.slot.state != SlotState::kActive ||
-            (!primary_machine.empty() && primary_machine == get_machine_name(replica->address))) {
+            are_colocated(active_.primary.address, replica->address)) {
           continue;
         }
         is_connected |= other.is_connected;
