@@ -109,7 +109,9 @@ struct ShutdownRecord {
   std::vector<Watermark> watermarks;
   /// If not empty, only a recovery changes stream records.
   std::string rollback_reason;
-  WALWITNESS_FIELDS(watermarks, rollback_reason)
+  /// The directory of each watermark. Empty if release 0.2.0 or earlier wrote the record.
+  std::vector<std::string> data_directories;
+  WALWITNESS_FIELDS(watermarks, rollback_reason, data_directories)
 };
 
 /// Controllers place no stream on a host while its key exists.

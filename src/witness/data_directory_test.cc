@@ -54,6 +54,44 @@ TEST_F(DataDirectoryTest, InfersTheNameFromMetadataThatHasNone) {
   EXPECT_FALSE(check_witness_name(metadata, "host-c"));
 }
 
+TEST_F(DataDirectoryTest, ResumesAfterACleanShutdownWithOtherDirectoriesInFront) {
+  has_registry_ = true;
+  create_stream(stream_, start_host(host_));
+  publish_record({stream_.configuration, Term{1}});
+  commit_records(stream_, *open_writer(stream_), 5000);
+  std::optional<Status> status;
+  host_.witness->shut_down([&](const Status& result) { status = result; });
+  wait_until([&] { return status.has_value(); });
+  host_.machine.lose_power();
+  host_.options.data_directories = {"/added", "/data"};
+  EXPECT_EQ(get_status(stream_, start_host(host_)).role, WitnessRole::kServing);
+}
+
+TEST_F(DataDirectoryTest, StreamLeavesAFailedDeviceForAnotherOfItsHost) {
+  host_.options.data_directories = {"/first", "/second"};
+  create_stream(stream_, start_host(host_));
+  const auto writer = open_writer(stream_);
+  commit_records(stream_, *writer, 5000);
+  EXPECT_TRUE(call(host_, Seal{stream_.configuration, Term{3}}));
+  simulation::Disk& disk = host_.machine.get_disk();
+  for (const std::string& path : disk.list_files()) {
+    disk.find_inode(path)->is_unwritable = path.starts_with("/first/");
+  }
+  EXPECT_FALSE(call(host_, Seal{stream_.configuration, Term{4}}));
+
+  const auto make_request = [&](Term term) {
+    return make_synchronize(stream_, term, stream_.get_end_lsn(), {{"east", SlotState::kActive}});
+  };
+  EXPECT_EQ(get_error_code(synchronize(host_, make_request(Term{2}))), ErrorCode::kStaleTerm);
+  start_term(stream_, host_, make_request(Term{4}));
+  commit_records(stream_, *open_writer(stream_), 5000);
+
+  for (const std::string& path : disk.list_files()) disk.find_inode(path)->is_unwritable = false;
+  restart_host(host_);
+  commit_records(stream_, *open_writer(stream_), 5000);
+  expect_whole_log(stream_, *open_reader(stream_, "east"));
+}
+
 class SecondCopyTest : public DataDirectoryTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(BothDirectoryOrders, SecondCopyTest, testing::Bool());
 

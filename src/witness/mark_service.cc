@@ -78,9 +78,11 @@ void MarkService::check_mark(const Identity& identity, const CheckMark& request,
   const CheckMarkResponse response{store_.find_conflict(request.mark)};
   if (response.conflict || !request.should_store) return reply(response);
   store_.raise_mark(request.mark);
-  store_.wait_until_durable([reply, response](const Status& status) {
-    status ? reply(response) : reply(make_error(status.error()));
-  });
+  store_.wait_until_durable(
+      [reply, response](const Status& status) {
+        status ? reply(response) : reply(make_error(status.error()));
+      },
+      request.mark.subject);
 }
 
 ListMarksResponse MarkService::list_marks(const ListMarks& request) const {

@@ -13,6 +13,8 @@ constexpr uint32_t kFileVersion = 1;
 /// A mark that no request waits for shares its write with those that follow within this time.
 constexpr Duration kSaveDelay = std::chrono::milliseconds(20);
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
+/// Holds the marks of at least 1,000 more subjects.
+constexpr uint64_t kReservedBytes = 128 * kKiB;
 
 /// Precedes the encoded MarkFile. The bytes after that are left from a longer one.
 struct FileHeader {
@@ -30,11 +32,13 @@ struct MarkFile {
 Result<MarkFile> read_mark_file(FileSystem& file_system, const std::string& path) {
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, {.read_only = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-  if (size == 0) return make_error(ErrorCode::kNotFound, "{} has not been written yet", path);
   std::string data(std::max<uint64_t>(size, sizeof(FileHeader)), '\0');
   RETURN_IF_ERROR(file->read(0, data));
   FileHeader header;
   std::memcpy(&header, data.data(), sizeof header);
+  if (header.body_bytes == 0) {
+    return make_error(ErrorCode::kNotFound, "{} has not been written yet", path);
+  }
   const std::string_view body = std::string_view(data).substr(sizeof header, header.body_bytes);
   if (compute_checksum(body) != header.checksum) {
     return make_error(ErrorCode::kCorruption, "the content does not have checksum={}",
@@ -57,6 +61,25 @@ Status open_mark_files(FileSystem& file_system, const std::string& directory,
   RETURN_IF_ERROR(file_system.sync_directory(directory));
   files = {first, second};
   return {};
+}
+
+/// Extends both files, so that the next save of as many marks needs no space either.
+Status allocate_mark_files(const std::array<std::shared_ptr<File>, 2>& files, uint64_t size) {
+  for (const std::shared_ptr<File>& file : files) {
+    ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
+    if (file_bytes < size) RETURN_IF_ERROR(file->allocate(size));
+  }
+  return {};
+}
+
+/// Returns false if the file system has no space for `body_bytes`.
+Result<bool> reserve_space(const std::array<std::shared_ptr<File>, 2>& files, uint64_t body_bytes) {
+  const uint64_t size = sizeof(FileHeader) + body_bytes;
+  Status status = allocate_mark_files(files, size);
+  if (!status && status.error().code == ErrorCode::kNoSpace) return false;
+  if (status) status = allocate_mark_files(files, (size / kReservedBytes + 2) * kReservedBytes);
+  if (!status && status.error().code != ErrorCode::kNoSpace) return make_error(status.error());
+  return true;
 }
 
 Status write_mark_file(File& file, const std::string& body) {
@@ -112,14 +135,20 @@ std::optional<RegistryMark> MarkStore::find_conflict(const RegistryMark& mark) c
 }
 
 void MarkStore::raise_mark(const RegistryMark& mark) {
+  if (!marks_.contains(mark.subject)) new_subjects_.insert(mark.subject);
   if (find_conflict(mark) || std::exchange(marks_[mark.subject], mark) == mark) return;
   ++change_count_;
   if (!save_timer_->is_started()) save_timer_->start(kSaveDelay);
 }
 
-void MarkStore::wait_until_durable(Callback<void> on_done) {
+void MarkStore::wait_until_durable(Callback<void> on_done, const std::string& subject) {
   if (durable_change_count_ == change_count_) return on_done({});
-  waiters_.emplace(change_count_, std::move(on_done));
+  waiters_.emplace(change_count_, [this, subject,
+                                   on_done = std::move(on_done)](const Status& status) {
+    if (!status || !new_subjects_.contains(subject)) return on_done(status);
+    on_done(make_error(ErrorCode::kNoSpace, "the file system of {} has no space for a mark of {}",
+                       directory_, subject));
+  });
   if (!timeout_timer_->is_started()) timeout_timer_->start(kSaveTimeout);
   save_timer_->start({});
 }
@@ -128,19 +157,38 @@ void MarkStore::start_save() {
   if (durable_change_count_ == change_count_ || std::exchange(is_saving_, true)) return;
   MarkFile file{.sequence = sequence_ + 1};
   for (const auto& [subject, mark] : marks_) file.marks.push_back(mark);
-  const auto status = std::make_shared<Status>();
+  // The result is true if the new subjects were saved too.
+  auto save = [&file_system = loop_.get_file_system(), directory = directory_, files = files_,
+               file = std::move(file), new_subjects = new_subjects_]() mutable -> Result<bool> {
+    if (!files->front()) RETURN_IF_ERROR(open_mark_files(file_system, directory, *files));
+    std::string body = encode_struct(file);
+    ASSIGN_OR_RETURN(const bool has_space, reserve_space(*files, body.size()));
+    if (!has_space) {
+      std::erase_if(file.marks,
+                    [&](const auto& mark) { return new_subjects.contains(mark.subject); });
+      body = encode_struct(file);
+    }
+    RETURN_IF_ERROR(write_mark_file(*files->at(file.sequence % 2), body));
+    return has_space || new_subjects.empty();
+  };
+  const auto is_complete = std::make_shared<Result<bool>>();
   loop_.run_blocking(
-      [status, &file_system = loop_.get_file_system(), directory = directory_, files = files_,
-       index = file.sequence % 2, body = encode_struct(file)] {
-        if (!files->front()) *status = open_mark_files(file_system, directory, *files);
-        if (*status) *status = write_mark_file(*files->at(index), body);
-      },
-      lifetime_.guard(
-          [this, status, change_count = change_count_] { finish_save(change_count, *status); }));
+      [is_complete, save = std::move(save)]() mutable { *is_complete = save(); },
+      lifetime_.guard([this, is_complete, subjects = new_subjects_, change_count = change_count_] {
+        if (is_complete->value_or(false)) {
+          for (const std::string& subject : subjects) new_subjects_.erase(subject);
+        }
+        finish_save(change_count, *is_complete);
+      }));
 }
 
-void MarkStore::finish_save(uint64_t change_count, const Status& status) {
+void MarkStore::finish_save(uint64_t change_count, const Result<bool>& is_complete) {
   is_saving_ = false;
+  const Status status = is_complete ? Status() : make_error(is_complete.error());
+  if (is_complete == false) {
+    log_warning("{} has no space for {} new marks", get_path(sequence_ + 1), new_subjects_.size());
+    ++change_count_;
+  }
   if (status) {
     ++sequence_;
     durable_change_count_ = change_count;
@@ -149,7 +197,8 @@ void MarkStore::finish_save(uint64_t change_count, const Status& status) {
   }
   complete_waiters(change_count, status);
   if (!waiters_.empty()) return start_save();
-  if (durable_change_count_ != change_count_) save_timer_->start(status ? kSaveDelay : kRetryDelay);
+  if (durable_change_count_ != change_count_)
+    save_timer_->start(is_complete == true ? kSaveDelay : kRetryDelay);
 }
 
 void MarkStore::complete_waiters(uint64_t change_count, const Status& status) {

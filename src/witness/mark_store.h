@@ -1,13 +1,15 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "registry/mark_rules.h"
 
 namespace walwitness {
 
 /// A log host's newest mark per subject. Two files are overwritten in turn, so that a torn write
-/// leaves the other one and a full file system does not prevent an update.
+/// leaves the other one and a full file system does not prevent an update. They have space
+/// reserved for new subjects. Once that is used up too, a save omits only the new subjects.
 class MarkStore {
  public:
   /// A stalled device must not accumulate requests on a controller's connection.
@@ -23,11 +25,12 @@ class MarkStore {
   /// Adopts and starts to save `mark`, unless the stored mark supersedes it.
   void raise_mark(const RegistryMark& mark);
   /// Completes once every mark that was raised before the call is durable. Can complete at once.
-  void wait_until_durable(Callback<void> on_done);
+  /// Of the subjects that a save has omitted, only `subject` causes an error.
+  void wait_until_durable(Callback<void> on_done, const std::string& subject = {});
   /// Saves the marks although none has changed, to show that a new one could be saved.
-  void rewrite_marks(Callback<void> on_done) {
+  void rewrite_marks(Callback<void> on_done, const std::string& subject = {}) {
     ++change_count_;
-    wait_until_durable(std::move(on_done));
+    wait_until_durable(std::move(on_done), subject);
   }
 
  private:
@@ -36,12 +39,14 @@ class MarkStore {
 
   std::string get_path(uint64_t sequence) const;
   void start_save();
-  void finish_save(uint64_t change_count, const Status& status);
+  void finish_save(uint64_t change_count, const Result<bool>& is_complete);
   void complete_waiters(uint64_t change_count, const Status& status);
 
   EventLoop& loop_;
   const std::string directory_;
   std::map<std::string, RegistryMark> marks_;
+  /// The subjects that are in no durable file yet.
+  std::set<std::string> new_subjects_;
   const std::shared_ptr<Files> files_ = std::make_shared<Files>();
   /// Of the newest valid file.
   uint64_t sequence_ = 0;

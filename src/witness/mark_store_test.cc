@@ -37,5 +37,43 @@ TEST(MarkStoreTest, DurableMarkSurvivesAFailureInAnyDiskOperation) {
   }
 }
 
+TEST(MarkStoreTest, SavesKnownSubjectsOnAFullFileSystem) {
+  simulation::World world;
+  simulation::Machine& machine = world.add_machine("host");
+  simulation::Disk& disk = machine.get_disk();
+  MarkStore* store = nullptr;
+  const auto start_store = [&] {
+    simulation::Process& process = machine.start_process();
+    store = &process.own(std::make_unique<MarkStore>(process.get_loop(), "/data"));
+    ASSERT_TRUE(store->load_marks());
+  };
+  const auto save_mark = [&](const std::string& subject, uint64_t term) {
+    std::optional<Status> result;
+    store->raise_mark({subject, Term{term}});
+    store->wait_until_durable([&](const Status& status) { result = status; }, subject);
+    EXPECT_TRUE(world.run_until([&] { return result.has_value(); }));
+    return result.value().has_value();
+  };
+  start_store();
+  ASSERT_TRUE(save_mark("old", 1));
+  const uint64_t capacity_bytes = std::exchange(disk.options.capacity_bytes, disk.get_used_bytes());
+  for (int index = 0; index < 5000; ++index) {
+    store->raise_mark({fmt::format("{:063}", index), Term{1}});
+    if (index != 1000) continue;
+    EXPECT_TRUE(save_mark("reserved", 1));
+  }
+  EXPECT_FALSE(save_mark("new", 1));
+  EXPECT_TRUE(save_mark("old", 2));
+  EXPECT_FALSE(save_mark("new", 1));
+  EXPECT_TRUE(save_mark("reserved", 2));
+
+  disk.options.capacity_bytes = capacity_bytes;
+  world.run_for(std::chrono::seconds(2));
+  machine.lose_power();
+  start_store();
+  EXPECT_EQ(store->get_marks().at("old").claimed_term, Term{2});
+  EXPECT_TRUE(store->get_marks().contains("new"));
+}
+
 }  // namespace
 }  // namespace walwitness

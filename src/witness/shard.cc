@@ -38,11 +38,11 @@ Result<Stream*> Shard::recover_stream(Device& device, StreamKey key,
   return stream.get();
 }
 
-void Shard::create_stream(Device& device, StreamKey key, const std::string& name) {
+void Shard::create_stream(Device& device, StreamKey key, StreamMetadata metadata) {
   streams_[key].stream = std::make_unique<Stream>(
       context_, device, key.stream_id,
       device.journal->open_log(context_.loop, make_log_id(key.stream_id, kMetadataRunId)),
-      StreamMetadata{.configuration = {.stream = name}}, std::vector<RunId>());
+      std::move(metadata), std::vector<RunId>());
   start_stream(key, Term{});
 }
 

@@ -30,7 +30,7 @@ class Shard {
   /// Opens the logs of a stream, without starting it. Returns nullptr, and deletes the logs, if the
   /// stream's metadata never became durable.
   Result<Stream*> recover_stream(Device& device, StreamKey key, const std::vector<RunId>& runs);
-  void create_stream(Device& device, StreamKey key, const std::string& name);
+  void create_stream(Device& device, StreamKey key, StreamMetadata metadata);
   void start_stream(StreamKey key, Term promised_term);
   /// Both leave the logs in the journal.
   void close_stream(StreamKey key) { streams_.erase(key); }

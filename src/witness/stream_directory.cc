@@ -206,7 +206,7 @@ const StreamDirectory::Location* StreamDirectory::find_location(const std::strin
   return entry == locations_.end() ? nullptr : &entry->second;
 }
 
-Result<const StreamDirectory::Location*> StreamDirectory::create_stream(const std::string& name) {
+Result<StreamKey> StreamDirectory::allocate_key() {
   std::optional<size_t> device_index;
   for (size_t index = 0; index < devices_.size(); ++index) {
     if (devices_[index].check_health() &&
@@ -219,16 +219,47 @@ Result<const StreamDirectory::Location*> StreamDirectory::create_stream(const st
                       "every device of witness {} has failed, is stalled or is full",
                       options_.name);
   }
-  Location location{.shard_index = choose_shard(*device_index, shard_stream_counts_)};
+  StreamKey key{*device_index};
   do {
-    location.key = {*device_index, static_cast<StreamId>(loops_.control->generate_random())};
-  } while (!used_keys_.insert(location.key).second);
+    key.stream_id = static_cast<StreamId>(loops_.control->generate_random());
+  } while (!used_keys_.insert(key).second);
+  return key;
+}
+
+Result<const StreamDirectory::Location*> StreamDirectory::create_stream(const std::string& name) {
+  ASSIGN_OR_RETURN(const StreamKey key, allocate_key());
+  const Location location{choose_shard(key.device_index, shard_stream_counts_), key};
   add_location(name, location);
   Shard& shard = get_shard(location);
-  shard.post([&shard, &device = devices_[*device_index], key = location.key, name] {
-    shard.create_stream(device, key, name);
+  shard.post([&shard, &device = devices_[key.device_index], key, name] {
+    shard.create_stream(device, key, {.configuration = {.stream = name}});
   });
   return find_location(name);
+}
+
+/// The stream keeps its shard, so that no request falls between the two copies.
+bool StreamDirectory::replace_failed_copy(const std::string& name) {
+  Location& location = locations_.at(name);
+  if (!devices_[location.key.device_index].journal->get_failure()) return false;
+  const Result<StreamKey> key = allocate_key();
+  if (!key) return false;
+  const StreamKey failed_key = std::exchange(location.key, *key);
+  --device_stream_counts_[failed_key.device_index];
+  ++device_stream_counts_[key->device_index];
+  log_warning("stream {}: leaving the failed device {} for {}", name,
+              options_.data_directories[failed_key.device_index],
+              options_.data_directories[key->device_index]);
+  Shard& shard = get_shard(location);
+  shard.post([&shard, &device = devices_[key->device_index], failed_key, key = *key, name] {
+    const StreamMetadata& failed = shard.get_stream(failed_key).get_metadata();
+    StreamMetadata metadata{.configuration = {.stream = name},
+                            .promised_term = failed.promised_term,
+                            .deleted_term = failed.deleted_term,
+                            .created_term = failed.created_term};
+    shard.close_stream(failed_key);
+    shard.create_stream(device, key, std::move(metadata));
+  });
+  return true;
 }
 
 void StreamDirectory::post_to_stream(const Location& location, std::function<void(Stream&)> task) {

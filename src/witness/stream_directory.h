@@ -32,6 +32,9 @@ class StreamDirectory {
   const Location* find_location(const std::string& name) const;
   /// Creates an empty stream on the least loaded shard and working device.
   Result<const Location*> create_stream(const std::string& name);
+  /// If the stream's device has failed and another one works, gives its location an empty stream
+  /// there, with the same promises, and returns true. Requires that the stream exists.
+  bool replace_failed_copy(const std::string& name);
   Shard& get_shard(const Location& location) { return shards_[location.shard_index]; }
   /// Runs `task` on the stream's shard, unless the stream is closed by then.
   void post_to_stream(const Location& location, std::function<void(Stream&)> task);
@@ -54,6 +57,8 @@ class StreamDirectory {
   void recover_streams(Callback<void> on_done);
   void start_streams(std::vector<RecoveredStream> streams);
   void close_devices(Task on_done);
+  /// Returns an unused key on the least loaded working device.
+  Result<StreamKey> allocate_key();
   size_t choose_shard(size_t device_index, const std::vector<size_t>& stream_counts) const;
   void add_location(const std::string& name, const Location& location);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
@@ -16,6 +17,25 @@ namespace {
 /// How long a start waits for the other log hosts, which may be starting too.
 constexpr Duration kQuorumTimeout = std::chrono::seconds(3);
 constexpr Duration kPollDelay = std::chrono::milliseconds(50);
+
+/// Returns the watermark of each of `directories`, or one without an incarnation. A directory that
+/// `record` does not list takes that of its position, unless another directory has that one.
+std::vector<Watermark> match_watermarks(ShutdownRecord record,
+                                        const std::vector<std::string>& directories) {
+  std::vector<std::string>& paths = record.data_directories;
+  paths.resize(record.watermarks.size());
+  std::vector<Watermark> watermarks;
+  for (const std::string& directory : directories) {
+    size_t index = std::ranges::find(paths, directory) - paths.begin();
+    if (const size_t position = watermarks.size();
+        index == paths.size() && position < paths.size() &&
+        std::ranges::count(directories, paths[position]) == 0) {
+      index = position;
+    }
+    watermarks.push_back(index < paths.size() ? record.watermarks[index] : Watermark{});
+  }
+  return watermarks;
+}
 
 }  // namespace
 
@@ -82,7 +102,8 @@ void WatermarkKeeper::delete_record(const RegistryEntry& entry) {
                    lifetime_.guard([=, this](const Result<int64_t>& deletion) {
                      if (!deletion) return retry_read(deletion.error());
                      if (!record) return on_taken_({});
-                     mark_record_used(mark, record->watermarks, loop_.get_time() + kQuorumTimeout);
+                     mark_record_used(mark, match_watermarks(*record, options_.data_directories),
+                                      loop_.get_time() + kQuorumTimeout);
                    }));
 }
 
@@ -109,7 +130,8 @@ void WatermarkKeeper::retry_read(const Error& error) {
 
 void WatermarkKeeper::save_watermarks(std::vector<Watermark> watermarks, Callback<void> on_done) {
   if (!registry_) return loop_.post(lifetime_.guard([on_done] { on_done({}); }));
-  const RegistryWrite request{key_, encode_record(ShutdownRecord{std::move(watermarks)})};
+  const RegistryWrite request{
+      key_, encode_record(ShutdownRecord{std::move(watermarks), {}, options_.data_directories})};
   registry_->read(
       key_, Registry::Match::kKey, lifetime_.guard([this, request, on_done](const auto& entries) {
         if (!entries) return on_done(make_error(entries.error()));

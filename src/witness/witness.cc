@@ -153,7 +153,8 @@ Status LogHost::start(Callback<void> on_started) {
       journals[index].directory = options_.data_directories[index];
       journals[index].watermark_path = watermark_keeper_.get_watermark_path(index);
       journals[index].trusted_watermark.reset();
-      if (index < watermarks.size()) journals[index].trusted_watermark = watermarks[index];
+      if (index < watermarks.size() && watermarks[index].incarnation != Incarnation{})
+        journals[index].trusted_watermark = watermarks[index];
     }
     directory_.recover(
         journals, [this, on_started](const Status& status) { finish_start(status, on_started); });
@@ -234,8 +235,8 @@ void LogHost::add_readiness_handlers() {
     if (status) status = check_adapter(request.configuration);
     if (!status) return reply(make_error(status.error()));
     if (request.primary.name.empty()) {
-      const auto rewrite_marks = [this](const Callback<void>& on_done) {
-        mark_store_.rewrite_marks(on_done);
+      const auto rewrite_marks = [&](const Callback<void>& on_done) {
+        mark_store_.rewrite_marks(on_done, request.configuration.stream);
         return nullptr;
       };
       return readiness_responder_->answer_request(request, {}, "store a mark", rewrite_marks,
@@ -295,7 +296,12 @@ Result<const Location*> LogHost::route_request(const Identity& identity, const S
 
 Result<const Location*> LogHost::route_request(const Identity& identity,
                                                const Synchronize& request) {
-  return route_claim(identity, request);
+  ASSIGN_OR_RETURN(const Location* location, route_claim(identity, request));
+  // Until this host is chosen again, the copy on a failed device remains a source of log.
+  if (directory_.replace_failed_copy(request.base.stream)) {
+    registry_follower_.forward_record(request.base.stream);
+  }
+  return location;
 }
 
 Result<const Location*> LogHost::route_request(const Identity& identity,

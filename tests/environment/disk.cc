@@ -141,6 +141,10 @@ void Disk::release_process(const Process& process) {
 
 Result<size_t> Disk::read(const Inode& inode, uint64_t offset, std::span<char> target) {
   RETURN_IF_ERROR(inject_error(options.read_error_probability));
+  if (const auto page = inode.unreadable_pages.lower_bound(offset / kPageBytes * kPageBytes);
+      page != inode.unreadable_pages.end() && *page < offset + target.size()) {
+    return make_error(ErrorCode::kIoError, "the page at offset={} is unreadable", *page);
+  }
   const size_t byte_count = inode.read(offset, target);
   ++counters.read_count;
   counters.read_bytes += byte_count;
@@ -148,6 +152,7 @@ Result<size_t> Disk::read(const Inode& inode, uint64_t offset, std::span<char> t
 }
 
 Status Disk::write(Inode& inode, uint64_t offset, std::string_view data, bool is_direct) {
+  if (inode.is_unwritable) return make_error(ErrorCode::kIoError, "the file is unwritable");
   RETURN_IF_ERROR(reserve_space(inode, offset + data.size()));
   Status status = inject_error(options.write_error_probability);
   inode.write(offset, data);
@@ -157,6 +162,8 @@ Status Disk::write(Inode& inode, uint64_t offset, std::string_view data, bool is
     return status;
   }
   if (is_direct) inode.sync_range(offset, data.size());
+  inode.unreadable_pages.erase(inode.unreadable_pages.lower_bound(offset),
+                               inode.unreadable_pages.lower_bound(offset + data.size()));
   ++counters.write_count;
   counters.written_bytes += data.size();
   return {};

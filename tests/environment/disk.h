@@ -37,6 +37,8 @@ struct DiskOptions {
   /// Probabilities of kIoError. A failed write or sync leaves a random subset of its sectors.
   double read_error_probability = 0;
   double write_error_probability = 0;
+  /// Opening a file and syncing a directory fail with kUnavailable, as with EMFILE.
+  bool is_at_descriptor_limit = false;
   /// If set, its queueing and service time are added to `latency`.
   std::optional<SerialDevice> serial_device;
 };

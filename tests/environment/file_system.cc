@@ -25,6 +25,11 @@ Status begin_mutation(Process& process) {
   return check_alive(process);
 }
 
+Status check_descriptor_limit(const Disk& disk) {
+  if (!disk.options.is_at_descriptor_limit) return {};
+  return make_error(ErrorCode::kUnavailable, "too many open files");
+}
+
 class DiskFile final : public File {
  public:
   DiskFile(Process& process, std::shared_ptr<Inode> inode, OpenOptions options)
@@ -131,6 +136,7 @@ class ProcessFileSystem final : public FileSystem {
 
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenOptions options) override {
     RETURN_IF_ERROR(check_alive(process_));
+    RETURN_IF_ERROR(check_descriptor_limit(disk_));
     const std::string file_path = normalize_path(path);
     if (const auto& tmpfs = process_.get_machine().get_tmpfs(); tmpfs.contains(file_path)) {
       CHECK(options.read_only, "path={} is on tmpfs, which is written only through a mapping",
@@ -146,6 +152,7 @@ class ProcessFileSystem final : public FileSystem {
     }
     RETURN_IF_ERROR(check_file(file_path));
     std::shared_ptr<Inode> inode = disk_.find_inode(file_path);
+    if (inode->is_unopenable) return make_error(ErrorCode::kIoError, "cannot open {}", path);
     if (options.lock && !disk_.try_lock(*inode, process_)) {
       return make_error(ErrorCode::kAlreadyExists, "file {} is locked", path);
     }
@@ -193,6 +200,7 @@ class ProcessFileSystem final : public FileSystem {
   }
 
   Status sync_directory(const std::string& path) override {
+    RETURN_IF_ERROR(check_descriptor_limit(disk_));
     RETURN_IF_ERROR(begin_mutation(process_));
     RETURN_IF_ERROR(check_directory(normalize_path(path)));
     disk_.sync_directory(normalize_path(path));

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -43,6 +44,13 @@ class Inode {
   void flip_bit(uint64_t offset, unsigned bit_index);
   /// Returns the offsets of the pages that have a byte other than zero.
   std::vector<uint64_t> list_written_pages() const;
+
+  /// The offsets of the pages whose reads fail with kIoError until Disk writes them.
+  std::set<uint64_t> unreadable_pages;
+  /// Every write fails with kIoError.
+  bool is_unwritable = false;
+  /// Opening the file fails with kIoError.
+  bool is_unopenable = false;
 
  private:
   using Page = std::array<char, kPageBytes>;
