@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import re
+import select
 import signal
 import socket
 import struct
@@ -109,3 +110,32 @@ def test_clients_leave_a_silent_primary(start_postgres, start_example, server_di
         assert isinstance(statement.exception(TIMEOUT_SECONDS), psycopg.OperationalError)
     wait_for_routes(lab.wait_for_new_primary(HOME_NODE))
     workload.verify_nodes(absent_nodes={HOME_NODE})
+
+
+def test_haproxy_routes_to_no_server_before_its_first_check(start_example):
+    """The agents of db1 and db3 never answer, so HAProxy counts both as up for its timeout."""
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(8)]
+        ports = [listener.getsockname()[1] for listener in listeners]
+        replacements = {
+            f"db{index + 1}:5432 port 8008": f"127.0.0.1:{ports[index]} port {ports[index + 3]}"
+            for index in range(3)
+        }
+        replacements["bind :5000"] = f"bind 127.0.0.1:{ports[6]}"
+        replacements["bind :5001"] = f"bind 127.0.0.1:{ports[7]}"
+        for listener in listeners[6:]:
+            listener.close()
+        start_example(["/usr/sbin/haproxy", "-f"], "haproxy.cfg", replacements)
+
+        def connect_and_list_servers():
+            with contextlib.suppress(ConnectionError):
+                stack.enter_context(socket.create_connection(("127.0.0.1", ports[6])))
+            ready_listeners = select.select([*listeners[:3], listeners[4]], [], [], 0.1)[0]
+            if listeners[4] in ready_listeners:
+                check = stack.enter_context(listeners[4].accept()[0])
+                with contextlib.suppress(ConnectionError):
+                    check.recv(1024)
+                    check.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+            return [index for index in range(3) if listeners[index] in ready_listeners]
+
+        assert wait_until(connect_and_list_servers, "a connection reaches a server") == [1]
