@@ -586,10 +586,13 @@ class ConfigurationChange final : public Operation<Configuration, void> {
 
   /// Its commits would wait forever, and its reads would show a history that the stream has left.
   void reject_standby(const std::string& cause) {
-    // The node keeps the slots that show its divergence, until Patroni rewinds it.
-    if (has_external_leader(request_)) return finish({});
-    log_warning("stream {}: stopping {}: {}; run 'walwitness postgres rejoin' on its machine",
-                request_.stream, context_.node.name, cause);
+    // The node keeps the slots that show its divergence, until Patroni rewinds it. Patroni would
+    // let a running primary lead without the hook, but starts a stopped one as a standby.
+    const bool is_deposed_primary = !state_.is_in_recovery && !list_primary_slots(state_).empty();
+    if (has_external_leader(request_) && !is_deposed_primary) return finish({});
+    log_warning("stream {}: stopping {}: {}; {}", request_.stream, context_.node.name, cause,
+                has_external_leader(request_) ? "Patroni rewinds it"
+                                              : "run 'walwitness postgres rejoin' on its machine");
     // It can have archived the history file of a timeline that no other node knows.
     context_.witnesses.call(request_.witness,
                             UpdateArchive{request_.stream,
@@ -598,7 +601,7 @@ class ConfigurationChange final : public Operation<Configuration, void> {
                                           UpdateArchive::Action::kReportTimeline,
                                           {.foreign_timeline = state_.newest_metadata.timeline}},
                             context_.timeout, [](const Result<EmptyResponse>&) {});
-    run_statements(plan_shutdown(state_), [this] { finish({}); });
+    run_statements(plan_shutdown(request_, state_), [this] { finish({}); });
   }
 };
 

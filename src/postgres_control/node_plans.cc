@@ -210,12 +210,14 @@ Statements plan_replay_unblock(const NodeState& state) {
 
 // The settings apply if something restarts the node. The first makes clients that ask for
 // target_session_attrs=read-write skip it. The program runs in the data directory.
-Statements plan_shutdown(const NodeState& state) {
+Statements plan_shutdown(const Configuration& configuration, const NodeState& state) {
+  const std::string signal_statement = fmt::format(
+      R"sql(COPY (SELECT WHERE false) TO PROGRAM 'kill -{} "$(head -n 1 postmaster.pid)"')sql",
+      state.is_in_recovery ? "INT" : "QUIT");
+  // Patroni starts it only as a standby, and need not rewind it, which would remove the settings.
+  if (has_external_leader(configuration)) return {signal_statement};
   return {make_set_statement("default_transaction_read_only", "on"),
-          make_set_statement("primary_slot_name", kDivergedSlotName),
-          fmt::format("COPY (SELECT WHERE false) TO PROGRAM 'kill -{} \"$(head -n 1 "
-                      "postmaster.pid)\"'",
-                      state.is_in_recovery ? "INT" : "QUIT")};
+          make_set_statement("primary_slot_name", kDivergedSlotName), signal_statement};
 }
 
 Result<bool> has_complete_log(const Synchronize& request, const NodeState& state) {

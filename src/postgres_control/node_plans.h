@@ -57,7 +57,7 @@ Statements plan_replay_unblock(const NodeState& state);
 /// Stops a node that has left the stream's history, in the way that pg_rewind needs: a primary
 /// without a checkpoint, which could remove WAL, and a standby cleanly, which records how far it
 /// has replayed. The last statement can lose its connection.
-Statements plan_shutdown(const NodeState& state);
+Statements plan_shutdown(const Configuration& configuration, const NodeState& state);
 
 /// Returns true if the node has replayed the stream's log through request.end_lsn, and false if it
 /// can still replay that log. Fails if it never will.
