@@ -483,6 +483,8 @@ class ConfigurationChange final : public Operation<Configuration, void> {
         !list_term_slots(state_, request_.term).empty()) {
       return finish({});
     }
+    // The primary begins its term only after this, and is in recovery until then.
+    if (is_awaiting_demotion(request_, context_.node.name, state_)) return demote_node();
     state_.incarnation == request_.primary.incarnation ? compare_with_primary() : follow_witness();
   }
 
@@ -507,7 +509,6 @@ class ConfigurationChange final : public Operation<Configuration, void> {
 
   void follow_witness() {
     if (has_external_leader(request_)) return publish_witness();
-    if (is_awaiting_demotion(request_, context_.node.name, state_)) return demote_node();
     verify_history(
         [this] { repoint_to_witness(request_, request_.witness, [this] { accept_standby(); }); });
   }
