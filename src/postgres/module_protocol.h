@@ -73,6 +73,8 @@ inline constexpr char kHandoverApplicationName[] = "walwitness_handover";
 /// witness's. The module refuses reads meanwhile. That of 0.1.0 rejects unknown names in
 /// `walwitness.`.
 inline constexpr char kUnverifiedLogSetting[] = "walwitness_standby.unverified_log";
+/// The role of the witnesses, which `attach` sets on each node.
+inline constexpr char kWitnessRoleSetting[] = "walwitness_node.witness_role";
 /// A base backup also gets all WAL: commits can be waiting for the standby that it creates.
 inline constexpr char kBaseBackupApplicationName[] = "pg_basebackup";
 

@@ -241,6 +241,9 @@ Status Attachment::finish_node(const Member& node) {
     // Before PostgreSQL 17, ALTER SYSTEM accepts only a name that the session knows.
     statements.push_back(fmt::format("SELECT set_config('{}', '', true)", kStreamSetting));
     statements.push_back(make_set_statement(kStreamSetting, active_.stream));
+    statements.push_back(fmt::format("SELECT set_config('{}', '', true)", kWitnessRoleSetting));
+    statements.push_back(
+        make_set_statement(kWitnessRoleSetting, get_setting(active_, kReplicationUserSetting)));
     if (!is_preloaded && !options_.module.empty()) {
       statements.push_back("LOAD " + quote_literal(options_.module));
       statements.push_back(make_preload_statement(libraries, options_.module));

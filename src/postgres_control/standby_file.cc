@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "base/check.h"
+#include "postgres/module_protocol.h"
 #include "postgres/naming.h"
 #include "postgres_control/node_plans.h"
 #include "postgres_control/statements.h"
@@ -18,7 +19,8 @@ constexpr std::string_view kOwnedSettings[] = {"default_transaction_read_only",
                                                "restore_command",
                                                "synchronous_standby_names",
                                                "walwitness.enforce",
-                                               kStreamSetting};
+                                               kStreamSetting,
+                                               kWitnessRoleSetting};
 
 }  // namespace
 
@@ -40,6 +42,7 @@ Result<std::string> make_standby_file(const Configuration& configuration, const 
   settings["primary_conninfo"] = format_conninfo(parameters);
   settings["synchronous_standby_names"] = get_witness_name(configuration.term);
   settings[std::string(kStreamSetting)] = configuration.stream;
+  settings[kWitnessRoleSetting] = get_setting(configuration, kReplicationUserSetting);
   for (const auto& [name, value] : settings) {
     // A configuration file has the escapes of an E'' literal.
     content += fmt::format("{} = {}\n", name, quote_literal(value).substr(1));

@@ -1,6 +1,7 @@
 #include "postgres_module/confirmation.h"
 
 #include "postgres/module_protocol.h"
+#include "postgres_module/roles.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shared_memory.h"
 
@@ -49,7 +50,9 @@ bool is_witness_process(pid_t pid) {
   static int index = 0;
   const volatile PgBackendStatus* entries = get_status_array();
   for (int count = 0; count < MaxBackends; ++count, index = (index + 1) % MaxBackends) {
-    if (entries[index].st_procpid == pid) return is_witness_name(entries[index].st_appname);
+    const volatile PgBackendStatus& entry = entries[index];
+    if (entry.st_procpid != pid) continue;
+    return is_witness_name(entry.st_appname) && is_witness_role(entry.st_userid);
   }
   return false;
 }

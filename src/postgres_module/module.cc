@@ -10,6 +10,7 @@
 #include "postgres_module/replay.h"
 #include "postgres_module/reply_log.h"
 #include "postgres_module/rewind_filter.h"
+#include "postgres_module/roles.h"
 #include "postgres_module/routing.h"
 #include "postgres_module/sender.h"
 #include "postgres_module/server_headers.h"
@@ -74,6 +75,8 @@ void finish_second_phase() {
 
 void handle_pre_commit(bool is_prepare) {
   if (is_commit_protected()) finish_second_phase();
+  load_roles();
+  start_login_confirmation();
   wait_for_catch_up(/*may_wait=*/is_session_covered());
   has_deferred_write |= is_output_held_for_log();
   if (!has_deferred_write || !has_written_log()) confirm_output();
@@ -150,7 +153,7 @@ void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   set_data_output(has_accessed_user_data);
   if (is_exempt_statement(accesses_user_data)) return confirm_output();
   require_protection();
-  if (settings.confirm_reads) require_current_term(is_silent_write);
+  if (must_confirm_reads()) require_current_term(is_silent_write);
   has_silent_write = is_silent_write && settings.confirm_reads;
   if (!is_output_held_for_log()) release_output();
 }

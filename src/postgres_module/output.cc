@@ -53,7 +53,7 @@ bool needs_confirmation() {
   if (!can_hold_output()) return false;
   if (!has_caught_up()) return true;
   if (RecoveryInProgress()) return false;
-  return !is_protected() || (settings.confirm_reads && !is_term_confirmed());
+  return !is_protected() || (must_confirm_reads() && !is_term_confirmed());
 }
 
 /// False while the server reports an error, commits or aborts.
@@ -258,7 +258,7 @@ void confirm_output() {
   if (is_hold_before_catch_up) refuse_during_replay();
   if (is_session_covered()) {
     require_protection();
-    if (settings.confirm_reads) confirm_request(hold_request);
+    if (must_confirm_reads()) confirm_request(hold_request);
     if (is_hold_for_log) confirm_reply_log();
   }
   is_error_exempt = was_error_exempt;

@@ -3,6 +3,7 @@
 #include "postgres/module_protocol.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/replay.h"
+#include "postgres_module/roles.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shutdown.h"
 
@@ -136,7 +137,21 @@ void put_stream_message(char type, const char* body, size_t body_bytes) {
   next_methods->putmessage_noblock(type, body, body_bytes);
 }
 
+/// Such a client would get unconfirmed log, and the server ignores case when it releases commits.
+void refuse_reserved_name() {
+  if (settings.enforce != kOn || is_superuser_login() || is_witness_role(GetSessionUserId()) ||
+      pg_strncasecmp(application_name, postgres::kNamePrefix.data(),
+                     postgres::kNamePrefix.size()) != 0) {
+    return;
+  }
+  ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+          errmsg("application_name \"%s\" is reserved for role \"%s\"", application_name,
+                 settings.witness_role));
+}
+
 int put_message(char type, const char* body, size_t body_bytes) {
+  // CopyBothResponse starts the streaming.
+  if (type == 'W') refuse_reserved_name();
   // Only CREATE_REPLICATION_SLOT describes a result while it has a logical slot. The snapshot has
   // every commit below the slot's first position.
   if (type == 'T' && has_logical_slot()) {

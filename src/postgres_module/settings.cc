@@ -23,26 +23,30 @@ bool check_enforcement(int* value, void** /*extra*/, GucSource /*source*/) {
   return false;
 }
 
-bool has_unverified_log_source = false;
-
 // NOLINTNEXTLINE(readability-non-const-parameter): the server defines the signature.
-bool check_unverified_log(bool* /*value*/, void** /*extra*/, GucSource source) {
-  has_unverified_log_source |= source != PGC_S_DEFAULT;
+bool check_confirm_reads(bool* value, void** /*extra*/, GucSource source) {
+  if (source <= PGC_S_ARGV) settings.confirms_logins = *value;
   return true;
 }
 
-void define_unverified_log() {
-  const bool has_placeholder = GetConfigOption(postgres::kUnverifiedLogSetting, /*missing_ok=*/true,
-                                               /*restrict_privileged=*/false) != nullptr;
-  DefineCustomBoolVariable(postgres::kUnverifiedLogSetting,
-                           "Makes a standby refuse reads, because it can hold unconfirmed WAL.",
-                           "Controllers set and clear it.", &settings.has_unverified_log,
-                           Settings{}.has_unverified_log, PGC_SUSET, GUC_NOT_IN_SAMPLE,
-                           check_unverified_log, nullptr, nullptr);
-  // Until this definition, any user's connection option could replace the configured value. The
-  // server has now refused that option, and would continue with the default.
-  if (has_placeholder && !has_unverified_log_source && IsUnderPostmaster)
-    ConfigReloadPending = true;
+bool has_assigned_value = false;
+
+template <typename Value>
+bool track_assignment(Value* /*value*/, void** /*extra*/, GucSource source) {
+  has_assigned_value |= source != PGC_S_DEFAULT;
+  return true;
+}
+
+/// Until the definition of `name`, any user's connection option can replace its configured value.
+/// The server then refuses that option, and would continue with the default. `define` must pass
+/// `track_assignment` as the check hook.
+template <typename Definition>
+void define_privileged_setting(const char* name, Definition define) {
+  const bool has_placeholder =
+      GetConfigOption(name, /*missing_ok=*/true, /*restrict_privileged=*/false) != nullptr;
+  has_assigned_value = false;
+  define(name);
+  if (has_placeholder && !has_assigned_value && IsUnderPostmaster) ProcessConfigFile(PGC_SIGHUP);
 }
 
 }  // namespace
@@ -88,12 +92,23 @@ void define_settings() {
       "walwitness.administrative", "Exempts this session from walwitness.enforce.",
       "Its commits can be acknowledged with one durable copy.", &settings.administrative,
       kDefaults.administrative, PGC_SUSET, GUC_DISALLOW_IN_FILE, nullptr, nullptr, nullptr);
-  define_unverified_log();
+  define_privileged_setting(postgres::kUnverifiedLogSetting, [](const char* name) {
+    DefineCustomBoolVariable(
+        name, "Makes a standby refuse reads, because it can hold unconfirmed WAL.",
+        "Controllers set and clear it.", &settings.has_unverified_log, /*bootValue=*/false,
+        PGC_SUSET, GUC_NOT_IN_SAMPLE, track_assignment, nullptr, nullptr);
+  });
+  define_privileged_setting(postgres::kWitnessRoleSetting, [](const char* name) {
+    DefineCustomStringVariable(name, "Sets the only role that may confirm commits as a witness.",
+                               "An empty value admits every replication role.",
+                               &settings.witness_role, "", PGC_SUSET,
+                               GUC_IS_NAME | GUC_NOT_IN_SAMPLE, track_assignment, nullptr, nullptr);
+  });
   DefineCustomBoolVariable("walwitness.confirm_reads",
                            "Makes statements on a primary confirm its term with the witness.",
                            "Without it, a deposed primary can return stale rows.",
                            &settings.confirm_reads, kDefaults.confirm_reads, PGC_USERSET, 0,
-                           nullptr, nullptr, nullptr);
+                           check_confirm_reads, nullptr, nullptr);
   DefineCustomIntVariable(
       "walwitness.confirmation_timeout",
       "Sets the maximum time to wait for the witness to confirm the term or the visible commits.",

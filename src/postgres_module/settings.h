@@ -14,12 +14,15 @@ struct Settings {
   int enforce = kOn;
   bool administrative = false;
   bool confirm_reads = true;
+  /// The value of `confirm_reads` in the server's configuration, which no user can change.
+  bool confirms_logins = true;
   int confirmation_timeout_ms = 10'000;
   int deferral_window_ms = 20;
   int poll_duration_us = 200;
   bool covers_replication = false;
   bool has_unverified_log = false;
   char* version = nullptr;
+  char* witness_role = nullptr;
 };
 
 extern Settings settings;

@@ -2,6 +2,7 @@
 
 #include "postgres_module/confirmation.h"
 #include "postgres_module/polling.h"
+#include "postgres_module/roles.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/term_state.h"
 #include "postgres_module/wakeup.h"
@@ -23,6 +24,8 @@ MemoryContextCallback request_end_callback{.func = [](void*) {
   message_request = {};
 }};
 PollingWait response_wait;
+/// A request that followed the login, while that is unconfirmed. Otherwise its index is 0.
+TermRequest login_request;
 
 void raise_timeout_error() {
   ereport(
@@ -68,6 +71,17 @@ bool wait_for_term_response(TermRequest& request, int timeout_ms) {
   return has_term_response(request);
 }
 
+void start_login_confirmation() {
+  if (IsInitProcessingMode() && (MyBackendType == B_BACKEND || am_db_walsender) &&
+      is_session_covered() && !is_superuser_login() && !RecoveryInProgress()) {
+    login_request = send_term_request();
+  }
+}
+
+bool must_confirm_reads() {
+  return settings.confirm_reads || (settings.confirms_logins && !has_term_response(login_request));
+}
+
 bool is_term_confirmed() {
   return is_request_confirmed || is_transaction_snapshot_confirmed;
 }
@@ -97,6 +111,7 @@ void confirm_request(TermRequest earlier_request) {
       [&] { has_response = wait_for_term_response(request, settings.confirmation_timeout_ms); });
   if (!has_response) raise_timeout_error();
   record_confirmation_time();
+  login_request = {};
   is_request_confirmed = is_current_message;
 }
 

@@ -24,6 +24,13 @@ bool has_term_response(const TermRequest& request);
 /// Returns false after `timeout_ms`. Raises the error of an interrupt.
 bool wait_for_term_response(TermRequest& request, int timeout_ms);
 
+/// Call before each commit, the first of which ends the login. Does not wait.
+void start_login_confirmation();
+
+/// A deposed primary accepts revoked credentials, so a user's own `walwitness.confirm_reads = off`
+/// applies only once the term is known to have been current after the login.
+bool must_confirm_reads();
+
 /// Whether a confirmation covers the client's request, or the transaction's only snapshot.
 bool is_term_confirmed();
 

@@ -3,6 +3,7 @@
 #include "postgres/module_protocol.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/polling.h"
+#include "postgres_module/roles.h"
 #include "postgres_module/term_state.h"
 #include "postgres_module/wakeup.h"
 
@@ -26,10 +27,11 @@ void unregister_witness_session(int /*exit_code*/, Datum /*argument*/) {
 }
 
 void register_witness_session(TermState& state) {
-  if (!has_rolreplication(GetSessionUserId())) {
+  const Oid role = GetSessionUserId();
+  if (!has_rolreplication(role) || !(is_witness_role(role) || is_superuser_login())) {
     ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-            errmsg("only a role with the REPLICATION attribute may set %s",
-                   postgres::kTermExchangeSetting));
+            errmsg("only the role of %s, with the REPLICATION attribute, may set %s",
+                   postgres::kWitnessRoleSetting, postgres::kTermExchangeSetting));
   }
   // The session runs at least one statement a second, and each can be slow.
   constexpr const char* kSessionSettings[][2] = {{"log_statement", "none"},

@@ -1,0 +1,17 @@
+# Any replication role could confirm commits
+
+An independent model-run test of access control found it. With every log host frozen, a backup role ran `pg_receivewal --synchronous` under
+the witness's `application_name`, and a commit was acknowledged. The server and the module identified the witness by that name alone.
+
+`attach` and `rejoin` now record the stream's replication user in `walwitness_node.witness_role`. The module counts a flush position
+only from that role or the bootstrap superuser, and accepts a term exchange only from that role or a superuser. With
+`shared_preload_libraries` it also refuses to stream to other roles under a name that starts with `walwitness_`. The witness's slot
+would be no proof, because any replication role can take it while it is free.
+
+A commit cannot read the catalogs, so each process looks up the role once, at its login or when the setting changes.
+
+A stream that an earlier release attached has no such setting until an operator adds it. A default of `walwitness` would stop the
+commits of a stream with another user during the upgrade. A replication role can still drop slots, and with
+`session_preload_libraries` it can make waiting commits time out.
+
+Test: `tests/integration/test_postgres_module_roles.py`.
