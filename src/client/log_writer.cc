@@ -127,9 +127,12 @@ class NativeLogWriter final : public LogWriter {
 
   void handle_message() {
     was_at_cap_ |= is_at_cap();
-    // The cap of a witness that is not connected can be out of date.
-    const auto rank_cap = [](const WitnessLink& link) {
-      return std::pair(link.is_open(), link.get_progress().cap_lsn);
+    // The cap of a witness that is not connected can be out of date. So can a mirror's copy of the
+    // slots, while the owner knows that none is active.
+    const auto rank_cap = [this](const WitnessLink& link) {
+      const Lsn cap_lsn = link.get_progress().cap_lsn;
+      const bool is_owner = link.get_added_revision() == owner_added_revision_;
+      return std::tuple(link.is_open(), is_owner && cap_lsn == Lsn{}, cap_lsn);
     };
     cap_lsn_ = std::ranges::max_element(links_, {}, rank_cap)->get_progress().cap_lsn;
     schedule_iteration();

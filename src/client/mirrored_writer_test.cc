@@ -179,10 +179,17 @@ TEST_F(MirroredWriterTest, TakesSlotsOnlyFromOwner) {
 
 TEST_F(MirroredWriterTest, IgnoresCapOfDisconnectedWitness) {
   accept_both();
-  send_message(Acknowledge{.cap_lsn = {}});
+  const Lsn end_lsn = writer_->append("record").value();
+  send_message(Acknowledge{.cap_lsn = end_lsn});
   EXPECT_FALSE(writer_->is_at_cap());
   mirror_.channel_.reset();
   run_briefly();
+  send_message(Acknowledge{.cap_lsn = end_lsn});
+  EXPECT_TRUE(writer_->is_at_cap());
+}
+
+TEST_F(MirroredWriterTest, ObeysAnOwnerThatHasNoActiveSlot) {
+  accept_both();
   send_message(Acknowledge{.cap_lsn = {}});
   EXPECT_TRUE(writer_->is_at_cap());
 }

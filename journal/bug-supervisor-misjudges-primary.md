@@ -1,0 +1,16 @@
+# A controller waited for a failed primary, and deposed a busy one
+
+**Found by** independent model-run tests of the documented limits and of the clients.
+
+**A move delayed the failover.** If the primary hung just after `move --new-term` had claimed its term, commits paused for 5.3 to 5.5 s
+instead of 1.4 s. The command renewed its claim while it waited for the seal, and a controller looked only at the claim's age. While a claim
+keeps the primary, the controller now runs its usual failure detection, and supersedes the claim if the primary has failed.
+
+**A blocked removal deposed the primary.** With two witnesses, a primary that computed a transaction for 20 s sent its mirror no log, so the
+mirror was removed as slow. That removal needs the primary's answer. After 2 s the controller replaced the blocked change with a new term,
+which was allowed to promote a replica. That term now keeps the primary, and starts only once it answers. A primary that has really failed is
+still found by the failure detection.
+
+**Tests.** `RepairTest.FailoverDoesNotWaitForAMoveThatNeedsThePrimary` and `WitnessFailureTest.BlockedRemovalDeposesNoPrimaryThatCommits`.
+
+**Cost.** If the controller cannot reach a primary that commits, a removal stays unfinished until it can.
