@@ -87,6 +87,11 @@ void ReadinessMonitor::record_host_status(const HostStatus& status) {
     } else if (stale_witnesses.insert(status.name).second) {
       outdated_hosts_.insert(active.witness.name);
     }
+    std::set<std::string>& flagging_witnesses = stream->second.flagging_witnesses;
+    if (report.is_primary_asynchronous ? flagging_witnesses.insert(status.name).second
+                                       : flagging_witnesses.erase(status.name) > 0) {
+      outdated_hosts_.insert(active.witness.name);
+    }
     if (witness != &active.witness || report.role != WitnessRole::kServing) continue;
     for (const SlotStatus& slot : report.slots) {
       const auto entry = stream->second.replicas.find(slot.slot.replica);
@@ -311,6 +316,9 @@ std::string ReadinessMonitor::describe_witness_problem(const Configuration& acti
     }
     if (streams_.at(active.stream).stale_witnesses.contains(witness.name)) {
       return describe_lost_witness(witness.name, "it has restarted, or its device has failed");
+    }
+    if (streams_.at(active.stream).flagging_witnesses.contains(witness.name)) {
+      return fmt::format("log host {} has not yet found the primary synchronous", witness.name);
     }
   }
   return "";

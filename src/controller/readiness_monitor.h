@@ -42,6 +42,8 @@ class ReadinessMonitor {
     std::map<std::string, Replica> replicas;
     /// The listed witnesses whose last report showed that they cannot be sealed.
     std::set<std::string> stale_witnesses;
+    /// Those whose last report had is_primary_asynchronous.
+    std::set<std::string> flagging_witnesses;
     /// Since when the record has had a claim, during which no check runs.
     std::optional<TimePoint> claim_time;
   };
