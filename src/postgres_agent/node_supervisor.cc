@@ -163,7 +163,8 @@ void NodeSupervisor::find_defect(const Configuration& active, NodeObservation& n
   // No controller can repoint a standby that accepts no connection.
   if (lock_file_->phase == LockFile::Phase::kStarting) {
     const std::string file = find_replayed_file(*lock_file_);
-    if (!file.empty() && is_stalled_at(file)) node.defect = "its recovery is stalled in " + file;
+    if (file.empty()) return stall_time_.reset();
+    if (is_stalled_at(file)) node.defect = "its recovery is stalled in " + file;
     return;
   }
   const Result<NodeState> state =

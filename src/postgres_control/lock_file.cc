@@ -9,6 +9,8 @@
 #include <regex>
 #include <sstream>
 
+#include "postgres/cluster_metadata.h"
+
 namespace walwitness::postgres {
 namespace {
 
@@ -108,13 +110,24 @@ Status check_no_orphan(const std::filesystem::path& data_directory) {
 
 std::string find_replayed_file(const LockFile& lock_file) {
   static const std::regex kPattern("startup (?:recovering|waiting for) ([0-9A-F]{24})");
+  static const std::regex kReceiverPattern("walreceiver streaming ([0-9A-F]+/[0-9A-F]+)");
+  std::string file;
+  std::string received_lsn;
   std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", lock_file.pid));
   for (std::string pid; children >> pid;) {
     std::string title;
     std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", pid)), title, '\0');
-    if (std::smatch match; std::regex_search(title, match, kPattern)) return match[1];
+    std::smatch match;
+    if (std::regex_search(title, match, kPattern)) file = match[1];
+    if (std::regex_search(title, match, kReceiverPattern)) received_lsn = match[1];
   }
-  return "";
+  std::error_code error;
+  const uint64_t segment_bytes =
+      std::filesystem::file_size(fmt::format("/proc/{}/cwd/pg_wal/{}", lock_file.pid, file), error);
+  const Result<Lsn> lsn = parse_lsn(received_lsn);
+  if (error || segment_bytes == 0 || !lsn) return file;
+  // The first 8 digits are the timeline.
+  return file.ends_with(get_segment_file_name(0, *lsn, segment_bytes).substr(8)) ? "" : file;
 }
 
 }  // namespace walwitness::postgres

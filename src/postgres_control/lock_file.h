@@ -31,7 +31,8 @@ void remove_stale_lock_files(const std::filesystem::path& data_directory);
 Status check_no_orphan(const std::filesystem::path& data_directory);
 
 /// Returns the WAL file that a starting server replays or waits for, or an empty string if its
-/// process title does not show one.
+/// process title does not show one. It is also empty while the server streams into that file,
+/// because a long transaction on the primary can keep a current standby from opening.
 std::string find_replayed_file(const LockFile& lock_file);
 
 }  // namespace walwitness::postgres

@@ -48,6 +48,14 @@ def test_transaction_larger_than_the_cap_commits(start_lab):
     retry_sql(lambda: len(lab.query(EAST_NODE, "TABLE payment")) == 100, "the standby opens")
 
 
+def test_agent_leaves_the_standby_alone(start_lab):
+    lab = start_lab("--replicas=1", "--agents", lab_type=PostgresLab)
+    with restart_standby_in_transaction(lab):
+        # The agent restarts a standby whose recovery has been stalled 15 s after a start of 5 s.
+        time.sleep(28)
+        assert "its recovery is stalled" not in lab.read_log(EAST_NODE)
+
+
 @pytest.mark.xfail(reason="no controller can log in to the standby, to promote it", strict=True)
 def test_standby_takes_over(start_lab):
     lab = start_lab("--replicas=1", lab_type=PostgresLab)
