@@ -45,6 +45,9 @@ def test_replayed_catalog_lock_blocks_no_failover(start_lab, catalog):
         WHERE relation = {lab.query(HOME_NODE, f"SELECT '{catalog}'::regclass::oid")[0]}
           AND mode = 'AccessExclusiveLock'"""
     message = "SELECT pg_logical_emit_message(true, 'test', '')"
+    # A controller's open session can have every catalog entry that it needs in its caches.
+    end_sessions = """SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL)
+        WHERE application_name = 'walwitness_control'"""
     with contextlib.ExitStack() as stack:
         locker, writer, observer = (
             stack.enter_context(contextlib.closing(lab.connect(name)))
@@ -52,11 +55,13 @@ def test_replayed_catalog_lock_blocks_no_failover(start_lab, catalog):
         )
         # These load the sessions' catalog caches.
         observer.execute(lock_query)
+        observer.execute(end_sessions)
         writer.execute(message)
         # The first step of VACUUM FULL. The commit then flushes the lock's record.
         locker.execute(f"BEGIN; LOCK TABLE {catalog}")
         writer.execute(message)
         wait_until(lambda: observer.execute(lock_query).fetchone()[0], "the standby has the lock")
+        observer.execute(end_sessions)
         lab.kill_nodes(HOME_NODE, wipe=True)
     if catalog == "pg_authid":
         time.sleep(15)

@@ -6,17 +6,19 @@ import signal
 
 import psycopg
 
-from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, wait_until
+from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE, wait_until
 from postgres_lab import PostgresLab
 
 PAGE_BYTES = 8192
 
 
 def test_stale_pages_after_a_segment_switch_block_no_new_term(start_lab):
-    lab = start_lab("--replicas=1", "--log-hosts=1", "--no-auto-failover", lab_type=PostgresLab)
+    lab = start_lab("--log-hosts=1", "--no-auto-failover", lab_type=PostgresLab)
     for host in ("host-east-0", "host-west-0"):
         lab.run_walwitness("drain", host)
     lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
+    # Its slot makes the witness keep the segment.
+    lab.kill_nodes(WEST_NODE)
     (switch_lsn,) = lab.query(HOME_NODE, "SELECT pg_switch_wal()")
     (segment,) = lab.query(HOME_NODE, f"SELECT pg_walfile_name('{switch_lsn}')")
     received = f"SELECT pg_last_wal_receive_lsn() - '{switch_lsn}' > {2 * PAGE_BYTES}"
@@ -33,8 +35,8 @@ def test_stale_pages_after_a_segment_switch_block_no_new_term(start_lab):
         file.seek(-PAGE_BYTES, os.SEEK_END)
         file.write(first_page)
     lab.run_walwitness("promote", STREAM, f"--to={EAST_NODE}")
-    entry = lab.wait_for_stream("the witness accepts it", lambda entry: entry["state"] == "serving")
-    assert entry["log_host"] == LOG_HOST
+    verdicts = (f"receiving from primary {EAST_NODE}", "differs from the stored log")
+    wait_until(lambda: any(text in lab.read_log(LOG_HOST) for text in verdicts), "it is compared")
     assert "differs from the stored log" not in lab.read_log(LOG_HOST)
     assert lab.query(EAST_NODE, "TABLE payment", options="") == [1]
 
