@@ -191,6 +191,11 @@ TEST_P(MirroredSealRulesTest, RestartedPrimaryNeedsEveryAnswer) {
   EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "--trust-disk"));
   responses_["mirror"] = {.incarnation = kRestarted, .is_log_intact = false};
   responses_["home"].is_log_intact = false;
+  snapshot_.databases.emplace("east", make_database_status("east", 300));
+  if (GetParam() == WitnessState::kJoining) {
+    EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "wait for replica west"));
+  }
+  snapshot_.databases.emplace("west", make_database_status("west", 300));
   if (GetParam() == WitnessState::kJoining) {
     EXPECT_EQ(decide().value().end_lsn, Lsn{500});
     responses_["host-home-0"].is_log_intact = false;
