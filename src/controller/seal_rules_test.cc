@@ -191,11 +191,6 @@ TEST_P(MirroredSealRulesTest, RestartedPrimaryNeedsEveryAnswer) {
   EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "--trust-disk"));
   responses_["mirror"] = {.incarnation = kRestarted, .is_log_intact = false};
   responses_["home"].is_log_intact = false;
-  snapshot_.databases.emplace("east", make_database_status("east", 300));
-  if (GetParam() == WitnessState::kJoining) {
-    EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "wait for replica west"));
-  }
-  snapshot_.databases.emplace("west", make_database_status("west", 300));
   if (GetParam() == WitnessState::kJoining) {
     EXPECT_EQ(decide().value().end_lsn, Lsn{500});
     responses_["host-home-0"].is_log_intact = false;
@@ -203,6 +198,9 @@ TEST_P(MirroredSealRulesTest, RestartedPrimaryNeedsEveryAnswer) {
   EXPECT_THAT(decide(), has_error(ErrorCode::kDataLoss, "--allow-data-loss"));
   seal_witness(make_seal_response(500));
   responses_["mirror"] = make_seal_response(600, kRestarted);
+  snapshot_.databases.emplace("east", make_database_status("east", 300));
+  EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "wait for replica west"));
+  snapshot_.databases.emplace("west", make_database_status("west", 300));
   EXPECT_EQ(decide().value().end_lsn, Lsn{600});
 }
 
