@@ -9,4 +9,5 @@ drop them. Holding the error like any other would make a cancel wait for an unre
 
 The first version let a cancel end that wait, and failed one run of its test: the server sends each cancel as two signals.
 
-Test: `test_timeout_on_a_current_primary_follows_the_earlier_replies`. Such an error arrives up to 1 s later without a witness.
+Tests: `test_timeout_on_a_current_primary_follows_the_earlier_replies`, and `test_postgres_healthy_replies.py`, which compares the
+replies to seeded protocol sequences with those of an administrative session. Such an error arrives up to 1 s later without a witness.
