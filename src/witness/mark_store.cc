@@ -1,5 +1,7 @@
 #include "witness/mark_store.h"
 
+#include <bit>
+
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -13,8 +15,6 @@ constexpr uint32_t kFileVersion = 1;
 /// A mark that no request waits for shares its write with those that follow within this time.
 constexpr Duration kSaveDelay = std::chrono::milliseconds(20);
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
-/// Holds the marks of at least 1,000 more subjects.
-constexpr uint64_t kReservedBytes = 128 * kKiB;
 
 /// Precedes the encoded MarkFile. The bytes after that are left from a longer one.
 struct FileHeader {
@@ -72,12 +72,12 @@ Status allocate_mark_files(const std::array<std::shared_ptr<File>, 2>& files, ui
   return {};
 }
 
-/// Returns false if the file system has no space for `body_bytes`.
+/// Returns false if the file system has no space for `body_bytes`. Reserves twice that if it can.
 Result<bool> reserve_space(const std::array<std::shared_ptr<File>, 2>& files, uint64_t body_bytes) {
   const uint64_t size = sizeof(FileHeader) + body_bytes;
   Status status = allocate_mark_files(files, size);
   if (!status && status.error().code == ErrorCode::kNoSpace) return false;
-  if (status) status = allocate_mark_files(files, (size / kReservedBytes + 2) * kReservedBytes);
+  if (status) status = allocate_mark_files(files, std::bit_ceil(2 * size));
   if (!status && status.error().code != ErrorCode::kNoSpace) return make_error(status.error());
   return true;
 }

@@ -55,11 +55,14 @@ TEST(MarkStoreTest, SavesKnownSubjectsOnAFullFileSystem) {
     return result.value().has_value();
   };
   start_store();
+  for (int index = 0; index < 1000; ++index) {
+    store->raise_mark({fmt::format("{:063}", index), Term{1}});
+  }
   ASSERT_TRUE(save_mark("old", 1));
   const uint64_t capacity_bytes = std::exchange(disk.options.capacity_bytes, disk.get_used_bytes());
-  for (int index = 0; index < 5000; ++index) {
+  for (int index = 1000; index < 5000; ++index) {
     store->raise_mark({fmt::format("{:063}", index), Term{1}});
-    if (index != 1000) continue;
+    if (index != 1900) continue;
     EXPECT_TRUE(save_mark("reserved", 1));
   }
   EXPECT_FALSE(save_mark("new", 1));
