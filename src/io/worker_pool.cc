@@ -2,6 +2,10 @@
 
 #include <pthread.h>
 
+#include <system_error>
+
+#include "base/logging.h"
+
 namespace walwitness {
 
 WorkerPool::WorkerPool(std::string thread_name, size_t max_thread_count, TaskInbox& inbox)
@@ -11,11 +15,12 @@ void WorkerPool::submit(Task work, Task on_done) {
   Job job{std::move(work), std::move(on_done)};
   std::unique_lock lock(mutex_);
   if (is_stopping_) return;
-  if (idle_workers_.empty()) {
-    if (workers_.size() == max_thread_count_) return waiting_jobs_.push_back(std::move(job));
-    Worker& worker = workers_.emplace_back();
-    worker.thread = std::thread([this, &worker] { run_worker(worker); });
-    idle_workers_.push_back(&worker);
+  if (idle_workers_.empty() && !add_worker()) {
+    if (!workers_.empty()) return waiting_jobs_.push_back(std::move(job));
+    lock.unlock();
+    std::exchange(job.work, nullptr)();
+    if (job.on_done) inbox_.post(std::move(job.on_done));
+    return;
   }
   Worker& worker = *idle_workers_.back();
   idle_workers_.pop_back();
@@ -23,6 +28,23 @@ void WorkerPool::submit(Task work, Task on_done) {
   worker.has_job = true;
   lock.unlock();
   worker.condition.notify_one();
+}
+
+bool WorkerPool::add_worker() {
+  if (workers_.size() == max_thread_count_) return false;
+  Worker& worker = workers_.emplace_back();
+  try {
+    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+  } catch (const std::system_error& error) {
+    workers_.pop_back();
+    if (!std::exchange(has_reported_limit_, true)) {
+      log_warning("cannot start another {} thread; continuing with thread_count={}: {}",
+                  thread_name_, workers_.size(), error.what());
+    }
+    return false;
+  }
+  idle_workers_.push_back(&worker);
+  return true;
 }
 
 void WorkerPool::join_threads() {

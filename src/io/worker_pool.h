@@ -15,7 +15,8 @@ class WorkerPool {
   WorkerPool(std::string thread_name, size_t max_thread_count, TaskInbox& inbox);
   ~WorkerPool() { join_threads(); }
 
-  /// Runs and destroys `work` on a worker, then posts `on_done` to the inbox.
+  /// Runs and destroys `work` on a worker, then posts `on_done` to the inbox. If the process is at
+  /// its task limit and the pool has no thread yet, `work` runs inside the call.
   void submit(Task work, Task on_done);
   /// Waits for all submitted jobs. Later jobs never run.
   void join_threads();
@@ -33,6 +34,8 @@ class WorkerPool {
     std::thread thread;
   };
 
+  /// Requires mutex_. Returns false at max_thread_count_ or at the process's task limit.
+  bool add_worker();
   void run_worker(Worker& worker);
   /// Returns false if the pool is stopping and the worker has no job.
   bool wait_for_job(Worker& worker);
@@ -47,6 +50,7 @@ class WorkerPool {
   std::vector<Worker*> idle_workers_;
   std::deque<Job> waiting_jobs_;
   bool is_stopping_ = false;
+  bool has_reported_limit_ = false;
 };
 
 }  // namespace walwitness

@@ -4,8 +4,14 @@
 
 #include "base/check.h"
 #include "base/file_removal.h"
+#include "base/logging.h"
 
 namespace walwitness::journal {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
+
+}  // namespace
 
 Checkpointer::Checkpointer(Context& context, SegmentPool& pool, std::shared_ptr<Manifest> manifest)
     : context_(context), pool_(pool), manifest_(std::move(manifest)) {
@@ -59,6 +65,12 @@ void Checkpointer::write_snapshot(const RecordPointer& snapshot, bool is_file_sy
       std::min(std::max(align_up(required_bytes * 3 / 2), context_.limits.min_manifest_bytes),
                pool_.get_max_manifest_bytes());
   pool_.set_manifest_bytes(std::max(file_bytes, preferred_bytes));
+  rewrite_manifest(snapshot, evicted_paths, preferred_bytes);
+}
+
+void Checkpointer::rewrite_manifest(const RecordPointer& snapshot,
+                                    const std::vector<std::string>& evicted_paths,
+                                    uint64_t preferred_bytes) {
   context_.run_blocking<void>(
       true,
       [=, manifest = manifest_, directory = context_.options.directory,
@@ -71,7 +83,15 @@ void Checkpointer::write_snapshot(const RecordPointer& snapshot, bool is_file_sy
         if (!evicted_paths.empty()) RETURN_IF_ERROR(file_system.sync_directory(directory));
         return manifest->rewrite(*snapshot, generation, preferred_bytes);
       },
-      [this, snapshot](const Status& status) {
+      [=, this](const Status& status) {
+        // The process is out of descriptors, which says nothing about the device.
+        if (!status && status.error().code == ErrorCode::kUnavailable && !context_.is_opening()) {
+          log_warning("journal: retrying to write the manifest: {}", status.error());
+          retry_timer_ = context_.loop.create_timer([=, this] {
+            if (!context_.has_failed()) rewrite_manifest(snapshot, evicted_paths, preferred_bytes);
+          });
+          return retry_timer_->start(kRetryDelay);
+        }
         if (!status && status.error().code == ErrorCode::kNoSpace) {
           return write_snapshot(snapshot, true);
         }

@@ -24,6 +24,8 @@ class Checkpointer {
   /// Gives free segments to the manifest if it has outgrown its share of the capacity, or if
   /// `is_file_system_full`.
   void write_snapshot(const RecordPointer& snapshot, bool is_file_system_full);
+  void rewrite_manifest(const RecordPointer& snapshot,
+                        const std::vector<std::string>& evicted_paths, uint64_t preferred_bytes);
   void finish_checkpoint(const Status& status);
 
   Context& context_;
@@ -36,6 +38,7 @@ class Checkpointer {
   uint64_t covered_sequence_ = 0;
   uint64_t requested_sequence_ = 0;
   std::vector<Task> waiters_;
+  std::unique_ptr<Timer> retry_timer_;
 };
 
 }  // namespace walwitness::journal

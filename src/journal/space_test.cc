@@ -133,6 +133,21 @@ TEST_F(SpaceTest, GivesSegmentsToAGrowingManifest) {
   EXPECT_LE(get_disk().counters.peak_used_bytes, options.capacity_bytes);
 }
 
+TEST_F(SpaceTest, GrowsTheManifestOnceDescriptorsAreAvailableAgain) {
+  options.capacity_bytes = 2 * kMiB;
+  start();
+  fill_device(1);
+  release_all(1);
+  get_disk().options.is_at_descriptor_limit = true;
+  for (uint64_t id = 100; id < 400; ++id) get_log(id).put_metadata(std::string(1000, 'x'));
+  for (int index = 0; index < 3; ++index) run_until_idle();
+  get_disk().options.is_at_descriptor_limit = false;
+  ASSERT_FALSE(journal->get_failure());
+  append_durably(1, 300'000);
+  restart();
+  EXPECT_EQ(get_log(399).get_metadata(), std::string(1000, 'x'));
+}
+
 TEST_F(SpaceTest, RecoversFromACrashAtEachStepOfGrowingTheManifest) {
   options.capacity_bytes = 2 * kMiB;
   start();
