@@ -36,7 +36,7 @@ class LogStore {
     std::function<void()> on_flushed;
     /// The device failed. Nothing more becomes durable.
     std::function<void(Error error)> on_failed;
-    /// Optional. Durable bytes in [begin_lsn, end_lsn) were found corrupt or missing.
+    /// Optional. Durable bytes in [begin_lsn, end_lsn) were found corrupt, missing or unreadable.
     std::function<void(Lsn begin_lsn, Lsn end_lsn)> on_damaged;
   };
 
@@ -68,8 +68,9 @@ class LogStore {
   virtual void flush(Callback<void> on_done) = 0;
 
   /// Reads between 1 and `max_bytes` verified bytes at `begin_lsn`. Fails with kLogNotRetained
-  /// unless start_lsn <= begin_lsn < flush_lsn, with kCorruption if the bytes are damaged, and with
-  /// kUnavailable if a truncate or reset overtook the read.
+  /// unless start_lsn <= begin_lsn < flush_lsn, with kCorruption if the bytes are damaged, with
+  /// kIoError if the device cannot read them now, and with kUnavailable if a truncate or reset
+  /// overtook the read.
   virtual void read(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) = 0;
 };
 

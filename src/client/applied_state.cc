@@ -30,6 +30,7 @@ AppliedState::AppliedState(EventLoop& loop, const DatabaseNodeOptions& options, 
                 .on_failed =
                     [this](const Error& error) {
                       apply_error_ = error;
+                      has_read_error_ = error.code == ErrorCode::kIoError;
                       log_error("node {}: {}", options_.name, get_log_damage());
                       handlers_.on_changed();
                     }}),
@@ -41,7 +42,8 @@ Status AppliedState::recover() {
   std::optional<CheckpointHeader> header;
   const auto parser = create_parser(header);
   Status status = directory_.load(*parser);
-  if (!status && status.error().code != ErrorCode::kNotFound &&
+  has_read_error_ = !status && status.error().code == ErrorCode::kIoError;
+  if (!status && !has_read_error_ && status.error().code != ErrorCode::kNotFound &&
       status.error().code != ErrorCode::kCorruption) {
     return make_error(status.error().code, "cannot restore {}: {}",
                       directory_.get_checkpoint_path(), status.error().message);
@@ -137,6 +139,7 @@ void AppliedState::resume_from_checkpoint(Lsn checkpoint_lsn, uint64_t checkpoin
 
 void AppliedState::restart_applier(Lsn applied_lsn) {
   apply_error_.reset();
+  has_read_error_ = false;
   applier_.restart(applied_lsn);
   applier_.advance_commit_lsn(log_.get_positions().commit_lsn);
   const History& history = log_.get_metadata().history;

@@ -34,6 +34,10 @@ class AppliedState {
   /// Returns why the local log cannot be applied to its end, or an empty string.
   std::string get_log_damage() const;
   bool has_unreadable_record() const { return apply_error_.has_value(); }
+  /// Returns true if the checkpoint or a record is unusable because of an I/O error. That can be
+  /// transient, so neither may be replaced until dismiss_read_error.
+  bool has_read_error() const { return has_read_error_; }
+  void dismiss_read_error() { has_read_error_ = false; }
   bool is_installing() const { return installed_file_ != nullptr; }
 
   /// See NodeLog::adopt_history. The start of the last timeline is committed.
@@ -85,6 +89,7 @@ class AppliedState {
   std::optional<CheckpointHeader> installed_header_;
   std::string invalid_reason_;
   std::optional<Error> apply_error_;
+  bool has_read_error_ = false;
   /// Where the log was last discarded because of an unreadable record.
   std::optional<Lsn> discarded_lsn_;
   /// Encloses the damaged ranges of the log. Empty if damage_end_lsn_ <= damage_begin_lsn_.

@@ -129,19 +129,35 @@ void RoleCoordinator::stop_appenders(const Error& cause) {
   synchronization_.reset();
 }
 
+void RoleCoordinator::reconcile_copy_finder() {
+  if (!context_.state.has_read_error() || membership_.is_stopped() ||
+      !membership_.is_configured_replica()) {
+    return copy_finder_.reset();
+  }
+  if (copy_finder_) return;
+  copy_finder_.emplace(context_, [this] {
+    context_.state.dismiss_read_error();
+    reconcile();
+  });
+}
+
 void RoleCoordinator::reconcile() {
   AppliedState& state = context_.state;
   if (membership_.is_stopped()) stop_appenders({ErrorCode::kUnavailable, get_unusable_reason()});
   if (state.has_unreadable_record()) {
     stop_appenders({ErrorCode::kCorruption, state.get_log_damage()});
     // A primary keeps the log behind the damage, because the witness's copy can be lost too.
-    if (membership_.is_term_current() && membership_.is_configured_replica())
+    if (membership_.is_term_current() && membership_.is_configured_replica() &&
+        !state.has_read_error()) {
       state.discard_unreadable_log();
+    }
   }
+  reconcile_copy_finder();
   // Pending confirmations of the previous writer fail before the next one exists.
   update_role();
   primary_.reconcile(replica_.get_resync_reason());
-  replica_.reconcile(synchronization_ && synchronization_->is_copying());
+  replica_.reconcile(state.has_read_error() ||
+                     (synchronization_ && synchronization_->is_copying()));
   if (membership_.is_stopped() || !replica_.get_resync_reason().empty()) {
     snapshot_server_.close_snapshots({ErrorCode::kUnavailable, get_unusable_reason()});
   }

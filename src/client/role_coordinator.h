@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/copy_finder.h"
 #include "client/replica_role.h"
 #include "client/snapshot_server.h"
 #include "client/storage_monitor.h"
@@ -45,6 +46,7 @@ class RoleCoordinator {
  private:
   Status adopt_system_id(const Configuration& configuration, Term term);
   void stop_appenders(const Error& cause);
+  void reconcile_copy_finder();
   void start_synchronization(Synchronize request);
   NodeRole select_role() const;
   void update_role();
@@ -60,6 +62,7 @@ class RoleCoordinator {
   StorageMonitor storage_;
   ReplicaRole replica_;
   std::optional<Synchronization> synchronization_;
+  std::optional<CopyFinder> copy_finder_;
 };
 
 }  // namespace walwitness

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/check.h"
+#include "journal/block_reader.h"
 #include "journal/raw_read.h"
 
 namespace walwitness::journal {
@@ -108,30 +110,55 @@ BlockCache::RangePointer BlockCache::load_range(const Request& request, uint64_t
                    context_.loop.read_file(file, range->key.second, range->size,
                                            context_.guard([=, this](Result<Bytes> content) {
                                              on_finished();
-                                             finish_load(range, !request.bypasses_cache,
-                                                         std::move(content));
-                                             unpin_segment(context_, request.segment_id);
+                                             if (!content)
+                                               return reload_range(range, request, file);
+                                             finish_load(range, request, std::move(content), true);
                                            }));
                  });
   return range;
 }
 
-void BlockCache::finish_load(const RangePointer& range, bool is_cached, Result<Bytes> content) {
-  if (!content) {
-    context_.fail(content.error());
-    if (is_cached) ranges_.erase(range->key);
-  } else {
-    if (content->size() < range->size) content = pad_with_zeros(content->view(), range->size);
-    if (is_cached) {
-      range->use_time = context_.loop.get_time();
-      range->use_position = use_order_.insert(use_order_.end(), range->key);
-      cached_bytes_ += range->size;
-      while (cached_bytes_ > context_.limits.cache_bytes) evict_oldest();
-    }
+void BlockCache::reload_range(const RangePointer& range, const Request& request,
+                              std::shared_ptr<File> file) {
+  struct Reload {
+    Bytes content;
+    bool is_complete;
+  };
+  auto read_blocks = [file = std::move(file), offset = range->key.second,
+                      size = range->size]() -> Result<Reload> {
+    BlockReader reader(*file, 0);
+    ASSIGN_OR_RETURN(const std::string_view content, reader.read(offset, size));
+    return Reload{pad_with_zeros(content, size),
+                  !reader.get_unreadable_blocks().overlaps(offset, size)};
+  };
+  auto on_read = [this, range, request](const Result<Reload>& reload) {
+    if (!reload) return finish_load(range, request, make_error(reload.error()), false);
+    context_.catalog.get_segment(request.segment_id).has_read_error |= !reload->is_complete;
+    finish_load(range, request, reload->content, reload->is_complete);
+  };
+  context_.check_device([=, this](const Status& status) {
+    if (!status) return on_read(make_error(status.error()));
+    context_.run_blocking<Reload>(false, read_blocks, on_read);
+  });
+}
+
+void BlockCache::finish_load(const RangePointer& range, const Request& request,
+                             Result<Bytes> content, bool is_cacheable) {
+  if (content && content->size() < range->size) {
+    content = pad_with_zeros(content->view(), range->size);
+  }
+  if (!request.bypasses_cache && !is_cacheable) {
+    ranges_.erase(range->key);
+  } else if (!request.bypasses_cache) {
+    range->use_time = context_.loop.get_time();
+    range->use_position = use_order_.insert(use_order_.end(), range->key);
+    cached_bytes_ += range->size;
+    while (cached_bytes_ > context_.limits.cache_bytes) evict_oldest();
   }
   range->content = std::move(content);
   const auto waiters = waiters_.extract(range->load_number);
   for (const auto& pending : waiters.mapped()) pending->count_arrival();
+  unpin_segment(context_, request.segment_id);
 }
 
 void BlockCache::evict_oldest() {

@@ -51,7 +51,10 @@ class BlockCache {
   /// Starts to read from the block that contains `offset`, which is in entries.front().
   RangePointer load_range(const Request& request, uint64_t offset,
                           std::span<const IndexEntry> entries);
-  void finish_load(const RangePointer& range, bool is_cached, Result<Bytes> content);
+  /// Follows a failed read of `range`. Its unreadable blocks become zeros, and are not cached.
+  void reload_range(const RangePointer& range, const Request& request, std::shared_ptr<File> file);
+  void finish_load(const RangePointer& range, const Request& request, Result<Bytes> content,
+                   bool is_cacheable);
   void evict_oldest();
 
   Context& context_;

@@ -16,6 +16,8 @@ struct Segment : SegmentRecord {
   uint32_t pin_count = 0;
   TimePoint close_time;
   TimePoint scrub_time;
+  /// A block was unreadable in this generation. Its log may be intact, so it is not compacted.
+  bool has_read_error = false;
   /// Set while the segment is written, about to be written, or in the index cache.
   std::shared_ptr<File> file;
   std::shared_ptr<SegmentIndex> index;

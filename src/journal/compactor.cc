@@ -71,7 +71,7 @@ SegmentId Compactor::choose_victim() const {
   double victim_share = 1;
   for (const Segment& segment : context_.catalog.get_segments()) {
     if (segment.state != SegmentState::kClosed || segment.extent_count == 0 ||
-        segment.id == output_id_) {
+        segment.id == output_id_ || segment.has_read_error) {
       continue;
     }
     const double share =
@@ -129,11 +129,15 @@ void Compactor::read_source() {
 }
 
 void Compactor::handle_read(const Result<RawRead>& read) {
-  const auto& [log_id, source] = job_->sources.front();
+  auto& [log_id, source] = job_->sources.front();
   if (read) {
     const VerifiedRead verified = verify_read(*read);
     job_->data = verified.data;
-    if (verified.data.empty()) {
+    if (verified.data.empty() && verified.has_read_error) {
+      // The bytes stay in the victim, because a later read may succeed.
+      logs_.post_damage(*verified.damaged_range);
+      source = source.clip(verified.damaged_range->end_lsn, kMaxLsn);
+    } else if (verified.data.empty()) {
       const Extent damaged = source.clip({}, verified.damaged_range->end_lsn);
       record_relocation({damaged.begin_lsn, damaged.size});
     }

@@ -22,7 +22,7 @@ void log_stall_change(const JournalOptions& options, const Status& progress) {
 
 Context::Context(EventLoop& event_loop, JournalOptions journal_options,
                  const Limits& derived_limits, Catalog recovered_catalog, Sequencer& lane_sequencer,
-                 std::shared_ptr<void> directory_lock)
+                 std::shared_ptr<const Manifest> directory_lock)
     : loop(event_loop),
       options(std::move(journal_options)),
       limits(derived_limits),
@@ -51,18 +51,33 @@ void Context::fail(const Error& error) {
 }
 
 void Context::detect_stall(Duration interval) {
-  if (running_write_count_ > 0) stall_duration_ += interval;
+  // A write that is seen for the first time may have just begun.
+  if (std::exchange(was_write_running_, running_write_count_ > 0)) stall_duration_ += interval;
   const std::optional<uint64_t> sequence = sequencer.find_oldest_write();
-  if (std::exchange(oldest_sequence_, sequence) != sequence) lane_stall_duration_ = {};
-  if (sequence) lane_stall_duration_ += interval;
+  const bool is_same_write = std::exchange(oldest_sequence_, sequence) == sequence && sequence;
+  lane_stall_duration_ = is_same_write ? lane_stall_duration_ + interval : Duration{};
   Status progress;
-  if (std::max(stall_duration_, lane_stall_duration_) > options.stall_timeout) {
+  if (const Duration duration = std::max(stall_duration_, lane_stall_duration_);
+      duration > Duration{} && duration >= options.stall_timeout) {
     progress = make_stall_error(options);
     if (options.fails_on_stall) return fail({ErrorCode::kIoError, progress.error().message});
   }
   const Status previous = access_published(
       [&](PublishedState& state) { return std::exchange(state.progress, progress); });
   if (previous.has_value() != progress.has_value()) log_stall_change(options, progress);
+}
+
+void Context::check_device(Callback<void> on_done) {
+  run_blocking<void>(
+      false,
+      [weak_manifest = std::weak_ptr(directory_lock_)] {
+        const auto manifest = weak_manifest.lock();
+        return manifest ? manifest->check_device() : Status();
+      },
+      [this, on_done = std::move(on_done)](const Status& status) {
+        if (!status) fail(status.error());
+        on_done(status);
+      });
 }
 
 void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written) {

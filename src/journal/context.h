@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "journal/catalog.h"
+#include "journal/manifest.h"
 #include "journal/sequencer.h"
 #include "walwitness/lifetime.h"
 
@@ -23,7 +24,7 @@ class Context {
  public:
   Context(EventLoop& event_loop, JournalOptions journal_options, const Limits& derived_limits,
           Catalog recovered_catalog, Sequencer& lane_sequencer,
-          std::shared_ptr<void> directory_lock);
+          std::shared_ptr<const Manifest> directory_lock);
 
   EventLoop& loop;
   const JournalOptions options;
@@ -65,6 +66,9 @@ class Context {
                         on_done(std::move(**result));
                       }));
   }
+  /// Follows a failed read. Fails the journal if the device reads nothing, rather than lacking a
+  /// few sectors. `on_done` receives that error.
+  void check_device(Callback<void> on_done);
   /// Writes to a segment. Runs `on_written` unless this or an earlier operation failed the journal.
   void write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written);
 
@@ -79,18 +83,21 @@ class Context {
     const std::lock_guard lock(published_mutex_);
     return function(published_);
   }
-  void add_to_statistic(uint64_t JournalStatistics::* counter, uint64_t amount) const {
+  void add_to_statistic(uint64_t JournalStatistics::*counter, uint64_t amount) const {
     access_published([&](PublishedState& state) { state.statistics.*counter += amount; });
   }
 
  private:
   void record_write_completion() {
     --running_write_count_;
+    was_write_running_ = false;
     stall_duration_ = {};
   }
 
-  std::shared_ptr<void> directory_lock_;
+  std::shared_ptr<const Manifest> directory_lock_;
   size_t running_write_count_ = 0;
+  /// A write was running at the last detect_stall, and none has completed since.
+  bool was_write_running_ = false;
   Duration stall_duration_{};
   /// The lanes' oldest write at the last detect_stall, and for how long it has been that.
   std::optional<uint64_t> oldest_sequence_;

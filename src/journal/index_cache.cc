@@ -14,7 +14,9 @@ constexpr size_t kMaxOpenFileCount = 128;
 void IndexCache::load_index(SegmentId segment_id, Callback<void> on_loaded) {
   const Segment& segment = context_.catalog.get_segment(segment_id);
   if (segment.index) {
-    if (const auto use = use_by_segment_.find(segment_id); use != use_by_segment_.end()) {
+    // A partial index expires although it is used, so that its blocks are read again.
+    if (const auto use = use_by_segment_.find(segment_id);
+        use != use_by_segment_.end() && !segment.index->is_partial) {
       use->second->time = context_.loop.get_time();
       uses_.splice(uses_.end(), uses_, use->second);
     }
@@ -32,30 +34,31 @@ void IndexCache::load_index(SegmentId segment_id, Callback<void> on_loaded) {
       [&file_system = context_.loop.get_file_system(), record = SegmentRecord(segment),
        path = get_segment_path(context_.options.directory, segment_id)]() -> Result<LoadedSegment> {
         LoadedSegment loaded{.index = std::make_shared<SegmentIndex>()};
-        ASSIGN_OR_RETURN(loaded.file, open_existing_file(file_system, path, true));
+        auto file = open_existing_file(file_system, path, true);
+        loaded.index->is_partial = !file && file.error().code == ErrorCode::kIoError;
+        if (loaded.index->is_partial) return loaded;
+        ASSIGN_OR_RETURN(loaded.file, std::move(file));
         if (!loaded.file) return loaded;
-        Result<SegmentIndex> index = journal::load_index(*loaded.file, record);
-        if (index) *loaded.index = std::move(*index);
-        if (!index) loaded.read_error = index.error();
+        ASSIGN_OR_RETURN(*loaded.index, journal::load_index(*loaded.file, record));
         return loaded;
       },
-      [this, segment_id](Result<LoadedSegment> loaded) {
-        finish_load(segment_id, std::move(loaded));
+      [this, segment_id](const Result<LoadedSegment>& loaded) {
+        if (!loaded || !loaded->index->is_partial) return finish_load(segment_id, loaded);
+        context_.check_device([this, segment_id, loaded](const Status& status) {
+          finish_load(segment_id, status ? loaded : make_error(status.error()));
+        });
       });
 }
 
 void IndexCache::finish_load(SegmentId segment_id, Result<LoadedSegment> loaded) {
   Status status;
   if (!loaded) {
-    // This can be a limit of the process, so the device has not failed.
     status = make_error(loaded.error());
-  } else if (loaded->read_error) {
-    status = make_error(*loaded->read_error);
-    context_.fail(status.error());
   } else {
     Segment& segment = context_.catalog.get_segment(segment_id);
     segment.file = loaded->file;
     segment.index = loaded->index;
+    segment.has_read_error |= segment.index->is_partial;
     insert(segment_id);
   }
   const auto waiters = waiters_.extract(segment_id);

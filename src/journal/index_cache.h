@@ -29,7 +29,6 @@ class IndexCache {
   struct LoadedSegment {
     std::shared_ptr<File> file;
     std::shared_ptr<SegmentIndex> index;
-    std::optional<Error> read_error;
   };
 
   void finish_load(SegmentId segment_id, Result<LoadedSegment> loaded);

@@ -230,6 +230,11 @@ Result<Bytes> JournalLog::finish_read(const ReadRequest& request, uint64_t trunc
   }
   RETURN_IF_ERROR(read);
   const VerifiedRead& verified = *read;
+  // Unreadable bytes can become readable, and are reported again if they fail again.
+  std::erase_if(known_damage_, [&](const LogRange& range) {
+    return std::max(range.begin_lsn, begin_lsn) <
+           std::min(range.end_lsn, begin_lsn + verified.data.size());
+  });
   if (verified.damaged_range) {
     record_damage(*verified.damaged_range);
     schedule_callbacks();

@@ -134,6 +134,20 @@ TEST_F(LogStoreTest, EndsAcknowledgementsAfterAReadError) {
   EXPECT_TRUE(has_error(flush(1), ErrorCode::kIoError));
 }
 
+TEST_F(LogStoreTest, ReportsAStallBelowOneSecondOnlyIfAWriteHangs) {
+  options.stall_timeout = std::chrono::milliseconds(900);
+  start();
+  get_disk().options.latency = {std::chrono::milliseconds(5), std::chrono::milliseconds(5)};
+  for (int index = 0; index < 1000; ++index) {
+    append_durably(1, 100);
+    release_all(1);
+    ASSERT_TRUE(journal->check_progress());
+  }
+  delay_write(1, 100, std::chrono::seconds(10));
+  world.run_for(std::chrono::seconds(3));
+  EXPECT_FALSE(journal->check_progress());
+}
+
 TEST_F(LogStoreTest, RefusesASecondOpenAndInvalidOptions) {
   start();
   EXPECT_TRUE(has_error(open_journal(machine.start_process().get_loop(), options),

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/logging.h"
 #include "journal/block_reader.h"
 
 namespace walwitness::journal {
@@ -41,12 +42,20 @@ Result<std::optional<ManifestHeader>> parse_header(std::string_view block,
   return header;
 }
 
-Result<ManifestPosition> scan_records(File& file, uint64_t file_bytes, const RecordVisitor& visit) {
+struct ScanEnd {
   ManifestPosition position;
+  /// The record at `position` has an unreadable block.
+  bool is_unreadable = false;
+};
+
+Result<ScanEnd> scan_records(File& file, uint64_t file_bytes, const RecordVisitor& visit) {
+  ManifestPosition position;
+  uint64_t record_bytes = kBlockBytes;
   BlockReader reader(file, std::min(align_up(file_bytes), kMiB));
   while (position.end_offset < file_bytes) {
     ASSIGN_OR_RETURN(const std::string_view block, reader.read(position.end_offset, kBlockBytes));
     ASSIGN_OR_RETURN(const auto header, parse_header(block, position, file_bytes));
+    record_bytes = header ? header->total_bytes : kBlockBytes;
     if (!header) break;
     ASSIGN_OR_RETURN(const std::string_view content,
                      reader.read(position.end_offset, header->total_bytes));
@@ -56,7 +65,9 @@ Result<ManifestPosition> scan_records(File& file, uint64_t file_bytes, const Rec
     RETURN_IF_ERROR(visit(position.end_offset, record));
     position = get_position_after(*header, position.end_offset);
   }
-  return position;
+  return ScanEnd{
+      position, reader.get_unreadable_blocks().overlaps(
+                    position.end_offset, std::min(record_bytes, file_bytes - position.end_offset))};
 }
 
 }  // namespace
@@ -73,6 +84,11 @@ Result<std::shared_ptr<Manifest>> Manifest::open(FileSystem& file_system,
     auto file = file_system.open_file(
         path, {.create = !is_read_only, .read_only = is_read_only, .direct = true, .lock = true});
     if (!file && is_read_only && file.error().code == ErrorCode::kNotFound) continue;
+    if (!file && is_read_only && file.error().code == ErrorCode::kIoError) {
+      log_warning("{}", file.error().message);
+      manifest->is_unreadable_[index] = true;
+      continue;
+    }
     if (!file && file.error().code == ErrorCode::kAlreadyExists) {
       return make_error(ErrorCode::kAlreadyExists,
                         "the journal in {} is in use by another process or an unfinished write",
@@ -107,11 +123,28 @@ Status Manifest::load(const std::function<void(ManifestRecord)>& apply) {
   const RecordVisitor skip = [](uint64_t, std::string_view) { return Status(); };
   for (size_t index = 0; index < kCopyCount; ++index) {
     if (!files_[index]) continue;
-    ASSIGN_OR_RETURN(positions_[index],
+    ASSIGN_OR_RETURN(const ScanEnd end,
                      scan_records(*files_[index], file_sizes_[index], index == 0 ? decode : skip));
+    positions_[index] = end.position;
+    is_unreadable_[index] = end.is_unreadable;
   }
-  if (get_newer_copy() == 1) RETURN_IF_ERROR(scan_records(*files_[1], file_sizes_[1], decode));
-  return {};
+  if (get_newer_copy() == 0) return {};
+  ASSIGN_OR_RETURN(const ScanEnd end, scan_records(*files_[1], file_sizes_[1], decode));
+  if (end.position == positions_[1]) return {};
+  return make_error(ErrorCode::kIoError, "two reads of manifest-1 ended at offsets {} and {}",
+                    positions_[1].end_offset, end.position.end_offset);
+}
+
+bool Manifest::may_hide_records() const {
+  if (is_unreadable_[0] == is_unreadable_[1]) return is_unreadable_[0];
+  const size_t unreadable_copy = is_unreadable_[0] ? 0 : 1;
+  // A crash leaves a copy at most one record behind. Otherwise the readable one is damaged too.
+  const uint64_t readable_sequence = positions_[1 - unreadable_copy].sequence;
+  return readable_sequence == 0 || readable_sequence + 1 < positions_[unreadable_copy].sequence;
+}
+
+Status Manifest::check_device() const {
+  return check_readable(*files_[0]) ? Status() : check_readable(*files_[1]);
 }
 
 std::optional<size_t> Manifest::find_stale_copy() const {

@@ -50,6 +50,12 @@ class Manifest {
   Status load(const std::function<void(ManifestRecord)>& apply);
 
   bool is_empty() const { return positions_[0].sequence == 0 && positions_[1].sequence == 0; }
+  /// Returns true if the records of that copy ended at an unreadable block.
+  bool is_unreadable(size_t copy_index) const { return is_unreadable_[copy_index]; }
+  /// Returns true if an unreadable copy may have records that the other one does not replace.
+  bool may_hide_records() const;
+  /// Fails if the device can read neither copy. Thread-safe.
+  Status check_device() const;
   /// Returns the copy that is damaged or behind the other.
   std::optional<size_t> find_stale_copy() const;
   /// Returns true if no copy with the newest record still has `recorded_bytes`, so that later
@@ -77,6 +83,7 @@ class Manifest {
   std::array<std::shared_ptr<File>, kCopyCount> files_;
   std::array<uint64_t, kCopyCount> file_sizes_{};
   std::array<ManifestPosition, kCopyCount> positions_;
+  std::array<bool, kCopyCount> is_unreadable_{};
   uint64_t written_bytes_ = 0;
 };
 

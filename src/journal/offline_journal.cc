@@ -134,7 +134,15 @@ Result<OfflineJournal::Verification> OfflineJournal::verify() {
 Status OfflineJournal::verify_segment(const Segment& segment, const std::vector<LogExtent>& extents,
                                       Verification& verification) {
   const std::string path = get_segment_path(directory_, segment.id);
-  ASSIGN_OR_RETURN(const auto file, open_existing_file(file_system_, path, true));
+  auto opened = open_existing_file(file_system_, path, true);
+  if (!opened && opened.error().code == ErrorCode::kIoError) {
+    verification.problems.push_back(opened.error().message);
+    for (const auto& [log_id, extent] : extents) {
+      verification.damaged_ranges.push_back({log_id, extent.begin_lsn, extent.get_end_lsn()});
+    }
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto file, std::move(opened));
   if (!file) return {};  // Recovery reported it.
   ASSIGN_OR_RETURN(const std::optional<SegmentIndex> stored_index, read_index(*file, segment));
   SegmentIndex index;

@@ -36,6 +36,7 @@ void RangeReader::read_extent(const ReadRequest& request, const Extent& extent,
                context_.limits.cache_bytes / 8);
   const auto read =
       std::make_shared<RawRead>(plan_read(request.range, extent, segment.index.get(), span_bytes));
+  read->has_read_error = segment.has_read_error;
   if (read->entries.empty()) return on_done(std::move(*read));
 
   const bool is_compaction = request.cursor == Consumer::kCompactionCursor;
@@ -44,9 +45,10 @@ void RangeReader::read_extent(const ReadRequest& request, const Extent& extent,
   const Lsn end_lsn = read->range.end_lsn;
   block_cache_.read_payloads(
       {extent.segment_id, consumer, record_demand(request, segment)}, read->entries,
-      [read, on_done = std::move(on_done)](Result<std::vector<Bytes>> parts) {
+      [read, &segment, on_done = std::move(on_done)](Result<std::vector<Bytes>> parts) {
         if (!parts) return on_done(make_error(parts.error()));
         read->parts = std::move(*parts);
+        read->has_read_error = segment.has_read_error;
         on_done(std::move(*read));
       });
   if (request.is_sequential) read_ahead(request, end_lsn);

@@ -8,7 +8,8 @@ namespace walwitness::journal {
 
 Result<Bytes> VerifiedRead::get_data() const {
   if (!data.empty()) return data;
-  return make_error(ErrorCode::kCorruption, "log {} is damaged in [{}, {})", damaged_range->log_id,
+  return make_error(has_read_error ? ErrorCode::kIoError : ErrorCode::kCorruption,
+                    "log {} is damaged in [{}, {})", damaged_range->log_id,
                     damaged_range->begin_lsn, damaged_range->end_lsn);
 }
 
@@ -30,10 +31,10 @@ Bytes join_parts(const std::vector<Bytes>& parts) {
 
 VerifiedRead verify_read(const RawRead& read) {
   const LogRange& range = read.range;
-  if (read.entries.empty()) return {.damaged_range = range};
+  if (read.entries.empty()) return {.damaged_range = range, .has_read_error = read.has_read_error};
   const Bytes payloads = join_parts(read.parts);
   const Lsn first_lsn = read.entries.front().lsn;
-  VerifiedRead verified;
+  VerifiedRead verified{.has_read_error = read.has_read_error};
   Lsn end_lsn = range.end_lsn;
   for (const IndexEntry& entry : read.entries) {
     if (compute_checksum(payloads.view().substr(entry.lsn - first_lsn, entry.size)) !=

@@ -14,6 +14,8 @@ struct RawRead {
   std::vector<IndexEntry> entries;
   /// The concatenation is the payloads of `entries`.
   std::vector<Bytes> parts;
+  /// See Segment::has_read_error.
+  bool has_read_error = false;
 };
 
 struct VerifiedRead {
@@ -21,8 +23,10 @@ struct VerifiedRead {
   Bytes data;
   /// The damage that follows `data`.
   std::optional<LogRange> damaged_range;
+  /// The damage may be an unreadable block, which a later read can deliver.
+  bool has_read_error = false;
 
-  /// Fails with kCorruption if `data` is empty.
+  /// Fails with kCorruption, or kIoError after a read error, if `data` is empty.
   Result<Bytes> get_data() const;
 };
 

@@ -1,5 +1,7 @@
 #include "journal/recovery.h"
 
+#include <fmt/ranges.h>
+
 #include "base/check.h"
 #include "journal/block_reader.h"
 #include "journal/segment_scanner.h"
@@ -18,13 +20,21 @@ class Recovery {
         manifest.load([&](ManifestRecord record) { catalog_.apply_record(std::move(record)); }));
     RETURN_IF_ERROR(list_segment_files());
     check_manifest(manifest);
+    if (manifest.may_hide_records()) RETURN_IF_ERROR(handle_unknown_end(is_read_only));
     RETURN_IF_ERROR(scan_active_segments(is_read_only));
     find_durable_batches();
+    check_unreadable_batches();
     if (!is_read_only) RETURN_IF_ERROR(rewrite_unconfirmed_batches());
     replay_batches();
     find_damaged_ranges();
     evaluate_completeness();
-    if (is_read_only || result_.is_short) RETURN_IF_ERROR(find_unlisted_batches());
+    const bool has_read_error = !unreadable_paths_.empty();
+    if (is_read_only || result_.is_short || has_read_error)
+      RETURN_IF_ERROR(find_unlisted_batches());
+    if ((has_read_error && result_.is_short) || (may_hide_batch_ && !is_watermark_applicable())) {
+      RETURN_IF_ERROR(handle_unknown_end(is_read_only));
+    }
+    result_.is_short |= catalog_.journal.is_recovered_short;
     return std::move(result_);
   }
 
@@ -37,6 +47,16 @@ class Recovery {
   template <typename... Args>
   void add_problem(fmt::format_string<Args...> format, Args&&... args) {
     result_.problems.push_back(fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  /// A start would overwrite what the unreadable blocks hold, although a later read may succeed.
+  Status handle_unknown_end(bool is_read_only) {
+    result_.is_short = true;
+    if (is_read_only) return {};
+    return make_error(ErrorCode::kIoError,
+                      "cannot read a block of {} that may hold acknowledged writes, so the journal "
+                      "is left as it is; 'walwitness journal export' copies the readable log",
+                      fmt::join(unreadable_paths_, " and "));
   }
 
   Status list_segment_files() {
@@ -64,6 +84,11 @@ class Recovery {
   }
 
   void check_manifest(const Manifest& manifest) {
+    for (size_t copy_index = 0; copy_index < Manifest::kCopyCount; ++copy_index) {
+      if (!manifest.is_unreadable(copy_index)) continue;
+      unreadable_paths_.insert(Manifest::get_path(directory_, copy_index));
+      add_problem("{} has an unreadable block", Manifest::get_path(directory_, copy_index));
+    }
     if (const std::optional<size_t> copy_index = manifest.find_stale_copy()) {
       add_problem("{} is missing, damaged or behind the other copy",
                   Manifest::get_path(directory_, *copy_index));
@@ -84,9 +109,15 @@ class Recovery {
     for (const SegmentId segment_id : catalog_.journal.active_segment_ids) {
       Segment& segment = catalog_.get_segment(segment_id);
       segment.index = std::make_shared<SegmentIndex>();
-      ASSIGN_OR_RETURN(
-          segment.file,
-          open_existing_file(file_system_, get_segment_path(directory_, segment_id), is_read_only));
+      auto file =
+          open_existing_file(file_system_, get_segment_path(directory_, segment_id), is_read_only);
+      if (!file && file.error().code == ErrorCode::kIoError) {
+        add_problem("{}", file.error().message);
+        unreadable_blocks_[segment_id].add_block(0);
+        unreadable_blocks_[segment_id].add_block(segment.data_bytes);
+        continue;
+      }
+      ASSIGN_OR_RETURN(segment.file, std::move(file));
       may_lack_end_ |= !segment.file;
       if (!segment.file) continue;
       // A segment has its full size before the manifest lists it as active.
@@ -98,9 +129,11 @@ class Recovery {
       }
       // A write that a process crash interrupted can be readable without being durable.
       if (!is_read_only) RETURN_IF_ERROR(segment.file->sync());
-      RETURN_IF_ERROR(scan_segment(
-          *segment.file, segment, catalog_.journal.segment_bytes,
-          [&](ScannedBatch batch) { batches_.push_back({segment_id, std::move(batch)}); }));
+      ASSIGN_OR_RETURN(unreadable_blocks_[segment_id],
+                       scan_segment(*segment.file, segment, catalog_.journal.segment_bytes,
+                                    [&](ScannedBatch batch) {
+                                      batches_.push_back({segment_id, std::move(batch)});
+                                    }));
     }
     std::ranges::stable_sort(
         batches_, {}, [](const ActiveBatch& active) { return active.batch.header.sequence; });
@@ -129,6 +162,28 @@ class Recovery {
   }
 
   bool was_durable(uint64_t sequence) const { return sequence <= durable_sequence_; }
+
+  /// Finds the unreadable blocks on which the replay depends: those in a batch that the manifest
+  /// does not cover, and those where such a batch could begin.
+  void check_unreadable_batches() {
+    const auto check_range = [&](SegmentId segment_id, uint64_t offset, uint64_t size) {
+      const bool is_unreadable = unreadable_blocks_[segment_id].overlaps(offset, size);
+      if (is_unreadable) unreadable_paths_.insert(get_segment_path(directory_, segment_id));
+      return is_unreadable;
+    };
+    for (const SegmentId segment_id : catalog_.journal.active_segment_ids) {
+      may_hide_batch_ |=
+          check_range(segment_id, catalog_.get_segment(segment_id).data_bytes, kBlockBytes);
+    }
+    for (const auto& [segment_id, batch] : batches_) {
+      const BatchHeader& header = batch.header;
+      if (header.sequence <= catalog_.journal.batch_sequence) continue;
+      may_hide_batch_ |= check_range(segment_id, batch.get_end_offset(), kBlockBytes);
+      if (!batch.is_intact() && check_range(segment_id, header.offset, header.get_batch_bytes())) {
+        may_hide_batch_ |= !was_durable(header.sequence);
+      }
+    }
+  }
 
   /// After a failed write or sync, a batch can be readable although no later sync makes it durable.
   /// The same bytes are written again, so a torn write changes nothing.
@@ -203,7 +258,16 @@ class Recovery {
     std::vector<LogRange>& ranges = result_.damaged_ranges;
     std::vector<bool> is_suspect(catalog_.get_segments().size());
     for (const SegmentId id : missing_segment_ids_) is_suspect[id] = true;
-    for (const SegmentId id : catalog_.journal.active_segment_ids) is_suspect[id] = true;
+    for (const SegmentId id : catalog_.journal.active_segment_ids) {
+      // Reads report the gaps of a partial index, and may later find them readable.
+      Segment& segment = catalog_.get_segment(id);
+      segment.has_read_error = unreadable_blocks_[id].overlaps(0, segment.data_bytes);
+      segment.index->is_partial = segment.has_read_error;
+      is_suspect[id] = !segment.has_read_error;
+      if (segment.has_read_error) {
+        add_problem("{} has an unreadable block", get_segment_path(directory_, id));
+      }
+    }
     for (const auto& [log_id, log] : catalog_.get_logs()) {
       std::vector<LogRange> gaps;
       for (const Extent& extent : log.extents) {
@@ -225,18 +289,18 @@ class Recovery {
 
   /// If both copies of the manifest have lost their last records, then a segment that they do not
   /// list as active starts with a later batch. Reads every such segment, so a start skips it unless
-  /// the journal is known to be short.
+  /// the journal is known to be short or has an unreadable block.
   Status find_unlisted_batches() {
     std::vector<SegmentId> segment_ids = result_.unlisted_segment_ids;
     for (const Segment& segment : catalog_.get_segments()) {
       if (segment.state != SegmentState::kAbsent) segment_ids.push_back(segment.id);
     }
     for (const SegmentId segment_id : segment_ids) {
-      ASSIGN_OR_RETURN(
-          const auto file,
-          open_existing_file(file_system_, get_segment_path(directory_, segment_id), true));
-      if (!file) continue;
-      BlockReader reader(*file, 0);
+      const auto file =
+          open_existing_file(file_system_, get_segment_path(directory_, segment_id), true);
+      if (file ? !*file : file.error().code == ErrorCode::kIoError) continue;
+      RETURN_IF_ERROR(file);
+      BlockReader reader(**file, 0);
       ASSIGN_OR_RETURN(const std::string_view block, reader.read(0, kBlockBytes));
       const std::optional<BatchHeader> header = parse_batch_header(block, std::nullopt, 0);
       if (header && header->generation != catalog_.get_segment(segment_id).generation) {
@@ -267,7 +331,6 @@ class Recovery {
       result_.is_short |= range.end_lsn == catalog_.find_log(range.log_id)->flush_lsn;
     }
     result_.reaches_watermark = is_end_known && !result_.is_short;
-    result_.is_short |= journal.is_recovered_short;
   }
 
   FileSystem& file_system_;
@@ -283,6 +346,12 @@ class Recovery {
   std::set<LogId> stopped_log_ids_;
   /// A file that could hold the last writes is missing or truncated.
   bool may_lack_end_ = false;
+  /// Of the active segments.
+  std::map<SegmentId, UnreadableBlocks> unreadable_blocks_;
+  /// The files with an unreadable block on which the recovered state can depend.
+  std::set<std::string> unreadable_paths_;
+  /// Such a block may belong to an acknowledged batch of which nothing else on the disk knows.
+  bool may_hide_batch_ = false;
   const LogState empty_log_;
 };
 

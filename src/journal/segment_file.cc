@@ -10,8 +10,9 @@ Result<PreparedFile> open_and_allocate(FileSystem& file_system, const std::strin
                                        const SegmentRecord& segment, uint64_t segment_bytes) {
   const auto file = file_system.open_file(get_segment_path(directory, segment.id),
                                           {.create = true, .direct = true});
-  if (!file && file.error().code != ErrorCode::kNoSpace) {
-    return make_error(ErrorCode::kUnavailable, "{}", file.error().message);
+  if (!file && file.error().code != ErrorCode::kNoSpace &&
+      file.error().code != ErrorCode::kUnavailable) {
+    return make_error(ErrorCode::kCorruption, "{}", file.error().message);
   }
   RETURN_IF_ERROR(file);
   PreparedFile prepared{*file};

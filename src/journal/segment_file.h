@@ -11,8 +11,8 @@ struct PreparedFile {
 };
 
 /// Opens a free segment for writing, and makes its name and size durable. After kNoSpace the file
-/// does not exist. kUnavailable means that it could not be opened, which can be a limit of the
-/// process. Blocks.
+/// does not exist. kUnavailable means that a limit of the process prevents opening it, and
+/// kCorruption that anything else does. Blocks.
 Result<PreparedFile> prepare_segment_file(FileSystem& file_system, const std::string& directory,
                                           const SegmentRecord& segment, uint64_t segment_bytes);
 

@@ -28,6 +28,10 @@ class SegmentIndex {
   /// Returns the ranges of `extent` that no entry covers.
   std::vector<LogRange> find_gaps(LogId log_id, const Extent& extent) const;
 
+  /// Lacks the payloads of unreadable blocks. Such an index is never stored, and its gaps never
+  /// become holes in the catalog.
+  bool is_partial = false;
+
  private:
   struct LogEntries {
     /// Indexes into entries_.

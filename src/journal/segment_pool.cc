@@ -15,6 +15,9 @@ namespace {
 constexpr double kUsableFraction = 0.8;
 /// Segments that the manifest names in advance for head 0, so that rotation does not wait for it.
 constexpr size_t kSuccessorCount = 2;
+/// A damaged block of an inode table holds 16 files. With more than two such, the device has
+/// failed.
+constexpr size_t kMaxUnopenableSegmentCount = 32;
 
 }  // namespace
 
@@ -124,7 +127,10 @@ SegmentId SegmentPool::choose_segment_to_prepare() {
   const bool is_sufficient =
       count_available_segments() >= target_count && segment_count_ >= kMinSegmentCount;
   if (is_sufficient || !can_grow()) return kNoSegment;
-  while (catalog.get_segment(lowest_unused_id_).state != SegmentState::kAbsent) ++lowest_unused_id_;
+  while (catalog.get_segment(lowest_unused_id_).state != SegmentState::kAbsent ||
+         unopenable_segment_ids_.contains(lowest_unused_id_)) {
+    ++lowest_unused_id_;
+  }
   ++segment_count_;
   publish_space();
   return lowest_unused_id_;
@@ -154,6 +160,17 @@ void SegmentPool::finish_preparation(SegmentId segment_id, const Result<Prepared
   if (!prepared && prepared.error().code == ErrorCode::kNoSpace) {
     remove_from_pool(segment_id);
     file_system_limit_ = segment_count_;
+    return;
+  }
+  if (!prepared && prepared.error().code == ErrorCode::kCorruption) {
+    unopenable_segment_ids_.insert(segment_id);
+    if (unopenable_segment_ids_.size() > kMaxUnopenableSegmentCount) {
+      return context_.fail({ErrorCode::kIoError, prepared.error().message});
+    }
+    log_error("journal: replacing segment {}: {}", segment_id, prepared.error().message);
+    context_.add_to_statistic(&JournalStatistics::recovery_problem_count, 1);
+    remove_from_pool(segment_id);
+    is_probe_due_ = true;
     return;
   }
   if (!prepared && prepared.error().code != ErrorCode::kUnavailable) {
@@ -258,6 +275,7 @@ SegmentId SegmentPool::take_ready_segment(SegmentState state) {
   segment.data_bytes = segment.index_bytes = segment.index_checksum = 0;
   segment.index = std::make_shared<SegmentIndex>();
   segment.scrub_time = context_.loop.get_time();
+  segment.has_read_error = false;
   context_.catalog.set_segment_state(segment_id, state);
   context_.schedule_maintenance();
   return segment_id;
@@ -292,7 +310,7 @@ void SegmentPool::finish_compaction() {
 void SegmentPool::close_segment(SegmentId segment_id) {
   const Segment& segment = context_.catalog.get_segment(segment_id);
   const std::string_view encoded = view_array_as_bytes(segment.index->get_entries());
-  const bool has_index = !encoded.empty() && segment.file &&
+  const bool has_index = !encoded.empty() && segment.file && !segment.index->is_partial &&
                          segment.data_bytes + encoded.size() <= context_.limits.segment_bytes;
   auto finish = [this, segment_id, size = has_index ? encoded.size() : 0,
                  checksum = compute_checksum(encoded)] {

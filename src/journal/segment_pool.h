@@ -118,6 +118,8 @@ class SegmentPool {
   /// Closed since the last checkpoint began.
   std::set<SegmentId> unrecorded_closed_ids_;
   std::set<SegmentId> output_segment_ids_;
+  /// Their files cannot be opened, so they are outside the pool until the next start.
+  std::set<SegmentId> unopenable_segment_ids_;
   std::optional<Victim> victim_;
   SegmentId preparing_segment_id_ = kNoSegment;
   uint64_t closing_count_ = 0;

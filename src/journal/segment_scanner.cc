@@ -38,8 +38,8 @@ void ScannedBatch::add_to_index(SegmentIndex& index) const {
   }
 }
 
-Status scan_segment(File& file, const SegmentRecord& segment, uint64_t end_offset,
-                    const BatchVisitor& visit) {
+Result<UnreadableBlocks> scan_segment(File& file, const SegmentRecord& segment, uint64_t end_offset,
+                                      const BatchVisitor& visit) {
   BlockReader reader(file, std::min(align_up(end_offset), 4 * kMiB));
   uint64_t known_offset = segment.data_bytes;
   for (uint64_t offset = 0; offset < std::min(end_offset, known_offset + kSearchBytes);) {
@@ -56,7 +56,7 @@ Status scan_segment(File& file, const SegmentRecord& segment, uint64_t end_offse
     offset += header->get_batch_bytes();
     known_offset = std::max(known_offset, offset);
   }
-  return {};
+  return reader.get_unreadable_blocks();
 }
 
 Result<std::optional<SegmentIndex>> read_index(File& file, const SegmentRecord& segment) {
@@ -75,8 +75,10 @@ Result<SegmentIndex> load_index(File& file, const SegmentRecord& segment) {
     log_warning("journal: the index of segment {} is damaged; rebuilding it", segment.id);
   }
   SegmentIndex index;
-  RETURN_IF_ERROR(scan_segment(file, segment, segment.data_bytes,
-                               [&](const ScannedBatch& batch) { batch.add_to_index(index); }));
+  ASSIGN_OR_RETURN(const UnreadableBlocks unreadable,
+                   scan_segment(file, segment, segment.data_bytes,
+                                [&](const ScannedBatch& batch) { batch.add_to_index(index); }));
+  index.is_partial = unreadable.overlaps(0, segment.data_bytes);
   return index;
 }
 

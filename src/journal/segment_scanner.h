@@ -1,5 +1,6 @@
 #pragma once
 
+#include "journal/block_reader.h"
 #include "journal/manifest_record.h"
 #include "journal/segment_index.h"
 
@@ -29,14 +30,15 @@ using BatchVisitor = std::function<void(ScannedBatch batch)>;
 
 /// Visits the batches of `segment` below `end_offset`. After a damaged header, tries each following
 /// block, but at most kSearchBytes beyond both the last batch and segment.data_bytes. Blocks.
-Status scan_segment(File& file, const SegmentRecord& segment, uint64_t end_offset,
-                    const BatchVisitor& visit);
+Result<UnreadableBlocks> scan_segment(File& file, const SegmentRecord& segment, uint64_t end_offset,
+                                      const BatchVisitor& visit);
 inline constexpr uint64_t kSearchBytes = 2 * kMaxBatchBytes;
 
 /// Returns the index that ends a closed segment, or nullopt if it is missing or damaged. Blocks.
 Result<std::optional<SegmentIndex>> read_index(File& file, const SegmentRecord& segment);
 
 /// Reads the index of a closed segment, or rebuilds it from the batches. Blocks.
+/// A rebuilt index can be partial.
 Result<SegmentIndex> load_index(File& file, const SegmentRecord& segment);
 
 }  // namespace walwitness::journal

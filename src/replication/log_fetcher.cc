@@ -1,5 +1,7 @@
 #include "replication/log_fetcher.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace walwitness {
@@ -22,6 +24,13 @@ bool is_missing_log(const Error& error) {
     default:
       return false;
   }
+}
+
+/// Returns true if the source may supply the first bytes of a range that it refused with `error`.
+bool may_have_prefix(const Error& error) {
+  return error.code == ErrorCode::kIoError ||
+         (is_missing_log(error) && error.code != ErrorCode::kNotFound &&
+          error.code != ErrorCode::kWrongSystemId);
 }
 
 }  // namespace
@@ -79,8 +88,8 @@ void LogFetcher::receive_part(Lsn begin_lsn, Result<Bytes> data) {
   while (auto entry = received_parts_.extract(log_.get_positions().write_lsn)) {
     Result<Bytes>& part = entry.mapped();
     if (!part) return switch_source(part.error());
-    failures_ = {};
     const Lsn end_lsn = entry.key() + part->size();
+    clear_failures(end_lsn);
     const bool is_last = end_lsn == range_.end_lsn;
     const Result<Lsn> record_end_lsn = find_record_end(*part, end_lsn);
     if (!record_end_lsn) return finish(make_error(record_end_lsn.error()));
@@ -96,28 +105,40 @@ void LogFetcher::switch_source(const Error& error) {
   source_lifetime_.reset();
   received_parts_.clear();
   requested_lsn_ = log_.get_positions().write_lsn;
-  ++failures_.count;
-  failures_.missing_log_count += is_missing_log(error);
-  if (!sources_.empty()) {
-    failures_.messages += fmt::format("; {}: {}", sources_[source_index_]->get_name(), error);
-  }
-  if (failures_.count >= sources_.size() && !split_failed_part()) {
-    const bool is_final = failures_.missing_log_count == failures_.count;
+  if (!sources_.empty()) failures_[source_index_] = error;
+  if (failures_.size() == sources_.size() && !split_failed_part()) {
+    std::string messages;
+    bool is_final = true;
+    for (const auto& [index, failure] : failures_) {
+      messages += fmt::format("; {}: {}", sources_[index]->get_name(), failure);
+      is_final &= is_missing_log(failure);
+    }
     return finish(make_error(is_final ? ErrorCode::kLogNotRetained : ErrorCode::kUnavailable,
                              "stream {}: none of {} sources supplies the log at lsn={}{}",
-                             range_.stream, sources_.size(), requested_lsn_, failures_.messages));
+                             range_.stream, sources_.size(), requested_lsn_, messages));
   }
-  source_index_ = (source_index_ + 1) % sources_.size();
+  do {
+    source_index_ = (source_index_ + 1) % sources_.size();
+  } while (failures_.contains(source_index_));
   request_parts();
 }
 
 bool LogFetcher::split_failed_part() {
   const uint64_t part_size = get_part_size(requested_lsn_);
-  if (failures_.missing_log_count < 2 || part_size == 1) return false;
+  if (part_size == 1 ||
+      std::ranges::none_of(failures_, may_have_prefix, &decltype(failures_)::value_type::second)) {
+    return false;
+  }
   split_end_lsn_ = requested_lsn_ + part_size;
   split_part_bytes_ = (part_size + kSplitCount - 1) / kSplitCount;
-  failures_ = {};
+  clear_failures(requested_lsn_);
   return true;
+}
+
+void LogFetcher::clear_failures(Lsn lsn) {
+  std::erase_if(failures_, [&](const auto& entry) {
+    return lsn >= split_end_lsn_ || may_have_prefix(entry.second);
+  });
 }
 
 void LogFetcher::finish(const Status& status) {

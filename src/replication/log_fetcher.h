@@ -21,7 +21,8 @@ class LogFetcher {
   ///
   /// `on_done` succeeds once the range is durable. After every source has failed at one position,
   /// it fails with kLogNotRetained if each lacks the bytes, and otherwise with kUnavailable; the
-  /// log can then end inside a record. It may destroy the fetcher.
+  /// log then ends at the first such byte, which can be inside a record. It may destroy the
+  /// fetcher.
   LogFetcher(EventLoop& loop, LogStore& log, ReadLog range, bool is_archive,
              std::vector<std::unique_ptr<LogSource>> sources, Callback<void> on_done);
 
@@ -35,9 +36,11 @@ class LogFetcher {
   void request_parts();
   void receive_part(Lsn begin_lsn, Result<Bytes> data);
   void switch_source(const Error& error);
-  /// One source can hold the start of a part and another its end. Returns false if smaller parts
-  /// cannot help.
+  /// A source can hold the start of a part but not its end. Returns false if smaller parts cannot
+  /// help.
   bool split_failed_part();
+  /// Lets the sources be asked again, except those that did not answer for the part that is split.
+  void clear_failures(Lsn lsn);
   void finish(const Status& status);
 
   LogStore& log_;
@@ -47,12 +50,8 @@ class LogFetcher {
   Callback<void> on_done_;
   std::unique_ptr<RecordScanner> scanner_;
   size_t source_index_ = 0;
-  /// Failures since the last appended part.
-  struct {
-    size_t count = 0;
-    size_t missing_log_count = 0;
-    std::string messages;
-  } failures_;
+  /// Failures at the current position, by source index.
+  std::map<size_t, Error> failures_;
   /// Below split_end_lsn_, a part has split_part_bytes_.
   Lsn split_end_lsn_;
   uint64_t split_part_bytes_ = 0;

@@ -132,6 +132,13 @@ TEST_F(LogFetcherTest, ReportsTheFirstByteThatEverySourceLacks) {
   EXPECT_EQ(log_->get_positions().record_end_lsn, Lsn{});
 }
 
+TEST_F(LogFetcherTest, CopiesEveryByteOfTheOnlySourceThatAnswers) {
+  add_source().process.pause();
+  add_source(0, 300'001);
+  EXPECT_EQ(get_error_code(finish_fetch(3s)), ErrorCode::kUnavailable);
+  EXPECT_EQ(log_->get_positions().write_lsn, Lsn{300'001});
+}
+
 TEST_F(LogFetcherTest, UnreachableSourceDoesNotProveThatLogIsLost) {
   add_source(10);
   add_source().process.pause();

@@ -232,6 +232,7 @@ void Stream::accept_session(DatabaseKind database, std::unique_ptr<IncomingSessi
 void Stream::handle_tick(TimePoint now) {
   if (service_) service_->handle_tick(now);
   adapter_->handle_tick(now);
+  if (!device_failure_) log_.retry_damaged_ranges(now);
   collect_retired_log(now);
 }
 

@@ -5,6 +5,13 @@
 #include "base/logging.h"
 
 namespace walwitness {
+namespace {
+
+/// The delay doubles, because a disk can spend seconds on each read of a bad sector.
+constexpr Duration kMinDamageRetryDelay = std::chrono::seconds(1);
+constexpr Duration kMaxDamageRetryDelay = std::chrono::seconds(30);
+
+}  // namespace
 
 StreamLog::StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, MetadataStore& store,
                      const std::vector<RunId>& recovered_runs, Handlers handlers)
@@ -116,6 +123,44 @@ void StreamLog::mark_damaged(RunId run_id, LsnRange range) {
   log_error("stream {}: the stored log in [{}, {}) is damaged",
             metadata_store_.get_metadata().configuration.stream, range.begin_lsn, range.end_lsn);
   ranges.push_back(range);
+}
+
+void StreamLog::retry_damaged_ranges(TimePoint now) {
+  if (now < damage_retry_time_) return;
+  bool has_gap = false;
+  for (const auto& [run_id, run] : runs_) {
+    for (const LsnRange& damaged : run.damaged_ranges) {
+      const Lsn begin_lsn = std::max(damaged.begin_lsn, run.store->get_positions().start_lsn);
+      if (!find_gap({begin_lsn, damaged.end_lsn})) continue;
+      has_gap = true;
+      retry_damaged_range(run_id, {begin_lsn, damaged.end_lsn});
+    }
+  }
+  damage_retry_delay_ =
+      has_gap ? std::clamp(2 * damage_retry_delay_, kMinDamageRetryDelay, kMaxDamageRetryDelay)
+              : Duration{};
+  damage_retry_time_ = now + damage_retry_delay_;
+}
+
+void StreamLog::retry_damaged_range(RunId run_id, LsnRange range) {
+  runs_.at(run_id).store->read(
+      range.begin_lsn, range.end_lsn - range.begin_lsn,
+      [this, run_id, range](const Result<Bytes>& data) {
+        if (!data) return;
+        Run& run = runs_.at(run_id);
+        const Lsn start_lsn = run.store->get_positions().start_lsn;
+        const Lsn intact_lsn = range.begin_lsn + data->size();
+        for (LsnRange& damaged : run.damaged_ranges) {
+          if (std::max(damaged.begin_lsn, start_lsn) >= range.begin_lsn)
+            damaged.begin_lsn = std::max(damaged.begin_lsn, intact_lsn);
+        }
+        std::erase_if(run.damaged_ranges,
+                      [](LsnRange damaged) { return damaged.begin_lsn >= damaged.end_lsn; });
+        log_info("stream {}: the stored log in [{}, {}) is readable again",
+                 metadata_store_.get_metadata().configuration.stream, range.begin_lsn, intact_lsn);
+        if (intact_lsn < range.end_lsn) retry_damaged_range(run_id, {intact_lsn, range.end_lsn});
+        handlers_.on_flushed();
+      });
 }
 
 Lsn StreamLog::get_start_lsn() const {
@@ -255,19 +300,14 @@ void StreamLog::read(Lsn begin_lsn, size_t max_bytes, ReadPriority priority,
                                   get_start_lsn(), get_end_lsn());
     return loop_.defer(lifetime_.guard([error, on_done = std::move(on_done)] { on_done(error); }));
   }
-  const LsnRange range{begin_lsn, begin_lsn + std::min(max_bytes, extent->end_lsn - begin_lsn)};
   const uint64_t read_id = ++last_read_id_;
   pending_reads_[read_id] = {extent->run_id, std::move(on_done)};
   RetainedLog& store = *runs_.at(extent->run_id).store;
   store.set_read_priority(priority);
-  store.read(begin_lsn, range.end_lsn - begin_lsn, [this, read_id, range](Result<Bytes> data) {
-    const PendingRead read = std::move(pending_reads_.extract(read_id).mapped());
-    if (!data &&
-        (data.error().code == ErrorCode::kCorruption || data.error().code == ErrorCode::kIoError)) {
-      mark_damaged(read.run_id, range);
-    }
-    read.on_done(std::move(data));
-  });
+  store.read(begin_lsn, std::min(max_bytes, extent->end_lsn - begin_lsn),
+             [this, read_id](Result<Bytes> data) {
+               pending_reads_.extract(read_id).mapped().on_done(std::move(data));
+             });
 }
 
 LogStore& StreamLog::select_fetch_target(Lsn begin_lsn) {

@@ -65,8 +65,11 @@ class StreamLog {
   /// Completes when all earlier changes to the remaining runs are durable.
   void flush(Callback<void> on_done);
 
-  /// As LogStore::read. A corrupt range becomes a gap.
+  /// As LogStore::read. A range that the journal reports as damaged becomes a gap.
   void read(Lsn begin_lsn, size_t max_bytes, ReadPriority priority, Callback<Bytes> on_done);
+  /// Reads the damaged ranges that no other run replaces again at intervals, because an I/O error
+  /// can be transient. What is intact then is no longer a gap.
+  void retry_damaged_ranges(TimePoint now);
 
   /// Copies a prefix of `gap`, normally all of it, as LogFetcher does. If the gap starts at the end
   /// of the head run, it must end at a record boundary. Replaces any earlier fetch.
@@ -105,6 +108,7 @@ class StreamLog {
   void record_history(LogStore& run);
   void drop_diverged_log(RunId run_id);
   void mark_damaged(RunId run_id, LsnRange range);
+  void retry_damaged_range(RunId run_id, LsnRange range);
   /// Returns the readable range that starts at `lsn` and ends last.
   std::optional<Extent> find_extent(Lsn lsn) const;
   LogStore& select_fetch_target(Lsn begin_lsn);
@@ -126,6 +130,8 @@ class StreamLog {
   uint64_t last_read_id_ = 0;
   std::vector<Callback<void>> flush_waiters_;
   size_t unflushed_run_count_ = 0;
+  TimePoint damage_retry_time_;
+  Duration damage_retry_delay_{};
   Lifetime fetch_lifetime_;
   Lifetime flush_lifetime_;
   Lifetime lifetime_;
