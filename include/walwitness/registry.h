@@ -73,7 +73,8 @@ class Registry {
   /// Fails with kNotFound if the lease expired.
   virtual void renew_lease(int64_t lease_id, Callback<void> on_done) = 0;
   /// Lets every present and future controller read a key outside the registry's own, and write it
-  /// if `is_writable`. Needs an operator. The default is that of a store without access control.
+  /// if `is_writable`. A key that ends with '/' is a prefix. Needs an operator. The default is that
+  /// of a store without access control.
   virtual void share_with_controllers(const std::string& /*key*/, bool /*is_writable*/,
                                       const Callback<void>& on_done) {
     on_done({});

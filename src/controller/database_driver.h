@@ -56,6 +56,13 @@ class DatabaseDriver {
     return false;
   }
 
+  /// Called regularly by the leading controller, one call at a time, if has_external_leader. Keeps
+  /// the cluster manager from following a former witness, or waiting for a node that cannot lead.
+  /// Has its own timeout. Returns false like authorize_primary.
+  virtual bool supervise_cluster_manager(const Configuration&, const Callback<void>&) {
+    return false;
+  }
+
   /// Chooses the origin of a stream whose `configuration` has term 0. It is called before each
   /// attempt to activate the first term, and must keep configuration.system_id unless that is 0.
   virtual void choose_origin(const Configuration& configuration, Duration timeout,

@@ -4,6 +4,11 @@
 #include "protocol/log_gap.h"
 
 namespace walwitness {
+namespace {
+
+constexpr Duration kClusterManagerInterval = std::chrono::milliseconds(500);
+
+}  // namespace
 
 StreamMaintenance::StreamMaintenance(Supervision& supervision)
     : supervision_(supervision),
@@ -92,6 +97,24 @@ void StreamMaintenance::maintain_archive(const Configuration& active, const Stre
   };
   context.nodes.get_driver(active.database)
       .maintain_archive(active, status, archive_lifetime_.guard(on_done));
+}
+
+void StreamMaintenance::supervise_cluster_manager(const Configuration& active) {
+  const ControlContext& context = supervision_.context;
+  if (!supervision_.may_act || !has_external_leader(active) || active.term == Term{} ||
+      context.loop.get_time() < cluster_manager_time_) {
+    return;
+  }
+  cluster_manager_time_ = TimePoint::max();
+  auto on_done = [this, name = active.stream](const Status& status) {
+    const std::string error = status ? "" : status.error().message;
+    if (std::exchange(cluster_manager_error_, error) != error && !status) {
+      log_warning("stream {}: cannot supervise the cluster manager: {}", name, error);
+    }
+    cluster_manager_time_ = supervision_.context.loop.get_time() + kClusterManagerInterval;
+  };
+  context.nodes.get_driver(active.database)
+      .supervise_cluster_manager(active, lifetime_.guard(on_done));
 }
 
 /// Any new revision ends the preparation, and makes a delayed edit of the command fail.

@@ -23,6 +23,8 @@ class StreamMaintenance {
   void mark_addresses_changed() { may_addresses_differ_ = true; }
   bool has_work() const { return may_addresses_differ_; }
   void update_addresses(const StoredStream& stream);
+  /// Needs no report, so that it also works while the witness is down.
+  void supervise_cluster_manager(const Configuration& active);
   /// Sends the configuration to `nodes`, unless that was done a short while ago.
   void resend_configuration(const Configuration& configuration, const std::vector<Member>& nodes);
 
@@ -51,7 +53,11 @@ class StreamMaintenance {
   std::optional<TimePoint> archive_time_ = TimePoint{};
   std::string archive_error_;
   Lifetime archive_lifetime_;
+  /// When supervise_cluster_manager is due. TimePoint::max() while it runs.
+  TimePoint cluster_manager_time_;
+  std::string cluster_manager_error_;
   Lifetime configuration_lifetime_;
+  Lifetime lifetime_;
 };
 
 }  // namespace walwitness

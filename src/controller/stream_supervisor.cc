@@ -89,6 +89,7 @@ void StreamSupervisor::record_report(const StoredStream& stream, const std::stri
 
 bool StreamSupervisor::review_stream(const StoredStream& stream) {
   follow_record(stream);
+  maintenance_.supervise_cluster_manager(stream.record.active);
   // Also during a reconfiguration, since waiting commits are why an operator overrides the module.
   if (stream.record.active.database != DatabaseKind::kNative && supervision_.may_act &&
       stream.record.active.term != Term{} && !probe_permit_ &&

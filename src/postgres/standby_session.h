@@ -62,6 +62,7 @@ class StandbySession {
 
   void run_query(std::string_view text);
   CommandResult run_command(const ReplicationCommand& command, const ClusterMetadata& metadata);
+  Lsn get_identified_lsn() const;
   CommandResult show_setting(const std::string& name, const ClusterMetadata& metadata);
   CommandResult send_history_file(TimelineId timeline, const ClusterMetadata& metadata);
   CommandResult create_slot(const ReplicationCommand& command);

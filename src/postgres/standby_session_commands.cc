@@ -49,7 +49,7 @@ StandbySession::CommandResult StandbySession::run_command(const ReplicationComma
     case Kind::kIdentifySystem:
       send_result("IDENTIFY_SYSTEM", {{"systemid", std::to_string(metadata.system_id.value)},
                                       {"timeline", std::to_string(cluster_.get_served_timeline())},
-                                      {"xlogpos", format_lsn(cluster_.get_end_lsn())},
+                                      {"xlogpos", format_lsn(get_identified_lsn())},
                                       {"dbname", std::nullopt}});
       break;
     case Kind::kShow:
@@ -67,6 +67,17 @@ StandbySession::CommandResult StandbySession::run_command(const ReplicationComma
       return start_replication(command, metadata);
   }
   return {};
+}
+
+/// A WAL receiver that starts less than a segment above this position polls it until
+/// wal_receiver_timeout, and in PostgreSQL 15.20 ignores its node's promotion meanwhile. It has no
+/// other use for the position, and START_REPLICATION handles a node that is ahead.
+Lsn StandbySession::get_identified_lsn() const {
+  const Configuration& configuration = stream_.get_configuration();
+  const std::string& name = client_->application_name;
+  const bool is_node =
+      name == configuration.primary.name || find_member(configuration.replicas, name);
+  return is_node ? Lsn{} : cluster_.get_end_lsn();
 }
 
 StandbySession::CommandResult StandbySession::show_setting(const std::string& name,

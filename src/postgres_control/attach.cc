@@ -6,6 +6,7 @@
 #include "postgres_control/attachment.h"
 #include "postgres_control/failover_checks.h"
 #include "postgres_control/node_checks.h"
+#include "postgres_control/patroni.h"
 #include "protocol/asynchronous_primary.h"
 
 namespace walwitness::postgres {
@@ -148,6 +149,17 @@ void undo_attachment(ClusterClient& client, const Configuration& configuration,
                                      status.error().message, configuration.stream));
 }
 
+Status share_patroni_keys(ClusterClient& client, const Configuration& configuration) {
+  for (const auto& grant : {std::pair{get_patroni_prefix(configuration), false},
+                            {get_witness_member_key(configuration), true},
+                            {get_failover_key(configuration), true}}) {
+    RETURN_IF_ERROR(client.wait_for_result<void>([&](const auto& on_done) {
+      client.get_registry().share_with_controllers(grant.first, grant.second, on_done);
+    }));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<NodeSpecification> parse_node_specification(std::string_view text) {
@@ -187,6 +199,9 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
   const bool is_new = !cluster.find_stream(configuration.stream);
   Status status = is_new ? create_stream(client, cluster, request) : Status{};
   if (!status && status.error().code == ErrorCode::kAlreadyExists) return status;
+  if (status && has_external_leader(configuration)) {
+    status = share_patroni_keys(client, configuration);
+  }
   if (status) status = attachment.protect_commits(configuration.replicas);
   if (!status && is_new) undo_attachment(client, configuration, attachment);
   RETURN_IF_ERROR(status);

@@ -26,12 +26,6 @@ std::string make_preload_statement(const PqResult& libraries, const std::string&
   return "ALTER SYSTEM SET session_preload_libraries = " + values + quote_literal(module);
 }
 
-Status share_key(ClusterClient& client, const std::string& key, bool is_writable) {
-  return client.wait_for_result<void>([&](const auto& on_done) {
-    client.get_registry().share_with_controllers(key, is_writable, on_done);
-  });
-}
-
 }  // namespace
 
 Status check_replay(ClusterClient& client, const Configuration& configuration,
@@ -64,11 +58,6 @@ Status replace_synchronized_slot(ClusterClient& client, const Configuration& con
 
 Status Attachment::protect_commits(const std::vector<Member>& standbys) {
   RETURN_IF_ERROR(retry_step(&Attachment::check_witness_streaming));
-  if (has_external_leader(active_)) {
-    RETURN_IF_ERROR(
-        share_key(client_, active_.settings.at(kLeaderKeySetting), /*is_writable=*/false));
-    RETURN_IF_ERROR(share_key(client_, get_witness_member_key(active_), /*is_writable=*/true));
-  }
   RETURN_IF_ERROR(widen_synchronous_standbys());
   for (const Member& standby : standbys) RETURN_IF_ERROR(move_standby(standby));
   RETURN_IF_ERROR(retry_step(&Attachment::require_witness));

@@ -44,6 +44,30 @@ TEST(PatroniKeysTest, NamesTheFixOfEachSetting) {
                           HasSubstr("ignore_slots=")));
 }
 
+TEST(PatroniKeysTest, NamesEachPermanentLogicalSlot) {
+  const std::string text = R"({"ignore_slots":[{"type":"physical"}],
+      "postgresql":{"use_slots":false},
+      "slots":{"cdc":{"database":"a","plugin":"pgoutput"},"it's":{"plugin":"a"},"backup":null}})";
+  EXPECT_THAT(check_keys({{"config", text}}),
+              ElementsAre(HasSubstr("{type: logical}]' --set 'slots.cdc=null'")));
+}
+
+TEST(PatroniKeysTest, NamesWhatKeepsAMemberOutOfAnElection) {
+  const auto describe_member = [](const std::string& value, const std::string& name = "db2") {
+    const Configuration configuration{.settings = {{kLeaderKeySetting, "/a/leader"}}};
+    return describe_election_problem(
+        parse_patroni_cluster(configuration, {{"/a/members/" + name, value}}), "db2");
+  };
+  EXPECT_EQ(describe_member(R"({"state":"running","tags":{"nofailover":false}})"), "");
+  EXPECT_THAT(describe_member(R"({"state":"running"})", "db3"), HasSubstr("no member key"));
+  EXPECT_THAT(describe_member(R"({"state":"starting"})"), HasSubstr("as running"));
+  EXPECT_THAT(describe_member("["), HasSubstr("as running"));
+  for (const std::string tag : {R"("nofailover":true)", R"("failover_priority":0)"}) {
+    EXPECT_THAT(describe_member(R"({"state":"running","tags":{)" + tag + "}}"),
+                HasSubstr("never elects"));
+  }
+}
+
 TEST(PatroniKeysTest, TreatsMalformedSettingsAsDefaults) {
   for (const char* text : {"", "{", "[]", "3", R"({"postgresql":[1],"ignore_slots":"a"})"}) {
     EXPECT_EQ(check_keys({{"config", text}}).size(), 2) << text;

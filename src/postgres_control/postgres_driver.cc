@@ -3,6 +3,7 @@
 #include "postgres_control/archive_keeper.h"
 #include "postgres_control/node_operations.h"
 #include "postgres_control/patroni.h"
+#include "postgres_control/patroni_supervisor.h"
 #include "postgres_control/postgres_rules.h"
 #include "postgres_control/readiness_check.h"
 #include "postgres_control/statements.h"
@@ -25,6 +26,12 @@ class PostgresDriver final : public DatabaseDriver {
   bool authorize_primary(const Configuration& configuration, const std::string& node,
                          bool is_forced, const Callback<void>& on_done) override {
     check_patroni_leader(registry_, configuration, node, is_forced, lifetime_.guard(on_done));
+    return true;
+  }
+
+  bool supervise_cluster_manager(const Configuration& configuration,
+                                 const Callback<void>& on_done) override {
+    patroni_supervisor_.start_round(configuration, on_done);
     return true;
   }
 
@@ -91,8 +98,9 @@ class PostgresDriver final : public DatabaseDriver {
                        const std::vector<NodeRecord>& hosts, Duration timeout,
                        Callback<NodeReadiness> on_done) override {
     const auto check = checks_.emplace(checks_.end());
-    check->emplace(loop_, configuration, node, hosts, failover_slots_[configuration.stream],
-                   timeout, [=, this](Result<NodeReadiness> readiness) {
+    check->emplace(loop_, registry_, configuration, node, hosts,
+                   failover_slots_[configuration.stream], timeout,
+                   [=, this](Result<NodeReadiness> readiness) {
                      // A controller resends nothing to a standby that it never saw disconnected.
                      if ((*check)->has_unverified_log()) {
                        apply_configuration(node, configuration, timeout, [](const Status&) {});
@@ -137,6 +145,7 @@ class PostgresDriver final : public DatabaseDriver {
   NodeClient witnesses_;
   SessionPool sessions_;
   ArchiveKeeper archive_keeper_{loop_, sessions_, witnesses_};
+  PatroniSupervisor patroni_supervisor_{loop_, registry_, *this};
   /// By stream.
   std::map<std::string, std::vector<std::string>> failover_slots_;
   std::list<std::optional<ReadinessCheck>> checks_;

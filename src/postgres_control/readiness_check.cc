@@ -4,6 +4,7 @@
 #include "controller/database_driver.h"
 #include "postgres/naming.h"
 #include "postgres_control/failover_slots.h"
+#include "postgres_control/patroni.h"
 #include "postgres_control/readiness_queries.h"
 #include "postgres_control/setting_checks.h"
 #include "postgres_control/statements.h"
@@ -27,6 +28,9 @@ SELECT pg_last_wal_replay_lsn(), coalesce(pg_last_wal_receive_lsn(), '0/0'),
   EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
     AND (starts_with(wait_event, 'RecoveryConflict') OR wait_event_type IN ('Lock', 'BufferPin'))))";
 
+constexpr std::string_view kPatroniSessionQuery =
+    "SELECT pid FROM pg_stat_activity WHERE starts_with(application_name, 'Patroni')";
+
 std::vector<std::string> list_setting_problems(const Configuration& configuration,
                                                const NodeSettings& settings) {
   std::vector<std::string> problems = check_settings(settings).problems;
@@ -44,11 +48,12 @@ std::vector<std::string> list_setting_problems(const Configuration& configuratio
 
 }  // namespace
 
-ReadinessCheck::ReadinessCheck(EventLoop& loop, Configuration configuration, Member node,
-                               std::vector<NodeRecord> hosts,
+ReadinessCheck::ReadinessCheck(EventLoop& loop, Registry& registry, Configuration configuration,
+                               Member node, std::vector<NodeRecord> hosts,
                                std::vector<std::string>& failover_slots, Duration timeout,
                                Callback<NodeReadiness> on_done)
     : loop_(loop),
+      registry_(registry),
       configuration_(std::move(configuration)),
       node_(std::move(node)),
       hosts_(std::move(hosts)),
@@ -149,8 +154,25 @@ void ReadinessCheck::run_next_step() {
       return session_->finish(on_done_, findings_);
     }
     steps_.push_back({"report its slots and its replay", "check its load"});
-    check_failover_slots();
+    has_external_leader(configuration_) ? check_patroni() : check_failover_slots();
   });
+}
+
+/// A member's key outlasts its Patroni by `ttl`, whereas its session ends at once.
+void ReadinessCheck::check_patroni() {
+  const auto add_and_continue = [this](std::string problem) {
+    if (!problem.empty()) findings_.problems.push_back(std::move(problem));
+    check_failover_slots();
+  };
+  auto on_read = [=, this](const Result<PatroniCluster>& cluster) {
+    if (!cluster) return add_and_continue(cluster.error().message);
+    if (cluster->leader == node_.name) return add_and_continue("");
+    session_->run_query(std::string(kPatroniSessionQuery), [=, this](const PqResult& sessions) {
+      add_and_continue(sessions.rows.empty() ? "its Patroni has no session on it; start Patroni"
+                                             : describe_election_problem(*cluster, node_.name));
+    });
+  };
+  read_patroni_cluster(registry_, configuration_, session_->guard(on_read));
 }
 
 void ReadinessCheck::refresh_failover_slots() {

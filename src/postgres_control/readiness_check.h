@@ -3,6 +3,7 @@
 #include "postgres_control/node_session.h"
 #include "protocol/readiness_messages.h"
 #include "registry/schema.h"
+#include "walwitness/registry.h"
 
 namespace walwitness::postgres {
 
@@ -12,7 +13,7 @@ class ReadinessCheck {
  public:
   /// `failover_slots` holds the primary's slots from one check to the next, so that the finding
   /// outlasts the primary. `on_done` may destroy the check.
-  ReadinessCheck(EventLoop& loop, Configuration configuration, Member node,
+  ReadinessCheck(EventLoop& loop, Registry& registry, Configuration configuration, Member node,
                  std::vector<NodeRecord> hosts, std::vector<std::string>& failover_slots,
                  Duration timeout, Callback<NodeReadiness> on_done);
 
@@ -35,6 +36,7 @@ class ReadinessCheck {
   void plan_steps(const NodeState& state);
   void plan_login(const NodeState& state, const NodeRecord& host);
   void run_next_step();
+  void check_patroni();
   void refresh_failover_slots();
   void check_failover_slots();
   void wait_for_replay();
@@ -42,6 +44,7 @@ class ReadinessCheck {
   void handle_failure(const Error& error);
 
   EventLoop& loop_;
+  Registry& registry_;
   const Configuration configuration_;
   const Member node_;
   const std::vector<NodeRecord> hosts_;

@@ -1,5 +1,7 @@
 #include "postgres_module/routing.h"
 
+#include <utility>
+
 #include "postgres/module_protocol.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/term.h"
@@ -17,12 +19,17 @@ PQcommMethods methods;
 
 TermRequest probe;
 bool is_reported_read_only = false;
+/// Without confirm_reads, only a client that asks waits for the probe. Patroni does before it
+/// rewinds another node to this one.
+bool is_probe_deferred = false;
+bool has_started_session = false;
+
+bool needs_probe() {
+  return is_session_covered() && (settings.confirm_reads || !am_walsender) &&
+         !RecoveryInProgress() && !postgres::is_internal_connection(application_name);
+}
 
 bool has_probe_failed() {
-  if (!is_session_covered() || !settings.confirm_reads || RecoveryInProgress() ||
-      postgres::is_internal_connection(application_name)) {
-    return false;
-  }
   probe = send_term_request();
   return !wait_for_term_response(probe, kProbeTimeoutMs);
 }
@@ -34,14 +41,18 @@ bool is_still_unconfirmed() {
 int put_message(char type, const char* body, size_t body_bytes) {
   const bool is_session_starting = MessageContext == nullptr;
   if (type == 'S' && is_session_starting && !DefaultXactReadOnly &&
-      strcmp(body, kReadWriteStatus) == 0 && has_probe_failed()) {
+      strcmp(body, kReadWriteStatus) == 0 && needs_probe() &&
+      (!settings.confirm_reads || has_probe_failed())) {
     is_reported_read_only = true;
+    is_probe_deferred = !settings.confirm_reads;
     // A pooler would repeat a false status to all later clients. Without any status, a client runs
     // SHOW transaction_read_only, which passes no hook on a replication connection.
     if (!am_walsender) return 0;
     return next_methods->putmessage('S', kReadOnlyStatus, sizeof(kReadOnlyStatus));
   }
-  if (type == 'Z' && is_reported_read_only && !is_still_unconfirmed()) {
+  const bool is_statement_end = type == 'Z' && std::exchange(has_started_session, true);
+  if (type == 'Z' && is_reported_read_only &&
+      (is_probe_deferred ? is_statement_end : !is_still_unconfirmed())) {
     is_reported_read_only = false;
     if (!DefaultXactReadOnly) {
       next_methods->putmessage('S', kReadWriteStatus, sizeof(kReadWriteStatus));
@@ -60,10 +71,12 @@ void install_routing_hooks() {
 }
 
 bool must_show_read_only(const Node* statement) {
-  return is_reported_read_only && IsA(statement, VariableShowStmt) &&
-         strcmp(reinterpret_cast<const VariableShowStmt*>(statement)->name,
-                "transaction_read_only") == 0 &&
-         is_still_unconfirmed();
+  if (!is_reported_read_only || !IsA(statement, VariableShowStmt) ||
+      strcmp(reinterpret_cast<const VariableShowStmt*>(statement)->name, "transaction_read_only") !=
+          0) {
+    return false;
+  }
+  return std::exchange(is_probe_deferred, false) ? has_probe_failed() : is_still_unconfirmed();
 }
 
 }  // namespace walwitness::postgres_module

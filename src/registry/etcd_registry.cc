@@ -45,7 +45,8 @@ class EtcdRegistry final : public Registry {
 
   void share_with_controllers(const std::string& key, bool is_writable,
                               const Callback<void>& on_done) override {
-    grant_to_controllers(client_, {{key}, is_writable}, on_done);
+    const Match match = key.ends_with('/') ? Match::kPrefix : Match::kKey;
+    grant_to_controllers(client_, {make_key_range(key, match), is_writable}, on_done);
   }
 
   /// Lease requests bypass the queue, so that a burst of writes cannot make a lease expire.

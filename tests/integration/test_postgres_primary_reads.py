@@ -76,14 +76,20 @@ def test_clients_skip_a_primary_until_it_confirms_its_term(stream):
         for user in ("application", "postgres"):
             with pytest.raises(errors.OperationalError, match="session is read-only"):
                 primary.connect(user, target_session_attrs="read-write")
-        for options in ("-c walwitness.administrative=on", "-c walwitness.confirm_reads=off"):
-            primary.connect(target_session_attrs="read-write", options=options)
+        options = "-c walwitness.administrative=on"
+        primary.connect(target_session_attrs="read-write", options=options)
+        options = "-c walwitness.confirm_reads=off"
+        with pytest.raises(errors.OperationalError, match="session is read-only"):
+            primary.connect("application", target_session_attrs="read-write", options=options)
+        assert query_value(primary.connect("application", options=options), COUNT) == 0
         reader, writer = primary.connect(), primary.connect("application")
         assert query_value(reader, "SELECT pg_is_in_recovery()") is False
         assert get_reported_state(reader) == ("on", None)
     writer.execute(INSERT)
     assert get_reported_state(writer) == get_reported_state(reader) == ("off", "off")
     primary.connect("application", target_session_attrs="read-write").execute(INSERT)
+    client = primary.connect("application", target_session_attrs="read-write", options=options)
+    assert get_reported_state(client) == ("off", "off")
 
 
 def test_deposed_primary_gives_no_stale_error_or_row_count(stream):
