@@ -124,14 +124,19 @@ def test_commit_in_removed_wal_waits_for_a_resync(start_lab, is_witness_lost):
     )
 
 
+def run_base_backup(lab, name, *flags):
+    directory = lab.get_data_directory(name)
+    flags += (f"--dbname={lab.get_conninfo(HOME_NODE)}", "--checkpoint=fast", "--no-sync")
+    subprocess.run([POSTGRES_DIRECTORY / "pg_basebackup", *flags, "-D", directory], check=True)
+    directory.chmod(0o700)
+
+
 def copy_primary(lab, name):
     """Replaces the standby's data with a base backup that streams from the witness."""
     directory = lab.get_data_directory(name)
     settings = (directory / "postgresql.auto.conf").read_text()
     lab.kill_nodes(name, wipe=True)
-    flags = (f"--dbname={lab.get_conninfo(HOME_NODE)}", "--checkpoint=fast", "--no-sync")
-    subprocess.run([POSTGRES_DIRECTORY / "pg_basebackup", *flags, "-D", directory], check=True)
-    directory.chmod(0o700)
+    run_base_backup(lab, name)
     (directory / "postgresql.auto.conf").write_text(settings)
     (directory / "standby.signal").touch()
     lab.start_nodes(name)
@@ -174,3 +179,18 @@ def test_base_backup_at_the_cap_hides_a_waiting_commit_and_then_releases_it(star
         wait_until(lambda: is_acknowledged(connection), "the commit is acknowledged")
     assert retry_sql(lambda: lab.query(EAST_NODE, "TABLE payment", options=""), "a read") == [1, 2]
     assert get_replica_states(lab.get_stream()) == {EAST_NODE: "active"}
+
+
+def test_standby_is_added_while_the_primary_withholds_its_newest_wal(start_lab):
+    lab = start_cluster(start_lab, "--replicas=1")
+    lab.kill_nodes(EAST_NODE, wipe=True)
+    lab.run_walwitness("replica", "remove", STREAM, EAST_NODE, "--force")
+    lab.wait_for_stream("commits wait", lambda entry: entry["throttle_reason"])
+    with start_waiting_commit(lab) as connection:
+        run_base_backup(lab, EAST_NODE, "--write-recovery-conf")
+        lab.start_nodes(EAST_NODE)
+        lab.query(HOME_NODE, LOCAL_COMMIT + "INSERT INTO payment VALUES (2)")
+        retry_sql(lambda: lab.query(EAST_NODE, "SELECT 1"), "the copy opens")
+        node = f"{EAST_NODE}={lab.nodes[EAST_NODE]['address']}@east"
+        lab.run_walwitness("postgres", "add-standby", STREAM, node)
+        wait_until(lambda: is_acknowledged(connection), "the commit is acknowledged")
