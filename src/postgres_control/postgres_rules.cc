@@ -2,6 +2,7 @@
 
 #include "controller/database_driver.h"
 #include "controller/handover.h"
+#include "postgres_control/demotion_plans.h"
 #include "postgres_control/timeline_reservation.h"
 #include "protocol/asynchronous_primary.h"
 
@@ -11,6 +12,7 @@ void PostgresRules::amend_configuration(Configuration& next, const SealedLog& lo
   if (!log.outcome.data_loss.empty()) {
     next.settings[kDataLossSetting] = std::to_string(log.outcome.end_lsn.value);
   }
+  choose_demotion(next, log);
   reserve_timeline(next, log.base, log.responses, log.snapshot);
   if (next.primary.name != log.base.primary.name) {
     next.settings.erase(kAsynchronousSetting);
