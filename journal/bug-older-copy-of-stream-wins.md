@@ -11,6 +11,9 @@ restart with both devices and the loss of the primary, the host used the old cop
 The offline commands use the same order. Ranking by revision would be wrong: while the device with the log is absent, a
 partial copy on another device adopts newer revisions.
 
-**Test.** `SecondCopyTest` in `src/witness/data_directory_test.cc`.
+That restart also needed `--trust-disk`, because the watermarks of a clean shutdown were matched to directories by
+position. The `shutdown` record now has an optional list of `data_directories`.
+
+**Tests.** `SecondCopyTest` and `ResumesAfterACleanShutdownWithOtherDirectoriesInFront` in `src/witness/data_directory_test.cc`.
 
 **Cost.** None. The ignored copy keeps its space until a start finds no better copy and retires it.
