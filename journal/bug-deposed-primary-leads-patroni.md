@@ -16,12 +16,13 @@ module's read-only report failed Patroni's check before a rewind, and `confirm_r
   first, and asks the witness only if the client then runs `SHOW transaction_read_only`. A probe at each connection was
   rejected, because it would delay monitoring sessions by 1 s while the witness is down.
 - The configuration stops a deposed primary under Patroni too. Patroni restarts it as a standby, which the hook refuses.
+  The hook gives up on an unusable node after 3 s, since it used to hold the leader key for its whole `--retry-timeout`.
 - The leading controller reads Patroni's keys twice a second. If a primary other than the stream's holds the leader key,
   it sends that node the configuration, and writes Patroni's failover key, which needs no connection to the node.
 
 Deleting the leader key was rejected, because a running primary wins every election.
 
-**Tests.** The two tests of a deposed primary in `test_postgres_patroni_faults.py`, and
+**Tests.** The three tests of a deposed primary in `test_postgres_patroni_faults.py`, and
 `test_clients_skip_a_primary_until_it_confirms_its_term`, which expected the exemption.
 
 **Cost.** Nothing can prevent Patroni 3.0.2's write, so the real primary still restarts. Controllers need more etcd

@@ -30,6 +30,12 @@ class ReconfigureCommand : public Command {
   /// Returns true if the command lasts until the primary of `active` accepts writes.
   virtual bool awaits_primary(const Configuration& /*active*/) const { return false; }
 
+  /// Decides whether to retry after an attempt that changed nothing.
+  virtual void review_refusal(const Configuration& /*active*/, const Error& error) {
+    retry_or_fail(error, on_done_);
+  }
+  void finish(Result<Configuration> result) { std::exchange(on_done_, {})(std::move(result)); }
+
   ClusterState cluster_;
 
  private:
@@ -72,10 +78,12 @@ class ReconfigureCommand : public Command {
     reconfiguration_ = std::make_unique<Reconfiguration>(
         context_, cluster_, stream, std::move(*request),
         [this](const std::string& message) { report_progress(message); },
-        [this](ReconfigurationResult result) { handle_result(std::move(result)); });
+        [this, active = stream.record.active](ReconfigurationResult result) {
+          handle_result(active, std::move(result));
+        });
   }
 
-  void handle_result(ReconfigurationResult result) {
+  void handle_result(const Configuration& active, ReconfigurationResult result) {
     if (result.configuration) {
       report_progress(result.summary);
       // Another witness than the assigned one can have become the owner.
@@ -89,7 +97,7 @@ class ReconfigureCommand : public Command {
     was_superseded_ = error.code == ErrorCode::kConflict;
     // Each further try would pause commits again.
     if (!was_superseded_ && result.attempt_id != 0) return finish(make_error(error));
-    retry_or_fail(error, on_done_);
+    review_refusal(active, error);
   }
 
   /// An activation ends even if the primary has failed to apply it, or is slow to.
@@ -122,8 +130,6 @@ class ReconfigureCommand : public Command {
                                        lifetime_.guard(on_status));
   }
 
-  void finish(Result<Configuration> result) { std::exchange(on_done_, {})(std::move(result)); }
-
   std::string name_;
   Callback<Configuration> on_done_;
   std::optional<Configuration> first_configuration_;
@@ -155,6 +161,28 @@ class PromoteCommand final : public ReconfigureCommand {
     return !has_external_leader(active);
   }
 
+  /// While this command runs as a hook, the cluster manager neither rewinds the node nor elects
+  /// another one.
+  void review_refusal(const Configuration& active, const Error& error) override {
+    const Member* node = find_member(active.replicas, request_.primary);
+    if (!node || !has_external_leader(active)) {
+      return ReconfigureCommand::review_refusal(active, error);
+    }
+    auto on_status = [=, this](const Result<DatabaseStatus>& status) {
+      const TimePoint now = context_.loop.get_time();
+      if (!status || status->unusable_reason.empty()) {
+        unusable_time_.reset();
+      } else if (!unusable_time_) {
+        unusable_time_ = now;
+      } else if (now - *unusable_time_ >= kUnusableTimeout) {
+        return finish(make_error(error));
+      }
+      ReconfigureCommand::review_refusal(active, error);
+    };
+    context_.nodes.get_database_status(active, *node, context_.options.probe_timeout,
+                                       lifetime_.guard(on_status));
+  }
+
   Result<ReconfigurationRequest> make_request(const StreamRecord& record) const override {
     const Configuration& active = record.active;
     ReconfigurationRequest request{.cause = Cause::kPromote,
@@ -170,7 +198,11 @@ class PromoteCommand final : public ReconfigureCommand {
     return request;
   }
 
+  /// A former primary that needs no rewind becomes usable once it replays its successor's log.
+  static constexpr Duration kUnusableTimeout = std::chrono::seconds(3);
+
   PromoteRequest request_;
+  std::optional<TimePoint> unusable_time_;
 };
 
 class MoveCommand final : public ReconfigureCommand {

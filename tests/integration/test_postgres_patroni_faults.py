@@ -85,6 +85,27 @@ def test_deposed_primary_without_its_patroni_is_stopped(start_patroni):
     workload.verify_nodes()
 
 
+def test_deposed_primary_that_wins_an_election_releases_the_leader_key(start_patroni):
+    cluster, workload = start_patroni()
+    cluster.wait_for_standbys()
+    member = cluster.members["db1"]
+    cluster.members["db3"].crash_machine()
+    member.crash_machine()
+    cluster.wait_for_primary("db2")
+    workload.wait_for_commits()
+    cluster.members["db2"].process.terminate()
+    cluster.members["db2"].process.wait()
+    text = member.configuration_path.read_text()
+    member.configuration_path.write_text(text.replace("--retry-timeout 30s", "--retry-timeout 1h"))
+
+    member.start_patroni()
+    wait_until(lambda: "pre-promote script failed" in cluster.read_log("db1"), "the hook gives up")
+    cluster.members["db2"].start_patroni()
+
+    assert cluster.wait_for_term_above(2)["primary"] == "db2"
+    workload.verify_nodes(absent_nodes={"db3"})
+
+
 def test_standby_takes_over_if_the_hook_fails_on_the_longest_log(start_patroni):
     cluster, workload = start_patroni("--tls")
     cluster.wait_for_standbys()
