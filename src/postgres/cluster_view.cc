@@ -102,4 +102,10 @@ Feedback ClusterView::collect_replica_feedback() {
   return merged;
 }
 
+bool ClusterView::has_complete_feedback() const {
+  return !is_mirror() && std::ranges::all_of(stream_.get_durable_slots(), [&](const Slot& slot) {
+    return slot.state != SlotState::kActive || replica_feedback_.contains(slot.replica);
+  });
+}
+
 }  // namespace walwitness::postgres

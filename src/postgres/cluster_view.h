@@ -81,6 +81,8 @@ class ClusterView {
   void set_replica_feedback(const std::string& replica, Feedback feedback);
   /// Returns the merged feedback of the replicas whose slots are active, and forgets the others.
   Feedback collect_replica_feedback();
+  /// Returns true if this is the owner, and each replica with an active slot has sent it feedback.
+  bool has_complete_feedback() const;
 
   /// As of the last check. No copy of the primary has more log.
   Lsn get_primary_flush_lsn() const { return primary_flush_lsn_; }

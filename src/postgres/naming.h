@@ -14,6 +14,8 @@ inline constexpr std::string_view kRetentionSlotName = "walwitness_retention";
 /// The slot on the primary that follows the confirmed position, while synchronized_standby_slots
 /// lists it. Unlike the slot of a term, it keeps its name.
 inline constexpr std::string_view kConfirmedSlotName = "walwitness_confirmed";
+/// The slot on the primary that keeps the standbys' catalog_xmin across changes of the witness.
+inline constexpr std::string_view kFeedbackSlotName = "walwitness_feedback";
 /// The application_name of a witness's connections that acknowledge nothing.
 inline constexpr std::string_view kAuxiliaryApplicationName = "walwitness_auxiliary";
 

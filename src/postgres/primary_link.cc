@@ -64,6 +64,7 @@ void PrimaryLink::handle_receiver_end(const Error& error) {
   }
   probe_.reset();
   monitor_.reset();
+  feedback_slot_.reset();
   receiver_.reset();
   retry_timer_->start(get_retry_delay(error, now - outage_time_));
   if (std::exchange(last_failure_, error.message) == error.message) return;
@@ -91,6 +92,11 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
       if (receiver_->is_throttled()) receiver_->record_liveness();
     });
   }
+  if (!feedback_slot_) {
+    feedback_slot_.emplace(cluster_, monitor_options_, make_options(ConnectionPurpose::kReadLog));
+  }
+  feedback_slot_->handle_tick(now, feedback);
+  monitor_->set_feedback_slot_unused(feedback_slot_->is_unused());
   // A throttled receiver reads no keepalives, so the monitor's answers stand in for them.
   monitor_->handle_tick(now, /*is_urgent=*/receiver_->is_throttled(),
                         receiver_->is_throttled() || receiver_->is_withholding());
@@ -102,7 +108,9 @@ std::string PrimaryLink::get_unprotected_reason() const {
   }
   if (monitor_) {
     const std::string disk_problem = monitor_->get_disk_problem();
-    return disk_problem.empty() ? monitor_->get_problems() : disk_problem;
+    if (!disk_problem.empty()) return disk_problem;
+    const std::string& problems = monitor_->get_problems();
+    return problems.empty() ? feedback_slot_->get_problem() : problems;
   }
   if (receiver_ && receiver_->is_acknowledging()) return std::string(PrimaryMonitor::kNotChecked);
   return fmt::format("the witness does not acknowledge primary {}: {}",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "postgres/admission_probe.h"
+#include "postgres/feedback_slot.h"
 #include "postgres/primary_monitor.h"
 #include "postgres/wal_receiver.h"
 
@@ -28,9 +29,10 @@ class PrimaryLink {
   const PqOptions receiver_options_;
   const PqOptions monitor_options_;
   std::unique_ptr<WalReceiver> receiver_;
-  /// Both exist only while receiver_ acknowledges.
+  /// These exist only while receiver_ acknowledges.
   std::optional<AdmissionProbe> probe_;
   std::unique_ptr<PrimaryMonitor> monitor_;
+  std::optional<FeedbackSlot> feedback_slot_;
   std::unique_ptr<Timer> retry_timer_;
   /// When the link was created, or last stopped acknowledging.
   TimePoint outage_time_;

@@ -101,9 +101,13 @@ std::string PrimaryMonitor::build_retention_commands() const {
            CASE WHEN checkpoint_lsn < {} THEN redo_lsn ELSE '0/0' END))
          FROM pg_control_checkpoint())",
       format_lsn(limit_lsn), format_lsn(cluster_.get_standby_floor_lsn()), commit_lsn);
+  const std::string drop_command =
+      fmt::format(R"(SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots AS slot
+                       WHERE slot_name = '{}' AND NOT active;)",
+                  kFeedbackSlotName);
   return build_slot_commands(kRetentionSlotName, "true", witness_name_, retained_lsn) +
          build_slot_commands(kConfirmedSlotName, is_listed, witness_name_, commit_lsn) +
-         build_limit_command(limit_lsn);
+         build_limit_command(limit_lsn) + (is_feedback_slot_unused_ ? drop_command : "");
 }
 
 void PrimaryMonitor::finish_check(const Result<PqResult>& result) {

@@ -23,6 +23,7 @@ class PrimaryMonitor {
   /// If `is_urgent`, a check starts without waiting for the interval. `do_commits_wait` means
   /// that the witness holds them back.
   void handle_tick(TimePoint now, bool is_urgent, bool do_commits_wait);
+  void set_feedback_slot_unused(bool is_unused) { is_feedback_slot_unused_ = is_unused; }
   std::string get_disk_problem() const {
     return disk_probe_.get_problem(cluster_.get_stream().get_loop().get_time());
   }
@@ -44,6 +45,7 @@ class PrimaryMonitor {
   Task on_answered_;
   DiskProbe disk_probe_;
   bool do_commits_wait_ = true;
+  bool is_feedback_slot_unused_ = false;
   std::unique_ptr<PqConnection> connection_;
   /// Exists while the primary has the module.
   std::unique_ptr<TermExchange> term_exchange_;

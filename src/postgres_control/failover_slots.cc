@@ -148,6 +148,12 @@ std::string make_lost_slot_query(const std::vector<std::string>& names) {
   return fmt::format(kLostSlotFormat, fmt::join(literals, ", "), kUsableSlotQuery);
 }
 
+Statements plan_slot_worker_restart(const NodeState& state) {
+  if (!state.is_in_recovery || state.metadata.server_version < "17") return {};
+  return {R"(SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+      WHERE backend_type = 'slotsync worker' AND wait_event ILIKE 'libpqwalreceiver%')"};
+}
+
 Status copy_failover_slots(ClusterClient& client, const Configuration& active,
                            const ClusterMetadata& metadata, const DataDirectory& directory) {
   ASSIGN_OR_RETURN(const PqResult slots,

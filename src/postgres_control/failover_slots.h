@@ -13,6 +13,10 @@ std::string_view get_usable_slot_query();
 /// Returns a query for a standby, with a row for each of `names` that its promotion would lose.
 std::string make_lost_slot_query(const std::vector<std::string>& names);
 
+/// Ends a standby's slot synchronization worker if it is waiting for its source. It has no timeout,
+/// and meanwhile notices neither a new primary_conninfo nor, in PostgreSQL 18.1, a promotion.
+Statements plan_slot_worker_restart(const NodeState& state);
+
 /// pg_rewind and a base backup leave a node without slots, and PostgreSQL discards a new copy at a
 /// promotion until the slot's consumer has advanced. So this gives the stopped node a usable copy
 /// of each slot, if its configuration synchronizes them. The node's data must be older than the

@@ -6,6 +6,7 @@
 #include "postgres/naming.h"
 #include "postgres_control/demotion_operations.h"
 #include "postgres_control/demotion_plans.h"
+#include "postgres_control/failover_slots.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/segment_fill.h"
@@ -460,7 +461,10 @@ class ConfigurationChange final : public Operation<Configuration, void> {
   void start_term() {
     Statements statements = plan_primary_slots(make_witness_list(request_), state_);
     // Patroni promotes the node once its pre_promote hook has returned.
-    if (has_external_leader(request_)) return run_statements(statements, [this] { finish({}); });
+    if (has_external_leader(request_)) {
+      std::ranges::copy(plan_slot_worker_restart(state_), std::back_inserter(statements));
+      return run_statements(statements, [this] { finish({}); });
+    }
     if (state_.is_in_recovery) {
       statements.resize(1);
       statements.front() += "; SELECT pg_promote(wait => false) WHERE pg_is_in_recovery()";
@@ -470,7 +474,8 @@ class ConfigurationChange final : public Operation<Configuration, void> {
 
   void wait_for_promotion() {
     if (!state_.is_in_recovery) return clear_log_marker();
-    advance_replay(kPollInterval, [this] { wait_for_promotion(); });
+    run_statements(plan_slot_worker_restart(state_),
+                   [this] { advance_replay(kPollInterval, [this] { wait_for_promotion(); }); });
   }
 
   void clear_log_marker() {
@@ -533,6 +538,7 @@ class ConfigurationChange final : public Operation<Configuration, void> {
   void accept_standby() {
     Statements statements = plan_client_slot_removal(state_);
     std::ranges::copy(plan_slot_removal(state_), std::back_inserter(statements));
+    std::ranges::copy(plan_slot_worker_restart(state_), std::back_inserter(statements));
     promise_term([=, this] { run_statements(statements, [this] { verify_handover_log(); }); });
   }
 

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 
 import psycopg
 import pytest
@@ -109,6 +110,23 @@ def test_standby_that_would_lose_a_slot_is_reported_and_not_promoted(start_postg
         lab.run_walwitness("promote", STREAM, "--to", WEST_NODE)
     lab.run_walwitness("replica", "set", STREAM, WEST_NODE, "--priority=9")
     lab.run_lab("pause", HOME_NODE)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    assert "consumer" in lab.list_slots(EAST_NODE)
+
+
+@needs_slot_synchronization
+@pytest.mark.xfail(
+    reason="a failover promotes a standby without the slot if no other answers", strict=False
+)
+def test_failover_waits_for_a_standby_that_has_the_slot(start_postgres):
+    lab = start_slot_lab(start_postgres)
+    lab.expected_dead_nodes.add(HOME_NODE)
+    with lab.pause_nodes(EAST_NODE):
+        lab.run_lab("pause", HOME_NODE)
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            assert lab.get_stream()["primary"] != WEST_NODE
+            time.sleep(0.5)
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     assert "consumer" in lab.list_slots(EAST_NODE)
 

@@ -60,6 +60,14 @@ def wait_for_other_witness(lab):
     )
 
 
+def copy_slot_to_standby(lab):
+    lab.stop_nodes(EAST_NODE)
+    for path in ("pg_replslot/consumer", "pg_logical/snapshots"):
+        source, target = (lab.get_data_directory(name) / path for name in (HOME_NODE, EAST_NODE))
+        subprocess.run(["cp", "-a", source, target.parent], check=True)
+    lab.start_nodes(EAST_NODE)
+
+
 def has_copy_advanced(lab):
     """Returns whether EAST_NODE's copy passes the current position of the primary's slot."""
     position = lab.query(HOME_NODE, POSITION_QUERY)
@@ -77,9 +85,6 @@ def replace_paused_witness(lab):
 
 
 @needs_slot_synchronization
-@pytest.mark.xfail(
-    reason="the slot synchronization worker keeps waiting for the former witness", strict=False
-)
 def test_slot_is_synchronized_after_a_silent_witness_is_replaced(start_postgres):
     lab = start_slot_lab(start_postgres)
     with replace_paused_witness(lab):
@@ -87,10 +92,6 @@ def test_slot_is_synchronized_after_a_silent_witness_is_replaced(start_postgres)
 
 
 @needs_slot_synchronization
-@pytest.mark.xfail(
-    reason="on PostgreSQL 18.1, the promotion waits for the blocked slot synchronization worker",
-    strict=False,
-)
 def test_switchover_ends_after_a_silent_witness_is_replaced(start_postgres):
     lab = start_slot_lab(start_postgres)
     lab.expected_dead_nodes.update(lab.list_database_nodes())
@@ -101,20 +102,13 @@ def test_switchover_ends_after_a_silent_witness_is_replaced(start_postgres):
     assert lab.get_stream()["primary"] == EAST_NODE
 
 
-@pytest.mark.xfail(
-    reason="a new witness's slot starts without the standbys' catalog_xmin", strict=False
-)
 @pytest.mark.parametrize("change", ["move", "crash"])
 def test_copied_slot_follows_a_switchover_after_a_witness_change(start_postgres, change):
     lab, workload = start_postgres("--database-flags=--wal_level=logical --hot_standby_feedback=on")
     workload.stop_threads()
     lab.commit_on_primary("CREATE TABLE payment (id int)")
     lab.query(HOME_NODE, CREATE_SLOT.format(""))
-    lab.stop_nodes(EAST_NODE)
-    for path in ("pg_replslot/consumer", "pg_logical/snapshots"):
-        source, target = (lab.get_data_directory(name) / path for name in (HOME_NODE, EAST_NODE))
-        subprocess.run(["cp", "-a", source, target.parent], check=True)
-    lab.start_nodes(EAST_NODE)
+    copy_slot_to_standby(lab)
     horizon_query = SLOT_QUERY.format("catalog_xmin::text::bigint", "{}")
     wait_until(
         lambda: lab.query(HOME_NODE, horizon_query.format("walwitness_1"))[0], "feedback arrives"
@@ -143,3 +137,22 @@ def test_copied_slot_follows_a_switchover_after_a_witness_change(start_postgres,
     retry_sql(lambda: lab.query(EAST_NODE, "SELECT NOT pg_is_in_recovery()")[0], "it is promoted")
     lab.commit_on_primary("INSERT INTO payment VALUES (2)")
     assert lab.query(EAST_NODE, COUNT_INSERTS + " AND data ~ 'payment.*:2$'") == [1]
+
+
+def test_feedback_slot_follows_the_standbys_slots(start_postgres):
+    lab, _ = start_postgres("--database-flags=--wal_level=logical --hot_standby_feedback=on")
+    lab.query(HOME_NODE, CREATE_SLOT.format(""))
+    copy_slot_to_standby(lab)
+    horizon_query = SLOT_QUERY.format("catalog_xmin::text::bigint", "walwitness_feedback")
+    first_horizon = wait_until(
+        lambda: max(filter(None, lab.query(HOME_NODE, horizon_query)), default=0), "it is stored"
+    )
+
+    def has_horizon_advanced():
+        lab.query(HOME_NODE, "CHECKPOINT")
+        lab.query(EAST_NODE, "SELECT pg_replication_slot_advance('consumer', 'FF/0')")
+        return (lab.query(HOME_NODE, horizon_query)[0] or 0) > first_horizon
+
+    wait_until(has_horizon_advanced, "the slot follows the standby's")
+    lab.query(EAST_NODE, "SELECT pg_drop_replication_slot('consumer')")
+    wait_until(lambda: not lab.query(HOME_NODE, horizon_query), "the unused slot is dropped")
