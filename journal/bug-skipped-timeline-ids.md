@@ -41,8 +41,8 @@ Rejected by reading:
 
 ## Tests
 
-`test_pg_receivewal_resumes_on_the_new_primary`, `test_witness_fetches_wal_across_an_empty_ancestor_timeline` and
-`test_standby_that_follows_the_archive_passes_a_switchover` in `test_postgres_archive.py`.
+`test_pg_receivewal_resumes_on_the_new_primary`, `test_witness_passes_a_fork_with_an_empty_ancestor_timeline` and
+`test_standby_that_follows_the_archive_passes_a_switchover`.
 `test_history_files_reach_a_slow_archive_before_the_new_timeline` and `SkippedTimelinesAndSegmentsDoNotStarveEachOther` asserted
 the ascending order, which is the fault. They now assert the new order.
 

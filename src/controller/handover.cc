@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/archive_handover.h"
+
 namespace walwitness {
 namespace {
 
@@ -166,13 +168,7 @@ Synchronize plan_synchronization(const SealedLog& log, const std::string& primar
         {replica, SlotState::kResyncing, has_answered ? request.start_lsn : retained_lsn});
   }
   request.adapter_metadata = choose_adapter_metadata(log);
-  for (const Member& witness : list_witnesses(log.base)) {
-    const auto response = log.responses.find(witness.name);
-    if (response == log.responses.end()) continue;
-    request.archive = response->second.archive;
-    request.archive.truncate(log.outcome.end_lsn);
-    if (response->second.is_log_intact) break;
-  }
+  request.archive = choose_archive_state(log);
   return request;
 }
 

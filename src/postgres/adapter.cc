@@ -40,6 +40,8 @@ class PostgresStreamAdapter final : public StreamAdapter {
         stream_.get_loop(), node.name,
         make_node_options(stream_.get_configuration(), node, options_.password_file,
                           ConnectionPurpose::kReadLog),
+        make_node_options(stream_.get_configuration(), node, options_.password_file,
+                          ConnectionPurpose::kMonitor),
         adapter_metadata);
   }
 

@@ -87,4 +87,8 @@ inline constexpr char kCopyExchangeComment[] = "/* COPY BOTH */";
 /// Either form of the statement returns after at most this long.
 inline constexpr int kMaxTermExchangeMs = 1000;
 
+/// After `SET <this> = '<WAL file> <end offset> <size>'`, SHOW returns those bytes in hexadecimal.
+inline constexpr char kWalRangeSetting[] = "walwitness.wal_range";
+inline constexpr int kMaxWalRangeBytes = 1 << 20;
+
 }  // namespace walwitness::postgres

@@ -4,8 +4,6 @@
 
 #include <regex>
 
-#include "postgres_control/server_program.h"
-
 namespace walwitness::postgres {
 
 std::string get_archive_barrier_name(TimelineId timeline) {
@@ -25,7 +23,8 @@ std::string make_create_barrier_statement(TimelineId timeline) {
 }
 
 std::string make_remove_barriers_statement() {
-  return make_program_statement("sh -e", {"rm -df pg_wal/archive_status/????????00000000.ready"});
+  return "COPY (SELECT pid FROM pg_stat_activity WHERE backend_type = 'archiver') TO PROGRAM "
+         "'rm -df pg_wal/archive_status/????????00000000.ready && xargs -r kill -USR1'";
 }
 
 }  // namespace walwitness::postgres

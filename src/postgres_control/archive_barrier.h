@@ -13,7 +13,7 @@ bool is_archive_barrier_name(const std::string& name);
 
 /// Has no effect unless archive_mode is on: with `always`, the barrier would stop a standby too.
 std::string make_create_barrier_statement(TimelineId timeline);
-/// Removes the barriers of all timelines.
+/// Removes the barriers of all timelines, and wakes the archiver.
 std::string make_remove_barriers_statement();
 
 }  // namespace walwitness::postgres

@@ -1,10 +1,10 @@
 #include "postgres_control/archive_keeper.h"
 
-#include <sstream>
-
 #include "base/check.h"
 #include "base/logging.h"
+#include "controller/archive_handover.h"
 #include "io/base64.h"
+#include "postgres_control/archive_barrier.h"
 #include "postgres_control/server_program.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_plan.h"
@@ -21,6 +21,8 @@ constexpr Duration kReadInterval = std::chrono::seconds(10);
 constexpr Duration kRequestTimeout = std::chrono::seconds(10);
 /// Allows for the copy of one segment of the largest size.
 constexpr Duration kRoundTimeout = std::chrono::minutes(3);
+/// A witness can wait for an hour for a failed host. Later files wait only this long for it.
+constexpr Duration kMissingSegmentTimeout = std::chrono::seconds(30);
 constexpr uint64_t kMaxRoundCopyBytes = 128 * kMiB;
 /// Copies stop at this backlog, because the same one may have filled the old primary's disk.
 constexpr uint64_t kMaxQueuedBytes = 8 * kGiB;
@@ -31,32 +33,15 @@ constexpr std::string_view kSessionOptions =
     "-c log_transaction_sample_rate=0 -c log_min_error_statement=panic "
     "-c pg_stat_statements.track=none";
 
-// Files are listed after their status, so one that a checkpoint removes never seems unarchived.
-constexpr std::string_view kListingQuery = R"(
-SELECT last_archived_time > coalesce(last_failed_time, '-infinity'),
-  last_failed_wal,
-  (SELECT min(pid) FROM pg_stat_activity WHERE backend_type = 'archiver'),
-  (SELECT string_agg(name, '/') FROM pg_ls_dir('pg_wal/archive_status') AS name),
-  (SELECT string_agg(name, '/') FROM pg_ls_dir('pg_wal') AS name),
-  coalesce(nullif(current_setting('walwitness.restore_command', true), ''),
-    current_setting('restore_command'))
-FROM pg_stat_archiver)";
-
 /// PostgreSQL removes files with this prefix after a crash.
 constexpr std::string_view kTemporaryPrefix = "xlogtemp.walwitness.";
-
-std::set<std::string> split_names(const std::string& text) {
-  std::set<std::string> names;
-  std::istringstream input(text);
-  for (std::string name; std::getline(input, name, '/');) names.insert(name);
-  return names;
-}
 
 /// The session's callbacks own the round.
 class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
  public:
   ArchiveRound(NodeSession& session, NodeClient& witnesses, uint64_t round_id,
                Configuration configuration, const StreamStatus& witness, bool may_read_archive,
+               TimePoint start_time, AwaitedSegment& awaited_segment,
                Callback<std::optional<Duration>> on_done)
       : session_(session),
         witnesses_(witnesses),
@@ -65,6 +50,8 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
         archive_(witness.archive),
         commit_lsn_(witness.commit_lsn),
         may_read_archive_(may_read_archive),
+        start_time_(start_time),
+        awaited_segment_(awaited_segment),
         on_done_(std::move(on_done)) {}
 
   /// A round is the first request that follows every promotion, also one by a cluster manager.
@@ -105,7 +92,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
       return session_.fail({ErrorCode::kUnavailable, "the node is not the term's primary"});
     }
     if (is_archiving_) {
-      return session_.run_query(std::string(kListingQuery),
+      return session_.run_query(std::string(get_archive_listing_query()),
                                 keep_alive([this](const PqResult& rows) { handle_listing(rows); }));
     }
     // archive_mode changes only with a restart, which starts a new term.
@@ -118,17 +105,14 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
   }
 
   void handle_listing(const PqResult& rows) {
-    const ArchiveListing listing{.wal_files = split_names(rows.get_text(0, 4)),
-                                 .status_files = split_names(rows.get_text(0, 3)),
-                                 .failed_file = rows.get_text(0, 1),
-                                 .has_succeeded = rows.get_text(0, 0) == "t"};
-    restore_command_ = rows.get_text(0, 5);
+    const ArchiveListing listing = parse_archive_listing(rows);
+    restore_command_ = listing.restore_command;
     plan_ = plan_archiving(state_, listing, archive_, kMaxQueuedBytes);
     // The primary can archive log that it has not sent, and that a promotion then drops.
     plan_.report.truncate(get_segment_start(commit_lsn_, state_.metadata.segment_bytes));
-    const Result<uint64_t> archiver_pid = parse_unsigned("pid", rows.get_text(0, 2));
-    if (archiver_pid && plan_.should_wake_archiver) {
-      plan_.commands.push_back(fmt::format("kill -USR1 {}", *archiver_pid));
+    review_missing_segment(listing);
+    if (listing.archiver_pid && plan_.should_wake_archiver) {
+      plan_.commands.push_back(fmt::format("kill -USR1 {}", *listing.archiver_pid));
     }
     Statements statements;
     if (!plan_.commands.empty()) {
@@ -139,6 +123,17 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
                               log_findings();
                               send_report([this] { read_archive(); });
                             }));
+  }
+
+  void review_missing_segment(const ArchiveListing& listing) {
+    const std::string name = plan_.copies.empty() ? "" : plan_.copies.front().name;
+    if (awaited_segment_.name != name) awaited_segment_ = {name, start_time_};
+    if (name.empty() || start_time_ - awaited_segment_.first_time < kMissingSegmentTimeout) return;
+    plan_.report.missing_file = name;
+    const std::string barrier = get_archive_barrier_name(state_.metadata.timeline);
+    if (!listing.status_files.contains(barrier)) return;
+    plan_.commands.push_back("rm -df " + barrier);
+    plan_.should_wake_archiver = true;
   }
 
   void read_archive() {
@@ -165,6 +160,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
         report.archived_ranges == archive_.archived_ranges &&
         report.archived_timelines == archive_.archived_timelines &&
         report.refused_file == archive_.refused_file &&
+        report.missing_file == archive_.missing_file &&
         report.superseding_timeline == archive_.superseding_timeline &&
         report.is_disabled == archive_.is_disabled) {
       return on_done();
@@ -230,6 +226,8 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
   const ArchiveState archive_;
   const Lsn commit_lsn_;
   const bool may_read_archive_;
+  const TimePoint start_time_;
+  AwaitedSegment& awaited_segment_;
   const Callback<std::optional<Duration>> on_done_;
   bool is_archiving_ = false;
   std::string restore_command_;
@@ -251,8 +249,53 @@ void ArchiveKeeper::start_round(const Configuration& configuration, const Stream
                 [&](const auto& entry) { return entry.second + kReadInterval <= now; });
   const bool may_read_archive = read_times_.try_emplace(configuration.stream, now).second;
   std::make_shared<ArchiveRound>(session, witnesses_, loop_.generate_random(), configuration,
-                                 witness, may_read_archive, std::move(on_done))
+                                 witness, may_read_archive, now,
+                                 awaited_segments_[configuration.stream], std::move(on_done))
       ->start();
+}
+
+Callback<SealResponse> ArchiveKeeper::add_state_to_seal(const Configuration& base,
+                                                        const Member& node, Duration timeout,
+                                                        Callback<SealResponse> on_done) {
+  if (node.name != base.primary.name || !archiving_streams_.contains(base.stream)) return on_done;
+  struct Results {
+    std::optional<SealResponse> response;
+    std::optional<ArchiveState> archive;
+  };
+  const auto results = std::make_shared<Results>();
+  const Task finish_if_complete = [results, on_done] {
+    if (!results->response || !results->archive) return;
+    results->response->archive = *results->archive;
+    on_done(*results->response);
+  };
+  read_state(base, timeout / 2, [=](const Result<ArchiveState>& state) {
+    results->archive = state.value_or(ArchiveState{});
+    finish_if_complete();
+  });
+  return [=](const Result<SealResponse>& response) {
+    if (!response) return on_done(response);
+    results->response = *response;
+    finish_if_complete();
+  };
+}
+
+void ArchiveKeeper::read_state(const Configuration& configuration, Duration timeout,
+                               const Callback<ArchiveState>& on_done) {
+  NodeSession& session = sessions_.open_session(
+      make_admin_options(configuration, configuration.primary.address), timeout,
+      [on_done](Error error) { on_done(make_error(std::move(error))); });
+  const ArchiveState recorded{.archived_lsn = get_recorded_archived_lsn(configuration)};
+  auto on_state = [=, &session](const NodeState& state) {
+    if (state.is_in_recovery) return session.finish(on_done, ArchiveState{});
+    session.run_query(std::string(get_archive_listing_query()), [=, &session](const auto& rows) {
+      session.finish(on_done,
+                     plan_archiving(state, parse_archive_listing(rows), recorded, 0).report);
+    });
+  };
+  session.run_query("SHOW archive_mode", [=, &session](const PqResult& result) {
+    if (result.get_text(0, 0) == "off") return session.finish(on_done, ArchiveState{});
+    session.read_state(on_state);
+  });
 }
 
 }  // namespace walwitness::postgres

@@ -27,6 +27,7 @@ constexpr size_t kMaxReadCount = 8;
 /// Followed by the name of a history file that the archive holds.
 constexpr std::string_view kSupersedingPrefix = "walwitness_superseding_";
 constexpr std::string_view kPositionPrefix = "walwitness_position_";
+constexpr std::string_view kGapPrefix = "walwitness_gap_";
 constexpr std::string_view kQueued = "queued";
 constexpr std::string_view kDeferred = "deferred";
 constexpr std::string_view kArchived = "archived";
@@ -67,6 +68,7 @@ class ArchivePlanner {
     plan_.should_wake_archiver =
         !plan_.commands.empty() || (is_failing(failed_file) && markers_.contains(failed_file) &&
                                     !ready_files_.contains(failed_file));
+    record_gap();
     record_position();
     return std::move(plan_);
   }
@@ -115,6 +117,28 @@ class ArchivePlanner {
     if (recorded_lsn_) {
       plan_.commands.push_back(
           fmt::format("rm -f {}{}_{}", kPositionPrefix, own_prefix_, *recorded_lsn_));
+    }
+  }
+
+  /// Keeps the gap on the primary too, and reports it to a witness that lacks it.
+  void record_gap() {
+    static const std::regex kPattern(std::string(kGapPrefix) + R"((\d{1,19})_(\d{1,19}))");
+    ArchiveState recorded;
+    for (const std::string& name : listing_.status_files) {
+      std::smatch match;
+      if (!name.starts_with(kGapPrefix) || !std::regex_match(name, match, kPattern)) continue;
+      const Lsn end_lsn{std::stoull(match[2])};
+      if (end_lsn <= archive_.reset_lsn) {
+        plan_.commands.push_back("rm -f " + name);
+      } else {
+        recorded.add_gap(Lsn{std::stoull(match[1])}, end_lsn);
+      }
+    }
+    if (!archive_.has_gap()) {
+      plan_.report.add_gap(recorded.gap_begin_lsn, recorded.gap_end_lsn);
+    } else if (recorded.gap_end_lsn < archive_.gap_end_lsn) {
+      plan_.commands.push_back(
+          fmt::format(": > {}{}_{}", kGapPrefix, archive_.gap_begin_lsn, archive_.gap_end_lsn));
     }
   }
 
@@ -224,8 +248,7 @@ class ArchivePlanner {
         }
         queued_count += is_skipped && !is_refused(name);
         has_pending_successor |= is_pending(name);
-        has_pending_file_ |= is_pending(name);
-        unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
+        add_unarchived_file(name, lsn);
         // A base backup copies only the newest history file.
         if (!listing_.wal_files.contains(name)) {
           plan_.commands.push_back(make_history_file_command(id, get_history_file(metadata_, id)));
@@ -233,6 +256,12 @@ class ArchivePlanner {
       }
     }
     std::ranges::reverse(plan_.report.archived_timelines);
+  }
+
+  void add_unarchived_file(const std::string& file, Lsn segment_lsn) {
+    if (plan_.unarchived_file.empty()) plan_.unarchived_file = file;
+    has_pending_file_ |= is_pending(file);
+    unarchived_lsn_ = std::min(unarchived_lsn_, segment_lsn);
   }
 
   /// A barrier of another timeline is left from an abandoned promotion, or copied by pg_rewind.
@@ -279,8 +308,7 @@ class ArchivePlanner {
       }
       queued_bytes += segment_bytes;
       if (!is_refused(name)) waiting_segments_.push_back(lsn);
-      has_pending_file_ |= is_pending(name);
-      unarchived_lsn_ = std::min(unarchived_lsn_, lsn);
+      add_unarchived_file(name, lsn);
     }
   }
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <set>
-
+#include "postgres_control/archive_listing.h"
 #include "postgres_control/node_state.h"
 #include "protocol/archive_state.h"
 
@@ -16,15 +15,6 @@
 /// so any controller can continue after any interruption.
 namespace walwitness::postgres {
 
-struct ArchiveListing {
-  std::set<std::string> wal_files;
-  /// The entries of pg_wal/archive_status.
-  std::set<std::string> status_files;
-  /// The last file on which the archiver failed, and whether it has succeeded since.
-  std::string failed_file;
-  bool has_succeeded = false;
-};
-
 struct SegmentCopy {
   std::string name;
   Lsn begin_lsn;
@@ -38,6 +28,8 @@ struct ArchivePlan {
   /// Files on which the archiver fails. The archive may hold them, which only a read can show.
   std::vector<std::string> refused_files;
   bool has_inherited_files = false;
+  /// An inherited file that a recovery needs and the archive may lack, or an empty string.
+  std::string unarchived_file;
   /// The archiver sleeps for up to a minute after a failure, and does not notice new status files.
   bool should_wake_archiver = false;
   /// The position, and the log that this plan found to be lost.

@@ -197,6 +197,20 @@ TEST_F(ArchivePlanTest, RepeatsNothingAfterTheLossOfTheWitness) {
   EXPECT_FALSE(is_ready(get_name(1, 3)));
 }
 
+TEST_F(ArchivePlanTest, ReportsAGapToANewWitnessUntilAReset) {
+  archive_.archived_lsn = get_lsn(6);
+  archive_.add_gap(get_lsn(1), get_lsn(3));
+  run_round();
+  archive_ = {.archived_lsn = get_lsn(1), .retained_lsn = get_lsn(1)};
+  const ArchiveState report = run_round().report;
+  EXPECT_EQ(report.gap_begin_lsn, get_lsn(1));
+  EXPECT_EQ(report.gap_end_lsn, get_lsn(3));
+  archive_.reset_lsn = get_lsn(6);
+  EXPECT_FALSE(run_round().report.has_gap());
+  archive_.reset_lsn = {};
+  EXPECT_FALSE(run_round().report.has_gap());
+}
+
 TEST_F(ArchivePlanTest, NextPrimaryRepeatsOnlyTheFileThatLagged) {
   listing_.wal_files.insert("00000003.history");
   listing_.status_files.insert("00000003.history.done");

@@ -5,6 +5,8 @@
 #include "base/check.h"
 #include "io/socket_address.h"
 #include "postgres/naming.h"
+#include "postgres_control/archive_barrier.h"
+#include "postgres_control/archive_check.h"
 #include "postgres_control/attachment.h"
 #include "postgres_control/commands.h"
 #include "postgres_control/patroni.h"
@@ -114,6 +116,9 @@ Status detach_nodes(ClusterClient& client, const ClusterState& cluster,
   }
   for (const Member& node : list_database_nodes(configuration)) {
     record_failure(replace_synchronized_slot(client, configuration, node, kConfirmedSlotName, ""));
+    record_failure(client.change_node(configuration, node, [](const NodeState& state) {
+      return state.has_archive ? Statements{make_remove_barriers_statement()} : Statements{};
+    }));
   }
   // Last, because the slots keep the WAL that the standbys have not received.
   if (released && !failures.empty() && !force) {
@@ -198,6 +203,7 @@ Status delete_stream(ClusterClient& client, const std::string& stream, bool forc
   }
   if (is_postgres && !record.is_deleted && !force) {
     RETURN_IF_ERROR(check_primary(client, record));
+    RETURN_IF_ERROR(wait_for_inherited_files(client, record.active));
     RETURN_IF_ERROR(mark_detaching(client, record.active));
     // The module would close the connections of the commits that wait when the witness leaves.
     RETURN_IF_ERROR(disable_module(client, record.active, record.active.primary));

@@ -14,6 +14,19 @@
 namespace walwitness::postgres {
 namespace {
 
+/// An immediate shutdown kills a running archive_command, which can leave a truncated file in the
+/// archive. After SIGTERM, the archiver finishes that command and starts no other.
+constexpr std::string_view kStopArchiverStatement = R"(DO $$ BEGIN
+  COPY (SELECT pid FROM pg_stat_activity WHERE backend_type = 'archiver')
+    TO PROGRAM 'xargs -r kill; :';
+  FOR attempt IN 1..100 LOOP
+    PERFORM pg_stat_clear_snapshot();
+    EXIT WHEN NOT EXISTS (SELECT FROM pg_stat_activity
+      WHERE backend_type = 'archiver' AND wait_event IS DISTINCT FROM 'ArchiverMain');
+    PERFORM pg_sleep(0.01);
+  END LOOP;
+END $$)";
+
 /// Joins statements into one query, to save round trips.
 Statements join_statements(const Statements& statements) {
   if (statements.empty()) return {};
@@ -216,8 +229,11 @@ Statements plan_shutdown(const Configuration& configuration, const NodeState& st
       state.is_in_recovery ? "INT" : "QUIT");
   // Patroni starts it only as a standby, and need not rewind it, which would remove the settings.
   if (has_external_leader(configuration)) return {signal_statement};
-  return {make_set_statement("default_transaction_read_only", "on"),
-          make_set_statement("primary_slot_name", kDivergedSlotName), signal_statement};
+  Statements statements{make_set_statement("default_transaction_read_only", "on"),
+                        make_set_statement("primary_slot_name", kDivergedSlotName)};
+  if (state.has_archive && !state.is_in_recovery) statements.emplace_back(kStopArchiverStatement);
+  statements.push_back(signal_statement);
+  return statements;
 }
 
 Result<bool> has_complete_log(const Synchronize& request, const NodeState& state) {

@@ -48,6 +48,7 @@ class PostgresDriver final : public DatabaseDriver {
       DatabaseStatus status = make_database_status(configuration, node.name, state);
       status.newest_timeline = state.newest_metadata.timeline;
       status.has_archive = state.has_archive;
+      if (state.has_archive) archive_keeper_.add_archiving_stream(configuration.stream);
       if (!status.is_serving_primary) return session.finish(on_done, std::move(status));
       status.witness_silence = measure_silence(configuration.stream, state.witness_reply_time);
       session.run_query(
@@ -64,6 +65,7 @@ class PostgresDriver final : public DatabaseDriver {
 
   void seal(const Member& node, const Seal& request, Duration timeout,
             Callback<SealResponse> on_done) override {
+    on_done = archive_keeper_.add_state_to_seal(request.base, node, timeout, std::move(on_done));
     run_seal(open_session(request.base, node, timeout, on_done), request, on_done);
   }
 

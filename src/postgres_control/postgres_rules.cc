@@ -1,5 +1,6 @@
 #include "postgres_control/postgres_rules.h"
 
+#include "controller/archive_handover.h"
 #include "controller/database_driver.h"
 #include "controller/handover.h"
 #include "postgres_control/demotion_plans.h"
@@ -14,6 +15,7 @@ void PostgresRules::amend_configuration(Configuration& next, const SealedLog& lo
   }
   choose_demotion(next, log);
   reserve_timeline(next, log.base, log.responses, log.snapshot);
+  record_archived_lsn(next, log);
   if (next.primary.name != log.base.primary.name) {
     next.settings.erase(kAsynchronousSetting);
   } else if (is_primary_asynchronous(log.base, log.responses, log.snapshot)) {

@@ -28,6 +28,10 @@ void reserve_timeline(Configuration& next, const Configuration& base,
     used_timeline = std::max(used_timeline, response.archive.foreign_timeline);
     has_archive |= response.archive.archived_lsn.has_value();
   }
+  for (const auto& [name, status] : snapshot.witnesses) {
+    if (!status || !*status) continue;
+    used_timeline = std::max(used_timeline, (*status)->archive.foreign_timeline);
+  }
   next.settings[kTimelineSetting] =
       std::to_string(used_timeline + 1 + (has_archive ? kSkippedTimelineCount : 0));
 }

@@ -5,6 +5,7 @@
 #include "postgres/module_protocol.h"
 #include "postgres_module/coverage.h"
 #include "postgres_module/server_headers.h"
+#include "postgres_module/wal_range.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -132,6 +133,7 @@ void define_settings() {
                              "It has the syntax of restore_command, but no recovery uses it.",
                              &restore_command, "", PGC_SIGHUP, GUC_SUPERUSER_ONLY, nullptr, nullptr,
                              nullptr);
+  define_wal_range_setting();
   MarkGUCPrefixReserved("walwitness");
 }
 

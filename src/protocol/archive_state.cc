@@ -51,6 +51,12 @@ std::string ArchiveState::describe_problem() const {
         "stop that server's archiver, then remove its files or promote another node",
         superseding_timeline);
   }
+  if (!missing_file.empty()) {
+    return fmt::format(
+        "the archive may lack {}, which neither the primary nor the witness has; start the "
+        "previous log hosts and the database nodes that are down",
+        missing_file);
+  }
   if (!refused_file.empty()) {
     return fmt::format(
         "the archive refuses {}, and may lack it or hold another server's; repair the archiver, "

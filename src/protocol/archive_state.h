@@ -38,14 +38,16 @@ struct ArchiveState {
   std::string refused_file;
   /// A timeline above the primary's that the archive holds, or 0.
   uint32_t superseding_timeline = 0;
-  /// The end of the log when an operator last declared the refused files unnecessary.
+  /// The end of the log when an operator last declared the gap and the refused files unnecessary.
   Lsn reset_lsn;
+  /// An inherited segment that the primary lacks, and that the witness has failed to supply so far.
+  std::string missing_file;
   static constexpr size_t kMaxRangeCount = 32;
   static constexpr size_t kMaxTimelineCount = 128;
   static constexpr size_t kMaxFileNameBytes = 64;
   WALWITNESS_FIELDS(archived_lsn, retained_lsn, gap_begin_lsn, gap_end_lsn, is_disabled,
                     foreign_timeline, archived_ranges, archived_timelines, refused_file,
-                    superseding_timeline, reset_lsn)
+                    superseding_timeline, reset_lsn, missing_file)
   bool operator==(const ArchiveState&) const = default;
 
   bool has_gap() const { return gap_begin_lsn < gap_end_lsn; }

@@ -3,15 +3,22 @@
 #include "base/logging.h"
 
 namespace walwitness {
+namespace {
+
+/// PostgreSQL's default segment size.
+constexpr uint64_t kSkipBytes = 16 * kMiB;
+
+}  // namespace
 
 void ArchiveRetention::apply_update(const UpdateArchive& request, Callback<EmptyResponse> on_done) {
   const ArchiveState& report = request.state;
   if (report.archived_ranges.size() > ArchiveState::kMaxRangeCount ||
       report.archived_timelines.size() > ArchiveState::kMaxTimelineCount ||
-      report.refused_file.size() > ArchiveState::kMaxFileNameBytes) {
+      std::max(report.refused_file.size(), report.missing_file.size()) >
+          ArchiveState::kMaxFileNameBytes) {
     return on_done(
         make_error(ErrorCode::kLimitExceeded,
-                   "UpdateArchive exceeds {} ranges, {} timelines or {} bytes of refused_file",
+                   "UpdateArchive exceeds {} ranges, {} timelines or {} bytes of a file name",
                    ArchiveState::kMaxRangeCount, ArchiveState::kMaxTimelineCount,
                    ArchiveState::kMaxFileNameBytes));
   }
@@ -23,8 +30,10 @@ void ArchiveRetention::apply_update(const UpdateArchive& request, Callback<Empty
       state_.foreign_timeline = std::max(state_.foreign_timeline, request.state.foreign_timeline);
       break;
     case UpdateArchive::Action::kReset:
+      if (state_.has_gap() || !state_.refused_file.empty()) {
+        state_.reset_lsn = context_.log.get_end_lsn();
+      }
       state_.gap_begin_lsn = state_.gap_end_lsn = {};
-      if (!state_.refused_file.empty()) state_.reset_lsn = context_.log.get_end_lsn();
       if (std::exchange(state_.is_disabled, false)) state_.archived_lsn.reset();
       break;
     default:
@@ -48,6 +57,7 @@ void ArchiveRetention::apply_progress(const ArchiveState& report) {
   state_.archived_ranges = report.archived_ranges;
   state_.archived_timelines = report.archived_timelines;
   state_.refused_file = report.refused_file;
+  state_.missing_file = report.missing_file;
   state_.superseding_timeline = report.superseding_timeline;
   state_.foreign_timeline = std::max(state_.foreign_timeline, report.superseding_timeline);
   if (!report.archived_lsn) return state_.archived_lsn.reset();
@@ -66,10 +76,12 @@ void ArchiveRetention::enforce_cap(Lsn commit_lsn, uint64_t cap_bytes) {
   state_.retained_lsn = std::max(state_.retained_lsn, limit_lsn);
 }
 
-void ArchiveRetention::skip_missing_log(Lsn lsn) {
+void ArchiveRetention::skip_missing_log(Lsn lsn, const Error& error) {
   if (lsn < get_needed_lsn()) return;
   if (const auto gap = context_.log.find_gap({lsn, context_.log.get_end_lsn()})) {
-    state_.retained_lsn = gap->end_lsn;
+    const Lsn step_end_lsn{(lsn.value / kSkipBytes + 1) * kSkipBytes};
+    const bool is_timeout = error.code != ErrorCode::kLogNotRetained;
+    state_.retained_lsn = is_timeout ? gap->end_lsn : std::min(gap->end_lsn, step_end_lsn);
   }
 }
 

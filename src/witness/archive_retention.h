@@ -16,8 +16,9 @@ class ArchiveRetention {
   Lsn get_needed_lsn() const { return state_.archived_lsn ? state_.retained_lsn : kMaxLsn; }
   void apply_update(const UpdateArchive& request, Callback<EmptyResponse> on_done);
   void enforce_cap(Lsn commit_lsn, uint64_t cap_bytes);
-  /// Stops needing the missing range that contains `lsn`, which no source can supply.
-  void skip_missing_log(Lsn lsn);
+  /// Stops needing the log at `lsn`, which no source can supply. A source can have the rest of the
+  /// missing range, so that is skipped too only if `error` has lasted for the backfill's timeout.
+  void skip_missing_log(Lsn lsn, const Error& error);
 
  private:
   void apply_progress(const ArchiveState& report);

@@ -21,7 +21,7 @@ StreamRetention::StreamRetention(StreamContext context, SlotTracker& slots)
                           .on_unavailable =
                               [this](Lsn lsn, const Error& error) {
                                 slots_.break_slots_below(lsn, error);
-                                archive_.skip_missing_log(lsn);
+                                archive_.skip_missing_log(lsn, error);
                               },
                           .is_awaited =
                               [this](const std::string& replica) {

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, WEST_NODE, wait_until
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
 from postgres_lab import PostgresLab, retry_sql
 from postgres_stream import format_lsn
 from standalone_postgres import StandalonePostgres, query_value
@@ -29,10 +29,12 @@ class Archive:
         command = {
             "overwrite": copy,
             "refuse": f"test ! -e {target} && {copy}",
+            "manual": f"test ! -f {target} && cp %p {target}",
             "compare": f"cmp -s %p {target} || {{ test ! -e {target} && {copy}; }}",
         }[on_duplicate]
         faults = f"test ! -e {self.outage_path} && test ! -e {self.outage_path}.%f"
-        self.alter_nodes("archive_command", f"{faults} && {{ {command}; }}")
+        body = command if on_duplicate == "manual" else f"{{ {command}; }}"
+        self.alter_nodes("archive_command", f"{faults} && {body}")
         lab.commit_on_primary("CREATE TABLE payment (id int PRIMARY KEY)")
         source = f"--dbname={lab.get_conninfo(HOME_NODE)}"
         server.run_program(
@@ -71,6 +73,15 @@ class Archive:
             return not (self.lab.get_data_directory(standby) / "pg_wal" / segment).exists()
 
         retry_sql(is_removed, f"{standby} removes {segment}")
+
+    def create_backlog(self, segment_count):
+        """Starts an outage, and returns the last of some segments that the standbys then remove."""
+        self.wait_until_complete()
+        self.outage_path.touch()
+        segment = self.write_segments(segment_count)
+        for standby in (EAST_NODE, WEST_NODE):
+            self.remove_from_standby(standby, segment)
+        return segment
 
     def wait_until_complete(self):
         segment = self.write_segments(1)
@@ -157,6 +168,12 @@ def fail_primary(lab):
     return lab.wait_for_new_primary(primary)
 
 
+def wait_for_single_witness(lab):
+    return lab.wait_for_stream(
+        "the previous log hosts are released", lambda entry: not entry["previous_log_hosts"]
+    )
+
+
 def test_switchover_archives_the_backlog(start_archive):
     lab, archive = start_archive()
     archive.outage_path.touch()
@@ -194,6 +211,115 @@ def test_new_owner_supplies_segments_that_no_database_node_has(start_archive):
     archive.write_segments(1)
     fail_primary(lab)
     archive.verify_recovery()
+
+
+def test_switchover_without_the_witness_archives_the_backlog(start_archive):
+    lab, archive = start_archive("--no-auto-failover")
+    archive.create_backlog(2)
+    log_host = lab.get_stream()["log_host"]
+    lab.kill_nodes(log_host)
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    lab.start_nodes(log_host)
+    archive.verify_recovery()
+
+
+def test_crash_of_the_new_witness_keeps_the_inherited_backlog(start_archive):
+    lab, archive = start_archive()
+    archive.create_backlog(2)
+    # No controller copies a segment to the new primary, or records a position there.
+    lab.run_lab("pause", *CONTROLLERS)
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    entry = lab.get_stream()
+    lab.kill_nodes(entry["log_host"], wipe=True)
+    lab.run_lab("resume", *CONTROLLERS)
+    lab.wait_for_term_above(entry["term"])
+    archive.verify_recovery()
+
+
+def test_new_witness_fetches_the_inherited_backlog_from_the_primary(start_archive):
+    lab, archive = start_archive()
+    segment = archive.create_backlog(2)
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    wait_until((lab.get_data_directory(EAST_NODE) / "pg_wal" / segment).exists, "the copy ends")
+    entry = wait_for_single_witness(lab)
+    lab.kill_nodes(entry["log_host"], wipe=True)
+    lab.wait_for_term_above(entry["term"])
+    wait_for_single_witness(lab)
+    archive.write_segments(1)
+    fail_primary(lab)
+    archive.verify_recovery()
+
+
+def test_segment_that_no_host_supplies_is_reported_and_blocks_no_later_one(start_archive):
+    lab, archive = start_archive("--no-auto-failover")
+    archive.create_backlog(1)
+    log_host = lab.get_stream()["log_host"]
+    lab.kill_nodes(log_host)
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    archive.outage_path.unlink()
+    segment = archive.write_segments(1)
+    archive.wait_for_problem("neither the primary nor the witness has")
+    wait_until((archive.directory / segment).exists, f"{segment} is archived")
+    lab.start_nodes(log_host)
+    archive.verify_recovery()
+
+
+def test_delete_is_refused_until_the_inherited_files_are_archived(start_archive):
+    lab, archive = start_archive()
+    archive.create_backlog(2)
+    fail_primary(lab)
+    lab.retry_walwitness("replica", "remove", STREAM, HOME_NODE)
+    with pytest.raises(CommandError, match="WAL that the archive lacks"):
+        lab.run_walwitness("stream", "delete", STREAM)
+    segment = archive.write_segments(1)
+    archive.outage_path.unlink()
+    lab.retry_walwitness("stream", "delete", STREAM)
+    wait_until((archive.directory / segment).exists, f"{segment} is archived")
+    assert archive.recover_row_count() == archive.row_count
+
+
+def test_forced_delete_lets_the_primary_archive_its_own_segments(start_archive):
+    lab, archive = start_archive()
+    archive.wait_until_complete()
+    lab.run_lab("pause", *CONTROLLERS)
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    segment = archive.write_segments(1)
+    lab.run_walwitness("replica", "remove", STREAM, HOME_NODE)
+    lab.run_walwitness("stream", "delete", STREAM, "--force")
+    wait_until((archive.directory / segment).exists, f"{segment} is archived")
+
+
+def test_duplicate_that_the_manual_command_refuses_needs_no_restore_command(start_archive):
+    lab, archive = start_archive(on_duplicate="manual")
+    archive.wait_until_complete()
+    lab.run_lab("pause", *CONTROLLERS)
+    duplicate = archive.write_segments(1)
+    status_path = lab.get_data_directory(HOME_NODE) / f"pg_wal/archive_status/{duplicate}.done"
+    wait_until(status_path.exists, f"{duplicate} is archived")
+    lab.kill_nodes(HOME_NODE, wipe=True)
+    lab.run_lab("resume", *CONTROLLERS)
+    lab.wait_for_new_primary(HOME_NODE)
+    archive.verify_recovery()
+
+
+def test_switchover_lets_the_running_archive_command_finish(start_archive):
+    lab, archive = start_archive()
+    archive.wait_until_complete()
+    started_path, finished_path = (archive.server.directory / name for name in ("started", "ended"))
+    auto_conf = "postgresql.auto.conf"
+    # The command outlasts the last change of the settings before the shutdown by 0.1 s.
+    wait = f"until grep -q walwitness_diverged {auto_conf}; do sleep 0.02; done; sleep 0.1"
+    command = f"touch {started_path}; {wait}; touch {finished_path}; false"
+    lab.alter_system(HOME_NODE, "archive_command", command)
+    wait_until(lambda: archive.write_segments(1) and started_path.exists(), "the command runs")
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    assert finished_path.exists()
 
 
 def test_refused_duplicate_is_reported_until_a_read_finds_it(start_archive):
@@ -280,12 +406,8 @@ def test_history_files_reach_a_slow_archive_before_the_new_timeline(start_archiv
 
 def test_inherited_segments_reach_the_archive_before_the_new_timeline(start_archive):
     lab, archive = start_archive()
-    archive.wait_until_complete()
     order_path = archive.record_order(0)
-    archive.outage_path.touch()
-    segment = archive.write_segments(6)
-    for standby in (EAST_NODE, WEST_NODE):
-        archive.remove_from_standby(standby, segment)
+    segment = archive.create_backlog(6)
     lab.kill_nodes(HOME_NODE, wipe=True)
     archive.outage_path.unlink()
     lab.wait_for_new_primary(HOME_NODE)

@@ -72,6 +72,33 @@ def test_pg_receivewal_gets_identical_files_across_a_failover(postgres_stream):
     assert "END_OF_RECOVERY" in run_waldump(archive.directory, 2, switch_lsn, end_lsn)
 
 
+def test_witness_passes_a_fork_with_an_empty_ancestor_timeline(postgres_stream):
+    stream = postgres_stream.start_default(["standby"])
+    old_primary, standby = stream.primary, stream.add_standby()
+    stream.commit_rows(2000)
+    stream.wait_until_current()
+    sealed = stream.seal()
+    # The candidate gets log in a later segment than the witness's end, as in a handover.
+    standby.alter_system("primary_slot_name", "")
+    standby.alter_system("primary_conninfo", old_primary.conninfo)
+    old_primary.query("SELECT pg_logical_emit_message(true, 'test', repeat('x', 2500000))")
+    end_lsn = old_primary.get_flush_lsn()
+    wait_until(lambda: standby.get_replay_lsn() >= end_lsn, "the candidate replays")
+    old_primary.crash_server()
+    stream.prepare_primary(standby, stream.configuration.term + 1)
+    # Promotions of release 0.2.0 listed a skipped ID as an ancestor.
+    standby.alter_system("primary_conninfo", "")
+    history_path = standby.data_directory / "pg_wal/00000002.history"
+    history_path.write_text(f"1\t{format_lsn(standby.get_replay_lsn())}\tskipped\n")
+    standby.query("SELECT pg_reload_conf()")
+    standby.wait_for_log("new target timeline is 2")
+    standby.promote()
+    stream.start_term(standby, stream.witness, sealed)
+    fork_lsn = standby.get_flush_lsn()
+    wait_until(lambda: stream.get_status().flush_lsn >= fork_lsn, "the witness passes the fork")
+    stream.commit_rows(1)
+
+
 def test_standbys_follow_failovers_whether_connected_or_stopped(postgres_stream):
     names = ["first", "second", "third", "connected", "stopped"]
     stream = postgres_stream.start_default(names)
