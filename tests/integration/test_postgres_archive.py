@@ -322,6 +322,29 @@ def test_switchover_lets_the_running_archive_command_finish(start_archive):
     assert finished_path.exists()
 
 
+@pytest.mark.xfail(
+    reason="a file that the old primary archives after its seal is repeated, and then refused",
+    strict=False,
+)
+def test_switchover_repeats_no_file_of_an_unreadable_archive(start_archive):
+    lab, archive = start_archive(on_duplicate="refuse")
+    archive.wait_until_complete()
+    (command,) = lab.query(HOME_NODE, "SHOW archive_command")
+    wait = "until grep -q walwitness_diverged postgresql.auto.conf; do sleep 0.02; done"
+    lab.alter_system(HOME_NODE, "archive_command", f"{wait}; {command}")
+    archive.write_segments(2)
+    seal_lsn = lab.commit_marker(HOME_NODE)
+    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    segment = archive.write_segments(1)
+    wait_until((archive.directory / segment).exists, f"{segment} is archived")
+    entry = lab.wait_for_stream(
+        "the inherited files are archived or refused",
+        lambda entry: entry["archive_problem"] or entry["archived_lsn"] > seal_lsn,
+    )
+    assert entry["archive_problem"] == ""
+
+
 def test_refused_duplicate_is_reported_until_a_read_finds_it(start_archive):
     lab, archive = start_archive(on_duplicate="refuse")
     archive.wait_until_complete()
