@@ -41,3 +41,9 @@ primary with its successor's start time waited for the promotion, which waited f
 Such a switchover pauses commits for a shutdown checkpoint, and needs the replication login from one node to the other. A rewind
 of the last other node copies its data locally, and needs the space for that. The record has the new setting `demoted_primary`.
 An agent of release 0.2.0 takes a demotion for an operator's shutdown, and waits.
+
+## Remaining
+
+After a failover, the failed primary can have log past the fork. If its successor is lost before the rewind has ended, its data is
+intact, but no override promotes it; the stream must be deleted and attached again.
+`test_failed_primary_is_promoted_with_an_override_once_its_successor_is_lost` is expected to fail.

@@ -2,8 +2,11 @@
 
 #include <strings.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "io/local_files.h"
+#include "postgres/module_protocol.h"
 #include "postgres/witness_list.h"
 #include "postgres_control/lock_file.h"
 #include "postgres_control/standby_file.h"
@@ -36,6 +39,27 @@ Status check_attached_stream(const DataDirectory& directory, const Configuration
   return make_error(ErrorCode::kInvalidArgument,
                     "{} belongs to stream {}, not to {}, and is left unchanged",
                     directory.get_path().string(), stream, active.stream);
+}
+
+Status check_other_primaries(ClusterClient& client, const Configuration& active,
+                             const DataDirectory& directory) {
+  if (!directory.has_primary_slot() || directory.read_setting(std::string(kStreamSetting))) return {};
+  const Result<ClusterState> cluster = client.read_cluster();
+  if (!cluster) return {};
+  const auto get_term = [](const auto& slot) { return Term{decode_witness_name(slot).term}; };
+  for (const auto& [name, stream] : cluster->get_streams()) {
+    const Configuration& other = stream.record.active;
+    if (name == active.stream || stream.record.is_deleted || other.system_id != active.system_id ||
+        std::ranges::count(directory.list_slots(), other.term, get_term) == 0 ||
+        client.run_query(other, other.primary, "SELECT", kServerQueryTimeout)) {
+      continue;
+    }
+    return make_error(ErrorCode::kDataLoss,
+                      "{} may belong to {}, the primary of stream {}, which does not answer; if it "
+                      "does not, pass --discard-lost-commits",
+                      directory.get_path().string(), other.primary.name, name);
+  }
+  return {};
 }
 
 Status check_running_server(ClusterClient& client, const Configuration& active, const Member& node,

@@ -10,6 +10,11 @@ namespace walwitness::postgres {
 /// Fails if the directory was attached to another stream.
 Status check_attached_stream(const DataDirectory& directory, const Configuration& active);
 
+/// For a directory that names no stream, as after release 0.2.0: fails if it has the slot of
+/// another stream's primary, which does not answer. Passes if the caller may read no other stream.
+Status check_other_primaries(ClusterClient& client, const Configuration& active,
+                             const DataDirectory& directory);
+
 /// Fails if another server than that of `node` runs in the directory, or that server runs
 /// elsewhere.
 Status check_running_server(ClusterClient& client, const Configuration& active, const Member& node,

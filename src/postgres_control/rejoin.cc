@@ -93,7 +93,6 @@ class Rejoin {
       return request_.should_start ? directory_.start_server(request_.timeout) : Status{};
     }
     RETURN_IF_ERROR(wait_for_stream());
-    RETURN_IF_ERROR(check_config_file());
     RETURN_IF_ERROR(check_directory());
     RETURN_IF_ERROR(check_server());
     filesystem::create_directories(work_directory_);
@@ -138,8 +137,7 @@ class Rejoin {
 
   /// Without a valid file crash recovery fails, and a base backup would replace reusable data.
   Status check_config_file() const {
-    // check_directory refuses a directory without a control file.
-    if (!directory_.has_file("global/pg_control") || is_incomplete()) return {};
+    if (is_incomplete()) return {};
     if (!request_.config_file.empty() || directory_.has_file("postgresql.conf")) {
       RETURN_IF_ERROR(directory_.read_setting("primary_conninfo"));
       return {};
@@ -189,10 +187,12 @@ class Rejoin {
                         "{} holds another database than stream {}, and is left unchanged", path,
                         request_.stream);
     }
+    RETURN_IF_ERROR(check_config_file());
     RETURN_IF_ERROR(check_attached_stream(directory_, active_));
     if (request_.may_discard_commits) return {};
     ASSIGN_OR_RETURN(const ControlData data, directory_.read_control_data());
     RETURN_IF_ERROR(check_lost_commits(data));
+    RETURN_IF_ERROR(check_other_primaries(client_, active_, directory_));
     return check_no_override(directory_, data);
   }
 

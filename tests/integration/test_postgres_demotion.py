@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 from concurrent import futures
 
 import pytest
@@ -10,6 +11,9 @@ import pytest
 from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, wait_until
 from postgres_lab import retry_sql
 from postgres_rejoin import run_rejoin
+from standalone_postgres import POSTGRES_DIRECTORY
+from test_postgres_slot_failover import COUNT_INSERTS, needs_slot_synchronization, start_slot_lab
+from walwitness_lab.postgres_programs import give_to_server_user
 
 
 def switch_over(lab, workload):
@@ -81,3 +85,45 @@ def test_node_is_lost_during_the_shutdown_of_the_former_primary(start_postgres, 
             os.kill(checkpointer_pid, signal.SIGCONT)
     lab.wait_for_new_primary(lost_node)
     workload.verify_nodes()
+
+
+def test_logical_consumer_does_not_delay_the_shutdown(start_postgres):
+    lab, workload = start_postgres("--replicas=1", "--database-flags=--wal_level=logical")
+    lab.query(HOME_NODE, "SELECT pg_create_logical_replication_slot('consumer', 'test_decoding')")
+    flags = ("--start", "--slot=consumer", "--file=/dev/null", "-d", lab.get_conninfo(HOME_NODE))
+    with subprocess.Popen([POSTGRES_DIRECTORY / "pg_recvlogical", *flags]) as consumer:
+        try:
+            query = "SELECT 1 FROM pg_replication_slots WHERE slot_name = 'consumer' AND active"
+            wait_until(lambda: lab.query(HOME_NODE, query), "the consumer streams")
+            consumer.send_signal(signal.SIGSTOP)
+            switch_over(lab, workload)
+        finally:
+            consumer.kill()
+    lab.start_nodes(HOME_NODE)
+    workload.verify_nodes()
+
+
+@needs_slot_synchronization
+def test_slot_of_a_stopped_consumer_follows_switchovers_of_two_nodes(start_postgres):
+    lab = start_slot_lab(start_postgres, "--replicas=1")
+    lab.expected_dead_nodes.add(HOME_NODE)
+    for row_id, name in enumerate((EAST_NODE, HOME_NODE, EAST_NODE)):
+        lab.retry_walwitness("promote", STREAM, "--to", name)
+        retry_sql(lambda: not lab.query(name, "SELECT pg_is_in_recovery()")[0], "it is promoted")
+        lab.commit_on_primary(f"INSERT INTO payment VALUES ({row_id})")
+    assert lab.query(EAST_NODE, COUNT_INSERTS + " AND data ~ 'payment'") == [3]
+
+
+@pytest.mark.xfail(reason="no override promotes a former primary before its rewind", strict=True)
+def test_failed_primary_is_promoted_with_an_override_once_its_successor_is_lost(start_postgres):
+    lab, workload = start_postgres("--replicas=1")
+    lab.kill_nodes(HOME_NODE)
+    lab.wait_for_new_primary(HOME_NODE)
+    workload.wait_for_commits()
+    workload.stop_threads()
+    lab.kill_nodes(EAST_NODE, wipe=True)
+    signal_path = lab.get_data_directory(HOME_NODE) / "standby.signal"
+    signal_path.touch()
+    give_to_server_user(signal_path, is_recursive=False)
+    lab.run_lab("start", HOME_NODE)
+    lab.run_walwitness("promote", STREAM, "--to", HOME_NODE, "--allow-data-loss", "--retry-timeout=3s")

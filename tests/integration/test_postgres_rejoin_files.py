@@ -215,6 +215,10 @@ def test_directory_of_a_cloned_cluster_is_refused(start_postgres, server_directo
     expected_hashes = hash_files(directory)
     assert_refused(HOME_NODE, "belongs to stream staging", "--discard-lost-commits")
     assert hash_files(directory) == expected_hashes
+    # Release 0.2.0 did not record the stream.
+    auto_path = directory / "postgresql.auto.conf"
+    auto_path.write_text(auto_path.read_text().replace("walwitness_node.", "#"))
+    assert_refused(HOME_NODE, "may belong to staging-1")
 
 
 def test_marker_of_an_interrupted_rejoin_does_not_cover_other_data(
@@ -234,22 +238,28 @@ def test_marker_of_an_interrupted_rejoin_does_not_cover_other_data(
     assert hash_files(directory) == expected_hashes
 
 
-def test_commits_of_an_overridden_primary_are_not_discarded_unasked(start_postgres):
-    lab, workload = start_postgres("--agents")
+LEAVES_NO_TRACE = pytest.mark.xfail(
+    reason="an override that ends before the primary stops leaves no trace", strict=False
+)
+
+
+@pytest.mark.parametrize("is_reverted", [False, pytest.param(True, marks=LEAVES_NO_TRACE)])
+def test_commits_of_an_overridden_primary_are_not_discarded_unasked(start_postgres, is_reverted):
+    lab, workload = start_postgres()
     workload.stop_threads()
-    with lab.connect(HOME_NODE, "-c walwitness.administrative=on") as connection:
-        lab.run_lab("partition", HOME_NODE)
-        connection.execute("ALTER SYSTEM SET synchronous_standby_names = ''")
-        connection.execute("ALTER SYSTEM SET walwitness.enforce = allow_data_loss")
-        connection.execute("SELECT pg_reload_conf()")
+    lab.run_lab("partition", HOME_NODE)
+    lab.alter_system(HOME_NODE, "synchronous_standby_names", "")
+    lab.alter_system(HOME_NODE, "walwitness.enforce", "allow_data_loss")
     retry_sql(lambda: [lab.query(HOME_NODE, "CREATE TABLE only_copy ()", "")], "it commits alone")
     (table_path,) = lab.query(HOME_NODE, "SELECT pg_relation_filepath('only_copy')")
+    if is_reverted:
+        lab.alter_system(HOME_NODE, "synchronous_standby_names", "walwitness_1")
+        lab.alter_system(HOME_NODE, "walwitness.enforce", "on")
     lab.wait_for_new_primary(HOME_NODE)
     lab.run_lab("heal")
-    lab.wait_for_stream(
-        "the agent refuses the rejoin",
-        lambda entry: "may hold the only copy" in entry["agent_progress"].get(HOME_NODE, ""),
-    )
+    lab.wait_until_stopped(HOME_NODE)
+    with pytest.raises(CommandError, match="may hold the only copy"):
+        run_rejoin(lab, HOME_NODE)
     assert (lab.get_data_directory(HOME_NODE) / table_path).exists()
 
 
