@@ -1,5 +1,6 @@
 #include "client/applied_state.h"
 
+#include "base/arithmetic.h"
 #include "base/check.h"
 #include "base/logging.h"
 
@@ -206,13 +207,25 @@ CheckpointEncoder AppliedState::create_encoder() {
           state_machine_.create_snapshot()};
 }
 
+uint64_t AppliedState::get_checkpoint_interval_bytes() const {
+  return std::min(std::max(options_.checkpoint_interval_bytes, checkpoint_bytes_),
+                  log_.get_usable_bytes() / 4);
+}
+
+uint64_t AppliedState::estimate_checkpoint_space() const {
+  // The state is assumed to grow by at most the size of the log that is applied to it.
+  const uint64_t growth_bytes =
+      std::max(get_checkpoint_interval_bytes(), get_applied_lsn() - checkpoint_lsn_);
+  return subtract_saturating(checkpoint_bytes_ + growth_bytes,
+                             checkpoint_writer_ ? checkpoint_writer_->get_written_bytes() : 0);
+}
+
 void AppliedState::start_checkpoint_if_due() {
   if (!invalid_reason_.empty() || checkpoint_retry_timer_->is_started()) return;
   const Lsn applied_lsn = get_applied_lsn();
   const uint64_t replay_bytes = applied_lsn - checkpoint_lsn_;
   const uint64_t usable_bytes = log_.get_usable_bytes();
-  const uint64_t interval_bytes =
-      std::min(std::max(options_.checkpoint_interval_bytes, checkpoint_bytes_), usable_bytes / 4);
+  const uint64_t interval_bytes = get_checkpoint_interval_bytes();
   const bool is_replay_damaged = std::max(checkpoint_lsn_, damage_begin_lsn_) < damage_end_lsn_ &&
                                  damage_end_lsn_ <= applied_lsn;
   if (!checkpoint_writer_ && (replay_bytes > interval_bytes || is_replay_damaged)) {

@@ -48,6 +48,8 @@ class AppliedState {
   void discard_unreadable_log();
 
   void start_checkpoint_if_due();
+  /// Returns the space that the running or the next checkpoint is expected to need from now on.
+  uint64_t estimate_checkpoint_space() const;
   /// See StallSample.
   std::optional<uint64_t> get_checkpoint_part_count() const {
     return checkpoint_writer_ ? std::optional(checkpoint_writer_->get_part_count()) : std::nullopt;
@@ -69,6 +71,7 @@ class AppliedState {
   Status check_checkpoint(const CheckpointHeader& header) const;
   Status check_log_start(const CheckpointHeader& header) const;
   void resume_from_checkpoint(Lsn checkpoint_lsn, uint64_t checkpoint_bytes);
+  uint64_t get_checkpoint_interval_bytes() const;
   void restart_applier(Lsn applied_lsn);
   void restore_snapshot(Callback<void> on_done);
   void finish_checkpoint(Lsn checkpoint_lsn, const Result<uint64_t>& size);

@@ -16,6 +16,7 @@ class CheckpointWriter {
   void set_idle_factor(int factor) { idle_factor_ = factor; }
   /// Rises while the checkpoint makes progress.
   uint64_t get_part_count() const { return part_count_; }
+  uint64_t get_written_bytes() const { return file_.get_size() - file_.get_buffered_bytes(); }
 
  private:
   void write_part();

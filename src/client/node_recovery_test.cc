@@ -67,6 +67,23 @@ TEST_F(NodeRecoveryTest, PrimaryIsFullUntilItsLastReplicaReturns) {
   wait_for_convergence();
 }
 
+TEST_F(NodeRecoveryTest, LogLeavesSpaceForTheNextCheckpoint) {
+  simulation::Disk& disk = first_.machine.get_disk();
+  disk.options.capacity_bytes = 20 * kMiB;
+  second_.crash();
+  third_.crash();
+  while (!first_.node->is_full()) commit_records(1, 100000);
+  ASSERT_TRUE(second_.start());
+  // Two checkpoints of this size do not fit beside all the segments that the log has used.
+  while (expected_records_.size() < 90) {
+    ASSERT_TRUE(world_.run_until([&] { return !first_.node->is_full(); }));
+    commit_records(1, 100000);
+    world_.run_for(100ms);
+  }
+  world_.run_for(10s);
+  EXPECT_GT(disk.read_file("/data/checkpoint").size(), 8 * kMiB);
+}
+
 TEST_F(NodeRecoveryTest, PrimaryOnAFullFileSystemHoldsWritesUntilSpaceReturns) {
   simulation::Disk& disk = first_.machine.get_disk();
   const uint64_t capacity_bytes = std::exchange(disk.options.capacity_bytes, disk.get_used_bytes());

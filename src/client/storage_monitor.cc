@@ -1,5 +1,6 @@
 #include "client/storage_monitor.h"
 
+#include "base/arithmetic.h"
 #include "base/logging.h"
 #include "base/units.h"
 
@@ -58,6 +59,7 @@ void StorageMonitor::schedule_maintenance() const {
 void StorageMonitor::maintain_log() {
   if (context_.membership.is_stopped() || !context_.state.get_invalid_reason().empty()) return;
   context_.state.start_checkpoint_if_due();
+  reserve_checkpoint_space();
   const uint64_t usable_bytes = context_.log.get_usable_bytes();
   max_log_bytes_ = usable_bytes / 8 * 7;
   if (!context_.membership.configuration) return;
@@ -75,6 +77,15 @@ void StorageMonitor::maintain_log() {
   report_available_space();
   // The journal's usable space can grow without an event.
   if (is_space_awaited_) schedule_maintenance();
+}
+
+/// Only a checkpoint releases log, so the log must not take its space. An incomplete record may,
+/// because nothing is applied before it ends.
+void StorageMonitor::reserve_checkpoint_space() const {
+  const LogPositions& positions = context_.log.get_positions();
+  const uint64_t partial_bytes = positions.flush_lsn - positions.record_end_lsn;
+  context_.log.reserve_file_system_space(
+      subtract_saturating(context_.state.estimate_checkpoint_space(), 2 * partial_bytes));
 }
 
 bool StorageMonitor::is_log_full() const {
@@ -101,6 +112,7 @@ void StorageMonitor::detect_stall() {
   stall_timer_->start(options.stall_timeout / StallDetector::kSampleCount);
   // max_log_bytes_ may date from a full file system, and an idle node has no other event.
   if (is_log_full()) maintain_log();
+  reserve_checkpoint_space();
   const LogPositions& positions = context_.log.get_positions();
   const PrimaryStall previous_stall = stall_detector_.get_stall();
   stall_detector_.record_sample(

@@ -32,6 +32,7 @@ class StorageMonitor {
 
  private:
   void maintain_log();
+  void reserve_checkpoint_space() const;
   bool is_blocked() const;
   bool is_overloaded() const;
   bool is_log_full() const;

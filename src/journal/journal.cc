@@ -85,6 +85,10 @@ class SegmentJournal final : public Journal, private JournalPort {
     applier_.wait_for_batch(sequence, [this, on_done] { write_checkpoint(on_done); });
   }
 
+  void reserve_file_system_space(uint64_t byte_count) override {
+    pool_.set_reserved_bytes(byte_count);
+  }
+
   JournalSpace get_space() const override {
     return {context_.usable_bytes, context_.max_usable_bytes, logs_.get_live_bytes(),
             context_.disk_bytes};

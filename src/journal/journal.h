@@ -150,6 +150,10 @@ class Journal {
   /// Called on the journal's loop. `on_done` is not called if the device fails.
   virtual void write_checkpoint(Task on_done) = 0;
 
+  /// Leaves `byte_count` bytes of the file system to other files, by lowering usable_bytes and
+  /// deleting free segments, down to about an eighth of the capacity. Called on the journal's loop.
+  virtual void reserve_file_system_space(uint64_t byte_count) = 0;
+
   /// These five are thread-safe, and get_space takes no lock.
   virtual JournalSpace get_space() const = 0;
   virtual JournalStatistics get_statistics() const = 0;

@@ -89,14 +89,21 @@ void SegmentPool::publish_supply() {
 void SegmentPool::run_maintenance() {
   if (is_file_operation_running_ || is_eviction_pending_) return;
   if (is_probe_due_) return probe_file_system();
-  if (segment_count_ > context_.limits.get_max_segment_count(manifest_bytes_) &&
-      free_segment_ids_.size() > kAppendThresholdCount) {
+  if (segment_count_ > get_segment_limit() && free_segment_ids_.size() > kAppendThresholdCount) {
     return remove_surplus_segment();
   }
   if (is_preparation_suspended_) return;
   if (const SegmentId segment_id = choose_segment_to_prepare(); segment_id != kNoSegment) {
     prepare_segment(segment_id);
   }
+}
+
+void SegmentPool::set_reserved_bytes(uint64_t byte_count) {
+  const uint64_t count =
+      (byte_count + context_.limits.segment_bytes - 1) / context_.limits.segment_bytes;
+  if (std::exchange(reserved_segment_count_, count) == count) return;
+  request_probe();
+  context_.schedule_maintenance();
 }
 
 void SegmentPool::probe_file_system() {
@@ -107,10 +114,15 @@ void SegmentPool::probe_file_system() {
       [&file_system = context_.loop.get_file_system(), directory = context_.options.directory] {
         return file_system.get_available_bytes(directory);
       },
-      [this](const Result<uint64_t>& available_bytes) {
+      [this, reserved_count = reserved_segment_count_](const Result<uint64_t>& available_bytes) {
         is_file_operation_running_ = is_preparation_suspended_ = false;
         if (available_bytes) {
-          file_system_limit_ = segment_count_ + *available_bytes / context_.limits.segment_bytes;
+          const Limits& limits = context_.limits;
+          const uint64_t count = segment_count_ + *available_bytes / limits.segment_bytes;
+          const uint64_t min_count =
+              kMinSegmentCount + limits.get_max_segment_count(manifest_bytes_) / 8;
+          file_system_limit_ =
+              std::max(subtract_saturating(count, reserved_count), std::min(count, min_count));
         }
         publish_space();
         context_.schedule_maintenance();

@@ -22,6 +22,8 @@ class SegmentPool {
   void run_maintenance();
   /// Measures the free space of the file system again.
   void request_probe() { is_probe_due_ = true; }
+  /// See Journal::reserve_file_system_space. Takes effect with the probe that it requests.
+  void set_reserved_bytes(uint64_t byte_count);
   bool is_limited_by_file_system() const {
     return is_preparation_suspended_ || segment_count_ >= file_system_limit_;
   }
@@ -100,8 +102,9 @@ class SegmentPool {
   IndexCache& index_cache_;
   /// Segment files, including one that is being created.
   uint64_t segment_count_ = 0;
-  /// How many segments the file system had room for at the last probe.
+  /// How many segments the file system had room for at the last probe, beside the reserved space.
   uint64_t file_system_limit_ = UINT64_MAX;
+  uint64_t reserved_segment_count_ = 0;
   uint64_t manifest_bytes_ = 0;
   SegmentId lowest_unused_id_ = 0;
   /// Written segments precede those that are only allocated.
