@@ -83,7 +83,7 @@ class Context {
     const std::lock_guard lock(published_mutex_);
     return function(published_);
   }
-  void add_to_statistic(uint64_t JournalStatistics::*counter, uint64_t amount) const {
+  void add_to_statistic(uint64_t JournalStatistics::* counter, uint64_t amount) const {
     access_published([&](PublishedState& state) { state.statistics.*counter += amount; });
   }
 
