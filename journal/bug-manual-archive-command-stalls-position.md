@@ -13,7 +13,7 @@ without `walwitness.restore_command` nothing could tell that from a failure.
 - If the command tests that a local path does not exist and ends by writing that path, a controller compares the file there. This
   also covers failovers, in which no record of the old primary can decide.
 - A sealed primary reports its position, so a switchover repeats only what was archived after the seal.
-- The controller's immediate shutdown of the old primary could kill `cp` and leave a truncated file, by reading. It now stops the
+- The controller's immediate shutdown of the old primary killed a running command, which can leave a truncated file. It now stops the
   archiver first, and waits up to 1 s for a running command.
 
 Not fixed: a command that refuses duplicates in a script or on another machine still needs `walwitness.restore_command`, and a

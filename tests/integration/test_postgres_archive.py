@@ -11,6 +11,10 @@ from postgres_stream import format_lsn
 from standalone_postgres import StandalonePostgres, query_value
 from walwitness_lab.postgres_programs import give_to_server_user
 
+# Waits for the last setting that a controller writes before it stops a former primary. The brackets
+# keep the pattern from matching archive_command itself.
+WAIT_FOR_SHUTDOWN = "until grep -q walwitness_diverge[d] postgresql.auto.conf; do sleep 0.02; done"
+
 
 class Archive:
     """An archive directory for every node of a lab, and a base backup that precedes all faults."""
@@ -311,10 +315,7 @@ def test_switchover_lets_the_running_archive_command_finish(start_archive):
     lab, archive = start_archive()
     archive.wait_until_complete()
     started_path, finished_path = (archive.server.directory / name for name in ("started", "ended"))
-    auto_conf = "postgresql.auto.conf"
-    # The command outlasts the last change of the settings before the shutdown by 0.1 s.
-    wait = f"until grep -q walwitness_diverged {auto_conf}; do sleep 0.02; done; sleep 0.1"
-    command = f"touch {started_path}; {wait}; touch {finished_path}; false"
+    command = f"touch {started_path}; {WAIT_FOR_SHUTDOWN}; sleep 0.1; touch {finished_path}; false"
     lab.alter_system(HOME_NODE, "archive_command", command)
     wait_until(lambda: archive.write_segments(1) and started_path.exists(), "the command runs")
     lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
@@ -330,12 +331,13 @@ def test_switchover_repeats_no_file_of_an_unreadable_archive(start_archive):
     lab, archive = start_archive(on_duplicate="refuse")
     archive.wait_until_complete()
     (command,) = lab.query(HOME_NODE, "SHOW archive_command")
-    wait = "until grep -q walwitness_diverged postgresql.auto.conf; do sleep 0.02; done"
-    lab.alter_system(HOME_NODE, "archive_command", f"{wait}; {command}")
+    lab.alter_system(HOME_NODE, "archive_command", f"{WAIT_FOR_SHUTDOWN}; {command}")
     archive.write_segments(2)
     seal_lsn = lab.commit_marker(HOME_NODE)
+    lab.run_lab("pause", *CONTROLLERS)
     lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
     lab.wait_until_stopped(HOME_NODE)
+    lab.run_lab("resume", *CONTROLLERS)
     segment = archive.write_segments(1)
     wait_until((archive.directory / segment).exists, f"{segment} is archived")
     entry = lab.wait_for_stream(
