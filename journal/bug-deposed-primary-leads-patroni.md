@@ -22,7 +22,7 @@ module's read-only report failed Patroni's check before a rewind, and `confirm_r
 
 Deleting the leader key was rejected, because a running primary wins every election.
 
-**Tests.** The three tests of a deposed primary in `test_postgres_patroni_faults.py`, and
+**Tests.** The four tests of a deposed primary or leader in `test_postgres_patroni_faults.py`, and
 `test_clients_skip_a_primary_until_it_confirms_its_term`, which expected the exemption.
 
 **Cost.** Nothing can prevent Patroni 3.0.2's write, so the real primary still restarts. Controllers need more etcd

@@ -107,7 +107,7 @@ std::string PrimaryLink::get_unprotected_reason() const {
     return "the primary is shutting down, or its postmaster hangs";
   }
   if (monitor_) {
-    const std::string disk_problem = monitor_->get_disk_problem();
+    std::string disk_problem = monitor_->get_disk_problem();
     if (!disk_problem.empty()) return disk_problem;
     const std::string& problems = monitor_->get_problems();
     return problems.empty() ? feedback_slot_->get_problem() : problems;

@@ -37,7 +37,7 @@ bool is_off(const Json& value) {
 
 /// Patroni takes any value that is true in Python.
 bool is_set(const Json& value) {
-  return !value.empty() && value != false && value != 0 && value != "";
+  return !value.empty() && value != false && value != 0 && value != Json("");
 }
 
 std::vector<std::string> list_permanent_logical_slots(const std::string& text) {

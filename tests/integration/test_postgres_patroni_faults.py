@@ -205,3 +205,26 @@ def test_fixes_of_attach_keep_logical_slots(start_lab, monkeypatch):
     assert len(slots) == 2
     assert cluster.query("db1", statement) == slots
     cluster.attach_stream("--check")
+
+
+def test_deposed_leader_that_refuses_the_controllers_steps_down(start_patroni):
+    """Only Patroni's own session, which is already open, still reaches db1."""
+    cluster, workload = start_patroni()
+    cluster.wait_for_standbys()
+    member = cluster.members["db1"]
+    rules_path = member.data_directory / "pg_hba.conf"
+    rules_path.write_text("host all postgres all reject\n" + rules_path.read_text())
+    with cluster.connect("db1") as connection:
+        connection.execute("SELECT pg_reload_conf()")
+        connection.execute(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
+            " WHERE application_name = 'walwitness_control'"
+        )
+
+    with pause_postgres(member):
+        cluster.wait_for_primary(cluster.wait_for_leader(*STANDBYS))
+        workload.wait_for_commits()
+
+    wait_until(lambda: "Demoting self" in cluster.read_log("db1"), "Patroni demotes db1")
+    workload.wait_for_commits()
+    workload.verify_nodes(absent_nodes={"db1"})
