@@ -70,19 +70,24 @@ void add_access_command(CLI::App& program) {
   CLI::App& group =
       *program.add_subcommand("access", "Manage the permissions of identities in etcd");
   group.require_subcommand(1);
-  const auto options = std::make_shared<AccessOptions>();
+  // With shared options, the other subcommand's environment variables would override the flags.
+  const auto grant_options = std::make_shared<AccessOptions>();
+  const auto revoke_options = std::make_shared<AccessOptions>();
   CLI::App& grant = *group.add_subcommand(
       "grant", "Let identities use the registry keys that they need, and deny all other access");
-  grant.add_option("--directory", options->directory, "Directory of their certificates and keys")
+  grant
+      .add_option("--directory", grant_options->directory,
+                  "Directory of their certificates and keys")
       ->required();
   CLI::App& revoke = *group.add_subcommand("revoke", "Deny identities all access to the registry");
-  for (CLI::App* command : {&grant, &revoke}) {
+  for (const auto& [command, options] :
+       {std::pair(&grant, grant_options), {&revoke, revoke_options}}) {
     command->add_option("IDENTITY", options->identities, "As for 'certificates create'")
         ->required();
     add_runtime_options(*command, options->runtime);
   }
-  set_action(grant, [options] { return grant_access(*options); });
-  set_action(revoke, [options] { return revoke_access(*options); });
+  set_action(grant, [grant_options] { return grant_access(*grant_options); });
+  set_action(revoke, [revoke_options] { return revoke_access(*revoke_options); });
 }
 
 }  // namespace walwitness

@@ -24,8 +24,9 @@ Status run_agent(const AgentOptions& options) {
   RETURN_IF_ERROR(directory.check_owner());
   // A repair blocks, so it has its own loop and thread.
   ASSIGN_OR_RETURN(const auto repair_runtime, Runtime::create(options.runtime));
+  RETURN_IF_ERROR(repair_runtime->check_certificate_name(options.node.node, options.node.stream));
   ASSIGN_OR_RETURN(Registry* const registry, repair_runtime->get_registry());
-  ASSIGN_OR_RETURN(const auto runtime, Runtime::create({}));
+  ASSIGN_OR_RETURN(const auto runtime, Runtime::create(RuntimeOptions{}));
   postgres::RoleServer server(runtime->get_loop(), directory.get_path());
   if (!options.http_address.empty()) RETURN_IF_ERROR(server.listen(options.http_address));
   log_info("the agent of node {} of stream {} has started", options.node.node, options.node.stream);

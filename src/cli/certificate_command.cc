@@ -16,13 +16,17 @@ void add_create_command(CLI::App& group) {
                   "Host name or IP address at which the holders listen; repeatable. "
                   "Default: those of the renewed certificate, or localhost, 127.0.0.1 and ::1")
       ->allow_extra_args(false);
+  command.add_flag("--keep-hosts", request->should_keep_hosts,
+                   "Add each --host to those of the renewed certificate");
+  command.add_flag("--postgres-node", request->is_postgres_node,
+                   "Let a database identity log in to servers that walwitness-setup has prepared");
   command.add_option("--days", request->validity_days, "Validity of the certificates")
       ->check(CLI::Range(1, 36500))
       ->capture_default_str();
   command
       .add_option("IDENTITY", request->identities,
                   "operator:NAME, controller:NAME, witness:NAME, database:STREAM:NAME, "
-                  "monitor:NAME or etcd:NAME")
+                  "application:STREAM:NAME, monitor:NAME or etcd:NAME")
       ->required();
   set_action(command, [request]() -> Status {
     RETURN_IF_ERROR(create_certificates(*request));
@@ -44,8 +48,10 @@ void add_revoke_command(CLI::App& group) {
   command.add_option("IDENTITY", *identities, "As for 'certificates create'")->required();
   set_action(command, [directory, identities]() -> Status {
     RETURN_IF_ERROR(revoke_certificates(*directory, *identities));
-    fmt::print("copy {} to each node's --tls-crl and reload it, and run 'access revoke' for etcd\n",
-               get_certificate_files(*directory, "ca").crl_file);
+    fmt::print(
+        "run 'access revoke', and install {} on every other machine: repeat "
+        "'walwitness-setup host' and 'node', or follow \"Revocation\" in docs/security.md\n",
+        get_certificate_files(*directory, "ca").crl_file);
     return {};
   });
 }

@@ -34,7 +34,8 @@ void add_setting_options(CLI::App& command, std::map<std::string, std::string>& 
       {"--standby-user", postgres::kStandbyUserSetting,
        "User with which standbys log in to the witness (default: STREAM)"},
       {"--database", postgres::kDatabaseSetting, "Database of SQL connections"},
-      {"--sslmode", postgres::kSslModeSetting, "libpq's sslmode for every connection"},
+      {"--sslmode", postgres::kSslModeSetting,
+       "libpq's sslmode for every connection; with --tls-ca, the default is verify-full"},
       {"--primary-retention", postgres::kPrimaryRetentionSetting,
        "Most WAL that the primary keeps for lagging standbys"}};
   for (const auto& [flag, setting, description] : options) {
@@ -52,6 +53,15 @@ Status print_protection(ClusterClient& client, const std::string& stream) {
   ASSIGN_OR_RETURN(const std::string reason, client.wait_for_readiness(record.active));
   print_configuration([](const Status&) {})(record.active);
   fmt::print("stream {} is {}{}\n", stream, reason.empty() ? "protected" : "unprotected: ", reason);
+  return {};
+}
+
+/// A repeated attach keeps the mode of its stream, which an earlier release may have created.
+Status set_default_ssl_mode(ClusterClient& client, CreateStreamRequest& request) {
+  const Result<StreamRecord> record = client.read_stream(request.stream);
+  if (record) return {};
+  if (record.error().code != ErrorCode::kNotFound) return make_error(record.error());
+  request.settings.emplace(postgres::kSslModeSetting.key, "verify-full");
   return {};
 }
 
@@ -80,8 +90,11 @@ void add_attach_command(CLI::App& group) {
           "Path in etcd of the Patroni cluster that chooses the primary")
       ->type_name("/NAMESPACE/SCOPE");
   add_attach_options(command, arguments->request.options);
-  set_blocking_action(command, [arguments](ClusterClient& client) -> Status {
+  set_blocking_action(command, [arguments, &command](ClusterClient& client) -> Status {
     postgres::AttachRequest& request = arguments->request;
+    if (!command.get_option("--tls-ca")->as<std::string>().empty()) {
+      RETURN_IF_ERROR(set_default_ssl_mode(client, request.stream));
+    }
     ASSIGN_OR_RETURN(request.primary, postgres::parse_node_specification(arguments->primary));
     for (const std::string& text : arguments->standbys) {
       ASSIGN_OR_RETURN(request.standbys.emplace_back(), postgres::parse_node_specification(text));

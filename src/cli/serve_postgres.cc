@@ -19,16 +19,15 @@ Result<std::shared_ptr<Adapter>> create_postgres_adapter(postgres::AdapterOption
                                                          const RuntimeOptions& runtime_options,
                                                          const Runtime& runtime) {
   options.tls = runtime.get_tls_context();
-  options.require_tls = !runtime_options.is_insecure && !options.listen_address.empty() &&
-                        (options.tls || !is_loopback_address(options.listen_address));
+  options.require_tls = !options.listen_address.empty() &&
+                        (options.tls || !(runtime_options.is_insecure ||
+                                          is_loopback_address(options.listen_address)));
   if (options.require_tls && !options.tls) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "--postgres-listen '{}' needs TLS, because {}; set "
-        "--tls-ca, --tls-certificate and --tls-key, or pass "
-        "--insecure",
-        options.listen_address,
-        options.tls ? "this host authenticates its peers" : "it is not a loopback HOST:PORT");
+        "--postgres-listen '{}' needs TLS, because it is not a loopback HOST:PORT; set "
+        "--tls-ca, --tls-certificate and --tls-key, or pass --insecure",
+        options.listen_address);
   }
   return postgres::create_adapter(std::move(options));
 }

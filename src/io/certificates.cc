@@ -23,6 +23,7 @@ constexpr int kAuthorityValidityDays = 3650;
 /// Certificates start this long ago, for machines whose clocks are behind.
 constexpr std::chrono::seconds kMaxClockSkew = std::chrono::hours(1);
 constexpr std::string_view kEtcdPrefix = "etcd:";
+constexpr std::string_view kPostgresNodeUnit = "postgres-node";
 
 using Extension = OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free>;
 using RevocationList = OpenSslPointer<X509_CRL, X509_CRL_free>;
@@ -64,11 +65,38 @@ Result<Extension> encode_hosts(std::vector<std::string> hosts) {
                     take_openssl_error());
 }
 
-/// Returns the subjectAltName extension of the certificate in `path`, or nullptr if it has none.
-Result<Extension> read_hosts(const std::string& path) {
-  ASSIGN_OR_RETURN(const auto certificate, read_pem_file<Certificate>(path, PEM_read_bio_X509));
-  const int index = X509_get_ext_by_NID(certificate.get(), NID_subject_alt_name, -1);
-  return Extension(X509_delete_ext(certificate.get(), index));
+/// Returns a subjectAltName extension with the hosts of `certificate` and, if set, `added_hosts`.
+/// Returns nullptr if `certificate` has no hosts.
+Extension merge_hosts(const X509& certificate, X509_EXTENSION* added_hosts) {
+  using Names = OpenSslPointer<GENERAL_NAMES, GENERAL_NAMES_free>;
+  const Names names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
+  if (!names) return nullptr;
+  const Names added_names(added_hosts ? static_cast<GENERAL_NAMES*>(X509V3_EXT_d2i(added_hosts))
+                                      : nullptr);
+  for (int added_index = 0; added_index < sk_GENERAL_NAME_num(added_names.get()); ++added_index) {
+    GENERAL_NAME* name = sk_GENERAL_NAME_value(added_names.get(), added_index);
+    bool is_listed = false;
+    for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+      is_listed |= GENERAL_NAME_cmp(sk_GENERAL_NAME_value(names.get(), index), name) == 0;
+    }
+    if (!is_listed) sk_GENERAL_NAME_push(names.get(), GENERAL_NAME_dup(name));
+  }
+  return Extension(X509V3_EXT_i2d(NID_subject_alt_name, 0, names.get()));
+}
+
+bool has_postgres_node_unit(const X509& certificate) {
+  std::array<char, 64> unit{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_organizationalUnitName,
+                            unit.data(), unit.size());
+  return unit.data() == kPostgresNodeUnit;
+}
+
+bool add_subject_entry(X509* certificate, int nid, std::string_view text) {
+  // V_ASN1_UTF8STRING, unlike MBSTRING_UTF8, admits common names of more than 64 characters.
+  return X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), nid, V_ASN1_UTF8STRING,
+                                    reinterpret_cast<const unsigned char*>(text.data()),
+                                    text.size(), -1, 0) == 1;
 }
 
 Status write_pem_file(const std::string& path, mode_t mode, auto write_object) {
@@ -109,26 +137,40 @@ Result<Key> load_or_create_key(const std::string& path) {
 
 using Extensions = std::vector<std::pair<int, std::string>>;
 
+Extensions list_extensions(const std::string& common_name) {
+  Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                           {NID_key_usage, "critical,digitalSignature"}};
+  const Result<Identity> identity = parse_identity(common_name);
+  const bool is_external_client = identity && (identity->role == Identity::Role::kMonitor ||
+                                               identity->role == Identity::Role::kApplication);
+  extensions.emplace_back(NID_ext_key_usage,
+                          is_external_client ? "clientAuth" : "serverAuth,clientAuth");
+  // etcd 3.4 executes some requests of any client that it admits, even without a login. OpenSSL
+  // knows this extension and Go does not, so etcd must refuse the certificate (RFC 5280, 4.2).
+  if (is_external_client) extensions.emplace_back(NID_netscape_cert_type, "critical,client");
+  return extensions;
+}
+
 /// The certificate is self-signed if `issuer` is nullptr. `hosts`, if set, is its subjectAltName.
 Result<Certificate> issue_certificate(std::string_view common_name, const Key& key,
                                       int validity_days, Extensions extensions,
-                                      const Authority* issuer, X509_EXTENSION* hosts = nullptr) {
+                                      const Authority* issuer, X509_EXTENSION* hosts = nullptr,
+                                      bool is_postgres_node = false) {
   Certificate owner(X509_new());
   X509* certificate = owner.get();
   X509* issuer_certificate = issuer ? issuer->certificate.get() : certificate;
   const OpenSslPointer<BIGNUM, BN_free> serial_number(BN_new());
-  // V_ASN1_UTF8STRING, unlike MBSTRING_UTF8, admits common names of more than 64 characters.
-  bool is_valid =
-      X509_set_version(certificate, X509_VERSION_3) &&
-      BN_rand(serial_number.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
-      BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) &&
-      X509_gmtime_adj(X509_getm_notBefore(certificate), -kMaxClockSkew.count()) &&
-      X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr) &&
-      X509_NAME_add_entry_by_NID(
-          X509_get_subject_name(certificate), NID_commonName, V_ASN1_UTF8STRING,
-          reinterpret_cast<const unsigned char*>(common_name.data()), common_name.size(), -1, 0) &&
-      X509_set_issuer_name(certificate, X509_get_subject_name(issuer_certificate)) &&
-      X509_set_pubkey(certificate, key.get()) && (!hosts || X509_add_ext(certificate, hosts, -1));
+  bool is_valid = X509_set_version(certificate, X509_VERSION_3) &&
+                  BN_rand(serial_number.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
+                  BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) &&
+                  X509_gmtime_adj(X509_getm_notBefore(certificate), -kMaxClockSkew.count()) &&
+                  X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr) &&
+                  (!is_postgres_node ||
+                   add_subject_entry(certificate, NID_organizationalUnitName, kPostgresNodeUnit)) &&
+                  add_subject_entry(certificate, NID_commonName, common_name) &&
+                  X509_set_issuer_name(certificate, X509_get_subject_name(issuer_certificate)) &&
+                  X509_set_pubkey(certificate, key.get()) &&
+                  (!hosts || X509_add_ext(certificate, hosts, -1));
 
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer_certificate, certificate, nullptr, nullptr, 0);
@@ -170,7 +212,7 @@ Result<Authority> load_or_create_authority(const TlsFiles& files) {
   return authority;
 }
 
-/// Adds `certificates` to the revocation list in `path`, which it creates if it is missing.
+/// Adds `certificates` to the revocation list in `path`, which it creates for a new CA.
 Status extend_revocation_list(const std::string& path, const Authority& authority,
                               const std::vector<Certificate>& certificates) {
   RevocationList owner(X509_CRL_new());
@@ -180,6 +222,12 @@ Status extend_revocation_list(const std::string& path, const Authority& authorit
       return make_error(ErrorCode::kInvalidArgument, "{} is not signed by its directory's CA: {}",
                         path, take_openssl_error());
     }
+  } else if (has_file(std::filesystem::path(path).replace_filename("issued"))) {
+    // The list is older than the first issued certificate, so it has been lost.
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is missing, and a new list would undo every revocation; copy it from a "
+                      "backup or from a node's tls_crl",
+                      path);
   }
   X509* issuer = authority.certificate.get();
   X509_CRL* list = owner.get();
@@ -267,9 +315,6 @@ Status create_certificates(const CertificateRequest& request) {
     RETURN_IF_ERROR(validate_identity(identity));
   }
   ASSIGN_OR_RETURN(const Extension requested_hosts, encode_hosts(request.hosts));
-  const Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
-                                 {NID_key_usage, "critical,digitalSignature"},
-                                 {NID_ext_key_usage, "serverAuth,clientAuth"}};
 
   FileSystem& file_system = get_posix_file_system();
   RETURN_IF_ERROR(file_system.create_directories(request.directory));
@@ -282,13 +327,23 @@ Status create_certificates(const CertificateRequest& request) {
   for (const std::string& identity : request.identities) {
     const TlsFiles files = get_certificate_files(request.directory, identity);
     Extension previous_hosts;
-    if (request.hosts.empty() && has_file(files.certificate_file)) {
-      ASSIGN_OR_RETURN(previous_hosts, read_hosts(files.certificate_file));
+    bool is_postgres_node = request.is_postgres_node;
+    if (has_file(files.certificate_file)) {
+      const auto previous = read_pem_file<Certificate>(files.certificate_file, PEM_read_bio_X509);
+      is_postgres_node |= previous && has_postgres_node_unit(**previous);
+      if (request.hosts.empty() || request.should_keep_hosts) {
+        RETURN_IF_ERROR(previous);
+        previous_hosts =
+            merge_hosts(**previous, request.hosts.empty() ? nullptr : requested_hosts.get());
+      }
     }
+    is_postgres_node &= identity.starts_with("database:");
     ASSIGN_OR_RETURN(const Key key, load_or_create_key(files.key_file));
-    ASSIGN_OR_RETURN(const Certificate certificate,
-                     issue_certificate(identity, key, request.validity_days, extensions, &authority,
-                                       (previous_hosts ? previous_hosts : requested_hosts).get()));
+    ASSIGN_OR_RETURN(
+        const Certificate certificate,
+        issue_certificate(identity, key, request.validity_days, list_extensions(identity),
+                          &authority, (previous_hosts ? previous_hosts : requested_hosts).get(),
+                          is_postgres_node));
     RETURN_IF_ERROR(archive_certificate(files, certificate));
     RETURN_IF_ERROR(write_certificate(files.certificate_file, certificate));
   }

@@ -15,12 +15,17 @@ struct CertificateRequest {
   /// keeps its hosts, and a new one gets the loopback ones.
   std::vector<std::string> hosts;
   int validity_days = 730;
+  /// Adds `hosts` to those of a renewed certificate, instead of replacing them.
+  bool should_keep_hosts = false;
+  /// Adds `OU=postgres-node` to the subject, which the pg_ident.conf of walwitness-setup requires
+  /// of a `database:` identity. A renewed certificate keeps it.
+  bool is_postgres_node = false;
 };
 
 /// Creates `ca.crt`, `ca.key` and `ca.crl` unless the directory has them, and a certificate and key
-/// for each identity, valid for both servers and clients. An identity that has a key is renewed
-/// with that key. Keeps a copy of each certificate in `issued/STEM/`. Each file is replaced
-/// atomically, and an invalid request changes nothing.
+/// for each identity. Those of monitors and applications are invalid for servers and for etcd. An
+/// identity that has a key is renewed with that key. Keeps a copy of each certificate in
+/// `issued/STEM/`. Each file is replaced atomically, and an invalid request changes nothing.
 Status create_certificates(const CertificateRequest& request);
 
 /// Adds every certificate that `identities` have had to `ca.crl`. Renames their keys to

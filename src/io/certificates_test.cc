@@ -57,6 +57,17 @@ TEST_F(CertificatesTest, RenewalKeepsHostsUnlessItNamesOthers) {
   EXPECT_THAT(issue_and_list_hosts({"a.test"}), testing::ElementsAre("a.test"));
   EXPECT_THAT(issue_and_list_hosts({}), testing::ElementsAre("a.test"));
   EXPECT_THAT(issue_and_list_hosts({"b.test"}), testing::ElementsAre("b.test"));
+  request_.should_keep_hosts = true;
+  EXPECT_THAT(issue_and_list_hosts({"a.test"}), testing::ElementsAre("a.test", "b.test"));
+}
+
+TEST_F(CertificatesTest, NeverReplacesLostRevocationList) {
+  ASSERT_TRUE(create_certificates(request_));
+  fs::remove(directory_.get_path("ca.crl"));
+  EXPECT_EQ(get_error_code(create_certificates(request_)), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code(revoke_certificates(request_.directory, request_.identities)),
+            ErrorCode::kInvalidArgument);
+  EXPECT_FALSE(fs::exists(directory_.get_path("ca.crl")));
 }
 
 TEST_F(CertificatesTest, InvalidRequestCreatesNoFile) {

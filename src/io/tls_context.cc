@@ -1,12 +1,18 @@
 #include "io/tls_context.h"
 
+#include <openssl/x509v3.h>
+
 #include <algorithm>
 #include <limits>
 
 #include "base/check.h"
+#include "protocol/identity.h"
 
 namespace walwitness {
 namespace {
+
+std::mutex process_context_mutex;
+std::weak_ptr<const TlsContext> process_context;
 
 tl::unexpected<Error> make_load_error(std::string_view role, const std::string& path) {
   return make_error(ErrorCode::kInvalidArgument, "cannot load the TLS {} from '{}': {}", role, path,
@@ -45,6 +51,20 @@ Result<time_t> verify_own_certificate(SSL_CTX* context, const TlsFiles& files) {
   return expiry_time;
 }
 
+Status check_purposes(X509& certificate, const std::string& path) {
+  using Role = Identity::Role;
+  const Role role = parse_identity(get_common_name(certificate)).value_or(Identity{}).role;
+  const bool is_server =
+      role == Role::kWitness || role == Role::kDatabase || role == Role::kController;
+  if (X509_check_purpose(&certificate, X509_PURPOSE_SSL_CLIENT, 0) == 1 &&
+      (!is_server || X509_check_purpose(&certificate, X509_PURPOSE_SSL_SERVER, 0) == 1)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the TLS certificate in '{}' must allow {} authentication", path,
+                    is_server ? "both server and client" : "client");
+}
+
 }  // namespace
 
 Status TlsContext::load_files() {
@@ -81,10 +101,19 @@ Status TlsContext::load_files() {
     return make_load_error("key", files_.key_file);
   }
   ASSIGN_OR_RETURN(const time_t expiry_time, verify_own_certificate(context, files_));
+  X509& certificate = *SSL_CTX_get0_certificate(context);
+  RETURN_IF_ERROR(check_purposes(certificate, files_.certificate_file));
   // Otherwise each handshake builds the chain again, and makes the peer parse the CA's certificate.
   SSL_CTX_build_cert_chain(context, SSL_BUILD_CHAIN_FLAG_UNTRUSTED | SSL_BUILD_CHAIN_FLAG_NO_ROOT);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   const std::lock_guard lock(mutex_);
+  const std::string common_name = get_common_name(certificate);
+  if (is_name_pinned_ && common_name != common_name_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the TLS certificate in '{}' is that of {}, but this process is {}",
+                      files_.certificate_file, common_name, common_name_);
+  }
+  common_name_ = common_name;
   context_.swap(owner);
   expiry_time_ = expiry_time;
   return {};
@@ -113,6 +142,37 @@ std::string TlsContext::get_channel_binding() const {
   unsigned int digest_bytes = 0;
   if (!algorithm || X509_digest(certificate, algorithm, digest, &digest_bytes) != 1) return "";
   return {digest, digest + digest_bytes};
+}
+
+std::string TlsContext::pin_common_name() {
+  const std::lock_guard lock(mutex_);
+  is_name_pinned_ = true;
+  return common_name_;
+}
+
+bool TlsContext::is_revoked(X509& certificate) const {
+  const std::lock_guard lock(mutex_);
+  X509_STORE* store = SSL_CTX_get_cert_store(context_.get());
+  bool is_listed = false;
+  // A handshake on another thread can sort the objects.
+  X509_STORE_lock(store);
+  const STACK_OF(X509_OBJECT)* objects = X509_STORE_get0_objects(store);
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    X509_CRL* list = X509_OBJECT_get0_X509_CRL(sk_X509_OBJECT_value(objects, index));
+    is_listed |= list != nullptr && X509_CRL_get0_by_cert(list, nullptr, &certificate) == 1;
+  }
+  X509_STORE_unlock(store);
+  return is_listed;
+}
+
+std::shared_ptr<const TlsContext> get_process_tls_context() {
+  const std::lock_guard lock(process_context_mutex);
+  return process_context.lock();
+}
+
+void set_process_tls_context(const std::shared_ptr<const TlsContext>& context) {
+  const std::lock_guard lock(process_context_mutex);
+  process_context = context;
 }
 
 Result<std::shared_ptr<TlsContext>> load_tls_context(const TlsFiles& files) {

@@ -22,6 +22,7 @@ Status run_server(ProgramOptions options) {
   RETURN_IF_ERROR(
       check_advertised_address(options.process, node.listen_address, node.advertise_address));
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.process));
+  RETURN_IF_ERROR(runtime->check_certificate_name(node.name, node.stream));
   ASSIGN_OR_RETURN(Registry * registry, runtime->get_registry());
   ASSIGN_OR_RETURN(const auto server,
                    kv::Server::open(runtime->get_loop(), *registry, options.server,

@@ -32,7 +32,7 @@ void Session::receive_data(const Bytes& data) {
 Status Session::authorize_client() {
   if (is_authorized_) return {};
   ASSIGN_OR_RETURN(const Identity identity, parse_identity(connection_->get_peer_name()));
-  RETURN_IF_ERROR(authorize_session(identity, server_.options_.node.stream, identity.name));
+  RETURN_IF_ERROR(authorize_application(identity, server_.options_.node.stream));
   is_authorized_ = true;
   return {};
 }

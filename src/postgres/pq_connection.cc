@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/address_cache.h"
+#include "io/tls_context.h"
 #include "postgres/error_cause.h"
 
 namespace walwitness::postgres {
@@ -61,6 +62,14 @@ Status add_host_addresses(std::map<std::string, std::string>& parameters,
   parameters["host"] = fmt::format("{}", fmt::join(std::vector(peers.size(), host), ","));
   parameters["hostaddr"] = fmt::format("{}", fmt::join(numeric_hosts, ","));
   return {};
+}
+
+/// libpq's `sslcrl` would also refuse every server of a CA for which the file has no list.
+bool is_server_revoked(PGconn* connection) {
+  const auto* session = static_cast<const SSL*>(PQsslStruct(connection, "OpenSSL"));
+  X509* certificate = session ? SSL_get0_peer_certificate(session) : nullptr;
+  const std::shared_ptr<const TlsContext> context = get_process_tls_context();
+  return certificate && context && context->is_revoked(*certificate);
 }
 
 PGconn* start_connection(const std::map<std::string, std::string>& parameters) {
@@ -151,6 +160,11 @@ void PqConnection::finish_handshake_step() {
     handshake_sqlstate_ = failure.sqlstate;
     return fail({failure.code, fmt::format("PostgreSQL at {}: {}", options_.address,
                                            format_message(failure.message.c_str()))});
+  }
+  // The step that ends the TLS handshake returns before the login is sent.
+  if (is_server_revoked(get_connection())) {
+    return fail({ErrorCode::kPermissionDenied,
+                 fmt::format("PostgreSQL at {}: certificate revoked", options_.address)});
   }
   if (handle_->polling_status != PGRES_POLLING_OK) {
     // Each step can replace the socket.

@@ -11,6 +11,8 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "io/tls_context.h"
+#include "protocol/identity.h"
 
 namespace walwitness {
 namespace {
@@ -83,6 +85,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
   }
   if (!tls.ca_file.empty()) {
     ASSIGN_OR_RETURN(runtime->loop_options_.tls, load_tls_context(tls));
+    set_process_tls_context(runtime->loop_options_.tls);
     etcd_options.tls = tls;
   }
   RETURN_IF_ERROR(runtime->add_loop("main"));
@@ -90,6 +93,25 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
     ASSIGN_OR_RETURN(runtime->registry_, create_etcd_registry(runtime->get_loop(), etcd_options));
   }
   return runtime;
+}
+
+Result<std::unique_ptr<Runtime>> Runtime::create(const ServerOptions& options) {
+  ASSIGN_OR_RETURN(auto runtime, create(static_cast<const RuntimeOptions&>(options)));
+  RETURN_IF_ERROR(runtime->check_certificate_name(options.name));
+  return runtime;
+}
+
+Status Runtime::check_certificate_name(std::string_view name, std::string_view stream) const {
+  if (!loop_options_.tls) return {};
+  const std::string common_name = loop_options_.tls->pin_common_name();
+  const Result<Identity> identity = parse_identity(common_name);
+  if (identity && (identity->role == Identity::Role::kOperator ||
+                   (identity->name == name && (stream.empty() || identity->stream == stream)))) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--tls-certificate is that of {}, which does not match --name {}{}{}",
+                    common_name, name, stream.empty() ? "" : " --stream ", stream);
 }
 
 Result<EventLoop*> Runtime::add_loop(std::string thread_name, LoopRole role) {

@@ -42,6 +42,12 @@ Status check_advertised_address(const RuntimeOptions& options, const std::string
 class Runtime {
  public:
   static Result<std::unique_ptr<Runtime>> create(const RuntimeOptions& options);
+  /// Also calls check_certificate_name.
+  static Result<std::unique_ptr<Runtime>> create(const ServerOptions& options);
+
+  /// Refuses the certificate of another node than `name`, or of another stream than a nonempty
+  /// `stream`. An operator may act as any node. A later reload must keep the identity.
+  Status check_certificate_name(std::string_view name, std::string_view stream = {}) const;
 
   /// The loop that `run` drives on the calling thread.
   EventLoop& get_loop() { return *loops_.front().loop; }

@@ -27,23 +27,22 @@ std::string_view take_component(std::string_view& text) {
 
 Result<Identity> parse_identity(const std::optional<std::string>& common_name) {
   if (!common_name) return Identity{};
-  static const std::map<std::string_view, Role> kRoles = {{"operator", Role::kOperator},
-                                                          {"controller", Role::kController},
-                                                          {"witness", Role::kWitness},
-                                                          {"monitor", Role::kMonitor},
-                                                          {"database", Role::kDatabase}};
+  static const std::map<std::string_view, Role> kRoles = {
+      {"operator", Role::kOperator}, {"controller", Role::kController},
+      {"witness", Role::kWitness},   {"monitor", Role::kMonitor},
+      {"database", Role::kDatabase}, {"application", Role::kApplication}};
   std::string_view remainder = *common_name;
   if (const auto role = kRoles.find(take_component(remainder)); role != kRoles.end()) {
     Identity identity{.role = role->second};
-    if (identity.role == Role::kDatabase) identity.stream = take_component(remainder);
+    const bool has_stream = identity.role == Role::kDatabase || identity.role == Role::kApplication;
+    if (has_stream) identity.stream = take_component(remainder);
     identity.name = remainder;
-    const bool is_stream_valid =
-        identity.role != Role::kDatabase || validate_name("stream", identity.stream);
+    const bool is_stream_valid = !has_stream || validate_name("stream", identity.stream);
     if (is_stream_valid && validate_name("node", identity.name)) return identity;
   }
   return make_error(ErrorCode::kPermissionDenied,
                     "common name '{}' is not operator:NAME, controller:NAME, witness:NAME, "
-                    "monitor:NAME or database:STREAM:NAME",
+                    "monitor:NAME, database:STREAM:NAME or application:STREAM:NAME",
                     *common_name);
 }
 
@@ -63,8 +62,9 @@ Status authorize_monitoring(const Identity& identity) {
 }
 
 Status authorize_read(const Identity& identity, std::string_view stream) {
-  const bool is_permitted = identity.role == Role::kDatabase ? identity.stream == stream
-                                                             : identity.role != Role::kMonitor;
+  const bool is_permitted = identity.role == Role::kDatabase
+                                ? identity.stream == stream
+                                : identity.role == Role::kWitness || authorize_control(identity);
   return require_permission(is_permitted, identity, fmt::format("reading stream {}", stream));
 }
 
@@ -73,6 +73,11 @@ Status authorize_server(const std::optional<std::string>& common_name, std::stri
   return require_permission(
       authorize_read(identity, stream).has_value(), identity,
       stream.empty() ? "acting as a log host" : fmt::format("serving stream {}", stream));
+}
+
+Status authorize_application(const Identity& identity, std::string_view stream) {
+  if (identity.role == Role::kApplication && identity.stream == stream) return {};
+  return authorize_session(identity, stream, identity.name);
 }
 
 Status authorize_session(const Identity& identity, std::string_view stream, std::string_view node) {

@@ -8,9 +8,9 @@
 namespace walwitness {
 
 /// Who a peer is, from its certificate's common name: `operator:NAME`, `controller:NAME`,
-/// `witness:NAME`, `monitor:NAME` or `database:STREAM:NAME`.
+/// `witness:NAME`, `monitor:NAME`, `database:STREAM:NAME` or `application:STREAM:NAME`.
 struct Identity {
-  enum class Role : uint8_t { kOperator, kController, kWitness, kDatabase, kMonitor };
+  enum class Role : uint8_t { kOperator, kController, kWitness, kDatabase, kMonitor, kApplication };
   Role role = Role::kOperator;
   std::string stream;
   std::string name;
@@ -30,6 +30,8 @@ Status authorize_monitoring(const Identity& identity);
 Status authorize_read(const Identity& identity, std::string_view stream);
 /// Opening a session as `node`: that database node of that stream, or an operator.
 Status authorize_session(const Identity& identity, std::string_view stream, std::string_view node);
+/// Using the client port of a database node of `stream`: also that stream's applications.
+Status authorize_application(const Identity& identity, std::string_view stream);
 
 /// Checks the certificate of a server that answers about `stream`: another stream's database node
 /// must not stand in for a member. With an empty `stream`, no database node may answer.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "protocol/identity.h"
 #include "registry/schema.h"
 
@@ -38,6 +39,12 @@ std::deque<Request> plan_grant(const Credentials& credentials, const Identity& i
     requests.push_back(encode_role_assignment(user, kRoot));
     return requests;
   }
+  if (identity.role == Role::kDatabase) {
+    // etcd cannot keep a node from writing kind=witness into its own record. Under a drained name,
+    // that record gets no vote and no stream from any release.
+    requests.push_back(encode_writes(
+        {{kDrainKeyPrefix + identity.name, encode_record(DrainRecord{identity.name})}}));
+  }
   requests.push_back(encode_role_creation(user));
   for (const Permission& permission : list_permissions(identity)) {
     requests.push_back(encode_permission_grant(user, permission));
@@ -48,6 +55,27 @@ std::deque<Request> plan_grant(const Credentials& credentials, const Identity& i
     requests.push_back(encode_role_assignment(user, kControllerRole));
   }
   return requests;
+}
+
+Status check_distinct_names(const std::vector<Credentials>& new_users,
+                            std::vector<std::string> users) {
+  for (const Credentials& credentials : new_users) users.push_back(credentials.user);
+  std::map<std::pair<Role, std::string>, std::string> holders;
+  for (const std::string& user : users) {
+    const Result<Identity> identity = parse_identity(user);
+    if (identity) holders[{identity->role, identity->name}] = user;
+  }
+  for (const Credentials& credentials : new_users) {
+    ASSIGN_OR_RETURN(const Identity identity, parse_identity(credentials.user));
+    if (identity.role != Role::kDatabase && identity.role != Role::kWitness) continue;
+    const Role other_role = identity.role == Role::kWitness ? Role::kDatabase : Role::kWitness;
+    if (const auto holder = holders.find({other_role, identity.name}); holder != holders.end()) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "{} and {} have one node name; choose another, or revoke one's access",
+                        credentials.user, holder->second);
+    }
+  }
+  return {};
 }
 
 void run_sequence(Client& client, std::deque<Request> requests, Callback<void> on_done) {
@@ -87,9 +115,15 @@ void AccessControl::grant_access(const std::vector<Credentials>& users, Callback
     if (!identity) return on_done(make_error(identity.error()));
     sequences.push_back(plan_grant(credentials, *identity));
   }
-  run_sequences(std::move(sequences), [this, on_done](const Status& status) {
-    if (!status) return on_done(status);
-    run_sequence(client_, {encode_authentication_start()}, on_done);
+  client_.send_request(encode_user_listing(), [=, this](const Result<Response>& response) {
+    if (!response) return on_done(make_error(response.error()));
+    if (const Status status = check_distinct_names(users, response->users); !status) {
+      return on_done(status);
+    }
+    run_sequences(sequences, [this, on_done](const Status& status) {
+      if (!status) return on_done(status);
+      run_sequence(client_, {encode_authentication_start()}, on_done);
+    });
   });
 }
 
@@ -106,18 +140,29 @@ void AccessControl::revoke_access(const std::vector<std::string>& identities,
 }
 
 void AccessControl::run_sequences(std::vector<Sequence> sequences, Callback<void> on_done) {
-  // etcd hashes passwords on its only apply thread, so a longer queue would delay lease renewals.
-  constexpr size_t kMaxConcurrentCount = 16;
-  std::vector<Sequence> queues(std::min(sequences.size(), kMaxConcurrentCount));
-  for (size_t index = 0; index < sequences.size(); ++index) {
-    std::ranges::move(sequences[index], std::back_inserter(queues[index % queues.size()]));
-  }
-  const auto progress = std::make_shared<std::pair<size_t, Status>>(queues.size(), Status());
-  for (Sequence& queue : queues) {
-    run_sequence(client_, std::move(queue), [progress, on_done](const Status& status) {
-      auto& [running_count, first_status] = *progress;
-      if (first_status) first_status = status;
-      if (--running_count == 0) on_done(first_status);
+  // Each change of a user or role delays lease renewals, and restarts every login that is in
+  // progress. Controllers keep their leader only if etcd is free of such changes most of the time.
+  constexpr size_t kBatchSequenceCount = 12;
+  static constexpr int kPauseFactor = 2;
+  if (sequences.empty()) return on_done({});
+  struct Batch {
+    TimePoint start_time;
+    size_t running_count;
+    std::vector<Sequence> later_sequences;
+    Status status;
+  };
+  const size_t count = std::min(sequences.size(), kBatchSequenceCount);
+  const auto batch = std::make_shared<Batch>(Batch{loop_.get_time(), count});
+  std::move(sequences.begin() + count, sequences.end(), std::back_inserter(batch->later_sequences));
+  sequences.resize(count);
+  for (Sequence& sequence : sequences) {
+    run_sequence(client_, std::move(sequence), [this, batch, on_done](const Status& status) {
+      if (batch->status) batch->status = status;
+      if (--batch->running_count > 0) return;
+      if (!batch->status || batch->later_sequences.empty()) return on_done(batch->status);
+      batch_timer_ = loop_.create_timer(
+          [this, batch, on_done] { run_sequences(std::move(batch->later_sequences), on_done); });
+      batch_timer_->start(kPauseFactor * (loop_.get_time() - batch->start_time));
     });
   }
 }

@@ -9,9 +9,12 @@ namespace walwitness::etcd {
 /// Once authentication is enabled, only operators may use it.
 class AccessControl {
  public:
-  AccessControl(EventLoop& loop, const EtcdOptions& options) : client_(loop, options) {}
+  AccessControl(EventLoop& loop, const EtcdOptions& options)
+      : loop_(loop), client_(loop, options) {}
 
-  /// Gives each user the keys that its identity needs, and then enables authentication.
+  /// Gives each user the keys that its identity needs, and then enables authentication. Refuses a
+  /// name that both a log host and a database node would have, because they would share a node
+  /// record.
   void grant_access(const std::vector<Credentials>& users, Callback<void> on_done);
   void revoke_access(const std::vector<std::string>& identities, Callback<void> on_done);
 
@@ -19,10 +22,12 @@ class AccessControl {
   /// Requests that are sent in order.
   using Sequence = std::deque<Request>;
 
-  /// Runs the sequences concurrently, and reports the first error.
+  /// Runs the sequences in concurrent batches, and reports the first error.
   void run_sequences(std::vector<Sequence> sequences, Callback<void> on_done);
 
+  EventLoop& loop_;
   Client client_;
+  std::unique_ptr<Timer> batch_timer_;
 };
 
 /// Adds `permission` to the role that all controllers have.

@@ -1,12 +1,15 @@
 #include "registry/etcd_http.h"
 
 #include <fcntl.h>
+#include <openssl/ssl.h>
 #include <pthread.h>
 
 #include <algorithm>
 
 #include "base/check.h"
 #include "io/address_cache.h"
+#include "io/openssl.h"
+#include "protocol/identity.h"
 
 namespace walwitness::etcd {
 namespace {
@@ -41,6 +44,19 @@ curl_slist* create_host_addresses(const std::string& url) {
   return entry.empty() ? nullptr : curl_slist_append(nullptr, entry.c_str());
 }
 
+/// Nodes on etcd's machines have certificates for the same host names.
+Status check_server_certificate(CURL* handle) {
+  const curl_tlssessioninfo* session = nullptr;
+  curl_easy_getinfo(handle, CURLINFO_TLS_SSL_PTR, &session);
+  if (!session || !session->internals) return {};
+  CHECK(session->backend == CURLSSLBACKEND_OPENSSL, "libcurl must be built with OpenSSL");
+  const X509* certificate = SSL_get0_peer_certificate(static_cast<SSL*>(session->internals));
+  const std::string name = certificate ? get_common_name(*certificate) : "nobody";
+  if (certificate && !parse_identity(name)) return {};
+  return make_error(ErrorCode::kUnavailable, "the server has the certificate of {}, not etcd's",
+                    name);
+}
+
 }  // namespace
 
 struct HttpClient::Transfer {
@@ -59,6 +75,10 @@ struct HttpClient::Transfer {
   /// curl silently repeats a request whose reused connection closes without a response.
   static int handle_request_start(void* argument, char*, char*, int, int) {
     auto& transfer = *static_cast<Transfer*>(argument);
+    if (const Status status = check_server_certificate(transfer.handle); !status) {
+      transfer.response.error = status.error();
+      return CURL_PREREQFUNC_ABORT;
+    }
     const bool is_repeated = std::exchange(transfer.response.was_sent, true);
     return is_repeated && !transfer.request.is_idempotent ? CURL_PREREQFUNC_ABORT
                                                           : CURL_PREREQFUNC_OK;
@@ -208,7 +228,8 @@ void HttpClient::finish_transfer(CURL* handle, CURLcode result) {
     response.error = {ErrorCode::kLimitExceeded,
                       fmt::format("the response exceeds {} bytes", kMaxResponseBytes)};
   } else if (result == CURLE_ABORTED_BY_CALLBACK) {
-    response.error = {ErrorCode::kUnavailable, "the connection closed before the response"};
+    response.error = response.error.value_or(
+        Error{ErrorCode::kUnavailable, "the connection closed before the response"});
   } else if (result != CURLE_OK) {
     response.error = {
         result == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable,

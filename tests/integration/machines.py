@@ -38,6 +38,7 @@ if [[ $1 == enable ]]; then
   links=/etc/systemd/system/multi-user.target.wants
   mkdir -p $links && ln -sf "/usr/lib/systemd/system/${unit/@*./@.}" "$links/$unit"
 fi
+if [[ $1 == reload* && -e /run/$unit.pid ]] && kill -HUP "$(<"/run/$unit.pid")"; then exit; fi
 if [[ $1 =~ ^(stop|restart)$ && -e /run/$unit.pid ]]; then
   pid=$(<"/run/$unit.pid")
   rm "/run/$unit.pid"

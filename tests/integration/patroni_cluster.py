@@ -186,6 +186,7 @@ class PatroniCluster(PostgresLab):
         nodes = [member.specification for member in self.members.values()]
         flags += (f"--primary={nodes[0]}", *(f"--standby={node}" for node in nodes[1:]))
         flags += (f"--patroni={CLUSTER_PATH}", f"--module={self.module_path}")
+        flags += ("--sslmode=prefer",) if self.tls_files else ()
         return self.run_walwitness("postgres", "attach", STREAM, *flags)
 
     def run_patronictl(self, command, *arguments):

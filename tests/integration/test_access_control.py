@@ -98,12 +98,15 @@ def test_each_identity_has_only_its_registry_keys(start_lab):
         f"witness:{LOG_HOST}": [read, read, read, read, write, write, read, read, read, read],
         f"controller:{CONTROLLERS[0]}": [write] * len(keys),
         "operator:lab": [write] * len(keys),
-        "monitor:prometheus": [set()] * len(keys),
         "operator:never-granted": [set()] * len(keys),
     }
     for identity, expected in expected_operations.items():
         user = EtcdUser(lab, identity)
         assert [user.list_permitted_operations(key) for key in keys] == expected, identity
+
+    for identity in ("monitor:prometheus", f"application:{STREAM}:shop"):
+        with pytest.raises((ssl.SSLError, ConnectionError)):
+            EtcdUser(lab, identity)
 
     tenant = EtcdUser(lab, TENANT)
     assert "permission denied" in tenant.send_request("auth/disable", {})["error"]
@@ -144,6 +147,8 @@ def test_database_certificate_cannot_act_as_a_log_host(start_lab, tmp_path):
     body = {name: encode_base64(text) for name, text in entry.items()}
     assert "error" not in EtcdUser(lab, identity).send_request("kv/put", body)
     lab.refresh_nodes()
+    # The grant has drained the name, which would refuse the move before any connection.
+    lab.run_walwitness("drain", "extra", "--cancel")
 
     lab.kill_nodes(LOG_HOST)
     command = [PROGRAM_DIRECTORY / "walwitness", "serve", "--name=extra", f"--listen={address}"]

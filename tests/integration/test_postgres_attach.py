@@ -442,7 +442,7 @@ def test_attach_and_detach_keep_failover_slots_decoding(cluster):
 def test_check_finds_a_missing_user_and_root_certificate(start_lab, cluster):
     lab = start_lab("--streams=0", "--tls", lab_type=PostgresLab)
     nodes = ("--primary", cluster.primary.specification, "--standby", cluster.standby.specification)
-    command = ("postgres", "attach", STREAM, *nodes, "--no-module", "--check")
+    command = ("postgres", "attach", STREAM, *nodes, "--no-module", "--check", "--sslmode=prefer")
     conninfo = f"host=127.0.0.1 port={cluster.primary.port} passfile=pgpass"
     cluster.standby.alter_system("primary_conninfo", conninfo)
     password_path = cluster.standby.data_directory / "pgpass"
@@ -456,4 +456,4 @@ def test_check_finds_a_missing_user_and_root_certificate(start_lab, cluster):
     lab.retry_walwitness(*command)
     cluster.standby.alter_system("primary_conninfo", f"{conninfo} sslmode=verify-ca")
     with pytest.raises(CommandError, match="db-2: .*root certificate file .* does not exist"):
-        lab.run_walwitness(*command, "--sslmode=prefer")
+        lab.run_walwitness(*command)

@@ -129,6 +129,8 @@ class PostgresDatabase(Database):
         flags = [f"--primary={describe_node(primary)}", f"--timeout={self.lab.options.timeout}s"]
         flags += [f"--standby={describe_node(replica)}" for replica in replicas]
         flags += get_placement_flags(self.lab, replicas, host)
+        if self.lab.options.tls:
+            flags.append("--sslmode=prefer")  # The lab's servers have no certificates.
         run_operator_command(self.lab, "postgres", "attach", str(primary.stream), *flags)
 
     def add_replica(self, node: Node) -> None:
