@@ -30,7 +30,7 @@ install(TARGETS walwitness_library walwitness_base walwitness_client walwitness_
 install(DIRECTORY include/walwitness DESTINATION include)
 install(EXPORT walwitness NAMESPACE walwitness:: FILE walwitness-targets.cmake
         DESTINATION lib/cmake/walwitness)
-write_basic_package_version_file(walwitness-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(walwitness-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/walwitness-config.cmake ${PROJECT_BINARY_DIR}/walwitness-config-version.cmake
         DESTINATION lib/cmake/walwitness)
 
