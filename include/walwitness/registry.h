@@ -80,6 +80,10 @@ class Registry {
     on_done({});
   }
 
+  /// Identifies the store that sent the last response. A restore from a snapshot can change it. 0
+  /// if it is not known.
+  virtual uint64_t get_store_id() const { return 0; }
+
   // The defaults below are those of a store without a quota.
 
   /// Reports only is_full.

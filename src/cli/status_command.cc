@@ -31,6 +31,9 @@ Status print_status(const ClusterStatus& full_status, const StatusOptions& optio
   if (std::fputs(text.c_str(), stdout) < 0 || std::fflush(stdout) != 0) {
     return make_error(ErrorCode::kIoError, "cannot write to standard output");
   }
+  if (options.is_check && !status.registry.rollback_reason.empty()) {
+    return make_error(ErrorCode::kDataLoss, "etcd has lost writes");
+  }
   const size_t problem_count = std::ranges::count_if(status.streams, has_problem);
   if (!options.is_check || problem_count == 0) return {};
   return make_error(ErrorCode::kUnavailable, "streams with a problem: {}", problem_count);
@@ -67,8 +70,9 @@ void add_status_command(CLI::App& program) {
   command.add_flag("--problems", options->needs_problem,
                    "Show only streams that do not serve, are throttled or unprotected, or have a "
                    "replica that is not promotable");
-  CLI::Option* check = command.add_flag("--check", options->is_check,
-                                        "Exit with status 1 if a stream has such a problem");
+  CLI::Option* check = command.add_flag(
+      "--check", options->is_check,
+      "Exit with status 1 if a stream has such a problem, or etcd has lost writes");
   command.add_flag("--watch", options->is_watching, "Repeat until interrupted")->excludes(check);
   add_duration_option(command, "--interval", options->interval, "Delay between repetitions");
   add_duration_option(command, "--timeout", options->commands.status_timeout,

@@ -56,7 +56,7 @@ void AsynchronyTracker::remove_mark(const Configuration& confirmed) {
   is_setting_ = false;
   start_update(confirmed.stream,
                make_configuration_edit(confirmed.stream, [confirmed](Configuration& active) {
-                 return !is_newer(active, confirmed) &&
+                 return active.term == confirmed.term && active.revision == confirmed.revision &&
                         active.settings.erase(kAsynchronousSetting) > 0;
                }));
 }

@@ -81,6 +81,8 @@ void AttemptRunner::execute_action(const action::ProbeNodes& action) {
 }
 
 void AttemptRunner::execute_action(const action::PollMarks& action) {
+  // The response to the claim names the store, which the watch may not have reached yet.
+  cluster_.set_store_id(context_.registry.get_store_id());
   mark_poll_ = std::make_unique<MarkPoll>(context_.loop, context_.nodes.get_clients(),
                                           cluster_.list_voters(), action.request,
                                           make_callback<event::MarksPolled>());

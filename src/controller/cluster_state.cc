@@ -35,6 +35,9 @@ Status ClusterState::apply_entry(const RegistryEntry& entry) {
     rollback_reasons_[entry.key] = std::move(reason);
   } else if (entry.key.starts_with(kDrainKeyPrefix)) {
     set_draining(entry.key.substr(kDrainKeyPrefix.size()), !is_deleted);
+  } else if (entry.key == kClusterKey) {
+    cluster_entry_ = entry;
+    cluster_record_ = decode_cluster_entry(entry);
   } else if (entry.key == kLeaderKey) {
     const Result<LeaderRecord> leader = decode_record<LeaderRecord>(entry.value);
     leader_ = leader ? std::optional(*leader) : std::nullopt;
@@ -98,6 +101,7 @@ void ClusterState::record_host_status(const std::string& host, const Result<Host
   state.health =
       status && status->failure.empty() ? HostState::Health::kUsable : HostState::Health::kUnusable;
   if (!status) return;
+  state.cluster_id = status->cluster_id;
   state.usable_bytes = status->usable_bytes + status->missing_bytes;
   state.live_bytes = status->live_bytes + status->missing_bytes;
   for (const StreamStatus& stream : status->streams) record_write_rate(stream);
@@ -169,18 +173,22 @@ bool ClusterState::is_unusable(const std::string& host) const {
 std::vector<Voter> ClusterState::list_voters() const {
   std::vector<Voter> voters;
   for (const auto& [name, host] : hosts_) {
-    if (host.node) voters.push_back({name, host.node->address, host.node->zone, host.is_draining});
+    if (!host.node) continue;
+    voters.push_back(
+        {name, host.node->address, host.node->zone, host.is_draining, host.node->feature_level});
   }
   return voters;
 }
 
 std::string ClusterState::get_rollback_reason() const {
-  return rollback_reasons_.empty() ? "" : rollback_reasons_.begin()->second;
+  return rollback_reasons_.empty() ? describe_restore(cluster_record_, store_id_)
+                                   : rollback_reasons_.begin()->second;
 }
 
 Status ClusterState::check_no_rollback() const {
-  if (rollback_reasons_.empty()) return {};
-  return make_error(ErrorCode::kDataLoss, "{}", describe_rollback(get_rollback_reason()));
+  const std::string reason = get_rollback_reason();
+  if (reason.empty()) return {};
+  return make_error(ErrorCode::kDataLoss, "{}", describe_rollback(reason));
 }
 
 uint64_t ClusterState::get_abandoned_attempt_id(const std::string& stream) const {

@@ -38,13 +38,15 @@ struct HostState {
   std::set<std::string> streams;
   /// The sum of their write rates.
   uint64_t write_rate = 0;
+  /// See HostStatus::cluster_id. nullopt until the host has answered.
+  std::optional<uint64_t> cluster_id;
 };
 
 /// The decoded registry, with what is known about each log host. Performs no I/O.
 class ClusterState {
  public:
   /// Applies a changed or deleted key. An error leaves the state unchanged. Ignores other keys
-  /// than those of streams, nodes, drains and reports of a rollback.
+  /// than those of the cluster, streams, nodes, drains and reports of a rollback.
   Status apply_entry(const RegistryEntry& entry);
   /// Ignores a record that is older than the stored one, unless that equals `replaced`.
   void store_stream(StoredStream stream, const StoredStream* replaced = nullptr);
@@ -65,14 +67,21 @@ class ClusterState {
   bool is_unusable(const std::string& host) const;
   /// Includes tombstones.
   const std::map<std::string, StoredStream>& get_streams() const { return streams_; }
+  const std::map<std::string, NodeRecord>& get_nodes() const { return nodes_; }
   const std::map<std::string, HostState>& get_hosts() const { return hosts_; }
 
   /// In bytes per second, averaged over a few seconds while the primary ran. 0 if it is not known.
   uint64_t get_write_rate(const std::string& stream) const;
   std::vector<Voter> list_voters() const;
-  /// Returns an empty string unless a log host or a recovery reports a rollback of the registry.
+  /// Has revision 0 if the key does not exist.
+  const RegistryEntry& get_cluster_entry() const { return cluster_entry_; }
+  const ClusterRecord& get_cluster_record() const { return cluster_record_; }
+  /// See Registry::get_store_id.
+  void set_store_id(uint64_t store_id) { store_id_ = store_id; }
+  /// Returns an empty string unless a log host or a recovery reports a rollback of the registry, or
+  /// its data comes from another store.
   std::string get_rollback_reason() const;
-  /// Fails with kDataLoss while there is such a report.
+  /// Fails with kDataLoss while there is such a reason.
   Status check_no_rollback() const;
 
   /// The stream's last claim, if it is this process's and has ended without an activation, or 0.
@@ -103,6 +112,9 @@ class ClusterState {
   std::map<std::string, std::string> rollback_reasons_;
   std::map<std::string, uint64_t> abandoned_attempt_ids_;
   std::optional<LeaderRecord> leader_;
+  RegistryEntry cluster_entry_;
+  ClusterRecord cluster_record_;
+  uint64_t store_id_ = 0;
 };
 
 /// Decodes the entry of a stream key, and verifies that the record names that stream.

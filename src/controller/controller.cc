@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "base/units.h"
+#include "controller/cluster_record_writer.h"
 #include "controller/host_monitor.h"
 #include "controller/leader_election.h"
 #include "controller/leader_monitor.h"
@@ -95,6 +96,11 @@ class ControllerImpl final : public Controller {
       }
     }
     if (have_nodes_changed) update_monitors();
+    review_rollback();
+  }
+
+  void review_rollback() {
+    cluster_.set_store_id(supervision_.context.registry.get_store_id());
     const std::string reason = cluster_.get_rollback_reason();
     if (std::exchange(is_rolled_back_, !reason.empty()) == !reason.empty()) return;
     is_rolled_back_ ? log_error("{}", describe_rollback(reason))
@@ -202,7 +208,9 @@ class ControllerImpl final : public Controller {
     if (is_tick_overdue()) restart_observation();
     tick_time_ = loop_.get_time();
     tick_timer_->start(supervision_.times.tick_interval);
+    review_rollback();
     update_leadership();
+    if (supervision_.may_act) cluster_record_writer_.review_record();
     for (const auto& [name, monitor] : monitors_) {
       monitor->handle_tick(
           {.leadership = election_.get_own_leadership(),
@@ -270,6 +278,7 @@ class ControllerImpl final : public Controller {
   Supervision supervision_;
   ClusterState& cluster_;
   LeaderElection election_;
+  ClusterRecordWriter cluster_record_writer_{supervision_.context, cluster_};
   LeaderMonitor leader_monitor_{supervision_.times};
   std::map<std::string, std::unique_ptr<HostMonitor>> monitors_;
   std::map<std::string, std::unique_ptr<StreamSupervisor>> supervisors_;

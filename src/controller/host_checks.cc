@@ -1,6 +1,7 @@
 #include "controller/host_checks.h"
 
 #include "base/logging.h"
+#include "protocol/rpc_server.h"
 
 namespace walwitness {
 namespace {
@@ -37,7 +38,7 @@ void HostChecks::handle_tick() {
 void HostChecks::finish_check(const std::string& host, const Result<NodeReadiness>& answer) {
   Check& check = checks_.at(host);
   // Release 0.1.0 checks nothing, and stores no marks.
-  if (answer ? answer->problems.empty() : answer.error().code == ErrorCode::kProtocolError) {
+  if (answer ? answer->problems.empty() : RpcServer::is_unknown_request(answer.error())) {
     problems_.erase(host);
   } else {
     check.due_time = std::min(check.due_time, loop_.get_time() + kRetryDelay);

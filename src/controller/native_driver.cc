@@ -1,6 +1,7 @@
 #include <list>
 
 #include "controller/node_client.h"
+#include "protocol/rpc_server.h"
 
 namespace walwitness {
 namespace {
@@ -58,7 +59,7 @@ class NativeDriver final : public DatabaseDriver {
     const auto client = check_clients_.emplace(check_clients_.end(), loop_, node.address);
     auto on_answer = [=, this,
                       deadline = loop_.get_time() + timeout](Result<NodeReadiness> answer) {
-      const bool is_unsupported = !answer && answer.error().code == ErrorCode::kProtocolError;
+      const bool is_unsupported = !answer && RpcServer::is_unknown_request(answer.error());
       if (is_unsupported) check_status(configuration, node, deadline - loop_.get_time(), on_done);
       const Callback<NodeReadiness> on_finished = on_done;
       check_clients_.erase(client);

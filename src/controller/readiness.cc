@@ -1,5 +1,7 @@
 #include "controller/readiness.h"
 
+#include "protocol/rpc_server.h"
+
 #include <algorithm>
 
 namespace walwitness {
@@ -67,7 +69,7 @@ void CandidateCheck::handle_host_answer(const Result<NodeReadiness>& answer) {
   if (answer) {
     std::ranges::for_each(answer->problems, add_problem);
     for (const auto& [source, problem] : answer->host_problems) add_problem(problem);
-  } else if (answer.error().code != ErrorCode::kProtocolError) {  // Release 0.1.0 checks nothing.
+  } else if (!RpcServer::is_unknown_request(answer.error())) {  // Release 0.1.0 checks nothing.
     add_problem(fmt::format("it does not answer: {}", answer.error().message));
   }
   count_answer();

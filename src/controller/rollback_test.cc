@@ -218,8 +218,13 @@ TEST_F(RollbackTest, RecoveryDeletesAStreamWithoutAConfigurationOnlyOnRequest) {
   request.log_host = "host-home-1";
   ASSERT_TRUE(run_command<Configuration>(&Operator::create_stream, request));
   world_.run_for(1s);
-  stop_machines({"host-home-1"});
+  // Every process that has seen the record keeps its configuration in memory.
+  stop_machines({"host-home-1", "s1-home", "s1-east", "s1-west"});
   registry_.restore_image(*image_);
+  for (const char* name : {"host-home-0", "host-east-0", "host-west-0"}) {
+    processes_.at(name)->crash();
+    start_host(name);
+  }
   EXPECT_FALSE(
       run_command<void>(&Operator::recover_registry, std::set<std::string>{"host-home-1"}));
   EXPECT_THAT(progress_, HasSubstr("delete the stream with --ignore s1"));

@@ -160,9 +160,10 @@ void StreamMaintenance::start_edit(const StoredStream& stream, Configuration edi
   edit_permit_ = supervision_.edit_limit.try_acquire();
   if (!edit_permit_) return;
   const std::string name = edited.stream;
-  auto replace_configuration = [edited = std::move(edited)](Configuration& active) -> Result<bool> {
-    // A newer configuration, even this edit's own, is reviewed afresh.
-    if (is_newer(active, edited)) return false;
+  auto replace_configuration = [base = stream.record.active,
+                                edited = std::move(edited)](Configuration& active) -> Result<bool> {
+    // Another configuration, even this edit's own, is reviewed afresh.
+    if (!is_same_configuration(active, base)) return false;
     active = edited;
     return true;
   };

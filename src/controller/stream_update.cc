@@ -1,6 +1,7 @@
 #include "controller/stream_update.h"
 
 #include "base/check.h"
+#include "base/codec.h"
 
 namespace walwitness {
 namespace {
@@ -18,6 +19,7 @@ StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& str
       on_done_(std::move(on_done)),
       added_host_(std::move(added_host)),
       should_read_reports_(!known),
+      store_id_(context.registry.get_store_id()),
       deadline_(context.loop.get_time() + context.options.registry_timeout),
       retry_timer_(context.loop.create_timer([this] { read_record(); })) {
   if (!known) {
@@ -32,7 +34,8 @@ StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& str
 
 void StreamUpdate::read_record() {
   std::vector keys = {key_};
-  if (should_read_reports_) keys.insert(keys.end(), {kRecoveryKey, kShutdownKeyPrefix});
+  if (should_read_reports_)
+    keys.insert(keys.end(), {kRecoveryKey, kShutdownKeyPrefix, kClusterKey});
   if (!added_host_.empty()) keys.push_back(kDrainKeyPrefix + added_host_);
   const auto unread_count = std::make_shared<size_t>(keys.size());
   const auto stream = std::make_shared<Result<StoredStream>>();
@@ -48,7 +51,11 @@ void StreamUpdate::read_record() {
         *value = entry.value;
       }
       is_added_host_draining_ |= entry.key.starts_with(kDrainKeyPrefix);
-      if (const std::string reason = decode_rollback_reason(entry); !reason.empty()) {
+      const std::string reason =
+          entry.key == kClusterKey
+              ? describe_restore(decode_cluster_entry(entry), context_.registry.get_store_id())
+              : decode_rollback_reason(entry);
+      if (!reason.empty()) {
         *stream = make_error(ErrorCode::kDataLoss, "{}", describe_rollback(reason));
       }
     }
@@ -64,6 +71,12 @@ void StreamUpdate::read_record() {
 }
 
 void StreamUpdate::edit_record(StoredStream stream, std::string value) {
+  const uint64_t store_id = context_.registry.get_store_id();
+  if (const std::string reason = describe_restore({.store_id = store_id_}, store_id);
+      !reason.empty()) {
+    return finish(make_error(ErrorCode::kDataLoss, "{}", describe_rollback(reason)));
+  }
+  store_id_ = store_id;
   const Result<bool> is_changed = edit_(stream);
   if (!is_changed) return finish(make_error(is_changed.error()));
   if (!*is_changed) return finish(std::move(stream));
@@ -117,6 +130,10 @@ StreamUpdate::Edit make_configuration_edit(const std::string& stream,
     ++stored.record.active.revision;
     return true;
   };
+}
+
+bool is_same_configuration(const Configuration& active, const Configuration& checked) {
+  return encode_struct(active) == encode_struct(checked);
 }
 
 bool can_prune_witnesses(const Configuration& configuration, const StreamStatus& status) {

@@ -38,6 +38,8 @@ class StreamUpdate {
   bool is_added_host_draining_ = false;
   /// True until one read has found no report of a rollback.
   bool should_read_reports_;
+  /// See Registry::get_store_id. Of the store for which the update was decided.
+  uint64_t store_id_;
   TimePoint deadline_;
   int failure_count_ = 0;
   std::unique_ptr<Timer> retry_timer_;
@@ -51,6 +53,10 @@ Status check_stream_exists(const std::string& name, const StoredStream& stream);
 /// `change` returns true. It fails with kConflict while a configuration is pending.
 StreamUpdate::Edit make_configuration_edit(const std::string& stream,
                                            std::function<Result<bool>(Configuration&)> change);
+
+/// Returns true if `active` is still the configuration on which an edit was decided. After a
+/// rollback of the registry, it can also be an older one, or another one of the same revision.
+bool is_same_configuration(const Configuration& active, const Configuration& checked);
 
 /// Returns true if the witness that reported `status` no longer needs the previous witnesses.
 bool can_prune_witnesses(const Configuration& configuration, const StreamStatus& status);

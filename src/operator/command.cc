@@ -55,6 +55,7 @@ void Command::read_cluster(ClusterState& cluster, const std::vector<std::string>
       const Status status = cluster.apply_entry(entry);
       if (!status) report_progress("ignoring " + status.error().message);
     }
+    cluster.set_store_id(context_.registry.get_store_id());
     if (--*remaining_count == 0) on_done({});
   };
   for (const std::string& prefix : prefixes) {

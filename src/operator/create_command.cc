@@ -21,8 +21,10 @@ class CreateCommand final : public Command {
     if (const Status status = validate_name("stream", request_.stream); !status) {
       return handle_error(status.error());
     }
+    // Only a database that chooses its own system_id can have had a stream of another name.
+    const bool is_native = request_.database == DatabaseKind::kNative;
     const std::vector prefixes = {kNodeKeyPrefix, kDrainKeyPrefix, kLeaderKey,
-                                  kStreamKeyPrefix + request_.stream};
+                                  kStreamKeyPrefix + (is_native ? request_.stream : "")};
     read_cluster(cluster_, prefixes, [this](const Status& status) {
       if (!status) return handle_error(status.error());
       if (const Status built = build_configuration(); !built) return handle_error(built.error());
@@ -98,6 +100,17 @@ class CreateCommand final : public Command {
                        lifetime_.guard(on_origin));
   }
 
+  /// A database tells witnesses apart by their term, and one of a deleted stream can still run.
+  Term find_last_deleted_term() const {
+    Term term;
+    for (const auto& [name, stream] : cluster_.get_streams()) {
+      if (stream.record.is_deleted && stream.record.active.system_id == configuration_.system_id) {
+        term = std::max(term, stream.record.claimed_term);
+      }
+    }
+    return term;
+  }
+
   void write_record() {
     auto create_record = [this](StoredStream& stream) -> Result<bool> {
       if (check_stream_exists(request_.stream, stream)) {
@@ -109,8 +122,8 @@ class CreateCommand final : public Command {
                           request_.stream);
       }
       was_written_ = true;
-      initial_claimed_term_ = stream.record.claimed_term;
-      stream.record = {.active = configuration_, .claimed_term = stream.record.claimed_term};
+      initial_claimed_term_ = std::max(stream.record.claimed_term, find_last_deleted_term());
+      stream.record = {.active = configuration_, .claimed_term = initial_claimed_term_};
       stream.record.pending = {request_.primary, request_.log_host,
                                std::string(get_cause_name(Cause::kCreate)), creation_id_};
       return true;

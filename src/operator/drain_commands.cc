@@ -138,7 +138,7 @@ class DrainCommand final : public Command {
   void prune_witnesses(const StoredStream& stream) {
     const Configuration& checked = stream.record.active;
     auto prune = [checked](Configuration& active) {
-      if (is_newer(active, checked)) return false;
+      if (!is_same_configuration(active, checked)) return false;
       active.previous_witnesses.clear();
       return true;
     };

@@ -3,6 +3,7 @@
 #include "controller/status_snapshot.h"
 #include "operator/commands.h"
 #include "operator/record_recovery.h"
+#include "protocol/rpc_server.h"
 
 namespace walwitness {
 namespace {
@@ -23,6 +24,7 @@ class RecoverCommand final : public Command {
 
   void run() override {
     cluster_ = {};
+    waiting_streams_.clear();
     outstanding_count_ = 0;
     problem_count_ = 0;
     auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
@@ -85,8 +87,9 @@ class RecoverCommand final : public Command {
   void list_streams(const Member& host) {
     auto on_status = [this, host](const Result<HostStatus>& status) {
       if (!status) return finish_host(host, make_error(status.error()));
+      cluster_.record_host_status(host.name, status);
       for (const StreamStatus& stream : status->streams)
-        waiting_streams_.try_emplace(stream.stream);
+        waiting_streams_[stream.stream].statuses[host.name] = stream;
       list_marks(host, "");
     };
     context_.nodes.get_host_status(host, "", context_.options.request_timeout,
@@ -96,12 +99,12 @@ class RecoverCommand final : public Command {
   void list_marks(const Member& host, const std::string& after_stream) {
     auto on_listed = [this, host](const Result<ListMarksResponse>& response) {
       // A log host of release 0.1.0 does not know the request, and has no marks.
-      if (!response && response.error().code != ErrorCode::kProtocolError) {
+      if (!response && !RpcServer::is_unknown_request(response.error())) {
         return finish_host(host, make_error(response.error()));
       }
       if (!response || response->marks.empty()) return finish_host(host, {});
       for (const RegistryMark& mark : response->marks) {
-        RegistryMark& newest = waiting_streams_[mark.subject];
+        RegistryMark& newest = waiting_streams_[mark.subject].mark;
         if (supersedes(mark, newest)) newest = mark;
       }
       list_marks(host, response->marks.back().subject);
@@ -119,7 +122,33 @@ class RecoverCommand final : public Command {
                host.name, status.error().message)},
           on_done_);
     }
-    if (--outstanding_count_ == 0) start_recoveries();
+    if (--outstanding_count_ == 0) write_cluster_record();
+  }
+
+  /// Restores a lost cluster_id from the log hosts, and accepts the store.
+  void write_cluster_record() {
+    ClusterRecord record{cluster_.get_cluster_record().cluster_id,
+                         context_.registry.get_store_id()};
+    std::string source = "etcd";
+    for (const auto& [name, host] : cluster_.get_hosts()) {
+      const uint64_t cluster_id = host.cluster_id.value_or(0);
+      if (cluster_id == 0 || cluster_id == record.cluster_id) continue;
+      if (record.cluster_id != 0) {
+        report_problem(fmt::format(
+            "log host {} has cluster_id={}, but {} has cluster_id={}; restore this cluster's own "
+            "snapshot, or stop each log host of another cluster and pass --ignore for it",
+            name, cluster_id, source, record.cluster_id));
+        return finish();
+      }
+      record.cluster_id = cluster_id;
+      source = "log host " + name;
+    }
+    if (record == cluster_.get_cluster_record()) return start_recoveries();
+    context_.registry.write(
+        {kClusterKey, encode_record(record), cluster_.get_cluster_entry().revision},
+        lifetime_.guard([this](const Result<int64_t>& revision) {
+          revision ? start_recoveries() : retry_or_fail(revision.error(), on_done_);
+        }));
   }
 
   void start_recoveries() {
@@ -189,8 +218,7 @@ class RecoverCommand final : public Command {
   int64_t recovery_revision_ = 0;
   size_t outstanding_count_ = 0;
   size_t problem_count_ = 0;
-  /// With the newest mark of each.
-  std::map<std::string, RegistryMark> waiting_streams_;
+  std::map<std::string, StreamEvidence> waiting_streams_;
   std::map<std::string, std::unique_ptr<RecordRecovery>> recoveries_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "controller/status_snapshot.h"
+#include "protocol/rpc_server.h"
 
 namespace walwitness {
 
@@ -18,7 +19,7 @@ ReleaseCheck::ReleaseCheck(const ControlContext& context, const ClusterState& cl
   outstanding_count_ += nodes.size();
   for (const Member& node : nodes) {
     auto on_answer = [this, name = node.name](const Result<ProcessIdentity>& answer) {
-      if (!answer && answer.error().code == ErrorCode::kProtocolError) old_processes_.insert(name);
+      if (!answer && RpcServer::is_unknown_request(answer.error())) old_processes_.insert(name);
       count_answer();
     };
     context.nodes.call(node, GetProcessIdentity{}, context.options.probe_timeout,

@@ -25,6 +25,7 @@ class StatusCommand final : public Command {
         if (entry.key != kLeaderKey) continue;
         leader_ = decode_record<LeaderRecord>(entry.value).value_or(LeaderRecord{}).controller;
       }
+      cluster_.set_store_id(context_.registry.get_store_id());
       check_registry();
       poll_hosts();
     };

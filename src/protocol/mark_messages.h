@@ -31,7 +31,9 @@ struct RegistryMark {
 struct CheckMarkResponse {
   /// The host's mark, if it supersedes the request's.
   std::optional<RegistryMark> conflict;
-  WALWITNESS_FIELDS(conflict)
+  /// The name of the host that answers. Empty before release 0.3.0.
+  std::string host;
+  WALWITNESS_FIELDS(conflict, host)
 };
 
 /// Compares `mark` with the host's own.

@@ -364,7 +364,9 @@ struct GetConfigurationResponse {
   Term promised_term;
   /// Terms up to this one belong to a deleted stream of the same name.
   Term deleted_term;
-  WALWITNESS_FIELDS(configuration, promised_term, deleted_term)
+  /// From a log host: the newest one that the process has seen in the registry, even as no member.
+  std::optional<Configuration> observed_configuration;
+  WALWITNESS_FIELDS(configuration, promised_term, deleted_term, observed_configuration)
 };
 
 /// Asks what the node knows of the stream's registry record, so that a lost one can be rebuilt.

@@ -37,6 +37,13 @@ class RpcServer {
   static constexpr std::string_view kUnknownRequestMessage =
       "is not a request that this node answers";
 
+  /// Returns true if a node of this protocol has no handler for the request, as an older release
+  /// does. A reply in another protocol has the same error code.
+  static bool is_unknown_request(const Error& error) {
+    return error.code == ErrorCode::kProtocolError &&
+           error.message.ends_with(kUnknownRequestMessage);
+  }
+
   explicit RpcServer(EventLoop& loop, size_t max_connection_count = kMaxConnectionCount)
       : loop_(loop), max_connection_count_(max_connection_count) {}
 

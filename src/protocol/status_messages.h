@@ -93,8 +93,11 @@ struct HostStatus {
   Duration leader_silence{};
   /// The duration of the last disk test, or of the running one. nullopt without a recent test.
   std::optional<Duration> disk_latency;
+  /// The cluster that the host's data directories belong to, or 0.
+  uint64_t cluster_id = 0;
   WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams, missing_bytes,
-                    client_address, is_catch_up_starved, leadership, leader_silence, disk_latency)
+                    client_address, is_catch_up_starved, leadership, leader_silence, disk_latency,
+                    cluster_id)
 };
 
 struct GetHostStatus {

@@ -241,8 +241,9 @@ HttpRequest Client::make_http_request(size_t member_index, const Request& reques
 }
 
 Result<Response> Client::decode_http_response(size_t member_index, const HttpResponse& response,
-                                              ResponseDecoder decode) const {
+                                              ResponseDecoder decode) {
   Result<Response> result = response.error ? make_error(*response.error) : decode(response.body);
+  if (result && result->cluster_id != 0) cluster_id_ = result->cluster_id;
   if (result) return result;
   return make_error(result.error().code, "etcd at {}: {}", options_.urls[member_index],
                     result.error().message);

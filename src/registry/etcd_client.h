@@ -33,6 +33,8 @@ class Client {
                                     Callback<Response> on_response);
   void cancel_request(HttpClient::RequestId request_id) { http_.cancel_request(request_id); }
 
+  /// Of the last response that had one.
+  uint64_t get_cluster_id() const { return cluster_id_; }
   size_t get_member_index() const { return member_index_; }
   /// Selects the next member, unless an earlier report already did.
   void report_failure(size_t member_index);
@@ -58,7 +60,7 @@ class Client {
 
   HttpRequest make_http_request(size_t member_index, const Request& request) const;
   Result<Response> decode_http_response(size_t member_index, const HttpResponse& response,
-                                        ResponseDecoder decode = decode_response) const;
+                                        ResponseDecoder decode = decode_response);
   void start_attempt(const std::shared_ptr<Call>& call, size_t member_index);
   void finish_attempt(const std::shared_ptr<Call>& call, size_t member_index,
                       const HttpResponse& http_response);
@@ -78,6 +80,7 @@ class Client {
   EtcdOptions options_;
   HttpClient http_;
   size_t member_index_ = 0;
+  uint64_t cluster_id_ = 0;
   /// When the last answered call started, and when it ended.
   TimePoint answered_start_time_;
   TimePoint answer_time_;

@@ -102,6 +102,7 @@ Error decode_error(const Json& document) {
 
 Response decode_fields(const Json& object) {
   Response response{.revision = get_integer(object.at("header"), "revision"),
+                    .cluster_id = std::stoull(object.at("header").value("cluster_id", "0")),
                     .has_more = object.value("more", false),
                     .key_count = get_integer(object, "count"),
                     .has_succeeded = object.value("succeeded", false),

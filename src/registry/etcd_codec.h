@@ -73,6 +73,7 @@ Request encode_permission_grant(const std::string& role, const Permission& permi
 /// The fields of all responses. The gateway omits those that are zero or false.
 struct Response {
   int64_t revision = 0;
+  uint64_t cluster_id = 0;
   /// For the metrics: see RegistryHealth.
   uint64_t database_bytes = 0;
   uint64_t used_bytes = 0;

@@ -66,6 +66,8 @@ class EtcdRegistry final : public Registry {
     });
   }
 
+  uint64_t get_store_id() const override { return client_.get_cluster_id(); }
+
   void check_health(const Callback<RegistryHealth>& on_done) override {
     client_.send_request(encode_quota_probe(), [on_done](const Result<Response>& response) {
       if (!response && response.error().code != ErrorCode::kNoSpace) {

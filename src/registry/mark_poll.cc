@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/rpc_server.h"
+
 namespace walwitness {
 
 MarkPoll::MarkPoll(EventLoop& loop, RpcPool& clients, std::vector<Voter> voters, CheckMark request,
@@ -15,19 +17,24 @@ MarkPoll::MarkPoll(EventLoop& loop, RpcPool& clients, std::vector<Voter> voters,
     possible_hosts_.insert(voter.name);
     clients.get_client(voter.address)
         .call(request_, kRequestTimeout,
-              lifetime_.guard(std::bind_front(&MarkPoll::handle_response, this, voter.name)));
+              lifetime_.guard(std::bind_front(&MarkPoll::handle_response, this, voter)));
   }
   loop.defer(lifetime_.guard([this] { review_votes(); }));
 }
 
-void MarkPoll::handle_response(const std::string& host, const Result<CheckMarkResponse>& response) {
+void MarkPoll::handle_response(const Voter& voter, Result<CheckMarkResponse> response) {
+  const std::string& host = voter.name;
+  if (response && !response->host.empty() && response->host != host) {
+    response = make_error(ErrorCode::kUnavailable, "log host {} answers at {}", response->host,
+                          voter.address);
+  }
   if (response && response->conflict) {
     return finish(make_error(ErrorCode::kConflict,
                              "{}; if etcd was restored, run 'walwitness registry recover'",
                              describe_conflict(host, *response->conflict, request_.mark)));
   }
   // A host of release 0.1.0 does not know the request, and must not block a rolling upgrade.
-  if (response || response.error().code == ErrorCode::kProtocolError) {
+  if (response || (voter.feature_level == 0 && RpcServer::is_unknown_request(response.error()))) {
     agreeing_hosts_.insert(host);
   } else {
     possible_hosts_.erase(host);

@@ -20,7 +20,7 @@ class MarkPoll {
            Callback<void> on_done, std::string required_host = "");
 
  private:
-  void handle_response(const std::string& host, const Result<CheckMarkResponse>& response);
+  void handle_response(const Voter& voter, Result<CheckMarkResponse> response);
   void review_votes();
   void finish(const Status& status);
 

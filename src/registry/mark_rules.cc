@@ -67,4 +67,14 @@ std::string decode_rollback_reason(const RegistryEntry& entry) {
   return record ? record->reason : fmt::format("key {}: {}", entry.key, record.error());
 }
 
+std::string describe_restore(const ClusterRecord& record, uint64_t store_id) {
+  if (record.store_id == 0 || store_id == 0 || record.store_id == store_id) return "";
+  return fmt::format("its data was restored from etcd cluster {:x} into etcd cluster {:x}",
+                     record.store_id, store_id);
+}
+
+ClusterRecord decode_cluster_entry(const RegistryEntry& entry) {
+  return decode_record<ClusterRecord>(entry.value).value_or(ClusterRecord{});
+}
+
 }  // namespace walwitness

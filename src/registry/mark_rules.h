@@ -23,6 +23,8 @@ struct Voter {
   std::string zone;
   /// A drained host has no vote, so that a retired one does not count as unreachable.
   bool is_draining = false;
+  /// Of its NodeRecord. A host with 0 stores no marks.
+  uint64_t feature_level = 0;
 };
 
 /// Each zone has one vote, which its hosts share equally, so that no zone outweighs another.
@@ -38,5 +40,12 @@ struct RegistryStatus : RegistryHealth {
 
 /// Returns the report of a rollback in `entry`, or an empty string.
 std::string decode_rollback_reason(const RegistryEntry& entry);
+
+/// Returns why the registry has been restored, or an empty string. `store_id` is the result of
+/// Registry::get_store_id after `record` was read.
+std::string describe_restore(const ClusterRecord& record, uint64_t store_id);
+
+/// Returns an empty record if `entry` is missing or malformed.
+ClusterRecord decode_cluster_entry(const RegistryEntry& entry);
 
 }  // namespace walwitness

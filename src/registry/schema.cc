@@ -143,6 +143,7 @@ INSTANTIATE_RECORD_CODEC(NodeRecord);
 INSTANTIATE_RECORD_CODEC(ShutdownRecord);
 INSTANTIATE_RECORD_CODEC(DrainRecord);
 INSTANTIATE_RECORD_CODEC(LeaderRecord);
+INSTANTIATE_RECORD_CODEC(ClusterRecord);
 INSTANTIATE_RECORD_CODEC(RollbackRecord);
 
 std::string describe_rollback(const std::string& reason) {

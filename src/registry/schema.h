@@ -39,6 +39,8 @@ inline const std::string kWriteCheckKey = "/walwitness/write_check";
 /// The value is a RollbackRecord, whose reason is empty unless a recovery is unfinished. The key is
 /// never deleted, so that a delayed write of its first value cannot succeed after the recovery.
 inline const std::string kRecoveryKey = "/walwitness/recovery";
+/// The value is a ClusterRecord. Written by controllers and operators.
+inline const std::string kClusterKey = "/walwitness/cluster";
 /// Only release 0.1.0 writes these two, to detect and report a rollback. A recovery deletes them.
 inline const std::string kPositionKey = "/walwitness/position";
 inline const std::string kRollbackKey = "/walwitness/rollback";
@@ -128,6 +130,17 @@ struct LeaderRecord {
   bool checks_readiness = false;
   uint64_t feature_level = 0;
   WALWITNESS_FIELDS(controller, lease_id, checks_readiness, feature_level)
+};
+
+/// Each field is 0 until it is assigned.
+struct ClusterRecord {
+  /// Random. Log hosts store it, and refuse a registry that has another one.
+  uint64_t cluster_id = 0;
+  /// Registry::get_store_id of the store that holds this data. In another store it is restored
+  /// data.
+  uint64_t store_id = 0;
+  WALWITNESS_FIELDS(cluster_id, store_id)
+  bool operator==(const ClusterRecord&) const = default;
 };
 
 struct RollbackRecord {

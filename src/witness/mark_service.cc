@@ -24,10 +24,10 @@ std::string get_shutdown_subject(const std::string& host) {
   return std::string(kShutdownSubjectPrefix) + host;
 }
 
-MarkService::MarkService(EventLoop& loop, Registry* registry, MarkStore& store)
-    : loop_(loop), store_(store), clients_(loop) {
+MarkService::MarkService(EventLoop& loop, Registry* registry, MarkStore& store, std::string host)
+    : loop_(loop), registry_(registry), store_(store), host_(std::move(host)), clients_(loop) {
   if (!registry) return;
-  for (const std::string& prefix : {kNodeKeyPrefix, kDrainKeyPrefix}) {
+  for (const std::string& prefix : {kNodeKeyPrefix, kDrainKeyPrefix, kClusterKey}) {
     unlisted_prefixes_.insert(prefix);
     watches_.push_back(registry->watch(prefix, Registry::Match::kPrefix,
                                        std::bind_front(&MarkService::apply_entries, this, prefix)));
@@ -38,6 +38,10 @@ void MarkService::apply_entries(const std::string& prefix,
                                 const std::vector<RegistryEntry>& entries) {
   unlisted_prefixes_.erase(prefix);
   for (const RegistryEntry& entry : entries) {
+    if (prefix == kClusterKey) {
+      if (entry.key == kClusterKey) cluster_record_ = decode_cluster_entry(entry);
+      continue;
+    }
     const std::string name = entry.key.substr(prefix.size());
     if (prefix == kDrainKeyPrefix) {
       draining_hosts_.erase(name);
@@ -66,6 +70,11 @@ void MarkService::add_request_handlers(RpcServer& server) {
     };
     Status status = validate_name("stream", request.mark.subject);
     if (status) status = authorize_read(identity, request.mark.subject);
+    const std::string reason =
+        registry_ ? describe_restore(cluster_record_, registry_->get_store_id()) : "";
+    if (status && !reason.empty()) {
+      status = make_error(ErrorCode::kConflict, "{}", describe_rollback(reason));
+    }
     status ? poll_hosts({request.mark}, request.required_host, reply_status) : reply_status(status);
   });
 }
@@ -75,7 +84,7 @@ void MarkService::check_mark(const Identity& identity, const CheckMark& request,
   if (const Status status = authorize_check(identity, request); !status) {
     return reply(make_error(status.error()));
   }
-  const CheckMarkResponse response{store_.find_conflict(request.mark)};
+  const CheckMarkResponse response{store_.find_conflict(request.mark), host_};
   if (response.conflict || !request.should_store) return reply(response);
   store_.raise_mark(request.mark);
   store_.wait_until_durable(
@@ -103,7 +112,8 @@ void MarkService::poll_hosts(CheckMark request, std::string required_host, Callb
   std::vector<Voter> voters;
   voters.reserve(hosts_.size());
   for (const auto& [name, node] : hosts_) {
-    voters.push_back({name, node.address, node.zone, draining_hosts_.contains(name)});
+    voters.push_back(
+        {name, node.address, node.zone, draining_hosts_.contains(name), node.feature_level});
   }
   const auto poll = polls_.emplace(polls_.end());
   poll->emplace(

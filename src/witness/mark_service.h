@@ -16,7 +16,7 @@ std::string get_shutdown_subject(const std::string& host);
 class MarkService {
  public:
   /// `registry` may be null, and then every poll succeeds.
-  MarkService(EventLoop& loop, Registry* registry, MarkStore& store);
+  MarkService(EventLoop& loop, Registry* registry, MarkStore& store, std::string host);
 
   /// The service must outlive `server`.
   void add_request_handlers(RpcServer& server);
@@ -31,7 +31,10 @@ class MarkService {
   void apply_entries(const std::string& prefix, const std::vector<RegistryEntry>& entries);
 
   EventLoop& loop_;
+  Registry* registry_;
   MarkStore& store_;
+  const std::string host_;
+  ClusterRecord cluster_record_;
   RpcPool clients_;
   /// The watched prefixes whose first listing has not arrived.
   std::set<std::string> unlisted_prefixes_;

@@ -4,13 +4,39 @@
 
 namespace walwitness {
 
-void RegistryFollower::start_watching(EventLoop& loop, Registry& registry, MarkStore& marks) {
+void RegistryFollower::start_watching(EventLoop& loop, Registry& registry, MarkStore& marks,
+                                      ClusterBinding& binding, Callback<void> on_checked) {
+  on_checked_ = std::move(on_checked);
   rollback_detector_.emplace(loop, registry, marks, witness_name_);
-  watch_ = registry.watch(kStreamKeyPrefix, Registry::Match::kPrefix,
-                          [this](const std::vector<RegistryEntry>& entries) {
-                            for (const RegistryEntry& entry : entries) apply_entry(entry);
-                            rollback_detector_->schedule_review();
-                          });
+  // One watch, so that no record of another cluster is seen before that cluster's ID.
+  watch_ =
+      registry.watch(kRootKeyPrefix, Registry::Match::kPrefix,
+                     std::bind_front(&RegistryFollower::receive_entries, this, std::ref(binding)));
+}
+
+void RegistryFollower::receive_entries(ClusterBinding& binding,
+                                       const std::vector<RegistryEntry>& entries) {
+  bool is_relevant = !is_own_cluster_.has_value();
+  for (const RegistryEntry& entry : entries) {
+    if (entry.key == kClusterKey) {
+      registry_cluster_id_ = decode_cluster_entry(entry).cluster_id;
+      is_relevant = true;
+    } else if (entry.key.starts_with(kStreamKeyPrefix)) {
+      deferred_entries_[entry.key] = entry;
+      is_relevant = true;
+    }
+  }
+  if (!is_relevant) return;
+  const Status status = binding.check_cluster(registry_cluster_id_);
+  if (status) binding.join_cluster(registry_cluster_id_);
+  if (binding.get_cluster_id() == registry_cluster_id_) {
+    for (const auto& [key, entry] : std::exchange(deferred_entries_, {})) apply_entry(entry);
+  }
+  rollback_detector_->set_cluster_id_missing(binding.get_cluster_id() != 0 &&
+                                             registry_cluster_id_ == 0);
+  rollback_detector_->set_enabled(status.has_value());
+  rollback_detector_->schedule_review();
+  if (std::exchange(is_own_cluster_, status.has_value()) != status.has_value()) on_checked_(status);
 }
 
 void RegistryFollower::stop_watching() {
@@ -34,6 +60,9 @@ void RegistryFollower::apply_entry(const RegistryEntry& entry) {
   if (!status) return log_warning("ignoring registry key {}: {}", entry.key, status.error());
   rollback_detector_->observe_record(name, &*record);
   records_[name] = std::make_shared<const StreamRecord>(std::move(*record));
+  std::shared_ptr<const StreamRecord>& newest = newest_records_[name];
+  if (!newest || !is_newer(newest->active, records_[name]->active)) newest = records_[name];
+  if (records_[name]->is_deleted) newest_records_.erase(name);
   forward_record(name);
 }
 

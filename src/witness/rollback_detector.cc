@@ -51,19 +51,32 @@ void RollbackDetector::schedule_review() {
 }
 
 void RollbackDetector::review_marks() {
+  if (!is_enabled_) return;
   for (const auto& [subject, known] : store_.get_marks()) {
     const auto observed = observed_marks_.find(subject);
     if (observed == observed_marks_.end() ? !validate_name("stream", subject)
                                           : !supersedes(known, observed->second)) {
       continue;
     }
-    is_reviewing_ = true;
-    // A recovery that has begun deletes every report, and replaces the records.
-    return read_key(kRecoveryKey, [this, known = known](const RegistryEntry& entry) {
-      decode_rollback_reason(entry).empty() ? read_record(known) : finish_review(kRepeatDelay);
-    });
+    return check_unless_recovering([this, known = known] { read_record(known); });
   }
+  if (is_cluster_id_missing_) return check_unless_recovering([this] { read_cluster_id(); });
   if (may_have_report_) withdraw_report();
+}
+
+/// A recovery that has begun deletes every report, and replaces the records.
+void RollbackDetector::check_unless_recovering(Task check) {
+  is_reviewing_ = true;
+  read_key(kRecoveryKey, [this, check = std::move(check)](const RegistryEntry& entry) {
+    decode_rollback_reason(entry).empty() ? check() : finish_review(kRepeatDelay);
+  });
+}
+
+void RollbackDetector::read_cluster_id() {
+  read_key(kClusterKey, [this](const RegistryEntry& entry) {
+    if (decode_cluster_entry(entry).cluster_id != 0) return finish_review(kRepeatDelay);
+    report_rollback(fmt::format("log host {} has a cluster_id, but the registry has none", host_));
+  });
 }
 
 /// The read starts after `known` was in the registry, so only a rollback can return an older

@@ -13,6 +13,10 @@ class RollbackDetector {
 
   /// `record` is null if the key was deleted.
   void observe_record(const std::string& stream, const StreamRecord* record);
+  /// The marks say nothing about the registry of another cluster.
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+  /// Set while the host belongs to a cluster and the registry names none.
+  void set_cluster_id_missing(bool is_missing) { is_cluster_id_missing_ = is_missing; }
   /// Call it after each notification of the watch, the first of which lists every record.
   void schedule_review();
 
@@ -26,6 +30,8 @@ class RollbackDetector {
 
   void detect_fork(const StreamRecord& record);
   void review_marks();
+  void check_unless_recovering(Task check);
+  void read_cluster_id();
   void read_record(const RegistryMark& known);
   void report_rollback(const std::string& reason);
   void withdraw_report();
@@ -40,6 +46,8 @@ class RollbackDetector {
   std::map<std::string, RegistryMark> observed_marks_;
   /// Per stream: the newest record that this process has seen.
   std::map<std::string, Version> newest_versions_;
+  bool is_enabled_ = true;
+  bool is_cluster_id_missing_ = false;
   bool is_reviewing_ = false;
   /// The shutdown key may hold a report, also one of an earlier process.
   bool may_have_report_ = true;

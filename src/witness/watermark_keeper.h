@@ -24,6 +24,8 @@ class WatermarkKeeper {
   /// Returns an empty path without a runtime directory.
   std::string get_watermark_path(size_t device_index) const;
 
+  /// Returns true if take_watermarks will read the registry.
+  bool needs_registry() const { return registry_ != nullptr && !has_all_files(); }
   /// Deletes the ShutdownRecord if one can exist, and passes on its watermarks. Retries for as long
   /// as the registry is unavailable.
   void take_watermarks(std::function<void(std::vector<Watermark>)> on_done);

@@ -53,7 +53,7 @@ class LogHost final : public Witness, private AdapterHost {
         options_(std::move(options)),
         directory_(loops, options_, adapters_),
         mark_store_(loop_, options_.data_directories.front()),
-        mark_service_(loop_, registry, mark_store_),
+        mark_service_(loop_, registry, mark_store_, options_.name),
         watermark_keeper_(loop_, registry, mark_service_, options_),
         registry_follower_(options_.name, directory_) {}
 
@@ -98,6 +98,8 @@ class LogHost final : public Witness, private AdapterHost {
   Status check_adapter(const Configuration& configuration) const;
   Result<const Location*> locate_stream(const std::string& name) const;
 
+  void recover_streams(const Callback<void>& on_started);
+  void update_registration(const Status& cluster_status, const Callback<void>& on_started);
   void finish_start(const Status& status, const Callback<void>& on_started);
   void report_status(const Identity& identity, const GetHostStatus& request,
                      const Callback<HostStatus>& reply);
@@ -109,6 +111,9 @@ class LogHost final : public Witness, private AdapterHost {
   WitnessOptions options_;
   AdapterMap adapters_;
   StreamDirectory directory_;
+  ClusterBinding cluster_binding_{loop_, options_.data_directories};
+  /// Exists while the start waits for the registry's cluster_id.
+  std::unique_ptr<RegistryWatch> cluster_watch_;
   MarkStore mark_store_;
   MarkService mark_service_;
   WatermarkKeeper watermark_keeper_;
@@ -117,6 +122,8 @@ class LogHost final : public Witness, private AdapterHost {
   uint64_t leadership_ = 0;
   TimePoint leader_time_ = loop_.get_time();
   State state_ = State::kStarting;
+  /// The registry is known not to belong to another cluster than the host.
+  bool is_own_cluster_ = false;
   std::unique_ptr<RpcServer> server_;
   std::string address_;
   std::string client_address_;
@@ -134,7 +141,14 @@ Status LogHost::start(Callback<void> on_started) {
     RETURN_IF_ERROR(loop_.get_file_system().create_directories(options_.runtime_directory));
   }
   server_ = std::make_unique<RpcServer>(loop_);
+  RETURN_IF_ERROR(cluster_binding_.load_files());
   RETURN_IF_ERROR(mark_store_.load_marks());
+  // The registration replaces this handler.
+  server_->add_request_handler<GetProcessIdentity>(
+      [identity = ProcessIdentity{options_.name, loop_.generate_random()}](
+          const Identity&, const GetProcessIdentity&, const Callback<ProcessIdentity>& reply) {
+        reply(identity);
+      });
   mark_service_.add_request_handlers(*server_);
   add_request_handlers();
   add_readiness_handlers();
@@ -146,6 +160,22 @@ Status LogHost::start(Callback<void> on_started) {
     ASSIGN_OR_RETURN(const std::string client_address, adapter->start_listening(*this));
     if (!client_address.empty()) client_address_ = client_address;
   }
+  if (cluster_binding_.get_cluster_id() == 0 || !watermark_keeper_.needs_registry()) {
+    recover_streams(on_started);
+    return {};
+  }
+  // Without its own cluster's ShutdownRecord, the host would lose its incarnation.
+  auto on_listed = [this, on_started](const std::vector<RegistryEntry>& entries) {
+    const Status status = cluster_binding_.check_cluster(
+        entries.empty() ? 0 : decode_cluster_entry(entries.back()).cluster_id);
+    cluster_watch_.reset();
+    status ? recover_streams(on_started) : on_started(status);
+  };
+  cluster_watch_ = registry_->watch(kClusterKey, Registry::Match::kKey, on_listed);
+  return {};
+}
+
+void LogHost::recover_streams(const Callback<void>& on_started) {
   watermark_keeper_.take_watermarks([this, on_started](const std::vector<Watermark>& watermarks) {
     if (state_ != State::kStarting) return;
     std::vector<JournalOptions> journals(options_.data_directories.size(), options_.journal);
@@ -159,7 +189,6 @@ Status LogHost::start(Callback<void> on_started) {
     directory_.recover(
         journals, [this, on_started](const Status& status) { finish_start(status, on_started); });
   });
-  return {};
 }
 
 void LogHost::finish_start(const Status& status, const Callback<void>& on_started) {
@@ -168,21 +197,35 @@ void LogHost::finish_start(const Status& status, const Callback<void>& on_starte
   state_ = State::kRunning;
   log_info("witness {} is listening on {}", options_.name, address_);
   if (registry_) {
-    registration_ = std::make_unique<NodeRegistration>(
-        loop_, *registry_, *server_,
-        NodeRecord{
-            .name = options_.name,
-            .kind = NodeKind::kWitness,
-            .zone = options_.zone,
-            .address = options_.advertise_address.empty() ? address_ : options_.advertise_address,
-            .client_address = client_address_,
-            .max_stream_count = options_.max_stream_count,
-            .max_write_rate = options_.max_write_rate},
-        [on_started](const Error& error) { on_started(make_error(error)); });
-    registry_follower_.start_watching(loop_, *registry_, mark_store_);
+    if (cluster_binding_.get_cluster_id() == 0) update_registration({}, on_started);
+    registry_follower_.start_watching(
+        loop_, *registry_, mark_store_, cluster_binding_,
+        [this, on_started](const Status& checked) { update_registration(checked, on_started); });
     readiness_store_.emplace(loop_, *registry_);
   }
   on_started({});
+}
+
+/// A host that has registered keeps serving if another cluster's data appears in its registry.
+void LogHost::update_registration(const Status& cluster_status, const Callback<void>& on_started) {
+  const bool was_own_cluster = std::exchange(is_own_cluster_, cluster_status.has_value());
+  if (!cluster_status) {
+    registration_.reset();
+    if (!was_own_cluster) return on_started(cluster_status);
+    return log_error("ignoring the registry: {}", cluster_status.error());
+  }
+  if (was_own_cluster) return;
+  registration_ = std::make_unique<NodeRegistration>(
+      loop_, *registry_, *server_,
+      NodeRecord{
+          .name = options_.name,
+          .kind = NodeKind::kWitness,
+          .zone = options_.zone,
+          .address = options_.advertise_address.empty() ? address_ : options_.advertise_address,
+          .client_address = client_address_,
+          .max_stream_count = options_.max_stream_count,
+          .max_write_rate = options_.max_write_rate},
+      [on_started](const Error& error) { on_started(make_error(error)); });
 }
 
 void LogHost::add_request_handlers() {
@@ -208,12 +251,14 @@ void LogHost::report_status(const Identity& identity, const GetHostStatus& reque
     leadership_ = request.leadership;
     leader_time_ = loop_.get_time();
   }
-  auto on_collected = [reply, address = client_address_, leadership = leadership_,
+  auto on_collected = [reply, address = client_address_,
+                       cluster_id = cluster_binding_.get_cluster_id(), leadership = leadership_,
                        leader_silence = loop_.get_time() - leader_time_,
                        disk_latency = disk_tester_.get_latency()](Result<WitnessMetrics> metrics) {
     if (!metrics) return reply(make_error(metrics.error()));
     HostStatus& status = metrics->status;
     status.client_address = address;
+    status.cluster_id = cluster_id;
     status.leadership = leadership;
     status.leader_silence = leader_silence;
     status.disk_latency = disk_latency;
@@ -266,6 +311,13 @@ void LogHost::add_stream_handler(void (Stream::*method)(Request,
                                                        Callback<Response> reply) {
     const Result<const Location*> location = route_request(identity, request);
     if (!location) return reply(make_error(location.error()));
+    if constexpr (std::is_same_v<Request, GetConfiguration>) {
+      reply = [reply, observed = registry_follower_.find_newest_configuration(request.stream)](
+                  Result<Response> response) {
+        if (response) response->observed_configuration = observed;
+        reply(std::move(response));
+      };
+    }
     if (!*location) return reply(Response{});
     const Callback<Response> post_reply = [&loop = loop_, reply](Result<Response> response) {
       loop.post([reply, response = std::move(response)]() mutable { reply(std::move(response)); });
@@ -430,6 +482,7 @@ void LogHost::collect_metrics(Callback<WitnessMetrics> on_done) {
 void LogHost::stop_listening() {
   for (const auto& [kind, adapter] : adapters_) adapter->stop_listening();
   server_.reset();
+  cluster_watch_.reset();
   registry_follower_.stop_watching();
   readiness_responder_.reset();
   readiness_store_.reset();
@@ -442,6 +495,10 @@ void LogHost::shut_down(Callback<void> on_done) {
     return loop_.post(lifetime_.guard([on_done] { on_done({}); }));
   }
   directory_.close([this, on_done](std::vector<Watermark> watermarks) {
+    if (registry_ && cluster_binding_.get_cluster_id() != 0 && !is_own_cluster_) {
+      return on_done(make_error(ErrorCode::kUnavailable,
+                                "etcd has not been found to belong to this host's cluster"));
+    }
     watermark_keeper_.save_watermarks(std::move(watermarks), on_done);
   });
 }

@@ -79,7 +79,8 @@ class Witness {
 /// loop; until it has succeeded, requests fail with kUnavailable. A start without watermark files
 /// first waits for the registry. `registry` uses the control loop and outlives the witness; if it
 /// is null, the witness is configured only by requests. If the name turns out to belong to another
-/// node, `on_started` runs again with kAlreadyExists, and the process should exit.
+/// node, or the registry to another cluster, `on_started` runs again with an error, and the process
+/// should exit.
 Result<std::unique_ptr<Witness>> create_witness(const WitnessLoops& loops, Registry* registry,
                                                 const WitnessOptions& options,
                                                 Callback<void> on_started);

@@ -9,13 +9,15 @@ constexpr Duration kWatchRetryInterval = std::chrono::milliseconds(100);
 
 class Watch final : public RegistryWatch {
  public:
-  Watch(Loop& loop, std::string key, Registry::Match match, Registry::WatchHandler on_change)
+  Watch(Loop& loop, std::string key, Registry::Match match, Registry::WatchHandler on_change,
+        std::shared_ptr<uint64_t> store_id)
       : loop_(loop),
         world_(loop.get_world()),
         server_(world_.get_registry_server()),
         key_(std::move(key)),
         match_(match),
-        on_change_(std::move(on_change)) {
+        on_change_(std::move(on_change)),
+        store_id_(std::move(store_id)) {
     schedule_poll(server_.options.latency);
   }
 
@@ -43,7 +45,9 @@ class Watch final : public RegistryWatch {
     Random& random = world_.get_random();
     Duration delay = random.draw_duration(server_.options.latency);
     if (!is_first) delay += random.draw_duration(server_.options.watch_delay);
-    loop_.post_after(delay, lifetime_.guard([this, entries = std::move(entries)] {
+    loop_.post_after(delay, lifetime_.guard([this, entries = std::move(entries),
+                                             store_id = server_.get_store_id()] {
+      *store_id_ = store_id;
       schedule_poll({});
       const Registry::WatchHandler on_change = on_change_;
       on_change(entries);
@@ -65,15 +69,18 @@ class Watch final : public RegistryWatch {
   std::string key_;
   Registry::Match match_;
   Registry::WatchHandler on_change_;
+  std::shared_ptr<uint64_t> store_id_;
   int64_t revision_ = 0;
   uint64_t restore_count_ = 0;
   std::set<std::string> reported_keys_;
   Lifetime lifetime_;
 };
 
-/// Runs `operation` on the server, subject to its faults, and `on_done` on `loop`.
+/// Runs `operation` on the server, subject to its faults, and `on_done` on `loop`. A response
+/// sets `store_id`.
 template <typename T>
-void send_request(Loop& loop, std::function<Result<T>()> operation, Callback<T> on_done) {
+void send_request(Loop& loop, const std::shared_ptr<uint64_t>& store_id,
+                  std::function<Result<T>()> operation, Callback<T> on_done) {
   if (!loop.get_process().is_alive()) return;
   World& world = loop.get_world();
   RegistryServer& server = world.get_registry_server();
@@ -83,7 +90,10 @@ void send_request(Loop& loop, std::function<Result<T>()> operation, Callback<T> 
         const bool is_reachable = server.is_reachable(loop.get_process().get_machine());
         if (is_reachable && !random.draw_bool(server.options.failure_probability)) {
           return loop.post_after(random.draw_duration(server.options.latency),
-                                 [on_done, result = operation()] { on_done(result); });
+                                 [=, result = operation(), responding_id = server.get_store_id()] {
+                                   *store_id = responding_id;
+                                   on_done(result);
+                                 });
         }
         const bool is_timeout = random.draw_bool();
         const Duration error_delay = is_timeout ? server.options.request_timeout
@@ -108,36 +118,41 @@ class RegistryClient final : public Registry {
   void read(const std::string& key, Match match,
             Callback<std::vector<RegistryEntry>> on_done) override {
     send_request<std::vector<RegistryEntry>>(
-        loop_, [&server = server_, key, match] { return server.read(key, match); },
+        loop_, store_id_, [&server = server_, key, match] { return server.read(key, match); },
         lifetime_.guard(std::move(on_done)));
   }
 
   void write(RegistryWrite request, Callback<int64_t> on_done) override {
     send_request<int64_t>(
-        loop_, [&server = server_, request] { return server.write(request); },
+        loop_, store_id_, [&server = server_, request] { return server.write(request); },
         lifetime_.guard(std::move(on_done)));
   }
 
   std::unique_ptr<RegistryWatch> watch(const std::string& key, Match match,
                                        WatchHandler on_change) override {
-    return std::make_unique<Watch>(loop_, key, match, lifetime_.guard(std::move(on_change)));
+    return std::make_unique<Watch>(loop_, key, match, lifetime_.guard(std::move(on_change)),
+                                   store_id_);
   }
 
   void grant_lease(Duration time_to_live, Callback<int64_t> on_done) override {
     send_request<int64_t>(
-        loop_, [&server = server_, time_to_live] { return server.grant_lease(time_to_live); },
+        loop_, store_id_,
+        [&server = server_, time_to_live] { return server.grant_lease(time_to_live); },
         lifetime_.guard(std::move(on_done)));
   }
 
   void renew_lease(int64_t lease_id, Callback<void> on_done) override {
     send_request<void>(
-        loop_, [&server = server_, lease_id] { return server.renew_lease(lease_id); },
+        loop_, store_id_, [&server = server_, lease_id] { return server.renew_lease(lease_id); },
         lifetime_.guard(std::move(on_done)));
   }
+
+  uint64_t get_store_id() const override { return *store_id_; }
 
  private:
   Loop& loop_;
   RegistryServer& server_;
+  const std::shared_ptr<uint64_t> store_id_ = std::make_shared<uint64_t>();
   Lifetime lifetime_;
 };
 

@@ -64,6 +64,9 @@ class RegistryServer {
   /// Rolls back as a copy of the files does. Requests in flight are executed afterwards, and
   /// on_change is not invoked.
   void restore_image(const Image& image);
+  /// With restore_image, rolls back as the restore of a snapshot with a new token does.
+  void change_store_id() { ++store_id_; }
+  uint64_t get_store_id() const { return store_id_; }
 
   // The remaining members serve Process and the Registry implementation.
 
@@ -89,6 +92,7 @@ class RegistryServer {
   std::map<int64_t, Lease> leases_;
   int64_t last_lease_id_ = 0;
   uint64_t restore_count_ = 0;
+  uint64_t store_id_ = 1;
   std::vector<Task> change_waiters_;
   bool is_available_ = true;
   std::set<const Machine*> partitioned_machines_;

@@ -58,3 +58,10 @@ def restore_snapshot(lab, cluster_token="etcd-cluster"):
             f"--initial-cluster={','.join(map('='.join, peer_urls.items()))}",
         )
     lab.start_nodes(*ETCD_MEMBERS)
+
+
+def wait_for_cluster_id(lab):
+    """The leader assigns it after the first stream's creation, and each log host then stores it."""
+    hosts = [name for name, node in lab.nodes.items() if node["kind"] == "witness"]
+    paths = [lab.get_data_directory(name) / "cluster-id" for name in hosts]
+    wait_until(lambda: all(path.exists() for path in paths), "the log hosts have the cluster_id")

@@ -4,7 +4,6 @@ import contextlib
 import subprocess
 import time
 
-import pytest
 from lab import EAST_NODE, HOME_NODE, PROGRAM_DIRECTORY, STREAM, WEST_NODE
 
 # A lab has this host only with --log-hosts=3, so its name is free in the other lab.
@@ -42,7 +41,6 @@ def start_lab_with_third_host(start_lab, *flags):
     return lab
 
 
-@pytest.mark.xfail(reason="the log host deletes the log of a stream of that name", strict=False)
 def test_start_with_etcd_of_another_cluster_keeps_the_log(start_lab):
     lab = start_lab_with_third_host(start_lab, "--no-auto-failover")
     other_lab = start_lab()
@@ -60,7 +58,6 @@ def test_start_with_etcd_of_another_cluster_keeps_the_log(start_lab):
     assert lab.create_client(EAST_NODE).get("key") == b"acknowledged"
 
 
-@pytest.mark.xfail(reason="the recovery stores the other cluster's configuration", strict=False)
 def test_drained_host_of_another_cluster_replaces_no_stream(start_lab):
     lab, other_lab = start_lab(), start_lab_with_third_host(start_lab)
     other_lab.retry_walwitness("drain", THIRD_HOST)

@@ -35,7 +35,6 @@ def move_stream(lab, host):
     lab.retry_walwitness("move", STREAM, "--to", host.name, "--new-term")
 
 
-@pytest.mark.xfail(reason="recover stores the other cluster's configuration", strict=False)
 def test_recovery_adopts_no_stream_of_another_cluster(start_lab, host):
     former_lab, lab = start_lab(*LAB_FLAGS), start_lab(*LAB_FLAGS)
     move_stream(former_lab, host)
@@ -54,7 +53,6 @@ def test_recovery_adopts_no_stream_of_another_cluster(start_lab, host):
     assert lab.create_client(HOME_NODE).get("key") == b"value"
 
 
-@pytest.mark.xfail(reason="a foreign record with a higher term clears the log", strict=False)
 def test_start_with_the_wrong_etcd_keeps_the_log(start_lab, host):
     lab, other_lab = start_lab(*LAB_FLAGS), start_lab(*LAB_FLAGS)
     move_stream(lab, host)

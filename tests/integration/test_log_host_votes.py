@@ -32,7 +32,6 @@ def serve_banner(port):
             server.shutdown()
 
 
-@pytest.mark.xfail(reason="a reply in another protocol counts as a vote", strict=False)
 def test_other_service_at_the_address_of_a_log_host_has_no_vote(start_lab):
     lab = start_lab()
     lab.kill_nodes(*REMOTE_HOSTS)

@@ -2,7 +2,6 @@
 
 import signal
 
-import pytest
 from etcd_backup import restore_snapshot, save_snapshot
 from lab import ETCD_MEMBERS, LOG_HOST, SPARE_HOST
 from test_postgres_attach import STREAM, cluster  # noqa: F401
@@ -15,7 +14,6 @@ def attach_under_new_name(cluster):  # noqa: F811
     cluster.attach(f"--log-host={SPARE_HOST}", stream=NEW_STREAM)
 
 
-@pytest.mark.xfail(reason="both streams' witnesses are named walwitness_1", strict=False)
 def test_witness_of_the_deleted_stream_acknowledges_no_commit(cluster):  # noqa: F811
     lab = cluster.lab
     cluster.attach(f"--log-host={LOG_HOST}")
@@ -39,7 +37,6 @@ def test_witness_of_the_deleted_stream_acknowledges_no_commit(cluster):  # noqa:
     assert cluster.standby.count_rows() == 1
 
 
-@pytest.mark.xfail(reason="recover ignores the deletion that the marks record", strict=False)
 def test_recovery_does_not_revive_the_deleted_stream(cluster):  # noqa: F811
     lab = cluster.lab
     cluster.attach(f"--log-host={LOG_HOST}")

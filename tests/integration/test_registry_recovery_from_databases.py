@@ -4,14 +4,17 @@ import pytest
 from lab import ETCD_MEMBERS, LOG_HOST, CommandError, wait_until
 
 
-@pytest.mark.xfail(reason="recover asks no database node of an unknown stream", strict=False)
-def test_stream_is_recovered_without_its_witness(start_lab, start_workload):
+@pytest.mark.parametrize("restarts_hosts", [False, True])
+def test_stream_is_recovered_without_its_witness(start_lab, start_workload, restarts_hosts):
     lab = start_lab()
     workload = start_workload(lab)
     lab.kill_nodes(*ETCD_MEMBERS, wipe=True)
     lab.kill_nodes(LOG_HOST, wipe=True)
     lab.start_nodes(*ETCD_MEMBERS, LOG_HOST)
     hosts = [name for name, node in lab.nodes.items() if node["kind"] == "witness"]
+    if restarts_hosts:
+        lab.kill_nodes(*hosts)
+        lab.start_nodes(*hosts)
     for name in hosts:
         wait_until(lambda: name in lab.run_walwitness("status"), f"{name} has registered")
 
@@ -20,7 +23,6 @@ def test_stream_is_recovered_without_its_witness(start_lab, start_workload):
     workload.verify_history()
 
 
-@pytest.mark.xfail(reason="--check looks only at streams that etcd still lists", strict=False)
 def test_status_check_fails_after_etcd_has_lost_every_stream(start_lab):
     lab = start_lab()
     lab.kill_nodes(*ETCD_MEMBERS, wipe=True)

@@ -85,7 +85,11 @@ def verify_refusal_and_recovery(lab, workload, stopped_nodes):
         return "etcd has lost writes" in str(failure.value)
 
     wait_until(is_promotion_refused, "promote names the rollback")
-    assert f"has seen {STREAM} with term=" in read_status(lab)["registry_rollback"]
+    # A changed cluster ID of etcd can be reported first.
+    wait_until(
+        lambda: f"has seen {STREAM} with term=" in read_status(lab)["registry_rollback"],
+        "a log host reports its mark",
+    )
     assert "registry recover" in lab.run_walwitness("status")
     assert all("etcd has lost writes" in lab.read_log(name) for name in CONTROLLERS)
 

@@ -6,7 +6,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
 from lab import EAST_NODE, SPARE_HOST, wait_until
 
 
@@ -33,7 +32,6 @@ def is_listening(port):
         return connection.connect_ex(("127.0.0.1", port)) == 0
 
 
-@pytest.mark.xfail(reason="a starting log host is taken for the name's holder", strict=False)
 def test_node_starts_while_a_log_host_starts_at_its_previous_address(start_lab):
     lab = start_lab()
     with socket.socket() as closed_socket:

@@ -151,9 +151,10 @@ void DamageInjector::copy_registry() {
 }
 
 /// Excludes the two cases of docs/guarantees.md: a term that no log host has stored needs a manual
-/// repair, and a mark that only half of the votes have stored can be missed by the other half.
-std::optional<RollbackVotes> DamageInjector::find_rollback_votes(
-    const RegistryServer::Image& image) const {
+/// repair, and a mark that only half of the votes have stored can be missed by the other half,
+/// unless the restore changes the store's ID.
+std::optional<RollbackVotes> DamageInjector::find_rollback_votes(const RegistryServer::Image& image,
+                                                                 bool changes_store_id) const {
   std::vector<Voter> voters;
   for (const Node* host : cluster_.list_nodes(NodeType::kWitness)) {
     const auto has_key = [&](const std::string& prefix) {
@@ -175,6 +176,8 @@ std::optional<RollbackVotes> DamageInjector::find_rollback_votes(
     }
     marking_hosts.push_back(stream->marking_hosts[marked_term]);
   }
+  const auto cluster_entry = image.entries.find(kClusterKey);
+  if (changes_store_id && cluster_entry != image.entries.end()) marking_hosts.clear();
   RollbackVotes votes(std::move(voters), std::move(marking_hosts));
   return votes.is_detectable() ? std::optional(std::move(votes)) : std::nullopt;
 }
@@ -185,7 +188,8 @@ void DamageInjector::roll_back_registry(Duration duration) {
     return;
   }
   const RegistryServer::Image image = world_.get_random().draw_element(registry_images_);
-  std::optional<RollbackVotes> votes = find_rollback_votes(image);
+  const bool changes_store_id = world_.get_random().draw_bool();
+  std::optional<RollbackVotes> votes = find_rollback_votes(image, changes_store_id);
   if (!votes) return;
   console_.set_rollback_votes(std::move(*votes));
   registry_images_.clear();
@@ -193,6 +197,8 @@ void DamageInjector::roll_back_registry(Duration duration) {
   cluster_.get_report().add_count("damage: registry rollback");
   is_registry_rolled_back_ = true;
   for (Stream* stream : cluster_.list_live_streams()) stream->is_rolled_back = true;
+  cluster_.get_report().add_count("damage: registry rollback with a new ID", changes_store_id);
+  if (changes_store_id) world_.get_registry_server().change_store_id();
   world_.get_registry_server().restore_image(image);
   world_.schedule(2 * duration, [this] {
     console_.recover_registry([this] {

@@ -43,7 +43,8 @@ class DamageInjector {
   bool is_repaired();
   bool are_streams_active() const;
   /// Returns nothing if the guarantees do not cover a rollback to `image`.
-  std::optional<RollbackVotes> find_rollback_votes(const RegistryServer::Image& image) const;
+  std::optional<RollbackVotes> find_rollback_votes(const RegistryServer::Image& image,
+                                                   bool changes_store_id) const;
 
   Cluster& cluster_;
   World& world_;

@@ -184,9 +184,10 @@ class Simulation {
     const uint64_t capacity_bytes =
         scenario_.witness.journal.capacity_bytes * scenario_.witness.data_directories.size();
     for (const Node* node : cluster_.list_nodes(NodeType::kWitness)) {
-      // The capacity is the journals'. The two mark files take one block each.
+      // The capacity is the journals'. The two mark files and each cluster-id file take one block.
+      const uint64_t other_bytes = (2 + scenario_.witness.data_directories.size()) * 4 * kKiB;
       const uint64_t used_bytes =
-          std::max(node->machine.get_disk().counters.peak_used_bytes, 8 * kKiB) - 8 * kKiB;
+          std::max(node->machine.get_disk().counters.peak_used_bytes, other_bytes) - other_bytes;
       if (used_bytes <= capacity_bytes) continue;
       report_.add_violation("capacity_exceeded", "{} used {} bytes, above capacity_bytes={}",
                             node->get_name(), used_bytes, capacity_bytes);

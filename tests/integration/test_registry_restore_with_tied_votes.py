@@ -1,0 +1,78 @@
+"""etcd is restored while the only log host that knows the lost term is unreachable."""
+
+import contextlib
+import json
+import time
+
+import pytest
+import redis
+from etcd_backup import restore_snapshot, save_snapshot, wait_for_cluster_id
+from lab import CONTROLLERS, EAST_NODE, ETCD_MEMBERS, HOME_NODE, LOG_HOST, CommandError, wait_until
+
+SECOND_HOST, DRAINED_HOST = "host-east-0", "host-west-0"
+
+
+def restore_with_tied_votes(start_lab, changes_token):
+    """Returns a lab in which only the members of term 1 run. They lack the key "lost"."""
+    lab = start_lab("--log-hosts=1", "--replicas=1")
+    wait_for_cluster_id(lab)
+    lab.retry_walwitness("drain", DRAINED_HOST)
+    lab.set_on_primary("first", "value")
+    lab.wait_for_replicas()
+    save_snapshot(lab)
+    lab.kill_nodes(LOG_HOST, EAST_NODE, DRAINED_HOST)
+    lab.set_on_primary("lost", "value")
+
+    lab.kill_nodes(*CONTROLLERS)
+    for name in (HOME_NODE, SECOND_HOST):
+        for peer in (*ETCD_MEMBERS, *CONTROLLERS, LOG_HOST, EAST_NODE):
+            lab.run_lab("partition", name, peer)
+    token = json.loads((lab.directory / "lab.json").read_text())["identifier"]
+    restore_snapshot(lab, "new-token" if changes_token else token)
+    lab.start_nodes(LOG_HOST, EAST_NODE, *CONTROLLERS)
+    return lab
+
+
+@pytest.mark.parametrize(
+    "changes_token",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                reason="a restore that keeps etcd's cluster ID looks like a failure of one zone",
+                strict=False,
+            ),
+        ),
+    ],
+    ids=["new_cluster_id", "same_cluster_id"],
+)
+def test_restore_yields_no_second_primary(start_lab, changes_token):
+    lab = restore_with_tied_votes(start_lab, changes_token)
+
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline:
+        with contextlib.suppress(redis.RedisError):
+            assert not lab.create_client(EAST_NODE, timeout_seconds=1).set("second", "value")
+        time.sleep(0.2)
+    assert lab.create_client(HOME_NODE).set("later", "value")
+    wait_until(lambda: "etcd has lost writes" in lab.run_walwitness("status"), "the report")
+
+    lab.run_lab("heal")
+    lab.retry_walwitness("registry", "recover", f"--ignore={DRAINED_HOST}")
+    lab.wait_for_replicas()
+    lab.kill_nodes(HOME_NODE)
+    client = lab.create_client(EAST_NODE)
+    wait_until(lambda: client.set("second", "value"), "the replica is promoted")
+    assert client.mget("lost", "later") == [b"value", b"value"]
+
+
+def test_recovery_discards_no_commits_of_two_primaries(start_lab):
+    lab = restore_with_tied_votes(start_lab, changes_token=False)
+    client = lab.create_client(EAST_NODE)
+    wait_until(lambda: client.set("second", "value"), "the replica is promoted")
+
+    with pytest.raises(CommandError, match="to discard the commits"):
+        lab.run_walwitness("registry", "recover", f"--ignore={DRAINED_HOST}")
+    assert lab.create_client(HOME_NODE).get("lost") == b"value"
+    assert client.get("second") == b"value"
