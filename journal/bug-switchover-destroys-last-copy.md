@@ -31,6 +31,10 @@ Rejected by reading:
 In the simulator, which then had no timeout for the successor's wait, seeds 41 and 103 stalled on a first version: a former
 primary with its successor's start time waited for the promotion, which waited for it.
 
+On PostgreSQL 17, a first version lost a failover slot in one of three runs. The agent began its rejoin before the shutdown, did
+not notice the demotion, and left the slot unsynchronized, so a controller dropped it. The stopped node's failover slots are now
+marked as synchronized, with or without a primary.
+
 ## Tests
 
 `test_postgres_demotion.py`. `test_last_other_copy_is_unchanged_until_its_rewind_is_complete` and

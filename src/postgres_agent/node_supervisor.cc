@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/local_files.h"
+#include "postgres_control/failover_slots.h"
 #include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
@@ -216,6 +217,7 @@ Status NodeSupervisor::run_repair(const RepairAction& action) {
 /// A server that needs longer is observed like any other that runs.
 Status NodeSupervisor::start_server() {
   ++start_count_;
+  if (directory_.is_demoted()) RETURN_IF_ERROR(convert_failover_slots(directory_));
   const Status status = directory_.start_server(kStartTimeout);
   if (status) filesystem::remove(repair_marker_);
   return read_lock_file(directory_.get_path()) ? Status() : status;

@@ -43,7 +43,8 @@ Status check_attached_stream(const DataDirectory& directory, const Configuration
 
 Status check_other_primaries(ClusterClient& client, const Configuration& active,
                              const DataDirectory& directory) {
-  if (!directory.has_primary_slot() || directory.read_setting(std::string(kStreamSetting))) return {};
+  if (!directory.has_primary_slot() || directory.read_setting(std::string(kStreamSetting)))
+    return {};
   const Result<ClusterState> cluster = client.read_cluster();
   if (!cluster) return {};
   const auto get_term = [](const auto& slot) { return Term{decode_witness_name(slot).term}; };

@@ -48,7 +48,8 @@ struct SlotFile {
   uint64_t confirmed_flush_lsn;
   char decoding_options[73];
   bool is_synchronized;
-  char end[6];
+  bool is_failover;
+  char end[5];
 
   std::string_view get_bytes() const {
     return {reinterpret_cast<const char*>(this), sizeof(*this)};
@@ -59,10 +60,7 @@ struct SlotFile {
 };
 static_assert(sizeof(SlotFile) == 200 && offsetof(SlotFile, is_synchronized) == 193);
 
-Result<SlotFile> read_slot_file(ClusterClient& client, const Configuration& active,
-                                const std::string& name) {
-  const std::string path = fmt::format("pg_replslot/{}/state", name);
-  ASSIGN_OR_RETURN(const std::string bytes, read_primary_file(client, active, path));
+Result<SlotFile> parse_slot_file(const std::string& path, const std::string& bytes) {
   SlotFile file{};
   std::memcpy(&file, bytes.data(), std::min(bytes.size(), sizeof(file)));
   if (bytes.size() == sizeof(file) && file.version == SlotFile::kVersion &&
@@ -71,6 +69,13 @@ Result<SlotFile> read_slot_file(ClusterClient& client, const Configuration& acti
   }
   return make_error(ErrorCode::kCorruption, "{} has an unknown format (size={}, version={})", path,
                     bytes.size(), file.version);
+}
+
+Result<SlotFile> read_slot_file(ClusterClient& client, const Configuration& active,
+                                const std::string& name) {
+  const std::string path = fmt::format("pg_replslot/{}/state", name);
+  ASSIGN_OR_RETURN(const std::string bytes, read_primary_file(client, active, path));
+  return parse_slot_file(path, bytes);
 }
 
 /// Decoding that starts at `restart_lsn` without the snapshot of that position can skip
@@ -152,6 +157,20 @@ Statements plan_slot_worker_restart(const NodeState& state) {
   if (!state.is_in_recovery || state.metadata.server_version < "17") return {};
   return {R"(SELECT pg_terminate_backend(pid) FROM pg_stat_activity
       WHERE backend_type = 'slotsync worker' AND wait_event ILIKE 'libpqwalreceiver%')"};
+}
+
+Status convert_failover_slots(const DataDirectory& directory) {
+  for (const std::string& name : directory.list_slots()) {
+    const filesystem::path path = directory.get_path() / "pg_replslot" / name / "state";
+    Result<SlotFile> file = parse_slot_file(path, read_file(path).value_or(""));
+    if (!file || !file->is_failover || file->is_synchronized) continue;
+    ASSIGN_OR_RETURN(const bool can_synchronize, can_synchronize_slots(directory, 1));
+    if (!can_synchronize) return {};
+    file->is_synchronized = true;
+    file->checksum = file->compute_own_checksum();
+    RETURN_IF_ERROR(write_file(path, file->get_bytes()));
+  }
+  return {};
 }
 
 Status copy_failover_slots(ClusterClient& client, const Configuration& active,

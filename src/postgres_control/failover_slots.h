@@ -24,4 +24,8 @@ Statements plan_slot_worker_restart(const NodeState& state);
 Status copy_failover_slots(ClusterClient& client, const Configuration& active,
                            const ClusterMetadata& metadata, const DataDirectory& directory);
 
+/// Marks the failover slots of a stopped, demoted primary as synchronized copies, if its
+/// configuration synchronizes them. A controller would otherwise drop them. Needs no primary.
+Status convert_failover_slots(const DataDirectory& directory);
+
 }  // namespace walwitness::postgres

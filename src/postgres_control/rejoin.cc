@@ -86,13 +86,13 @@ class Rejoin {
           "Patroni would recover a stopped base backup as a primary; omit --no-start, "
           "and start Patroni once the server runs");
     }
-    const bool is_demoted = !request_.needs_base_backup && !is_incomplete() &&
-                            !read_lock_file(directory_.get_path()) && directory_.is_demoted();
-    if (is_demoted && !wait_for_stream(kSuccessorTimeout)) {
-      report_progress("the stream has no primary, and the node is a standby that can take over");
-      return request_.should_start ? directory_.start_server(request_.timeout) : Status{};
+    // A demotion can end while this waits, and its successor can be lost.
+    const TimePoint deadline = client_.get_loop().get_time() + request_.timeout;
+    for (Status status;
+         !(status = wait_for_stream(std::min(kSuccessorTimeout, request_.timeout)));) {
+      if (is_demoted()) return start_without_primary();
+      if (client_.get_loop().get_time() >= deadline) return status;
     }
-    RETURN_IF_ERROR(wait_for_stream());
     RETURN_IF_ERROR(check_directory());
     RETURN_IF_ERROR(check_server());
     filesystem::create_directories(work_directory_);
@@ -112,13 +112,25 @@ class Rejoin {
     RETURN_IF_ERROR(check_directory());
     RETURN_IF_ERROR(restore_data());
     RETURN_IF_ERROR(configure_standby());
-    if (is_incomplete() || is_demoted) copy_slots();
+    if (is_demoted()) RETURN_IF_ERROR(convert_failover_slots(directory_));
+    if (is_incomplete() || is_demoted()) copy_slots();
     RETURN_IF_ERROR(files_.finish_rejoin());
     return request_.should_start ? start_standby() : Status{};
   }
 
  private:
   bool is_incomplete() const { return files_.is_incomplete(); }
+
+  bool is_demoted() const {
+    return !request_.needs_base_backup && !is_incomplete() &&
+           !read_lock_file(directory_.get_path()) && directory_.is_demoted();
+  }
+
+  Status start_without_primary() const {
+    report_progress("the stream has no primary, and the node is a standby that can take over");
+    RETURN_IF_ERROR(convert_failover_slots(directory_));
+    return request_.should_start ? directory_.start_server(request_.timeout) : Status{};
+  }
 
   void report_progress(const std::string& step) const {
     client_.report_progress(step);

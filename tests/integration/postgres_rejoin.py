@@ -1,4 +1,4 @@
-"""Runs `walwitness postgres rejoin` for a lab's node, with flags and programs of a test's choice."""
+"""Runs `walwitness postgres rejoin` for a lab's node, with a test's flags and programs."""
 
 import subprocess
 from pathlib import Path

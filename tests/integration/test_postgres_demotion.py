@@ -114,6 +114,23 @@ def test_slot_of_a_stopped_consumer_follows_switchovers_of_two_nodes(start_postg
     assert lab.query(EAST_NODE, COUNT_INSERTS + " AND data ~ 'payment'") == [3]
 
 
+@needs_slot_synchronization
+def test_former_primary_takes_over_with_its_failover_slot(start_postgres):
+    lab = start_slot_lab(start_postgres, "--replicas=1")
+    lab.commit_on_primary("INSERT INTO payment VALUES (1)")
+    agent_pid = lab.nodes[HOME_NODE]["agent_pid"]
+    os.kill(agent_pid, signal.SIGSTOP)
+    try:
+        lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
+        lab.commit_on_primary("INSERT INTO payment VALUES (2)")
+        lab.kill_nodes(EAST_NODE, wipe=True)
+    finally:
+        os.kill(agent_pid, signal.SIGCONT)
+    assert lab.wait_for_new_primary(EAST_NODE) == HOME_NODE
+    lab.commit_on_primary("INSERT INTO payment VALUES (3)")
+    assert lab.query(HOME_NODE, COUNT_INSERTS + " AND data ~ 'payment'") == [3]
+
+
 @pytest.mark.xfail(reason="no override promotes a former primary before its rewind", strict=True)
 def test_failed_primary_is_promoted_with_an_override_once_its_successor_is_lost(start_postgres):
     lab, workload = start_postgres("--replicas=1")
@@ -126,4 +143,5 @@ def test_failed_primary_is_promoted_with_an_override_once_its_successor_is_lost(
     signal_path.touch()
     give_to_server_user(signal_path, is_recursive=False)
     lab.run_lab("start", HOME_NODE)
-    lab.run_walwitness("promote", STREAM, "--to", HOME_NODE, "--allow-data-loss", "--retry-timeout=3s")
+    flags = ("--allow-data-loss", "--retry-timeout=3s")
+    lab.run_walwitness("promote", STREAM, "--to", HOME_NODE, *flags)

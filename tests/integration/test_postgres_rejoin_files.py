@@ -59,7 +59,8 @@ def test_local_files_are_kept_and_those_of_the_primary_are_not_copied(
 def link_directories(lab, server_directory):
     """Gives each of two nodes a tablespace of its own, with the table `account`, and the standby a
     linked pg_wal. Returns the standby's directories."""
-    tablespace, wal, primary_tablespace = (server_directory / name for name in ("a=b", "wal", "own"))
+    tablespace, wal = server_directory / "a=b", server_directory / "wal"
+    primary_tablespace = server_directory / "own"
     directory = lab.get_data_directory(EAST_NODE)
     lab.stop_nodes(EAST_NODE)
     shutil.move(directory / "pg_wal", wal)
@@ -152,10 +153,10 @@ def test_last_other_copy_is_unchanged_until_its_rewind_is_complete(
     fail_over(lab)
     workload.wait_for_commits()
     lab.commit_on_primary("INSERT INTO account VALUES (0)")
-    directories = (lab.get_data_directory(HOME_NODE) / "base", *(server_directory / "own").iterdir())
+    directories = (lab.get_data_directory(HOME_NODE) / "base", *server_directory.glob("own/PG_*"))
     # The first run only recovers the crashed server.
-    single_command = f'[ "$1" = --single ] && {KILL_REJOIN}'
-    programs = wrap_programs(server_directory / "bin", postgres=single_command, pg_rewind=KILL_REJOIN)
+    command = f'[ "$1" = --single ] && {KILL_REJOIN}'
+    programs = wrap_programs(server_directory / "bin", postgres=command, pg_rewind=KILL_REJOIN)
     hashes = []
     for _ in range(2):
         with pytest.raises(CommandError, match="exit_status=-9"):
@@ -193,7 +194,8 @@ def test_directory_of_a_cloned_cluster_is_refused(start_postgres, server_directo
     flags = ("--no-sync", "--checkpoint=fast", "-D", directory)
     run_as_server_user(POSTGRES_DIRECTORY / "pg_basebackup", source, *flags)
     with (directory / "postgresql.auto.conf").open("a") as file:
-        file.write(f"walwitness.enforce = detached\nsynchronous_standby_names = ''\nport = {port}\n")
+        file.write(f"walwitness.enforce = detached\nport = {port}\n")
+        file.write("synchronous_standby_names = ''\n")
     pg_ctl = (POSTGRES_DIRECTORY / "pg_ctl", "-D", directory)
     lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
     lab.wait_until_stopped(HOME_NODE)
