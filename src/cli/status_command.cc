@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/operator_runner.h"
 #include "operator/status_format.h"
+#include "registry/permission_probe.h"
 
 namespace walwitness {
 namespace {
@@ -39,11 +40,24 @@ Status print_status(const ClusterStatus& full_status, const StatusOptions& optio
   return make_error(ErrorCode::kUnavailable, "streams with a problem: {}", problem_count);
 }
 
+void report_unsafe_etcd(const std::string& url) {
+  fmt::print(stderr,
+             "etcd at {} checks no permission in a nested transaction, so any node's key can "
+             "change every stream; see \"What is not covered\" in docs/security.md\n",
+             url);
+}
+
 Status run_status(StatusOptions options) {
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.runtime));
   ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
   options.commands.reconfiguration.driver_factories = get_driver_factories(*registry);
   const auto commands = create_operator(runtime->get_loop(), *registry, options.commands);
+  // It needs one round trip and the status several, so the command does not wait for it.
+  std::optional<etcd::PermissionProbe> probe;
+  if (runtime->get_tls_context() && !options.runtime.is_insecure) {
+    probe.emplace(runtime->get_loop(), options.runtime.etcd_urls, options.runtime.tls,
+                  report_unsafe_etcd);
+  }
   std::unique_ptr<Timer> timer;
   const auto on_status = [&](const Result<ClusterStatus>& status) {
     const Status printed = status ? print_status(*status, options) : make_error(status.error());

@@ -59,7 +59,7 @@ def test_node_records_of_a_tenant_have_no_vote(start_lab):
     lab = start_lab("--tls", "--no-auto-failover")
     for name in (f"cards-db{index}" for index in range(4)):
         record = {"version": 1, "name": name, "kind": "witness", "zone": name}
-        record["address"] = lab.nodes[ETCD_MEMBERS[0]]["address"]
+        record["address"] = "127.0.0.1:1"
         entry = {"key": f"/walwitness/nodes/{name}", "value": json.dumps(record)}
         body = {field: encode_base64(text) for field, text in entry.items()}
         assert "error" not in log_in_as_tenant(lab, name).send_request("kv/put", body)
@@ -141,12 +141,27 @@ def test_insecure_flag_does_not_open_the_postgres_port(start_lab):
         psycopg2.connect(f"host=127.0.0.1 port={port} user=a replication=true sslmode=disable")
 
 
+def can_read_in_nested_transaction(user):
+    read = {"request_range": {"key": encode_base64(STREAM_KEY)}}
+    response = user.send_request("kv/txn", {"success": [{"request_txn": {"success": [read]}}]})
+    return "kvs" in json.dumps(response)
+
+
+def test_status_reports_an_etcd_that_ignores_permissions(start_lab):
+    lab = start_lab("--tls")
+    is_unsafe = can_read_in_nested_transaction(log_in_as_tenant(lab))
+    command = [PROGRAM_DIRECTORY / "walwitness", "status", f"--etcd={lab.etcd_url}"]
+    command += [f"--tls-{name}={path}" for name, path in lab.tls_files.items()]
+
+    def is_reported():
+        return b"nested transaction" in subprocess.run(command, capture_output=True).stderr
+
+    wait_until(lambda: is_reported() == is_unsafe, f"status reports is_unsafe={is_unsafe}")
+
+
 @pytest.mark.xfail(reason="etcd 3.4.23 checks no permission in a nested transaction", strict=False)
 def test_tenant_cannot_read_another_stream_in_a_nested_transaction(start_lab):
-    tenant = log_in_as_tenant(start_lab("--tls"))
-    read = {"request_range": {"key": encode_base64(STREAM_KEY)}}
-    response = tenant.send_request("kv/txn", {"success": [{"request_txn": {"success": [read]}}]})
-    assert "kvs" not in json.dumps(response)
+    assert not can_read_in_nested_transaction(log_in_as_tenant(start_lab("--tls")))
 
 
 @pytest.mark.xfail(reason="a tenant can raise etcd's alarm, which stops failovers", strict=False)
