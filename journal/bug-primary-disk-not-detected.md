@@ -12,7 +12,13 @@ is stalled, as a `walkv` node is. A statement timeout tells a hung disk from a l
 Unflushed WAL alone is no sign, since an open transaction leaves some. A temporary slot as the probe would have competed
 with clients for slots.
 
-**Test.** `test_postgres_primary_disk.py`, with a full, a frozen and a separately frozen `pg_wal` file system.
+**A regression.** An independent model-run test of this fix filled the standby's disk too. The controller then tried the
+unready standby anyway and sealed the witness. Neither node could write its configuration for a new term, so nothing
+committed, not even a `DROP TABLE`; 0.2.0 had kept committing. A stalled PostgreSQL primary is now replaced only by a
+standby that passes the readiness check. That also holds if its postmaster hangs.
+
+**Test.** `test_postgres_primary_disk.py`, with a full, a frozen and a separately frozen `pg_wal` file system, and
+with a full standby.
 
 **Cost.** One more statement per second and witness. Logical consumers can see an empty message with the prefix
 `walwitness`. A full or hung tablespace on another file system is not detected.

@@ -192,6 +192,11 @@ void Attempt::record_precopy(const event::LogCopied& event) {
 bool Attempt::is_veto_possible() const {
   if (request_.policy.is_forced()) return false;
   if (is_planned_and_serving() || request_.cause == Cause::kLinkFailed) return true;
+  // Such a primary can still commit, but cannot promise a new term if the promotion fails. Only the
+  // check shows whether a standby's disk is full too.
+  if (request_.cause == Cause::kPrimaryStalled && base_.database != DatabaseKind::kNative) {
+    return true;
+  }
   return request_.is_primary_running && choice_.primary.name != base_.primary.name;
 }
 

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from lab import HOME_NODE, STREAM
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, wait_until
 from postgres_lab import PostgresLab
 from walwitness_lab.postgres_programs import give_to_server_user
 
@@ -14,6 +14,12 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the tests mount a fil
 
 def run_command(*arguments, check=True):
     subprocess.run(arguments, check=check)
+
+
+def fill_file_system(mount_point):
+    for size in ("1M", "1k"):
+        filler = f"of={mount_point}/filler-{size}"
+        run_command("dd", "if=/dev/zero", filler, f"bs={size}", "conv=fsync", check=False)
 
 
 @pytest.fixture
@@ -46,9 +52,7 @@ def test_primary_that_cannot_write_is_replaced(mount_point, server_directory, st
     connection.execute("TABLE payment")
     try:
         if fault == "full":
-            for size in ("1M", "1k"):
-                filler = f"of={mount_point}/filler-{size}"
-                run_command("dd", "if=/dev/zero", filler, f"bs={size}", "conv=fsync", check=False)
+            fill_file_system(mount_point)
         else:
             run_command("fsfreeze", "--freeze", mount_point)
             connection.pgconn.send_query(b"INSERT INTO payment SELECT 3 FROM payment")
@@ -65,3 +69,22 @@ def test_primary_that_cannot_write_is_replaced(mount_point, server_directory, st
         if fault != "full":
             run_command("fsfreeze", "--unfreeze", mount_point)
     assert lab.query(lab.get_stream()["primary"], "TABLE payment") == [1, 2]
+
+
+def test_full_primary_keeps_committing_if_its_standby_is_full_too(mount_point, start_lab):
+    flags = (f"--database-directory={mount_point}", f"--replica-directory={mount_point}")
+    lab = start_lab(*flags, "--replicas=1", lab_type=PostgresLab)
+    lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
+    lsn = lab.commit_marker(HOME_NODE)
+    wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the table")
+    fill_file_system(mount_point)
+
+    def is_failover_refused():
+        assert lab.get_stream()["pending"] is None
+        refusal = "cause=primary_stalled cannot be repaired"
+        return any(refusal in lab.read_log(name) for name in CONTROLLERS)
+
+    wait_until(is_failover_refused, "a controller refuses the failover")
+    assert is_failover_refused()
+    lab.commit_on_primary("UPDATE payment SET id = 2")
+    assert lab.get_stream()["primary"] == HOME_NODE
