@@ -23,4 +23,5 @@ open would help only while their caches hold every catalog entry that a promotio
 **Cost.** `pg_hba.conf` must admit the administrative role to `template1`; without that, the standby case remains.
 
 **Open.** If the primary fails while a *shared* catalog such as `pg_authid` is locked, no login to a standby works, and a
-promotion without SQL does not exist. The test marks that case as an expected failure.
+promotion without SQL does not exist. The log host's failure has the same effect if a transaction block has locked such a
+catalog, because its commit waits. The tests mark both cases as expected failures.

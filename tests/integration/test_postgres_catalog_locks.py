@@ -68,3 +68,23 @@ def test_replayed_catalog_lock_blocks_no_failover(start_lab, catalog):
         assert lab.get_stream()["primary"] == EAST_NODE
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     lab.commit_on_primary("CREATE TABLE payment ()")
+
+
+@pytest.mark.xfail(reason="the waiting commit keeps a lock that blocks every login", strict=False)
+def test_reindex_in_a_transaction_block_survives_the_loss_of_the_witness(start_lab):
+    lab = start_lab("--replicas=1", lab_type=PostgresLab)
+    message = "SELECT pg_logical_emit_message(true, 'test', '')"
+    with contextlib.ExitStack() as stack:
+        client, writer = (
+            stack.enter_context(contextlib.closing(lab.connect(HOME_NODE))) for _ in range(2)
+        )
+        writer.execute(message)
+        client.execute("BEGIN; REINDEX TABLE pg_authid")
+        # This commit sends the lock's record to the standby.
+        writer.execute(message)
+        lab.kill_nodes(LOG_HOST)
+        lab.expected_dead_nodes.add(HOME_NODE)
+        client.pgconn.send_query(b"COMMIT")
+        time.sleep(30)
+        entry = lab.get_stream()
+    assert entry["term"] > 1 and entry["state"] == "serving"

@@ -194,3 +194,28 @@ def test_standby_is_added_while_the_primary_withholds_its_newest_wal(start_lab):
         node = f"{EAST_NODE}={lab.nodes[EAST_NODE]['address']}@east"
         lab.run_walwitness("postgres", "add-standby", STREAM, node)
         wait_until(lambda: is_acknowledged(connection), "the commit is acknowledged")
+
+
+def test_standby_that_is_added_at_the_cap_shows_only_a_commit_that_survives(start_lab):
+    lab = start_cluster(start_lab, "--stream-cap=32MiB", "--no-auto-failover")
+    lab.kill_nodes(WEST_NODE, wipe=True)
+    lab.run_walwitness("replica", "remove", STREAM, WEST_NODE, "--force")
+    lab.stop_nodes(EAST_NODE)
+    lab.query(HOME_NODE, f"{LOCAL_COMMIT}SELECT {PADDING} FROM generate_series(1, 64)")
+    with start_waiting_commit(lab) as connection:
+        lab.query(HOME_NODE, LOCAL_COMMIT + "INSERT INTO payment VALUES (2)")
+        run_base_backup(lab, WEST_NODE, "--write-recovery-conf")
+        lab.start_nodes(WEST_NODE)
+        retry_sql(lambda: lab.query(WEST_NODE, "TABLE payment") == [1, 2], "the copy has the row")
+        with pytest.raises(psycopg.errors.CannotConnectNow):
+            lab.query(WEST_NODE, "TABLE payment", options="")
+        assert not is_acknowledged(connection)
+
+        node = f"{WEST_NODE}={lab.nodes[WEST_NODE]['address']}@west"
+        lab.run_walwitness("postgres", "add-standby", STREAM, node)
+        wait_until(lambda: is_acknowledged(connection), "the commit is acknowledged")
+    assert retry_sql(lambda: lab.query(WEST_NODE, "TABLE payment", options=""), "a read") == [1, 2]
+    lab.kill_nodes(HOME_NODE, wipe=True)
+    lab.start_nodes(EAST_NODE)
+    lab.run_walwitness("promote", STREAM)
+    assert lab.query(lab.get_stream()["primary"], "TABLE payment") == [1, 2]
