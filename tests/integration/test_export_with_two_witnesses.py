@@ -3,11 +3,9 @@
 import json
 import subprocess
 
-import pytest
 from lab import CONTROLLERS, HOME_NODE, PROGRAM_DIRECTORY, STREAM, list_witnesses
 
 
-@pytest.mark.xfail(reason="nothing shows that the other witness can have more log", strict=False)
 def test_export_of_lagging_witness_does_not_look_complete(start_lab, tmp_path):
     lab = start_lab("--witnesses=2")
     owner, mirror = list_witnesses(lab.wait_for_witnesses(2))
