@@ -23,4 +23,10 @@ without a watermark, and checks that the whole log is there once the error ends.
 
 **Cost.** No format changes. Without a watermark, which a database node never has, an unreadable block directly after
 the last batch of an active segment still refuses the start: nothing shows that it is unused. A database node that holds
-the only copy needs a restart to read it again.
+the only copy of a checkpoint needs a restart to read it again.
+
+**Two gaps in this fix**, found by an independent model-run test of it. `CheckpointDirectory` reported a failed read as
+corruption, so a replica did not wait for another copy. It began a resync without a source, the witness released its
+log, and after a transient error only 200 of 300 commits could be promoted. The error now keeps its code. Also, a node
+never read its log again, so the only copy stayed unusable after a transient error, where 0.2.0 had exited and could be
+restarted by its supervisor. It now retries every 5 s. `tests/integration/test_unreadable_sectors.py` shows both.

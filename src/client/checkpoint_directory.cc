@@ -32,10 +32,9 @@ struct CheckpointDirectory::Reader {
       ASSIGN_OR_RETURN(file, file_system.open_file(path, {.read_only = true}));
     }
     part.resize(kReadBytes);
-    const Result<size_t> size = file->read(offset, part);
-    if (!size) return make_error(ErrorCode::kCorruption, "{}", size.error().message);
-    part.resize(*size);
-    offset += *size;
+    ASSIGN_OR_RETURN(const size_t size, file->read(offset, part));
+    part.resize(size);
+    offset += size;
     return {};
   }
 };

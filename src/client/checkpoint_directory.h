@@ -19,8 +19,8 @@ class CheckpointDirectory {
 
   /// Removes the incomplete checkpoints of an earlier process, and syncs the directory. Blocks.
   Status remove_temporary_files();
-  /// Passes the whole checkpoint to `parser`. Blocks. Fails with kNotFound if there is none, and
-  /// with kCorruption if it is unreadable or incomplete.
+  /// Passes the whole checkpoint to `parser`. Blocks. Fails with kNotFound if there is none, with
+  /// kIoError if it is unreadable, and with kCorruption if it is damaged or incomplete.
   Status load(CheckpointParser& parser);
   /// Does the same without blocking.
   void load_in_background(std::shared_ptr<CheckpointParser> parser, Callback<void> on_done);
