@@ -8,7 +8,6 @@ import pytest
 from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, CommandError, wait_until
 
 SECTOR_BYTES = 4096
-# They fit in one segment, which a start reads with preadv.
 VALUES = [b"<value %04d>" % index * 800 for index in range(120)]
 DATABASE_FLAGS = "--database-flags=--compression=none"
 LIBRARY_SOURCE = r"""
