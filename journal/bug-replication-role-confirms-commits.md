@@ -8,7 +8,10 @@ only from that role or the bootstrap superuser, and accepts a term exchange only
 `shared_preload_libraries` it also refuses to stream to other roles under a name that starts with `walwitness_`. The witness's slot
 would be no proof, because any replication role can take it while it is free.
 
-A commit cannot read the catalogs, so each process looks up the role once, at its login or when the setting changes.
+A commit cannot read the catalogs, so each process looks up the role beforehand: at its login, and after a change of the
+setting or of any role. The first version ignored changes of roles, as an independent model-run review found. With
+`session_preload_libraries`, a session that outlived a `DROP ROLE` and `CREATE ROLE` kept the old OID, so its commit waited for
+`confirmation_timeout` although the witness had it.
 
 A stream that an earlier release attached has no such setting until an operator adds it. A default of `walwitness` would stop the
 commits of a stream with another user during the upgrade. A replication role can still drop slots, and with

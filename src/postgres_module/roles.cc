@@ -9,13 +9,27 @@ bool is_loaded = false;
 bool is_superuser = false;
 NameData witness_role_name;
 Oid witness_role = InvalidOid;
+/// A role that is dropped and created again keeps its name, but not its OID.
+uint64 role_change_count = 0;
+uint64 loaded_change_count = 0;
+
+void count_role_change(Datum /*argument*/, int /*cache_id*/, uint32 /*hash_value*/) {
+  ++role_change_count;
+}
 
 }  // namespace
 
 void load_roles() {
   if (MyBackendType != B_BACKEND && MyBackendType != B_BG_WORKER && !am_walsender) return;
-  if (is_loaded && namestrcmp(&witness_role_name, settings.witness_role) == 0) return;
+  if (is_loaded && loaded_change_count == role_change_count &&
+      namestrcmp(&witness_role_name, settings.witness_role) == 0) {
+    return;
+  }
+  if (!is_loaded) CacheRegisterSyscacheCallback(AUTHNAME, count_role_change, 0);
+  // The lookup can fail, or process another change.
+  const uint64 change_count = role_change_count;
   witness_role = get_role_oid(settings.witness_role, /*missing_ok=*/true);
+  loaded_change_count = change_count;
   namestrcpy(&witness_role_name, settings.witness_role);
   if (!is_loaded) is_superuser = superuser_arg(GetSessionUserId());
   is_loaded = true;

@@ -6,7 +6,7 @@
 namespace walwitness::postgres_module {
 
 /// Call before each commit, the first of which ends the login. Reads the catalogs only then, and
-/// after a change of `postgres::kWitnessRoleSetting`.
+/// after a change of `postgres::kWitnessRoleSetting` or of any role.
 void load_roles();
 
 /// Whether `role` may act as a witness: the configured role, or the bootstrap superuser. Any role

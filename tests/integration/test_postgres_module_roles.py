@@ -47,6 +47,17 @@ def test_only_the_role_of_the_witness_confirms(preload_setting):
         commit.result(TIMEOUT_SECONDS)
 
 
+def test_role_that_was_created_again_confirms_for_an_older_session():
+    create_role = "CREATE ROLE witness LOGIN REPLICATION"
+    with run_module_server("session_preload_libraries", **{ROLE_SETTING: "witness"}) as server:
+        server.admin.execute(create_role)
+        client = server.connect_with_short_timeout()
+        server.admin.execute(f"DROP ROLE witness; {create_role}")
+        commit = server.start_waiting(client, "INSERT INTO payment VALUES (1)")
+        report_flush(server, "witness")
+        commit.result(TIMEOUT_SECONDS)
+
+
 def test_attach_configures_the_role_on_each_node(start_postgres):
     lab, _ = start_postgres()
     names = lab.list_database_nodes()
