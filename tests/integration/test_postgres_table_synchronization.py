@@ -1,0 +1,66 @@
+"""A subscription's initial copy of a table must survive a failover of the subscriber."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from lab import wait_until
+from postgres_stream import Node, pause_witness
+
+SYNCHRONIZATION_TIMEOUT_SECONDS = 10
+
+
+@pytest.fixture
+def publisher():
+    node = Node("publisher")
+    node.create_cluster(wal_level="logical")
+    node.start_server()
+    yield node
+    node.destroy_cluster()
+
+
+@pytest.mark.xfail(reason="the worker drops its slot before its last commit", strict=False)
+def test_failover_during_the_last_commit_of_a_synchronization(publisher, postgres_stream):
+    def get_worker_pid(condition):
+        statement = "SELECT max(pid) FROM pg_stat_subscription JOIN pg_stat_activity USING (pid)"
+        return wait_until(lambda: primary.query(f"{statement} WHERE {condition}"), condition)
+
+    stream = postgres_stream
+    stream.create_primary()
+    stream.attach_with_module("shared_preload_libraries")
+    primary, standby = stream.primary, stream.add_standby()
+    publisher.admin.execute(
+        """CREATE TABLE payment (id int, note text); INSERT INTO payment VALUES (1);
+        CREATE PUBLICATION payments FOR TABLE payment"""
+    )
+    sender_pid = int(primary.get_slot_value("walwitness_1", "active_pid"))
+
+    # The paused apply worker delays the last commit until the copy is confirmed.
+    client = primary.connect()
+    with client.transaction():
+        client.execute("LOCK payment IN SHARE MODE")
+        primary.connect().execute(
+            f"CREATE SUBSCRIPTION payments CONNECTION '{publisher.conninfo}' PUBLICATION payments"
+        )
+        get_worker_pid("relid IS NOT NULL AND wait_event = 'relation'")
+        apply_pid = get_worker_pid("relid IS NULL AND wait_event = 'LogicalApplyMain'")
+        os.kill(apply_pid, signal.SIGSTOP)
+    try:
+        get_worker_pid("wait_event = 'LogicalSyncStateChange'")
+        # The witness still confirms the term, as it does while it throttles the stream.
+        os.kill(sender_pid, signal.SIGSTOP)
+        os.kill(apply_pid, signal.SIGCONT)
+        get_worker_pid("relid IS NOT NULL AND wait_event = 'SyncRep'")
+    finally:
+        with pause_witness(stream):
+            os.kill(sender_pid, signal.SIGKILL)
+            primary.crash_server()
+
+    stream.fail_over(standby)
+    publisher.admin.execute("INSERT INTO payment VALUES (2)")
+    deadline = time.monotonic() + SYNCHRONIZATION_TIMEOUT_SECONDS
+    while standby.count_rows() != 2:
+        assert time.monotonic() < deadline, standby.log_path.read_text()[-300:]
+        time.sleep(0.1)
