@@ -1,6 +1,7 @@
 #include "registry/etcd_access.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "protocol/identity.h"
@@ -39,12 +40,6 @@ std::deque<Request> plan_grant(const Credentials& credentials, const Identity& i
     requests.push_back(encode_role_assignment(user, kRoot));
     return requests;
   }
-  if (identity.role == Role::kDatabase) {
-    // etcd cannot keep a node from writing kind=witness into its own record. Under a drained name,
-    // that record gets no vote and no stream from any release.
-    requests.push_back(encode_writes(
-        {{kDrainKeyPrefix + identity.name, encode_record(DrainRecord{identity.name})}}));
-  }
   requests.push_back(encode_role_creation(user));
   for (const Permission& permission : list_permissions(identity)) {
     requests.push_back(encode_permission_grant(user, permission));
@@ -53,6 +48,28 @@ std::deque<Request> plan_grant(const Credentials& credentials, const Identity& i
   if (identity.role == Role::kController) {
     requests.push_back(encode_role_creation(kControllerRole));
     requests.push_back(encode_role_assignment(user, kControllerRole));
+  }
+  return requests;
+}
+
+/// etcd cannot keep a database node from writing kind=witness into its own record. Under a drained
+/// name, that record gets no vote and no stream from any release.
+std::deque<Request> plan_drains(const std::vector<Credentials>& users) {
+  // etcd's default limit is 128.
+  constexpr size_t kMaxWriteCount = 64;
+  std::set<std::string> names;
+  for (const Credentials& credentials : users) {
+    const Result<Identity> identity = parse_identity(credentials.user);
+    if (identity && identity->role == Role::kDatabase) names.insert(identity->name);
+  }
+  std::deque<Request> requests;
+  std::vector<RegistryWrite> writes;
+  for (const std::string& name : names) {
+    writes.push_back({kDrainKeyPrefix + name, encode_record(DrainRecord{name})});
+    if (writes.size() == kMaxWriteCount || name == *names.rbegin()) {
+      requests.push_back(encode_writes(writes));
+      writes.clear();
+    }
   }
   return requests;
 }
@@ -120,9 +137,13 @@ void AccessControl::grant_access(const std::vector<Credentials>& users, Callback
     if (const Status status = check_distinct_names(users, response->users); !status) {
       return on_done(status);
     }
-    run_sequences(sequences, [this, on_done](const Status& status) {
-      if (!status) return on_done(status);
-      run_sequence(client_, {encode_authentication_start()}, on_done);
+    // These writes come first, because etcd refuses one that overlaps a change of users or roles.
+    run_sequence(client_, plan_drains(users), [=, this](const Status& drain_status) {
+      if (!drain_status) return on_done(drain_status);
+      run_sequences(sequences, [this, on_done](const Status& status) {
+        if (!status) return on_done(status);
+        run_sequence(client_, {encode_authentication_start()}, on_done);
+      });
     });
   });
 }
