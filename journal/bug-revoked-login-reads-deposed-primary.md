@@ -9,3 +9,6 @@ itself would lock out monitoring, and a module in `session_preload_libraries` lo
 
 Test: `test_login_needs_one_confirmation_even_without_confirm_reads`. An ordinary session with `off` that connects during an outage of
 the witness now waits for it; sessions that were already connected do not.
+
+`test_clients_skip_a_primary_until_it_confirms_its_term` still expected such a new session to read. It now expects that of a new
+superuser session, and of an ordinary one that connected before the outage.

@@ -72,6 +72,8 @@ def test_clients_skip_a_primary_until_it_confirms_its_term(stream):
         return shown_value, client.info.parameter_status("default_transaction_read_only")
 
     primary = stream.primary
+    confirmed_session = primary.connect("application", options="-c walwitness.confirm_reads=off")
+    confirmed_session.execute(COUNT)
     with pause_witness(stream):
         for user in ("application", "postgres"):
             with pytest.raises(errors.OperationalError, match="session is read-only"):
@@ -81,7 +83,9 @@ def test_clients_skip_a_primary_until_it_confirms_its_term(stream):
         options = "-c walwitness.confirm_reads=off"
         with pytest.raises(errors.OperationalError, match="session is read-only"):
             primary.connect("application", target_session_attrs="read-write", options=options)
-        assert query_value(primary.connect("application", options=options), COUNT) == 0
+        # Only an ordinary user's login needs a confirmation.
+        assert query_value(primary.connect(options=options), COUNT) == 0
+        assert query_value(confirmed_session, COUNT) == 0
         reader, writer = primary.connect(), primary.connect("application")
         assert query_value(reader, "SELECT pg_is_in_recovery()") is False
         assert get_reported_state(reader) == ("on", None)
