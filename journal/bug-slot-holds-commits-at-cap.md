@@ -10,11 +10,15 @@ It resyncs at once. If the lost machine returns, so does the other replica; if n
 Dropping the silent witness from the sources after 3 s was rejected: a reboot of that host would then cost a replica that is 400 GB
 behind, and far from its cap, a full resync.
 
+An independent model-run review found that the first version also broke a slot whose backfill had failed once and was advancing again,
+because the error remained until the whole fetch ended. It is now cleared once a fetch passes the failed position.
+
 **A resync that failed repeatedly.** With a full disk, a replica asked for a resync once a second. Each request doubled the time for
 which the stream would wait for it, to 68 minutes after 14. Now only a break of the slot doubles that time, and each attempt has its own.
 A replica that dies costs one delay of at most twice what its attempts have needed.
 
-**Tests.** `BackfillTest.BreaksConnectedSlotAtItsCapIfOnlyASilentWitnessHasItsLog` and
+**Tests.** `BackfillTest.BreaksConnectedSlotAtItsCapIfOnlyASilentWitnessHasItsLog`,
+`BackfillTest.KeepsConnectedSlotAtItsCapOnceTheBackfillAdvancesAgain` and
 `RetentionPolicyTest.AttemptsThatFailBeforeTheCapDoNotLengthenTheThrottle`.
 
 **Cost.** None in formats. The lagging replica resyncs even if the lost host would have returned a moment later.

@@ -20,7 +20,11 @@ void Backfill::update() {
         gap->begin_lsn + (limits.host_cap_bytes - std::min(limits.host_cap_bytes, stored_bytes)),
         needed_lsn + 2 * limits.save_bytes);
     if (limit_lsn <= gap->begin_lsn) continue;
-    if (is_fetching_ && log.is_fetching_at(gap->begin_lsn)) return;
+    if (is_fetching_ && log.is_fetching_at(gap->begin_lsn)) {
+      // A fetch that has passed failure_lsn_ can run for hours.
+      if (gap->begin_lsn > failure_lsn_) last_error_.reset();
+      return;
+    }
     stop();
     gap->end_lsn = std::min(gap->end_lsn, limit_lsn);
     if (context_.shard.loop.get_time() >= retry_time_) start_fetch(*gap);

@@ -121,6 +121,28 @@ TEST_F(BackfillTest, BreaksConnectedSlotAtItsCapIfOnlyASilentWitnessHasItsLog) {
   EXPECT_EQ(get_slot(stream_, host_b_, "east").slot.state, SlotState::kActive);
 }
 
+TEST_F(BackfillTest, KeepsConnectedSlotAtItsCapOnceTheBackfillAdvancesAgain) {
+  // One window of requests does not cover the gap.
+  advance_east(19'000'000);
+  stream_.start_lsn = stream_.get_end_lsn();
+  stream_.configuration.retention_cap_bytes = 20 * kMiB;
+  simulation::Fabric& fabric = world_.get_fabric();
+  fabric.partition(host_a_.machine, host_b_.machine);
+  move_stream(stream_, host_a_, host_b_);
+  const auto west = open_reader(stream_, "west");
+  world_.run_for(30s);
+
+  fabric.heal_all();
+  fabric.options.socket_buffer_bytes = 50'000;
+  fabric.set_latency(host_a_.machine, host_b_.machine, {50ms, 50ms});
+  wait_until([&] { return !west->received.empty(); });
+  world_.run_for(300ms);
+  ASSERT_TRUE(get_status(stream_, host_b_).is_backfilling);
+  commit_records(stream_, *open_writer(stream_), 4'000'000);
+  ASSERT_EQ(get_west_state(host_b_), SlotState::kActive);
+  expect_whole_log(stream_, *west);
+}
+
 TEST_F(BackfillTest, ReplicaOnThePrimarysMachineLetsNoOtherSlotBreak) {
   stream_.configuration.retention_cap_bytes = kMiB;
   stream_.configuration.replicas[0].address = "database:7002";
