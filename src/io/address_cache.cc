@@ -16,7 +16,7 @@ constexpr auto kMaxWaitDuration = std::chrono::milliseconds(100);
 constexpr auto kMinLookupInterval = std::chrono::seconds(1);
 
 struct Entry {
-  /// The last result of the earlier lookups. A failure does not replace a success.
+  /// The last result of the earlier lookups.
   std::optional<Addresses> previous;
   std::shared_future<Addresses> lookup;
   Clock::time_point lookup_time;
@@ -24,9 +24,14 @@ struct Entry {
   bool is_lookup_finished(Clock::time_point deadline = {}) const {
     return lookup.wait_until(deadline) != std::future_status::timeout;
   }
-  /// Waits for `lookup`.
-  const Addresses& get_result() const {
-    return lookup.get() || !previous || !*previous ? lookup.get() : *previous;
+  /// Waits for `lookup`. Its failure keeps the previous addresses, unless the name no longer
+  /// exists, because they may then belong to another node.
+  Addresses get_result() const {
+    const Addresses& result = lookup.get();
+    if (result) return result;
+    if (result.error().code == ErrorCode::kNotFound)
+      return make_error(ErrorCode::kUnavailable, "{}", result.error().message);
+    return previous && *previous ? *previous : result;
   }
 };
 
@@ -40,7 +45,7 @@ Entry refresh_entry(const std::string& address) {
   if (entry.lookup.valid()) {
     if (Clock::now() - entry.lookup_time < kMinLookupInterval || !entry.is_lookup_finished())
       return entry;
-    entry.previous = Addresses(entry.get_result());
+    entry.previous = entry.get_result();
   }
   entry.lookup = std::async(resolve_address, address, /*may_block=*/true);
   entry.lookup_time = Clock::now();

@@ -10,13 +10,14 @@ namespace {
 
 constexpr std::string_view kSlowHost = "slow.invalid";
 std::atomic<const char*> slow_host_address = nullptr;
+std::atomic<int> slow_host_error = EAI_NONAME;
 std::atomic<int> slow_lookup_count = 0;
 std::atomic<bool> may_finish_lookup = false;
 
 }  // namespace
 
 /// Replaces the C library's function. A lookup of kSlowHost blocks until may_finish_lookup is set,
-/// and then finds slow_host_address.
+/// and then finds slow_host_address, or returns slow_host_error if that is null.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints,
                            addrinfo** result) {
@@ -27,7 +28,7 @@ extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* h
   ++slow_lookup_count;
   may_finish_lookup.wait(false);
   const char* address = slow_host_address;
-  return address == nullptr ? EAI_NONAME : original(address, port, hints, result);
+  return address == nullptr ? slow_host_error.load() : original(address, port, hints, result);
 }
 
 namespace walwitness {
@@ -72,6 +73,28 @@ TEST(NameResolutionTest, UsesTheLastAddressWhileALookupHangs) {
   may_finish_lookup.notify_all();
   EXPECT_TRUE(run_until(*loop, [&] { return resolve_text() == "127.0.0.2:2"; }));
   slow_host_address = nullptr;
+}
+
+TEST(NameResolutionTest, DiscardsAnAddressOnlyIfItsNameNoLongerExists) {
+  const std::string address = fmt::format("{}:3", kSlowHost);
+  slow_host_address = "127.0.0.1";
+  may_finish_lookup = true;
+  ASSERT_TRUE(resolve_peer_address(address));
+
+  slow_host_error = EAI_AGAIN;
+  slow_host_address = nullptr;
+  slow_lookup_count = 0;
+  const std::unique_ptr<SystemLoop> loop = get_value(create_system_loop());
+  EXPECT_TRUE(run_until(*loop, [&] {
+    EXPECT_TRUE(resolve_peer_address(address));
+    return slow_lookup_count > 1;
+  }));
+
+  slow_host_error = EAI_NONAME;
+  ASSERT_TRUE(run_until(*loop, [&] {
+    const auto addresses = resolve_peer_address(address);
+    return !addresses && addresses.error().code == ErrorCode::kUnavailable;
+  }));
 }
 
 }  // namespace

@@ -34,8 +34,9 @@ Result<std::vector<SocketAddress>> resolve_address(std::string_view address, boo
   addrinfo* list = nullptr;
   const std::string port = std::to_string(parsed.port);
   if (const int result = ::getaddrinfo(parsed.host.c_str(), port.c_str(), &hints, &list)) {
-    return make_error(ErrorCode::kUnavailable, "cannot resolve host '{}': {}", parsed.host,
-                      ::gai_strerror(result));
+    const bool is_unknown = result == EAI_NONAME || result == EAI_NODATA;
+    return make_error(is_unknown ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                      "cannot resolve host '{}': {}", parsed.host, ::gai_strerror(result));
   }
   std::vector<SocketAddress> addresses;
   for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {

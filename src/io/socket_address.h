@@ -27,7 +27,7 @@ struct SocketAddress {
 };
 
 /// Returns at least one address. Blocks on the name service if `may_block`, and otherwise accepts
-/// only a numeric host.
+/// only a numeric host. Fails with kNotFound if the name is known to have no address.
 Result<std::vector<SocketAddress>> resolve_address(std::string_view address, bool may_block);
 
 /// Returns the numeric HOST:PORT or [IPV6]:PORT.

@@ -39,7 +39,10 @@ curl_slist* create_host_addresses(const std::string& url) {
   std::string entry;
   for (const SocketAddress& address : get_cached_addresses(authority)) {
     const std::string text = format_address(address);
-    entry += (entry.empty() ? authority + ":" : ",") + text.substr(0, text.rfind(':'));
+    // curl refuses the whole entry if one address has an IPv6 zone index.
+    if (text.find('%') != std::string::npos) continue;
+    // "+" lets the entry expire once the name has no address.
+    entry += (entry.empty() ? "+" + authority + ":" : ",") + text.substr(0, text.rfind(':'));
   }
   return entry.empty() ? nullptr : curl_slist_append(nullptr, entry.c_str());
 }
