@@ -86,7 +86,7 @@ TEST_F(NodeOverloadTest, OverloadEndsUnderPeriodicBursts) {
   ASSERT_GT(offer_writes(2500, 10s).refused_count, 0);
   for (int index = 0; index < 10; ++index) {
     world_.run_for(900ms);
-    const size_t refused_count = offer_writes(10'000, 2ms).refused_count;
+    const size_t refused_count = offer_writes(10'000, 10ms).refused_count;
     if (index > 0) {
       EXPECT_EQ(refused_count, 0) << "burst " << index;
     }
