@@ -13,6 +13,10 @@
 Refusing a replica on the primary's machine was rejected. It is a valid read replica, and a failover creates the same layout from
 two replicas on one machine.
 
+An independent model-run review found that, with every replica on the primary's machine, the first version stopped commits for a dead one
+although another was current. Such replicas now substitute for each other if the stream has no other
+(`BackfillTest.BreaksSlotAtItsCapIfEveryReplicaIsOnThePrimarysMachine`).
+
 **Not fixed.** The check does not know where etcd's members and the standby controllers run. Between a witness's return on the primary's machine and
 its move, commits have both copies on that machine.
 

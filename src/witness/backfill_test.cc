@@ -156,6 +156,17 @@ TEST_F(BackfillTest, ReplicaOnThePrimarysMachineLetsNoOtherSlotBreak) {
   EXPECT_THAT(get_status(stream_, host_a_).throttle_reason, testing::HasSubstr("replica west"));
 }
 
+TEST_F(BackfillTest, BreaksSlotAtItsCapIfEveryReplicaIsOnThePrimarysMachine) {
+  stream_.configuration.retention_cap_bytes = kMiB;
+  for (Member& replica : stream_.configuration.replicas) replica.address = "database:7002";
+  revise_stream(stream_, host_a_);
+  const auto east = open_reader(stream_, "east", stream_.get_end_lsn());
+  const auto writer = open_writer(stream_);
+  stream_.add_records(500'000);
+  writer->send_log();
+  poll_until([&] { return get_west_state(host_a_) == SlotState::kBroken; });
+}
+
 TEST_F(BackfillTest, JoinsTheLogsOfTwoPreviousWitnesses) {
   TestHost& host_c = start_host(add_host("host-c"));
   stream_.start_lsn = kMaxLsn;

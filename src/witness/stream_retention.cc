@@ -59,6 +59,9 @@ RetentionPolicyInput StreamRetention::make_policy_input() const {
     input.colocated_slots[index] = slots_.is_colocated(slot);
     waiting_slots[index] = is_connected && !complete_slots[index] && slots_.is_dependable(slot);
   }
+  // Without a replica on another machine, waiting for one slot protects no more than any other
+  // does.
+  if (input.colocated_slots.count() == slots.size()) input.colocated_slots.reset();
   if (!context_.is_mirror() && backfill_.is_stalled() &&
       (complete_slots & ~input.colocated_slots).any()) {
     input.stranded_slots = waiting_slots;
