@@ -12,7 +12,8 @@ The server publishes this state before its WAL is confirmed, and no snapshot hid
 
 Once a transaction has called such a function, or has read `xmin` or `xmax` while it has an ID, its replies are buffered until the
 witness has the log up to the insert position. For an ID, the module first writes a record that carries it. The positions of
-replication origins and of a new logical slot are treated alike.
+replication origins and of a new logical slot are treated alike. So is `pg_current_snapshot()`: an independent model-run test of this fix
+showed a successor that assigned IDs below a returned xmin, so a consumer with that watermark skipped rows (`test_postgres_reused_values.py`).
 
 | Alternative | Why it was not built |
 |---|---|

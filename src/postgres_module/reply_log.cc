@@ -30,6 +30,7 @@ void track_function_call(Oid function) {
     case F_TXID_CURRENT_IF_ASSIGNED:
       can_show_id = true;
       break;
+    case F_PG_CURRENT_SNAPSHOT:
     case F_PG_LAST_COMMITTED_XACT:
     case F_PG_PREPARED_XACT:
     case F_PG_REPLICATION_ORIGIN_PROGRESS:
@@ -38,6 +39,7 @@ void track_function_call(Oid function) {
     case F_PG_XACT_COMMIT_TIMESTAMP:
     case F_PG_XACT_COMMIT_TIMESTAMP_ORIGIN:
     case F_PG_CREATE_LOGICAL_REPLICATION_SLOT:
+    case F_TXID_CURRENT_SNAPSHOT:
       can_show_commit_state = true;
       break;
     default:

@@ -26,7 +26,6 @@ def replace_primary(stream):
     return stream.primary.connect()
 
 
-@pytest.mark.xfail(reason="a snapshot's bounds can exceed the witness's last ID", strict=False)
 def test_later_commit_is_not_below_the_xmin_of_a_snapshot(stream):
     """An outbox consumer takes the rows below xmin as final, and continues from there."""
     client = stream.primary.connect()

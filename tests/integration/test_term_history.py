@@ -23,7 +23,7 @@ from lab import (
 )
 from postgres_stream import format_lsn
 from standalone_postgres import give_to_server_user
-from test_upgrade import Upgrade, prefix, start_previous_lab  # noqa: F401
+from test_upgrade import Upgrade, prefix, release, start_previous_lab  # noqa: F401
 
 STREAM_KEY = f"/walwitness/streams/{STREAM}"
 CONFIGURATION_LIMIT_BYTES = 128 * 1024

@@ -111,7 +111,9 @@ class PostgresStandby final : public SyntheticReplica {
         postgres::PqOptions{.address = options_.standby_address,
                             .parameters = {{"user", get_stream().configuration.stream},
                                            {"replication", "true"},
-                                           {"sslmode", options_.tls ? "require" : "disable"}}});
+                                           {"sslmode", options_.tls ? "require" : "disable"},
+                                           {"sslcert", options_.tls_files.certificate_file},
+                                           {"sslkey", options_.tls_files.key_file}}});
     download_.emplace(
         *connection_,
         postgres::ClusterMetadata{.segment_bytes = WalGenerator::kSegmentBytes, .timeline = 1},

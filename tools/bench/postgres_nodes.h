@@ -12,6 +12,8 @@ struct PostgresNodeOptions {
   WalSample sample;
   /// If not null, every connection uses TLS.
   std::shared_ptr<TlsContext> tls;
+  /// The standbys log in with this certificate.
+  TlsFiles tls_files;
   /// HOST:PORT at which standbys reach the log host.
   std::string standby_address;
 };

@@ -148,8 +148,7 @@ Status load_postgres_options(WitnessOptions& options) {
   options.host.accepts_standbys = true;
   ASSIGN_OR_RETURN(postgres.sample, load_wal_sample(options.wal_path));
   if (options.runtime.tls.ca_file.empty()) return {};
-  // The synthetic standbys have no password.
-  options.host.arguments.emplace_back("--insecure");
+  postgres.tls_files = options.runtime.tls;
   ASSIGN_OR_RETURN(postgres.tls, load_tls_context(options.runtime.tls));
   return {};
 }
