@@ -16,4 +16,4 @@ and does not ask the silent sources again meanwhile, so the split adds no timeou
 `LogFetcherTest.CopiesEveryByteOfTheOnlySourceThatAnswers`.
 
 **Cost.** A copy that is going to fail takes three more round trips. If the damage lies above the `commit_lsn` that the
-witness knows, its seal still ends at that `commit_lsn`, because it knows no later record boundary.
+witness knows, see [the seal of a damaged log](bug-seal-drops-commits-before-damage.md).

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "journal/short_recovery.h"
 
 namespace walwitness {
 namespace {
@@ -32,6 +33,11 @@ Result<std::unique_ptr<NodeLog>> NodeLog::open(EventLoop& loop, const DatabaseNo
   log->store_.emplace(*log->journal_log_, kCacheBytes + options.writer.max_uncommitted_bytes,
                       std::move(observer));
   RETURN_IF_ERROR(log->load_metadata(options));
+  if (Journal& journal = *log->journal_; journal.was_recovered_short()) {
+    log->store_->flush([&journal](const Status& status) {
+      if (status) acknowledge_short_recovery(journal);
+    });
+  }
   return log;
 }
 

@@ -58,7 +58,6 @@ void BatchApplier::apply_batch(const DurableBatch& batch) {
   segment.data_bytes = static_cast<uint32_t>(batch.header.offset + batch.header.get_batch_bytes());
   segment.written_bytes = std::max(segment.written_bytes, segment.data_bytes);
   catalog.journal.batch_sequence = batch.header.sequence;
-  catalog.journal.is_recovered_short = false;
   budget_.record_batch(batch.durable_time - batch.queue_time);
 }
 

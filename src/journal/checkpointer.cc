@@ -20,7 +20,7 @@ Checkpointer::Checkpointer(Context& context, SegmentPool& pool, std::shared_ptr<
 
 void Checkpointer::run_maintenance() {
   if (is_running_) return;
-  if (covered_sequence_ < requested_sequence_) return start_checkpoint();
+  if (is_forced_ || covered_sequence_ < requested_sequence_) return start_checkpoint();
   for (Task& waiter : std::exchange(waiters_, {})) context_.loop.post(std::move(waiter));
   if (pool_.needs_checkpoint()) start_checkpoint();
 }
@@ -31,8 +31,14 @@ void Checkpointer::request_checkpoint(Task on_done) {
   context_.schedule_maintenance();
 }
 
+void Checkpointer::force_checkpoint() {
+  is_forced_ = true;
+  context_.schedule_maintenance();
+}
+
 void Checkpointer::start_checkpoint() {
   is_running_ = true;
+  is_forced_ = false;
   covered_sequence_ = context_.catalog.journal.batch_sequence;
   pool_.begin_checkpoint();
   const auto changes = std::make_shared<const ManifestRecord>(context_.catalog.take_changes());

@@ -15,6 +15,8 @@ class Checkpointer {
   /// Makes the manifest cover the batches that are durable now, so that their loss is detectable
   /// without a later batch or a watermark. Then runs `on_done` if it is set.
   void request_checkpoint(Task on_done = {});
+  /// Writes a checkpoint even if no batch is new, for a change to the JournalRecord.
+  void force_checkpoint();
   /// Requires that none is running.
   void start_checkpoint();
 
@@ -34,6 +36,7 @@ class Checkpointer {
   std::shared_ptr<Manifest> manifest_;
   uint64_t counted_bytes_ = 0;
   bool is_running_ = false;
+  bool is_forced_ = false;
   /// The last batch that a started checkpoint covers, and the last that a request asked for.
   uint64_t covered_sequence_ = 0;
   uint64_t requested_sequence_ = 0;

@@ -8,6 +8,7 @@
 #include "journal/group_writer.h"
 #include "journal/recovery.h"
 #include "journal/scrubber.h"
+#include "journal/short_recovery.h"
 #include "journal/zero_filler.h"
 
 namespace walwitness {
@@ -83,6 +84,15 @@ class SegmentJournal final : public Journal, private JournalPort {
       return checkpointer_.request_checkpoint(context_.guard(std::move(on_done)));
     }
     applier_.wait_for_batch(sequence, [this, on_done] { write_checkpoint(on_done); });
+  }
+
+  /// The checkpoint that clears the flag also covers the owner's records of the loss.
+  void acknowledge_short_recovery() {
+    applier_.wait_for_batch(lanes_->sequencer.get_last_sequence(), [this] {
+      if (context_.has_failed()) return;
+      context_.catalog.journal.is_recovered_short = false;
+      checkpointer_.force_checkpoint();
+    });
   }
 
   void reserve_file_system_space(uint64_t byte_count) override {
@@ -237,7 +247,11 @@ Result<std::unique_ptr<Journal>> open_journal(EventLoop& loop, const JournalOpti
   ASSIGN_OR_RETURN(WatermarkFile watermark_file,
                    WatermarkFile::open(file_system, options.watermark_path));
   std::optional<Watermark> watermark = watermark_file.load();
-  if (!watermark) watermark = options.trusted_watermark;
+  if (!watermark && options.trusted_watermark) {
+    // The caller has consumed its source, and the next start needs it if this one is refused.
+    watermark = options.trusted_watermark;
+    watermark_file.store(*watermark);
+  }
 
   ASSIGN_OR_RETURN(RecoveredJournal recovered,
                    recover_journal(file_system, directory, *manifest, watermark, false));
@@ -254,6 +268,10 @@ Result<std::unique_ptr<Journal>> open_journal(EventLoop& loop, const JournalOpti
                                                  manifest, std::move(watermark_file));
   RETURN_IF_ERROR(opened->start(recovered.unlisted_segment_ids));
   return std::unique_ptr<Journal>(std::move(opened));
+}
+
+void acknowledge_short_recovery(Journal& journal) {
+  dynamic_cast<journal::SegmentJournal&>(journal).acknowledge_short_recovery();
 }
 
 }  // namespace walwitness

@@ -222,7 +222,6 @@ class Recovery {
       record_lost_batches(applied_sequence, sequence - 1);
       for (const ScannedEntry& entry : batch.entries) replay_entry(entry, segment_id);
       applied_sequence = sequence;
-      catalog_.journal.is_recovered_short = false;
     }
     record_lost_batches(applied_sequence, UINT64_MAX);
   }

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "journal/journal_testing.h"
 #include "journal/manifest.h"
+#include "journal/short_recovery.h"
 
 namespace walwitness::journal {
 namespace {
@@ -153,6 +154,22 @@ TEST_F(RecoveryTest, ContinuesTheIncarnationOnlyIfTheWatermarkIsReached) {
   EXPECT_FALSE(journal->was_recovered_short());
 }
 
+TEST_F(RecoveryTest, KeepsTheTrustedWatermarkOfARefusedStart) {
+  start();
+  append_durably(1, 1000);
+  const Watermark watermark = journal->get_watermark();
+  lose_power();
+  options.trusted_watermark = watermark;
+  options.check_metadata = [](LogId, std::string_view) -> Status {
+    return make_error(ErrorCode::kInvalidArgument, "the start is refused");
+  };
+  ASSERT_FALSE(try_start());
+  options.trusted_watermark.reset();
+  options.check_metadata = {};
+  restart();
+  EXPECT_EQ(journal->get_incarnation(), watermark.incarnation);
+}
+
 TEST_F(RecoveryTest, RefusesAWatermarkOfAnotherIncarnation) {
   start();
   append_durably(1, 1000);
@@ -191,7 +208,7 @@ TEST_F(RecoveryTest, IsShortOnACopyFromAnEarlierIncarnation) {
   EXPECT_TRUE(journal->was_recovered_short());
 }
 
-TEST_F(RecoveryTest, RemembersAShortRecoveryUntilTheNextBatch) {
+TEST_F(RecoveryTest, RemembersAShortRecoveryUntilItIsAcknowledged) {
   start();
   append_durably(1, 1000);
   const Incarnation incarnation = journal->get_incarnation();
@@ -203,6 +220,10 @@ TEST_F(RecoveryTest, RemembersAShortRecoveryUntilTheNextBatch) {
   restart();
   EXPECT_TRUE(journal->was_recovered_short());
   append_durably(1, 1000);
+  restart();
+  EXPECT_TRUE(journal->was_recovered_short());
+  acknowledge_short_recovery(*journal);
+  world.run_for(100ms);
   restart();
   EXPECT_FALSE(journal->was_recovered_short());
 }

@@ -34,6 +34,7 @@ class Stream final : public AdapterStream {
 
   /// `promised_term` is a promise that the witness made elsewhere, or 0.
   void start(Term promised_term);
+  void save_metadata(Callback<void> on_durable) { store_.save(std::move(on_durable)); }
 
   void seal(Seal request, Callback<SealResponse> reply);
   void synchronize(Synchronize request, Callback<SynchronizeResponse> reply);
@@ -88,6 +89,14 @@ class Stream final : public AdapterStream {
   Error make_term_end_error(Term next_term) const;
 
   // Reconfiguration, in stream_transition.cc.
+  /// Passes on the last record boundary that is readable from `lsn` on, where `scanner` stands, or
+  /// `record_end_lsn` if there is no later one.
+  void scan_readable_records(const std::shared_ptr<RecordScanner>& scanner, Lsn lsn,
+                             Lsn record_end_lsn, const std::function<void(Lsn)>& on_done);
+  /// Returns false if damaged log that the primary lost would make the end of the log unreachable.
+  bool is_log_end_readable(const Configuration& base) const;
+  /// `record_end_lsn` is a record boundary, at which the response ends if the log is damaged above.
+  Result<SealResponse> make_seal_response(const Seal& request, Lsn record_end_lsn) const;
   Status accept_claim(const Configuration& base, Term term);
   Status announce_configuration(const Configuration& configuration);
   void promise_term(Term term);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "journal/short_recovery.h"
 
 namespace walwitness {
 namespace {
@@ -149,6 +150,29 @@ void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
     shard.post(
         [&shard, key, term = promised_terms[stream.name]] { shard.start_stream(key, term); });
   }
+  for (size_t index = 0; index < devices_.size(); ++index) {
+    if (devices_[index].journal->was_recovered_short()) save_short_recovery(index);
+  }
+}
+
+void StreamDirectory::save_short_recovery(size_t device_index) {
+  // The initial count is this function's own, for a device without streams.
+  const auto pending_count = std::make_shared<size_t>(1);
+  const Task count_save = lifetime_.guard([this, device_index, pending_count] {
+    if (--*pending_count > 0) return;
+    loops_.devices[device_index]->post(lifetime_.guard(
+        [this, device_index] { acknowledge_short_recovery(*devices_[device_index].journal); }));
+  });
+  for (const auto& [name, location] : locations_) {
+    if (location.key.device_index != device_index) continue;
+    ++*pending_count;
+    post_to_stream(location, [control = loops_.control, count_save](Stream& stream) {
+      stream.save_metadata([control, count_save](const Status& status) {
+        if (status) control->post(count_save);
+      });
+    });
+  }
+  count_save();
 }
 
 /// Each shard that a device uses is a lane of it, so devices share shards only if there are too

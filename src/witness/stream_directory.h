@@ -56,6 +56,8 @@ class StreamDirectory {
               std::function<void(std::vector<Value>)> on_done);
   void recover_streams(Callback<void> on_done);
   void start_streams(std::vector<RecoveredStream> streams);
+  /// Acknowledges the device's short recovery once each of its streams has saved the loss.
+  void save_short_recovery(size_t device_index);
   void close_devices(Task on_done);
   /// Returns an unused key on the least loaded working device.
   Result<StreamKey> allocate_key();

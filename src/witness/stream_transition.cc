@@ -5,6 +5,11 @@
 #include "witness/stream.h"
 
 namespace walwitness {
+namespace {
+
+constexpr uint64_t kScanPartBytes = 256 * kKiB;
+
+}  // namespace
 
 const Configuration& Stream::get_newest_configuration() const {
   if (announced_) return *announced_;
@@ -21,27 +26,63 @@ void Stream::seal(Seal request, Callback<SealResponse> reply) {
   if (const Status status = accept_claim(request.base, request.term); !status) {
     return reply(make_error(status.error()));
   }
-  wait_for_transition([this, request = std::move(request),
-                       reply = std::move(reply)](Status status) {
-    if (status)
-      status = check_claim(metadata_, get_newest_configuration(), request.base, request.term);
-    if (!status) return reply(make_error(status.error()));
-    // Damaged log that the primary lost would make the end of the log unreachable.
-    // Beside another witness, log below start_lsn was skipped or released, and so is committed.
-    const Lsn begin_lsn =
-        std::max(metadata_.commit_lsn, request.base.mirrors.empty() ? Lsn{} : log_.get_start_lsn());
-    const bool is_readable = !log_.find_gap({begin_lsn, log_.get_end_lsn()});
-    reply(SealResponse{.incarnation = identity_.incarnation,
-                       .is_log_intact = metadata_.is_log_complete && log_.find_head() &&
-                                        is_readable && log_.get_end_lsn() >= metadata_.commit_lsn,
-                       .start_lsn = log_.get_start_lsn(),
-                       .flush_lsn = is_readable ? log_.get_end_lsn() : metadata_.commit_lsn,
-                       .commit_lsn = metadata_.commit_lsn,
-                       .slots = metadata_.slot_table.slots,
-                       .adapter_metadata = metadata_.adapter_metadata,
-                       .is_primary_asynchronous = is_primary_asynchronous(),
-                       .archive = metadata_.archive});
-  });
+  wait_for_transition(
+      [this, request = std::move(request), reply = std::move(reply)](const Status& status) {
+        if (!status) return reply(make_error(status.error()));
+        const Lsn commit_lsn = metadata_.commit_lsn;
+        if (is_log_end_readable(request.base) || adapter_kind_ != DatabaseKind::kNative) {
+          return reply(make_seal_response(request, commit_lsn));
+        }
+        // The stored commit_lsn lags, so acknowledged records can lie between it and the damage.
+        scan_readable_records(adapter_->create_scanner(commit_lsn), commit_lsn, commit_lsn,
+                              [this, request, reply](Lsn record_end_lsn) {
+                                reply(make_seal_response(request, record_end_lsn));
+                              });
+      });
+}
+
+void Stream::scan_readable_records(const std::shared_ptr<RecordScanner>& scanner, Lsn lsn,
+                                   Lsn record_end_lsn, const std::function<void(Lsn)>& on_done) {
+  LsnRange range{lsn, std::min(lsn + kScanPartBytes, log_.get_end_lsn())};
+  if (const std::optional<LsnRange> gap = log_.find_gap(range)) range.end_lsn = gap->begin_lsn;
+  if (range.end_lsn <= lsn) return on_done(record_end_lsn);
+  log_.read(
+      lsn, range.end_lsn - lsn, ReadPriority::kForeground, [=, this](const Result<Bytes>& data) {
+        // A read that finds more damage makes it a gap, before which the next read ends.
+        if (!data && log_.find_gap(range)) {
+          return scan_readable_records(scanner, lsn, record_end_lsn, on_done);
+        }
+        const Result<Lsn> end_lsn = data ? scanner->scan(data->view()) : make_error(data.error());
+        if (!end_lsn) return on_done(record_end_lsn);
+        scan_readable_records(scanner, lsn + data->size(), *end_lsn, on_done);
+      });
+}
+
+bool Stream::is_log_end_readable(const Configuration& base) const {
+  // Beside another witness, log below start_lsn was skipped or released, and so is committed.
+  const Lsn begin_lsn =
+      std::max(metadata_.commit_lsn, base.mirrors.empty() ? Lsn{} : log_.get_start_lsn());
+  return !log_.find_gap({begin_lsn, log_.get_end_lsn()});
+}
+
+Result<SealResponse> Stream::make_seal_response(const Seal& request, Lsn record_end_lsn) const {
+  if (device_failure_) return make_error(*device_failure_);
+  RETURN_IF_ERROR(check_claim(metadata_, get_newest_configuration(), request.base, request.term));
+  const Lsn commit_lsn = metadata_.commit_lsn;
+  if (record_end_lsn < commit_lsn || log_.find_gap({commit_lsn, record_end_lsn})) {
+    record_end_lsn = commit_lsn;
+  }
+  const bool is_readable = is_log_end_readable(request.base);
+  return SealResponse{.incarnation = identity_.incarnation,
+                      .is_log_intact = metadata_.is_log_complete && log_.find_head() &&
+                                       is_readable && log_.get_end_lsn() >= metadata_.commit_lsn,
+                      .start_lsn = log_.get_start_lsn(),
+                      .flush_lsn = is_readable ? log_.get_end_lsn() : record_end_lsn,
+                      .commit_lsn = metadata_.commit_lsn,
+                      .slots = metadata_.slot_table.slots,
+                      .adapter_metadata = metadata_.adapter_metadata,
+                      .is_primary_asynchronous = is_primary_asynchronous(),
+                      .archive = metadata_.archive};
 }
 
 void Stream::synchronize(Synchronize request, Callback<SynchronizeResponse> reply) {

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/file_removal.h"
 #include "base/logging.h"
+#include "journal/watermark_file.h"
 #include "registry/schema.h"
 
 namespace walwitness {
@@ -60,9 +61,11 @@ std::string WatermarkKeeper::get_watermark_path(size_t device_index) const {
 bool WatermarkKeeper::has_all_files() const {
   if (options_.runtime_directory.empty()) return false;
   for (size_t index = 0; index < options_.data_directories.size(); ++index) {
-    if (!loop_.get_file_system().open_file(get_watermark_path(index), {.read_only = true})) {
-      return false;
-    }
+    const std::string path = get_watermark_path(index);
+    if (!loop_.get_file_system().open_file(path, {.read_only = true})) return false;
+    // A refused start leaves a file without a watermark, and may not have taken the record.
+    const auto file = journal::WatermarkFile::open(loop_.get_file_system(), path);
+    if (!file || !file->load()) return false;
   }
   return true;
 }

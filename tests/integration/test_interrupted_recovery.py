@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from lab import LOG_HOST, CommandError, run_program, wait_until
+from lab import EAST_NODE, LOG_HOST, CommandError, run_program, wait_until
 
 STREAMS = [f"stream-{index}" for index in range(6)]
 SEQUENCE_GAP = 1 << 20
@@ -33,7 +33,6 @@ def get_last_sequence(directory):
     return int(re.search(r"last batch (\d+)", listing)[1])
 
 
-@pytest.mark.xfail(reason="the first batch clears is_recovered_short", strict=False)
 def test_every_stream_stays_short_after_a_crash_in_the_start(start_lab, tmp_path, monkeypatch):
     flags = ("--log-hosts=1", "--replicas=1", "--no-auto-failover", "--witness-flags=--threads=6")
     lab = start_lab(f"--streams={len(STREAMS)}", *flags)
@@ -64,3 +63,25 @@ def test_every_stream_stays_short_after_a_crash_in_the_start(start_lab, tmp_path
             run_program("walwitness", "journal", "export", directory, *flags)
             exported_streams.append(stream)
     assert not exported_streams
+
+
+@pytest.mark.parametrize("name", [EAST_NODE, LOG_HOST])
+def test_journal_is_no_longer_short_once_its_owner_has_saved_the_loss(start_lab, name):
+    lab = start_lab("--replicas=1", "--no-auto-failover")
+    lab.set_on_primary("key", "value")
+    lab.stop_nodes(name)
+    directory = lab.get_data_directory(name) / ("log" if name == EAST_NODE else "")
+    for path in directory.glob("segment-*"):
+        path.unlink()
+
+    def is_short():
+        return "durable writes are lost" in run_program("walwitness", "journal", "list", directory)
+
+    def is_complete_after_restart():
+        lab.start_nodes(name)
+        time.sleep(1)
+        lab.kill_nodes(name)
+        return not is_short()
+
+    assert is_short()
+    wait_until(is_complete_after_restart, "the short recovery is acknowledged")

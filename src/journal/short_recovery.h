@@ -1,0 +1,13 @@
+#pragma once
+
+#include "journal/journal.h"
+
+namespace walwitness {
+
+/// After a short recovery, Journal::was_recovered_short is true in every later run, until the owner
+/// has durably recorded the loss in all its logs and then calls this function, on the journal's
+/// loop. Takes effect with a manifest checkpoint, for which it does not wait. `journal` is a result
+/// of open_journal.
+void acknowledge_short_recovery(Journal& journal);
+
+}  // namespace walwitness
