@@ -38,6 +38,7 @@ Lsn RequestServer::get_commit_lsn() const {
   const LogPositions& positions = log_.get_positions();
   // An invalid state can have applied a branch that the log no longer follows.
   if (!state_.get_invalid_reason().empty()) return positions.commit_lsn;
+  if (roles_.is_discard_deferred()) return state_.get_applied_lsn();
   return std::min(state_.get_commit_lsn(), positions.record_end_lsn);
 }
 
@@ -52,6 +53,8 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
     writer->confirm_term([](const Status&) {});
   }
   const LogPositions& positions = log_.get_positions();
+  const Lsn end_lsn =
+      roles_.is_discard_deferred() ? state_.get_applied_lsn() : positions.record_end_lsn;
   reply(DatabaseStatus{
       .name = options_.name,
       .system_id = metadata.system_id,
@@ -63,7 +66,7 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
       .witness_silence = writer ? writer->get_witness_silence() : Duration{},
       .unusable_reason = roles_.get_unusable_reason() + roles_.get_replica().describe_resync(),
       .start_lsn = positions.start_lsn,
-      .flush_position = get_log_position(metadata.history, positions.record_end_lsn),
+      .flush_position = get_log_position(metadata.history, end_lsn),
       .commit_position = get_log_position(metadata.history, get_commit_lsn()),
       .disk_problem = roles_.get_storage().get_disk_problem(),
       .replay_lsn = state_.get_applier().get_applied_lsn(),
@@ -136,6 +139,11 @@ Status RequestServer::handle_request(const Identity& peer, Synchronize request,
   }
   roles_.adopt_configuration(request.base);
   roles_.reconcile();
+  // The claim has found sources for the log up to end_lsn, or accepts its loss.
+  if (request.term != request.base.term && roles_.is_discard_deferred()) {
+    roles_.finish_deferred_discard();
+    roles_.reconcile();
+  }
   RETURN_IF_ERROR(check_synchronize(request));
   return roles_.synchronize(std::move(request), std::move(reply));
 }

@@ -41,6 +41,7 @@ std::string RoleCoordinator::get_unusable_reason() const {
 }
 
 bool RoleCoordinator::is_resync_optional() const {
+  if (is_discard_deferred_) return true;
   return !replica_.get_resync_reason().empty() && !membership_.is_stopped() &&
          !membership_.is_configured_primary() && context_.state.get_invalid_reason().empty() &&
          context_.state.get_log_damage().empty();
@@ -130,33 +131,44 @@ void RoleCoordinator::stop_appenders(const Error& cause) {
 }
 
 void RoleCoordinator::reconcile_copy_finder() {
-  if (!context_.state.has_read_error() || membership_.is_stopped() ||
+  if (!(context_.state.has_read_error() || is_discard_deferred_) || membership_.is_stopped() ||
       !membership_.is_configured_replica()) {
     return copy_finder_.reset();
   }
   if (copy_finder_) return;
   copy_finder_.emplace(context_, [this] {
     context_.state.dismiss_read_error();
+    update_deferred_discard();
+    finish_deferred_discard();
     reconcile();
   });
+}
+
+void RoleCoordinator::update_deferred_discard() {
+  const AppliedState& state = context_.state;
+  // A primary keeps the log behind the damage, because the witness's copy can be lost too.
+  is_discard_deferred_ = state.has_unreadable_record() && !state.has_read_error() &&
+                         !membership_.is_stopped() && membership_.is_configured_replica() &&
+                         (is_discard_deferred_ || membership_.is_term_current());
+}
+
+void RoleCoordinator::finish_deferred_discard() {
+  if (std::exchange(is_discard_deferred_, false) && context_.state.has_unreadable_record()) {
+    context_.state.discard_unreadable_log();
+  }
 }
 
 void RoleCoordinator::reconcile() {
   AppliedState& state = context_.state;
   if (membership_.is_stopped()) stop_appenders({ErrorCode::kUnavailable, get_unusable_reason()});
-  if (state.has_unreadable_record()) {
+  if (state.has_unreadable_record())
     stop_appenders({ErrorCode::kCorruption, state.get_log_damage()});
-    // A primary keeps the log behind the damage, because the witness's copy can be lost too.
-    if (membership_.is_term_current() && membership_.is_configured_replica() &&
-        !state.has_read_error()) {
-      state.discard_unreadable_log();
-    }
-  }
+  update_deferred_discard();
   reconcile_copy_finder();
   // Pending confirmations of the previous writer fail before the next one exists.
   update_role();
   primary_.reconcile(replica_.get_resync_reason());
-  replica_.reconcile(state.has_read_error() ||
+  replica_.reconcile(state.has_read_error() || is_discard_deferred_ ||
                      (synchronization_ && synchronization_->is_copying()));
   if (membership_.is_stopped() || !replica_.get_resync_reason().empty()) {
     snapshot_server_.close_snapshots({ErrorCode::kUnavailable, get_unusable_reason()});

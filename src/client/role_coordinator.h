@@ -25,6 +25,11 @@ class RoleCoordinator {
   std::string get_unusable_reason() const;
   /// See DatabaseStatus::has_complete_state.
   bool is_resync_optional() const;
+  /// Returns true if this replica keeps the log behind a corrupt record until another node has a
+  /// copy. A claim may use the node as if its log ended at applied_lsn.
+  bool is_discard_deferred() const { return is_discard_deferred_; }
+  /// Discards that log, if there is any.
+  void finish_deferred_discard();
 
   /// Validates `configuration`, and gives an empty node its system_id. `term` is the highest term
   /// that the sender knows.
@@ -47,6 +52,7 @@ class RoleCoordinator {
   Status adopt_system_id(const Configuration& configuration, Term term);
   void stop_appenders(const Error& cause);
   void reconcile_copy_finder();
+  void update_deferred_discard();
   void start_synchronization(Synchronize request);
   NodeRole select_role() const;
   void update_role();
@@ -63,6 +69,7 @@ class RoleCoordinator {
   ReplicaRole replica_;
   std::optional<Synchronization> synchronization_;
   std::optional<CopyFinder> copy_finder_;
+  bool is_discard_deferred_ = false;
 };
 
 }  // namespace walwitness

@@ -8,7 +8,6 @@ VALUES = {f"key-{index}": b"<value %04d>" % index * 100 for index in range(200)}
 LAB_FLAGS = ("--replicas=1", "--no-auto-failover", "--database-flags=--compression=none")
 
 
-@pytest.mark.xfail(reason="the seal ends at the commit_lsn of an earlier batch", strict=False)
 def test_allow_data_loss_keeps_pipelined_commits_before_the_damage(start_lab):
     lab = start_lab(*LAB_FLAGS)
     lab.kill_nodes(EAST_NODE)
@@ -26,8 +25,7 @@ def test_allow_data_loss_keeps_pipelined_commits_before_the_damage(start_lab):
     assert values.index(None) >= 140
 
 
-@pytest.mark.xfail(reason="a replica truncates its log at a checksum error", strict=False)
-def test_replica_keeps_the_only_copy_of_the_log_behind_damage(start_lab):
+def start_damaged_only_copy(start_lab, damaged_key="key-10"):
     lab = start_lab(*LAB_FLAGS)
     primary = lab.create_client(HOME_NODE)
     for key, value in VALUES.items():
@@ -37,7 +35,7 @@ def test_replica_keeps_the_only_copy_of_the_log_behind_damage(start_lab):
     lab.wait_for_stream("the log is released", lambda entry: entry["start_lsn"] > commit_lsn // 2)
     lab.stop_nodes(EAST_NODE)
     lab.kill_nodes(HOME_NODE)
-    flip_bit(lab, EAST_NODE, VALUES["key-10"][:24])
+    flip_bit(lab, EAST_NODE, VALUES[damaged_key][:24])
     lab.start_nodes(EAST_NODE)
 
     def has_reacted():
@@ -45,12 +43,35 @@ def test_replica_keeps_the_only_copy_of_the_log_behind_damage(start_lab):
         return "keeping the unreadable data" in log or "retrying the resync" in log
 
     wait_until(has_reacted, "the replica has noticed the damage")
+    return lab, commit_lsn
+
+
+def test_replica_keeps_the_only_copy_of_the_log_behind_damage(start_lab):
+    lab, commit_lsn = start_damaged_only_copy(start_lab)
+    with pytest.raises(CommandError):
+        lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
     lab.stop_nodes(EAST_NODE)
     log_directory = lab.get_data_directory(EAST_NODE) / "log"
     assert str(commit_lsn) in run_program("walwitness", "journal", "list", log_directory).split()
 
 
-@pytest.mark.xfail(reason="an empty watermark file hides the shutdown record", strict=False)
+def test_allow_data_loss_promotes_a_replica_that_keeps_damaged_log(start_lab):
+    lab, _ = start_damaged_only_copy(start_lab, "key-80")
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    client = lab.create_client(EAST_NODE)
+    # One checksum covers fewer than 60 of these commits.
+    assert client.mget(list(VALUES)[:20]) == list(VALUES.values())[:20]
+    assert client.set("key", "value")
+
+
+def test_replica_replaces_damaged_log_once_the_primary_returns(start_lab):
+    lab, _ = start_damaged_only_copy(start_lab)
+    lab.start_nodes(HOME_NODE)
+    lab.retry_walwitness("promote", STREAM, "--to", HOME_NODE)
+    lab.wait_for_replicas()
+    assert lab.create_client(EAST_NODE).mget(list(VALUES)) == list(VALUES.values())
+
+
 def test_refused_name_keeps_the_incarnation_of_a_clean_shutdown(start_lab):
     lab = start_lab(*LAB_FLAGS)
     lab.set_on_primary("key", "value")
