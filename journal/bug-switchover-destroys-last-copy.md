@@ -35,9 +35,17 @@ On PostgreSQL 17, a first version lost a failover slot in one of three runs. The
 not notice the demotion, and left the slot unsynchronized, so a controller dropped it. The stopped node's failover slots are now
 marked as synchronized, with or without a primary.
 
+An independent model-run review found two regressions of the demotion:
+
+- `promote` exited with an error after a shutdown checkpoint of 9 s, although the switchover then ended. It now waits while the
+  successor receives the final log.
+- After the loss of the witness, a demoted node got a base backup. Its new slot began below its oldest segment, and it has no
+  minimum recovery position. Its checkpoint now shows that its log reaches the slot.
+
 ## Tests
 
-`test_postgres_demotion.py`. `test_last_other_copy_is_unchanged_until_its_rewind_is_complete` and
+`test_postgres_demotion.py` and `test_postgres_demotion_delays.py`.
+`test_last_other_copy_is_unchanged_until_its_rewind_is_complete` and
 `test_complete_copy_is_installed_although_the_primary_is_lost` in `test_postgres_rejoin_files.py`.
 
 ## Cost
@@ -51,3 +59,6 @@ An agent of release 0.2.0 takes a demotion for an operator's shutdown, and waits
 After a failover, the failed primary can have log past the fork. If its successor is lost before the rewind has ended, its data is
 intact, but no override promotes it; the stream must be deleted and attached again.
 `test_failed_primary_is_promoted_with_an_override_once_its_successor_is_lost` is expected to fail.
+
+A shutdown ends only after `archive_command`. While that hangs, the demoted node does not become a standby; stop it with
+`pg_ctl stop -m immediate`. `test_demoted_primary_becomes_a_standby_although_its_archive_command_hangs` is expected to fail.

@@ -122,6 +122,8 @@ Result<ControlData> DataDirectory::read_control_data() const {
   ASSIGN_OR_RETURN(const uint64_t recovery_id, get_number("Min recovery ending loc's timeline"));
   ASSIGN_OR_RETURN(data.min_recovery_lsn,
                    parse_lsn(find_field(output, "Minimum recovery ending location")));
+  ASSIGN_OR_RETURN(data.checkpoint_lsn,
+                   parse_lsn(find_field(output, "Latest checkpoint location")));
   metadata.timeline = std::max(checkpoint_id, recovery_id);
   if (metadata.timeline > 1) {
     ASSIGN_OR_RETURN(metadata.history_files[metadata.timeline],

@@ -17,6 +17,8 @@ struct ControlData {
   bool is_shut_down = false;
   /// For a standby: it has replayed at least up to this position.
   Lsn min_recovery_lsn;
+  /// The start of the latest checkpoint record.
+  Lsn checkpoint_lsn;
 };
 
 /// Runs PostgreSQL's programs on a data directory of this machine. Every method blocks.

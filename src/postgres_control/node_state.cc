@@ -8,6 +8,7 @@
 #include "controller/database_driver.h"
 #include "postgres/module_protocol.h"
 #include "postgres/naming.h"
+#include "postgres_control/demotion_plans.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_reservation.h"
 
@@ -343,6 +344,9 @@ DatabaseStatus make_database_status(const Configuration& configuration, const st
           !state.is_in_recovery &&
           (!state.is_attached() || (state.is_module_disabled && is_module_required(configuration))),
       .replay_lsn = state.replay_lsn};
+  // The successor of a demoted primary receives that node's shutdown checkpoint first.
+  status.is_replaying = name == configuration.primary.name && is_in_handover(state) &&
+                        find_demoted_node(configuration) != nullptr;
   if (status.unusable_reason.empty()) {
     status.commit_position = get_log_position(history, std::min(commit_lsn, state.end_lsn));
   }

@@ -431,7 +431,9 @@ class Rejoin {
   Status check_log_continues(const ControlData& data) {
     ASSIGN_OR_RETURN(const SlotStatus own, client_.get_slot_status(active_, request_.node));
     const Lsn slot_lsn = own.slot.flush_lsn;
-    if (own.slot.state == SlotState::kActive || data.min_recovery_lsn >= slot_lsn) return {};
+    // A demoted primary has no min_recovery_lsn, and its checkpoint has removed older segments.
+    const Lsn replayed_lsn = std::max(data.min_recovery_lsn, data.checkpoint_lsn);
+    if (own.slot.state == SlotState::kActive || replayed_lsn >= slot_lsn) return {};
     ASSIGN_OR_RETURN(const bool has_wal,
                      has_wal_up_to(directory_.get_path() / "pg_wal", primary_.metadata, slot_lsn));
     if (has_wal) return {};
