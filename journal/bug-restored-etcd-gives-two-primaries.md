@@ -15,9 +15,13 @@ restore. A second primary got term 2. `registry recover` then chose one by revis
   one that they were decided on.
 - The recovery refuses a stream if a term had two primaries, or a node has commits outside the newest history.
 
+A later independent model-run test found that `stream set` and the `replica` commands did not read the key, and so edited a
+restored record until a log host reported. They now read it; see `test_registry_restore_with_edits.py`.
+
 **Still open.** A copy of etcd's files, or a reused token, keeps the ID. The surviving half then sees exactly what it would see
 if the other zone had failed and etcd had lost nothing, so no check can refuse the one and fail over in the other. A strict
-majority would end failovers with two zones.
+majority would end failovers with two zones. An edit that such a restore delays can also take the revision of a lost one, which
+restarted log hosts do not notice; `test_registry_restore_with_edits.py` has that as an expected failure.
 
 **Tests.** `test_registry_restore_with_tied_votes.py`, where the open case is an expected failure. Half of the simulator's rollbacks
 change the ID, and those run with any votes, drains and cancellations.

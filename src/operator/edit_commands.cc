@@ -18,16 +18,17 @@ class EditCommand : public Command {
 
   void run() final {
     cluster_ = {};
-    read_cluster(
-        cluster_,
-        {kNodeKeyPrefix, kStreamKeyPrefix + name_, kRecoveryKey, kShutdownKeyPrefix, kLeaderKey},
-        [this](const Status& status) {
-          if (!status) return fail(status.error());
-          if (const Status current = cluster_.check_no_rollback(); !current)
-            return fail(current.error());
-          const Result<StoredStream> stream = get_operable_stream(cluster_, context_.nodes, name_);
-          stream ? handle_stream(*stream) : fail(stream.error());
-        });
+    read_cluster(cluster_,
+                 {kNodeKeyPrefix, kStreamKeyPrefix + name_, kRecoveryKey, kShutdownKeyPrefix,
+                  kLeaderKey, kClusterKey},
+                 [this](const Status& status) {
+                   if (!status) return fail(status.error());
+                   if (const Status current = cluster_.check_no_rollback(); !current)
+                     return fail(current.error());
+                   const Result<StoredStream> stream =
+                       get_operable_stream(cluster_, context_.nodes, name_);
+                   stream ? handle_stream(*stream) : fail(stream.error());
+                 });
   }
 
  protected:
