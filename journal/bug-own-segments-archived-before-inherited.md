@@ -25,9 +25,15 @@ An outage that begins after the new history file is archived looks like a refusa
 and `archive_problem` reports the files until they are archived. A command that pushes later `.ready` files by itself, as
 pgBackRest's asynchronous mode does, is not held by the barrier. `archive_mode = always` gets none.
 
+An independent model-run test of this fix found barriers on standbys: `pg_rewind` copies its source's, and a former primary
+keeps its own. After a promotion without a controller, however much later, such a node archived no segment. A controller now
+removes the barriers of each standby that it verifies. The same test found that a primary keeps its barrier while no witness is
+connected, even after an override. That is not fixed.
+
 ## Tests
 
-`test_inherited_segments_reach_the_archive_before_the_new_timeline` and `KeepsItsBarrierUntilEachInheritedFileIsArchivedOrRefused`.
+`test_inherited_segments_reach_the_archive_before_the_new_timeline`, `KeepsItsBarrierUntilEachInheritedFileIsArchivedOrRefused`
+and `test_postgres_archive_barrier.py`.
 
 ## Cost
 

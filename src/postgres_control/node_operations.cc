@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "postgres/module_protocol.h"
 #include "postgres/naming.h"
+#include "postgres_control/archive_barrier.h"
 #include "postgres_control/demotion_operations.h"
 #include "postgres_control/demotion_plans.h"
 #include "postgres_control/failover_slots.h"
@@ -539,6 +540,8 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     Statements statements = plan_client_slot_removal(state_);
     std::ranges::copy(plan_slot_removal(state_), std::back_inserter(statements));
     std::ranges::copy(plan_slot_worker_restart(state_), std::back_inserter(statements));
+    // A former primary keeps its archive barrier, and pg_rewind copies that of its source.
+    if (state_.has_archive) statements.push_back(make_remove_barriers_statement());
     promise_term([=, this] { run_statements(statements, [this] { verify_handover_log(); }); });
   }
 

@@ -1,0 +1,62 @@
+"""An archive barrier does not outlive the promotion that it orders."""
+
+import pytest
+
+from lab import CONTROLLERS, HOME_NODE, wait_until
+from test_postgres_archive import archive_server, fail_primary, start_archive
+from test_postgres_slot_witness_change import poll_condition
+
+__all__ = ["archive_server", "start_archive"]
+
+
+def list_log_hosts(lab):
+    return [name for name, node in lab.nodes.items() if node["kind"] == "witness"]
+
+
+def override_module(lab, name):
+    lab.alter_system(name, "walwitness.enforce", "allow_data_loss")
+    lab.alter_system(name, "synchronous_standby_names", "")
+
+
+def write_segment(lab, name):
+    lab.commit_marker(name)
+    return lab.query(name, "SELECT pg_walfile_name(pg_switch_wal())")[0]
+
+
+def test_rewound_standby_archives_after_a_manual_promotion(start_archive):
+    lab, archive = start_archive()
+    archive.wait_until_complete()
+    archive.outage_path.touch()
+    lab.kill_nodes(HOME_NODE)
+    primary = lab.wait_for_new_primary(HOME_NODE)
+    # pg_rewind copies archive_status, in which the outage keeps the primary's barrier.
+    lab.start_nodes(HOME_NODE)
+    lab.wait_for_replica_state(HOME_NODE, "active")
+    archive.outage_path.unlink()
+    archive.wait_until_complete()
+    status_directory = lab.get_data_directory(HOME_NODE) / "pg_wal/archive_status"
+    wait_until(
+        lambda: not any(status_directory.glob("????????00000000.ready")),
+        f"{HOME_NODE} has no barrier",
+    )
+
+    lab.kill_nodes(*CONTROLLERS, *list_log_hosts(lab), primary)
+    override_module(lab, HOME_NODE)
+    lab.query(HOME_NODE, "SELECT pg_promote()")
+
+    segment = write_segment(lab, HOME_NODE)
+    wait_until((archive.directory / segment).exists, f"{segment} is archived")
+
+
+@pytest.mark.xfail(reason="only a round with a connected witness removes a barrier", strict=False)
+def test_overridden_primary_archives_without_a_witness(start_archive):
+    lab, archive = start_archive()
+    archive.wait_until_complete()
+    archive.outage_path.touch()
+    primary = fail_primary(lab)
+    lab.kill_nodes(*list_log_hosts(lab))
+    override_module(lab, primary)
+    archive.outage_path.unlink()
+
+    segment = write_segment(lab, primary)
+    assert poll_condition((archive.directory / segment).exists)
