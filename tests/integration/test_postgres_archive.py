@@ -19,7 +19,7 @@ WAIT_FOR_SHUTDOWN = "until grep -q walwitness_diverge[d] postgresql.auto.conf; d
 class Archive:
     """An archive directory for every node of a lab, and a base backup that precedes all faults."""
 
-    def __init__(self, lab, server, on_duplicate):
+    def __init__(self, lab, server, on_duplicate, source_node=HOME_NODE):
         self.lab = lab
         self.server = server
         self.directory = server.directory / "archive"
@@ -40,7 +40,7 @@ class Archive:
         body = command if on_duplicate == "manual" else f"{{ {command}; }}"
         self.alter_nodes("archive_command", f"{faults} && {body}")
         lab.commit_on_primary("CREATE TABLE payment (id int PRIMARY KEY)")
-        source = f"--dbname={lab.get_conninfo(HOME_NODE)}"
+        source = f"--dbname={lab.get_conninfo(source_node)}"
         server.run_program(
             "pg_basebackup", source, "--checkpoint=fast", "--no-sync", "-D", server.data_directory
         )
