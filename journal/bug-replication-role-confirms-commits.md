@@ -11,7 +11,9 @@ would be no proof, because any replication role can take it while it is free.
 A commit cannot read the catalogs, so each process looks up the role beforehand: at its login, and after a change of the
 setting or of any role. The first version ignored changes of roles, as an independent model-run review found. With
 `session_preload_libraries`, a session that outlived a `DROP ROLE` and `CREATE ROLE` kept the old OID, so its commit waited for
-`confirmation_timeout` although the witness had it.
+`confirmation_timeout` although the witness had it. A second review found the same in a transaction that was open during the
+change, so each commit now processes pending invalidations first (`test_postgres_recreated_role.py`). A commit that already waits
+during the change still ends its connection after that timeout.
 
 A stream that an earlier release attached has no such setting until an operator adds it. A default of `walwitness` would stop the
 commits of a stream with another user during the upgrade. A replication role can still drop slots, and with

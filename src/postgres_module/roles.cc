@@ -21,6 +21,8 @@ void count_role_change(Datum /*argument*/, int /*cache_id*/, uint32 /*hash_value
 
 void load_roles() {
   if (MyBackendType != B_BACKEND && MyBackendType != B_BG_WORKER && !am_walsender) return;
+  // An open transaction otherwise processes a role change only when it takes a new lock.
+  if (is_loaded) AcceptInvalidationMessages();
   if (is_loaded && loaded_change_count == role_change_count &&
       namestrcmp(&witness_role_name, settings.witness_role) == 0) {
     return;
