@@ -1,0 +1,60 @@
+"""Two copies of the log are damaged at different positions, so each commit has an intact copy."""
+
+import time
+
+import pytest
+
+from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE, run_program, wait_until
+from test_damaged_copies import LAB_FLAGS, VALUES
+from test_disks import flip_bit
+
+OBSERVATION_SECONDS = 5
+
+
+@pytest.mark.xfail(reason="no promotion combines the intact parts of two logs", strict=False)
+def test_promotion_keeps_each_commit_that_has_an_intact_copy(start_lab):
+    lab = start_lab(*LAB_FLAGS)
+    primary = lab.create_client(HOME_NODE)
+    for key, value in VALUES.items():
+        assert primary.set(key, value)
+    commit_lsn = lab.get_info(HOME_NODE)["applied_lsn"]
+    lab.wait_for_replicas()
+    lab.wait_for_stream(
+        "the witness has released key-150", lambda entry: entry["start_lsn"] > commit_lsn * 0.9
+    )
+    lab.stop_nodes(EAST_NODE, HOME_NODE)
+    # One checksum covers fewer than 60 of these commits, so the damaged ranges are disjoint.
+    flip_bit(lab, EAST_NODE, VALUES["key-10"][:24])
+    flip_bit(lab, HOME_NODE, VALUES["key-150"][:24])
+    lab.start_nodes(EAST_NODE, HOME_NODE)
+
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    client = lab.create_client(lab.get_stream()["primary"])
+    assert client.exists(*VALUES) == len(VALUES)
+    assert client.mget(list(VALUES)) == list(VALUES.values())
+
+
+@pytest.mark.xfail(reason="one readable byte on the witness counts as a copy", strict=False)
+def test_replica_keeps_the_log_that_is_damaged_on_the_witness(start_lab):
+    lab = start_lab("--no-auto-failover", "--database-flags=--compression=none")
+    # The witness retains the whole log for this replica.
+    lab.kill_nodes(WEST_NODE)
+    primary = lab.create_client(HOME_NODE)
+    for key, value in VALUES.items():
+        assert primary.set(key, value)
+    info = lab.get_info(HOME_NODE)
+    lab.wait_for_position(EAST_NODE, info["term"], info["applied_lsn"])
+    lab.stop_nodes(EAST_NODE, LOG_HOST)
+    lab.kill_nodes(HOME_NODE, wipe=True)
+    flip_bit(lab, EAST_NODE, VALUES["key-10"][:24])
+    flip_bit(lab, LOG_HOST, VALUES["key-150"][:24])
+    lab.start_nodes(LOG_HOST)
+    wait_until(lambda: "backfill failed" in lab.read_log(LOG_HOST), "the witness finds no source")
+    lab.start_nodes(EAST_NODE)
+    wait_until(lambda: "is unreadable" in lab.read_log(EAST_NODE), "the replay has failed")
+
+    time.sleep(OBSERVATION_SECONDS)
+    lab.stop_nodes(EAST_NODE)
+    log_directory = lab.get_data_directory(EAST_NODE) / "log"
+    listing = run_program("walwitness", "journal", "list", log_directory)
+    assert str(info["applied_lsn"]) in listing.split()
