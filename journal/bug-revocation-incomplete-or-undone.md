@@ -17,4 +17,8 @@ one. A CA that has issued certificates never starts a new list.
 **Test.** `test_revocation_ends_new_connections_to_postgres_and_etcd`,
 `test_renewal_covers_every_certificate_and_undoes_no_revocation`, `NeverReplacesLostRevocationList`.
 
+**A revoked standby was promoted**, as an independent model-run test of this fix found. The controller reused a connection
+from before the revocation, but the new witness refused the node, so a stream of two nodes stopped committing. The
+controller now checks the list before each reuse. `test_revoked_standby_is_not_promoted` shows it.
+
 **Cost.** One restart of each etcd member at the upgrade. A repeated set-up no longer repairs access that etcd has lost.

@@ -228,6 +228,10 @@ std::string PqConnection::get_server_address() const {
   return is_connected_ ? PQhostaddr(get_connection()) : "";
 }
 
+bool PqConnection::has_revoked_server() const {
+  return is_connected_ && is_server_revoked(get_connection());
+}
+
 void PqConnection::process_socket() {
   const std::weak_ptr<void> token = lifetime_.get_token();
   for (int read_count = 0; is_connected_; ++read_count) {

@@ -73,6 +73,8 @@ class PqConnection {
 
   /// Returns the server's IP address, or an empty string while not connected.
   std::string get_server_address() const;
+  /// Returns true if a list that was loaded after the handshake revokes the server's certificate.
+  bool has_revoked_server() const;
   bool has_failed() const { return failure_.has_value(); }
   /// Returns true if no command is queued or running.
   bool is_idle() const { return commands_.empty(); }

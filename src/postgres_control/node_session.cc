@@ -164,7 +164,9 @@ NodeSession& SessionPool::open_session(PqOptions options, Duration timeout,
 std::unique_ptr<PqConnection> SessionPool::take_connection(const PqOptions& options) {
   for (auto [entry, end] = idle_connections_.equal_range(options.address); entry != end; ++entry) {
     if (entry->second.options.parameters != options.parameters) continue;
-    return std::move(idle_connections_.extract(entry).mapped().connection);
+    auto connection = std::move(idle_connections_.extract(entry).mapped().connection);
+    // Otherwise a failover could promote a node to which no witness can connect.
+    return connection->has_revoked_server() ? nullptr : std::move(connection);
   }
   return nullptr;
 }

@@ -132,6 +132,29 @@ def test_revocation_ends_new_connections_to_postgres_and_etcd(attached_site):
     wait_until(lambda: site.run_script(host, refusal), "the witness refuses the primary")
 
 
+def test_revoked_standby_is_not_promoted(attached_site):
+    site = attached_site
+    script = read_documented_script("security.md", "certificates revoke")
+    site.run_admin(script.replace("ledger-machine2", "ledger-db2"))
+    site.set_up_hosts()
+    site.set_up_node("db1")
+    wait_until(
+        lambda: "certificate revoked" in site.get_stream()["unprotected_reason"],
+        "the leader has loaded the list",
+    )
+
+    site.run_script("db1", "systemctl stop walwitness-agent@ledger; pg_ctlcluster 15 main stop")
+
+    search = "grep -E 'primary_failed cannot be repaired|activated .* primary=ledger-db2' "
+    search += "/run/walwitness-controller.log"
+    wait_until(
+        lambda: any(site.has_succeeded(host, search) for host in HOSTS), "the failover has ended"
+    )
+    assert site.get_stream()["primary"] == "ledger-db1"
+    site.start_server("db1")
+    wait_until(lambda: site.run_sql("db1", "CREATE TABLE ledger (); SELECT 1"), "db1 commits")
+
+
 def test_renewal_covers_every_certificate_and_undoes_no_revocation(primary_site):
     site = primary_site
     machine4_command = "walwitness-setup host machine4@zone-a --capacity 256MiB"

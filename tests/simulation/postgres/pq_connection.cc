@@ -110,6 +110,10 @@ std::string PqConnection::get_server_parameter(const std::string& name) const {
   return is_connected_ ? handle_->server_parameters[name] : "";
 }
 
+bool PqConnection::has_revoked_server() const {
+  return false;
+}
+
 std::string PqConnection::get_server_address() const {
   return options_.address.substr(0, options_.address.find(':'));
 }
