@@ -222,6 +222,14 @@ TEST_F(RecoveryTest, RemembersAShortRecoveryUntilItIsAcknowledged) {
   append_durably(1, 1000);
   restart();
   EXPECT_TRUE(journal->was_recovered_short());
+  // The same holds for a batch that a checkpoint covers.
+  append_durably(1, 1000);
+  bool is_checkpoint_durable = false;
+  journal->write_checkpoint([&] { is_checkpoint_durable = true; });
+  world.run_for(100ms);
+  ASSERT_TRUE(is_checkpoint_durable);
+  restart();
+  EXPECT_TRUE(journal->was_recovered_short());
   acknowledge_short_recovery(*journal);
   world.run_for(100ms);
   restart();
