@@ -51,10 +51,11 @@ Status run_seed_range(ProgramOptions options) {
   fmt::print("{} seeds, {} failed, {:.3f} CPU seconds per seed\n", result.seed_count,
              result.failures.size(), result.cpu_seconds / static_cast<double>(result.seed_count));
   if (result.failures.empty()) return {};
-  return make_error(ErrorCode::kDataLoss, "replay the first failure with --seed {} --trace{}{}{}",
+  return make_error(ErrorCode::kDataLoss, "replay the first failure with --seed {} --trace{}{}{}{}",
                     result.failures.begin()->first, options.uses_postgres ? " --postgres" : "",
                     options.simulation.uses_two_witnesses ? " --two-witnesses" : "",
-                    options.simulation.has_separate_markers ? " --separate-markers" : "");
+                    options.simulation.has_separate_markers ? " --separate-markers" : "",
+                    options.simulation.has_short_history ? " --short-history" : "");
 }
 
 void add_options(CLI::App& program) {
@@ -83,6 +84,10 @@ void add_options(CLI::App& program) {
       .add_flag("--separate-markers", options->simulation.has_separate_markers,
                 "Flushes empty WAL records alone, so that a standby cannot replay the last one")
       ->needs("--postgres");
+  program
+      .add_flag("--short-history", options->simulation.has_short_history,
+                "Prunes the history to two terms, and injects many faults into one stream")
+      ->excludes("--postgres");
   program.add_flag("--coverage", options->prints_coverage,
                    "Prints how often each fault, error and log statement occurred");
   set_action(program, [options, seed] {

@@ -68,7 +68,7 @@ ControllerOptions draw_controller_options(Random& random) {
 
 }  // namespace
 
-Scenario draw_scenario(Random& random, bool uses_two_witnesses) {
+Scenario draw_scenario(Random& random, bool uses_two_witnesses, bool has_short_history) {
   Scenario scenario;
   scenario.zone_count = random.draw_between(1, 3);
   scenario.host_count = random.draw_element({1, 1, 2});
@@ -99,6 +99,11 @@ Scenario draw_scenario(Random& random, bool uses_two_witnesses) {
   scenario.fault_interval = random.draw_element({200ms, 600ms, 1500ms});
   scenario.triggered_fault_probability = random.draw_element({0.0, 0.03, 0.15});
   scenario.edit_fault_probability = random.draw_element({0.0, 0.15, 0.5});
+  if (!has_short_history) return scenario;
+  scenario.controller.reconfiguration.history_limits = {2, 2};
+  scenario.controller.failure_timeout = 400ms;
+  scenario.stream_count = 1;
+  scenario.fault_phase_duration = 20s;
   return scenario;
 }
 

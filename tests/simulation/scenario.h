@@ -46,7 +46,8 @@ struct Scenario {
   double edit_fault_probability = 0;
 };
 
-Scenario draw_scenario(Random& random, bool uses_two_witnesses);
+/// With `has_short_history`, nodes often return after every term that they know has been pruned.
+Scenario draw_scenario(Random& random, bool uses_two_witnesses, bool has_short_history);
 
 /// Returns a stream's retention cap. 0 leaves it to the host.
 uint64_t draw_retention_cap(Random& random);

@@ -203,7 +203,8 @@ class Simulation {
   World world_;
   Random& random_ = world_.get_random();
   Report report_;
-  const Scenario scenario_ = draw_scenario(random_, options_.uses_two_witnesses);
+  const Scenario scenario_ =
+      draw_scenario(random_, options_.uses_two_witnesses, options_.has_short_history);
   Cluster cluster_{world_, report_, scenario_};
   Process& client_process_ = cluster_.get_client_machine().start_process();
   std::vector<Workload*> workloads_;

@@ -11,6 +11,7 @@ struct SimulationOptions {
   bool uses_two_witnesses = false;
   /// Makes a PostgreSQL primary flush each empty record apart from the row before it.
   bool has_separate_markers = false;
+  bool has_short_history = false;
 };
 
 /// Runs the whole system under the workload and faults that `seed` determines, and checks it.
