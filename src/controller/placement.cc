@@ -130,11 +130,18 @@ Status check_host(const ClusterState& cluster, const std::string& host, const st
                     host, blocking_reason);
 }
 
+bool are_nodes_colocated(const ClusterState& cluster, const std::string& left,
+                         const std::string& right) {
+  return are_colocated(find_address(cluster, left), find_address(cluster, right));
+}
+
 std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node) {
   const std::string_view address = find_address(cluster, node);
   std::set<std::string> names;
   for (const auto& [name, host] : cluster.get_hosts()) {
-    if (are_colocated(address, find_address(cluster, name))) names.insert(name);
+    const std::string_view host_address =
+        host.node ? std::string_view(host.node->address) : find_address(cluster, name);
+    if (are_colocated(address, host_address)) names.insert(name);
   }
   return names;
 }

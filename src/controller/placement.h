@@ -37,6 +37,10 @@ int classify_load(const ClusterState& cluster, const std::string& host, const st
 /// Succeeds if `host` is usable, is not draining and has room for `stream`.
 Status check_host(const ClusterState& cluster, const std::string& host, const std::string& stream);
 
+/// Returns true if both nodes advertise the same host name or IP address, other than a loopback
+/// one.
+bool are_nodes_colocated(const ClusterState& cluster, const std::string& left,
+                         const std::string& right);
 /// Returns the hosts that advertise the same host name or IP address as `node`. They must not be
 /// its witness, because one machine would then hold both copies. Loopback addresses never match.
 std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node);

@@ -65,10 +65,12 @@ const Member& get_leading_witness(const Configuration& active) {
 }
 
 std::string find_colocated_witness(const ClusterState& cluster, const Configuration& active) {
-  std::set<std::string> hosts = list_colocated_hosts(cluster, active.primary.name);
+  std::vector<std::string> members = {active.primary.name};
   for (const Member& witness : list_counted_witnesses(active)) {
-    if (hosts.contains(witness.name)) return witness.name;
-    hosts.merge(list_colocated_hosts(cluster, witness.name));
+    for (const std::string& member : members) {
+      if (are_nodes_colocated(cluster, member, witness.name)) return witness.name;
+    }
+    members.push_back(witness.name);
   }
   return "";
 }
