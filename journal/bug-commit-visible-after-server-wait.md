@@ -34,3 +34,13 @@ process is still in the server's queue. It blocks SIGINT instead of handling it,
 `tests/integration/test_postgres_commit_wait.py`. Each commit makes two more system calls and formats one suppressed warning.
 A listener that waits longer than `confirmation_timeout` for such a commit is disconnected. A terminated session can now lose
 the reply to its commit, as it does without the module.
+
+Measured with `tools/postgres_bench/single_primary.py` in three alternating runs of 10 s, as the rate over that with `pg_receivewal`. The second
+column is 814d70f, with every other fix of the module up to then. The host was noisy: five of the six runs waited 80 to 144 s for a CPU, summed over
+32 vCPUs. The ranges overlap, so these runs show no cost, and would miss one of a few percent.
+
+| Workload | 0.2.0 | With the fix |
+|---|---|---|
+| Serial `insert`, primary on tmpfs | 0.96, 0.93, 0.90 | 0.94, 0.95, 0.90 |
+| `tpcb-like`, 1 client | 0.89, 0.88, 1.01 | 0.77, 0.91, 0.97 |
+| `select-only`, 16 clients | 0.88, 0.81, 0.90 | 0.84, 0.84, 0.80 |
