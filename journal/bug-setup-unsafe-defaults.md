@@ -12,5 +12,7 @@
 
 **Test.** `test_setup_access.py`, and `test_insecure_flag_does_not_open_the_postgres_port`.
 
-**Cost.** Servers without certificates need `--sslmode prefer`. An existing stream keeps its mode, because a stricter one
-could stop its commits.
+**Cost.** Servers without certificates need `--sslmode prefer`. An upgrade does not change an existing stream's mode,
+because a stricter one could stop its commits. A repeated `attach --sslmode verify-full` does, after the readiness check has
+passed with that mode (`test_repeated_attach_makes_an_existing_stream_verify_its_servers`). Before, it was refused, and the only
+way was to detach the stream.

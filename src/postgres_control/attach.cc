@@ -4,9 +4,11 @@
 #include "io/socket_address.h"
 #include "postgres/naming.h"
 #include "postgres_control/attachment.h"
+#include "postgres_control/conninfo.h"
 #include "postgres_control/failover_checks.h"
 #include "postgres_control/node_checks.h"
 #include "postgres_control/patroni.h"
+#include "postgres_control/statements.h"
 #include "protocol/asynchronous_primary.h"
 
 namespace walwitness::postgres {
@@ -35,7 +37,18 @@ Status register_node(ClusterClient& client, const std::string& stream,
   return client.write_registry({kNodeKeyPrefix + member.name, encode_record(record)});
 }
 
-/// A repeated run must not appear to have applied a setting such as sslmode.
+/// Returns true if `requested` has a stricter sslmode, which `active` then takes.
+bool raise_ssl_mode(Configuration& active, const Configuration& requested) {
+  const auto mode = requested.settings.find(std::string(kSslModeSetting.key));
+  if (mode == requested.settings.end() ||
+      !is_stricter_ssl_mode(mode->second, get_setting(active, kSslModeSetting))) {
+    return false;
+  }
+  active.settings[mode->first] = mode->second;
+  return true;
+}
+
+/// A repeated run must not appear to have applied any other setting.
 Status check_same_settings(const Configuration& active, const Configuration& requested) {
   for (const auto& [key, value] : requested.settings) {
     const auto known = std::ranges::find(kSettings, key, &Setting::key);
@@ -50,7 +63,8 @@ Status check_same_settings(const Configuration& active, const Configuration& req
   return {};
 }
 
-/// Returns the stream's configuration if an earlier run created it, and otherwise one of term 0.
+/// Returns the stream's configuration, with a stricter sslmode of `request`, if an earlier run
+/// created it, and otherwise one of term 0.
 Result<Configuration> build_configuration(const ClusterState& cluster,
                                           const AttachRequest& request) {
   Configuration configuration{.stream = request.stream.stream,
@@ -74,10 +88,11 @@ Result<Configuration> build_configuration(const ClusterState& cluster,
   }
   const StoredStream* stored = cluster.find_stream(configuration.stream);
   if (!stored) return configuration;
-  const Configuration& active = stored->record.active;
+  Configuration active = stored->record.active;
   if (active.database == DatabaseKind::kPostgres &&
       active.primary.name == configuration.primary.name &&
       list_addresses(active) == list_addresses(configuration)) {
+    raise_ssl_mode(active, configuration);
     RETURN_IF_ERROR(check_same_settings(active, configuration));
     if (request.stream.witness_count > active.witness_count) {
       return make_error(ErrorCode::kAlreadyExists,
@@ -129,6 +144,22 @@ Status check_primary_is_free(const ClusterState& cluster, const Configuration& c
     }
     return make_error(ErrorCode::kAlreadyExists, "{} is the primary of stream {}",
                       configuration.primary.name, name);
+  }
+  return {};
+}
+
+/// A standby that streams is repointed only when its witness changes.
+Status raise_standby_ssl_modes(ClusterClient& client, const Configuration& configuration) {
+  const std::string mode = get_setting(configuration, kSslModeSetting);
+  const auto plan_change = [&](const NodeState& state) -> Statements {
+    ConnectionParameters parameters = parse_conninfo(state.primary_conninfo);
+    if (parameters.empty() || !is_stricter_ssl_mode(mode, get_ssl_mode(parameters))) return {};
+    parameters["sslmode"] = mode;
+    return {make_set_statement("primary_conninfo", format_conninfo(parameters)),
+            std::string(kReloadStatement)};
+  };
+  for (const Member& standby : configuration.replicas) {
+    RETURN_IF_ERROR(client.change_node(configuration, standby, plan_change));
   }
   return {};
 }
@@ -188,15 +219,24 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
   configuration.system_id = primary.metadata.system_id;
   configuration.primary.incarnation = primary.incarnation;
   RETURN_IF_ERROR(check_primary_is_free(cluster, configuration));
+  std::vector<NodeSpecification> specifications = request.standbys;
+  specifications.insert(specifications.begin(), request.primary);
   if (request.options.is_dry_run) {
     if (configuration.term == Term{}) configuration.witness.name = request.stream.log_host;
-    std::vector<NodeSpecification> specifications = request.standbys;
-    specifications.insert(specifications.begin(), request.primary);
     return check_failover(client, configuration, specifications);
+  }
+  const StoredStream* stored = cluster.find_stream(configuration.stream);
+  if (stored && get_setting(stored->record.active, kSslModeSetting) !=
+                    get_setting(configuration, kSslModeSetting)) {
+    // Commits would stop at the next connection of a log host that cannot verify its server.
+    RETURN_IF_ERROR(check_failover(client, configuration, specifications));
+    RETURN_IF_ERROR(client.edit_configuration(configuration.stream, [&](Configuration& active) {
+      return raise_ssl_mode(active, configuration);
+    }));
   }
 
   Attachment attachment(client, configuration.stream, request.options);
-  const bool is_new = !cluster.find_stream(configuration.stream);
+  const bool is_new = !stored;
   Status status = is_new ? create_stream(client, cluster, request) : Status{};
   if (!status && status.error().code == ErrorCode::kAlreadyExists) return status;
   if (status && has_external_leader(configuration)) {
@@ -205,6 +245,9 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
   if (status) status = attachment.protect_commits(configuration.replicas);
   if (!status && is_new) undo_attachment(client, configuration, attachment);
   RETURN_IF_ERROR(status);
+  if (!has_external_leader(configuration)) {
+    RETURN_IF_ERROR(raise_standby_ssl_modes(client, configuration));
+  }
   RETURN_IF_ERROR(attachment.finish_nodes(nodes));
   RETURN_IF_ERROR(attachment.permit_promotions());
   if (request.stream.witness_count > 1) RETURN_IF_ERROR(attachment.wait_for_mirrors());

@@ -128,18 +128,23 @@ ConnectionParameters parse_conninfo(const std::string& text) {
   return is_uri ? parse_uri(text) : parse_keywords(text);
 }
 
+std::string get_ssl_mode(const ConnectionParameters& parameters) {
+  // Without the keyword, libpq's default, PGSSLMODE or the service file applies.
+  return parameters.contains("sslmode") ? parameters.at("sslmode") : "prefer";
+}
+
+bool is_stricter_ssl_mode(std::string_view mode, std::string_view other_mode) {
+  return std::ranges::find(kSslModes, mode) > std::ranges::find(kSslModes, other_mode);
+}
+
 ConnectionParameters replace_login(ConnectionParameters current,
                                    const ConnectionParameters& login) {
   for (const char* keyword : kReplacedKeywords) current.erase(keyword);
   // Otherwise an address in the service file would override `host`.
   if (current.contains("service")) current["hostaddr"] = "";
-  // Without the keyword, libpq's default, PGSSLMODE or the service file applies.
-  const std::string current_mode = current.contains("sslmode") ? current.at("sslmode") : "prefer";
+  const std::string current_mode = get_ssl_mode(current);
   for (const auto& [keyword, value] : login) {
-    const bool is_no_stricter =
-        keyword == "sslmode" &&
-        std::ranges::find(kSslModes, value) <= std::ranges::find(kSslModes, current_mode);
-    if (!is_no_stricter) current[keyword] = value;
+    if (keyword != "sslmode" || is_stricter_ssl_mode(value, current_mode)) current[keyword] = value;
   }
   return current;
 }

@@ -17,6 +17,9 @@ std::string format_conninfo(const ConnectionParameters& parameters);
 /// because a node can have a newer libpq. Returns no parameters for malformed text.
 ConnectionParameters parse_conninfo(const std::string& text);
 
+std::string get_ssl_mode(const ConnectionParameters& parameters);
+bool is_stricter_ssl_mode(std::string_view mode, std::string_view other_mode);
+
 /// Returns `current` with the server and the login of `login`. Every other parameter is kept, and
 /// `sslmode` is the stricter of the two.
 ConnectionParameters replace_login(ConnectionParameters current, const ConnectionParameters& login);

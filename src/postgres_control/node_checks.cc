@@ -167,7 +167,7 @@ class NodeChecker {
     const std::string_view remedy =
         configuration_.term == Term{}
             ? "pass that as --sslmode, or pass the default to accept it"
-            : "delete the stream and attach again with --sslmode, or remove sslmode to accept it";
+            : "repeat the attach with that --sslmode, or remove sslmode to accept it";
     add_problem(
         node,
         fmt::format(

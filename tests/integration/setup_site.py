@@ -58,11 +58,14 @@ class Site(Machines):
     def start_server(self, node):
         self.run_script(node, "pg_ctlcluster 15 main start")
 
-    def attach_cluster(self):
+    def attach_cluster(self, flags=""):
         self.set_up_node("db1")
         self.set_up_node("db2")
+        self.run_attach(flags)
+
+    def run_attach(self, flags):
         self.run_admin(
-            "walwitness postgres attach ledger --admin-user walwitness_admin "
+            f"walwitness postgres attach ledger --admin-user walwitness_admin {flags} "
             "--primary ledger-db1=db1:5432@zone-a --standby ledger-db2=db2:5432@zone-b"
         )
 

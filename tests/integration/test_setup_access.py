@@ -105,6 +105,31 @@ def test_standby_is_added_on_a_new_machine_and_verifies_its_peers(attached_site)
     )
 
 
+def test_repeated_attach_makes_an_existing_stream_verify_its_servers(primary_site):
+    site = primary_site
+    site.create_server("db2", "user=postgres")
+    site.start_server("db2")
+    site.attach_cluster("--sslmode prefer")
+    root_file = "/etc/walwitness/postgres-root.crt"
+    for host in HOSTS:
+        site.run_script(host, f"mv {root_file} {root_file}.saved")
+    with pytest.raises(CommandError, match="(?s)root certificate file.*nothing was changed"):
+        site.run_attach("--sslmode verify-full")
+    site.run_attach("--sslmode prefer --check")
+
+    for host in HOSTS:
+        site.run_script(host, f"mv {root_file}.saved {root_file}")
+    site.run_attach("--sslmode verify-full")
+    with pytest.raises(CommandError, match="has sslmode='verify-full', not 'prefer'"):
+        site.run_attach("--sslmode prefer")
+    wait_until(
+        lambda: "sslmode=verify-full" in site.run_sql("db2", "SHOW primary_conninfo"),
+        "the standby verifies the witness",
+    )
+    site.run_admin("walwitness promote ledger --to ledger-db2")
+    site.run_sql("db2", "CREATE TABLE ledger ()")
+
+
 def test_revocation_ends_new_connections_to_postgres_and_etcd(attached_site):
     site = attached_site
     site.run_admin("walwitness stream set ledger --no-auto-failover")
