@@ -95,18 +95,12 @@ bool have_witnesses_answered(const Configuration& base, const SealResponses& res
   });
 }
 
-/// Returns a replica that has not answered, if a member has lost its log. The other member's disk
-/// can be old, and then only the replicas can show that.
-const Member* find_awaited_replica(const Configuration& base, const SealResponses& responses,
-                                   const StatusSnapshot& snapshot, std::vector<Member> members) {
-  members.push_back(base.primary);
-  const bool has_lost_log = std::ranges::any_of(members, [&](const Member& member) {
-    const SealResponse* response = find_response(member, responses);
-    return response && !response->is_log_intact;
-  });
+/// Returns a replica that has not answered. The disks of all restarted members can be old, and then
+/// only the replicas can show that.
+const Member* find_silent_replica(const Configuration& base, const StatusSnapshot& snapshot) {
   const auto replica = std::ranges::find_if(
       base.replicas, [&](const Member& node) { return !snapshot.find_database(node.name); });
-  return has_lost_log && replica != base.replicas.end() ? &*replica : nullptr;
+  return replica == base.replicas.end() ? nullptr : &*replica;
 }
 
 /// Succeeds if no record can have been committed beyond the members' logs. Each commit is on the
@@ -117,8 +111,7 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
   const bool have_all_answered =
       responses.contains(base.primary.name) && have_witnesses_answered(base, responses);
   const std::vector<Member> witnesses = list_required_witnesses(base, responses, trust_disk);
-  const Member* awaited_replica =
-      have_all_answered ? find_awaited_replica(base, responses, snapshot, witnesses) : nullptr;
+  const Member* awaited_replica = have_all_answered ? find_silent_replica(base, snapshot) : nullptr;
   bool has_complete_log = false;
   for (const std::vector<Member>& copy : {std::vector{base.primary}, witnesses}) {
     bool is_intact = true;

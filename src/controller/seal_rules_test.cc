@@ -14,6 +14,11 @@ class SealRulesTest : public testing::Test {
   }
   void seal_primary(SealResponse response) { responses_["home"] = std::move(response); }
   void seal_witness(SealResponse response) { responses_["host-home-0"] = std::move(response); }
+  void probe_replicas() {
+    for (const Member& replica : base_.replicas) {
+      snapshot_.databases.emplace(replica.name, make_database_status(replica.name, 100));
+    }
+  }
 
   Configuration base_ = make_base();
   SealResponses responses_;
@@ -59,7 +64,16 @@ TEST_F(SealRulesTest, RestartedMemberAloneNeedsTrustDisk) {
 TEST_F(SealRulesTest, TwoRestartedMembersGiveTheLongerLog) {
   seal_primary(make_seal_response(300, kRestarted));
   seal_witness(make_seal_response(500, kRestarted));
+  probe_replicas();
   EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+}
+
+TEST_F(SealRulesTest, TwoRestartedMembersNeedEveryReplicaOrTrustDisk) {
+  seal_primary(make_seal_response(300, kRestarted));
+  seal_witness(make_seal_response(500, kRestarted));
+  snapshot_.databases.emplace("east", make_database_status("east", 200));
+  EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "wait for replica west"));
+  EXPECT_EQ(decide({.trust_disk = true}).value().end_lsn, Lsn{500});
 }
 
 TEST_F(SealRulesTest, DamagedMemberIsNotCurrentEvenWithTrustDisk) {

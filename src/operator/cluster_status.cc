@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/seal_rules.h"
 #include "controller/witness_rules.h"
 #include "protocol/asynchronous_primary.h"
 #include "protocol/failover_policy.h"
@@ -95,6 +96,20 @@ void summarize_witnesses(StreamSummary& summary, const HostAnswers& hosts,
   }
 }
 
+/// Returns why the members' logs permit no new term, or an empty string.
+std::string describe_blocked_seal(const Configuration& active, const HostAnswers& hosts,
+                                  StatusSnapshot snapshot) {
+  if (snapshot.databases.size() < list_database_nodes(active).size()) return "";
+  for (const Member& witness : list_witnesses(active)) {
+    const Result<HostStatus>* host = find_answer(hosts, witness.name);
+    if (!host || !*host) continue;
+    const StreamStatus* report = find_stream_report(active, host);
+    snapshot.witnesses.emplace(witness.name, report ? std::optional(*report) : std::nullopt);
+  }
+  const Result<SealOutcome> outcome = predict_log_end(active, snapshot, {});
+  return outcome ? "" : outcome.error().message;
+}
+
 }  // namespace
 
 const StreamStatus* find_stream_report(const Configuration& active,
@@ -142,6 +157,9 @@ StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& ho
   if (is_marked_asynchronous(active) || status.is_primary_asynchronous) {
     if (!status.unprotected_reason.empty()) status.unprotected_reason += "; ";
     status.unprotected_reason += describe_asynchronous_primary(active);
+  }
+  if (const std::string reason = describe_blocked_seal(active, hosts, snapshot); !reason.empty()) {
+    status.unprotected_reason += (status.unprotected_reason.empty() ? "" : "; ") + reason;
   }
   summarize_witnesses(summary, hosts, reporting_witness);
   summary.is_auto_failover_enabled =
