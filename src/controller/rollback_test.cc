@@ -92,12 +92,13 @@ TEST_F(RollbackTest, RecordFromBeforeAnActivationNeedsAMemberOfThatClaim) {
   start_host("host-home-0");
   start_database("s0", "home");
   world_.run_for(1s);
+  const PromoteRequest request{.stream = "s0", .primary = "s0-home", .trust_disk = true};
   for (int command_count = 0; command_count < 2; ++command_count) {
-    expect_refusal({"s0", "s0-home"}, "chose primary s0-east and log host host-east-0");
+    expect_refusal(request, "chose primary s0-east and log host host-east-0");
   }
 
   start_host("host-east-0");
-  expect_refusal({"s0", "s0-home"}, "");
+  expect_refusal(request, "");
 }
 
 TEST_F(RollbackTest, ActivationThatWasSuspendedAcrossARollbackIsNeverServed) {

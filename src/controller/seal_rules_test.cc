@@ -160,6 +160,7 @@ TEST_F(SealRulesTest, DropsOnlyLogThatAMemberShowsToBeUncommitted) {
   EXPECT_EQ(get_end_lsn(), Lsn{600}) << "PostgreSQL does not report every commit";
   base_.database = DatabaseKind::kNative;
   responses_["home"].incarnation = kRestarted;
+  probe_replicas();
   EXPECT_EQ(get_end_lsn(), Lsn{600}) << "both members restarted";
   responses_["host-home-0"].incarnation = kConfigured;
   EXPECT_EQ(get_end_lsn(), Lsn{520});
