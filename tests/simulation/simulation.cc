@@ -150,7 +150,7 @@ class Simulation {
     }
   }
 
-  /// Acts only in the two cases in which a controller waits by design.
+  /// Acts only in the cases in which a controller waits by design.
   void assist_stream(const Stream& stream) {
     if (!stream.is_active()) return;
     const Node* primary = cluster_.find_node(stream.record.active.primary.name);
@@ -166,6 +166,9 @@ class Simulation {
       }
       console_.promote(
           {stream.name, lost_node == primary ? "" : primary->get_name(), /*trust_disk=*/true});
+    } else if (lost_node && find_member(stream.record.active.replicas, lost_node->get_name()) &&
+               has_restarted(primary) && std::ranges::any_of(hosts, has_restarted)) {
+      console_.promote({stream.name, primary->get_name(), /*trust_disk=*/true});
     } else if (!scenario_.controller.is_auto_failover_enabled) {
       console_.cancel_drains();
       for (const Node* host : hosts) {
