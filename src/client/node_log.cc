@@ -16,15 +16,36 @@ constexpr uint64_t kScrubBytesPerSecond = 256 * kKiB;
 /// The cache holds this much in addition to a primary's uncommitted log.
 constexpr uint64_t kCacheBytes = 32 * kMiB;
 
+/// `encoded` is not empty.
+Result<NodeMetadata> decode_metadata(std::string_view encoded, const DatabaseNodeOptions& options) {
+  Result<NodeMetadata> metadata = decode_struct<NodeMetadata>(encoded);
+  if (!metadata || metadata->version != NodeMetadata::kVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "data_directory={} does not have database node metadata of version={}",
+                      options.data_directory, NodeMetadata::kVersion);
+  }
+  if (metadata->stream != options.stream) {
+    return make_error(ErrorCode::kWrongSystemId,
+                      "data_directory={} belongs to stream {}, not to stream {}",
+                      options.data_directory, metadata->stream, options.stream);
+  }
+  return metadata;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<NodeLog>> NodeLog::open(EventLoop& loop, const DatabaseNodeOptions& options,
                                                LogStore::Handlers observer) {
   std::unique_ptr<NodeLog> log(new NodeLog());
   RETURN_IF_ERROR(loop.get_file_system().create_directories(options.data_directory));
+  const auto check_metadata = [&options](LogId, std::string_view encoded) -> Status {
+    if (!encoded.empty()) RETURN_IF_ERROR(decode_metadata(encoded, options));
+    return {};
+  };
   const JournalOptions journal_options{.directory = options.data_directory + "/log",
                                        .capacity_bytes = options.log_capacity_bytes,
                                        .spare_bytes = options.log_spare_bytes,
+                                       .check_metadata = check_metadata,
                                        .scrub_bytes_per_second = kScrubBytesPerSecond,
                                        .stall_timeout = kStallTimeout,
                                        .fails_on_stall = true};
@@ -48,18 +69,7 @@ Status NodeLog::load_metadata(const DatabaseNodeOptions& options) {
     if (get_positions().write_lsn > Lsn{}) store_->reset({});
     return {};
   }
-  const Result<NodeMetadata> metadata = decode_struct<NodeMetadata>(store_->get_metadata());
-  if (!metadata || metadata->version != NodeMetadata::kVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "data_directory={} does not have database node metadata of version={}",
-                      options.data_directory, NodeMetadata::kVersion);
-  }
-  if (metadata->stream != options.stream) {
-    return make_error(ErrorCode::kWrongSystemId,
-                      "data_directory={} belongs to stream {}, not to stream {}",
-                      options.data_directory, metadata->stream, options.stream);
-  }
-  metadata_ = *metadata;
+  ASSIGN_OR_RETURN(metadata_, decode_metadata(store_->get_metadata(), options));
   if (journal_->was_recovered_short()) set_metadata(&NodeMetadata::is_log_intact, false);
   truncate_to_durable_record(*store_);
   return {};

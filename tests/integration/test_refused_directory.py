@@ -4,7 +4,6 @@ import pytest
 from lab import EAST_NODE, CommandError, run_program
 
 
-@pytest.mark.xfail(reason="the journal is opened for writing before the check", strict=True)
 def test_directory_of_another_stream_is_left_unchanged(start_lab):
     lab = start_lab("--replicas=1", "--capacity=64MiB")
     lab.stop_nodes(EAST_NODE)
