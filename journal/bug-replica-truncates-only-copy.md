@@ -13,5 +13,5 @@ error the replica reports its log as ending at the damage, and discards the rest
 **Tests.** In `tests/integration/test_damaged_copies.py`: `test_replica_keeps_the_only_copy_of_the_log_behind_damage`,
 and two tests of the ends of the wait.
 
-**Cost.** The repair starts one round trip later. The log behind the damage stays on the disk, but no promotion combines
-it with another damaged copy.
+**Cost.** The repair starts one round trip later. This fix had two gaps, so [the replay now reads the damaged bytes from
+another node](bug-two-damaged-copies.md).

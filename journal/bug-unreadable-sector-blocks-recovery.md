@@ -29,4 +29,4 @@ the only copy of a checkpoint needs a restart to read it again.
 corruption, so a replica did not wait for another copy. It began a resync without a source, the witness released its
 log, and after a transient error only 200 of 300 commits could be promoted. The error now keeps its code. Also, a node
 never read its log again, so the only copy stayed unusable after a transient error, where 0.2.0 had exited and could be
-restarted by its supervisor. It now retries every 5 s. `tests/integration/test_unreadable_sectors.py` shows both.
+restarted by its supervisor. It now retries. `tests/integration/test_unreadable_sectors.py` shows both.

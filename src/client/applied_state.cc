@@ -8,7 +8,6 @@ namespace walwitness {
 namespace {
 
 constexpr Duration kCheckpointRetryDelay = std::chrono::seconds(2);
-constexpr Duration kReadRetryDelay = std::chrono::seconds(5);
 /// A checkpoint takes an eighth of the time of the loop and the disk, until half of the next one's
 /// log has arrived. See journal/checkpoints-and-resync.md.
 constexpr int kRelaxedIdleFactor = 7;
@@ -32,14 +31,11 @@ AppliedState::AppliedState(EventLoop& loop, const DatabaseNodeOptions& options, 
                 .on_failed =
                     [this](const Error& error) {
                       apply_error_ = error;
-                      has_read_error_ = error.code == ErrorCode::kIoError;
-                      if (has_read_error_) read_retry_timer_->start(kReadRetryDelay);
                       log_error("node {}: {}", options_.name, get_log_damage());
                       handlers_.on_changed();
                     }}),
       directory_(loop, options.data_directory),
-      checkpoint_retry_timer_(loop.create_timer([this] { start_checkpoint_if_due(); })),
-      read_retry_timer_(loop.create_timer([this] { retry_unreadable_record(); })) {}
+      checkpoint_retry_timer_(loop.create_timer([this] { start_checkpoint_if_due(); })) {}
 
 Status AppliedState::recover() {
   RETURN_IF_ERROR(directory_.remove_temporary_files());
@@ -193,9 +189,9 @@ std::string AppliedState::get_log_damage() const {
   return fmt::format("the local log is damaged in [{}, {})", begin_lsn, end_lsn);
 }
 
-void AppliedState::retry_unreadable_record() {
-  if (!apply_error_ || apply_error_->code != ErrorCode::kIoError) return;
-  restart_applier(get_applied_lsn());
+void AppliedState::resume_replay(LogQueue data) {
+  apply_error_.reset();
+  applier_.resume(std::move(data));
   handlers_.on_changed();
 }
 

@@ -12,7 +12,7 @@ class AppliedState {
  public:
   struct Handlers {
     std::function<void()> on_applied;
-    /// A checkpoint became durable, or a record is unreadable or is read again.
+    /// A checkpoint became durable, or a record is unreadable or was supplied.
     std::function<void()> on_changed;
   };
 
@@ -34,9 +34,11 @@ class AppliedState {
   /// Returns why the local log cannot be applied to its end, or an empty string.
   std::string get_log_damage() const;
   bool has_unreadable_record() const { return apply_error_.has_value(); }
-  /// Returns true if the checkpoint or a record is unusable because of an I/O error. That can be
-  /// transient, so neither may be replaced until dismiss_read_error. A record is read again at
-  /// intervals.
+  bool is_record_error_transient() const {
+    return apply_error_ && apply_error_->code == ErrorCode::kIoError;
+  }
+  /// Returns true if the checkpoint is unusable because of an I/O error. That can be transient, so
+  /// it may not be replaced until dismiss_read_error.
   bool has_read_error() const { return has_read_error_; }
   void dismiss_read_error() { has_read_error_ = false; }
   bool is_installing() const { return installed_file_ != nullptr; }
@@ -45,6 +47,8 @@ class AppliedState {
   Lsn adopt_history(const History& history);
   /// See LogStore::Handlers::on_damaged.
   void record_log_damage(Lsn begin_lsn, Lsn end_lsn);
+  /// Requires an unreadable record. See LogApplier::resume.
+  void resume_replay(LogQueue data);
   /// Discards the log from the unreadable record, so that it is received again.
   void discard_unreadable_log();
 
@@ -74,7 +78,6 @@ class AppliedState {
   void resume_from_checkpoint(Lsn checkpoint_lsn, uint64_t checkpoint_bytes);
   uint64_t get_checkpoint_interval_bytes() const;
   void restart_applier(Lsn applied_lsn);
-  void retry_unreadable_record();
   void restore_snapshot(Callback<void> on_done);
   void finish_checkpoint(Lsn checkpoint_lsn, const Result<uint64_t>& size);
 
@@ -90,7 +93,6 @@ class AppliedState {
   Lsn checkpoint_lsn_;
   uint64_t checkpoint_bytes_ = 0;
   std::unique_ptr<Timer> checkpoint_retry_timer_;
-  std::unique_ptr<Timer> read_retry_timer_;
   std::unique_ptr<CheckpointFile> installed_file_;
   std::optional<CheckpointHeader> installed_header_;
   std::string invalid_reason_;

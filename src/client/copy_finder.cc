@@ -29,8 +29,6 @@ void CopyFinder::poll_members() {
   for (const Member& member : configuration.replicas) {
     if (member.name != context_.options.name) poll_database(member);
   }
-  // A witness has no snapshot, so it can replace only log.
-  if (context_.state.has_unreadable_record()) poll_witness(configuration.witness);
 }
 
 void CopyFinder::poll_database(const Member& member) {
@@ -46,17 +44,6 @@ void CopyFinder::poll_database(const Member& member) {
                   status->replay_lsn >= context_.log.get_positions().record_end_lsn) {
                 finish(status->name);
               }
-            });
-}
-
-void CopyFinder::poll_witness(const Member& member) {
-  const Configuration& configuration = *context_.membership.configuration;
-  const Lsn applied_lsn = context_.state.get_applied_lsn();
-  clients_.emplace_back(context_.loop, member.address)
-      .call(ReadLog{configuration.stream, configuration.system_id, configuration.history,
-                    applied_lsn, applied_lsn + 1},
-            kPollInterval, [this, name = member.name](const Result<ReadLogResponse>& response) {
-              if (response) finish(name);
             });
 }
 

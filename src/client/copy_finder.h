@@ -7,7 +7,7 @@
 
 namespace walwitness {
 
-/// Polls the stream's other members until one of them can replace what this replica cannot read.
+/// Polls the stream's other database nodes until one of them has applied all of this replica's log.
 /// Until then, the local files may be the only copy of commits.
 class CopyFinder {
  public:
@@ -17,7 +17,6 @@ class CopyFinder {
  private:
   void poll_members();
   void poll_database(const Member& member);
-  void poll_witness(const Member& member);
   void finish(const std::string& member_name);
 
   const NodeContext context_;

@@ -1,5 +1,7 @@
 #include "client/log_applier.h"
 
+#include "base/check.h"
+
 namespace walwitness {
 namespace {
 
@@ -53,6 +55,14 @@ void LogApplier::restart(Lsn applied_lsn) {
   decoder_ = std::make_shared<RecordDecoder>(applied_lsn);
 }
 
+void LogApplier::resume(LogQueue data) {
+  CHECK(data.get_start_lsn() == get_missing_lsn(), "start_lsn={} differs from missing_lsn={}",
+        data.get_start_lsn(), get_missing_lsn());
+  is_stopped_ = is_scheduled_ = is_reading_ = false;
+  input_ = std::move(data);
+  schedule_delivery();
+}
+
 void LogApplier::deliver_records() {
   if (is_stopped_) return;
   const Lsn end_lsn = std::min(get_limit_lsn(), input_.get_start_lsn() + kMaxBytesPerIteration);
@@ -81,7 +91,11 @@ bool LogApplier::deliver_bytes(const Bytes& data) {
   std::string_view input = data.view();
   while (!token.expired()) {
     const auto record = decoder->decode_next(input);
-    if (!record) fail(record.error());
+    if (!record) {
+      input_ = LogQueue(applied_lsn_);
+      decoder_ = std::make_shared<RecordDecoder>(applied_lsn_);
+      fail(record.error());
+    }
     if (!record || !record->has_value()) return record.has_value();
     applied_lsn_ = (*record)->end_lsn;
     handlers->on_record((*record)->position, (*record)->payload);
@@ -96,7 +110,9 @@ void LogApplier::read_ahead() {
   is_reading_ = true;
   log_.read(begin_lsn, std::min(end_lsn - begin_lsn, kReadBytes),
             lifetime_.guard([this, begin_lsn](Result<Bytes> data) {
-              if (!data && data.error().code == ErrorCode::kUnavailable) {
+              // The records that were read before the damage are delivered first.
+              if (!data && (data.error().code == ErrorCode::kUnavailable || input_.get_size() > 0 ||
+                            begin_lsn != input_.get_end_lsn())) {
                 return read_retry_timer_->start(kReadRetryDelay);
               }
               if (!data) return fail(data.error());

@@ -15,7 +15,7 @@ class LogApplier {
     std::function<void(Lsn position, std::string_view payload)> on_record;
     /// Follows each run of on_record.
     std::function<void()> on_progress;
-    /// The next record is unreadable, and the applier has stopped.
+    /// The next record is unreadable, and the applier has stopped until `resume` or `restart`.
     std::function<void(const Error& error)> on_failed;
   };
 
@@ -23,6 +23,10 @@ class LogApplier {
 
   Lsn get_applied_lsn() const { return applied_lsn_; }
   Lsn get_commit_lsn() const { return commit_lsn_; }
+  /// Returns the end of the log that is both committed and durable.
+  Lsn get_limit_lsn() const;
+  /// After on_failed, returns the first byte that the applier needs.
+  Lsn get_missing_lsn() const { return input_.get_start_lsn(); }
   /// Returns the size of the records that can be delivered now.
   uint64_t get_backlog_bytes() const { return get_limit_lsn() - applied_lsn_; }
 
@@ -34,9 +38,10 @@ class LogApplier {
   void stop();
   /// Continues from `applied_lsn`, and forgets commit_lsn and the bytes that were read ahead.
   void restart(Lsn applied_lsn);
+  /// Continues after on_failed with `data`, a range from get_missing_lsn to at most get_limit_lsn.
+  void resume(LogQueue data);
 
  private:
-  Lsn get_limit_lsn() const;
   void deliver_records();
   /// Returns false if delivery failed, or a handler stopped or destroyed the applier.
   bool deliver_bytes(const Bytes& data);

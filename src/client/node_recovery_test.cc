@@ -199,7 +199,8 @@ TEST_F(NodeRecoveryTest, PrimaryWithCorruptCheckpointIsUnusableUntilItResyncs) {
 
 TEST_F(NodeRecoveryTest, PrimaryWithCorruptLogIsUnusableUntilItFollows) {
   const std::string payload = commit_old_record();
-  first_.crash();
+  world_.run_for(5s);
+  for (ListDatabase* database : databases_) database->crash();
   corrupt_record(first_, payload);
   ASSERT_TRUE(first_.start());
   world_.run_for(1s);
@@ -207,8 +208,41 @@ TEST_F(NodeRecoveryTest, PrimaryWithCorruptLogIsUnusableUntilItFollows) {
   seal(active_.witness);
   EXPECT_EQ(get_error_code(synchronize(active_.primary, claimed_term_)), ErrorCode::kCorruption);
 
+  ASSERT_TRUE(second_.start());
   promote(second_);
   wait_for_convergence();
+}
+
+TEST_F(NodeRecoveryTest, SealCombinesTwoDamagedLogs) {
+  const std::string payload = commit_old_record();
+  world_.run_for(5s);
+  const Lsn end_lsn = first_.node->get_status().applied_lsn;
+  for (ListDatabase* database : databases_) database->crash();
+  corrupt_record(first_, expected_records_.at(60));
+  corrupt_record(second_, payload);
+  ASSERT_TRUE(second_.start());
+  ASSERT_TRUE(world_.run_until([&] { return get_status(second_).has_complete_state; }));
+
+  ASSERT_TRUE(first_.start());
+  seal(get_member(second_));
+  EXPECT_EQ(end_lsn_, end_lsn);
+  promote(second_);
+  wait_for_convergence();
+  EXPECT_EQ(first_.clear_count + second_.clear_count, 0);
+}
+
+TEST_F(NodeRecoveryTest, ClaimOfLogBehindTheDamageDiscardsNothing) {
+  const std::string payload = commit_old_record();
+  world_.run_for(5s);
+  for (ListDatabase* database : databases_) database->crash();
+  corrupt_record(second_, payload);
+  ASSERT_TRUE(second_.start());
+  ASSERT_TRUE(world_.run_until([&] { return get_status(second_).has_complete_state; }));
+
+  seal(active_.witness);
+  EXPECT_EQ(get_error_code(synchronize(get_member(second_), claimed_term_)),
+            ErrorCode::kCorruption);
+  EXPECT_EQ(second_.node->get_status().flush_lsn, end_lsn_);
 }
 
 TEST_F(NodeRecoveryTest, SealEndsTheLogBeforeUncommittedDamage) {

@@ -38,7 +38,6 @@ Lsn RequestServer::get_commit_lsn() const {
   const LogPositions& positions = log_.get_positions();
   // An invalid state can have applied a branch that the log no longer follows.
   if (!state_.get_invalid_reason().empty()) return positions.commit_lsn;
-  if (roles_.is_discard_deferred()) return state_.get_applied_lsn();
   return std::min(state_.get_commit_lsn(), positions.record_end_lsn);
 }
 
@@ -54,7 +53,7 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
   }
   const LogPositions& positions = log_.get_positions();
   const Lsn end_lsn =
-      roles_.is_discard_deferred() ? state_.get_applied_lsn() : positions.record_end_lsn;
+      roles_.has_unrepairable_record() ? state_.get_applied_lsn() : positions.record_end_lsn;
   reply(DatabaseStatus{
       .name = options_.name,
       .system_id = metadata.system_id,
@@ -112,6 +111,12 @@ Status RequestServer::handle_request(const Identity& peer, Seal request,
   roles_.raise_promised_term(request.term);
   roles_.adopt_configuration(request.base);
   roles_.reconcile();
+  // The next term can end where this node's readable log does, so the answer awaits the repair.
+  roles_.get_repair().wait_for_outcome([this, request, reply] { answer_seal(request, reply); });
+  return {};
+}
+
+void RequestServer::answer_seal(const Seal& request, const Callback<SealResponse>& reply) {
   log_.get_store().flush([this, request, reply](Status status) {
     if (status) status = membership_.check_claim(request.base, request.term);
     if (!status) return reply(make_error(status.error()));
@@ -126,7 +131,6 @@ Status RequestServer::handle_request(const Identity& peer, Seal request,
                      .commit_lsn = get_commit_lsn(),
                      .slots = roles_.get_storage().get_slots()});
   });
-  return {};
 }
 
 Status RequestServer::handle_request(const Identity& peer, Synchronize request,
@@ -139,9 +143,10 @@ Status RequestServer::handle_request(const Identity& peer, Synchronize request,
   }
   roles_.adopt_configuration(request.base);
   roles_.reconcile();
-  // The claim has found sources for the log up to end_lsn, or accepts its loss.
-  if (request.term != request.base.term && roles_.is_discard_deferred()) {
-    roles_.finish_deferred_discard();
+  // Only a claim that accepts the loss of commits ends the log at a committed record.
+  if (request.term != request.base.term && roles_.has_unrepairable_record() &&
+      request.end_lsn == state_.get_applied_lsn()) {
+    state_.discard_unreadable_log();
     roles_.reconcile();
   }
   RETURN_IF_ERROR(check_synchronize(request));

@@ -17,6 +17,7 @@ class RequestServer {
  private:
   template <typename Request>
   void add_request_handler();
+  void answer_seal(const Seal& request, const Callback<SealResponse>& reply);
   Status check_synchronize(const Synchronize& request) const;
   Lsn get_commit_lsn() const;
 

@@ -27,7 +27,8 @@ RoleCoordinator::RoleCoordinator(NodeContext context, std::unique_ptr<SystemLoop
                          .on_read_floor = [this] { update_role(); },
                          .on_slots = [this](const auto& slots) { storage_.receive_slots(slots); },
                          .on_resync = [this](const Error& cause) { stop_appenders(cause); },
-                         .on_installed = [this] { primary_.forget_records(); }}) {}
+                         .on_installed = [this] { primary_.forget_records(); }}),
+      repair_(context, [this] { reconcile(); }) {}
 
 std::string RoleCoordinator::get_unusable_reason() const {
   if (membership_.is_deleted) return "the stream was deleted";
@@ -41,7 +42,7 @@ std::string RoleCoordinator::get_unusable_reason() const {
 }
 
 bool RoleCoordinator::is_resync_optional() const {
-  if (is_discard_deferred_) return true;
+  if (has_unrepairable_record()) return !membership_.is_configured_primary();
   return !replica_.get_resync_reason().empty() && !membership_.is_stopped() &&
          !membership_.is_configured_primary() && context_.state.get_invalid_reason().empty() &&
          context_.state.get_log_damage().empty();
@@ -131,31 +132,18 @@ void RoleCoordinator::stop_appenders(const Error& cause) {
 }
 
 void RoleCoordinator::reconcile_copy_finder() {
-  if (!(context_.state.has_read_error() || is_discard_deferred_) || membership_.is_stopped() ||
+  AppliedState& state = context_.state;
+  // A primary keeps the log behind the damage, because the witness's copy can be lost too.
+  if (!(state.has_read_error() || has_unrepairable_record()) || !membership_.is_term_current() ||
       !membership_.is_configured_replica()) {
     return copy_finder_.reset();
   }
   if (copy_finder_) return;
-  copy_finder_.emplace(context_, [this] {
-    context_.state.dismiss_read_error();
-    update_deferred_discard();
-    finish_deferred_discard();
+  copy_finder_.emplace(context_, [this, &state] {
+    state.dismiss_read_error();
+    if (state.has_unreadable_record()) state.discard_unreadable_log();
     reconcile();
   });
-}
-
-void RoleCoordinator::update_deferred_discard() {
-  const AppliedState& state = context_.state;
-  // A primary keeps the log behind the damage, because the witness's copy can be lost too.
-  is_discard_deferred_ = state.has_unreadable_record() && !state.has_read_error() &&
-                         !membership_.is_stopped() && membership_.is_configured_replica() &&
-                         (is_discard_deferred_ || membership_.is_term_current());
-}
-
-void RoleCoordinator::finish_deferred_discard() {
-  if (std::exchange(is_discard_deferred_, false) && context_.state.has_unreadable_record()) {
-    context_.state.discard_unreadable_log();
-  }
 }
 
 void RoleCoordinator::reconcile() {
@@ -163,12 +151,12 @@ void RoleCoordinator::reconcile() {
   if (membership_.is_stopped()) stop_appenders({ErrorCode::kUnavailable, get_unusable_reason()});
   if (state.has_unreadable_record())
     stop_appenders({ErrorCode::kCorruption, state.get_log_damage()});
-  update_deferred_discard();
+  repair_.reconcile();
   reconcile_copy_finder();
   // Pending confirmations of the previous writer fail before the next one exists.
   update_role();
   primary_.reconcile(replica_.get_resync_reason());
-  replica_.reconcile(state.has_read_error() || is_discard_deferred_ ||
+  replica_.reconcile(state.has_read_error() || state.has_unreadable_record() ||
                      (synchronization_ && synchronization_->is_copying()));
   if (membership_.is_stopped() || !replica_.get_resync_reason().empty()) {
     snapshot_server_.close_snapshots({ErrorCode::kUnavailable, get_unusable_reason()});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/copy_finder.h"
+#include "client/log_repair.h"
 #include "client/replica_role.h"
 #include "client/snapshot_server.h"
 #include "client/storage_monitor.h"
@@ -25,11 +26,10 @@ class RoleCoordinator {
   std::string get_unusable_reason() const;
   /// See DatabaseStatus::has_complete_state.
   bool is_resync_optional() const;
-  /// Returns true if this replica keeps the log behind a corrupt record until another node has a
-  /// copy. A claim may use the node as if its log ended at applied_lsn.
-  bool is_discard_deferred() const { return is_discard_deferred_; }
-  /// Discards that log, if there is any.
-  void finish_deferred_discard();
+  LogRepair& get_repair() { return repair_; }
+  /// Returns true if no node supplies the unreadable record. A claim that accepts the loss may use
+  /// the node as if its log ended at applied_lsn.
+  bool has_unrepairable_record() const { return repair_.is_exhausted(); }
 
   /// Validates `configuration`, and gives an empty node its system_id. `term` is the highest term
   /// that the sender knows.
@@ -52,7 +52,6 @@ class RoleCoordinator {
   Status adopt_system_id(const Configuration& configuration, Term term);
   void stop_appenders(const Error& cause);
   void reconcile_copy_finder();
-  void update_deferred_discard();
   void start_synchronization(Synchronize request);
   NodeRole select_role() const;
   void update_role();
@@ -68,8 +67,8 @@ class RoleCoordinator {
   StorageMonitor storage_;
   ReplicaRole replica_;
   std::optional<Synchronization> synchronization_;
+  LogRepair repair_;
   std::optional<CopyFinder> copy_finder_;
-  bool is_discard_deferred_ = false;
 };
 
 }  // namespace walwitness

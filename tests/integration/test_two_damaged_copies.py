@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE, run_program, wait_until
 from test_damaged_copies import LAB_FLAGS, VALUES
 from test_disks import flip_bit
@@ -11,7 +9,6 @@ from test_disks import flip_bit
 OBSERVATION_SECONDS = 5
 
 
-@pytest.mark.xfail(reason="no promotion combines the intact parts of two logs", strict=False)
 def test_promotion_keeps_each_commit_that_has_an_intact_copy(start_lab):
     lab = start_lab(*LAB_FLAGS)
     primary = lab.create_client(HOME_NODE)
@@ -34,7 +31,6 @@ def test_promotion_keeps_each_commit_that_has_an_intact_copy(start_lab):
     assert client.mget(list(VALUES)) == list(VALUES.values())
 
 
-@pytest.mark.xfail(reason="one readable byte on the witness counts as a copy", strict=False)
 def test_replica_keeps_the_log_that_is_damaged_on_the_witness(start_lab):
     lab = start_lab("--no-auto-failover", "--database-flags=--compression=none")
     # The witness retains the whole log for this replica.

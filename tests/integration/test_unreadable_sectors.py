@@ -125,7 +125,6 @@ def test_unreadable_checkpoint_keeps_the_log_of_the_witness(start_lab, fault_pat
     assert wait_until(lambda: read_values(lab, EAST_NODE), "the primary answers") == VALUES
 
 
-@pytest.mark.xfail(reason="a replica that waits for another copy is never promoted", strict=False)
 def test_allow_data_loss_keeps_the_log_before_an_unreadable_sector(start_lab, fault_path):
     lab = start_unreadable_only_copy(start_lab, fault_path)
     lab.run_walwitness("promote", STREAM, "--allow-data-loss")

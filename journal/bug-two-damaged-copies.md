@@ -1,0 +1,38 @@
+# Intact commits were lost although each had a readable copy
+
+**Found by** an independent model-run test of storage.
+
+**Symptoms.**
+
+- With commit 10 damaged on the replica and commit 150 on the primary, `--allow-data-loss` dropped the log from about
+  commit 150, which the replica had intact.
+- With commit 10 damaged on the replica and commit 150 on the witness, the replica truncated its log at commit 10, without
+  any override. An automatic promotion did the same.
+- `--allow-data-loss` was refused while the only copy had an unreadable sector.
+- Found while reading the code: a failed read stopped the replay at once, although up to 4 MiB of intact log before it had
+  been read ahead. The override then dropped those commits too.
+
+**Cause.** The only repair was to discard the log from the damaged record and receive it again. That is safe only if
+another node has all of the rest, but one readable byte on the witness, or any claim, counted as proof.
+
+**Fix.** The replay needs only the damaged bytes, and only once. `LogRepair` asks every other member for them, and hands
+them to the applier. The local log is not changed; a checkpoint follows, as for any damage in applied log. Two damaged
+nodes thus repair each other, whatever their roles.
+
+- A replica discards log only if no member supplies the bytes and another database node has applied all of its log, or if
+  a claim ends exactly at the damage, which only the override does.
+- A `Seal` starts a new round and waits for it, because the source may have returned since the last one.
+- A node whose sources have all failed reports its log as ending at the damage, also after an I/O error, so the override
+  can use it. It reports its real `commit_lsn`, which it used to lower, so no ordinary promotion takes that end for the log's.
+- The applier reports a failed read only after it has delivered what precedes it.
+
+**Not built.** Reading the whole rest from the witness before the discard would have fixed only the second symptom, and the
+witness could still fail before the replica has received it again.
+
+**Tests.** `tests/integration/test_two_damaged_copies.py`, `test_allow_data_loss_keeps_the_log_before_an_unreadable_sector`,
+`NodeRecoveryTest.SealCombinesTwoDamagedLogs` and `ClaimOfLogBehindTheDamageDiscardsNothing`, and `LogApplierTest`.
+`PrimaryWithCorruptLogIsUnusableUntilItFollows` now stops the replicas first, since the primary would repair itself from them.
+
+**Cost.** No format changes. The `Seal` of a damaged node takes up to 1.5 s. Each round copies up to 1 MiB from every member,
+so a lost segment is repaired at about 1 MiB per connection set-up. A primary that finds damage in the replay of its own term
+needs a restart before the override can use it.
