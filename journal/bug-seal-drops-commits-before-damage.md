@@ -9,8 +9,10 @@ or 2 of 200 acknowledged commits, although about 190 preceded the damage.
 that the witness knew. It lags by all commits in flight.
 
 **Fix.** The seal scans the records from `commit_lsn` to the first gap, and ends at the last complete one. The same case
-now keeps 190 commits. The seal of a PostgreSQL stream still ends at `commit_lsn`.
+now keeps 190 commits. PostgreSQL streams were left out at first, because their scanner aborted without the cluster's
+metadata, and so lost every commit of the damaged write. Now only a stream without that metadata ends at `commit_lsn`.
 
-**Test.** `test_allow_data_loss_keeps_pipelined_commits_before_the_damage` in `tests/integration/test_damaged_copies.py`.
+**Tests.** `test_allow_data_loss_keeps_pipelined_commits_before_the_damage` in `tests/integration/test_damaged_copies.py`,
+and `tests/integration/test_postgres_damaged_witness.py`.
 
 **Cost.** The seal of such a log reads that range.

@@ -27,10 +27,9 @@ class PostgresStreamAdapter final : public StreamAdapter {
         cluster_(stream) {}
   ~PostgresStreamAdapter() override { *host_session_count_ -= sessions_.size(); }
 
-  /// The writer opens only after the primary's metadata is stored.
   std::unique_ptr<RecordScanner> create_scanner(Lsn begin_lsn) override {
     const Result<ClusterMetadata>& metadata = cluster_.get_metadata();
-    CHECK(metadata.has_value(), "scanner at begin_lsn={}: {}", begin_lsn, metadata.error());
+    if (!metadata) return nullptr;
     return std::make_unique<WalScanner>(get_layout(*metadata), begin_lsn);
   }
 

@@ -158,7 +158,7 @@ class StreamAdapter {
  public:
   virtual ~StreamAdapter() = default;
 
-  /// `begin_lsn` is a record boundary.
+  /// `begin_lsn` is a record boundary. Returns nullptr if the adapter lacks the metadata for it.
   virtual std::unique_ptr<RecordScanner> create_scanner(Lsn begin_lsn) = 0;
   /// Returns a source that copies log from a database node. During Synchronize, `adapter_metadata`
   /// is the request's value, which the stream adopts only at activation.

@@ -19,7 +19,9 @@ LogAppender::LogAppender(Acknowledger& acknowledger, StreamContext context, Hand
       handlers_(std::move(handlers)),
       write_lsn_(context.log.get_end_lsn()),
       record_end_lsn_(write_lsn_),
-      scanner_(context.adapter.create_scanner(write_lsn_)) {}
+      scanner_(context.adapter.create_scanner(write_lsn_)) {
+  CHECK(scanner_, "a writer opens at write_lsn={} before the adapter has its metadata", write_lsn_);
+}
 
 LogAppender::~LogAppender() {
   if (acknowledger_) acknowledger_->remove_writer();

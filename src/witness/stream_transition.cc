@@ -30,11 +30,11 @@ void Stream::seal(Seal request, Callback<SealResponse> reply) {
       [this, request = std::move(request), reply = std::move(reply)](const Status& status) {
         if (!status) return reply(make_error(status.error()));
         const Lsn commit_lsn = metadata_.commit_lsn;
-        if (is_log_end_readable(request.base) || adapter_kind_ != DatabaseKind::kNative) {
-          return reply(make_seal_response(request, commit_lsn));
-        }
+        const std::shared_ptr<RecordScanner> scanner =
+            is_log_end_readable(request.base) ? nullptr : adapter_->create_scanner(commit_lsn);
+        if (!scanner) return reply(make_seal_response(request, commit_lsn));
         // The stored commit_lsn lags, so acknowledged records can lie between it and the damage.
-        scan_readable_records(adapter_->create_scanner(commit_lsn), commit_lsn, commit_lsn,
+        scan_readable_records(scanner, commit_lsn, commit_lsn,
                               [this, request, reply](Lsn record_end_lsn) {
                                 reply(make_seal_response(request, record_end_lsn));
                               });

@@ -4,8 +4,6 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, TIMEOUT_SECONDS, wait_until
 from postgres_lab import PostgresLab, retry_sql
 from test_disks import flip_bit
@@ -19,7 +17,6 @@ def commit_row(connection, index):
     connection.execute(f"INSERT INTO payment SELECT {index} FROM {message}")
 
 
-@pytest.mark.xfail(reason="the seal ends at the stored commit_lsn, which lags", strict=False)
 def test_allow_data_loss_keeps_concurrent_commits_before_the_damage(start_lab):
     lab = start_lab("--replicas=1", "--no-auto-failover", lab_type=PostgresLab)
     lab.commit_on_primary("CREATE TABLE payment (id int)")
