@@ -8,6 +8,9 @@ an unbalanced quote. Two smaller differences are fixed too: `SCAN MATCH` used `f
 NUL bytes; and `EXEC x` committed instead of aborting. A client that half-closes its socket can still miss replies. That is an unknown
 outcome, like any closed connection, and no wrong answer.
 
+A later comparison found ranges such as `[a-\xff]` different. Redis compares C's `char`, which is signed on x86-64, so that range holds
+0xff and 0 to `a` there. `walkv` compared unsigned bytes, and now compares `char` too.
+
 **`CLIENT` inside `MULTI`.** A transaction was logged with all of its commands, and 0.1.0 does not know `CLIENT`. During a rolling
 upgrade, one such transaction made every older replica exit, at each start. The primary now logs `SELECT 0` in its place, which has
 the same reply and no effect. A malformed `CLIENT` aborts the transaction. Logs that already hold the command still apply.

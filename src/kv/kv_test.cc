@@ -88,6 +88,8 @@ TEST(PatternTest, MatchesAsRedisDoes) {
                                           {"a\0"sv, "a\1"}}) {
     EXPECT_FALSE(matches_pattern(pattern, key)) << pattern;
   }
+  EXPECT_EQ(matches_pattern("[a-\xff]", "0"), std::is_signed_v<char>);
+  EXPECT_NE(matches_pattern("[a-\xff]", "z"), std::is_signed_v<char>);
 }
 
 TEST(CommandsTest, IncrementsOnlyCanonicalIntegersWithoutOverflow) {

@@ -6,8 +6,9 @@
 namespace walwitness::kv {
 namespace {
 
-unsigned char take_byte(std::string_view& text) {
-  const auto byte = static_cast<unsigned char>(text.front());
+/// As in Redis, a range compares `char` values, so bytes above 127 precede 0 where it is signed.
+char take_byte(std::string_view& text) {
+  const char byte = text.front();
   text.remove_prefix(1);
   return byte;
 }
@@ -20,7 +21,7 @@ bool take_prefix(std::string_view& text, char prefix) {
 }
 
 /// Consumes one element other than `*` from `pattern`, and returns true if it matches `byte`.
-bool take_element(std::string_view& pattern, unsigned char byte) {
+bool take_element(std::string_view& pattern, char byte) {
   if (take_prefix(pattern, '?')) return true;
   if (!take_prefix(pattern, '[')) {
     if (pattern.size() > 1) take_prefix(pattern, '\\');
@@ -30,9 +31,9 @@ bool take_element(std::string_view& pattern, unsigned char byte) {
   bool is_listed = false;
   while (!pattern.empty() && !take_prefix(pattern, ']')) {
     const bool is_escaped = pattern.size() > 1 && take_prefix(pattern, '\\');
-    const unsigned char first = take_byte(pattern);
+    const char first = take_byte(pattern);
     const bool is_range = !is_escaped && pattern.size() > 1 && take_prefix(pattern, '-');
-    const unsigned char last = is_range ? take_byte(pattern) : first;
+    const char last = is_range ? take_byte(pattern) : first;
     is_listed |= std::min(first, last) <= byte && byte <= std::max(first, last);
   }
   return is_listed != is_negated;
