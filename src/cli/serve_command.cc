@@ -81,6 +81,11 @@ Status run_witness(ServeOptions options) {
   RETURN_IF_ERROR(check_listen_address(options.server, options.witness.listen_address));
   RETURN_IF_ERROR(check_advertised_address(options.server, options.witness.listen_address,
                                            options.witness.advertise_address));
+  const std::string& node_address = options.witness.advertise_address.empty()
+                                        ? options.witness.listen_address
+                                        : options.witness.advertise_address;
+  options.postgres.advertise_address = derive_advertised_address(
+      options.postgres.listen_address, options.postgres.advertise_address, node_address);
   ASSIGN_OR_RETURN(const std::unique_ptr<Runtime> runtime, Runtime::create(options.server));
   ASSIGN_OR_RETURN(options.witness.adapters.emplace_back(),
                    create_postgres_adapter(options.postgres, options.server, *runtime));

@@ -1,11 +1,15 @@
 #include "base/check.h"
 #include "base/logging.h"
+#include "base/units.h"
 #include "kv/server.h"
 #include "program/runtime.h"
 #include "replication/record_format.h"
 
 namespace walwitness {
 namespace {
+
+/// A smaller limit could leave no memory for one connection and its reply.
+constexpr uint64_t kMinClientMemoryBytes = 64 * kKiB;
 
 struct ProgramOptions {
   ServerOptions process;
@@ -21,6 +25,13 @@ Status run_server(ProgramOptions options) {
   RETURN_IF_ERROR(check_listen_address(options.process, node.listen_address));
   RETURN_IF_ERROR(
       check_advertised_address(options.process, node.listen_address, node.advertise_address));
+  node.client_address = derive_advertised_address(
+      options.server.listen_address, node.client_address,
+      node.advertise_address.empty() ? node.listen_address : node.advertise_address);
+  if (options.server.client_memory_bytes < kMinClientMemoryBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "--client-memory must be at least {}",
+                      format_size(kMinClientMemoryBytes));
+  }
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.process));
   RETURN_IF_ERROR(runtime->check_certificate_name(node.name, node.stream));
   ASSIGN_OR_RETURN(Registry * registry, runtime->get_registry());

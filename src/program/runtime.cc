@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <mutex>
 
 #include "base/check.h"
 #include "base/logging.h"
@@ -23,17 +24,21 @@ constexpr Duration kWriterPollDuration = std::chrono::microseconds(100);
 /// Turns signals into calls on a thread of its own, while it exists.
 class SignalThread {
  public:
-  explicit SignalThread(std::function<void(int signal_number)> on_signal) {
-    sem_init(&semaphore, 0, 0);
+  /// Keeps the signal until an instance handles it.
+  static void install_handler(int signal_number) {
+    static std::once_flag initialization;
+    std::call_once(initialization, sem_init, &semaphore, 0, 0);
     struct sigaction action{};
-    action.sa_handler = [](int signal_number) {
-      pending_mask |= 1U << signal_number;
+    action.sa_handler = [](int received_number) {
+      pending_mask |= 1U << received_number;
       sem_post(&semaphore);
     };
-    for (const int signal_number : kSignals) {
-      action.sa_flags = SA_RESTART | (signal_number == SIGHUP ? 0 : SA_RESETHAND);
-      sigaction(signal_number, &action, nullptr);
-    }
+    action.sa_flags = SA_RESTART | (signal_number == SIGHUP ? 0 : SA_RESETHAND);
+    sigaction(signal_number, &action, nullptr);
+  }
+
+  explicit SignalThread(std::function<void(int signal_number)> on_signal) {
+    for (const int signal_number : kSignals) install_handler(signal_number);
     thread_ = std::jthread([on_signal = std::move(on_signal)](const std::stop_token& stop_token) {
       const std::stop_callback wake_up(stop_token, [] { sem_post(&semaphore); });
       while (!stop_token.stop_requested()) {
@@ -96,6 +101,8 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
 }
 
 Result<std::unique_ptr<Runtime>> Runtime::create(const ServerOptions& options) {
+  // A reload must not end a server that still recovers its data.
+  SignalThread::install_handler(SIGHUP);
   ASSIGN_OR_RETURN(auto runtime, create(static_cast<const RuntimeOptions&>(options)));
   RETURN_IF_ERROR(runtime->check_certificate_name(options.name));
   return runtime;

@@ -37,6 +37,13 @@ Status check_listen_address(const RuntimeOptions& options, const std::string& ad
 Status check_advertised_address(const RuntimeOptions& options, const std::string& listen_address,
                                 const std::string& advertise_address);
 
+/// Returns `advertise_address`, unless it is empty and `listen_address` is a wildcard with a port.
+/// The result is then that port on the host of `node_address`, at which other nodes reach the
+/// process.
+std::string derive_advertised_address(const std::string& listen_address,
+                                      const std::string& advertise_address,
+                                      const std::string& node_address);
+
 /// A process's event loops, TLS context and registry client. Objects that use them are destroyed
 /// after `run` has returned and before the runtime.
 class Runtime {
@@ -63,7 +70,8 @@ class Runtime {
 
   /// Runs every loop until `stop`, joins the threads and returns the status given to `stop`.
   /// SIGTERM and SIGINT run `on_terminate` on the main loop, which by default stops with success; a
-  /// second signal ends the process. SIGHUP reloads the certificates.
+  /// second signal ends the process. SIGHUP reloads the certificates, also if it has arrived since
+  /// a server's `create`.
   Status run(Task on_terminate = {});
   /// Call it on the main loop. The first status is kept.
   void stop(const Status& status = {});

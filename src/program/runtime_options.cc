@@ -10,6 +10,10 @@
 namespace walwitness {
 namespace {
 
+bool is_wildcard_address(const std::string& address) {
+  return address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
+}
+
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
@@ -77,10 +81,20 @@ bool is_loopback_address(const std::string& address) {
 Status check_advertised_address(const RuntimeOptions& options, const std::string& listen_address,
                                 const std::string& advertise_address) {
   const std::string& address = advertise_address.empty() ? listen_address : advertise_address;
-  const bool is_wildcard = address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
-  if (!is_wildcard || options.etcd_urls.empty()) return {};
+  if (!is_wildcard_address(address) || options.etcd_urls.empty()) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "other nodes cannot connect to '{}'; set --advertise HOST:PORT", address);
+}
+
+std::string derive_advertised_address(const std::string& listen_address,
+                                      const std::string& advertise_address,
+                                      const std::string& node_address) {
+  if (!advertise_address.empty() || !is_wildcard_address(listen_address) ||
+      listen_address.ends_with(":0")) {
+    return advertise_address;
+  }
+  return node_address.substr(0, node_address.rfind(':')) +
+         listen_address.substr(listen_address.rfind(':'));
 }
 
 Status check_listen_address(const RuntimeOptions& options, const std::string& address) {
