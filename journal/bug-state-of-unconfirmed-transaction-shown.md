@@ -11,7 +11,8 @@ The server publishes this state before its WAL is confirmed, and no snapshot hid
 ## Fix
 
 Once a transaction has called such a function, or has read `xmin` or `xmax` while it has an ID, its replies are buffered until the
-witness has the log up to the insert position. For an ID, the module first writes a record that carries it. The positions of
+witness has the log up to the insert position. For an ID, the module first writes a record that carries it; see
+[bug-transaction-id-assigned-again.md](bug-transaction-id-assigned-again.md). The positions of
 replication origins and of a new logical slot are treated alike. So is `pg_current_snapshot()`: an independent model-run test of this fix
 showed a successor that assigned IDs below a returned xmin, so a consumer with that watermark skipped rows (`test_postgres_reused_values.py`).
 
@@ -19,9 +20,6 @@ showed a successor that assigned IDs below a returned xmin, so a consumer with t
 |---|---|
 | Skip IDs at a promotion | Autovacuum and administrative sessions can take IDs first, and subtransactions make the gap unbounded |
 | Wait before the statement | The functions read the state later |
-
-Not covered: the ID of a subtransaction that starts after the confirmation, and other sessions' IDs in `xmax`, `pg_locks` or
-`pg_stat_activity`.
 
 ## Test and cost
 

@@ -189,24 +189,27 @@ bool has_unconfirmed_commit() {
   return pg_atomic_read_u64(unconfirmed_lsn) != kAllConfirmed;
 }
 
-void require_confirmed_lsn(XLogRecPtr lsn) {
-  if (is_lsn_confirmed(lsn)) return;
+bool wait_for_confirmed_lsn(XLogRecPtr lsn, int timeout_ms) {
+  if (is_lsn_confirmed(lsn)) return true;
   // `lsn` can be unflushed, or inside a record.
   write_marker_record();
   const TimestampTz start_time = GetCurrentTimestamp();
   while (!is_lsn_confirmed(lsn)) {
-    if (TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(),
-                                   settings.confirmation_timeout_ms)) {
-      ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
-              errmsg("witness %s has not confirmed LSN %X/%X within "
-                     "walwitness.confirmation_timeout (%d ms)",
-                     SyncRepStandbyNames, static_cast<uint32>(lsn >> 32), static_cast<uint32>(lsn),
-                     settings.confirmation_timeout_ms),
-              errdetail("A failover could lose WAL that this statement depends on."),
-              errhint("Check the stream with \"walwitness status\"."));
-    }
+    if (TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(), timeout_ms)) return false;
     wait_for_witness_progress();
   }
+  return true;
+}
+
+void require_confirmed_lsn(XLogRecPtr lsn) {
+  if (wait_for_confirmed_lsn(lsn, settings.confirmation_timeout_ms)) return;
+  ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+          errmsg("witness %s has not confirmed LSN %X/%X within "
+                 "walwitness.confirmation_timeout (%d ms)",
+                 SyncRepStandbyNames, static_cast<uint32>(lsn >> 32), static_cast<uint32>(lsn),
+                 settings.confirmation_timeout_ms),
+          errdetail("A failover could lose WAL that this statement depends on."),
+          errhint("Check the stream with \"walwitness status\"."));
 }
 
 }  // namespace walwitness::postgres_module

@@ -53,8 +53,11 @@ void record_unconfirmed_commit(XLogRecPtr lsn);
 /// Whether a commit that the witness lacks can be visible. Requires that recovery has ended.
 bool has_unconfirmed_commit();
 
-/// Returns once the witness has confirmed `lsn`, which must not exceed the insert position. Raises
-/// an error if the statement is canceled, or after `walwitness.confirmation_timeout`.
+/// Returns true once the witness has confirmed `lsn`, which must not exceed the insert position, or
+/// false after `timeout_ms`. Raises an error if the statement is canceled.
+bool wait_for_confirmed_lsn(XLogRecPtr lsn, int timeout_ms);
+
+/// The same, but raises an error after `walwitness.confirmation_timeout`.
 void require_confirmed_lsn(XLogRecPtr lsn);
 
 }  // namespace walwitness::postgres_module

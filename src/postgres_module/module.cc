@@ -5,6 +5,7 @@
 #include "postgres_module/confirmation.h"
 #include "postgres_module/decoding.h"
 #include "postgres_module/deferral.h"
+#include "postgres_module/identity_columns.h"
 #include "postgres_module/output.h"
 #include "postgres_module/own_logins.h"
 #include "postgres_module/replay.h"
@@ -83,10 +84,11 @@ void handle_pre_commit(bool is_prepare) {
   protect_subscription_worker();
   skip_login_triggers();
   if (begin_catalog_commit() || !is_enforced()) return;
-  if (has_nontransactional_effect && !has_written_log()) {
+  if (!has_written_log() && (has_nontransactional_effect || has_used_logged_identity())) {
     GetTopTransactionId();
     insert_empty_record();
   }
+  log_shown_ids();
   if (is_prepare || has_written_log()) {
     begin_protected_commit();
   } else if (has_accessed_user_data) {
@@ -122,6 +124,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   has_overlapped_statement = false;
   has_silent_write = false;
   reset_reply_log();
+  reset_identity_tracking();
   has_nontransactional_effect = false;
   reset_transaction_term();
   refresh_replay_state();
@@ -130,6 +133,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
 
 void handle_subtransaction_event(SubXactEvent event, SubTransactionId /*id*/,
                                  SubTransactionId /*parent_id*/, void* /*argument*/) {
+  if (event == SUBXACT_EVENT_START_SUB) track_subtransaction();
   if (event == SUBXACT_EVENT_ABORT_SUB) set_error_exemption(false);
 }
 
@@ -338,6 +342,7 @@ void install_hooks() {
   RegisterSubXactCallback(handle_subtransaction_event, nullptr);
   install_routing_hooks();
   install_output_hooks();
+  install_identity_hook();
   next_post_parse_analyze = post_parse_analyze_hook;
   post_parse_analyze_hook = handle_parsed_query;
   next_planner = planner_hook ? planner_hook : standard_planner;

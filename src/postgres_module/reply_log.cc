@@ -1,23 +1,49 @@
 #include "postgres_module/reply_log.h"
 
+#include "postgres/module_protocol.h"
+#include "postgres_module/assigned_ids.h"
 #include "postgres_module/confirmation.h"
+#include "postgres_module/settings.h"
+#include "postgres_module/term_state.h"
 
 namespace walwitness::postgres_module {
 namespace {
 
-bool can_show_id = false;
-/// Whether the witness has a record with the transaction's ID, or with a later one.
-bool is_id_confirmed = false;
-bool can_show_commit_state = false;
+constexpr int kMaxStatusDelayMs = 1000;
+/// The columns of system views with the IDs of running transactions.
+constexpr const char* kIdColumns[] = {"backend_xid", "backend_xmin", "transactionid"};
 
-bool needs_id_record() {
-  return can_show_id && !is_id_confirmed && TransactionIdIsValid(GetTopTransactionIdIfAny());
+bool can_show_own_id = false;
+bool can_show_other_id = false;
+bool can_show_commit_state = false;
+bool has_subtransaction = false;
+/// Of the last plan that started.
+bool has_system_view = false;
+bool has_delayed_status = false;
+
+bool has_unconfirmed_own_id() {
+  const FullTransactionId top_id = GetTopFullTransactionIdIfAny();
+  return can_show_own_id && FullTransactionIdIsValid(top_id) &&
+         !is_id_confirmed(has_subtransaction ? get_newest_id() : top_id);
 }
 
-bool has_transaction_id_column(const Bitmapset* columns) {
-  constexpr int kOffset = FirstLowInvalidHeapAttributeNumber;
-  return bms_is_member(MinTransactionIdAttributeNumber - kOffset, columns) ||
-         bms_is_member(MaxTransactionIdAttributeNumber - kOffset, columns);
+bool has_unconfirmed_other_id() {
+  return can_show_other_id && !is_id_confirmed(get_newest_id());
+}
+
+bool is_selected(const PermissionEntry* entry, int column) {
+  return bms_is_member(column - FirstLowInvalidHeapAttributeNumber, entry->selectedCols);
+}
+
+bool selects_id_column(const PermissionEntry* view) {
+  for (const char* name : kIdColumns) {
+    const AttrNumber column = get_attnum(view->relid, name);
+    // A reference to the whole row has the column number 0.
+    if (column != InvalidAttrNumber && (is_selected(view, column) || is_selected(view, 0))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -28,7 +54,15 @@ void track_function_call(Oid function) {
     case F_PG_CURRENT_XACT_ID_IF_ASSIGNED:
     case F_TXID_CURRENT:
     case F_TXID_CURRENT_IF_ASSIGNED:
-      can_show_id = true;
+      can_show_own_id = true;
+      break;
+    case F_PG_LOCK_STATUS:
+    case F_PG_STAT_GET_ACTIVITY:
+      // Only a view tells which columns the statement reads.
+      can_show_other_id |= !has_system_view;
+      break;
+    case F_PG_GET_MULTIXACT_MEMBERS:
+      can_show_other_id = true;
       break;
     case F_PG_CURRENT_SNAPSHOT:
     case F_PG_LAST_COMMITTED_XACT:
@@ -38,8 +72,10 @@ void track_function_call(Oid function) {
     case F_PG_SHOW_REPLICATION_ORIGIN_STATUS:
     case F_PG_XACT_COMMIT_TIMESTAMP:
     case F_PG_XACT_COMMIT_TIMESTAMP_ORIGIN:
+    case F_PG_XACT_STATUS:
     case F_PG_CREATE_LOGICAL_REPLICATION_SLOT:
     case F_TXID_CURRENT_SNAPSHOT:
+    case F_TXID_STATUS:
       can_show_commit_state = true;
       break;
     default:
@@ -49,40 +85,71 @@ void track_function_call(Oid function) {
 
 void track_system_columns(const PlannedStmt* plan) {
 #if PG_VERSION_NUM >= 160000
-  using Entry = RTEPermissionInfo;
   const List* entries = plan->permInfos;
 #else
-  using Entry = RangeTblEntry;
   const List* entries = plan->rtable;
 #endif
+  has_system_view = false;
+  has_delayed_status = false;
   for (int index = 0; index < list_length(entries); ++index) {
-    const auto* entry = static_cast<const Entry*>(list_nth(entries, index));
-    can_show_id |= has_transaction_id_column(entry->selectedCols);
+    const auto* entry = static_cast<const PermissionEntry*>(list_nth(entries, index));
+    // The xmin of a visible row is committed, or the transaction's own.
+    const bool has_xmax = is_selected(entry, MaxTransactionIdAttributeNumber);
+    can_show_own_id |= has_xmax || is_selected(entry, MinTransactionIdAttributeNumber);
+    can_show_other_id |= has_xmax;
+    if (OidIsValid(entry->relid) && entry->relid < FirstNormalObjectId &&
+        get_rel_relkind(entry->relid) == RELKIND_VIEW) {
+      has_system_view = true;
+      can_show_other_id |= selects_id_column(entry);
+    }
   }
+}
+
+void track_subtransaction() {
+  has_subtransaction = true;
 }
 
 bool depends_on_log(char type) {
   // CommandComplete has only a row count.
-  return can_show_commit_state || (type != 'C' && needs_id_record());
+  return can_show_commit_state ||
+         (type != 'C' &&
+          (has_unconfirmed_own_id() || (settings.confirm_reads && has_unconfirmed_other_id())));
 }
 
 void confirm_reply_log() {
-  bool has_id_record = false;
-  if (needs_id_record() && IsTransactionState()) {
-    // A record has the ID of the innermost subtransaction, and replay skips all IDs up to that.
-    if (!IsInParallelMode()) GetCurrentTransactionId();
-    has_id_record = TransactionIdIsValid(GetCurrentTransactionIdIfAny());
-    // This also makes the commit wait, whose status the client can then ask for.
-    insert_empty_record();
-  }
+  const FullTransactionId id = log_newest_id();
   require_confirmed_lsn(GetXLogInsertRecPtr());
-  is_id_confirmed |= has_id_record;
+  record_confirmed_id(id);
+}
+
+void delay_status_reply() {
+  if (has_delayed_status || !has_unconfirmed_other_id() ||
+      postgres::is_internal_connection(application_name) ||
+      pg_atomic_read_u32(&get_term_state().witness_session_count) == 0) {
+    return;
+  }
+  // Both views read the server's state before their first row.
+  has_delayed_status = true;
+  const FullTransactionId id = log_newest_id();
+  if (wait_for_confirmed_lsn(GetXLogInsertRecPtr(), kMaxStatusDelayMs)) record_confirmed_id(id);
+}
+
+void log_shown_ids() {
+  if (!TransactionIdIsValid(GetTopTransactionIdIfAny())) return;
+  // The client can ask for the outcome, and the server waits for no commit without WAL.
+  if (can_show_own_id && XactLastRecEnd == InvalidXLogRecPtr) insert_empty_record();
+  // The commit record has the transaction's own IDs.
+  if (XactLastRecEnd != InvalidXLogRecPtr && (can_show_other_id || can_show_commit_state)) {
+    log_newest_id();
+  }
 }
 
 void reset_reply_log() {
-  can_show_id = false;
-  is_id_confirmed = false;
+  can_show_own_id = false;
+  can_show_other_id = false;
   can_show_commit_state = false;
+  has_subtransaction = false;
+  has_system_view = false;
 }
 
 }  // namespace walwitness::postgres_module

@@ -1,5 +1,5 @@
 /// Recognizes replies that show state which the server publishes before its WAL is confirmed, and
-/// which no snapshot hides: a transaction's own ID, which a successor would assign again, prepared
+/// which no snapshot hides: transaction IDs, which a successor would assign again, prepared
 /// transactions, commit timestamps, and the positions of origins and of new logical slots.
 #pragma once
 
@@ -13,12 +13,23 @@ namespace walwitness::postgres_module {
 void track_function_call(Oid function);
 void track_system_columns(const PlannedStmt* plan);
 
+/// Call at the start of each subtransaction.
+void track_subtransaction();
+
 /// Whether a message of `type` that is produced now needs `confirm_reply_log`.
 bool depends_on_log(char type);
 
 /// Returns once the witness has confirmed all that the replies so far depend on. Raises the errors
 /// of `require_confirmed_lsn`.
 void confirm_reply_log();
+
+/// Call before each row that `depends_on_log` does not hold, such as a status query's. If the row
+/// can show another session's ID, waits up to 1 s per statement for a connected witness to have
+/// that.
+void delay_status_reply();
+
+/// Call before a commit, which then covers the IDs that the transaction has shown or stored.
+void log_shown_ids();
 
 /// Call at the end of each transaction.
 void reset_reply_log();

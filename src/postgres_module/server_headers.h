@@ -17,8 +17,11 @@ extern "C" {
 #include <access/xlog_internal.h>
 #include <access/xlogarchive.h>
 #include <access/xloginsert.h>
+#include <access/xlogrecord.h>
 #include <access/xlogrecovery.h>
+#include <catalog/dependency.h>
 #include <catalog/objectaccess.h>
+#include <catalog/partition.h>
 #include <catalog/pg_authid_d.h>
 #include <catalog/pg_class.h>
 #include <catalog/pg_control.h>
@@ -46,6 +49,7 @@ extern "C" {
 #include <storage/fd.h>
 #include <storage/ipc.h>
 #include <storage/latch.h>
+#include <storage/lmgr.h>
 #include <storage/lwlock.h>
 #include <storage/proc.h>
 #include <storage/shmem.h>
@@ -62,6 +66,7 @@ extern "C" {
 #include <utils/memutils.h>
 #include <utils/pg_lsn.h>
 #include <utils/pidfile.h>
+#include <utils/rel.h>
 #include <utils/snapmgr.h>
 #include <utils/syscache.h>
 #include <utils/timestamp.h>
@@ -86,6 +91,13 @@ void _PG_init();  // NOLINT(bugprone-reserved-identifier, readability-identifier
 #endif
 
 namespace walwitness::postgres_module {
+
+/// Has the privileges and the columns that a statement needs of one relation.
+#if PG_VERSION_NUM >= 160000
+using PermissionEntry = RTEPermissionInfo;
+#else
+using PermissionEntry = RangeTblEntry;
+#endif
 
 /// Before version 16, the server's tree walkers take a function without a prototype.
 template <typename Function>

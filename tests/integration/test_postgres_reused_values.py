@@ -38,8 +38,16 @@ def test_later_commit_is_not_below_the_xmin_of_a_snapshot(stream):
     assert query_value(client, f"{INSERT} RETURNING pg_current_xact_id()::text::bigint") >= xmin
 
 
-@pytest.mark.xfail(reason="only a transaction's first reply with an ID is held", strict=False)
-@pytest.mark.parametrize("source", ["later_subtransaction", "other_session"])
+OTHER_SESSION_QUERIES = {
+    "status_query": "SELECT backend_xid::text FROM pg_stat_activity WHERE pid = {pid}",
+    "function": "SELECT backend_xid::text FROM pg_stat_get_activity({pid}), payment",
+    "whole_row": """SELECT max(to_json(lock) ->> 'transactionid') FROM pg_locks AS lock, payment
+        WHERE pid = {pid}""",
+    "xmax": "SELECT xmax::text FROM payment",
+}
+
+
+@pytest.mark.parametrize("source", ["later_subtransaction", *OTHER_SESSION_QUERIES])
 def test_successor_does_not_assign_an_id_that_was_shown(stream, source):
     client = stream.primary.connect()
     client.execute("BEGIN")
@@ -47,9 +55,9 @@ def test_successor_does_not_assign_an_id_that_was_shown(stream, source):
         client.execute(f"{INSERT} RETURNING xmin; SAVEPOINT a")
         transaction_id = query_value(client, f"{INSERT} RETURNING xmin::text")
     else:
-        client.execute(INSERT)
-        statement = "SELECT backend_xid::text FROM pg_stat_activity WHERE pid = %s"
-        transaction_id = query_value(stream.primary.connect(), statement, client.info.backend_pid)
+        client.execute("DELETE FROM payment" if source == "xmax" else INSERT)
+        statement = OTHER_SESSION_QUERIES[source].format(pid=client.info.backend_pid)
+        transaction_id = query_value(stream.primary.connect(), statement)
 
     client = replace_primary(stream)
     for _ in range(5):
@@ -58,16 +66,59 @@ def test_successor_does_not_assign_an_id_that_was_shown(stream, source):
     assert query_value(client, "SELECT pg_xact_status(%s)", transaction_id) == "aborted"
 
 
-@pytest.mark.xfail(reason="an identity column's value passes no hook", strict=False)
-def test_successor_does_not_repeat_an_identity_value(stream):
+def test_commit_covers_an_id_that_it_has_stored(stream):
+    observer = stream.primary.connect()
+    observer.execute("CREATE TABLE observation (id text)")
+    observer.execute(f"BEGIN; {INSERT}")
     client = stream.primary.connect()
-    client.execute(
-        """CREATE UNLOGGED TABLE staging (number bigint GENERATED ALWAYS AS IDENTITY);
-        ALTER SEQUENCE staging_number_seq SET LOGGED"""
-    )
+    client.execute("CREATE UNLOGGED TABLE scratch (id int)")
+    client.execute("BEGIN; INSERT INTO scratch VALUES (1)")
+    statement = OTHER_SESSION_QUERIES["status_query"].format(pid=client.info.backend_pid)
+    observer.execute(f"INSERT INTO observation {statement}; COMMIT")
+
+    client = replace_primary(stream)
+    client.execute(INSERT)
+
+    assert query_value(client, "SELECT pg_xact_status(id::xid8) FROM observation") == "aborted"
+
+
+def test_status_query_shows_an_id_without_the_witness(stream):
+    client, observer = stream.primary.connect(), stream.primary.connect()
+    client.execute(f"BEGIN; {INSERT}")
+    with pause_witness(stream):
+        statement = OTHER_SESSION_QUERIES["status_query"].format(pid=client.info.backend_pid)
+        assert query_value(observer, statement)
+
+
+UNLOGGED_TABLE = """CREATE UNLOGGED TABLE staging (
+      number bigint GENERATED ALWAYS AS IDENTITY, id int);
+    ALTER SEQUENCE staging_number_seq SET LOGGED"""
+UNLOGGED_PARTITION = """CREATE TABLE staging (number bigint GENERATED ALWAYS AS IDENTITY, id int)
+      PARTITION BY LIST (id);
+    CREATE UNLOGGED TABLE part PARTITION OF staging DEFAULT"""
+
+
+@pytest.mark.parametrize(
+    "schema, uses_copy",
+    [(UNLOGGED_TABLE, False), (UNLOGGED_TABLE, True), (UNLOGGED_PARTITION, False)],
+    ids=["insert", "copy", "partition"],
+)
+def test_successor_does_not_repeat_an_identity_value(stream, schema, uses_copy):
+    client = stream.primary.connect()
+    client.execute(schema)
     statement = "INSERT INTO staging DEFAULT VALUES RETURNING number"
     # A value from the range that an open transaction has logged needs no WAL of its own.
     stream.primary.connect().execute(f"BEGIN; {statement}")
-    number = query_value(client, statement)
+    if uses_copy:
+        with client.cursor().copy("COPY staging (id) FROM STDIN") as copy:
+            copy.write_row([1])
+    number = query_value(client, "SELECT number FROM staging" if uses_copy else statement)
 
     assert query_value(replace_primary(stream), statement) > number
+
+
+def test_unlogged_identity_needs_no_witness(stream):
+    client = stream.primary.connect(options="-c walwitness.confirm_reads=off")
+    client.execute("CREATE UNLOGGED TABLE staging (number bigint GENERATED ALWAYS AS IDENTITY)")
+    with pause_witness(stream):
+        assert query_value(client, "INSERT INTO staging DEFAULT VALUES RETURNING number") == 1
