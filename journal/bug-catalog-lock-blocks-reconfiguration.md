@@ -12,6 +12,9 @@ witness, which had to log in first. A standby keeps a replayed lock until its pr
 
 - The module commits a `VACUUM`, `CLUSTER` or `REINDEX` of a catalog locally, if nothing else ran in its transaction. A
   failover that drops such a commit loses no row.
+- Any other commit with such a lock, as of a transaction block, can have changed rows. After 500 ms it takes the path of a commit that
+  gives up its wait, which holds all other sessions. It releases its locks, and then waits again before it replies. An error before
+  the commit would have left the interval between that check and the confirmation.
 - After a session has timed out without an answer, controllers and commands use `template1` for 10 s, whose catalogs are
   not locked. The control lock now excludes sessions of every database.
 
@@ -20,8 +23,9 @@ open would help only while their caches hold every catalog entry that a promotio
 
 **Tests.** `test_postgres_catalog_locks.py`.
 
-**Cost.** `pg_hba.conf` must admit the administrative role to `template1`; without that, the standby case remains.
+**Cost.** `pg_hba.conf` must admit the administrative role to `template1`; without that, the standby case remains. A commit that
+has locked a catalog loses its connection if the witness is away for `confirmation_timeout`, instead of waiting. Each commit that has
+taken any `ACCESS EXCLUSIVE` lock reads the lock table once.
 
 **Open.** If the primary fails while a *shared* catalog such as `pg_authid` is locked, no login to a standby works, and a
-promotion without SQL does not exist. The log host's failure has the same effect if a transaction block has locked such a
-catalog, because its commit waits. The tests mark both cases as expected failures.
+promotion without SQL does not exist. The test marks that as an expected failure.

@@ -11,7 +11,10 @@ the term before the worker connects, reports a position or runs a command. A wor
 `confirmation_timeout`, which frees the slot for the successor. A confirmation at each commit without WAL would cost more round trips,
 and would miss changes of tables that only the successor subscribes to.
 
-The server still drops the slot before it commits. A failure between the confirmation and that commit leaves the second case, as
-the crash of any subscriber does. Delaying the drop would trade that error for a slot that silently retains WAL.
+The server drops the slot before it commits (`process_syncing_tables_for_sync`), so a failover between the two left the second case, as
+an independent model-run test of this fix showed. The module now commits when the worker stops streaming, just before the drop. That alone
+would trade the error for a slot that silently retains WAL. So each apply worker first drops the subscription's inactive
+synchronization slots whose table no longer needs one. A commit inside the drop's command was rejected by reading: it would free the
+command's text. This costs one query to the publisher per start of an apply worker (`test_postgres_table_synchronization.py`).
 
 Test: `tests/integration/test_postgres_deposed_subscriber.py`. Each report to a publisher costs one round trip to the witness.

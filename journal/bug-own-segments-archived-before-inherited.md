@@ -28,7 +28,11 @@ pgBackRest's asynchronous mode does, is not held by the barrier. `archive_mode =
 An independent model-run test of this fix found barriers on standbys: `pg_rewind` copies its source's, and a former primary
 keeps its own. After a promotion without a controller, however much later, such a node archived no segment. A controller now
 removes the barriers of each standby that it verifies. The same test found that a primary keeps its barrier while no witness is
-connected, even after an override. That is not fixed.
+connected or no controller runs, even after an override, and so fills its disk.
+
+A barrier is now a lease. Each round of a controller renews its modification time, and the module removes it after 5 minutes without
+that, or at once when `walwitness.enforce` is not `on`. It checks before each commit, which needs neither an agent nor
+`shared_preload_libraries`. A round without the witness would not have covered lost controllers, or those of release 0.2.0, which know no barrier.
 
 ## Tests
 
@@ -38,4 +42,6 @@ and `test_postgres_archive_barrier.py`.
 ## Cost
 
 After a promotion, the primary archives no segment of its own until a controller has worked through the backlog, and keeps that
-WAL meanwhile. A controller of release 0.2.0 does not remove a barrier.
+WAL meanwhile. Under controllers of release 0.2.0 that lasts 5 minutes, and `archive_problem` does not show it. After an expiry the
+primary's segments can precede inherited ones, which `archived_lsn` and the server's log show. Each session takes one more `stat` call,
+and each commit does while a barrier exists. With `--no-module`, a barrier does not expire.

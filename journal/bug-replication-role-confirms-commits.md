@@ -13,7 +13,8 @@ setting or of any role. The first version ignored changes of roles, as an indepe
 `session_preload_libraries`, a session that outlived a `DROP ROLE` and `CREATE ROLE` kept the old OID, so its commit waited for
 `confirmation_timeout` although the witness had it. A second review found the same in a transaction that was open during the
 change, so each commit now processes pending invalidations first (`test_postgres_recreated_role.py`). A commit that already waits
-during the change still ends its connection after that timeout.
+during the change cannot do that. So every transaction without an ID publishes the OID in shared memory, and the waiting commit accepts
+that one too. The witness's own session commits every second.
 
 A stream that an earlier release attached has no such setting until an operator adds it. A default of `walwitness` would stop the
 commits of a stream with another user during the upgrade. A replication role can still drop slots, and with

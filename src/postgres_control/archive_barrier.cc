@@ -17,9 +17,9 @@ bool is_archive_barrier_name(const std::string& name) {
 
 std::string make_create_barrier_statement(TimelineId timeline) {
   return fmt::format(
-      "COPY (SELECT 'mkdir -p pg_wal/archive_status/{}' WHERE current_setting('archive_mode') = "
-      "'on') TO PROGRAM 'sh -e'",
-      get_archive_barrier_name(timeline));
+      "COPY (SELECT 'mkdir -p {0}; touch {0}' WHERE current_setting('archive_mode') = 'on') TO "
+      "PROGRAM 'sh -e'",
+      "pg_wal/archive_status/" + get_archive_barrier_name(timeline));
 }
 
 std::string make_remove_barriers_statement() {

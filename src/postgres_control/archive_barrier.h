@@ -6,6 +6,8 @@
 /// change of archive_command. It is a directory in pg_wal/archive_status with the name of a status
 /// file, which sorts after all files of earlier timelines. The archiver takes it for an orphan,
 /// fails to unlink it, and ends its pass (pgarch_ArchiverCopyLoop in pgarch.c).
+///
+/// Each round of ArchiveKeeper renews its modification time. The module removes an old one.
 namespace walwitness::postgres {
 
 std::string get_archive_barrier_name(TimelineId timeline);

@@ -111,6 +111,8 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
     // The primary can archive log that it has not sent, and that a promotion then drops.
     plan_.report.truncate(get_segment_start(commit_lsn_, state_.metadata.segment_bytes));
     review_missing_segment(listing);
+    const std::string barrier = get_archive_barrier_name(state_.metadata.timeline);
+    if (listing.status_files.contains(barrier)) plan_.commands.push_back("touch -c " + barrier);
     if (listing.archiver_pid && plan_.should_wake_archiver) {
       plan_.commands.push_back(fmt::format("kill -USR1 {}", *listing.archiver_pid));
     }

@@ -9,6 +9,9 @@
 namespace walwitness::postgres_module {
 namespace {
 
+/// After this long, a commit releases locks that block logins.
+constexpr int kMaxLoginDelayMs = 500;
+
 /// What `end_protected_commit` restores.
 struct SessionState {
   int synchronous_commit;
@@ -20,6 +23,9 @@ struct SessionState {
 SessionState session_state;
 bool is_protecting = false;
 bool has_waited = false;
+bool is_blocking_logins = false;
+/// The end of a commit whose wait continues after the release of its locks, or 0.
+XLogRecPtr postponed_lsn = InvalidXLogRecPtr;
 bool is_cancel_deferred = false;
 TimestampTz canceled_statement_start_time = 0;
 
@@ -80,15 +86,35 @@ void handle_log_message(ErrorData* message) {
   message->output_to_server = false;
   message->output_to_client = false;
   const volatile PGPROC* process = MyProc;
+  const TimestampTz end_time =
+      is_blocking_logins ? TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kMaxLoginDelayMs) : 0;
   while (process->syncRepState == SYNC_REP_WAITING && !is_shutdown_requested()) {
-    wait_for_latch(/*timeout_ms=*/-1, WAIT_EVENT_SYNC_REP);
+    const long timeout_ms =
+        is_blocking_logins ? TimestampDifferenceMilliseconds(GetCurrentTimestamp(), end_time) : -1;
+    if (timeout_ms == 0) break;
+    wait_for_latch(timeout_ms, WAIT_EVENT_SYNC_REP);
   }
   confirm_protected_commit(process->waitLSN);
 }
 
+void handle_resource_release(ResourceReleasePhase phase, bool /*is_commit*/, bool is_top_level,
+                             void* /*argument*/) {
+  if (postponed_lsn == InvalidXLogRecPtr || phase != RESOURCE_RELEASE_AFTER_LOCKS ||
+      !is_top_level) {
+    return;
+  }
+  poll_for_confirmation(postponed_lsn);
+  postponed_lsn = InvalidXLogRecPtr;
+  end_protected_commit();
+}
+
 }  // namespace
 
-void begin_protected_commit() {
+void install_commit_hook() {
+  RegisterResourceReleaseCallback(handle_resource_release, nullptr);
+}
+
+void begin_protected_commit(bool blocks_logins) {
   if (synchronous_commit == SYNCHRONOUS_COMMIT_REMOTE_APPLY) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("synchronous_commit is \"remote_apply\", but the witness never applies WAL"),
@@ -103,6 +129,7 @@ void begin_protected_commit() {
   sigprocmask(SIG_BLOCK, &cancel_signal, &session_state.signal_mask);
   is_protecting = true;
   has_waited = false;
+  is_blocking_logins = blocks_logins;
   CHECK_FOR_INTERRUPTS();
   set_synchronous_commit(SYNCHRONOUS_COMMIT_REMOTE_FLUSH);
   // The server calls the hook only for a message that it would log.
@@ -120,11 +147,13 @@ bool is_commit_protected() {
 void confirm_protected_commit(XLogRecPtr lsn) {
   if (has_waited) return;
   has_waited = true;
-  poll_for_confirmation(lsn);
+  if (!is_blocking_logins || is_lsn_confirmed(lsn)) return poll_for_confirmation(lsn);
+  record_unconfirmed_commit(lsn);
+  postponed_lsn = lsn;
 }
 
 void end_protected_commit() {
-  if (!is_protecting) return;
+  if (!is_protecting || postponed_lsn != InvalidXLogRecPtr) return;
   is_protecting = false;
   set_synchronous_commit(session_state.synchronous_commit);
   log_min_messages = session_state.log_min_messages;

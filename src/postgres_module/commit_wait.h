@@ -10,9 +10,15 @@
 
 namespace walwitness::postgres_module {
 
+void install_commit_hook();
+
 /// Applies that to the server's next wait, and defers SIGINT. Raises the errors of
 /// `require_protection` and of a pending interrupt, so call it while the transaction can abort.
-void begin_protected_commit();
+///
+/// A witness must log in before it confirms. So with `blocks_logins`, a commit that stays
+/// unconfirmed holds all other sessions, releases its locks, and only then finishes its wait. No
+/// reply may be buffered.
+void begin_protected_commit(bool blocks_logins = false);
 
 /// Whether the process is between `begin_protected_commit` and `end_protected_commit`.
 bool is_commit_protected();

@@ -1,6 +1,7 @@
 /// A preload module that keeps PostgreSQL from acknowledging, or acting on, a commit that the
 /// witness has not confirmed. This file holds the server hooks. See docs/postgresql-module.md.
 
+#include "postgres_module/barrier_expiry.h"
 #include "postgres_module/commit_wait.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/decoding.h"
@@ -77,9 +78,12 @@ void finish_second_phase() {
 void handle_pre_commit(bool is_prepare) {
   if (is_commit_protected()) finish_second_phase();
   load_roles();
+  remove_expired_barrier();
   start_login_confirmation();
   wait_for_catch_up(/*may_wait=*/is_session_covered());
-  has_deferred_write |= is_output_held_for_log();
+  // A prepared transaction keeps its locks in any case.
+  const bool blocks_logins = !is_prepare && is_enforced() && has_exclusive_catalog_lock();
+  has_deferred_write = (has_deferred_write || is_output_held_for_log()) && !blocks_logins;
   if (!has_deferred_write || !has_written_log()) confirm_output();
   protect_subscription_worker();
   skip_login_triggers();
@@ -90,7 +94,7 @@ void handle_pre_commit(bool is_prepare) {
   }
   log_shown_ids();
   if (is_prepare || has_written_log()) {
-    begin_protected_commit();
+    begin_protected_commit(blocks_logins);
   } else if (has_accessed_user_data) {
     // A statement that waited for a row lock can see a commit that is newer than its snapshot.
     require_protection();
@@ -341,6 +345,7 @@ void install_hooks() {
   RegisterXactCallback(handle_transaction_event, nullptr);
   RegisterSubXactCallback(handle_subtransaction_event, nullptr);
   install_routing_hooks();
+  install_commit_hook();
   install_output_hooks();
   install_identity_hook();
   next_post_parse_analyze = post_parse_analyze_hook;

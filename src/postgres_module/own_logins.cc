@@ -11,7 +11,10 @@ bool is_in_maintenance = false;
 /// The session's synchronous_commit during such a commit, and otherwise -1.
 int session_synchronous_commit = -1;
 
+}  // namespace
+
 bool has_exclusive_catalog_lock() {
+  if ((MyXactFlags & XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK) == 0) return false;
   const LockData* locks = GetLockStatusData();
   for (int index = 0; index < locks->nelements; ++index) {
     const LockInstanceData& lock = locks->locks[index];
@@ -23,8 +26,6 @@ bool has_exclusive_catalog_lock() {
   }
   return false;
 }
-
-}  // namespace
 
 void skip_login_triggers() {
 #if PG_VERSION_NUM >= 170000

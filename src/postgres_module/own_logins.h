@@ -10,6 +10,9 @@ namespace walwitness::postgres_module {
 /// triggers, whose statements would wait for the witness.
 void skip_login_triggers();
 
+/// Whether the current transaction has a lock on a system catalog that can block logins.
+bool has_exclusive_catalog_lock();
+
 /// Call for each statement, also a nested one. `utility_statement` may be nullptr.
 void track_maintenance(const Node* utility_statement, bool is_top_level);
 /// Call before each commit. Returns true, and makes the commit asynchronous, if the transaction has

@@ -28,6 +28,7 @@ extern "C" {
 #include <catalog/pg_database_d.h>
 #include <catalog/pg_db_role_setting_d.h>
 #include <catalog/pg_proc_d.h>
+#include <catalog/pg_subscription_rel.h>
 #include <catalog/pg_tablespace_d.h>
 #include <executor/executor.h>
 #include <fmgr.h>
@@ -37,6 +38,7 @@ extern "C" {
 #include <optimizer/planner.h>
 #include <parser/analyze.h>
 #include <postmaster/interrupt.h>
+#include <postmaster/pgarch.h>
 #include <replication/logicalproto.h>
 #include <replication/logicalworker.h>
 #include <replication/origin.h>
@@ -45,6 +47,7 @@ extern "C" {
 #include <replication/walreceiver.h>
 #include <replication/walsender.h>
 #include <replication/walsender_private.h>
+#include <replication/worker_internal.h>
 #include <storage/condition_variable.h>
 #include <storage/fd.h>
 #include <storage/ipc.h>
@@ -67,6 +70,7 @@ extern "C" {
 #include <utils/pg_lsn.h>
 #include <utils/pidfile.h>
 #include <utils/rel.h>
+#include <utils/resowner.h>
 #include <utils/snapmgr.h>
 #include <utils/syscache.h>
 #include <utils/timestamp.h>

@@ -3,6 +3,7 @@
 #include "postgres_module/assigned_ids.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/replay.h"
+#include "postgres_module/roles.h"
 #include "postgres_module/term_state.h"
 #include "postgres_module/wakeup.h"
 
@@ -22,6 +23,7 @@ void attach_objects() {
   attach_replay_state();
   attach_term_state();
   attach_assigned_id_state();
+  attach_role_state();
 }
 
 void request_memory() {

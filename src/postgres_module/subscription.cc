@@ -3,6 +3,7 @@
 #include "postgres_module/commit_wait.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/settings.h"
+#include "postgres_module/table_synchronization.h"
 #include "postgres_module/term.h"
 
 namespace walwitness::postgres_module {
@@ -43,6 +44,16 @@ WalRcvExecResult* run_command(WalReceiverConn* connection, const char* command, 
   return (next_functions->walrcv_exec)(connection, command, column_count, column_types);
 }
 
+bool start_streaming(WalReceiverConn* connection, const WalRcvStreamOptions* options) {
+  drop_finished_synchronization_slots(connection);
+  return (next_functions->walrcv_startstreaming)(connection, options);
+}
+
+void end_streaming(WalReceiverConn* connection, TimeLineID* next_timeline) {
+  (next_functions->walrcv_endstreaming)(connection, next_timeline);
+  commit_finished_synchronization();
+}
+
 bool is_second_phase_message(const char* body, int body_bytes) {
   if (body_bytes <= kMessageTypeOffset || body[0] != 'w') return false;
   return body[kMessageTypeOffset] == LOGICAL_REP_MSG_COMMIT_PREPARED ||
@@ -71,6 +82,8 @@ void protect_subscription_worker() {
     functions.walrcv_receive = receive_message;
     functions.walrcv_send = send_message;
     functions.walrcv_exec = run_command;
+    functions.walrcv_startstreaming = start_streaming;
+    functions.walrcv_endstreaming = end_streaming;
     WalReceiverFunctions = &functions;
     // The worker has not acquired the publisher's slot yet.
     require_worker_term();

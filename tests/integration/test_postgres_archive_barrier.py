@@ -1,6 +1,7 @@
 """An archive barrier does not outlive the promotion that it orders."""
 
-import pytest
+import contextlib
+import os
 
 from lab import CONTROLLERS, HOME_NODE, wait_until
 from test_postgres_archive import archive_server, fail_primary, start_archive
@@ -48,7 +49,6 @@ def test_rewound_standby_archives_after_a_manual_promotion(start_archive):
     wait_until((archive.directory / segment).exists, f"{segment} is archived")
 
 
-@pytest.mark.xfail(reason="only a round with a connected witness removes a barrier", strict=False)
 def test_overridden_primary_archives_without_a_witness(start_archive):
     lab, archive = start_archive()
     archive.wait_until_complete()
@@ -60,3 +60,27 @@ def test_overridden_primary_archives_without_a_witness(start_archive):
 
     segment = write_segment(lab, primary)
     assert poll_condition((archive.directory / segment).exists)
+
+
+def test_barrier_expires_unless_a_controller_renews_it(start_archive):
+    lab, archive = start_archive()
+    archive.wait_until_complete()
+    archive.outage_path.touch()
+    primary = fail_primary(lab)
+    status_directory = lab.get_data_directory(primary) / "pg_wal/archive_status"
+    (barrier,) = status_directory.glob("????????00000000.ready")
+    old_time = barrier.stat().st_mtime - 60
+    os.utime(barrier, (old_time, old_time))
+    wait_until(lambda: barrier.stat().st_mtime > old_time + 1, "a controller renews the barrier")
+
+    lab.kill_nodes(*CONTROLLERS)
+    archive.outage_path.unlink()
+    segment = write_segment(lab, primary)
+    assert barrier.exists()
+
+    def has_expired():
+        with contextlib.suppress(FileNotFoundError):
+            os.utime(barrier, (0, 0))
+        return (archive.directory / segment).exists()
+
+    wait_until(has_expired, f"{segment} is archived")

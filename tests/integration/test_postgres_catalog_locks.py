@@ -2,10 +2,12 @@
 
 import contextlib
 import time
+from concurrent import futures
 
 import pytest
 
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, wait_until
+from module_server import COUNT, PRELOAD_SETTINGS, run_module_server
 from postgres_lab import PostgresLab
 
 SHARED_CATALOG = pytest.param(
@@ -70,7 +72,6 @@ def test_replayed_catalog_lock_blocks_no_failover(start_lab, catalog):
     lab.commit_on_primary("CREATE TABLE payment ()")
 
 
-@pytest.mark.xfail(reason="the waiting commit keeps a lock that blocks every login", strict=False)
 def test_reindex_in_a_transaction_block_survives_the_loss_of_the_witness(start_lab):
     lab = start_lab("--replicas=1", lab_type=PostgresLab)
     message = "SELECT pg_logical_emit_message(true, 'test', '')"
@@ -85,6 +86,20 @@ def test_reindex_in_a_transaction_block_survives_the_loss_of_the_witness(start_l
         lab.kill_nodes(LOG_HOST)
         lab.expected_dead_nodes.add(HOME_NODE)
         client.pgconn.send_query(b"COMMIT")
-        time.sleep(30)
-        entry = lab.get_stream()
-    assert entry["term"] > 1 and entry["state"] == "serving"
+        entry = lab.wait_for_stream(
+            "a new term serves", lambda entry: entry["term"] > 1 and entry["state"] == "serving"
+        )
+    assert entry["primary"] == HOME_NODE
+
+
+@pytest.mark.parametrize("preload_setting", PRELOAD_SETTINGS)
+def test_commit_with_a_catalog_lock_admits_logins_and_shows_nothing(preload_setting):
+    with run_module_server(preload_setting) as server:
+        client, reader = server.connect("postgres"), server.connect_client()
+        client.execute("BEGIN; INSERT INTO payment VALUES (1); LOCK pg_authid")
+        executor = futures.ThreadPoolExecutor(1)
+        commit = executor.submit(client.execute, "COMMIT")
+        executor.shutdown(wait=False)
+        server.connect_client()
+        read = server.start_waiting(reader, COUNT, "Extension")
+        assert server.complete_with_witness(read, commit)[0].fetchone() == (1,)

@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from lab import TIMEOUT_SECONDS
 from module_server import run_module_server
 from test_postgres_module_roles import ROLE_SETTING, report_flush
@@ -29,7 +27,6 @@ def test_role_that_was_created_again_confirms_an_open_transaction():
         commit.result(TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(reason="a waiting commit keeps the OID of the dropped role", strict=False)
 def test_role_that_was_created_again_confirms_a_waiting_commit():
     with open_transaction() as (server, client):
         commit = server.start_waiting(client, "COMMIT")

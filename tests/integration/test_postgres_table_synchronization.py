@@ -21,8 +21,10 @@ def publisher():
     node.destroy_cluster()
 
 
-@pytest.mark.xfail(reason="the worker drops its slot before its last commit", strict=False)
-def test_failover_during_the_last_commit_of_a_synchronization(publisher, postgres_stream):
+@pytest.mark.parametrize("is_commit_kept", [False, True], ids=["failover", "restart"])
+def test_failure_during_the_last_commit_of_a_synchronization(
+    publisher, postgres_stream, is_commit_kept
+):
     def get_worker_pid(condition):
         statement = "SELECT max(pid) FROM pg_stat_subscription JOIN pg_stat_activity USING (pid)"
         return wait_until(lambda: primary.query(f"{statement} WHERE {condition}"), condition)
@@ -58,9 +60,15 @@ def test_failover_during_the_last_commit_of_a_synchronization(publisher, postgre
             os.kill(sender_pid, signal.SIGKILL)
             primary.crash_server()
 
-    stream.fail_over(standby)
+    if is_commit_kept:
+        primary.start_server()
+        stream.renew_term()
+    else:
+        stream.fail_over(standby)
     publisher.admin.execute("INSERT INTO payment VALUES (2)")
     deadline = time.monotonic() + SYNCHRONIZATION_TIMEOUT_SECONDS
     while standby.count_rows() != 2:
         assert time.monotonic() < deadline, standby.log_path.read_text()[-300:]
         time.sleep(0.1)
+    slot_query = "SELECT array_agg(slot_name::text) FROM pg_replication_slots"
+    wait_until(lambda: publisher.query(slot_query) == ["payments"], "the table's slot is dropped")
