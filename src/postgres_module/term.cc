@@ -102,9 +102,9 @@ TermRequest get_message_request() {
 
 void confirm_request(TermRequest earlier_request) {
   if (is_request_confirmed) return;
-  if (earlier_request.index == 0) start_confirmation();
   const bool is_current_message = message_request.index != 0;
   TermRequest request = is_current_message ? message_request : earlier_request;
+  if (request.index == 0) request = send_term_request();
   bool has_response = true;
   response_wait.wait_until(
       [&] { return has_term_response(request); },
@@ -117,6 +117,7 @@ void confirm_request(TermRequest earlier_request) {
 
 void require_current_term(bool is_silent_write) {
   if (is_transaction_snapshot_confirmed || (is_silent_write && is_transaction_confirmed)) return;
+  start_confirmation();
   confirm_request();
   is_transaction_confirmed = true;
   is_transaction_snapshot_confirmed = IsolationUsesXactSnapshot() && FirstSnapshotSet;

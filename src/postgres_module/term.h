@@ -34,7 +34,9 @@ bool must_confirm_reads();
 /// Whether a confirmation covers the client's request, or the transaction's only snapshot.
 bool is_term_confirmed();
 
-/// Sends the request that `confirm_request` waits for, once per message of the client.
+/// Sends the request that `confirm_request` waits for, once per message of the client. Call it only
+/// from a statement: the server sends ReadyForQuery after it has reset the state for the next
+/// message.
 void start_confirmation();
 
 /// Returns the request of `start_confirmation`, or one with index 0.
@@ -42,7 +44,8 @@ TermRequest get_message_request();
 
 /// Returns once the term is known to have been current after the client's request arrived. Raises
 /// an error if the statement is canceled, or after `walwitness.confirmation_timeout`.
-/// With `earlier_request`, the result may cover only the message in which that was sent.
+/// Without `start_confirmation`, the result covers only the replies so far, or those of the message
+/// in which `earlier_request` was sent.
 void confirm_request(TermRequest earlier_request = {});
 
 /// The same for a statement, which can rely on its transaction's earlier confirmation.

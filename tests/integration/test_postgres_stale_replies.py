@@ -212,6 +212,20 @@ def test_statement_is_not_prepared_without_confirmation(scenario):
         client.execute("PREPARE third AS TABLE account")
 
 
+def test_confirmation_for_sync_does_not_cover_the_next_message(stream):
+    stream.primary.alter_system("walwitness.confirmation_timeout", "1s")
+    standby = stream.add_standby()
+    clients = [stream.primary.connect() for _ in range(2)]
+    for client in clients:
+        client.execute("BEGIN")
+    # Each leaves a reply that only ReadyForQuery sends.
+    assert get_sqlstate(clients[0].pgconn.prepare(b"first", b"TABLE account")) is None
+    assert get_sqlstate(clients[1].pgconn.exec_params(b"SELECT pg_current_snapshot()", [])) is None
+    stream.fail_over(standby)
+    for client in clients:
+        assert get_sqlstate(client.pgconn.exec_(b"TABLE account")) == b"57P03"
+
+
 def test_superuser_can_run_only_status_queries(scenario):
     client = scenario.connect_client("postgres")
     client.execute("SET walwitness.administrative = on")
