@@ -23,6 +23,8 @@ bool is_reported_read_only = false;
 /// rewinds another node to this one.
 bool is_probe_deferred = false;
 bool has_started_session = false;
+/// Whether the last status that the client has is a false one that followed its login.
+bool has_late_status = false;
 
 bool needs_probe() {
   return is_session_covered() && (settings.confirm_reads || !am_walsender) &&
@@ -51,14 +53,20 @@ int put_message(char type, const char* body, size_t body_bytes) {
     return next_methods->putmessage('S', kReadOnlyStatus, sizeof(kReadOnlyStatus));
   }
   const bool is_statement_end = type == 'Z' && std::exchange(has_started_session, true);
-  if (type == 'Z' && is_reported_read_only &&
-      (is_probe_deferred ? is_statement_end : !is_still_unconfirmed())) {
-    is_reported_read_only = false;
-    if (!DefaultXactReadOnly) {
-      next_methods->putmessage('S', kReadWriteStatus, sizeof(kReadWriteStatus));
-    }
+  if (type != 'Z' || !is_reported_read_only)
+    return next_methods->putmessage(type, body, body_bytes);
+  is_reported_read_only = is_probe_deferred ? !is_statement_end : is_still_unconfirmed();
+  // A pooler that tracks the status would apply it to a client, so the first statement ends it.
+  if ((std::exchange(has_late_status, false) || !is_reported_read_only) && !DefaultXactReadOnly) {
+    next_methods->putmessage('S', kReadWriteStatus, sizeof(kReadWriteStatus));
   }
-  return next_methods->putmessage(type, body, body_bytes);
+  const int status = next_methods->putmessage(type, body, body_bytes);
+  // Some drivers never run SHOW. They read this together with the end of the login, and a pooler
+  // no longer stores it for later clients.
+  has_late_status =
+      is_reported_read_only && !is_statement_end && !is_probe_deferred && !am_walsender;
+  if (!has_late_status) return status;
+  return next_methods->putmessage('S', kReadOnlyStatus, sizeof(kReadOnlyStatus));
 }
 
 }  // namespace

@@ -71,6 +71,11 @@ def test_clients_skip_a_primary_until_it_confirms_its_term(stream):
         shown_value = query_value(client, "SHOW transaction_read_only")
         return shown_value, client.info.parameter_status("default_transaction_read_only")
 
+    def read_status_after_login(client):
+        """Parses only the bytes that libpq has already received."""
+        client.pgconn.is_busy()
+        return client.pgconn.parameter_status(b"default_transaction_read_only")
+
     primary = stream.primary
     confirmed_session = primary.connect("application", options="-c walwitness.confirm_reads=off")
     confirmed_session.execute(COUNT)
@@ -87,8 +92,9 @@ def test_clients_skip_a_primary_until_it_confirms_its_term(stream):
         assert query_value(primary.connect(options=options), COUNT) == 0
         assert query_value(confirmed_session, COUNT) == 0
         reader, writer = primary.connect(), primary.connect("application")
+        assert read_status_after_login(reader) == b"on", "asyncpg reads only this status"
         assert query_value(reader, "SELECT pg_is_in_recovery()") is False
-        assert get_reported_state(reader) == ("on", None)
+        assert get_reported_state(reader) == ("on", "off")
     writer.execute(INSERT)
     assert get_reported_state(writer) == get_reported_state(reader) == ("off", "off")
     primary.connect("application", target_session_attrs="read-write").execute(INSERT)
