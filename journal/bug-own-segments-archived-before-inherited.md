@@ -34,6 +34,13 @@ A barrier is now a lease. Each round of a controller renews its modification tim
 that, or at once when `walwitness.enforce` is not `on`. It checks before each commit, which needs neither an agent nor
 `shared_preload_libraries`. A round without the witness would not have covered lost controllers, or those of release 0.2.0, which know no barrier.
 
+An independent model-run test of pgBackRest found that `archive-push-queue-max` stopped archiving after every promotion. That option
+measures the file of each `.ready` entry, and failed on the barrier, which in turn waited for a success. The barrier now has a dangling
+link in `pg_wal`: pgBackRest does not follow it, and the archiver does. For any other command that the barrier breaks, controllers stop
+renewing it while the archiver fails and the primary has every inherited segment. After an outage of over 5 minutes, the lowest skipped
+history file can therefore follow the first segments, until a controller's next round. Every barrier needs a name that ends in `.ready`
+(`pgarch_readyXlog`), and with `session_preload_libraries` the archiver has no module that could wait instead.
+
 ## Tests
 
 `test_inherited_segments_reach_the_archive_before_the_new_timeline`, `KeepsItsBarrierUntilEachInheritedFileIsArchivedOrRefused`

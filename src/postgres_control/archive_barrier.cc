@@ -5,6 +5,13 @@
 #include <regex>
 
 namespace walwitness::postgres {
+namespace {
+
+std::string get_link_name(const std::string& barrier_name) {
+  return barrier_name.substr(0, barrier_name.find('.'));
+}
+
+}  // namespace
 
 std::string get_archive_barrier_name(TimelineId timeline) {
   return fmt::format("{:08X}00000000.ready", timeline);
@@ -16,15 +23,21 @@ bool is_archive_barrier_name(const std::string& name) {
 }
 
 std::string make_create_barrier_statement(TimelineId timeline) {
+  const std::string name = get_archive_barrier_name(timeline);
   return fmt::format(
-      "COPY (SELECT 'mkdir -p {0}; touch {0}' WHERE current_setting('archive_mode') = 'on') TO "
-      "PROGRAM 'sh -e'",
-      "pg_wal/archive_status/" + get_archive_barrier_name(timeline));
+      "COPY (SELECT 'ln -sfn walwitness_barrier pg_wal/{0}; mkdir -p {1}; touch {1}' WHERE "
+      "current_setting('archive_mode') = 'on') TO PROGRAM 'sh -e'",
+      get_link_name(name), "pg_wal/archive_status/" + name);
+}
+
+std::string make_remove_barrier_command(const std::string& name) {
+  return fmt::format("rm -df {} ../{}", name, get_link_name(name));
 }
 
 std::string make_remove_barriers_statement() {
   return "COPY (SELECT pid FROM pg_stat_activity WHERE backend_type = 'archiver') TO PROGRAM "
-         "'rm -df pg_wal/archive_status/????????00000000.ready && xargs -r kill -USR1'";
+         "'rm -df pg_wal/archive_status/????????00000000.ready pg_wal/????????00000000 && "
+         "xargs -r kill -USR1'";
 }
 
 }  // namespace walwitness::postgres

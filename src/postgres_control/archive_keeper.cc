@@ -111,8 +111,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
     // The primary can archive log that it has not sent, and that a promotion then drops.
     plan_.report.truncate(get_segment_start(commit_lsn_, state_.metadata.segment_bytes));
     review_missing_segment(listing);
-    const std::string barrier = get_archive_barrier_name(state_.metadata.timeline);
-    if (listing.status_files.contains(barrier)) plan_.commands.push_back("touch -c " + barrier);
+    renew_barrier(listing);
     if (listing.archiver_pid && plan_.should_wake_archiver) {
       plan_.commands.push_back(fmt::format("kill -USR1 {}", *listing.archiver_pid));
     }
@@ -127,6 +126,16 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
                             }));
   }
 
+  /// The barrier itself can be why an archive_command fails, so it expires during failures once the
+  /// primary has every inherited segment. The archiver takes those first in any case.
+  void renew_barrier(const ArchiveListing& listing) {
+    const std::string barrier = get_archive_barrier_name(state_.metadata.timeline);
+    const bool is_failing = !listing.failed_file.empty() && !listing.has_succeeded;
+    if (listing.status_files.contains(barrier) && !(is_failing && plan_.copies.empty())) {
+      plan_.commands.push_back("touch -c " + barrier);
+    }
+  }
+
   void review_missing_segment(const ArchiveListing& listing) {
     const std::string name = plan_.copies.empty() ? "" : plan_.copies.front().name;
     if (awaited_segment_.name != name) awaited_segment_ = {name, start_time_};
@@ -134,7 +143,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
     plan_.report.missing_file = name;
     const std::string barrier = get_archive_barrier_name(state_.metadata.timeline);
     if (!listing.status_files.contains(barrier)) return;
-    plan_.commands.push_back("rm -df " + barrier);
+    plan_.commands.push_back(make_remove_barrier_command(barrier));
     plan_.should_wake_archiver = true;
   }
 

@@ -269,7 +269,7 @@ class ArchivePlanner {
     for (const std::string& name : listing_.status_files) {
       if (!name.ends_with(".ready") || !is_archive_barrier_name(name)) continue;
       if (has_pending_file_ && name == get_archive_barrier_name(metadata_.timeline)) continue;
-      plan_.commands.push_back("rm -df " + name);
+      plan_.commands.push_back(make_remove_barrier_command(name));
     }
   }
 

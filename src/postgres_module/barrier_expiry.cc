@@ -28,6 +28,8 @@ void remove_expired_barrier() {
   }
   const bool is_expired = time(nullptr) - barrier.st_mtime >= kBarrierLeaseSeconds;
   if ((settings.enforce == kOn && !is_expired) || rmdir(path) != 0) return;
+  snprintf(path, sizeof(path), XLOGDIR "/%08X00000000", GetWALInsertionTimeLine());
+  unlink(path);
   ereport(LOG_SERVER_ONLY,
           errmsg("removed archive barrier \"%s\", because %s", path,
                  is_expired ? "no controller has renewed it" : "walwitness.enforce is not on"),

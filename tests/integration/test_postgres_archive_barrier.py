@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 
 from lab import CONTROLLERS, HOME_NODE, wait_until
 from test_postgres_archive import archive_server, fail_primary, start_archive
@@ -62,13 +63,21 @@ def test_overridden_primary_archives_without_a_witness(start_archive):
     assert poll_condition((archive.directory / segment).exists)
 
 
+def find_barrier(lab, name):
+    status_directory = lab.get_data_directory(name) / "pg_wal/archive_status"
+    (barrier,) = status_directory.glob("????????00000000.ready")
+    return barrier
+
+
 def test_barrier_expires_unless_a_controller_renews_it(start_archive):
     lab, archive = start_archive()
     archive.wait_until_complete()
+    (command,) = lab.query(HOME_NODE, "SHOW archive_command")
+    delay = f"while test -e {archive.outage_path}; do sleep 0.05; done"
+    archive.alter_nodes("archive_command", f"{delay}; {command}")
     archive.outage_path.touch()
     primary = fail_primary(lab)
-    status_directory = lab.get_data_directory(primary) / "pg_wal/archive_status"
-    (barrier,) = status_directory.glob("????????00000000.ready")
+    barrier = find_barrier(lab, primary)
     old_time = barrier.stat().st_mtime - 60
     os.utime(barrier, (old_time, old_time))
     wait_until(lambda: barrier.stat().st_mtime > old_time + 1, "a controller renews the barrier")
@@ -78,9 +87,39 @@ def test_barrier_expires_unless_a_controller_renews_it(start_archive):
     segment = write_segment(lab, primary)
     assert barrier.exists()
 
-    def has_expired():
+    # A round's last command can still renew it.
+    def is_archived():
         with contextlib.suppress(FileNotFoundError):
             os.utime(barrier, (0, 0))
         return (archive.directory / segment).exists()
 
-    wait_until(has_expired, f"{segment} is archived")
+    wait_until(is_archived, f"{segment} is archived")
+
+
+def require_queued_files(lab, archive, stat_options):
+    """Makes archive_command fail unless each status file has a WAL file, as pgBackRest's does with
+    archive-push-queue-max."""
+    (command,) = lab.query(HOME_NODE, "SHOW archive_command")
+    names = "ls pg_wal/archive_status | sed -n s/.ready$//p"
+    check = f"{names} | (cd pg_wal && xargs stat {stat_options} >/dev/null)"
+    archive.alter_nodes("archive_command", f"{check} && {command}")
+
+
+def test_command_that_measures_its_queue_passes_a_promotion(start_archive):
+    lab, archive = start_archive()
+    require_queued_files(lab, archive, "")
+    primary = fail_primary(lab)
+    archive.verify_recovery()
+    assert not list(lab.get_data_directory(primary).glob("pg_wal/????????00000000"))
+
+
+def test_barrier_expires_while_it_makes_the_command_fail(start_archive):
+    lab, archive = start_archive()
+    require_queued_files(lab, archive, "--dereference")
+    primary = fail_primary(lab)
+    barrier = find_barrier(lab, primary)
+    archive.wait_for_problem("refuses")
+    wait_until(lambda: time.time() - barrier.stat().st_mtime > 2, "the renewals end")
+    os.utime(barrier, (0, 0))
+    wait_until(lambda: not barrier.exists(), "the barrier expires")
+    archive.verify_recovery()
