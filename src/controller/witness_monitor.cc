@@ -5,6 +5,12 @@
 #include "controller/witness_rules.h"
 
 namespace walwitness {
+namespace {
+
+/// Twice the interval at which an idle mirror copies the slots.
+constexpr Duration kSlotCopyTimeout = std::chrono::seconds(2);
+
+}  // namespace
 
 WitnessMonitor::WitnessMonitor(const DetectionTimes& times, ContactSource get_contact)
     : times_(times), get_contact_(std::move(get_contact)) {}
@@ -39,6 +45,17 @@ void WitnessMonitor::record_report(const Configuration& active, const std::strin
   if (!was_healthy) observation.healthy_start_time = request_time;
   observation.is_throttled = is_serving && !status->throttle_reason.empty();
   observation.flush_lsn = is_serving ? status->flush_lsn : Lsn{};
+  observation.awaits_replica = is_serving && active.require_replica &&
+                               std::ranges::none_of(status->slots, [](const SlotStatus& entry) {
+                                 return entry.slot.state == SlotState::kActive;
+                               });
+  const auto owner = observations_.find(active.witness.name);
+  if (!is_serving || observation.awaits_replica || owner == observations_.end() ||
+      !owner->second.awaits_replica) {
+    observation.outdated_slots_time.reset();
+  } else if (!observation.outdated_slots_time) {
+    observation.outdated_slots_time = request_time;
+  }
   const bool has_gap = observation.is_healthy && !has_required_log(active, *status);
   observation.is_skipping =
       has_gap &&
@@ -88,6 +105,11 @@ std::optional<Cause> WitnessMonitor::diagnose(const std::string& host,
     return Cause::kLinkFailed;
   }
   if (has_lasted(*observation.healthy_time, times_.failure_timeout)) return Cause::kLinkFailed;
+  // A mirror that cannot copy the owner's slots acknowledges commits that must wait.
+  if (observation.outdated_slots_time && other.awaits_replica &&
+      has_lasted(*observation.outdated_slots_time, kSlotCopyTimeout)) {
+    return Cause::kLinkFailed;
+  }
   const bool is_behind = observation.is_behind() && !other.gap_end_lsn &&
                          other.flush_lsn >= observation.target_lsn &&
                          !(observation.is_throttled && other.is_throttled);

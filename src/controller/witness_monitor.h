@@ -44,6 +44,10 @@ class WitnessMonitor {
     std::optional<TimePoint> healthy_time;
     bool is_healthy = false;
     Lsn flush_lsn;
+    /// It serves a stream that requires a replica, and has no active slot.
+    bool awaits_replica = false;
+    /// Since when this mirror has had an active slot, while the owner awaits a replica.
+    std::optional<TimePoint> outdated_slots_time;
     /// Set while its log has a gap above the most advanced active slot: where the last gap ends.
     std::optional<Lsn> gap_end_lsn;
     /// It has skipped log again before closing that gap, so its flush_lsn shows no progress.

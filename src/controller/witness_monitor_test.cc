@@ -47,6 +47,18 @@ TEST_F(WitnessMonitorTest, ToleratesAShortLag) {
   EXPECT_EQ(find_cause(), std::nullopt);
 }
 
+TEST_F(WitnessMonitorTest, FindsAMirrorThatKeepsAnActiveSlotThatTheOwnerLacks) {
+  owner_.slots = {{.slot = {"east", SlotState::kResyncing}}};
+  mirror_.slots = {{.slot = {"east", SlotState::kActive}}};
+  run_for(1500ms);
+  EXPECT_EQ(find_cause(), std::nullopt);
+  run_for(1s);
+  EXPECT_EQ(find_cause(), Cause::kLinkFailed);
+  mirror_.slots = owner_.slots;
+  run_for(200ms);
+  EXPECT_EQ(find_cause(), std::nullopt);
+}
+
 TEST_F(WitnessMonitorTest, FindsALagThatGrows) {
   mirror_step_bytes_ = 50;
   run_for(5s);
@@ -61,7 +73,7 @@ TEST_F(WitnessMonitorTest, ToleratesALagWhileRetentionThrottlesBoth) {
 }
 
 TEST_F(WitnessMonitorTest, ToleratesOneGapButNotRepeatedSkips) {
-  mirror_.slots = {{.slot = {"east", SlotState::kActive, Lsn{300}}}};
+  owner_.slots = mirror_.slots = {{.slot = {"east", SlotState::kActive, Lsn{300}}}};
   mirror_.start_lsn = Lsn{400};
   run_for(5s);
   EXPECT_EQ(find_cause(), std::nullopt);

@@ -43,7 +43,6 @@ def test_commits_wait_without_active_replica_while_witnesses_are_partitioned(sta
     assert not is_acknowledged, entry["throttle_reason"]
 
 
-@pytest.mark.xfail(reason="the mirror acknowledges on its outdated copy of the slots", strict=False)
 def test_postgres_waits_without_active_standby_while_witnesses_are_partitioned(start_lab):
     lab = start_lab("--witnesses=2", "--replicas=1", "--log-hosts=3", lab_type=PostgresLab)
     entry = lab.wait_for_witnesses(2)
@@ -54,7 +53,7 @@ def test_postgres_waits_without_active_standby_while_witnesses_are_partitioned(s
     request = BeginResync(STREAM, system_id % 2**64, entry["term"], EAST_NODE)
     send_request(("127.0.0.1", lab.get_port(owner, "peer_address")), request)
     lab.wait_for_replica_state(EAST_NODE, "resyncing")
-    time.sleep(5)
+    lab.wait_for_stream("the mirror is removed", lambda entry: mirror not in list_witnesses(entry))
 
     command = [POSTGRES_DIRECTORY / "psql", lab.get_conninfo(HOME_NODE), "-c", "CREATE TABLE a ()"]
     with pytest.raises(subprocess.TimeoutExpired):
