@@ -37,7 +37,8 @@ class StateMachine {
   /// are still applied, and later records can reuse the abandoned positions.
   virtual void abandon_records(Lsn end_lsn) = 0;
   virtual void handle_role_change(NodeRole role) = 0;
-  /// DatabaseNode::is_full may have become false.
+  /// DatabaseNode::is_full or is_awaiting_replica may have become false. So may both at a change of
+  /// the role.
   virtual void handle_space_available() = 0;
   /// The node cannot continue, for example after a disk error. The process should exit.
   virtual void handle_failure(const Error& error) = 0;
@@ -102,6 +103,9 @@ class DatabaseNode {
   /// Returns true if writes should wait for handle_space_available. In an overload it returns
   /// false, and `append` refuses them.
   virtual bool is_full() const = 0;
+  /// Returns true while a primary must withhold the replies to applied records. A new term commits
+  /// the records that were waiting, even if no replica is active.
+  virtual bool is_awaiting_replica() = 0;
   /// Succeeds if this node was the primary at some time after the call, and has applied what was
   /// committed then, so that a read of the applied state is linearizable. Fails with kNotPrimary
   /// once the role is not kPrimary.

@@ -44,6 +44,7 @@ class Node final : public DatabaseNode {
 
   Result<Lsn> append(std::string_view payload, Duration wait_duration) override;
   bool is_full() const override { return roles_->get_storage().is_full(); }
+  bool is_awaiting_replica() override { return roles_->get_primary().is_awaiting_replica(); }
   void confirm_term(Callback<void> on_done) override;
   DatabaseNodeStatus get_status() const override;
 

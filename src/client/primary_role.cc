@@ -1,5 +1,7 @@
 #include "client/primary_role.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/logging.h"
 
@@ -49,28 +51,57 @@ void PrimaryRole::start_writer(const std::string& resync_reason) {
   }
   is_fenced_ = false;
   admission_ = std::make_unique<AdmissionControl>(context_.options.commit_timeout, start_lsn);
-  writer_ = create_log_writer(
-      context_.loop, configuration, context_.log.get_store(), context_.options.writer,
-      {.on_commit = [this](Lsn lsn) { context_.state.get_applier().advance_commit_lsn(lsn); },
-       .on_fenced =
-           [this](const Error& error) {
-             log_info("node {}: the witness refuses term={}: {}", context_.options.name,
-                      writer_term_, error);
-             is_fenced_ = true;
-             handlers_.on_fenced();
-           },
-       .on_slots = handlers_.on_slots,
-       .on_below_cap = handlers_.on_below_cap});
+  writer_ = create_log_writer(context_.loop, configuration, context_.log.get_store(),
+                              context_.options.writer,
+                              {.on_commit =
+                                   [this](Lsn lsn) {
+                                     release_replies();
+                                     context_.state.get_applier().advance_commit_lsn(lsn);
+                                   },
+                               .on_fenced =
+                                   [this](const Error& error) {
+                                     log_info("node {}: the witness refuses term={}: {}",
+                                              context_.options.name, writer_term_, error);
+                                     is_fenced_ = true;
+                                     handlers_.on_fenced();
+                                   },
+                               .on_slots = std::bind_front(&PrimaryRole::receive_slots, this),
+                               .on_below_cap = handlers_.on_below_cap});
+}
+
+bool PrimaryRole::is_awaiting_replica() {
+  const Membership& membership = context_.membership;
+  const bool is_awaiting =
+      membership.configuration && released_term_ < membership.configuration->term &&
+      membership.configuration->require_replica && membership.is_configured_primary();
+  is_release_awaited_ |= is_awaiting;
+  return is_awaiting;
+}
+
+void PrimaryRole::receive_slots(const std::vector<Slot>& slots) {
+  handlers_.on_slots(slots);
+  if (std::ranges::count(slots, SlotState::kActive, &Slot::state) > 0) release_replies();
+}
+
+void PrimaryRole::release_replies() {
+  released_term_ = writer_term_;
+  if (std::exchange(is_release_awaited_, false)) context_.state_machine.handle_space_available();
 }
 
 void PrimaryRole::apply_revision() {
-  if (writer_) writer_->set_configuration(*context_.membership.configuration);
+  if (!writer_) return;
+  writer_->set_configuration(*context_.membership.configuration);
+  if (!context_.membership.configuration->require_replica) release_replies();
 }
 
 void PrimaryRole::update_busy_reporter() {
   if (!busy_reporter_) return;
-  if (!writer_) return busy_reporter_->set_target(std::nullopt);
-  const Configuration& configuration = *context_.membership.configuration;
+  // A sealed primary can still be applying a large record.
+  const Membership& membership = context_.membership;
+  if (!membership.is_configured_primary() || membership.configuration->term != writer_term_) {
+    return busy_reporter_->set_target(std::nullopt);
+  }
+  const Configuration& configuration = *membership.configuration;
   busy_reporter_->set_target({{list_counted_witnesses(configuration),
                                {configuration.stream, configuration.system_id, writer_term_,
                                 configuration.primary.name, configuration.primary.incarnation}}});

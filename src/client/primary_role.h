@@ -28,6 +28,8 @@ class PrimaryRole {
   bool is_serving() const { return writer_ && !is_fenced_; }
   /// Returns true if the node has a writer, but has not applied all log of earlier terms.
   bool is_replaying() const;
+  /// See DatabaseNode.
+  bool is_awaiting_replica();
   /// Returns the end of this incarnation's own records that were not abandoned.
   Lsn get_appended_lsn() const { return appended_lsn_; }
   const PeerMonitor& get_peers() const { return peers_; }
@@ -53,6 +55,8 @@ class PrimaryRole {
 
  private:
   void start_writer(const std::string& resync_reason);
+  void receive_slots(const std::vector<Slot>& slots);
+  void release_replies();
   void update_busy_reporter();
   void update_block_support();
   void complete_confirmations();
@@ -65,6 +69,9 @@ class PrimaryRole {
   std::unique_ptr<AdmissionControl> admission_;
   /// The last term that had a writer. A second writer could reuse the first one's positions.
   Term writer_term_;
+  /// The last term in which a witness has reported an active slot, or acknowledged a record.
+  Term released_term_;
+  bool is_release_awaited_ = false;
   bool is_fenced_ = false;
   Lsn appended_lsn_;
   std::deque<Callback<void>> confirmations_;

@@ -62,7 +62,12 @@ void Server::apply_record(Lsn end_lsn, std::string_view payload) {
         {status.error().code, fmt::format("cannot apply the record that ends at lsn={}: {}",
                                           end_lsn, status.error().message)});
   }
-  if (session != nullptr) session->complete_write(appended_writes_.front().write_index, reply);
+  if (session != nullptr && node_->is_awaiting_replica()) {
+    has_withheld_replies_ = true;
+    session->withhold_reply(appended_writes_.front().write_index, reply);
+  } else if (session != nullptr) {
+    session->complete_write(appended_writes_.front().write_index, reply);
+  }
   if (is_awaited) appended_writes_.pop_front();
 }
 
@@ -98,6 +103,10 @@ void Server::handle_role_change(NodeRole role) {
 }
 
 void Server::handle_space_available() {
+  if (has_withheld_replies_ && !node_->is_awaiting_replica()) {
+    has_withheld_replies_ = false;
+    for (const auto& [session_id, session] : sessions_) session->release_replies();
+  }
   if (!waiting_session_ids_.empty()) loop_.defer(lifetime_.guard([this] { grant_write_turns(); }));
 }
 

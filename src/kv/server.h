@@ -80,6 +80,7 @@ class Server final : private StateMachine {
   KeyStore store_;
   NodeRole role_ = NodeRole::kLoading;
   bool has_failed_ = false;
+  bool has_withheld_replies_ = false;
   /// The sessions that wait for DatabaseNode::is_full to become false. They append one write each,
   /// in turn.
   std::deque<uint64_t> waiting_session_ids_;

@@ -224,11 +224,30 @@ Reply Session::begin_write_reply(uint64_t write_index) const {
 }
 
 void Session::complete_write(uint64_t write_index, const Reply& reply) {
+  send_write_reply(write_index, reply.get_text());
+}
+
+void Session::withhold_reply(uint64_t write_index, const Reply& reply) {
+  if (write_index < first_write_index_) return;
+  pending_writes_.at(write_index - first_write_index_).withheld_reply = reply.get_text();
+  held_output_bytes_ += reply.get_text().size();
+  schedule_processing();
+}
+
+/// Records are applied in order, so the withheld replies are the first ones.
+void Session::release_replies() {
+  while (!pending_writes_.empty() && !pending_writes_.front().withheld_reply.empty()) {
+    send_write_reply(first_write_index_, std::string(pending_writes_.front().withheld_reply));
+  }
+}
+
+void Session::send_write_reply(uint64_t write_index, std::string_view text) {
   if (write_index < first_write_index_) return;
   PendingWrite& write = pending_writes_.at(write_index - first_write_index_);
   write.is_complete = true;
-  write.output.insert(0, reply.get_text());
-  held_output_bytes_ += reply.get_text().size();
+  write.output.insert(0, text);
+  held_output_bytes_ += text.size();
+  held_output_bytes_ -= std::exchange(write.withheld_reply, {}).size();
   for (; !pending_writes_.empty() && pending_writes_.front().is_complete; ++first_write_index_) {
     held_output_bytes_ -= pending_writes_.front().output.size();
     connection_->send_copy(pending_writes_.front().output);
@@ -245,8 +264,11 @@ void Session::handle_sent_output() {
 void Session::handle_deadline() {
   while (!pending_writes_.empty() && pending_writes_.front().deadline <= server_.loop_.get_time()) {
     complete_write(first_write_index_,
-                   Reply().add_error("TIMEOUT the write is not yet durable on both the primary and "
-                                     "the witness; its outcome is unknown"));
+                   Reply().add_error(
+                       pending_writes_.front().withheld_reply.empty()
+                           ? "TIMEOUT the write is not yet durable on both the primary and the "
+                             "witness; its outcome is unknown"
+                           : "TIMEOUT no replica is active; the outcome of the write is unknown"));
   }
   process_requests();
 }

@@ -17,6 +17,9 @@ class Session {
   Reply begin_write_reply(uint64_t write_index) const;
   /// Answers the write, unless it has timed out.
   void complete_write(uint64_t write_index, const Reply& reply);
+  /// Keeps the reply until release_replies. The write can still time out.
+  void withhold_reply(uint64_t write_index, const Reply& reply);
+  void release_replies();
   /// Continues with the waiting requests later in this loop iteration.
   void schedule_processing();
   /// Continues at once, ahead of the sessions that wait for space. May destroy the session.
@@ -47,6 +50,7 @@ class Session {
     bool is_complete = false;
     /// Its reply once complete, followed by the replies of later requests that needed no waiting.
     std::string output;
+    std::string withheld_reply;
   };
 
   void receive_data(const Bytes& data);
@@ -77,6 +81,7 @@ class Session {
 
   void send_reply(const Reply& reply);
   void handle_sent_output();
+  void send_write_reply(uint64_t write_index, std::string_view text);
   void handle_deadline();
 
   Server& server_;

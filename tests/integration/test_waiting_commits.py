@@ -3,10 +3,18 @@
 import socket
 
 import pytest
-from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, SPARE_HOST, STREAM, wait_until
+from lab import (
+    CONTROLLERS,
+    EAST_NODE,
+    HOME_NODE,
+    LOG_HOST,
+    SPARE_HOST,
+    STREAM,
+    TIMEOUT_SECONDS,
+    wait_until,
+)
 
 
-@pytest.mark.xfail(reason="a new term commits every write that the primary accepted", strict=False)
 def test_new_term_acknowledges_nothing_without_an_active_replica(start_lab):
     lab = start_lab("--replicas=1", "--database-flags=--commit-timeout=60s")
     lab.kill_nodes(*CONTROLLERS)
@@ -20,3 +28,7 @@ def test_new_term_acknowledges_nothing_without_an_active_replica(start_lab):
 
         with pytest.raises(TimeoutError):
             connection.recv(100)
+
+        lab.retry_walwitness("replica", "add", STREAM, EAST_NODE)
+        connection.settimeout(TIMEOUT_SECONDS)
+        assert connection.recv(100) == b"+OK\r\n"
