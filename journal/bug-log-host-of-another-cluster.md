@@ -12,6 +12,10 @@ record of a registry with another ID or without one, and exits if it finds anoth
 shutdown record, so that it keeps its incarnation. An ID is assigned only once a stream exists and no log host has one, because an
 emptied etcd must get the old ID back from `registry recover`. Comparing `system_id` would not do: a staging cluster is often a copy.
 
+A later independent model-run test found that the ID could be assigned twice. If etcd was emptied during an upgrade while the only upgraded
+host was down, the old hosts answered that they had no ID, and the upgraded one then exited. The leader now waits until every host can store one.
+`test_cluster_id_assignment.py` therefore no longer waits for an ID in the middle of the upgrade, and checks that it follows the last host.
+
 **Limit.** An etcd without any stream has no ID, and cannot be told from one that lost its data.
 
 **Tests.** `test_foreign_cluster.py` and `test_foreign_log_host.py`.

@@ -18,12 +18,35 @@ restore. A second primary got term 2. `registry recover` then chose one by revis
 A later independent model-run test found that `stream set` and the `replica` commands did not read the key, and so edited a
 restored record until a log host reported. They now read it; see `test_registry_restore_with_edits.py`.
 
-**Still open.** A copy of etcd's files, or a reused token, keeps the ID. The surviving half then sees exactly what it would see
-if the other zone had failed and etcd had lost nothing, so no check can refuse the one and fail over in the other. A strict
-majority would end failovers with two zones. An edit that such a restore delays can also take the revision of a lost one, which
-restarted log hosts do not notice; `test_registry_restore_with_edits.py` has that as an expected failure.
+## A restore that keeps the cluster ID
 
-**Tests.** `test_registry_restore_with_tied_votes.py`, where the open case is an expected failure. Half of the simulator's rollbacks
-change the ID, and those run with any votes, drains and cancellations.
+A copy of etcd's files, or a reused token, keeps the ID. We first wrote that the surviving half then sees exactly what it would see
+if the other zone had failed. That was wrong: every restore ends every process of etcd, and the loss of one machine does not.
+
+**Fix.** The key `cluster` lists the start times of etcd's processes. Half of the votes suffice only while a listed process answers,
+which the poll checks when it meets a tie. A controller adds new processes while a listed one runs, which covers a rolling restart, or
+after hosts with a strict majority have shown no mark above the records. A strict majority meets every half that stored a lost claim.
+
+| Other option | Why not |
+|---|---|
+| Always a strict majority | Two zones would never fail over |
+| Compare etcd's Raft term | It also changes if one machine fails with etcd's leader and a log host |
+| A connection that has stayed open | It is lost with that one member, and with each restart of a controller |
+| Check periodically, not at the tie | A controller that retries a failover claims before the next sample |
+
+A delayed edit could also take the revision of a lost one. The hash that showed this was kept only in memory, so restarted log hosts
+missed it. It is now a field of the stored mark, which replaced the detector's own table.
+
+**What remains** has no evidence left to find. If the hosts that stored the lost claim are drained, wiped or unknown to the restored data,
+the remaining voters are a majority that never saw it; a drain is the operator's statement that a host is lost. If further edits raise a
+restored record past the lost revision before any host reads it, the lost edits of replicas and settings stay undone, as the snapshot says.
+No term or commit is affected, because `claimed_term` is compared first. Polling before every edit would close that, but `stream set` and
+the removal of a replica would then stop with the votes.
+
+**Tests.** `test_registry_restore_with_tied_votes.py`, `test_registry_restore_with_edits.py` and `TiedVotesTest`. The case with the same
+ID now expects the report of the restart while the partition lasts, and that of the rollback after it. The test of the recovery
+drains the second host to get its two primaries. Half of the simulator's rollbacks change the ID, and those run with any votes, drains and cancellations.
 
 **Cost.** One new key. After a restore with a new token nothing is reconfigured until `registry recover`, even if the snapshot was current.
+After a restart of all of etcd, a cluster with half of its votes down is not reconfigured until a host returns or is drained. Each
+controller reads every member's metrics once per second, and a poll that ends in a tie takes one more request.

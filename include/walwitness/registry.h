@@ -41,6 +41,14 @@ struct RegistryHealth {
   uint64_t used_bytes = 0;
 };
 
+/// One voting server of the store.
+struct RegistryMember {
+  /// Each HOST:PORT that it advertises.
+  std::vector<std::string> addresses;
+  /// False if the last request for its process ID got no answer.
+  bool is_reachable = true;
+};
+
 /// Destruction ends the watch.
 class RegistryWatch {
  public:
@@ -83,6 +91,15 @@ class Registry {
   /// Identifies the store that sent the last response. A restore from a snapshot can change it. 0
   /// if it is not known.
   virtual uint64_t get_store_id() const { return 0; }
+  /// Returns an ID for each server process of the store that answers. No process outlives a
+  /// restore. Completes early once one of `expected_ids` has answered, and never inside the call
+  /// unless the store has no such IDs.
+  virtual void list_process_ids(const std::vector<uint64_t>& /*expected_ids*/,
+                                const std::function<void(std::vector<uint64_t>)>& on_done) {
+    on_done({});
+  }
+  /// Empty until a periodic check has listed them; see start_monitoring.
+  virtual std::vector<RegistryMember> get_members() const { return {}; }
 
   // The defaults below are those of a store without a quota.
 

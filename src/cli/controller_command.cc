@@ -4,7 +4,9 @@
 #include "cli/commands.h"
 #include "cli/monitoring.h"
 #include "cli/operator_runner.h"
+#include "io/socket_address.h"
 #include "metrics/sources.h"
+#include "registry/member_monitor.h"
 
 namespace walwitness {
 namespace {
@@ -20,6 +22,19 @@ struct ControllerCommandOptions {
   bool is_auto_failover_disabled = false;
 };
 
+/// See ControllerRecord::machine_names.
+std::vector<std::string> list_machine_names(const std::vector<std::string>& etcd_urls) {
+  std::vector<std::string> names = list_interface_hosts();
+  names.push_back(get_local_host_name());
+  std::set<std::string> etcd_hosts;
+  for (const std::string& url : etcd_urls) {
+    const std::string address = etcd::get_url_address(url);
+    etcd_hosts.insert(address.substr(0, address.rfind(':')));
+  }
+  if (etcd_hosts.size() == 1) names.push_back(*etcd_hosts.begin());
+  return names;
+}
+
 Status run_controller(ControllerCommandOptions options) {
   const BackgroundLogging logging;
   const Duration timeout = options.controller.failure_timeout;
@@ -29,6 +44,7 @@ Status run_controller(ControllerCommandOptions options) {
                       format_duration(kMaxFailureTimeout));
   }
   options.controller.name = options.server.name;
+  options.controller.machine_names = list_machine_names(options.server.etcd_urls);
   options.controller.is_auto_failover_enabled = !options.is_auto_failover_disabled;
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.server));
   ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());

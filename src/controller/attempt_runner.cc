@@ -83,9 +83,16 @@ void AttemptRunner::execute_action(const action::ProbeNodes& action) {
 void AttemptRunner::execute_action(const action::PollMarks& action) {
   // The response to the claim names the store, which the watch may not have reached yet.
   cluster_.set_store_id(context_.registry.get_store_id());
+  const auto check_tie = [this](const std::function<void(bool)>& on_done) {
+    const ClusterRecord& record = cluster_.get_cluster_record();
+    if (record.process_ids.empty()) return on_done(true);
+    context_.registry.list_process_ids(record.process_ids, [=](const std::vector<uint64_t>& ids) {
+      on_done(is_store_continuous(record, ids));
+    });
+  };
   mark_poll_ = std::make_unique<MarkPoll>(context_.loop, context_.nodes.get_clients(),
                                           cluster_.list_voters(), action.request,
-                                          make_callback<event::MarksPolled>());
+                                          make_callback<event::MarksPolled>(), "", check_tie);
 }
 
 void AttemptRunner::execute_action(const action::ReserveHost& action) {

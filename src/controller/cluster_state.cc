@@ -41,6 +41,10 @@ Status ClusterState::apply_entry(const RegistryEntry& entry) {
   } else if (entry.key == kLeaderKey) {
     const Result<LeaderRecord> leader = decode_record<LeaderRecord>(entry.value);
     leader_ = leader ? std::optional(*leader) : std::nullopt;
+  } else if (entry.key.starts_with(kControllerKeyPrefix)) {
+    controllers_.erase(entry.key);
+    const Result<ControllerRecord> record = decode_record<ControllerRecord>(entry.value);
+    if (record) controllers_[entry.key] = *record;
   } else if (entry.key.starts_with(kNodeKeyPrefix)) {
     if (is_deleted) {
       erase_node(entry.key.substr(kNodeKeyPrefix.size()));
@@ -83,11 +87,14 @@ void ClusterState::store_stream(StoredStream stream, const StoredStream* replace
 void ClusterState::store_node(const NodeRecord& node) {
   erase_node(node.name);
   nodes_[node.name] = node;
-  if (node.kind == NodeKind::kWitness) hosts_[node.name].node = node;
+  if (node.kind != NodeKind::kWitness) return;
+  hosts_[node.name].node = node;
+  if (node.feature_level < kMirrorFeatureLevel) hosts_without_mirrors_.insert(node.name);
 }
 
 void ClusterState::erase_node(const std::string& name) {
   nodes_.erase(name);
+  hosts_without_mirrors_.erase(name);
   if (hosts_.contains(name)) hosts_[name].node.reset();
 }
 

@@ -46,7 +46,7 @@ struct HostState {
 class ClusterState {
  public:
   /// Applies a changed or deleted key. An error leaves the state unchanged. Ignores other keys
-  /// than those of the cluster, streams, nodes, drains and reports of a rollback.
+  /// than those of the cluster, controllers, streams, nodes, drains and reports of a rollback.
   Status apply_entry(const RegistryEntry& entry);
   /// Ignores a record that is older than the stored one, unless that equals `replaced`.
   void store_stream(StoredStream stream, const StoredStream* replaced = nullptr);
@@ -78,6 +78,11 @@ class ClusterState {
   const ClusterRecord& get_cluster_record() const { return cluster_record_; }
   /// See Registry::get_store_id.
   void set_store_id(uint64_t store_id) { store_id_ = store_id; }
+  /// True while no running process of the store is in ClusterRecord::process_ids.
+  bool has_store_restarted() const { return has_store_restarted_; }
+  void set_store_restarted(bool has_restarted) { has_store_restarted_ = has_restarted; }
+  /// By key. Omits controllers before release 0.3.0.
+  const std::map<std::string, ControllerRecord>& get_controllers() const { return controllers_; }
   /// Returns an empty string unless a log host or a recovery reports a rollback of the registry, or
   /// its data comes from another store.
   std::string get_rollback_reason() const;
@@ -93,6 +98,9 @@ class ClusterState {
   bool supports_pruning(const Configuration& configuration) const;
   Status check_mirror_support(const Configuration& configuration, bool requires_leader) const;
 
+  /// Returns true if a registered log host cannot read a record that uses mirrors.
+  bool has_host_without_mirrors() const { return !hosts_without_mirrors_.empty(); }
+
   /// Gives each member the address that it last registered. Returns true if one changed.
   bool refresh_addresses(Configuration& configuration) const;
 
@@ -106,6 +114,7 @@ class ClusterState {
   std::map<std::string, StoredStream> streams_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<std::string, HostState> hosts_;
+  std::set<std::string> hosts_without_mirrors_;
   std::map<std::string, std::string> reserved_hosts_;
   std::map<std::string, uint64_t> write_rates_;
   /// By key.
@@ -115,6 +124,8 @@ class ClusterState {
   RegistryEntry cluster_entry_;
   ClusterRecord cluster_record_;
   uint64_t store_id_ = 0;
+  bool has_store_restarted_ = false;
+  std::map<std::string, ControllerRecord> controllers_;
 };
 
 /// Decodes the entry of a stream key, and verifies that the record names that stream.

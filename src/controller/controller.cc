@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "base/units.h"
 #include "controller/cluster_record_writer.h"
+#include "controller/continuity_monitor.h"
 #include "controller/host_monitor.h"
 #include "controller/leader_election.h"
 #include "controller/leader_monitor.h"
@@ -38,7 +39,8 @@ class ControllerImpl final : public Controller {
                      .notification_limit = ConcurrencyLimit(options.max_request_count),
                      .get_contact = std::bind_front(&ControllerImpl::get_contact, this)},
         cluster_(supervision_.cluster),
-        election_(loop, registry, options.name, options.lease_time_to_live),
+        election_(loop, registry, {options.name, options.machine_names},
+                  options.lease_time_to_live),
         tick_time_(loop.get_time()),
         tick_timer_(loop.create_timer([this] { handle_tick(); })) {
     registry.start_monitoring();
@@ -279,6 +281,7 @@ class ControllerImpl final : public Controller {
   ClusterState& cluster_;
   LeaderElection election_;
   ClusterRecordWriter cluster_record_writer_{supervision_.context, cluster_};
+  ContinuityMonitor continuity_monitor_{supervision_.context, cluster_};
   LeaderMonitor leader_monitor_{supervision_.times};
   std::map<std::string, std::unique_ptr<HostMonitor>> monitors_;
   std::map<std::string, std::unique_ptr<StreamSupervisor>> supervisors_;

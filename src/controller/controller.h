@@ -12,6 +12,8 @@ namespace walwitness {
 
 struct ControllerOptions {
   std::string name = "controller";
+  /// See ControllerRecord. If empty, the controller writes none.
+  std::vector<std::string> machine_names;
   /// If false, no replica is promoted and no witness is replaced, except to finish what an
   /// operator began. Restarted members are still reconfigured in place.
   bool is_auto_failover_enabled = true;

@@ -4,11 +4,11 @@
 
 namespace walwitness {
 
-LeaderElection::LeaderElection(EventLoop& loop, Registry& registry, std::string name,
+LeaderElection::LeaderElection(EventLoop& loop, Registry& registry, ControllerRecord record,
                                Duration time_to_live)
     : loop_(loop),
       registry_(registry),
-      name_(std::move(name)),
+      record_(std::move(record)),
       time_to_live_(time_to_live),
       lease_timer_(loop.create_timer([this] { maintain_lease(); })) {
   watch_ = registry_.watch(kLeaderKey, Registry::Match::kKey,
@@ -42,6 +42,7 @@ void LeaderElection::maintain_lease() {
 void LeaderElection::handle_lease(TimePoint request_time, const Status& status) {
   if (status) {
     lease_deadline_ = request_time + time_to_live_;
+    write_record();
   } else if (status.error().code == ErrorCode::kNotFound) {
     lease_id_ = 0;
     owned_revision_ = 0;
@@ -50,6 +51,18 @@ void LeaderElection::handle_lease(TimePoint request_time, const Status& status) 
   }
   lease_timer_->start(time_to_live_ / (status ? 5 : 20));
   reconcile_key();
+}
+
+void LeaderElection::write_record() {
+  if (record_.machine_names.empty() || std::exchange(recorded_lease_id_, lease_id_) == lease_id_) {
+    return;
+  }
+  registry_.write({.key = kControllerKeyPrefix + std::to_string(lease_id_),
+                   .value = encode_record(record_),
+                   .lease_id = lease_id_},
+                  lifetime_.guard([this](const Result<int64_t>& revision) {
+                    if (!revision) recorded_lease_id_ = 0;
+                  }));
 }
 
 void LeaderElection::handle_key(const RegistryEntry& entry) {
@@ -81,7 +94,7 @@ void LeaderElection::write_key(bool is_acquisition, int64_t expected_revision) {
   if (std::exchange(is_writing_, true)) return;
   RegistryWrite request{.key = kLeaderKey, .expected_revision = expected_revision};
   if (is_acquisition) {
-    request.value = encode_record(LeaderRecord{name_, static_cast<uint64_t>(lease_id_),
+    request.value = encode_record(LeaderRecord{record_.controller, static_cast<uint64_t>(lease_id_),
                                                /*checks_readiness=*/true, kFeatureLevel});
     request.lease_id = lease_id_;
   }

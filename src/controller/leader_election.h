@@ -6,9 +6,11 @@ namespace walwitness {
 
 /// Holds the leader key under a lease. Standbys keep a lease of their own and watch the key, so a
 /// takeover needs one write. Leadership only avoids wasted work: no promise depends on it.
+/// Each controller also holds its ControllerRecord under its lease.
 class LeaderElection {
  public:
-  LeaderElection(EventLoop& loop, Registry& registry, std::string name, Duration time_to_live);
+  LeaderElection(EventLoop& loop, Registry& registry, ControllerRecord record,
+                 Duration time_to_live);
 
   /// False as soon as the lease may have expired.
   bool is_leader() const;
@@ -25,6 +27,7 @@ class LeaderElection {
  private:
   void maintain_lease();
   void handle_lease(TimePoint request_time, const Status& status);
+  void write_record();
   void handle_key(const RegistryEntry& entry);
   void read_key();
   bool may_acquire() const;
@@ -33,10 +36,12 @@ class LeaderElection {
 
   EventLoop& loop_;
   Registry& registry_;
-  std::string name_;
+  ControllerRecord record_;
   Duration time_to_live_;
   bool is_eligible_ = false;
   int64_t lease_id_ = 0;
+  /// The lease under which record_ is written, or being written.
+  int64_t recorded_lease_id_ = 0;
   TimePoint lease_deadline_;
   /// As far as the watch has shown. nullopt until it has shown anything.
   std::optional<int64_t> key_revision_;

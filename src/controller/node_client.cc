@@ -1,5 +1,7 @@
 #include "controller/node_client.h"
 
+#include "protocol/rpc_server.h"
+
 namespace walwitness {
 namespace {
 
@@ -28,6 +30,22 @@ void NodeClient::get_database_status(const Configuration& configuration, const M
                                      Duration timeout, Callback<DatabaseStatus> on_done) {
   get_driver(configuration.database)
       .get_status(configuration, node, timeout, verify_name(node, std::move(on_done)));
+}
+
+void NodeClient::list_marks(const Member& host, Duration timeout,
+                            Callback<std::vector<RegistryMark>> on_done,
+                            std::vector<RegistryMark> listed_marks) {
+  const ListMarks request{listed_marks.empty() ? "" : listed_marks.back().subject};
+  call(host, request, timeout,
+       [this, host, timeout, on_done = std::move(on_done),
+        marks = std::move(listed_marks)](const Result<ListMarksResponse>& response) mutable {
+         if (!response && !RpcServer::is_unknown_request(response.error())) {
+           return on_done(make_error(response.error()));
+         }
+         if (!response || response->marks.empty()) return on_done(std::move(marks));
+         marks.insert(marks.end(), response->marks.begin(), response->marks.end());
+         list_marks(host, timeout, std::move(on_done), std::move(marks));
+       });
 }
 
 void NodeClient::apply_configuration(const Member& node, const Configuration& configuration,

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "controller/database_driver.h"
+#include "protocol/mark_messages.h"
 #include "protocol/rpc_pool.h"
 
 namespace walwitness {
@@ -30,6 +31,10 @@ class NodeClient {
                  Callback<HostStatus> on_done);
   void get_database_status(const Configuration& configuration, const Member& node, Duration timeout,
                            Callback<DatabaseStatus> on_done);
+
+  /// Returns the marks of all streams. A log host of release 0.1.0 has none.
+  void list_marks(const Member& host, Duration timeout, Callback<std::vector<RegistryMark>> on_done,
+                  std::vector<RegistryMark> listed_marks = {});
 
   /// Sends `configuration` to a database node of it, or to a witness.
   void apply_configuration(const Member& node, const Configuration& configuration, Duration timeout,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "controller/machine_loss.h"
 #include "controller/placement.h"
 #include "controller/witness_rules.h"
 #include "protocol/colocation.h"
@@ -282,6 +283,13 @@ std::string ReadinessMonitor::describe_stream_problem(const StreamRecord& record
         "log host {} shares a machine with the primary or another witness; move the stream",
         witness);
   }
+  const NodeRecord* primary = cluster_.find_node(active.primary.name);
+  if (std::string problem =
+          describe_control_loss(cluster_, context_.registry.get_members(),
+                                primary ? primary->address : active.primary.address);
+      !problem.empty()) {
+    return problem;
+  }
   const std::set<std::string> lost_hosts = list_colocated_hosts(cluster_, active.primary.name);
   return lost_hosts.empty() ? "" : describe_vote_problem(lost_hosts);
 }
@@ -300,7 +308,11 @@ std::string ReadinessMonitor::describe_vote_problem(const std::set<std::string>&
       host_problems += fmt::format("; {}: {}", voter.name, problem);
     }
   }
-  if (count_votes(voters, usable_hosts) != VoteShare::kMinority) return "";
+  if (count_votes(voters, usable_hosts) != VoteShare::kMinority) {
+    if (!cluster_.has_store_restarted() || holds_majority(voters, usable_hosts)) return "";
+    return fmt::format("{}; repair the others, or drain those that are lost{}",
+                       kStoreRestartMessage, host_problems.substr(0, kMaxProblemBytes));
+  }
   return "the usable log hosts hold less than half of the votes that a new term needs; repair the "
          "others, or drain those that are lost" +
          host_problems.substr(0, kMaxProblemBytes);

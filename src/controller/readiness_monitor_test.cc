@@ -149,6 +149,20 @@ TEST_F(ReadinessMonitorTest, NeedsAWitnessOutsideThePrimarysMachine) {
       [&] { return get_reason().find("host-home-0 shares a machine") != std::string::npos; }));
 }
 
+TEST_F(ReadinessMonitorTest, NeedsAControllerOutsideThePrimarysMachine) {
+  controller_options_.machine_names = {"s0-home"};
+  start_leader();
+  world_.run_for(kDetectionTime);
+  EXPECT_THAT(get_reason(), HasSubstr("every controller"));
+  controller_options_.machine_names = {"controller-east"};
+  start_controller("controller-east");
+  world_.run_for(kDetectionTime);
+  EXPECT_EQ(get_reason(), "");
+  processes_.at("controller-east")->crash();
+  world_.run_for(kDetectionTime);
+  EXPECT_THAT(get_reason(), HasSubstr("every controller"));
+}
+
 TEST_F(ReadinessMonitorTest, NeedsEveryClaimToEnd) {
   for (const char* name : {"s0-east", "host-east-0"}) get_machine(name).lose_power();
   StreamRecord record = get_record();

@@ -128,6 +128,58 @@ TEST_F(RollbackTest, ActivationThatWasSuspendedAcrossARollbackIsNeverServed) {
   EXPECT_TRUE(is_rollback_reported());
 }
 
+class TiedVotesTest : public RollbackTest {
+ protected:
+  /// Leaves one vote to host-home-0 and one to host-east-0.
+  TiedVotesTest() {
+    for (const std::string host : {"host-home-1", "host-west-0"}) {
+      EXPECT_TRUE(registry_.write({kDrainKeyPrefix + host, encode_record(DrainRecord{host})}));
+      stop_machines({host});
+    }
+    start_leader();
+    world_.run_for(3s);
+  }
+};
+
+TEST_F(TiedVotesTest, HalfOfTheVotesStartNoTermAfterARestore) {
+  image_ = registry_.copy_image();
+  for (const char* name : {"host-home-0", "s0-west"}) {
+    registry_.set_partitioned(get_machine(name), true);
+    isolate(name);
+  }
+  ASSERT_TRUE(wait_until([&] { return get_active().witness.name == "host-east-0"; }));
+  world_.run_for(1s);
+  stop_machines({"s0-home", "s0-east", "host-east-0", "controller-west"});
+  registry_.restore_image(*image_);
+  registry_.heal_all();
+  world_.get_fabric().heal_all();
+  start_leader();
+  world_.run_for(10s);
+  expect_refusal({"s0", "s0-west"}, "every member of etcd has restarted");
+  EXPECT_EQ(get_record().claimed_term, Term{1});
+}
+
+TEST_F(TiedVotesTest, HalfOfTheVotesSufficeOnceAMajorityHasConfirmedARestart) {
+  registry_.restart_processes();
+  world_.run_for(3s);
+  stop_machines({"host-home-0"});
+  expect_convergence();
+  EXPECT_EQ(get_active().witness.name, "host-east-0");
+}
+
+TEST_F(TiedVotesTest, DrainOfTheLostHostEndsTheWaitAfterARestart) {
+  stop_machines({"host-east-0"});
+  registry_.restart_processes();
+  world_.run_for(10s);
+  EXPECT_THAT(
+      run_command<ClusterStatus>(&Operator::get_status)->streams.at(0).status.unprotected_reason,
+      HasSubstr("every member of etcd has restarted"));
+  ASSERT_TRUE(registry_.write(
+      {kDrainKeyPrefix + "host-east-0", encode_record(DrainRecord{"host-east-0"})}));
+  stop_machines({"s0-home"});
+  expect_convergence();
+}
+
 TEST_F(RollbackTest, RestartedHostWithdrawsAReportThatOutlastedTheRecovery) {
   stop_machines({"host-west-0"});
   ASSERT_TRUE(registry_.write({kShutdownKeyPrefix + "host-west-0",

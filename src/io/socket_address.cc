@@ -1,8 +1,12 @@
 #include "io/socket_address.h"
 
+#include <ifaddrs.h>
 #include <netdb.h>
+#include <unistd.h>
 
+#include <array>
 #include <charconv>
+#include <climits>
 #include <cstring>
 
 #include "base/check.h"
@@ -60,6 +64,29 @@ std::string get_local_address(int socket) {
   SocketAddress address;
   ::getsockname(socket, address.get(), &address.size);
   return format_address(address);
+}
+
+std::string get_local_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+std::vector<std::string> list_interface_hosts() {
+  std::vector<std::string> hosts;
+  ifaddrs* list = nullptr;
+  if (::getifaddrs(&list) != 0) return hosts;
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr ? entry->ifa_addr->sa_family : AF_UNSPEC;
+    if (family != AF_INET && family != AF_INET6) continue;
+    SocketAddress address;
+    address.size = family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
+    std::memcpy(address.get(), entry->ifa_addr, address.size);
+    const std::string text = format_address(address);
+    hosts.push_back(text.substr(0, text.rfind(':')));
+  }
+  ::freeifaddrs(list);
+  return hosts;
 }
 
 }  // namespace walwitness

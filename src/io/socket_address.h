@@ -33,5 +33,8 @@ Result<std::vector<SocketAddress>> resolve_address(std::string_view address, boo
 /// Returns the numeric HOST:PORT or [IPV6]:PORT.
 std::string format_address(const SocketAddress& address);
 std::string get_local_address(int socket);
+std::string get_local_host_name();
+/// Returns the IP address of each network interface, with IPv6 ones in brackets.
+std::vector<std::string> list_interface_hosts();
 
 }  // namespace walwitness

@@ -3,7 +3,6 @@
 #include "controller/status_snapshot.h"
 #include "operator/commands.h"
 #include "operator/record_recovery.h"
-#include "protocol/rpc_server.h"
 
 namespace walwitness {
 namespace {
@@ -90,27 +89,22 @@ class RecoverCommand final : public Command {
       cluster_.record_host_status(host.name, status);
       for (const StreamStatus& stream : status->streams)
         waiting_streams_[stream.stream].statuses[host.name] = stream;
-      list_marks(host, "");
+      list_marks(host);
     };
     context_.nodes.get_host_status(host, "", context_.options.request_timeout,
                                    lifetime_.guard(on_status));
   }
 
-  void list_marks(const Member& host, const std::string& after_stream) {
-    auto on_listed = [this, host](const Result<ListMarksResponse>& response) {
-      // A log host of release 0.1.0 does not know the request, and has no marks.
-      if (!response && !RpcServer::is_unknown_request(response.error())) {
-        return finish_host(host, make_error(response.error()));
-      }
-      if (!response || response->marks.empty()) return finish_host(host, {});
-      for (const RegistryMark& mark : response->marks) {
+  void list_marks(const Member& host) {
+    auto on_listed = [this, host](const Result<std::vector<RegistryMark>>& marks) {
+      if (!marks) return finish_host(host, make_error(marks.error()));
+      for (const RegistryMark& mark : *marks) {
         RegistryMark& newest = waiting_streams_[mark.subject].mark;
         if (supersedes(mark, newest)) newest = mark;
       }
-      list_marks(host, response->marks.back().subject);
+      finish_host(host, {});
     };
-    context_.nodes.call(host, ListMarks{after_stream}, context_.options.request_timeout,
-                        lifetime_.guard(on_listed));
+    context_.nodes.list_marks(host, context_.options.request_timeout, lifetime_.guard(on_listed));
   }
 
   void finish_host(const Member& host, const Status& status) {
@@ -125,7 +119,7 @@ class RecoverCommand final : public Command {
     if (--outstanding_count_ == 0) write_cluster_record();
   }
 
-  /// Restores a lost cluster_id from the log hosts, and accepts the store.
+  /// Restores a lost cluster_id from the log hosts, and accepts the store with any process.
   void write_cluster_record() {
     ClusterRecord record{cluster_.get_cluster_record().cluster_id,
                          context_.registry.get_store_id()};

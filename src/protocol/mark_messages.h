@@ -24,7 +24,9 @@ struct RegistryMark {
   /// The owner of claimed_term, or 0 if it is not known. A rolled-back registry grants a term
   /// twice.
   uint64_t attempt_id = 0;
-  WALWITNESS_FIELDS(subject, claimed_term, term, revision, attempt_id)
+  /// Of the active configuration. Set only by a log host that has read the record, else 0.
+  uint64_t configuration_hash = 0;
+  WALWITNESS_FIELDS(subject, claimed_term, term, revision, attempt_id, configuration_hash)
   bool operator==(const RegistryMark&) const = default;
 };
 

@@ -207,9 +207,10 @@ void Client::list_next_page(RangeQuery query, std::shared_ptr<Response> listing,
 
 HttpClient::RequestId Client::send_to_member(size_t member_index, const Request& request,
                                              Callback<Response> on_done) {
-  const auto on_response = [=, this, token = token_.value_or("")](const HttpResponse& response) {
+  const auto on_response = [=, this, token = token_.value_or(""),
+                            decode = request.decode](const HttpResponse& response) {
     discard_token_after_timeout(token, response);
-    on_done(decode_http_response(member_index, response));
+    on_done(decode_http_response(member_index, response, decode));
   };
   return http_.start_request(make_http_request(member_index, request), {.on_done = on_response});
 }

@@ -35,6 +35,8 @@ class Client {
 
   /// Of the last response that had one.
   uint64_t get_cluster_id() const { return cluster_id_; }
+  /// By member_index.
+  const std::vector<std::string>& get_urls() const { return options_.urls; }
   size_t get_member_index() const { return member_index_; }
   /// Selects the next member, unless an earlier report already did.
   void report_failure(size_t member_index);

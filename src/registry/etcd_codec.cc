@@ -118,12 +118,29 @@ Response decode_fields(const Json& object) {
     if (!nested.contains("response_txn")) continue;
     response.nested_successes.push_back(nested.at("response_txn").value("succeeded", false));
   }
+  for (const Json& member : object.value("members", Json::array())) {
+    if (member.value("isLearner", false)) continue;
+    std::vector<std::string>& urls = response.member_urls.emplace_back();
+    for (const char* name : {"peerURLs", "clientURLs"}) {
+      std::ranges::copy(member.value(name, std::vector<std::string>()), std::back_inserter(urls));
+    }
+  }
   for (const Json& event : object.value("events", Json::array())) {
     RegistryEntry& entry = response.entries.emplace_back(decode_entry(event.at("kv")));
     response.event_revisions.push_back(entry.revision);
     if (event.value("type", "PUT") == "DELETE") entry.revision = 0;
   }
   return response;
+}
+
+/// Returns nullopt unless the metric has a value from 0 to 2^53.
+std::optional<double> find_metric(std::string_view body, std::string_view name) {
+  const std::string prefix = fmt::format("\n{} ", name);
+  const size_t offset = body.find(prefix);
+  if (offset == std::string_view::npos) return std::nullopt;
+  double value = -1;
+  std::from_chars(body.data() + offset + prefix.size(), body.data() + body.size(), value);
+  return value >= 0 && value <= 0x1p53 ? std::optional(value) : std::nullopt;
 }
 
 }  // namespace
@@ -166,6 +183,10 @@ Request encode_quota_probe() {
 
 Request encode_metrics_query() {
   return {.path = "/metrics", .decode = decode_metrics};
+}
+
+Request encode_member_listing() {
+  return {"/v3/cluster/member/list", "{}"};
 }
 
 Request encode_compaction(int64_t revision) {
@@ -254,17 +275,12 @@ Result<Response> decode_metrics(std::string_view body) {
   for (const auto& [name, bytes] :
        {std::pair{"etcd_mvcc_db_total_size_in_bytes", &response.database_bytes},
         std::pair{"etcd_mvcc_db_total_size_in_use_in_bytes", &response.used_bytes}}) {
-    const std::string prefix = fmt::format("\n{} ", name);
-    const size_t offset = body.find(prefix);
-    double value = -1;
-    if (offset != std::string_view::npos) {
-      std::from_chars(body.data() + offset + prefix.size(), body.data() + body.size(), value);
-    }
-    if (!(value >= 0 && value < 0x1p63)) {
-      return make_error(ErrorCode::kNotFound, "the metrics have no valid {}", name);
-    }
-    *bytes = static_cast<uint64_t>(value);
+    const std::optional<double> value = find_metric(body, name);
+    if (!value) return make_error(ErrorCode::kNotFound, "the metrics have no valid {}", name);
+    *bytes = static_cast<uint64_t>(*value);
   }
+  response.process_id =
+      static_cast<uint64_t>(find_metric(body, "process_start_time_seconds").value_or(0) * 1000);
   return response;
 }
 

@@ -10,7 +10,7 @@ struct Response;
 /// Decodes a response body, or one line of a watch. An error is kUnavailable or kTimeout if another
 /// attempt can succeed.
 Result<Response> decode_response(std::string_view body);
-/// Decodes the sizes in a member's Prometheus metrics.
+/// Decodes the sizes and the start time in a member's Prometheus metrics.
 Result<Response> decode_metrics(std::string_view body);
 using ResponseDecoder = Result<Response> (*)(std::string_view body);
 
@@ -48,6 +48,7 @@ Request encode_independent_writes(const std::vector<RegistryWrite>& writes);
 Request encode_quota_probe();
 /// Every client may read a member's metrics, whereas some releases give its status only to root.
 Request encode_metrics_query();
+Request encode_member_listing();
 /// Discards the values that were replaced at or before `revision`.
 Request encode_compaction(int64_t revision);
 Request encode_watch(const KeyRange& range, int64_t start_revision);
@@ -77,6 +78,10 @@ struct Response {
   /// For the metrics: see RegistryHealth.
   uint64_t database_bytes = 0;
   uint64_t used_bytes = 0;
+  /// For the metrics: the start time of the member's process in milliseconds, or 0.
+  uint64_t process_id = 0;
+  /// For encode_member_listing: the peer and client URLs of each voting member.
+  std::vector<std::vector<std::string>> member_urls;
   /// The keys of the range, or the events of a watch, in which a deleted key has revision 0.
   std::vector<RegistryEntry> entries;
   /// For a watch: the revision of each entry's event.

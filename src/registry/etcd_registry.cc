@@ -4,6 +4,7 @@
 #include "registry/etcd_access.h"
 #include "registry/etcd_watch.h"
 #include "registry/etcd_write_batcher.h"
+#include "registry/member_monitor.h"
 #include "registry/space_monitor.h"
 
 namespace walwitness {
@@ -68,6 +69,13 @@ class EtcdRegistry final : public Registry {
 
   uint64_t get_store_id() const override { return client_.get_cluster_id(); }
 
+  void list_process_ids(const std::vector<uint64_t>& expected_ids,
+                        const MemberMonitor::IdHandler& on_done) override {
+    member_monitor_.list_process_ids(expected_ids, on_done);
+  }
+
+  std::vector<RegistryMember> get_members() const override { return member_monitor_.get_members(); }
+
   void check_health(const Callback<RegistryHealth>& on_done) override {
     client_.send_request(encode_quota_probe(), [on_done](const Result<Response>& response) {
       if (!response && response.error().code != ErrorCode::kNoSpace) {
@@ -78,7 +86,9 @@ class EtcdRegistry final : public Registry {
   }
 
   void start_monitoring() override {
-    if (!space_monitor_) space_monitor_.emplace(loop_, client_);
+    if (space_monitor_) return;
+    space_monitor_.emplace(loop_, client_);
+    member_monitor_.start_listing();
   }
 
   RegistryHealth get_health() const override {
@@ -89,6 +99,7 @@ class EtcdRegistry final : public Registry {
   EventLoop& loop_;
   Client client_;
   WriteBatcher write_batcher_{client_};
+  MemberMonitor member_monitor_{loop_, client_};
   std::optional<SpaceMonitor> space_monitor_;
   std::list<Watch> watches_;
   Lifetime lifetime_;

@@ -7,12 +7,13 @@
 namespace walwitness {
 
 MarkPoll::MarkPoll(EventLoop& loop, RpcPool& clients, std::vector<Voter> voters, CheckMark request,
-                   Callback<void> on_done, std::string required_host)
+                   Callback<void> on_done, std::string required_host, TieCheck check_tie)
     : voters_(std::move(voters)),
       request_(std::move(request)),
       required_host_(std::move(required_host)),
       on_done_(std::move(on_done)),
-      tie_timer_(loop.create_timer([this] { finish({}); })) {
+      check_tie_(std::move(check_tie)),
+      tie_timer_(loop.create_timer([this] { review_tie(); })) {
   for (const Voter& voter : voters_) {
     possible_hosts_.insert(voter.name);
     clients.get_client(voter.address)
@@ -51,6 +52,11 @@ void MarkPoll::review_votes() {
                              "that are lost",
                              fmt::join(failures_, ", ")));
   }
+  if (is_tie_refused_ && !holds_majority(voters_, possible_hosts_)) {
+    return finish(make_error(ErrorCode::kUnavailable,
+                             "{}; no answer from {}; start them, or drain those that are lost",
+                             kStoreRestartMessage, fmt::join(failures_, ", ")));
+  }
   if (!required_host_.empty() && !agreeing_hosts_.contains(required_host_)) {
     if (possible_hosts_.contains(required_host_)) return;
     return finish(
@@ -58,8 +64,21 @@ void MarkPoll::review_votes() {
   }
   const VoteShare share = count_votes(voters_, agreeing_hosts_);
   if (share == VoteShare::kMinority) return;
-  if (share == VoteShare::kMajority || agreeing_hosts_ == possible_hosts_) return finish({});
+  if (share == VoteShare::kMajority) return finish({});
+  if (agreeing_hosts_ == possible_hosts_) return review_tie();
   if (!tie_timer_->is_started()) tie_timer_->start(kTieTimeout);
+}
+
+void MarkPoll::review_tie() {
+  if (!check_tie_ || holds_majority(voters_, agreeing_hosts_)) return finish({});
+  if (std::exchange(is_tie_checked_, true)) return;
+  // The handler can destroy the poll, and with it check_tie_.
+  const TieCheck check_tie = check_tie_;
+  check_tie(lifetime_.guard([this](bool is_accepted) {
+    if (is_accepted) return finish({});
+    is_tie_refused_ = true;
+    review_votes();
+  }));
 }
 
 void MarkPoll::finish(const Status& status) {

@@ -1,5 +1,6 @@
 #include "registry/mark_rules.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace walwitness {
@@ -55,6 +56,16 @@ VoteShare count_votes(const std::vector<Voter>& voters, const std::set<std::stri
   constexpr double kRoundingError = 1e-12;
   if (std::abs(margin) < kRoundingError) return VoteShare::kHalf;
   return margin > 0 ? VoteShare::kMajority : VoteShare::kMinority;
+}
+
+bool holds_majority(const std::vector<Voter>& voters, const std::set<std::string>& hosts) {
+  return std::ranges::all_of(voters, &Voter::is_draining) ||
+         count_votes(voters, hosts) == VoteShare::kMajority;
+}
+
+bool is_store_continuous(const ClusterRecord& record, const std::vector<uint64_t>& process_ids) {
+  return record.process_ids.empty() ||
+         std::ranges::find_first_of(process_ids, record.process_ids) != process_ids.end();
 }
 
 std::string decode_rollback_reason(const RegistryEntry& entry) {

@@ -33,6 +33,18 @@ enum class VoteShare : uint8_t { kMinority, kHalf, kMajority };
 /// Returns the share of the votes that `hosts` hold. Without any vote it is kHalf.
 VoteShare count_votes(const std::vector<Voter>& voters, const std::set<std::string>& hosts);
 
+/// Returns true if no set of hosts with half of the votes is disjoint from `hosts`.
+bool holds_majority(const std::vector<Voter>& voters, const std::set<std::string>& hosts);
+
+/// Returns true if one of the store's running `process_ids` shows that it has not been restored
+/// since `record` was written, or if `record` lists none.
+bool is_store_continuous(const ClusterRecord& record, const std::vector<uint64_t>& process_ids);
+
+inline constexpr std::string_view kStoreRestartMessage =
+    "every member of etcd has restarted, so it may have been restored, and only log hosts with "
+    "more "
+    "than half of the votes can exclude that";
+
 struct RegistryStatus : RegistryHealth {
   /// Why the registry is known to have lost writes. Empty if it is not.
   std::string rollback_reason;

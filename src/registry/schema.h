@@ -20,7 +20,8 @@ inline constexpr int kMirroredStreamVersion = 3;
 /// A feature level says which optional formats a process reads. It is 0 for release 0.1.0.
 inline constexpr uint64_t kPruningFeatureLevel = 1;
 inline constexpr uint64_t kMirrorFeatureLevel = 2;
-inline constexpr uint64_t kFeatureLevel = kMirrorFeatureLevel;
+inline constexpr uint64_t kClusterIdFeatureLevel = 3;
+inline constexpr uint64_t kFeatureLevel = kClusterIdFeatureLevel;
 
 /// Every key of the schema starts with this.
 inline const std::string kRootKeyPrefix = "/walwitness/";
@@ -34,6 +35,8 @@ inline const std::string kShutdownKeyPrefix = "/walwitness/shutdown/";
 inline const std::string kDrainKeyPrefix = "/walwitness/drain/";
 /// The value is a LeaderRecord, bound to the acting controller's lease.
 inline const std::string kLeaderKey = "/walwitness/leader";
+/// Followed by a lease ID; the value is a ControllerRecord, bound to that lease.
+inline const std::string kControllerKeyPrefix = "/walwitness/controllers/";
 /// The value is the name of the leader, which rewrites it to show that etcd accepts writes.
 inline const std::string kWriteCheckKey = "/walwitness/write_check";
 /// The value is a RollbackRecord, whose reason is empty unless a recovery is unfinished. The key is
@@ -132,14 +135,25 @@ struct LeaderRecord {
   WALWITNESS_FIELDS(controller, lease_id, checks_readiness, feature_level)
 };
 
-/// Each field is 0 until it is assigned.
+/// A running controller, whether or not it leads.
+struct ControllerRecord {
+  std::string controller;
+  /// The names and IP addresses of the machines without which it cannot act.
+  std::vector<std::string> machine_names;
+  WALWITNESS_FIELDS(controller, machine_names)
+};
+
+/// Each field is 0 or empty until it is assigned.
 struct ClusterRecord {
   /// Random. Log hosts store it, and refuse a registry that has another one.
   uint64_t cluster_id = 0;
   /// Registry::get_store_id of the store that holds this data. In another store it is restored
   /// data.
   uint64_t store_id = 0;
-  WALWITNESS_FIELDS(cluster_id, store_id)
+  /// Processes of the store that are known to serve data without a rollback, oldest first. See
+  /// Registry::list_process_ids.
+  std::vector<uint64_t> process_ids;
+  WALWITNESS_FIELDS(cluster_id, store_id, process_ids)
   bool operator==(const ClusterRecord&) const = default;
 };
 

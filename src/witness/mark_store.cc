@@ -134,8 +134,21 @@ std::optional<RegistryMark> MarkStore::find_conflict(const RegistryMark& mark) c
   return known->second;
 }
 
-void MarkStore::raise_mark(const RegistryMark& mark) {
-  if (!marks_.contains(mark.subject)) new_subjects_.insert(mark.subject);
+void MarkStore::raise_mark(RegistryMark mark) {
+  const auto known = marks_.find(mark.subject);
+  if (known == marks_.end()) {
+    new_subjects_.insert(mark.subject);
+  } else if (const RegistryMark& other = known->second;
+             other.configuration_hash != 0 &&
+             std::tie(other.claimed_term, other.term, other.revision) ==
+                 std::tie(mark.claimed_term, mark.term, mark.revision)) {
+    // A delayed edit can give a restored record the revision of a lost edit. The nodes then hold
+    // another configuration, on which the next edit would not be based.
+    if (mark.configuration_hash != 0 && mark.configuration_hash != other.configuration_hash) {
+      mark.revision = RegistryMark::kForkedRevision;
+    }
+    mark.configuration_hash = other.configuration_hash;
+  }
   if (find_conflict(mark) || std::exchange(marks_[mark.subject], mark) == mark) return;
   ++change_count_;
   if (!save_timer_->is_started()) save_timer_->start(kSaveDelay);

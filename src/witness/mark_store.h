@@ -22,8 +22,9 @@ class MarkStore {
   const std::map<std::string, RegistryMark>& get_marks() const { return marks_; }
   /// Returns the stored mark if it supersedes `mark`.
   std::optional<RegistryMark> find_conflict(const RegistryMark& mark) const;
-  /// Adopts and starts to save `mark`, unless the stored mark supersedes it.
-  void raise_mark(const RegistryMark& mark);
+  /// Adopts and starts to save `mark`, unless the stored mark supersedes it. A second
+  /// configuration_hash for one revision makes that kForkedRevision.
+  void raise_mark(RegistryMark mark);
   /// Completes once every mark that was raised before the call is durable. Can complete at once.
   /// Of the subjects that a save has omitted, only `subject` causes an error.
   void wait_until_durable(Callback<void> on_done, const std::string& subject = {});

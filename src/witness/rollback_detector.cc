@@ -1,6 +1,6 @@
 #include "witness/rollback_detector.h"
 
-#include "base/codec.h"
+#include "base/checksum.h"
 #include "base/logging.h"
 
 namespace walwitness {
@@ -11,6 +11,27 @@ constexpr Duration kReviewDelay = std::chrono::milliseconds(100);
 constexpr Duration kRepeatDelay = std::chrono::milliseconds(500);
 /// A report whose write had an unknown outcome can appear after it was found missing.
 constexpr Duration kRecheckInterval = std::chrono::seconds(10);
+
+/// Log hosts store the result across upgrades, so the list of fields must not change.
+uint64_t hash_configuration(const Configuration& active) {
+  std::string text = fmt::format("{} {} {}", active.retention_cap_bytes, active.require_replica,
+                                 active.witness_count);
+  for (const std::vector<Member>& members : {std::vector{active.primary}, list_witnesses(active),
+                                             active.replicas, active.previous_witnesses}) {
+    for (const Member& member : members) {
+      text += fmt::format(" {} {} {}", member.name, member.address, static_cast<int>(member.state));
+    }
+    text += '\n';
+  }
+  for (const auto& [name, value] : active.settings) text += fmt::format("{}={}\n", name, value);
+  return uint64_t{1} << 32 | compute_checksum(text);
+}
+
+RegistryMark make_hashed_mark(const StreamRecord& record) {
+  RegistryMark mark = make_stream_mark(record);
+  if (mark.term != Term{}) mark.configuration_hash = hash_configuration(record.active);
+  return mark;
+}
 
 }  // namespace
 
@@ -28,22 +49,7 @@ RollbackDetector::RollbackDetector(EventLoop& loop, Registry& registry, MarkStor
 void RollbackDetector::observe_record(const std::string& stream, const StreamRecord* record) {
   observed_marks_.erase(stream);
   if (!record) return;
-  store_.raise_mark(observed_marks_[stream] = make_stream_mark(*record));
-  detect_fork(*record);
-}
-
-/// A delayed edit can give a restored record the revision of a lost edit. The marks are then equal,
-/// but the nodes hold another configuration, on which the next edit would not be based.
-void RollbackDetector::detect_fork(const StreamRecord& record) {
-  RegistryMark mark = make_stream_mark(record);
-  if (mark.term == Term{}) return;
-  const Version version{{mark.claimed_term, mark.term, mark.revision},
-                        std::hash<std::string>{}(encode_struct(record.active))};
-  Version& newest = newest_versions_[mark.subject];
-  if (version.position > newest.position) newest = version;
-  if (version.position != newest.position || version.hash == newest.hash) return;
-  mark.revision = RegistryMark::kForkedRevision;
-  store_.raise_mark(mark);
+  store_.raise_mark(observed_marks_[stream] = make_hashed_mark(*record));
 }
 
 void RollbackDetector::schedule_review() {
@@ -94,7 +100,8 @@ void RollbackDetector::read_record(const RegistryMark& known) {
     if (supersedes(known, current))
       return report_rollback(describe_conflict(host_, known, current));
     observed_marks_[known.subject] = current;
-    if (record && record->active.stream == known.subject) detect_fork(*record);
+    if (record && record->active.stream == known.subject)
+      store_.raise_mark(make_hashed_mark(*record));
     finish_review({});
   });
 }

@@ -21,14 +21,6 @@ class RollbackDetector {
   void schedule_review();
 
  private:
-  struct Version {
-    /// claimed_term, and the term and revision of the active configuration.
-    std::tuple<Term, Term, uint64_t> position;
-    /// Of the active configuration.
-    size_t hash = 0;
-  };
-
-  void detect_fork(const StreamRecord& record);
   void review_marks();
   void check_unless_recovering(Task check);
   void read_cluster_id();
@@ -44,8 +36,6 @@ class RollbackDetector {
   const std::string host_;
   /// The marks of the records as they were last seen, which can lag behind the registry.
   std::map<std::string, RegistryMark> observed_marks_;
-  /// Per stream: the newest record that this process has seen.
-  std::map<std::string, Version> newest_versions_;
   bool is_enabled_ = true;
   bool is_cluster_id_missing_ = false;
   bool is_reviewing_ = false;

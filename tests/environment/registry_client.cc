@@ -149,6 +149,16 @@ class RegistryClient final : public Registry {
 
   uint64_t get_store_id() const override { return *store_id_; }
 
+  void list_process_ids(const std::vector<uint64_t>& /*expected_ids*/,
+                        const std::function<void(std::vector<uint64_t>)>& on_done) override {
+    send_request<uint64_t>(
+        loop_, std::make_shared<uint64_t>(),
+        [&server = server_] { return server.get_process_id(); },
+        lifetime_.guard([on_done](const Result<uint64_t>& process_id) {
+          on_done(process_id ? std::vector{*process_id} : std::vector<uint64_t>());
+        }));
+  }
+
  private:
   Loop& loop_;
   RegistryServer& server_;

@@ -67,6 +67,9 @@ class RegistryServer {
   /// With restore_image, rolls back as the restore of a snapshot with a new token does.
   void change_store_id() { ++store_id_; }
   uint64_t get_store_id() const { return store_id_; }
+  /// Restarts every server process without a loss of data. restore_image does so too.
+  void restart_processes() { ++restart_count_; }
+  uint64_t get_process_id() const { return 1 + restart_count_ + restore_count_; }
 
   // The remaining members serve Process and the Registry implementation.
 
@@ -92,6 +95,7 @@ class RegistryServer {
   std::map<int64_t, Lease> leases_;
   int64_t last_lease_id_ = 0;
   uint64_t restore_count_ = 0;
+  uint64_t restart_count_ = 0;
   uint64_t store_id_ = 1;
   std::vector<Task> change_waiters_;
   bool is_available_ = true;

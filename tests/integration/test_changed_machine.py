@@ -6,7 +6,6 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-import pytest
 from lab import HOME_NODE, LOG_HOST, PROGRAM_DIRECTORY, STREAM, run_program, wait_until
 from walwitness_lab.ports import reserve_ports
 
@@ -41,7 +40,6 @@ def test_witness_that_moves_to_the_machine_of_its_primary_is_replaced(start_lab)
             lab.set_on_primary("key", "value")
 
 
-@pytest.mark.xfail(reason="the readiness check does not know where etcd runs", strict=False)
 def test_stream_is_unprotected_if_etcd_would_be_lost_with_the_primary(tmp_path):
     listeners = reserve_ports(3)
     client_port, peer_port, primary_port = listeners

@@ -1,4 +1,4 @@
-"""etcd loses its data while the only log host that has stored the cluster_id is down."""
+"""etcd loses its data while the only log host that can store a cluster_id is down."""
 
 import contextlib
 import time
@@ -11,7 +11,6 @@ from test_upgrade import KvUpgrade, prefix, start_previous_lab  # noqa: F401
 SETTLE_SECONDS = 4
 
 
-@pytest.mark.xfail(reason="the leader assigns a second cluster_id, so the host exits", strict=False)
 @pytest.mark.parametrize("release", ["0.2.0"])
 def test_first_upgraded_log_host_returns_after_a_recovery(start_previous_lab):  # noqa: F811
     lab = start_previous_lab(Lab)
@@ -19,7 +18,7 @@ def test_first_upgraded_log_host_returns_after_a_recovery(start_previous_lab):  
     lab.stop_nodes(*CONTROLLERS, SPARE_HOST)
     lab.start_nodes(SPARE_HOST, *CONTROLLERS)
     path = lab.get_data_directory(SPARE_HOST) / "cluster-id"
-    wait_until(lambda: path.exists() and path.read_text(), f"{SPARE_HOST} has the cluster_id")
+    time.sleep(SETTLE_SECONDS)
     lab.kill_nodes(SPARE_HOST, *CONTROLLERS)
     lab.kill_nodes(*ETCD_MEMBERS, wipe=True)
     lab.start_nodes(*ETCD_MEMBERS, *CONTROLLERS)
@@ -33,3 +32,9 @@ def test_first_upgraded_log_host_returns_after_a_recovery(start_previous_lab):  
     time.sleep(SETTLE_SECONDS)
 
     assert lab.refresh_nodes()[SPARE_HOST]["state"] == "running", lab.read_log(SPARE_HOST)
+
+    for name, node in list(lab.nodes.items()):
+        if node["kind"] == "witness" and name != SPARE_HOST:
+            lab.stop_nodes(name)
+            lab.start_nodes(name)
+    wait_until(path.exists, "the cluster_id is assigned after the last log host's upgrade")

@@ -83,19 +83,7 @@ def test_edit_is_refused_before_a_log_host_reports_the_restore(start_lab):
     wait_until(is_edit_refused, "the edit names the restore")
 
 
-@pytest.mark.parametrize(
-    "changes_token",
-    [
-        pytest.param(True, id="new_cluster_id"),
-        pytest.param(
-            False,
-            id="same_cluster_id",
-            marks=pytest.mark.xfail(
-                reason="restarted log hosts take the delayed edit for the lost one", strict=False
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("changes_token", [True, False], ids=["new_cluster_id", "same_cluster_id"])
 def test_delayed_edit_does_not_hide_the_restore(start_lab, changes_token):
     lab = start_lab_without_controllers(start_lab)
     save_snapshot(lab)

@@ -6,10 +6,17 @@ import time
 
 import pytest
 import redis
-from etcd_backup import restore_snapshot, save_snapshot, wait_for_cluster_id
+from etcd_backup import restore_snapshot, run_as_operator, save_snapshot, wait_for_cluster_id
 from lab import CONTROLLERS, EAST_NODE, ETCD_MEMBERS, HOME_NODE, LOG_HOST, CommandError, wait_until
 
 SECOND_HOST, DRAINED_HOST = "host-east-0", "host-west-0"
+DRAIN_KEY = f"/walwitness/drain/{SECOND_HOST}"
+DRAIN_RECORD = json.dumps({"host": SECOND_HOST, "version": 1})
+
+
+def wait_for_process_ids(lab):
+    arguments = ("get", "--print-value-only", "/walwitness/cluster")
+    wait_until(lambda: json.loads(run_as_operator(lab, *arguments))["process_ids"], "etcd is known")
 
 
 def restore_with_tied_votes(start_lab, changes_token):
@@ -19,6 +26,7 @@ def restore_with_tied_votes(start_lab, changes_token):
     lab.retry_walwitness("drain", DRAINED_HOST)
     lab.set_on_primary("first", "value")
     lab.wait_for_replicas()
+    wait_for_process_ids(lab)
     save_snapshot(lab)
     lab.kill_nodes(LOG_HOST, EAST_NODE, DRAINED_HOST)
     lab.set_on_primary("lost", "value")
@@ -33,20 +41,7 @@ def restore_with_tied_votes(start_lab, changes_token):
     return lab
 
 
-@pytest.mark.parametrize(
-    "changes_token",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                reason="a restore that keeps etcd's cluster ID looks like a failure of one zone",
-                strict=False,
-            ),
-        ),
-    ],
-    ids=["new_cluster_id", "same_cluster_id"],
-)
+@pytest.mark.parametrize("changes_token", [True, False], ids=["new_cluster_id", "same_cluster_id"])
 def test_restore_yields_no_second_primary(start_lab, changes_token):
     lab = restore_with_tied_votes(start_lab, changes_token)
 
@@ -56,9 +51,11 @@ def test_restore_yields_no_second_primary(start_lab, changes_token):
             assert not lab.create_client(EAST_NODE, timeout_seconds=1).set("second", "value")
         time.sleep(0.2)
     assert lab.create_client(HOME_NODE).set("later", "value")
-    wait_until(lambda: "etcd has lost writes" in lab.run_walwitness("status"), "the report")
+    report = "etcd has lost writes" if changes_token else "every member of etcd has restarted"
+    wait_until(lambda: report in lab.run_walwitness("status"), "the report")
 
     lab.run_lab("heal")
+    wait_until(lambda: "etcd has lost writes" in lab.run_walwitness("status"), "the rollback")
     lab.retry_walwitness("registry", "recover", f"--ignore={DRAINED_HOST}")
     lab.wait_for_replicas()
     lab.kill_nodes(HOME_NODE)
@@ -69,6 +66,8 @@ def test_restore_yields_no_second_primary(start_lab, changes_token):
 
 def test_recovery_discards_no_commits_of_two_primaries(start_lab):
     lab = restore_with_tied_votes(start_lab, changes_token=False)
+    # Declares the host lost, which takes its vote away.
+    wait_until(lambda: run_as_operator(lab, "put", DRAIN_KEY, DRAIN_RECORD), "the host is drained")
     client = lab.create_client(EAST_NODE)
     wait_until(lambda: client.set("second", "value"), "the replica is promoted")
 

@@ -1,0 +1,82 @@
+#include "registry/member_monitor.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "io/socket_address.h"
+
+namespace walwitness::etcd {
+namespace {
+
+constexpr Duration kListingInterval = std::chrono::seconds(4);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
+
+}  // namespace
+
+MemberMonitor::MemberMonitor(EventLoop& loop, Client& client)
+    : client_(client),
+      endpoints_(client.get_urls().size()),
+      listing_timer_(loop.create_timer([this] { list_members(); })) {}
+
+void MemberMonitor::list_members() {
+  client_.send_request(encode_member_listing(), [this](Result<Response> response) {
+    const bool is_denied = !response && response.error().code == ErrorCode::kPermissionDenied;
+    listing_timer_->start(response || is_denied ? kListingInterval : kRetryDelay);
+    if (!response) return log_debug("cannot list the members of etcd: {}", response.error());
+    member_urls_ = std::move(response->member_urls);
+  });
+}
+
+std::vector<RegistryMember> MemberMonitor::get_members() const {
+  std::vector<RegistryMember> members;
+  for (const std::vector<std::string>& urls : member_urls_) {
+    RegistryMember& member = members.emplace_back();
+    std::ranges::transform(urls, std::back_inserter(member.addresses), get_url_address);
+    for (size_t index = 0; index < endpoints_.size(); ++index) {
+      if (std::ranges::count(urls, client_.get_urls()[index]) == 0) continue;
+      member.is_reachable = endpoints_[index].is_reachable;
+    }
+  }
+  return members;
+}
+
+void MemberMonitor::list_process_ids(const std::vector<uint64_t>& expected_ids,
+                                     const IdHandler& on_done) {
+  const auto query = std::make_shared<Query>(Query{expected_ids, on_done, endpoints_.size()});
+  for (size_t index = 0; index < endpoints_.size(); ++index) {
+    endpoints_[index].waiting_queries.push_back(query);
+    request_process_id(index);
+  }
+}
+
+void MemberMonitor::request_process_id(size_t member_index) {
+  Endpoint& endpoint = endpoints_[member_index];
+  if (endpoint.waiting_queries.empty() || std::exchange(endpoint.is_requesting, true)) return;
+  auto on_metrics =
+      [this, member_index, &endpoint, token = lifetime_.get_token(),
+       queries = std::exchange(endpoint.waiting_queries, {})](const Result<Response>& metrics) {
+        endpoint.is_requesting = false;
+        endpoint.is_reachable = metrics || metrics.error().code == ErrorCode::kNotFound;
+        request_process_id(member_index);
+        const uint64_t process_id = metrics ? metrics->process_id : 0;
+        for (const std::shared_ptr<Query>& query : queries) {
+          // A handler may destroy the registry.
+          if (token.expired()) return;
+          if (!query->on_done) continue;
+          if (process_id != 0) query->ids.push_back(process_id);
+          if (--query->outstanding_count == 0 ||
+              std::ranges::count(query->expected_ids, process_id) > 0) {
+            std::exchange(query->on_done, {})(std::move(query->ids));
+          }
+        }
+      };
+  client_.send_to_member(member_index, encode_metrics_query(), std::move(on_metrics));
+}
+
+std::string get_url_address(std::string_view url) {
+  url.remove_prefix(url.find("//") == url.npos ? 0 : url.find("//") + 2);
+  const std::string address(url.substr(0, url.find('/')));
+  return parse_address(address) ? address : address + ":0";
+}
+
+}  // namespace walwitness::etcd

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "registry/etcd_client.h"
+
+namespace walwitness::etcd {
+
+/// Finds out which members etcd has, and which of their processes run. Must be destroyed together
+/// with the client.
+class MemberMonitor {
+ public:
+  using IdHandler = std::function<void(std::vector<uint64_t>)>;
+
+  MemberMonitor(EventLoop& loop, Client& client);
+
+  /// Lists the members periodically.
+  void start_listing() { listing_timer_->start({}); }
+  /// See Registry for both.
+  std::vector<RegistryMember> get_members() const;
+  void list_process_ids(const std::vector<uint64_t>& expected_ids, const IdHandler& on_done);
+
+ private:
+  struct Query {
+    std::vector<uint64_t> expected_ids;
+    IdHandler on_done;
+    size_t outstanding_count = 0;
+    std::vector<uint64_t> ids;
+  };
+  /// Has one request in flight. The queries that arrive meanwhile share the next one.
+  struct Endpoint {
+    std::vector<std::shared_ptr<Query>> waiting_queries;
+    bool is_requesting = false;
+    bool is_reachable = true;
+  };
+
+  void list_members();
+  void request_process_id(size_t member_index);
+
+  Client& client_;
+  /// By member_index.
+  std::vector<Endpoint> endpoints_;
+  std::vector<std::vector<std::string>> member_urls_;
+  std::unique_ptr<Timer> listing_timer_;
+  Lifetime lifetime_;
+};
+
+/// Returns the HOST:PORT of an http:// or https:// URL. A missing port is 0.
+std::string get_url_address(std::string_view url);
+
+}  // namespace walwitness::etcd
