@@ -11,6 +11,11 @@ mirror was removed as slow. That removal needs the primary's answer. After 2 s t
 which was allowed to promote a replica. That term now keeps the primary, and starts only once it answers. A primary that has really failed is
 still found by the failure detection.
 
+**A move deposed a busy primary.** A transaction of several seconds that began during `move --new-term` kept the primary from answering its
+seal. The sealed witness refused its busy reports, so a controller took it for failed. A sealed witness now accepts them, a sealed primary keeps
+sending them, and a controller promotes nobody while they arrive (`test_move_of_busy_primary.py`). Commits wait for the transaction, as they do
+without a move.
+
 **Tests.** `RepairTest.FailoverDoesNotWaitForAMoveThatNeedsThePrimary` and `WitnessFailureTest.BlockedRemovalDeposesNoPrimaryThatCommits`.
 
 **Cost.** If the controller cannot reach a primary that commits, a removal stays unfinished until it can.

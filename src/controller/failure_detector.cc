@@ -24,6 +24,8 @@ void FailureDetector::record_report(TimePoint request_time, const StreamStatus* 
       report.state = WitnessState::kStale;
     } else if (status->term == term_ && status->role == WitnessRole::kServing) {
       report.state = WitnessState::kServing;
+    } else {
+      report.is_sealed = status->term == term_ && status->role == WitnessRole::kSealed;
     }
   }
   has_primary_connected_ |= report.state == WitnessState::kServing && report.is_primary_connected;
@@ -104,6 +106,12 @@ bool FailureDetector::is_primary_unreachable() const {
   return probe_ && probe_->state >= PrimaryState::kOverloaded;
 }
 
+bool FailureDetector::is_primary_heard(TimePoint now) const {
+  return report_ && (report_->state == WitnessState::kServing || report_->is_sealed) &&
+         !report_->is_primary_stalled &&
+         now - report_->request_time + report_->primary_silence < times_.failure_timeout;
+}
+
 Diagnosis FailureDetector::diagnose(TimePoint now, HostContact host) const {
   if (!is_suspected(host) || !probe_ || now - probe_->request_time > 2 * times_.failure_timeout) {
     return {};
@@ -124,6 +132,7 @@ Diagnosis FailureDetector::diagnose(TimePoint now, HostContact host) const {
   if (probe_->state == PrimaryState::kOverloaded || probe_->state == PrimaryState::kDenying) {
     return diagnose_running_primary();
   }
+  if (probe_->state == PrimaryState::kSilent && is_primary_heard(now)) return {};
   return {is_primary_reachable ? Cause::kNotServing : Cause::kPrimaryFailed, true};
 }
 

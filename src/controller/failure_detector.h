@@ -68,6 +68,9 @@ class FailureDetector {
   bool is_routine_probe_due(TimePoint now) const;
   /// True if the last probe got no status.
   bool is_primary_unreachable() const;
+  /// True if the witness has just heard a primary that is not stalled. A sealed witness hears only
+  /// the reports of a busy one.
+  bool is_primary_heard(TimePoint now) const;
   /// True if the primary last answered that it has not applied the term.
   bool is_primary_behind() const { return probe_ && probe_->state == PrimaryState::kBehind; }
   Diagnosis diagnose(TimePoint now, HostContact host) const;
@@ -93,6 +96,7 @@ class FailureDetector {
     Duration primary_silence;
     bool is_primary_connected;
     bool is_primary_stalled;
+    bool is_sealed = false;
   };
   struct Probe {
     TimePoint request_time;

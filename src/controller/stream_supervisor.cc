@@ -113,6 +113,7 @@ bool StreamSupervisor::review_stream(const StoredStream& stream) {
   review_latency(stream);
   if (!reconfiguration_) review_placement(stream);
   if (!reconfiguration_) review_load(stream);
+  if (!reconfiguration_) review_version(stream);
   return maintenance_.has_work();
 }
 
@@ -256,6 +257,19 @@ void StreamSupervisor::review_load(const StoredStream& stream) {
   }
 }
 
+/// A move within the term leaves a record that release 0.1.0 ignores, until the next term. A log
+/// host of that release shows that a downgrade has begun.
+void StreamSupervisor::review_version(const StoredStream& stream) {
+  const Configuration& active = stream.record.active;
+  if (!supervision_.may_act || !supervision_.cluster.has_host_without_mirrors() ||
+      !uses_mirrors(active) || active.witness_count > 1 || !active.mirrors.empty() ||
+      !retry_backoff_.is_ready(get_time()) || !flapping_backoff_.is_ready(get_time())) {
+    return;
+  }
+  run_request(stream, {.cause = Cause::kMove, .is_inferred = true},
+              make_in_place_request(stream.record, Cause::kMove));
+}
+
 void StreamSupervisor::start_witness_change(const StoredStream& stream,
                                             ReconfigurationRequest request) {
   request.changes_witnesses = true;
@@ -301,8 +315,12 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
         fmt::format("cause={} is left to the {}", get_cause_name(cause),
                     has_external_leader(active) ? "cluster manager or the operator" : "operator"));
   }
-  // A blocked change of witnesses is no failure of the primary, which may only be busy.
-  if (cause == Cause::kUnfinished && !stream.record.pending) request->may_promote = false;
+  // A blocked change of witnesses or claim is no failure of the primary, which may only be busy.
+  const std::optional<PendingConfiguration>& pending = stream.record.pending;
+  if (cause == Cause::kUnfinished && (!pending || (pending->primary == active.primary.name &&
+                                                   detector_.is_primary_heard(get_time())))) {
+    request->may_promote = false;
+  }
   request->is_primary_running = diagnosis.is_primary_running;
   request->avoided_nodes = list_avoided_nodes();
   request->unreachable_nodes = list_silent_witnesses(active);

@@ -35,6 +35,7 @@ class StreamSupervisor {
   bool review_witnesses(const StoredStream& stream);
   void review_latency(const StoredStream& stream);
   void review_placement(const StoredStream& stream);
+  void review_version(const StoredStream& stream);
   void review_load(const StoredStream& stream);
   void probe_primary(const Configuration& active);
   void start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis);

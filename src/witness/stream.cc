@@ -154,7 +154,10 @@ void Stream::begin_resync(BeginResync request, Callback<BeginResyncResponse> rep
 }
 
 void Stream::record_busy_primary(ReportBusy request, Callback<EmptyResponse> reply) {
-  const Status status = check_session(SessionKind::kWriter, request.system_id, request.term);
+  // A primary can be too busy to answer its own seal.
+  const bool is_sealed = metadata_.promised_term > request.term;
+  const Status status = check_session(is_sealed ? SessionKind::kReader : SessionKind::kWriter,
+                                      request.system_id, request.term);
   if (!status) return reply(make_error(status.error()));
   const Member& primary = metadata_.configuration.primary;
   if (request.primary != primary.name || request.incarnation != primary.incarnation) {

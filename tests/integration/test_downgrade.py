@@ -4,7 +4,7 @@ import os
 import shutil
 import time
 
-import pytest
+from etcd_backup import run_as_operator
 from lab import (
     CONTROLLERS,
     PROGRAM_DIRECTORY,
@@ -52,7 +52,6 @@ class DowngradeLab(Lab):
             self.start_nodes(name)
 
 
-@pytest.mark.xfail(reason="the drain gives the record a version that 0.1.0 ignores", strict=False)
 def test_downgraded_controllers_fail_over_after_a_drain(prefix, start_previous_lab):  # noqa: F811
     install_release(PROGRAM_DIRECTORY.parent, prefix)
     lab = start_previous_lab(DowngradeLab)
@@ -60,6 +59,8 @@ def test_downgraded_controllers_fail_over_after_a_drain(prefix, start_previous_l
     lab.retry_walwitness("move", STREAM, "--to", SPARE_HOST, "--new-term")
     install_release(RELEASE_DIRECTORIES["0.1.0"], prefix)
     lab.downgrade_log_host()
+    key = f"/walwitness/streams/{STREAM}"
+    wait_until(lambda: '"version":1' in run_as_operator(lab, "get", key), "0.1.0 reads the record")
     lab.downgrade_controllers()
     lab.set_on_primary("key", "value")
     lab.wait_for_replicas()

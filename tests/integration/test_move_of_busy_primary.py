@@ -4,7 +4,6 @@ import os
 import subprocess
 import time
 
-import pytest
 from lab import HOME_NODE, PROGRAM_DIRECTORY, SPARE_HOST, STREAM
 
 TRANSACTION_SECONDS = 12
@@ -25,7 +24,6 @@ def execute_transaction(connection):
     return time.monotonic() - start_time
 
 
-@pytest.mark.xfail(reason="a controller finishes the move's claim with a failover", strict=False)
 def test_move_in_a_new_term_deposes_no_busy_primary(start_lab):
     lab = start_lab()
     client = lab.create_client(HOME_NODE)
