@@ -1,9 +1,7 @@
 #include <arpa/inet.h>
-#include <unistd.h>
-
-#include <array>
 
 #include "base/logging.h"
+#include "io/socket_address.h"
 #include "program/runtime.h"
 #include "walwitness/configuration.h"
 
@@ -12,12 +10,6 @@ namespace {
 
 bool is_wildcard_address(const std::string& address) {
   return address.starts_with("0.0.0.0:") || address.starts_with("[::]:");
-}
-
-std::string get_host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), HOST_NAME_MAX);
-  return name.data();
 }
 
 CLI::Validator create_name_validator(const std::string& role) {
@@ -58,7 +50,7 @@ void add_runtime_options(CLI::App& command, RuntimeOptions& options) {
 
 void add_server_options(CLI::App& command, ServerOptions& options) {
   add_config_option(command);
-  options.name = get_host_name();
+  options.name = get_local_host_name();
   command.add_option("--name", options.name, "Unique name of this node (default: the host name)")
       ->check(create_name_validator("node"));
   command.add_option("--zone", options.zone, "Nodes of one zone have a short round trip")
