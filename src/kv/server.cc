@@ -64,10 +64,9 @@ void Server::apply_record(Lsn end_lsn, std::string_view payload) {
   }
   if (session != nullptr && node_->is_awaiting_replica()) {
     has_withheld_replies_ = true;
-    session->withhold_reply(appended_writes_.front().write_index, reply);
-  } else if (session != nullptr) {
-    session->complete_write(appended_writes_.front().write_index, reply);
+    std::exchange(session, nullptr)->withhold_reply(appended_writes_.front().write_index, reply);
   }
+  if (session != nullptr) session->complete_write(appended_writes_.front().write_index, reply);
   if (is_awaited) appended_writes_.pop_front();
 }
 
