@@ -8,6 +8,7 @@
 #include "postgres_module/deferral.h"
 #include "postgres_module/identity_columns.h"
 #include "postgres_module/output.h"
+#include "postgres_module/override_record.h"
 #include "postgres_module/own_logins.h"
 #include "postgres_module/replay.h"
 #include "postgres_module/reply_log.h"
@@ -374,6 +375,7 @@ void _PG_init() {  // NOLINT(bugprone-reserved-identifier, readability-identifie
   walwitness::postgres_module::install_shared_memory();
   walwitness::postgres_module::define_settings();
   walwitness::postgres_module::install_hooks();
+  walwitness::postgres_module::install_override_record();
 }
 }
 #pragma GCC visibility pop
