@@ -17,5 +17,4 @@ replicas could show that the disk was old, and silent ones were skipped.
 **Cost.** That double failure waits for an unreachable replica. Commits that no replica had are still lost if the
 remaining disk is old.
 
-**Open.** Only lengths are compared. A PostgreSQL primary writes WAL without a term, so its old disk passes once it has
-written beyond the standbys' logs. `test_postgres_old_disk_without_witness.py` is an expected failure.
+**PostgreSQL** also needs a [comparison of the logs](bug-postgres-old-disk-outgrows-standby.md).

@@ -28,4 +28,3 @@ A node keeps its own server logs, and gets none of the primary's other files. Wi
 
 - A stopped clone that release 0.2.0 attached has no `walwitness_node.stream`. It is recognized by its slot, but only if the
   caller may read the other stream's record.
-- An override that is reverted before the primary stops leaves no trace in its settings.

@@ -54,11 +54,7 @@ Such a switchover pauses commits for a shutdown checkpoint, and needs the replic
 of the last other node copies its data locally, and needs the space for that. The record has the new setting `demoted_primary`.
 An agent of release 0.2.0 takes a demotion for an operator's shutdown, and waits.
 
-## Remaining
+## Later fixes
 
-After a failover, the failed primary can have log past the fork. If its successor is lost before the rewind has ended, its data is
-intact, but no override promotes it; the stream must be deleted and attached again.
-`test_failed_primary_is_promoted_with_an_override_once_its_successor_is_lost` is expected to fail.
-
-A shutdown ends only after `archive_command`. While that hangs, the demoted node does not become a standby; stop it with
-`pg_ctl stop -m immediate`. `test_demoted_primary_becomes_a_standby_although_its_archive_command_hangs` is expected to fail.
+[The failed primary as the last copy](bug-failed-primary-not-promotable.md), and
+[a hanging archive command](bug-archive-command-blocks-demotion.md).

@@ -29,7 +29,7 @@ primary later removes more. The file needs `synced` set and a new checksum; its 
 any other is refused. The snapshot at `restart_lsn` is needed too: without it, decoding can become consistent only
 after `confirmed_flush_lsn`, and skips transactions. The recipe for 15 and 16 had that flaw, and now copies the snapshots.
 
-A failover still promotes a standby without the slot if no other answers, because commits wait meanwhile.
+[Later](bug-failover-loses-logical-slot.md), a failover began to wait for a standby with the slot.
 
 ## Rewinds
 

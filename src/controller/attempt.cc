@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/last_copy.h"
 #include "protocol/log_gap.h"
 #include "protocol/position_format.h"
 #include "protocol/protection.h"
@@ -97,6 +98,10 @@ bool Attempt::can_choose_early() const {
 void Attempt::choose_next_members() {
   if (const Status status = check_record_current(record_, snapshot_); !status) {
     return fail(status.error());
+  }
+  if (request_.policy.allow_data_loss && request_.assignments.size() == 1 &&
+      admit_last_copy(base_, request_.assignments.front().primary, snapshot_)) {
+    request_.policy.keeps_own_log = true;
   }
   const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
   if (!choice) return fail(choice.error());
@@ -398,6 +403,7 @@ void Attempt::end_seal() {
   if (primary == base_.primary.name && !seal_responses_.contains(primary)) {
     return fail({ErrorCode::kUnavailable, "cannot seal " + primary}, primary);
   }
+  amend_last_copy_response(snapshot_, primary, seal_responses_);
   const Result<SealOutcome> outcome =
       decide_log_end(base_, seal_responses_, snapshot_, request_.policy,
                      {primary, rules_.writes_without_term(), request_.may_defer_backlog});

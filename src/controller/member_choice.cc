@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "controller/placement.h"
+#include "protocol/colocation.h"
 #include "protocol/failover_policy.h"
 #include "protocol/protection.h"
 
@@ -114,7 +115,7 @@ class MemberChooser {
   }
 
   /// Lower is better. Without data loss every candidate reaches the same end of the log.
-  std::tuple<uint64_t, bool, bool, std::pair<bool, int64_t>, bool, bool, bool, int, uint64_t>
+  std::tuple<uint64_t, bool, bool, bool, std::pair<bool, int64_t>, bool, bool, bool, int, uint64_t>
   rank_choice(const MemberChoice& choice) const {
     const std::string& name = choice.primary.name;
     const Lsn own_end_lsn = ranges_.at(name).end_lsn;
@@ -122,6 +123,7 @@ class MemberChooser {
         request_.policy.keeps_own_log ? own_end_lsn : find_reachable_end(own_end_lsn, ranges_);
     return {end_lsn_ - next_end_lsn,
             !snapshot_.find_database(name)->disk_problem.empty(),
+            !snapshot_.find_database(name)->promotion_loss.empty(),
             name == base_.primary.name,
             rank_candidate(name),
             choice.is_placement_temporary,
@@ -152,14 +154,37 @@ class MemberChooser {
       return make_error(ErrorCode::kUnavailable, "{} would stall too: {}", name,
                         status->disk_problem);
     }
-    if (!request_.policy.allow_data_loss)
+    if (!request_.policy.allow_data_loss) {
       RETURN_IF_ERROR(check_promotion(base_, {}, snapshot_, name));
+      RETURN_IF_ERROR(check_promotion_loss(*status));
+    }
     RETURN_IF_ERROR(get_usable_end(base_, *status));
     const Lsn reachable_lsn = find_reachable_end(ranges_.at(name).end_lsn, ranges_);
     if (reachable_lsn >= end_lsn_ || request_.policy.allow_data_loss) return {};
     return make_error(ErrorCode::kLogNotRetained,
                       "{} needs the log from lsn={} to lsn={}, which no reachable node retains",
                       name, reachable_lsn, end_lsn_);
+  }
+
+  /// Waits for a silent replica that may lose nothing, unless that has failed with the primary's
+  /// machine or could not take over anyway.
+  Status check_promotion_loss(const DatabaseStatus& status) const {
+    if (status.promotion_loss.empty()) return {};
+    const StreamStatus* witness = snapshot_.find_witness(base_.witness.name);
+    for (const Member& other : base_.replicas) {
+      const auto is_broken = [&](const SlotStatus& entry) {
+        return entry.slot.replica == other.name && entry.slot.state == SlotState::kBroken;
+      };
+      if (snapshot_.find_database(other.name) || get_priority(base_, other.name) == 0 ||
+          are_colocated(other.address, base_.primary.address) ||
+          (witness && std::ranges::any_of(witness->slots, is_broken))) {
+        continue;
+      }
+      return make_error(ErrorCode::kUnavailable,
+                        "{}: {}; wait for {}, or accept the loss with promote --allow-data-loss",
+                        status.name, status.promotion_loss, other.name);
+    }
+    return {};
   }
 
   Status check_assigned_witness(const std::string& name) const {

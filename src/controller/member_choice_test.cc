@@ -49,6 +49,17 @@ TEST_F(MemberChoiceTest, ReplicaWithADiskProblemIsTheLastChoiceAndNeverEndsAStal
   EXPECT_THAT(choose().error().message, testing::HasSubstr("west would stall too: full"));
 }
 
+TEST_F(MemberChoiceTest, ReplicaThatWouldLoseASlotWaitsOnlyForASilentOne) {
+  get_database("west").promotion_loss = "it lacks a slot";
+  EXPECT_EQ(describe_choice(), "east host-east-0");
+  get_database("east").promotion_loss = "it lacks a slot";
+  EXPECT_EQ(describe_choice(), "west host-west-0");
+  snapshot_.databases.at("east") = make_error(ErrorCode::kTimeout, "silent");
+  EXPECT_THAT(choose(), has_error(ErrorCode::kUnavailable, "it lacks a slot; wait for east"));
+  request_.policy.allow_data_loss = true;
+  EXPECT_EQ(describe_choice(), "west host-west-0");
+}
+
 TEST_F(MemberChoiceTest, PromotesTheMostAdvancedReplicaWithAWitnessInItsZone) {
   EXPECT_EQ(describe_choice(), "west host-west-0");
 }

@@ -45,7 +45,10 @@ std::string describe_member(const Member& member, const SealResponses& responses
   }
   std::string_view state = response->incarnation == member.incarnation ? "" : " restarted and";
   if (!response->is_log_intact) state = " lost its log, or the end of it, and";
-  return fmt::format("{}{} has flush_lsn={}", member.name, state, response->flush_lsn);
+  const DatabaseStatus* status = snapshot.find_database(member.name);
+  const bool has_reason = status && !response->is_log_intact && !status->unusable_reason.empty();
+  return fmt::format("{}{} has flush_lsn={}{}", member.name, state, response->flush_lsn,
+                     has_reason ? " (" + status->unusable_reason + ")" : "");
 }
 
 /// Returns the intact witness with the highest flush_lsn, or nullopt if none is sealed.
@@ -95,11 +98,14 @@ bool have_witnesses_answered(const Configuration& base, const SealResponses& res
   });
 }
 
-/// Returns a replica that has not answered. The disks of all restarted members can be old, and then
-/// only the replicas can show that.
-const Member* find_silent_replica(const Configuration& base, const StatusSnapshot& snapshot) {
-  const auto replica = std::ranges::find_if(
-      base.replicas, [&](const Member& node) { return !snapshot.find_database(node.name); });
+/// Returns a replica that has not answered its probe, or the primary's comparison. The disks of all
+/// restarted members can be old, and then only the replicas can show that.
+const Member* find_silent_replica(const Configuration& base, const SealResponses& responses,
+                                  const StatusSnapshot& snapshot) {
+  const std::vector<std::string>& uncompared = responses.at(base.primary.name).uncompared_replicas;
+  const auto replica = std::ranges::find_if(base.replicas, [&](const Member& node) {
+    return !snapshot.find_database(node.name) || std::ranges::count(uncompared, node.name) > 0;
+  });
   return replica == base.replicas.end() ? nullptr : &*replica;
 }
 
@@ -111,7 +117,8 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
   const bool have_all_answered =
       responses.contains(base.primary.name) && have_witnesses_answered(base, responses);
   const std::vector<Member> witnesses = list_required_witnesses(base, responses, trust_disk);
-  const Member* awaited_replica = have_all_answered ? find_silent_replica(base, snapshot) : nullptr;
+  const Member* awaited_replica =
+      have_all_answered ? find_silent_replica(base, responses, snapshot) : nullptr;
   bool has_complete_log = false;
   for (const std::vector<Member>& copy : {std::vector{base.primary}, witnesses}) {
     bool is_intact = true;

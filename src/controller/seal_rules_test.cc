@@ -76,6 +76,16 @@ TEST_F(SealRulesTest, TwoRestartedMembersNeedEveryReplicaOrTrustDisk) {
   EXPECT_EQ(decide({.trust_disk = true}).value().end_lsn, Lsn{500});
 }
 
+TEST_F(SealRulesTest, RestartedPrimaryWaitsForAReplicaThatWasNotCompared) {
+  seal_primary(make_seal_response(300, kRestarted));
+  seal_witness({.is_log_intact = false});
+  probe_replicas();
+  EXPECT_TRUE(decide());
+  responses_["home"].uncompared_replicas = {"west"};
+  EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "wait for replica west"));
+  EXPECT_TRUE(decide({.trust_disk = true}));
+}
+
 TEST_F(SealRulesTest, DamagedMemberIsNotCurrentEvenWithTrustDisk) {
   seal_witness({.incarnation = kConfigured, .is_log_intact = false, .flush_lsn = Lsn{500}});
   EXPECT_THAT(decide({.trust_disk = true}),

@@ -5,6 +5,7 @@
 #include "io/local_files.h"
 #include "postgres_control/failover_slots.h"
 #include "postgres_control/statements.h"
+#include "protocol/protection.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -24,6 +25,10 @@ constexpr Duration kLocalQueryTimeout = seconds(2);
 constexpr std::string_view kConnectionQuery = R"(
 SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')
   OR EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum')))";
+
+constexpr std::string_view kTemporaryCopyQuery = R"(
+SELECT string_agg(slot_name, ',' ORDER BY slot_name) FROM pg_replication_slots
+WHERE synced AND temporary)";
 
 }  // namespace
 
@@ -63,6 +68,10 @@ void NodeSupervisor::observe_and_repair() {
     }
   } else {
     ready_time_.reset();
+  }
+  if (node.server == ServerState::kStopping && directory_.is_demoted()) {
+    const Status status = directory_.stop_server();
+    return set_progress(status ? "" : status.error().message);
   }
   // A controller stops a diverged standby with a fast shutdown, as an operator would.
   if (node.server == ServerState::kShutDown &&
@@ -156,7 +165,8 @@ void NodeSupervisor::find_defect(const Configuration& active, NodeObservation& n
   if (!witness) return stall_time_.reset();
   const auto slot = std::ranges::find(witness->slots, request_.node,
                                       [](const SlotStatus& entry) { return entry.slot.replica; });
-  if (slot == witness->slots.end() || slot->is_connected) return stall_time_.reset();
+  if (slot == witness->slots.end()) return stall_time_.reset();
+  if (slot->is_connected) return find_unusable_slot_copy(active, *witness, node);
   if (slot->slot.state == SlotState::kBroken) {
     node.defect = "its slot is broken";
     return;
@@ -180,6 +190,34 @@ void NodeSupervisor::find_defect(const Configuration& active, NodeObservation& n
     node.defect = "the witness no longer has the log from " + format_lsn(needed_lsn);
     node.needs_new_data = true;
   }
+}
+
+/// PostgreSQL makes a new copy of a failover slot usable only once its consumer advances, whereas a
+/// rejoin does at once. That restarts the standby, so only one does it, and only if no other could
+/// take over.
+void NodeSupervisor::find_unusable_slot_copy(const Configuration& active,
+                                             const StreamStatus& witness, NodeObservation& node) {
+  std::string candidate;
+  for (const SlotStatus& entry : witness.slots) {
+    const std::string problem = describe_unpromotable(witness, entry.slot.replica);
+    if (problem.empty()) {
+      copied_slots_.clear();
+      return stall_time_.reset();
+    }
+    if (candidate.empty() && problem.ends_with(kSlotCopyFix)) candidate = entry.slot.replica;
+  }
+  if (candidate != request_.node) return stall_time_.reset();
+  const Result<PqResult> copies =
+      client_.run_query(active, *find_member(active.replicas, request_.node),
+                        std::string(kTemporaryCopyQuery), kLocalQueryTimeout);
+  const std::string names = copies ? copies->get_text(0, 0) : "";
+  if (names.empty() || names == copied_slots_) return stall_time_.reset();
+  const Result<PqResult> positions = client_.run_query(
+      active, active.primary, make_slot_position_query(names), kLocalQueryTimeout);
+  if (!positions || positions->get_text(0, 0).empty()) return stall_time_.reset();
+  if (!is_stalled_at(positions->get_text(0, 0)) || !backoff_.is_ready(get_time())) return;
+  copied_slots_ = names;
+  node.defect = "it has no usable copy of the idle failover slot " + names;
 }
 
 bool NodeSupervisor::is_stalled_at(const std::string& position) {

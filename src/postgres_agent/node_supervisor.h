@@ -22,6 +22,8 @@ class NodeSupervisor {
   ServerState observe_server();
   void observe_stream(NodeObservation& node);
   void find_defect(const Configuration& active, NodeObservation& node);
+  void find_unusable_slot_copy(const Configuration& active, const StreamStatus& witness,
+                               NodeObservation& node);
   bool is_stalled_at(const std::string& position);
   bool is_serving_locally();
   Status run_repair(const RepairAction& action);
@@ -43,9 +45,12 @@ class NodeSupervisor {
   std::optional<LockFile> lock_file_;
   /// Since when the server has accepted connections.
   std::optional<TimePoint> ready_time_;
-  /// Since when the standby has neither streamed from a serving witness nor replayed anything.
+  /// Since when the standby's replay, or the consumer of a slot that it lacks, has been at
+  /// stall_position_.
   std::optional<TimePoint> stall_time_;
   std::string stall_position_;
+  /// The failover slots for which the standby was rejoined since a standby was last promotable.
+  std::string copied_slots_;
   int start_count_ = 0;
   bool has_replaced_data_ = false;
   bool had_primary_ = true;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "io/local_files.h"
@@ -17,6 +18,8 @@ namespace {
 namespace filesystem = std::filesystem;
 
 constexpr size_t kMaxReportedOutputBytes = 2000;
+constexpr int kStopTimeoutSeconds = 60;
+constexpr int kArchiveStallSeconds = 10;
 
 std::string join_outputs(const ProcessResult& result) {
   return result.standard_output + result.standard_error;
@@ -154,9 +157,32 @@ Result<std::string> DataDirectory::read_setting(const std::string& name) const {
 Status DataDirectory::stop_server() const {
   if (!read_lock_file(path_)) return {};
   // A primary's shutdown checkpoint could remove WAL that pg_rewind needs.
-  const std::string mode = has_file("standby.signal") ? "fast" : "immediate";
-  RETURN_IF_ERROR(run_program("pg_ctl", {"stop", "--wait", "-m", mode, "-D", path_}));
+  if (!has_file("standby.signal")) return abort_server();
+  std::string awaited_file;
+  for (int elapsed_seconds = 1, stall_seconds = 0;; ++elapsed_seconds) {
+    const Result<std::string> output =
+        run_program("pg_ctl", {"stop", "--wait", "--timeout=1", "-m", "fast", "-D", path_});
+    if (output || !read_lock_file(path_)) return {};
+    // The shutdown checkpoint is written, and the successor archives what this node does not.
+    const std::string file = is_demoted() ? find_unarchived_file() : "";
+    stall_seconds = std::exchange(awaited_file, file) == file ? stall_seconds + 1 : 0;
+    if (!file.empty() && stall_seconds == kArchiveStallSeconds) return abort_server();
+    if (elapsed_seconds == kStopTimeoutSeconds) return make_error(output.error());
+  }
+}
+
+Status DataDirectory::abort_server() const {
+  RETURN_IF_ERROR(run_program("pg_ctl", {"stop", "--wait", "-m", "immediate", "-D", path_}));
   return {};
+}
+
+std::string DataDirectory::find_unarchived_file() const {
+  std::string oldest_name;
+  for (const auto& entry : filesystem::directory_iterator(path_ / "pg_wal/archive_status")) {
+    const std::string name = entry.path().filename();
+    if (name.ends_with(".ready") && (oldest_name.empty() || name < oldest_name)) oldest_name = name;
+  }
+  return oldest_name;
 }
 
 Status DataDirectory::start_server(Duration timeout) const {

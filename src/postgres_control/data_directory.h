@@ -51,7 +51,7 @@ class DataDirectory {
   /// Returns the value that the configuration files give to a setting.
   Result<std::string> read_setting(const std::string& name) const;
 
-  /// Does nothing if no server runs.
+  /// Does nothing if no server runs. Ends an archive_command that stalls a demotion's shutdown.
   Status stop_server() const;
   /// Fails if the server accepts no connection after `timeout`, but does not stop it.
   Status start_server(Duration timeout) const;
@@ -71,6 +71,9 @@ class DataDirectory {
   Status run_restore_command(const std::string& command, const ProcessMonitor& monitor) const;
 
  private:
+  Status abort_server() const;
+  /// Returns the status file of the oldest file that awaits archiving, or an empty string.
+  std::string find_unarchived_file() const;
   /// Returns the output of a program that exits with status 0.
   Result<std::string> run_program(const std::string& name, std::vector<std::string> arguments,
                                   const ProcessMonitor& monitor = {}) const;

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "io/local_files.h"
 #include "postgres/module_protocol.h"
+#include "postgres/override_record.h"
 #include "postgres/witness_list.h"
 #include "postgres_control/lock_file.h"
 #include "postgres_control/standby_file.h"
@@ -123,6 +124,19 @@ Status check_no_override(const DataDirectory& directory, const ControlData& data
       "save what you need, then pass --discard-lost-commits",
       directory.get_path().string(),
       is_overridden ? "walwitness.enforce = " + mode : "no witness in synchronous_standby_names");
+}
+
+Status check_override_record(const DataDirectory& directory, Lsn fork_lsn) {
+  if (!directory.has_file(kOverrideRecordPath)) return {};
+  ASSIGN_OR_RETURN(const std::string text, read_file(directory.get_path() / kOverrideRecordPath));
+  // The file is empty if the server stopped before the first such commit was acknowledged.
+  const Lsn commit_lsn = parse_lsn(text).value_or(Lsn{});
+  if (commit_lsn <= fork_lsn) return {};
+  return make_error(ErrorCode::kDataLoss,
+                    "{} may hold the only copy of commits between {} and {}, because it has run as "
+                    "a primary with walwitness.enforce = allow_data_loss; save what you need, then "
+                    "pass --discard-lost-commits",
+                    directory.get_path().string(), format_lsn(fork_lsn), format_lsn(commit_lsn));
 }
 
 }  // namespace walwitness::postgres

@@ -27,5 +27,7 @@ Status check_exclusive_links(ClusterClient& client, const Configuration& active,
 
 /// Fails if the directory is that of a primary whose settings let it commit without a witness.
 Status check_no_override(const DataDirectory& directory, const ControlData& data);
+/// Fails if the node has committed above `fork_lsn` under an override, even one that has ended.
+Status check_override_record(const DataDirectory& directory, Lsn fork_lsn);
 
 }  // namespace walwitness::postgres

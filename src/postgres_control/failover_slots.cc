@@ -1,6 +1,6 @@
 #include "postgres_control/failover_slots.h"
 
-#include <fmt/ranges.h>
+#include <fmt/format.h>
 
 #include <cstring>
 
@@ -18,7 +18,8 @@ namespace filesystem = std::filesystem;
 
 constexpr std::string_view kUsableSlotQuery = R"(
 SELECT slot_name::text FROM pg_replication_slots AS slot
-WHERE to_jsonb(slot) @> '{"failover": true, "temporary": false, "invalidation_reason": null}')";
+WHERE to_jsonb(slot) @> '{"failover": true, "temporary": false, "invalidation_reason": null}'
+ORDER BY 1)";
 
 constexpr std::string_view kLostSlotFormat = R"(
 SELECT format('its promotion would lose the failover slot %s; %s', name, CASE
@@ -26,8 +27,8 @@ SELECT format('its promotion would lose the failover slot %s; %s', name, CASE
     WHEN NOT current_setting('hot_standby_feedback')::bool THEN 'set hot_standby_feedback = on'
     WHEN NOT current_setting('sync_replication_slots')::bool THEN 'set sync_replication_slots = on'
     WHEN current_setting('primary_conninfo') !~ 'dbname' THEN 'add dbname to primary_conninfo'
-    ELSE 'let the slot''s consumer advance, and see the server''s log' END)
-FROM unnest(ARRAY[{}]::text[]) AS name WHERE name NOT IN ({}))";
+    ELSE {} END)
+FROM unnest(string_to_array({}, ',')) AS name WHERE name NOT IN ({}))";
 
 /// A slot that needs more WAL is left to PostgreSQL, because the copy would delay the repair.
 constexpr uint64_t kMaxSlotLagBytes = kGiB;
@@ -146,11 +147,18 @@ std::string_view get_usable_slot_query() {
   return kUsableSlotQuery;
 }
 
-std::string make_lost_slot_query(const std::vector<std::string>& names) {
-  std::vector<std::string> literals;
-  literals.reserve(names.size());
-  for (const std::string& name : names) literals.push_back(quote_literal(name));
-  return fmt::format(kLostSlotFormat, fmt::join(literals, ", "), kUsableSlotQuery);
+std::string make_lost_slot_query(const std::string& names) {
+  return fmt::format(kLostSlotFormat, quote_literal(kSlotCopyFix), quote_literal(names),
+                     kUsableSlotQuery);
+}
+
+// A subscription has a slot for each table while it copies that.
+std::string make_slot_position_query(const std::string& names) {
+  return fmt::format(R"(
+SELECT string_agg(slot_name || ' ' || confirmed_flush_lsn, ' ' ORDER BY slot_name)
+FROM pg_replication_slots WHERE slot_name = ANY (string_to_array({}, ','))
+  AND slot_name !~ '^pg_[0-9]+_sync_' AND pg_current_wal_lsn() - restart_lsn < {})",
+                     quote_literal(names), kMaxSlotLagBytes);
 }
 
 Statements plan_slot_worker_restart(const NodeState& state) {
@@ -181,8 +189,9 @@ Status copy_failover_slots(ClusterClient& client, const Configuration& active,
   ASSIGN_OR_RETURN(const bool can_synchronize, can_synchronize_slots(directory, slots.rows.size()));
   Status first_failure;
   for (size_t row_index = 0; can_synchronize && row_index < slots.rows.size(); ++row_index) {
-    const Status status =
-        copy_slot(client, active, metadata, directory, slots.get_text(row_index, 0));
+    const std::string name = slots.get_text(row_index, 0);
+    if (directory.has_file("pg_replslot/" + name) && !directory.is_demoted()) continue;
+    const Status status = copy_slot(client, active, metadata, directory, name);
     if (first_failure) first_failure = status;
   }
   return first_failure;

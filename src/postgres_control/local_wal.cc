@@ -33,8 +33,22 @@ std::set<TimelineId> list_segment_timelines(const filesystem::path& wal_director
   return timelines;
 }
 
-/// The scan starts at a segment boundary, because only the link to its predecessor tells a record
-/// from one that a recycled file has kept.
+Result<std::string> read_witness_log(ClusterClient& client, const Configuration& active,
+                                     Lsn begin_lsn, Lsn end_lsn) {
+  std::string bytes;
+  for (Lsn lsn = begin_lsn; lsn < end_lsn; lsn += ReadLog::kMaxBytes) {
+    const ReadLog request{active.stream, active.system_id, active.history, lsn,
+                          std::min(lsn + ReadLog::kMaxBytes, end_lsn)};
+    ASSIGN_OR_RETURN(const ReadLogResponse log, client.call_witness(active, request));
+    bytes += log.data;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+// The scan starts at a segment boundary, because only the link to its predecessor tells a record
+// from one that a recycled file has kept.
 Result<bool> has_record_after(const filesystem::path& wal_directory, const ClusterMetadata& node,
                               Lsn lsn) {
   const uint64_t segment_bytes = node.segment_bytes;
@@ -52,20 +66,6 @@ Result<bool> has_record_after(const filesystem::path& wal_directory, const Clust
     }
   }
 }
-
-Result<std::string> read_witness_log(ClusterClient& client, const Configuration& active,
-                                     Lsn begin_lsn, Lsn end_lsn) {
-  std::string bytes;
-  for (Lsn lsn = begin_lsn; lsn < end_lsn; lsn += ReadLog::kMaxBytes) {
-    const ReadLog request{active.stream, active.system_id, active.history, lsn,
-                          std::min(lsn + ReadLog::kMaxBytes, end_lsn)};
-    ASSIGN_OR_RETURN(const ReadLogResponse log, client.call_witness(active, request));
-    bytes += log.data;
-  }
-  return bytes;
-}
-
-}  // namespace
 
 Result<bool> has_diverged_wal(const filesystem::path& wal_directory, const ClusterMetadata& control,
                               const ClusterMetadata& primary) {

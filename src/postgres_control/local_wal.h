@@ -12,6 +12,11 @@ namespace walwitness::postgres {
 Result<bool> has_diverged_wal(const std::filesystem::path& wal_directory,
                               const ClusterMetadata& control, const ClusterMetadata& primary);
 
+/// Returns true if the files of the timeline of `node` have a record that ends above `lsn`. Blocks,
+/// and throws filesystem_error.
+Result<bool> has_record_after(const std::filesystem::path& wal_directory,
+                              const ClusterMetadata& node, Lsn lsn);
+
 /// Returns true if the WAL of a stopped standby that has not diverged reaches `lsn`. Blocks, and
 /// throws filesystem_error.
 Result<bool> has_wal_up_to(const std::filesystem::path& wal_directory,

@@ -11,6 +11,7 @@
 #include "postgres_control/patroni.h"
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/segment_fill.h"
+#include "postgres_control/standby_comparison.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_plan.h"
 #include "postgres_control/wal_sample.h"
@@ -212,9 +213,14 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
       return session_.fail(status.error());
     }
     const DatabaseStatus node = make_database_status(request_.base, context_.node.name, state_);
+    if (status && node.fork_lsn != Lsn{}) {
+      // As the last copy, it can be the only node that knows the history.
+      response_ = {.incarnation = state_.incarnation, .is_log_intact = false};
+      return respond(Lsn{});
+    }
     if (!status || !node.unusable_reason.empty()) return reject_log();
     response_ = {.incarnation = state_.incarnation,
-                 .start_lsn = state_.start_lsn,
+                 .start_lsn = state_.gapless_start_lsn,
                  .commit_lsn = node.commit_position.lsn,
                  .is_primary_asynchronous = node.is_primary_asynchronous};
     first_replay_lsn_ = state_.replay_lsn;
@@ -231,15 +237,14 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
   /// A primary that restarted from an old disk can have written other log past the end of a
   /// witness's. Nothing may be copied from it then.
   void compare_witnesses(std::vector<Member> witnesses) {
-    if (witnesses.empty()) return fence_node();
+    if (witnesses.empty()) {
+      const bool is_verified = current_witness_count_ == list_witnesses(request_.base).size();
+      return is_verified ? fence_node() : compare_standbys();
+    }
     const Member witness = witnesses.back();
     witnesses.pop_back();
     const Callback<bool> on_compared = [=, this](const Result<bool>& is_equal) {
-      if (!is_equal.value_or(true)) {
-        log_warning("stream {}: {} has restarted from an old disk: it lacks log that {} has",
-                    request_.base.stream, context_.node.name, witness.name);
-        return reject_log();
-      }
+      if (!is_equal.value_or(true)) return reject_old_disk(witness.name);
       if (!is_equal.has_value() && (is_equal.error().code == ErrorCode::kUnavailable ||
                                     is_equal.error().code == ErrorCode::kTimeout)) {
         response_.uncompared_witnesses.push_back(witness.name);
@@ -250,8 +255,10 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
       if (!host) return on_compared(make_error(host.error()));
       if (host->streams.empty()) return on_compared(true);
       const StreamStatus& stream = host->streams.front();
+      current_witness_count_ +=
+          stream.incarnation == witness.incarnation && stream.role != WitnessRole::kStale;
       // The node's slot keeps the segment in which an old disk's log ended.
-      if (stream.term != request_.base.term || stream.flush_lsn <= state_.start_lsn) {
+      if (stream.term != request_.base.term || stream.flush_lsn <= state_.gapless_start_lsn) {
         return on_compared(true);
       }
       if (stream.flush_lsn > state_.end_lsn) return on_compared(false);
@@ -260,6 +267,24 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
     context_.witnesses.get_host_status(witness, request_.base.stream,
                                        session_.get_remaining_time() / 3,
                                        session_.guard(keep_alive(on_status)));
+  }
+
+  /// A witness that has restarted can have an old or empty disk too.
+  void compare_standbys() {
+    auto on_compared = [this](const StandbyComparison& comparison) {
+      const std::string standby = comparison.contradicting_standby;
+      response_.uncompared_replicas = comparison.uncompared_standbys;
+      if (standby.empty()) return fence_node();
+      // No probe would show this, so controllers would claim one term after another.
+      run_statements(plan_old_disk_marker(), [this, standby] { reject_old_disk(standby); });
+    };
+    compare_with_standbys(context_, request_.base, state_, keep_alive(on_compared));
+  }
+
+  void reject_old_disk(const std::string& other_node) {
+    log_warning("stream {}: {} has restarted from an old disk: it lacks log that {} has",
+                request_.base.stream, context_.node.name, other_node);
+    reject_log();
   }
 
   void fence_node() {
@@ -304,6 +329,7 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
 
   SealResponse response_;
   Lsn first_replay_lsn_;
+  size_t current_witness_count_ = 0;
 };
 
 class NodeSynchronization final : public Operation<Synchronize, SynchronizeResponse> {
@@ -314,11 +340,13 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
     if (const Status status = check_claim(base, request_.term, state_); !status) {
       return session_.fail(status.error());
     }
-    const Result<bool> is_complete = has_complete_log(request_, state_);
+    const DatabaseStatus node = make_database_status(base, context_.node.name, state_);
+    // The term drops all log that a former primary's own contradicts.
+    const bool is_fork_kept = node.fork_lsn != Lsn{} && request_.end_lsn <= node.fork_lsn;
+    const Result<bool> is_complete = is_fork_kept ? true : has_complete_log(request_, state_);
     if (!is_complete) return session_.fail(is_complete.error());
     if (base.term == Term{} || request_.term == base.term) return respond(*is_complete);
-    const DatabaseStatus node = make_database_status(base, context_.node.name, state_);
-    if (!node.unusable_reason.empty()) {
+    if (!node.unusable_reason.empty() && !is_fork_kept) {
       return session_.fail({ErrorCode::kUnavailable, node.unusable_reason});
     }
     promise_term(
@@ -399,7 +427,7 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
   /// A primary that restarted from an old disk can have written past the end of the stream's log.
   void compare_with_witness() {
     const std::vector<Member> witnesses = list_witness_sources();
-    if (witnesses.empty() || request_.commit_lsn <= state_.start_lsn) return respond(true);
+    if (witnesses.empty() || request_.commit_lsn <= state_.gapless_start_lsn) return respond(true);
     compare_log(
         request_.base, witnesses.front(), request_.commit_lsn,
         [this](const Result<bool>& is_equal) {
@@ -445,7 +473,7 @@ class ConfigurationChange final : public Operation<Configuration, void> {
         return finish({});
       }
     } else if (has_list && !state_.is_in_recovery) {
-      return adopt_witnesses(request_, [this] { clear_log_marker(); });
+      return adopt_witnesses(request_, [this] { reset_standby_settings(); });
     } else if (state_.required_term != request_.term) {
       return promise_term([this] { refresh_state(kPollInterval, [this] { handle_state(); }); });
     }
@@ -474,9 +502,14 @@ class ConfigurationChange final : public Operation<Configuration, void> {
   }
 
   void wait_for_promotion() {
-    if (!state_.is_in_recovery) return clear_log_marker();
+    if (!state_.is_in_recovery) return reset_standby_settings();
     run_statements(plan_slot_worker_restart(state_),
                    [this] { advance_replay(kPollInterval, [this] { wait_for_promotion(); }); });
+  }
+
+  void reset_standby_settings() {
+    run_statements(has_external_leader(request_) ? Statements{} : plan_standby_reset(state_),
+                   [this] { clear_log_marker(); });
   }
 
   void clear_log_marker() {
@@ -561,10 +594,27 @@ class ConfigurationChange final : public Operation<Configuration, void> {
   /// Calls `on_verified` only if the node's log is a prefix of the stream's.
   void verify_history(const Task& on_verified) {
     if (const std::string cause = describe_divergence(request_, state_); !cause.empty()) {
-      return reject_standby(cause);
+      const bool is_promotable = find_fork_lsn(request_, state_) != Lsn{};
+      return is_promotable ? reject_unless_needed(cause) : reject_standby(cause);
     }
     if (!may_hold_dropped_log(request_, state_)) return on_verified();
+    // If the primary has kept its timeline, the WAL receiver overwrites dropped log that the node
+    // has already replayed, so no comparison would find it.
+    if (state_.end_lsn > get_data_loss_lsn(request_)) return reject_standby(kDroppedLogCause);
     verify_log_end(state_.end_lsn, on_verified, [this] { reject_standby(kDroppedLogCause); });
+  }
+
+  /// While the stream has no primary, an operator can need the node for an override.
+  void reject_unless_needed(const std::string& cause) {
+    auto on_status = [=, this](const Result<HostStatus>& host) {
+      const bool has_primary =
+          host && !host->streams.empty() && host->streams.front().is_primary_connected;
+      if (has_primary || has_external_leader(request_)) return reject_standby(cause);
+      finish(make_error(ErrorCode::kUnavailable, "{} keeps running until stream {} has a primary",
+                        context_.node.name, request_.stream));
+    };
+    context_.witnesses.get_host_status(request_.witness, request_.stream, context_.timeout / 2,
+                                       session_.guard(keep_alive(on_status)));
   }
 
   /// Rejects the node if its last bytes below `end_lsn` differ from the witness's.

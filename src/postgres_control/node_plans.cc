@@ -67,9 +67,14 @@ Statements replace_primary_slots(const std::vector<std::string>& slots, const No
   for (const std::string& name : list_primary_slots(state)) {
     if (std::ranges::count(slots, name) == 0) statements.push_back(make_drop_slot_statement(name));
   }
+  // A slot without a position can be waiting for the first report of a connected witness. It is
+  // replaced only to take over the position of a slot that is dropped.
+  const std::string newest = find_newest_slot(state);
+  const bool drops_position = !newest.empty() && std::ranges::count(slots, newest) == 0;
   for (const std::string& slot : slots) {
     const auto existing = state.slots.find(slot);
-    if (existing != state.slots.end() && existing->second != Lsn{}) continue;
+    const bool is_valid = existing != state.slots.end() && !state.invalidated_slots.contains(slot);
+    if (is_valid && (existing->second != Lsn{} || !drops_position)) continue;
     const auto retention = state.slots.find(std::string(kRetentionSlotName));
     if (state.free_slot_count == 0 && existing == state.slots.end() &&
         retention != state.slots.end() && retention->second != Lsn{}) {
@@ -79,10 +84,8 @@ Statements replace_primary_slots(const std::vector<std::string>& slots, const No
     }
     // An added witness resumes where its copy of the owner's log ended, some time ago.
     const bool is_added = decode_witness_name(slot).revision > 0;
-    statements.insert(
-        statements.begin(),
-        plan_slot_creation(slot, is_added ? find_oldest_slot(state) : find_newest_slot(state),
-                           state));
+    statements.insert(statements.begin(),
+                      plan_slot_creation(slot, is_added ? find_oldest_slot(state) : newest, state));
     if (existing != state.slots.end()) {
       statements.insert(statements.begin(), make_drop_slot_statement(slot));
     }
@@ -187,6 +190,21 @@ Result<Statements> plan_repoint(const Configuration& configuration, const std::s
   }
   if (!statements.empty()) statements.emplace_back(kReloadStatement);
   return statements;
+}
+
+Statements plan_standby_reset(const NodeState& state) {
+  if (state.primary_slot_name.empty()) return {};
+  Statements statements;
+  if (state.primary_slot_name == kDivergedSlotName) {
+    statements.push_back(make_reset_statement("default_transaction_read_only"));
+  }
+  statements.push_back(make_set_statement("primary_slot_name", ""));
+  statements.emplace_back(kReloadStatement);
+  return statements;
+}
+
+Statements plan_old_disk_marker() {
+  return {make_set_statement("primary_slot_name", kOldDiskSlotName), std::string(kReloadStatement)};
 }
 
 // Before PostgreSQL 17, ALTER SYSTEM accepts only a name that the session knows.

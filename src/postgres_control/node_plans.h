@@ -46,6 +46,13 @@ Result<std::map<std::string, std::string>> make_standby_settings(
 Result<Statements> plan_repoint(const Configuration& configuration, const std::string& name,
                                 const WalSource& source, const NodeState& state);
 
+/// Removes what a primary has kept from its time as a standby, or from plan_shutdown. Its base
+/// backups would otherwise ask it for a slot that only the witness has.
+Statements plan_standby_reset(const NodeState& state);
+
+/// Sets primary_slot_name to kOldDiskSlotName.
+Statements plan_old_disk_marker();
+
 /// Sets kUnverifiedLogSetting.
 Statements plan_log_marker(bool has_unverified_log);
 /// Makes a standby that is_in_handover stop receiving log.

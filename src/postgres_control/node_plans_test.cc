@@ -137,9 +137,20 @@ TEST(SlotPlanTest, CopiesASlotBeforeDroppingIt) {
               ElementsAre(make_create_slot_statement(kHandoverSlotName, "walwitness_3") + "; " +
                           make_drop_slot_statement("walwitness_3")));
   state.slots["walwitness_3"] = Lsn{};
+  state.invalidated_slots = {"walwitness_3"};
   EXPECT_THAT(plan_primary_slots({Term{3}, 0, {"walwitness_3"}}, state),
               ElementsAre(make_drop_slot_statement("walwitness_3") + "; " +
                           make_create_unreserved_slot_statement("walwitness_3")));
+}
+
+TEST(SlotPlanTest, KeepsASlotThatAwaitsItsFirstReport) {
+  NodeState state = make_primary(kForkLsn);
+  state.slots["walwitness_3"] = Lsn{};
+  EXPECT_THAT(plan_primary_slots({Term{3}, 0, {"walwitness_3"}}, state), IsEmpty());
+  state.slots[std::string(kHandoverSlotName)] = kForkLsn;
+  EXPECT_THAT(
+      plan_primary_slots({Term{3}, 0, {"walwitness_3"}}, state),
+      ElementsAre(HasSubstr(make_create_slot_statement("walwitness_3", kHandoverSlotName))));
 }
 
 TEST(SlotPlanTest, CopiesNoPositionThatAWitnessHasNotReported) {
@@ -272,6 +283,15 @@ TEST(DatabaseStatusTest, RefusesAPrimaryThatRestartsFromADiskOfAnEarlierTerm) {
   configuration.term = Term{4};
   EXPECT_THAT(make_database_status(configuration, name, state).unusable_reason,
               HasSubstr("a disk of term=3"));
+}
+
+TEST(DatabaseStatusTest, RefusesAStandbyAtThePrimarysAddress) {
+  NodeState state = make_standby(kForkLsn);
+  state.incarnation = Incarnation{1};
+  EXPECT_THAT(make_database_status(make_configuration(), "db-1", state).unusable_reason,
+              HasSubstr("leads to standby db-2"));
+  state.primary_slot_name = "db_1";
+  EXPECT_EQ(make_database_status(make_configuration(), "db-1", state).unusable_reason, "");
 }
 
 TEST(WalSampleTest, StaysInsideOneFileOfTheNodesNewestTimeline) {

@@ -29,6 +29,10 @@ WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby,
   files AS MATERIALIZED (SELECT name COLLATE "C" FROM pg_ls_dir('pg_wal') AS name),
   segments AS (SELECT name FROM files WHERE name ~ '^[0-9A-F]{24}$'
     AND (left(name, 8) = '00000001' OR left(name, 8) || '.history' IN (TABLE files))),
+  numbers AS (SELECT right(name, 16) AS suffix, ('x' || substr(name, 9, 8))::bit(32)::bigint
+      * (4294967296 / pg_size_bytes(current_setting('wal_segment_size')))
+      + ('x' || right(name, 8))::bit(32)::bigint AS number FROM segments),
+  steps AS (SELECT suffix, number - lag(number) OVER (ORDER BY number) AS step FROM numbers),
   timeline AS MATERIALIZED (
     SELECT CASE WHEN is_standby THEN greatest((SELECT max(left(name, 8)) FROM segments),
         (SELECT lpad(upper(to_hex(received_tli)), 8, '0') FROM pg_stat_wal_receiver))
@@ -45,7 +49,7 @@ SELECT is_standby,
   (SELECT pg_read_file('pg_wal/' || own || '.history', 0, 1048576, true) FROM timeline),
   (SELECT left(name, 8) FROM newest),
   (SELECT pg_read_file('pg_wal/' || name) FROM newest),
-  (SELECT min(right(name, 16)) FROM segments),
+  (SELECT string_agg(suffix, ' ' ORDER BY suffix) FROM steps WHERE step IS NULL OR step > 1),
   (SELECT system_identifier::numeric + CASE WHEN system_identifier < 0
      THEN 18446744073709551616 ELSE 0 END FROM pg_control_system()),
   (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
@@ -55,7 +59,7 @@ SELECT is_standby,
   (SELECT setting FROM file_values WHERE name = 'synchronous_standby_names'
      ORDER BY seqno DESC LIMIT 1),
   (SELECT string_agg(slot_name || ' ' ||
-       coalesce(CASE WHEN wal_status <> 'lost' THEN restart_lsn END, '0/0'), ' ')
+       CASE wal_status WHEN 'lost' THEN 'lost' ELSE coalesce(restart_lsn, '0/0')::text END, ' ')
      FROM pg_replication_slots WHERE starts_with(slot_name, 'walwitness_')),
   (SELECT string_agg(coalesce(reply_time, backend_start)::text, ' ' ORDER BY pid)
      FROM pg_stat_replication
@@ -70,7 +74,9 @@ SELECT is_standby,
   lower(current_setting('walwitness.enforce', true)) IN ('detached', 'allow_data_loss'),
   current_setting('archive_mode') <> 'off', has_own_receiver,
   'on' IN (current_setting('walwitness_standby.unverified_log', true), (SELECT setting
-    FROM file_values WHERE name = 'walwitness_standby.unverified_log' ORDER BY seqno DESC LIMIT 1))
+    FROM file_values WHERE name = 'walwitness_standby.unverified_log' ORDER BY seqno DESC LIMIT 1)),
+  (SELECT setting FROM file_values WHERE name = 'walwitness_node.failover_slots'
+     ORDER BY seqno DESC LIMIT 1)
 FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
@@ -100,13 +106,13 @@ Result<ClusterMetadata> set_timeline(ClusterMetadata metadata, const std::string
   return metadata;
 }
 
-Result<std::map<std::string, Lsn>> parse_slots(const std::string& text) {
-  std::map<std::string, Lsn> slots;
+Status parse_slots(const std::string& text, NodeState& state) {
   std::istringstream words(text);
   for (std::string name, lsn; words >> name >> lsn;) {
-    ASSIGN_OR_RETURN(slots[name], parse_lsn(lsn));
+    if (lsn == "lost") state.invalidated_slots.insert(name);
+    ASSIGN_OR_RETURN(state.slots[name], parse_lsn(lsn == "lost" ? "0/0" : lsn));
   }
-  return slots;
+  return {};
 }
 
 /// Returns true for a former primary that replays a timeline which began after its last term, so
@@ -126,6 +132,17 @@ bool has_followed_successor(const Configuration& configuration, const NodeState&
 std::string describe_unusable_state(const Configuration& configuration, const std::string& name,
                                     const NodeState& state) {
   if (name == configuration.primary.name) {
+    if (state.incarnation != configuration.primary.incarnation) {
+      if (state.primary_slot_name == kOldDiskSlotName) {
+        return "it has restarted from an old disk, and a standby has commits that it lacks; "
+               "promote "
+               "that one, or if it is lost, reset primary_slot_name";
+      }
+      const Member* replica = find_replica_by_slot_name(configuration, state.primary_slot_name);
+      if (replica && state.is_in_recovery) {
+        return fmt::format("its address leads to standby {}, or to a copy of that", replica->name);
+      }
+    }
     // A term that has stored no log has no bytes that could show this.
     const bool predates_term = state.incarnation != configuration.primary.incarnation &&
                                state.is_attached() && state.promised_term < configuration.term;
@@ -138,6 +155,9 @@ std::string describe_unusable_state(const Configuration& configuration, const st
     cause = "it missed a promotion that dropped commits, and no controller has verified its log";
   }
   if (!cause.empty()) {
+    if (find_fork_lsn(configuration, state) != Lsn{}) {
+      cause += ", so only 'promote --allow-data-loss' can use it, and only as the last copy";
+    }
     return cause + (has_external_leader(configuration)
                         ? "; if Patroni does not rewind it, run 'patronictl reinit'"
                         : "; run 'walwitness postgres rejoin' on its machine");
@@ -164,7 +184,7 @@ Result<NodeState> parse_state(const PqResult& result) {
   const std::string history = take_column();
   const std::string newest_timeline = take_column();
   const std::string newest_history = take_column();
-  const std::string oldest_segment = take_column();
+  std::istringstream segments_after_gaps(take_column());
   ClusterMetadata common;
   ASSIGN_OR_RETURN(common.system_id.value, parse_unsigned("system_identifier", take_column()));
   ASSIGN_OR_RETURN(state.incarnation.value, parse_unsigned("start time", take_column()));
@@ -181,10 +201,12 @@ Result<NodeState> parse_state(const PqResult& result) {
   // A WAL sender splits a record only at a page boundary.
   const bool may_split_record = state.flush_lsn.value % common.page_bytes == 0;
   state.end_lsn = may_split_record ? state.replay_lsn : state.flush_lsn;
-  state.start_lsn = state.end_lsn;
-  if (oldest_segment.size() == 16) {
-    ASSIGN_OR_RETURN(const Lsn lsn, parse_segment_start(oldest_segment, common.segment_bytes));
-    state.start_lsn = std::min(lsn, state.end_lsn);
+  state.start_lsn = state.gapless_start_lsn = state.end_lsn;
+  for (std::string suffix; segments_after_gaps >> suffix && suffix.size() == 16;) {
+    ASSIGN_OR_RETURN(const Lsn lsn, parse_segment_start(suffix, common.segment_bytes));
+    if (lsn >= state.end_lsn) break;
+    state.start_lsn = std::min(lsn, state.start_lsn);
+    state.gapless_start_lsn = lsn;
   }
   state.required_list = parse_witness_list(take_column());
   state.promised_list =
@@ -192,7 +214,7 @@ Result<NodeState> parse_state(const PqResult& result) {
                        [](const WitnessList& list) { return std::pair(list.term, list.revision); });
   state.required_term = state.required_list.term;
   state.promised_term = state.promised_list.term;
-  ASSIGN_OR_RETURN(state.slots, parse_slots(take_column()));
+  RETURN_IF_ERROR(parse_slots(take_column(), state));
   state.witness_reply_time = take_column();
   state.primary_conninfo = take_column();
   state.primary_slot_name = take_column();
@@ -214,6 +236,7 @@ Result<NodeState> parse_state(const PqResult& result) {
   state.has_archive = take_column() == "t";
   state.has_own_receiver = take_column() == "t";
   state.has_unverified_log = take_column() == "t";
+  state.failover_slots = take_column();
   return state;
 }
 
@@ -245,15 +268,26 @@ bool has_replayed(const NodeState& state, Lsn record_end_lsn) {
           state.flush_lsn >= record_end_lsn);
 }
 
-bool may_hold_dropped_log(const Configuration& configuration, const NodeState& state) {
+Lsn get_data_loss_lsn(const Configuration& configuration) {
   const auto setting = configuration.settings.find(kDataLossSetting);
-  if (!state.is_in_recovery || setting == configuration.settings.end()) return false;
-  const Lsn loss_lsn{parse_unsigned(setting->first, setting->second).value_or(kMaxLsn.value)};
+  if (setting == configuration.settings.end()) return {};
+  return Lsn{parse_unsigned(setting->first, setting->second).value_or(kMaxLsn.value)};
+}
+
+Lsn find_dropped_log_start(const Configuration& configuration, Term promised_term,
+                           Lsn timeline_begin_lsn) {
+  const Lsn loss_lsn = get_data_loss_lsn(configuration);
   const History& history = configuration.history;
-  const auto missed = std::ranges::upper_bound(history, state.promised_term, {}, &Timeline::term);
-  return missed != history.end() && missed->start_lsn <= loss_lsn &&
-         state.end_lsn > missed->start_lsn &&
-         get_timeline_at(state.metadata, state.end_lsn).begin_lsn < loss_lsn;
+  const auto missed = std::ranges::upper_bound(history, promised_term, {}, &Timeline::term);
+  const bool has_missed_loss =
+      missed != history.end() && missed->start_lsn <= loss_lsn && timeline_begin_lsn < loss_lsn;
+  return has_missed_loss ? missed->start_lsn : kMaxLsn;
+}
+
+bool may_hold_dropped_log(const Configuration& configuration, const NodeState& state) {
+  const Lsn begin_lsn = get_timeline_at(state.metadata, state.end_lsn).begin_lsn;
+  return state.is_in_recovery &&
+         state.end_lsn > find_dropped_log_start(configuration, state.promised_term, begin_lsn);
 }
 
 bool is_in_handover(const NodeState& state) {
@@ -313,6 +347,26 @@ std::string describe_divergence(const Configuration& configuration, NodeState st
   return describe_divergence(state);
 }
 
+Lsn find_fork_lsn(const Configuration& configuration, const NodeState& state) {
+  const std::vector<std::string> slots = list_primary_slots(state);
+  if (!state.is_in_recovery || !state.is_attached() || state.is_shutting_down) return {};
+  if (slots.empty()) {
+    // A demotion has dropped its slots, and its successor can have missed the end of its log.
+    const Lsn fork_lsn = find_timeline_divergence(state.metadata, state.newest_metadata);
+    const bool has_forked = state.has_unverified_log && !has_passed_replay_timeline(state) &&
+                            state.replay_lsn > fork_lsn;
+    return has_forked ? fork_lsn : Lsn{};
+  }
+  // A seal has replaced the slot of its term by one with the last position that a witness reported.
+  const Term term{decode_witness_name(slots.front()).term};
+  if (term == Term{}) {
+    const Lsn begin_lsn = get_timeline_at(state.metadata, state.replay_lsn).begin_lsn;
+    return std::min(std::max(state.slots.at(slots.front()), begin_lsn), state.replay_lsn);
+  }
+  const auto next = std::ranges::upper_bound(configuration.history, term, {}, &Timeline::term);
+  return next == configuration.history.end() ? Lsn{} : std::min(next->start_lsn, state.replay_lsn);
+}
+
 DatabaseStatus make_database_status(const Configuration& configuration, const std::string& name,
                                     const NodeState& state) {
   const History& history = configuration.history;
@@ -338,17 +392,20 @@ DatabaseStatus make_database_status(const Configuration& configuration, const st
       .promised_term = state.promised_term,
       .is_serving_primary = has_applied_term && state.promised_term <= configuration.term,
       .unusable_reason = describe_unusable_state(configuration, name, state),
-      .start_lsn = state.start_lsn,
+      .start_lsn = state.gapless_start_lsn,
       .flush_position = get_log_position(history, state.flush_lsn),
       .is_primary_asynchronous =
           !state.is_in_recovery &&
           (!state.is_attached() || (state.is_module_disabled && is_module_required(configuration))),
-      .replay_lsn = state.replay_lsn};
+      .replay_lsn = state.replay_lsn,
+      .is_in_recovery = state.is_in_recovery};
   // The successor of a demoted primary receives that node's shutdown checkpoint first.
   status.is_replaying = name == configuration.primary.name && is_in_handover(state) &&
                         find_demoted_node(configuration) != nullptr;
   if (status.unusable_reason.empty()) {
     status.commit_position = get_log_position(history, std::min(commit_lsn, state.end_lsn));
+  } else if (name != configuration.primary.name) {
+    status.fork_lsn = find_fork_lsn(configuration, state);
   }
   return status;
 }

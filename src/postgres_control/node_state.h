@@ -1,11 +1,16 @@
 #pragma once
 
+#include <set>
+
 #include "postgres/cluster_metadata.h"
 #include "postgres/pq_connection.h"
 #include "postgres/witness_list.h"
 #include "protocol/status_messages.h"
 
 namespace walwitness::postgres {
+
+/// The primary_slot_name of a primary whose log a standby's has contradicted.
+inline constexpr std::string_view kOldDiskSlotName = "walwitness_old_disk";
 
 /// What one query reports about a database node.
 struct NodeState {
@@ -18,7 +23,10 @@ struct NodeState {
   bool is_in_recovery = false;
   /// A smart shutdown has begun, and waits for the open sessions.
   bool is_shutting_down = false;
+  /// The start of the oldest segment, which can be one that the archive has refused.
   Lsn start_lsn;
+  /// From here the node has every segment up to end_lsn.
+  Lsn gapless_start_lsn;
   /// End of the durable log, which can lie inside a record. A standby that has restarted knows it
   /// only after it has replayed its local WAL, and reports replay_lsn until then.
   Lsn flush_lsn;
@@ -36,8 +44,9 @@ struct NodeState {
   /// The values that the two terms come from.
   WitnessList required_list;
   WitnessList promised_list;
-  /// restart_lsn of each slot that has kNamePrefix. 0 for an invalidated slot.
+  /// restart_lsn of each slot that has kNamePrefix. 0 if it has no position yet, or is invalidated.
   std::map<std::string, Lsn> slots;
+  std::set<std::string> invalidated_slots;
   uint64_t free_slot_count = 0;
   /// max_wal_senders, less those of clients other than walwitness.
   uint64_t available_sender_count = 0;
@@ -61,6 +70,8 @@ struct NodeState {
   bool has_own_receiver = false;
   /// kUnverifiedLogSetting is on, in effect or in the configuration files.
   bool has_unverified_log = false;
+  /// kFailoverSlotsSetting in the configuration files.
+  std::string failover_slots;
 
   /// True if commits on this node wait for a witness, or would after a promotion.
   bool is_attached() const { return required_term != Term{}; }
@@ -78,6 +89,12 @@ bool has_passed_replay_timeline(const NodeState& state);
 /// Returns true if the node has applied every change below `record_end_lsn`, and a promotion would
 /// keep the log up to there.
 bool has_replayed(const NodeState& state, Lsn record_end_lsn);
+/// Returns the end of the log at the last promotion that may have lost commits, or 0.
+Lsn get_data_loss_lsn(const Configuration& configuration);
+/// Returns the position above which a standby's log can be one that such a promotion has dropped,
+/// or kMaxLsn. `timeline_begin_lsn` is the start of the standby's timeline.
+Lsn find_dropped_log_start(const Configuration& configuration, Term promised_term,
+                           Lsn timeline_begin_lsn);
 /// Returns true if a promotion that the standby has missed may have dropped the end of its log. Its
 /// timeline cannot show that until it has fetched the new history file.
 bool may_hold_dropped_log(const Configuration& configuration, const NodeState& state);
@@ -98,6 +115,10 @@ std::string find_newest_slot(const NodeState& state);
 std::string describe_divergence(const NodeState& state);
 /// The same, but it accepts a former primary that Patroni had no need to rewind.
 std::string describe_divergence(const Configuration& configuration, NodeState state);
+
+/// For a former primary that runs as a standby without a rewind, returns DatabaseStatus::fork_lsn.
+/// Returns 0 for any other node.
+Lsn find_fork_lsn(const Configuration& configuration, const NodeState& state);
 
 /// Sets every field but witness_silence and those about mirrors.
 DatabaseStatus make_database_status(const Configuration& configuration, const std::string& name,

@@ -1,6 +1,7 @@
 #include "postgres_control/postgres_driver.h"
 
 #include "postgres_control/archive_keeper.h"
+#include "postgres_control/failover_slots.h"
 #include "postgres_control/node_operations.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/patroni_supervisor.h"
@@ -49,6 +50,15 @@ class PostgresDriver final : public DatabaseDriver {
       status.newest_timeline = state.newest_metadata.timeline;
       status.has_archive = state.has_archive;
       if (state.has_archive) archive_keeper_.add_archiving_stream(configuration.stream);
+      if (state.is_in_recovery && node.name != configuration.primary.name &&
+          !state.failover_slots.empty()) {
+        return session.run_query(make_lost_slot_query(state.failover_slots),
+                                 [=, &session](const PqResult& result) mutable {
+                                   if (!result.rows.empty())
+                                     status.promotion_loss = result.get_text(0, 0);
+                                   session.finish(on_done, std::move(status));
+                                 });
+      }
       if (!status.is_serving_primary) return session.finish(on_done, std::move(status));
       status.witness_silence = measure_silence(configuration.stream, state.witness_reply_time);
       session.run_query(
@@ -100,8 +110,7 @@ class PostgresDriver final : public DatabaseDriver {
                        const std::vector<NodeRecord>& hosts, Duration timeout,
                        Callback<NodeReadiness> on_done) override {
     const auto check = checks_.emplace(checks_.end());
-    check->emplace(loop_, registry_, configuration, node, hosts,
-                   failover_slots_[configuration.stream], timeout,
+    check->emplace(loop_, registry_, configuration, node, hosts, timeout,
                    [=, this](Result<NodeReadiness> readiness) {
                      // A controller resends nothing to a standby that it never saw disconnected.
                      if ((*check)->has_unverified_log()) {
@@ -148,8 +157,6 @@ class PostgresDriver final : public DatabaseDriver {
   SessionPool sessions_;
   ArchiveKeeper archive_keeper_{loop_, sessions_, witnesses_};
   PatroniSupervisor patroni_supervisor_{loop_, registry_, *this};
-  /// By stream.
-  std::map<std::string, std::vector<std::string>> failover_slots_;
   std::list<std::optional<ReadinessCheck>> checks_;
   /// By stream.
   std::map<std::string, WitnessReply> witness_replies_;

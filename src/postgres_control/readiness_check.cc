@@ -1,5 +1,7 @@
 #include "postgres_control/readiness_check.h"
 
+#include <fmt/ranges.h>
+
 #include "base/units.h"
 #include "controller/database_driver.h"
 #include "postgres/naming.h"
@@ -49,15 +51,13 @@ std::vector<std::string> list_setting_problems(const Configuration& configuratio
 }  // namespace
 
 ReadinessCheck::ReadinessCheck(EventLoop& loop, Registry& registry, Configuration configuration,
-                               Member node, std::vector<NodeRecord> hosts,
-                               std::vector<std::string>& failover_slots, Duration timeout,
+                               Member node, std::vector<NodeRecord> hosts, Duration timeout,
                                Callback<NodeReadiness> on_done)
     : loop_(loop),
       registry_(registry),
       configuration_(std::move(configuration)),
       node_(std::move(node)),
       hosts_(std::move(hosts)),
-      failover_slots_(failover_slots),
       deadline_(loop.get_time() + timeout),
       on_done_(std::move(on_done)),
       sessions_(loop) {
@@ -150,11 +150,9 @@ void ReadinessCheck::run_next_step() {
     }
     steps_.pop_front();
     if (!steps_.empty()) return run_next_step();
-    if (!standby_state_ || !findings_.problems.empty()) {
-      return session_->finish(on_done_, findings_);
-    }
+    if (!standby_state_) return session_->finish(on_done_, findings_);
     steps_.push_back({"report its slots and its replay", "check its load"});
-    has_external_leader(configuration_) ? check_patroni() : check_failover_slots();
+    check_failover_slots();
   });
 }
 
@@ -162,7 +160,7 @@ void ReadinessCheck::run_next_step() {
 void ReadinessCheck::check_patroni() {
   const auto add_and_continue = [this](std::string problem) {
     if (!problem.empty()) findings_.problems.push_back(std::move(problem));
-    check_failover_slots();
+    wait_for_replay();
   };
   auto on_read = [=, this](const Result<PatroniCluster>& cluster) {
     if (!cluster) return add_and_continue(cluster.error().message);
@@ -183,9 +181,10 @@ void ReadinessCheck::refresh_failover_slots() {
                              deadline_ - loop_.get_time(), end_wait);
   session.run_query(std::string(get_usable_slot_query()),
                     [=, this, &session](const PqResult& list) {
-                      failover_slots_.clear();
-                      for (const PqResult::Row& row : list.rows)
-                        failover_slots_.push_back(*row.at(0));
+                      std::vector<std::string> names;
+                      names.reserve(list.rows.size());
+                      for (const PqResult::Row& row : list.rows) names.push_back(*row.at(0));
+                      failover_slots_ = fmt::format("{}", fmt::join(names, ","));
                       session.finish<void>(end_wait, {});
                     });
 }
@@ -194,10 +193,20 @@ void ReadinessCheck::check_failover_slots() {
   if (loop_.get_time() < slot_list_deadline_) {
     return session_->run_after(kPollInterval, [this] { check_failover_slots(); });
   }
-  if (failover_slots_.empty()) return wait_for_replay();
-  session_->run_query(make_lost_slot_query(failover_slots_), [this](const PqResult& result) {
+  std::string& names = standby_state_->failover_slots;
+  if (failover_slots_ && *failover_slots_ != names) {
+    names = *failover_slots_;
+    return session_->run_statements({make_set_statement(kFailoverSlotsSetting, names)},
+                                    [this] { check_failover_slots(); });
+  }
+  const auto check_rest = [this] {
+    if (!findings_.problems.empty()) return session_->finish(on_done_, findings_);
+    has_external_leader(configuration_) ? check_patroni() : wait_for_replay();
+  };
+  if (names.empty()) return check_rest();
+  session_->run_query(make_lost_slot_query(names), [this, check_rest](const PqResult& result) {
     for (const PqResult::Row& row : result.rows) findings_.problems.push_back(*row.at(0));
-    wait_for_replay();
+    check_rest();
   });
 }
 

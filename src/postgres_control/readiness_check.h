@@ -11,11 +11,9 @@ namespace walwitness::postgres {
 /// configuration of term 0, the node is about to be attached, and check_nodes checks its settings.
 class ReadinessCheck {
  public:
-  /// `failover_slots` holds the primary's slots from one check to the next, so that the finding
-  /// outlasts the primary. `on_done` may destroy the check.
+  /// `on_done` may destroy the check.
   ReadinessCheck(EventLoop& loop, Registry& registry, Configuration configuration, Member node,
-                 std::vector<NodeRecord> hosts, std::vector<std::string>& failover_slots,
-                 Duration timeout, Callback<NodeReadiness> on_done);
+                 std::vector<NodeRecord> hosts, Duration timeout, Callback<NodeReadiness> on_done);
 
   bool has_unverified_log() const { return standby_state_ && standby_state_->has_unverified_log; }
 
@@ -48,7 +46,8 @@ class ReadinessCheck {
   const Configuration configuration_;
   const Member node_;
   const std::vector<NodeRecord> hosts_;
-  std::vector<std::string>& failover_slots_;
+  /// The primary's answer, in the form of kFailoverSlotsSetting.
+  std::optional<std::string> failover_slots_;
   /// Until then the check waits for the primary's list of slots.
   TimePoint slot_list_deadline_;
   const TimePoint deadline_;

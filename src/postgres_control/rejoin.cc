@@ -113,7 +113,7 @@ class Rejoin {
     RETURN_IF_ERROR(restore_data());
     RETURN_IF_ERROR(configure_standby());
     if (is_demoted()) RETURN_IF_ERROR(convert_failover_slots(directory_));
-    if (is_incomplete() || is_demoted()) copy_slots();
+    copy_slots();
     RETURN_IF_ERROR(files_.finish_rejoin());
     return request_.should_start ? start_standby() : Status{};
   }
@@ -205,7 +205,9 @@ class Rejoin {
     ASSIGN_OR_RETURN(const ControlData data, directory_.read_control_data());
     RETURN_IF_ERROR(check_lost_commits(data));
     RETURN_IF_ERROR(check_other_primaries(client_, active_, directory_));
-    return check_no_override(directory_, data);
+    RETURN_IF_ERROR(check_no_override(directory_, data));
+    return check_override_record(directory_,
+                                 find_timeline_divergence(data.metadata, primary_.metadata));
   }
 
   Status check_server() const {
@@ -217,18 +219,17 @@ class Rejoin {
 
   /// Log beyond the fork is unacknowledged, unless a promotion was allowed to lose commits.
   Status check_lost_commits(const ControlData& data) const {
-    const auto setting = active_.settings.find(kDataLossSetting);
-    if (setting == active_.settings.end()) return {};
-    ASSIGN_OR_RETURN(const uint64_t loss_lsn, parse_unsigned(setting->first, setting->second));
+    const Lsn loss_lsn = get_data_loss_lsn(active_);
+    if (loss_lsn == Lsn{}) return {};
     const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
-    const Lsn loss_end_lsn = get_timeline_at(primary_.metadata, Lsn{loss_lsn - 1}).end_lsn;
+    const Lsn loss_end_lsn = get_timeline_at(primary_.metadata, Lsn{loss_lsn.value - 1}).end_lsn;
     ASSIGN_OR_RETURN(const bool is_on_history, is_standby_on_history(data));
     if (fork_lsn > loss_end_lsn || is_on_history) return {};
     return make_error(ErrorCode::kDataLoss,
                       "{} may hold the only copy of commits after {}, which 'promote "
                       "--allow-data-loss' dropped; save what you need, then pass "
                       "--discard-lost-commits",
-                      directory_.get_path().string(), format_lsn(Lsn{loss_lsn}));
+                      directory_.get_path().string(), format_lsn(loss_lsn));
   }
 
   Result<bool> is_standby_on_history(const ControlData& data) const {
@@ -240,7 +241,19 @@ class Rejoin {
     ASSIGN_OR_RETURN(const std::string slot_name, directory_.read_setting("primary_slot_name"));
     ASSIGN_OR_RETURN(const bool has_diverged, has_diverged_wal(directory_.get_path() / "pg_wal",
                                                                data.metadata, primary_.metadata));
-    return slot_name != kDivergedSlotName && !has_diverged;
+    ASSIGN_OR_RETURN(const bool has_dropped_log, has_log_past_data_loss(data));
+    return slot_name != kDivergedSlotName && !has_diverged && !has_dropped_log;
+  }
+
+  /// A term that drops commits and keeps its primary has no new timeline that could show this.
+  Result<bool> has_log_past_data_loss(const ControlData& data) const {
+    ASSIGN_OR_RETURN(const std::string names, directory_.read_setting("synchronous_standby_names"));
+    const Lsn start_lsn =
+        find_dropped_log_start(active_, parse_witness_list(names).term,
+                               find_timeline(data.metadata, data.metadata.timeline)->begin_lsn);
+    if (start_lsn == kMaxLsn) return false;
+    if (data.min_recovery_lsn > start_lsn) return true;
+    return has_record_after(directory_.get_path() / "pg_wal", data.metadata, start_lsn);
   }
 
   Status read_tablespaces() {

@@ -275,8 +275,11 @@ struct SealResponse {
   /// For a restarted primary that writes log without a term: the witnesses that did not answer, so
   /// that its log may have left theirs.
   std::vector<std::string> uncompared_witnesses;
+  /// The same for its replicas, which are compared unless every witness is current.
+  std::vector<std::string> uncompared_replicas;
   WALWITNESS_FIELDS(incarnation, is_log_intact, start_lsn, flush_lsn, commit_lsn, slots,
-                    adapter_metadata, is_primary_asynchronous, archive, uncompared_witnesses)
+                    adapter_metadata, is_primary_asynchronous, archive, uncompared_witnesses,
+                    uncompared_replicas)
 };
 
 /// On receipt the node stops acknowledging and confirming terms below `term`. It truncates against

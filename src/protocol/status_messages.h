@@ -154,11 +154,18 @@ struct DatabaseStatus {
   /// unusable_reason names only a resync that has discarded nothing yet, so a claim may use the
   /// node.
   bool has_complete_state = false;
+  /// For a former primary that is unusable only because of its own log: a position up to which that
+  /// is the stream's. Only a promotion that drops the stream's later log can use the node.
+  Lsn fork_lsn;
+  /// Empty, or the state outside the log that the replica's promotion would lose.
+  std::string promotion_loss;
+  /// The PostgreSQL node runs as a standby.
+  bool is_in_recovery = false;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
                     is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline, has_archive,
                     supports_mirrors, mirror_problem, supports_blocks, is_replaying,
-                    max_record_bytes, has_complete_state)
+                    max_record_bytes, has_complete_state, fork_lsn, promotion_loss, is_in_recovery)
 };
 
 struct GetDatabaseStatus {

@@ -2,15 +2,11 @@
 
 import signal
 
-import pytest
 from standalone_postgres import query_value
 from test_postgres_added_standby import copy_server, third_node  # noqa: F401
 from test_postgres_attach import STREAM, cluster  # noqa: F401
 
 
-@pytest.mark.xfail(
-    reason="the copy keeps the promoted node's primary_slot_name, so it cannot stream", strict=False
-)
 def test_standby_is_added_after_a_failover(cluster, third_node):  # noqa: F811
     lab, successor = cluster.lab, cluster.standby
     cluster.attach()

@@ -8,7 +8,7 @@ from concurrent import futures
 
 import pytest
 
-from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, wait_until
+from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
 from postgres_lab import retry_sql
 from postgres_rejoin import run_rejoin
 from standalone_postgres import POSTGRES_DIRECTORY
@@ -131,17 +131,71 @@ def test_former_primary_takes_over_with_its_failover_slot(start_postgres):
     assert lab.query(HOME_NODE, COUNT_INSERTS + " AND data ~ 'payment'") == [3]
 
 
-@pytest.mark.xfail(reason="no override promotes a former primary before its rewind", strict=True)
-def test_failed_primary_is_promoted_with_an_override_once_its_successor_is_lost(start_postgres):
+@pytest.mark.parametrize("variant", ["crashed", "stopped_by_controller", "witness_lost"])
+def test_failed_primary_is_promoted_with_an_override_once_its_successor_is_lost(
+    start_postgres, variant
+):
     lab, workload = start_postgres("--replicas=1")
-    lab.kill_nodes(HOME_NODE)
+    workload.wait_for_commits()
+    if variant == "stopped_by_controller":
+        lab.run_lab("partition", HOME_NODE)
+    else:
+        lab.kill_nodes(HOME_NODE)
     lab.wait_for_new_primary(HOME_NODE)
+    if variant == "stopped_by_controller":
+        lab.run_lab("heal")
+        lab.wait_until_stopped(HOME_NODE)
     workload.wait_for_commits()
     workload.stop_threads()
     lab.kill_nodes(EAST_NODE, wipe=True)
+    if variant == "witness_lost":
+        lab.kill_nodes(lab.get_stream()["log_host"], wipe=True)
     signal_path = lab.get_data_directory(HOME_NODE) / "standby.signal"
     signal_path.touch()
     give_to_server_user(signal_path, is_recursive=False)
     lab.run_lab("start", HOME_NODE)
+    retry_sql(lambda: lab.query(HOME_NODE, "SELECT pg_is_in_recovery()"), "it runs as a standby")
+    if variant == "crashed":
+        with pytest.raises(CommandError, match="only 'promote --allow-data-loss' can use it"):
+            lab.run_walwitness("promote", STREAM, "--to", HOME_NODE, "--retry-timeout=3s")
     flags = ("--allow-data-loss", "--retry-timeout=3s")
     lab.run_walwitness("promote", STREAM, "--to", HOME_NODE, *flags)
+
+    run_rejoin(lab, EAST_NODE)
+    lab.start_nodes(EAST_NODE)
+    lab.commit_on_primary("INSERT INTO ledger VALUES (-1)")
+    expected_rows = {row for row, name in workload.acknowledged_rows.items() if name == HOME_NODE}
+    rows = set(lab.query(HOME_NODE, "SELECT id FROM ledger", options=""))
+    assert rows >= expected_rows | {-1}
+    retry_sql(
+        lambda: set(lab.query(EAST_NODE, "SELECT id FROM ledger", options="")) == rows,
+        "the new standby has the primary's rows",
+    )
+
+
+def test_demoted_primary_whose_last_log_was_missed_is_promoted_with_an_override(start_postgres):
+    lab, workload = start_postgres("--replicas=1")
+    workload.wait_for_commits()
+    query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+    pids = [*lab.query(HOME_NODE, query), lab.nodes[HOME_NODE]["pid"]]
+    os.kill(pids[0], signal.SIGSTOP)
+    with futures.ThreadPoolExecutor(1) as executor:
+        executor.submit(lab.run_walwitness, "promote", STREAM, "--to", EAST_NODE)
+        try:
+            wait_until(lambda: "fast shutdown" in lab.read_log(HOME_NODE), "the shutdown begins")
+            os.kill(pids[1], signal.SIGSTOP)
+            wait_until(lambda: workload.count_rows(EAST_NODE) > 20, "the successor commits")
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+    workload.stop_threads()
+    lab.wait_until_stopped(HOME_NODE)
+    lab.expected_dead_nodes.add(EAST_NODE)
+    lab.kill_nodes(EAST_NODE, wipe=True)
+    lab.run_lab("start", HOME_NODE)
+    lab.retry_walwitness("promote", STREAM, "--to", HOME_NODE, "--allow-data-loss")
+    run_rejoin(lab, EAST_NODE)
+    lab.start_nodes(EAST_NODE)
+    lab.commit_on_primary("INSERT INTO ledger VALUES (-1)")
+    expected_rows = {row for row, name in workload.acknowledged_rows.items() if name == HOME_NODE}
+    assert set(lab.query(HOME_NODE, "SELECT id FROM ledger", options="")) >= expected_rows

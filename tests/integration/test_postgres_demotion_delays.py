@@ -4,8 +4,6 @@ import os
 import signal
 from concurrent import futures
 
-import pytest
-
 from lab import EAST_NODE, HOME_NODE, STREAM, wait_until
 from postgres_lab import retry_sql
 from postgres_rejoin import run_rejoin
@@ -46,7 +44,6 @@ def test_demoted_primary_needs_no_base_backup_after_the_loss_of_the_witness(star
     assert lab.count_base_backups() == 0
 
 
-@pytest.mark.xfail(reason="a demotion waits for archive_command without a timeout", strict=False)
 def test_demoted_primary_becomes_a_standby_although_its_archive_command_hangs(
     start_postgres, server_directory, monkeypatch
 ):

@@ -1,18 +1,13 @@
 """If the witness has lost its log, only the standbys can show that the primary's disk is old."""
 
-import time
-
 import pytest
 
-from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, wait_until
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, CommandError, wait_until
 from postgres_lab import PostgresLab, retry_sql
 from walwitness_lab.postgres_programs import give_to_server_user
 
-OBSERVATION_SECONDS = 10
 
-
-@pytest.mark.xfail(reason="the seal compares only the lengths of the logs", strict=False)
-def test_old_disk_that_writes_past_the_standby_starts_no_term(start_lab):
+def restart_members(start_lab, has_old_disk):
     lab = start_lab("--replicas=1", lab_type=PostgresLab)
     lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
     with lab.pause_nodes(*CONTROLLERS):
@@ -21,13 +16,32 @@ def test_old_disk_that_writes_past_the_standby_starts_no_term(start_lab):
         lsn = lab.commit_marker(HOME_NODE)
         wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the commit")
         lab.kill_nodes(LOG_HOST, wipe=True)
-        lab.revert_to_copy(HOME_NODE, wipe=False)
-        give_to_server_user(lab.get_data_directory(HOME_NODE), is_recursive=True)
+        if has_old_disk:
+            lab.revert_to_copy(HOME_NODE, wipe=False)
+            give_to_server_user(lab.get_data_directory(HOME_NODE), is_recursive=True)
+        else:
+            lab.kill_nodes(HOME_NODE)
         lab.start_nodes(HOME_NODE, LOG_HOST)
         # As archive_timeout would.
-        retry_sql(lambda: lab.query(HOME_NODE, "SELECT pg_switch_wal()"), "the old disk writes WAL")
-    lab.expected_dead_nodes.update((HOME_NODE, EAST_NODE))
-    time.sleep(OBSERVATION_SECONDS)
-    entry = lab.get_stream()
-    if entry["term"] > 1:
-        assert lab.query(entry["primary"], "SELECT count(*) FROM payment") == [1000]
+        retry_sql(lambda: lab.query(HOME_NODE, "SELECT pg_switch_wal()"), "the primary writes WAL")
+    return lab
+
+
+def test_old_disk_that_writes_past_the_standby_starts_no_term(start_lab):
+    lab = restart_members(start_lab, has_old_disk=True)
+    lab.expected_dead_nodes.add(HOME_NODE)
+    wait_until(lambda: "from an old disk" in lab.run_walwitness("status"), "status names the disk")
+    for name in (HOME_NODE, EAST_NODE):
+        flags = ("--to", name, "--trust-disk", "--retry-timeout=1s")
+        with pytest.raises(CommandError, match="accept the loss"):
+            lab.run_walwitness("promote", STREAM, *flags)
+    assert lab.get_stream()["term"] == 1
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    assert lab.get_stream()["primary"] == EAST_NODE
+    assert lab.query(EAST_NODE, "SELECT count(*) FROM payment") == [1000]
+
+
+def test_current_disk_starts_a_term(start_lab):
+    lab = restart_members(start_lab, has_old_disk=False)
+    assert lab.wait_for_term_above(1)["primary"] == HOME_NODE
+    assert lab.query(HOME_NODE, "SELECT count(*) FROM payment", options="") == [1000]

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError
+from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
 from postgres_lab import retry_sql
 from postgres_rejoin import PROGRAM_NAMES, run_as_server_user, run_rejoin, wrap_programs
 from postgres_stream import choose_address
@@ -240,12 +240,7 @@ def test_marker_of_an_interrupted_rejoin_does_not_cover_other_data(
     assert hash_files(directory) == expected_hashes
 
 
-LEAVES_NO_TRACE = pytest.mark.xfail(
-    reason="an override that ends before the primary stops leaves no trace", strict=False
-)
-
-
-@pytest.mark.parametrize("is_reverted", [False, pytest.param(True, marks=LEAVES_NO_TRACE)])
+@pytest.mark.parametrize("is_reverted", [False, True])
 def test_commits_of_an_overridden_primary_are_not_discarded_unasked(start_postgres, is_reverted):
     lab, workload = start_postgres()
     workload.stop_threads()
@@ -263,6 +258,23 @@ def test_commits_of_an_overridden_primary_are_not_discarded_unasked(start_postgr
     with pytest.raises(CommandError, match="may hold the only copy"):
         run_rejoin(lab, HOME_NODE)
     assert (lab.get_data_directory(HOME_NODE) / table_path).exists()
+    run_rejoin(lab, HOME_NODE, "--discard-lost-commits")
+    assert not (lab.get_data_directory(HOME_NODE) / table_path).exists()
+
+
+def test_override_whose_commits_the_successor_has_does_not_block_the_rejoin(start_postgres):
+    lab, workload = start_postgres()
+    lab.alter_system(HOME_NODE, "walwitness.enforce", "allow_data_loss")
+    record_path = lab.get_data_directory(HOME_NODE) / "pg_replslot/walwitness.override"
+    wait_until(record_path.exists, "the primary commits under the override")
+    lab.alter_system(HOME_NODE, "walwitness.enforce", "on")
+    workload.wait_for_commits()
+    lab.retry_walwitness("promote", STREAM, "--to", WEST_NODE)
+    lab.wait_until_stopped(HOME_NODE)
+    run_rejoin(lab, HOME_NODE)
+    assert not record_path.exists()
+    lab.start_nodes(HOME_NODE)
+    workload.verify_nodes()
 
 
 def test_repeated_rejoin_takes_the_base_backup_that_a_broken_slot_needs(

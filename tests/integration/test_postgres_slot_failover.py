@@ -115,9 +115,6 @@ def test_standby_that_would_lose_a_slot_is_reported_and_not_promoted(start_postg
 
 
 @needs_slot_synchronization
-@pytest.mark.xfail(
-    reason="a failover promotes a standby without the slot if no other answers", strict=False
-)
 def test_failover_waits_for_a_standby_that_has_the_slot(start_postgres):
     lab = start_slot_lab(start_postgres)
     lab.expected_dead_nodes.add(HOME_NODE)
@@ -129,6 +126,27 @@ def test_failover_waits_for_a_standby_that_has_the_slot(start_postgres):
             time.sleep(0.5)
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     assert "consumer" in lab.list_slots(EAST_NODE)
+
+
+@needs_slot_synchronization
+def test_agent_copies_a_new_slot_whose_consumer_is_idle(start_postgres):
+    lab = start_slot_lab(start_postgres, "--replicas=1")
+    lab.alter_system(EAST_NODE, "sync_replication_slots", "off")
+    lab.query(HOME_NODE, "SELECT pg_drop_replication_slot('consumer')")
+    lab.query(HOME_NODE, CREATE_SLOT.replace("consumer", "idle").format(", failover => true"))
+    # The standby has passed the slot's catalog_xmin before it creates its copy.
+    lab.commit_on_primary("INSERT INTO payment VALUES (1)")
+    lsn = lab.commit_marker(HOME_NODE)
+    wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the commit")
+    lab.alter_system(EAST_NODE, "sync_replication_slots", "on")
+    statement = "SELECT temporary FROM pg_replication_slots WHERE slot_name = 'idle'"
+    retry_sql(lambda: lab.query(EAST_NODE, statement) == [True], "the copy is temporary")
+    retry_sql(lambda: lab.query(EAST_NODE, statement) == [False], "the copy is usable")
+    lab.run_lab("pause", HOME_NODE)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    lab.commit_on_primary("INSERT INTO payment VALUES (2)")
+    count_inserts = COUNT_INSERTS.replace("consumer", "idle") + " AND data ~ 'payment'"
+    assert lab.query(EAST_NODE, count_inserts) == [2]
 
 
 @needs_slot_synchronization

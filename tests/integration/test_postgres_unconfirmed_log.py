@@ -48,8 +48,13 @@ def start_cluster(start_lab, *flags):
 
 
 @contextlib.contextmanager
-def remove_log_of_commit(lab, is_slot_dropped=False):
+def remove_log_of_commit(lab, is_slot_dropped=False, keeps_older_segment=False):
     """Yields the connection of a waiting commit, whose WAL the primary has removed."""
+    (older_segment,) = lab.query(HOME_NODE, "SELECT min(name) FROM pg_ls_waldir()")
+    older_path = lab.get_data_directory(HOME_NODE) / "pg_wal" / older_segment
+    if keeps_older_segment:
+        lab.commit_on_primary(f"SELECT pg_switch_wal(), {PADDING}")
+        older_content = older_path.read_bytes()
     lab.run_lab("pause", *CONTROLLERS)
     lab.run_lab("partition", HOME_NODE, LOG_HOST)
     with start_waiting_commit(lab) as connection:
@@ -68,6 +73,9 @@ def remove_log_of_commit(lab, is_slot_dropped=False):
         senders = "SELECT pid FROM pg_stat_replication WHERE application_name = 'walwitness_1'"
         wait_until(lambda: not lab.query(HOME_NODE, senders), "the witness is disconnected")
         retry_sql(remove_segment, "the commit's segment is removed")
+        if keeps_older_segment:
+            # As the server keeps a segment that the archive has refused.
+            older_path.write_bytes(older_content)
         lab.alter_system(HOME_NODE, "max_slot_wal_keep_size", "-1")
         lab.run_lab("heal")
         yield connection
@@ -90,12 +98,12 @@ def test_replica_takes_over_from_a_primary_that_removed_unsent_wal(start_lab, is
     assert lab.query(lab.get_stream()["primary"], "TABLE payment") == [2]
 
 
-@pytest.mark.parametrize("is_witness_lost", [False, True], ids=["same_witness", "new_witness"])
-def test_commit_in_removed_wal_waits_for_a_resync(start_lab, is_witness_lost):
+@pytest.mark.parametrize("variant", ["same_witness", "new_witness", "older_segment"])
+def test_commit_in_removed_wal_waits_for_a_resync(start_lab, variant):
     lab = start_cluster(start_lab, "--replicas=1")
     lab.run_walwitness("stream", "set", STREAM, "--no-require-replica", "--no-auto-failover")
-    with remove_log_of_commit(lab) as connection:
-        if is_witness_lost:
+    with remove_log_of_commit(lab, keeps_older_segment=variant == "older_segment") as connection:
+        if variant != "same_witness":
             lab.kill_nodes(LOG_HOST, wipe=True)
             lab.run_lab("resume", *CONTROLLERS)
         else:

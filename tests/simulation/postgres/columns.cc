@@ -113,7 +113,7 @@ const std::vector<std::pair<std::string_view, Column>> kColumns = {
      make_column([](Server& server) { return format_timeline(find_own_timeline(server)); })},
     {"8) FROM newest", make_column(get_newest_timeline)},
     {"FROM newest", make_column(read_newest_history)},
-    {"FROM segments", make_column(get_oldest_segment)},
+    {"FROM steps", make_column(get_oldest_segment)},
     {"system_identifier", make_constant(std::to_string(kPostgresSystemId.value))},
     {"pg_postmaster_start_time",
      make_column([](Server& server) { return std::to_string(server.incarnation.value); })},
@@ -121,6 +121,7 @@ const std::vector<std::pair<std::string_view, Column>> kColumns = {
        return format_bool(server.settings[kUnverifiedLogSetting] == "on" ||
                           server.files.settings[kUnverifiedLogSetting] == "on");
      })},
+    {"failover_slots", make_constant("")},
     {"file_values", make_column([](Server& server) {
        return server.files.settings["synchronous_standby_names"];
      })},

@@ -184,7 +184,7 @@ void Session::run_program(const std::string& statement) {
   finish_statement();
 }
 
-/// Runs make_sample_end_query and make_comparison_query.
+/// Runs make_sample_end_query, make_sample_hash_query and make_comparison_query.
 void Session::read_wal_sample(const std::string& statement) {
   const std::vector<std::string> values = list_literals(statement);
   const bool is_comparison = values.front().starts_with("pg_wal/");
@@ -200,11 +200,14 @@ void Session::read_wal_sample(const std::string& statement) {
     return finish_statement(
         Rows{{format_lsn(offset == std::string::npos ? end_lsn : segment_lsn + (offset + 1))}});
   }
-  const size_t offset = std::stoul(statement.substr(statement.find(',') + 1));
-  const auto bytes = wal.read_bytes(timeline, segment_lsn + offset, values[1].size() / 2);
+  const size_t separator = statement.find(',');
+  const size_t offset = std::stoul(statement.substr(separator + 1));
+  const size_t size = std::stoul(statement.substr(statement.find(',', separator + 1) + 1));
+  const auto bytes = wal.read_bytes(timeline, segment_lsn + offset, size);
   if (!bytes) return finish_statement(Rows{{std::nullopt}});
   std::string text;
   for (const char byte : *bytes) text += fmt::format("{:02x}", static_cast<uint8_t>(byte));
+  if (contains_text(statement, "sha256(")) return finish_statement(Rows{{text}});
   finish_statement(Rows{{text == values[1] ? "t" : "f"}});
 }
 

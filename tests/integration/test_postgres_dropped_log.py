@@ -1,0 +1,51 @@
+"""A standby was stopped during a `promote --allow-data-loss` that kept the primary's timeline."""
+
+import pytest
+
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, CommandError, wait_until
+from postgres_lab import PostgresLab, retry_sql
+from postgres_rejoin import run_rejoin
+from walwitness_lab.postgres_programs import give_to_server_user
+
+
+def drop_commits(start_lab):
+    """Returns a lab in which only the stopped standby has the rows from 2 on."""
+    lab = start_lab("--replicas=1", lab_type=PostgresLab)
+    lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
+    with lab.pause_nodes(*CONTROLLERS):
+        lab.copy_data_directory(HOME_NODE)
+    lab.commit_on_primary("INSERT INTO payment SELECT generate_series(2, 2000)")
+    lsn = lab.commit_marker(HOME_NODE)
+    wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the commit")
+    lab.stop_nodes(EAST_NODE)
+    lab.kill_nodes(HOME_NODE, LOG_HOST, wipe=True)
+    lab.restore_data_directory(HOME_NODE)
+    give_to_server_user(lab.get_data_directory(HOME_NODE), is_recursive=True)
+    lab.start_nodes(HOME_NODE, LOG_HOST)
+    lab.retry_walwitness("promote", STREAM, "--to", HOME_NODE, "--allow-data-loss")
+    return lab
+
+
+def test_rejoin_replaces_the_dropped_commits_only_on_request(start_lab):
+    lab = drop_commits(start_lab)
+    with pytest.raises(CommandError, match="may hold the only copy"):
+        run_rejoin(lab, EAST_NODE)
+    assert "base backup" in run_rejoin(lab, EAST_NODE, "--discard-lost-commits")
+    lab.start_nodes(EAST_NODE)
+    lab.commit_on_primary("INSERT INTO payment VALUES (-1)")
+    lab.kill_nodes(HOME_NODE)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    assert lab.query(EAST_NODE, "SELECT id FROM payment ORDER BY id") == [-1, 1]
+
+
+def test_standby_is_stopped_although_it_has_overwritten_its_dropped_log(start_lab):
+    lab = drop_commits(start_lab)
+    lab.run_walwitness("stream", "set", STREAM, "--no-require-replica")
+    lab.write_log(1)
+    lsn = lab.query(HOME_NODE, "SELECT pg_current_wal_flush_lsn()::text")[0]
+    lab.expected_dead_nodes.add(EAST_NODE)
+    with lab.pause_nodes(*CONTROLLERS):
+        lab.run_lab("start", EAST_NODE)
+        statement = f"SELECT pg_last_wal_receive_lsn() >= '{lsn}'"
+        retry_sql(lambda: lab.query(EAST_NODE, statement)[0], "the standby has the new log")
+    lab.wait_until_stopped(EAST_NODE)
