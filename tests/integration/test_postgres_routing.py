@@ -51,6 +51,7 @@ def start_example(server_directory):
             text = text.replace(old_text, new_text)
         (path := server_directory / file_name).write_text(text)
         processes.append(subprocess.Popen([*arguments, path], **SERVER_USER_ARGUMENTS))
+        return processes[-1]
 
     yield start
     for process in processes:
@@ -112,30 +113,49 @@ def test_clients_leave_a_silent_primary(start_postgres, start_example, server_di
     workload.verify_nodes(absent_nodes={HOME_NODE})
 
 
-def test_haproxy_routes_to_no_server_before_its_first_check(start_example):
-    """The agents of db1 and db3 never answer, so HAProxy counts both as up for its timeout."""
-    with contextlib.ExitStack() as stack:
+class MockServers:
+    """The example's HAProxy in front of three servers, of which only db2's agent answers."""
+
+    def __init__(self, stack, start_example, replacements):
+        self.stack = stack
         listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(8)]
         ports = [listener.getsockname()[1] for listener in listeners]
-        replacements = {
-            f"db{index + 1}:5432 port 8008": f"127.0.0.1:{ports[index]} port {ports[index + 3]}"
-            for index in range(3)
-        }
+        for index in range(3):
+            server = f"127.0.0.1:{ports[index]} port {ports[index + 3]}"
+            replacements[f"db{index + 1}:5432 port 8008"] = server
         replacements["bind :5000"] = f"bind 127.0.0.1:{ports[6]}"
         replacements["bind :5001"] = f"bind 127.0.0.1:{ports[7]}"
         for listener in listeners[6:]:
             listener.close()
-        start_example(["/usr/sbin/haproxy", "-f"], "haproxy.cfg", replacements)
+        self.servers, self.agent, self.primary_port = listeners[:3], listeners[4], ports[6]
+        self.haproxy = start_example(["/usr/sbin/haproxy", "-f"], "haproxy.cfg", replacements)
 
-        def connect_and_list_servers():
+    def connect_and_list_servers(self):
+        with contextlib.suppress(ConnectionError):
+            self.stack.enter_context(socket.create_connection(("127.0.0.1", self.primary_port)))
+        ready_listeners = select.select([*self.servers, self.agent], [], [], 0.1)[0]
+        if self.agent in ready_listeners:
+            check = self.stack.enter_context(self.agent.accept()[0])
             with contextlib.suppress(ConnectionError):
-                stack.enter_context(socket.create_connection(("127.0.0.1", ports[6])))
-            ready_listeners = select.select([*listeners[:3], listeners[4]], [], [], 0.1)[0]
-            if listeners[4] in ready_listeners:
-                check = stack.enter_context(listeners[4].accept()[0])
-                with contextlib.suppress(ConnectionError):
-                    check.recv(1024)
-                    check.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
-            return [index for index in range(3) if listeners[index] in ready_listeners]
+                check.recv(1024)
+                check.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+        return [index for index in range(3) if self.servers[index] in ready_listeners]
 
-        assert wait_until(connect_and_list_servers, "a connection reaches a server") == [1]
+
+def test_haproxy_routes_to_no_server_before_its_first_check(start_example):
+    """The agents of db1 and db3 never answer, so HAProxy counts both as up for its timeout."""
+    with contextlib.ExitStack() as stack:
+        mocks = MockServers(stack, start_example, {})
+        assert wait_until(mocks.connect_and_list_servers, "a connection reaches a server") == [1]
+
+
+def test_reloaded_haproxy_keeps_no_connection_to_a_silent_primary(start_example):
+    with contextlib.ExitStack() as stack:
+        mocks = MockServers(stack, start_example, {"after 30s": "after 1s"})
+        wait_until(mocks.connect_and_list_servers, "a connection reaches a server")
+        connection = stack.enter_context(mocks.servers[1].accept()[0])
+        # A reload sends this to the former worker, which then runs no checks.
+        mocks.haproxy.send_signal(signal.SIGUSR1)
+        connection.settimeout(TIMEOUT_SECONDS)
+        with contextlib.suppress(ConnectionResetError):
+            assert connection.recv(1) == b""
