@@ -112,6 +112,8 @@ Status create_stream(ClusterClient& client, const ClusterState& cluster,
   CreateStreamRequest creation = request.stream;
   creation.database = DatabaseKind::kPostgres;
   creation.primary = request.primary.member.name;
+  // The witness stands in for a synchronous standby that has left the primary but not reached it.
+  creation.require_replica = false;
   creation.settings[kAsynchronousSetting] = kAsynchronousObserved;
   if (request.options.module.empty()) creation.settings.emplace(kRequireModuleSetting.key, "warn");
   RETURN_IF_ERROR(register_node(client, creation.stream, request.primary));
@@ -242,7 +244,8 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
   if (status && has_external_leader(configuration)) {
     status = share_patroni_keys(client, configuration);
   }
-  if (status) status = attachment.protect_commits(configuration.replicas);
+  if (status)
+    status = attachment.protect_commits(configuration.replicas, request.stream.require_replica);
   if (!status && is_new) undo_attachment(client, configuration, attachment);
   RETURN_IF_ERROR(status);
   if (!has_external_leader(configuration)) {

@@ -56,10 +56,17 @@ Status replace_synchronized_slot(ClusterClient& client, const Configuration& con
   });
 }
 
-Status Attachment::protect_commits(const std::vector<Member>& standbys) {
+Status Attachment::protect_commits(const std::vector<Member>& standbys, bool require_replica) {
   RETURN_IF_ERROR(retry_step(&Attachment::check_witness_streaming));
   RETURN_IF_ERROR(widen_synchronous_standbys());
   for (const Member& standby : standbys) RETURN_IF_ERROR(move_standby(standby));
+  if (require_replica) {
+    RETURN_IF_ERROR(client_.wait_until(options_.timeout, [&] {
+      return client_.edit_configuration(stream_, [](Configuration& active) {
+        return !std::exchange(active.require_replica, true);
+      });
+    }));
+  }
   RETURN_IF_ERROR(retry_step(&Attachment::require_witness));
   client_.report_progress("a probe commit waited for log host " + active_.witness.name);
   return {};

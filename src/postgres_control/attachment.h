@@ -24,7 +24,7 @@ class Attachment {
   Attachment(ClusterClient& client, std::string stream, const AttachOptions& options)
       : client_(client), stream_(std::move(stream)), options_(options) {}
 
-  Status protect_commits(const std::vector<Member>& standbys);
+  Status protect_commits(const std::vector<Member>& standbys, bool require_replica);
   Status move_standby(const Member& standby);
   /// Makes the standbys candidates for promotion, and loads the module.
   Status finish_nodes(const std::vector<Member>& nodes);

@@ -250,6 +250,7 @@ def test_add_standby_does_not_weaken_the_sslmode_of_a_standby(cluster):
 
 def test_repeated_attach_refuses_other_settings(cluster):
     cluster.attach()
+    assert cluster.lab.get_stream(STREAM)["require_replica"]
     with pytest.raises(CommandError, match="has sslmode='prefer', not 'disable'"):
         cluster.attach("--sslmode=disable")
     assert "is protected" in cluster.attach("--sslmode=prefer")
@@ -391,6 +392,25 @@ def test_failed_attach_is_undone_and_blocks_no_commit(cluster, refused_party):
     cluster.wait_for_standby()
     assert cluster.read_settings() == settings
     assert query_value(primary.admin, SLOT_QUERY) == ["standby"]
+
+
+def test_commits_continue_while_a_synchronous_standby_cannot_reach_the_witness(cluster):
+    primary, standby = cluster.primary, cluster.standby
+    primary.alter_system("synchronous_standby_names", "*")
+    flags = ("--timeout=1h", "--standby-user=unknown", f"--module={primary.module_path}")
+    flags += ("--primary", primary.specification, "--standby", standby.specification)
+    command = [PROGRAM_DIRECTORY / "walwitness", "postgres", "attach", STREAM, *flags]
+    with subprocess.Popen([*command, f"--etcd={cluster.lab.etcd_url}"]) as process:
+        try:
+            query = "SELECT array_agg(application_name) FROM pg_stat_replication"
+            wait_until(
+                lambda: query_value(primary.admin, query) == ["walwitness_1"],
+                "the standby has left the primary",
+            )
+            with Writer(primary):
+                pass
+        finally:
+            process.kill()
 
 
 def test_checks_keep_running_and_show_in_status(cluster):
