@@ -89,7 +89,8 @@ replicas a resync for about 1 ms.
 
 ## Stalls
 
-All on 7bb0925, with the device's counters sampled every 2 s.
+All on 7bb0925, with the device's counters sampled every 2 s. A modelled device later showed
+[two stalls that the journal caused](bug-lagging-log-stalls-healthy-streams.md).
 
 **A region returns at 600,000/s.** Commits failed in three of three runs. After about 11, 22 and 22 GB, the device's writes fell from
 950 to between 400 and 650 MB/s, and a request took 3 to 5.6 ms instead of 0.1 to 0.4, with reads at 10 MB/s or less. `fio` alone,

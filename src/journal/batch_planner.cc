@@ -21,11 +21,6 @@ constexpr uint64_t kSmallRecordShareCount = 8;
 /// wastes little of a segment that stays.
 constexpr uint64_t kMinSizeRatioToJoin = 8;
 
-bool may_append(const SharedLog& log, Admission admission) {
-  return admission == Admission::kAll ||
-         (admission == Admission::kAwaited && log.staging.awaited_ticket > log.staging.ticket);
-}
-
 }  // namespace
 
 void RecentAppends::record_append(LogId log_id, TimePoint now) {
@@ -97,6 +92,15 @@ RetentionClass BatchPlanner::choose_class(bool separates_expendable_log) {
   if (get_bytes(class_) == 0) class_ = kTransient;
   includes_transient_logs_ = class_ == kTransient || can_carry_transient_logs(class_);
   return class_;
+}
+
+bool BatchPlanner::may_append(const SharedLog& log, Admission admission) const {
+  const auto& staging = log.staging;
+  if (staging.awaited_ticket > staging.ticket) return admission >= Admission::kAwaited;
+  // A quiet log that is released in large steps is of another class, although it does not lag.
+  const bool is_short_lived = log.retention == RetentionClass::kTransient ||
+                              staging.end_lsn - staging.queued_start_lsn <= segment_bytes_;
+  return admission >= (is_short_lived ? Admission::kShortLived : Admission::kAll);
 }
 
 uint64_t BatchPlanner::get_max_share(const SharedLog& log, TimePoint now) const {

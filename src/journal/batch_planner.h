@@ -22,7 +22,9 @@ class RecentAppends {
 class BatchPlanner {
  public:
   BatchPlanner(const Limits& limits, RecentAppends& recent_appends)
-      : min_share_bytes_(limits.min_share_bytes), recent_appends_(recent_appends) {}
+      : min_share_bytes_(limits.min_share_bytes),
+        segment_bytes_(limits.segment_bytes),
+        recent_appends_(recent_appends) {}
 
   void add_mutation(const SharedLogPointer& log, Mutation mutation);
   bool has_mutations() const { return !pending_logs_.empty(); }
@@ -38,9 +40,11 @@ class BatchPlanner {
 
  private:
   RetentionClass get_class(const SharedLog& log) const;
+  bool may_append(const SharedLog& log, Admission admission) const;
   uint64_t get_max_share(const SharedLog& log, TimePoint now) const;
 
   const uint64_t min_share_bytes_;
+  const uint64_t segment_bytes_;
   RecentAppends& recent_appends_;
   /// Logs with queued mutations, the least recently served first.
   std::vector<SharedLogPointer> pending_logs_;

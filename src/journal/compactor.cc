@@ -14,6 +14,8 @@ constexpr uint64_t kStepBytes = 256 * kKiB;
 constexpr double kMaxShareWithSpace = 1.0 / 6;
 constexpr double kMaxShareAtCapacity = 0.5;
 constexpr double kMaxShareWhenBlocking = 0.9;
+/// Log with current replicas is released within this time, so a copy of it frees nothing.
+constexpr Duration kTransientLifetime = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -59,16 +61,17 @@ bool Compactor::is_needed_for_appends() const {
 
 SegmentId Compactor::choose_victim() const {
   const Limits& limits = context_.limits;
-  const uint64_t available_count = pool_.count_available_segments();
   double max_share = 0;
-  if (!pool_.can_grow() && available_count <= kAppendThresholdCount) {
+  if (pool_.is_exhausted()) {
     max_share = kMaxShareWhenBlocking;
   } else if (is_needed_for_appends()) {
     max_share = kMaxShareAtCapacity;
   }
-  const TimePoint settled_time = context_.loop.get_time() - context_.options.compaction_delay;
+  const TimePoint now = context_.loop.get_time();
+  const TimePoint settled_time = now - context_.options.compaction_delay;
   SegmentId victim_id = kNoSegment;
-  double victim_share = 1;
+  // Recently closed segments come last, and otherwise those with the least live bytes first.
+  std::pair victim_rank(true, 1.0);
   for (const Segment& segment : context_.catalog.get_segments()) {
     if (segment.state != SegmentState::kClosed || segment.extent_count == 0 ||
         segment.id == output_id_ || segment.has_read_error) {
@@ -78,9 +81,10 @@ SegmentId Compactor::choose_victim() const {
         static_cast<double>(segment.live_bytes + segment.extent_count * kEntryOverheadBytes) /
         static_cast<double>(limits.get_segment_payload_bytes());
     const bool is_settled = segment.close_time <= settled_time;
-    if (share < victim_share && share <= std::max(max_share, is_settled ? kMaxShareWithSpace : 0)) {
+    const std::pair rank(now - segment.close_time < kTransientLifetime, share);
+    if (rank < victim_rank && share <= std::max(max_share, is_settled ? kMaxShareWithSpace : 0)) {
       victim_id = segment.id;
-      victim_share = share;
+      victim_rank = rank;
     }
   }
   return victim_id;
@@ -121,8 +125,7 @@ void Compactor::read_source() {
   const auto& [log_id, source] = job_->sources.front();
   const LogRange range{log_id, source.begin_lsn,
                        source.begin_lsn + std::min<uint64_t>(source.size, kStepBytes)};
-  const bool is_urgent =
-      is_needed_for_appends() || pool_.count_obtainable_segments() <= kAppendThresholdCount;
+  const bool is_urgent = is_needed_for_appends() || pool_.is_exhausted();
   reader_.read_range({range, Consumer::kCompactionCursor, source.size > kStepBytes, false,
                       is_urgent ? ReadPriority::kForeground : ReadPriority::kBackground},
                      [this](const Result<RawRead>& read) { handle_read(read); });

@@ -9,6 +9,8 @@ namespace {
 
 /// With less retained log, the shortage is one of fragmentation, and compaction has cheap victims.
 constexpr double kMinUsedFraction = 0.7;
+/// The same once compaction has failed to keep up, so that commits are about to wait for it.
+constexpr double kMinUsedFractionWhenExhausted = 1.0 / 3;
 /// Time for the release to free its segments.
 constexpr Duration kEvictionInterval = std::chrono::milliseconds(250);
 /// A segment counts as freed if at most this part of its live bytes stays for compaction.
@@ -59,8 +61,10 @@ std::vector<LogId> choose_logs_to_evict(const Catalog& catalog,
 }
 
 bool Evictor::can_evict() const {
+  const double min_fraction =
+      pool_.is_exhausted() ? kMinUsedFractionWhenExhausted : kMinUsedFraction;
   return !has_failed_search_ && static_cast<double>(logs_.get_live_bytes()) >=
-                                    kMinUsedFraction * static_cast<double>(context_.usable_bytes);
+                                    min_fraction * static_cast<double>(context_.usable_bytes);
 }
 
 void Evictor::run_maintenance() {

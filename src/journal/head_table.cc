@@ -10,16 +10,26 @@ size_t get_head_index(RetentionClass retention, size_t lane_index) {
                                                   : index;
 }
 
-void HeadTable::update_supply(std::vector<Head> new_successors, uint64_t other_available_count) {
+void HeadTable::update_supply(std::vector<Head> new_successors, uint64_t other_available_count,
+                              uint64_t short_lived_count) {
   std::ranges::move(new_successors, std::back_inserter(successors_));
   other_available_count_ = other_available_count;
-  if (get_admission() != Admission::kAll) retire_extra_heads(UINT64_MAX);
+  short_lived_count_ = short_lived_count;
+  if (get_admission() < Admission::kShortLived) retire_extra_heads(UINT64_MAX);
 }
 
 Admission HeadTable::get_admission() const {
   const uint64_t count = count_available_segments();
-  if (count >= kAppendThresholdCount) return Admission::kAll;
+  if (count >= kAppendThresholdCount + short_lived_count_) return Admission::kAll;
+  if (count >= kAppendThresholdCount) return Admission::kShortLived;
   return count >= kReservedSegmentCount ? Admission::kAwaited : Admission::kNone;
+}
+
+/// The reserve limits the opening of the other heads, and not the use of an open one.
+Admission HeadTable::get_admission(const Head& head) const {
+  const Admission admission = get_admission();
+  return admission == Admission::kShortLived && &head != heads_.data() ? Admission::kAll
+                                                                       : admission;
 }
 
 size_t HeadTable::count_extra_heads() const {
@@ -37,8 +47,9 @@ std::vector<SegmentId> HeadTable::list_next_segments() const {
 Head* HeadTable::find_or_open_head(size_t index) {
   if (index > 0 && !heads_[index].is_open()) {
     // Head 0 keeps a successor, and can take it without limiting appends.
-    is_extra_head_missing_ =
-        successors_.size() < 2 || count_available_segments() < kAppendThresholdCount + 2;
+    is_extra_head_missing_ = successors_.size() < 2 ||
+                             count_available_segments() <
+                                 kAppendThresholdCount + std::max<uint64_t>(2, short_lived_count_);
     if (is_extra_head_missing_) index = 0;
   }
   Head& head = heads_[index];

@@ -10,7 +10,8 @@ namespace walwitness::journal {
 /// Which appends the free space allows.
 enum class Admission : uint8_t {
   kNone,
-  kAwaited,  ///< Those of logs in which a flush or a control mutation waits.
+  kAwaited,     ///< Those of logs in which a flush or a control mutation waits.
+  kShortLived,  ///< Also those of logs that release their segments without compaction.
   kAll,
 };
 
@@ -39,8 +40,12 @@ class HeadTable {
   explicit HeadTable(const Limits& limits) : limits_(limits) {}
 
   /// `other_available_count` is the pool's available segments without the successors.
-  void update_supply(std::vector<Head> new_successors, uint64_t other_available_count);
+  /// `short_lived_count` of all available ones are reserved for Admission::kShortLived.
+  void update_supply(std::vector<Head> new_successors, uint64_t other_available_count,
+                     uint64_t short_lived_count);
+  /// Returns the admission to head 0.
   Admission get_admission() const;
+  Admission get_admission(const Head& head) const;
   size_t count_successors() const { return successors_.size(); }
   /// Returns the heads other than 0 that are open, plus one if a recent batch lacked its own.
   size_t count_extra_heads() const;
@@ -69,6 +74,7 @@ class HeadTable {
   std::deque<Head> successors_;
   std::vector<Head> retired_heads_;
   uint64_t other_available_count_ = 0;
+  uint64_t short_lived_count_ = 0;
   bool is_extra_head_missing_ = false;
 };
 

@@ -19,6 +19,12 @@ constexpr size_t kSuccessorCount = 2;
 /// failed.
 constexpr size_t kMaxUnopenableSegmentCount = 32;
 
+/// Returns the segments that appends can take while an eviction or a compaction frees others.
+uint64_t get_margin_count(uint64_t segment_limit) {
+  return std::clamp<uint64_t>(subtract_saturating(segment_limit / 6, kAppendThresholdCount), 1,
+                              2 * kHeadCount);
+}
+
 }  // namespace
 
 void SegmentPool::adopt_recovered_segments(const std::vector<SegmentId>& unlisted_segment_ids) {
@@ -70,13 +76,23 @@ uint64_t SegmentPool::get_spare_segment_count() const {
 }
 
 uint64_t SegmentPool::get_low_segment_count() const {
-  return std::clamp(get_segment_limit() / 6, kAppendThresholdCount + 1,
-                    kAppendThresholdCount + 2 * kHeadCount);
+  return kAppendThresholdCount + get_short_lived_segment_count() +
+         get_margin_count(get_segment_limit());
+}
+
+uint64_t SegmentPool::get_short_lived_segment_count() const {
+  return get_margin_count(get_segment_limit()) / 2;
+}
+
+bool SegmentPool::is_exhausted() const {
+  return count_obtainable_segments() <= kAppendThresholdCount + get_short_lived_segment_count();
 }
 
 void SegmentPool::publish_supply() {
-  context_.sequencer.update_supply(std::exchange(new_successors_, {}),
-                                   count_available_without_successors());
+  const uint64_t growth_count = subtract_saturating(get_segment_limit(), segment_count_);
+  context_.sequencer.update_supply(
+      std::exchange(new_successors_, {}), count_available_without_successors(),
+      subtract_saturating(get_short_lived_segment_count(), growth_count));
   const std::vector<SegmentId> retired_ids = context_.sequencer.access_heads([&](HeadTable& heads) {
     successor_count_ = heads.count_successors();
     extra_head_count_ = heads.count_extra_heads();

@@ -37,6 +37,11 @@ class SegmentPool {
   uint64_t get_spare_segment_count() const;
   /// Returns the obtainable segments from which space must be freed, so that appends never wait.
   uint64_t get_low_segment_count() const;
+  /// Returns the last obtainable segments above kAppendThresholdCount, which log that stays may not
+  /// take. Streams with current replicas therefore never wait for compaction.
+  uint64_t get_short_lived_segment_count() const;
+  /// Returns true if log that stays is about to wait for a free segment, or does.
+  bool is_exhausted() const;
   /// Gives the lanes their successors, and the count on which their admission depends.
   void publish_supply();
   bool can_grow() const { return segment_count_ < get_segment_limit(); }

@@ -56,7 +56,7 @@ std::optional<DurableBatch> Sequencer::place_batch(size_t lane_index, size_t hea
   Head* head = is_paused_ ? nullptr : heads_.find_or_open_head(head_index);
   if (supply != std::pair(heads_.count_successors(), heads_.count_extra_heads())) report_change();
   const Batch* batch =
-      head ? &stage(heads_.get_free_bytes(*head), heads_.get_admission()) : nullptr;
+      head ? &stage(heads_.get_free_bytes(*head), heads_.get_admission(*head)) : nullptr;
   if (batch == nullptr || batch->get_entries().empty()) {
     lane.is_waiting = true;
     return std::nullopt;
@@ -184,11 +184,12 @@ void Sequencer::expedite() {
   if (!durable_batches_.empty()) report_change();
 }
 
-void Sequencer::update_supply(std::vector<Head> new_successors, uint64_t other_available_count) {
+void Sequencer::update_supply(std::vector<Head> new_successors, uint64_t other_available_count,
+                              uint64_t short_lived_count) {
   const std::lock_guard lock(mutex_);
   const Admission admission = heads_.get_admission();
   const bool has_new_successor = !new_successors.empty();
-  heads_.update_supply(std::move(new_successors), other_available_count);
+  heads_.update_supply(std::move(new_successors), other_available_count, short_lived_count);
   is_short_of_space_ = heads_.get_admission() != Admission::kAll;
   if (has_new_successor || heads_.get_admission() != admission) wake_lanes();
 }

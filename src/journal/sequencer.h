@@ -83,7 +83,8 @@ class Sequencer {
     return function(heads_);
   }
   /// See HeadTable::update_supply. Wakes the lanes that wait.
-  void update_supply(std::vector<Head> new_successors, uint64_t other_available_count);
+  void update_supply(std::vector<Head> new_successors, uint64_t other_available_count,
+                     uint64_t short_lived_count);
   /// Keeps lanes from writing until `resume`. Fails unless take_batches has returned every batch.
   bool try_pause();
   /// Returns true if a lane was waiting.

@@ -98,7 +98,8 @@ Lsn StreamRetention::apply_policy(Lsn record_end_lsn) {
                                         format_size(get_slot_cap(slot))));
   }
   evictable_slots_ = decision.evictable_slots;
-  evict_slots(decision.evictable_slots & ~decision.slots_to_break);
+  if (evictable_slots_.any()) exempt_best_slot(input);
+  evict_slots(evictable_slots_ & ~decision.slots_to_break);
   const Lsn window_end_lsn = head.flush_lsn + limits_.window_bytes;
   if (decision.is_near_cap && decision.limit_lsn < window_end_lsn) {
     last_throttle_ = {input.now,
@@ -119,20 +120,25 @@ Lsn StreamRetention::get_unreported_limit_lsn() const {
          limits_.cap_bytes;
 }
 
-void StreamRetention::evict_slots(SlotSet evictable_slots) {
-  const Lsn eviction_lsn = context_.log.find_head()->take_eviction_lsn();
-  if (eviction_lsn == Lsn{}) return;
-  // Another evictable slot may be the substitute on which each of them relies.
-  const SlotSet usable = find_usable_slots();
-  std::vector<Slot>& slots = slot_table_.slots;
+/// Each of two lagging slots can be the substitute of the other. An eviction leaves the better one,
+/// so the log that it needs is not expendable.
+void StreamRetention::exempt_best_slot(const RetentionPolicyInput& input) {
+  const SlotSet usable = RetentionPolicy::find_usable_slots(slot_table_, input);
+  const std::vector<Slot>& slots = slot_table_.slots;
   std::optional<size_t> best_index;
   for (size_t index = 0; index < slots.size(); ++index) {
     if (usable[index] && (!best_index || slots[index].flush_lsn > slots[*best_index].flush_lsn))
       best_index = index;
   }
+  if (best_index) evictable_slots_.reset(*best_index);
+}
+
+void StreamRetention::evict_slots(SlotSet evictable_slots) {
+  const Lsn eviction_lsn = context_.log.find_head()->take_eviction_lsn();
+  if (eviction_lsn == Lsn{}) return;
+  std::vector<Slot>& slots = slot_table_.slots;
   for (size_t index = 0; index < slots.size(); ++index) {
-    if (!evictable_slots[index] || index == best_index || slots[index].flush_lsn >= eviction_lsn)
-      continue;
+    if (!evictable_slots[index] || slots[index].flush_lsn >= eviction_lsn) continue;
     slots_.break_slot(slots[index],
                       fmt::format("its lag={} pins segments that the journal needs",
                                   format_size(context_.get_commit_lsn() - slots[index].flush_lsn)));

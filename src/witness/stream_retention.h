@@ -55,6 +55,7 @@ class StreamRetention {
   RetentionPolicyInput make_policy_input() const;
   Lsn get_unreported_limit_lsn() const;
   /// Breaks the evictable slots if the journal has asked for their space.
+  void exempt_best_slot(const RetentionPolicyInput& input);
   void evict_slots(SlotSet evictable_slots);
   void update_retention_class(TimePoint now);
   void release_log();
