@@ -200,6 +200,6 @@ windows' p99 was 55 to 150 ms before the first fault. A gap counts from when a c
 - The failed commits are about those that were sent to the lost primaries.
 - Promotions no longer all choose one site. `west` got fewer, and had returned only 14 s earlier.
 - **With two witnesses, nine failovers took 1.6 to 4.5 s from the decision.** All of the excess was `synchronize`. In the slowest, the
-  new host copied 12 MiB, presumably for the replica that still lagged, and made almost no progress for 3 s. Why was not established.
+  new host copied 12 MiB, presumably for the replica that still lagged, and made almost no progress for 3 s. [Priority inversion](bug-paced-copy-stalls-replicas.md) is the likely cause.
 - In the next 6 s, newly added witnesses of promoted streams were removed as slow 24 times. That looks like a defect fixed in `b433e4d`, after this build.
 - With one witness, no stream was reconfigured without a fault, and no host was taken for slow.

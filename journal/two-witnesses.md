@@ -79,4 +79,5 @@ the `leaving` edit until the drop, which is one write and two round trips.
 
 When the owner was killed for 1.5 s under high load, with no controller, its replicas waited over 10 s behind the paced backfill of the gap.
 37a45bb gave that copy the priority of a catch-up, and 8dcb3fd only its floor. The commits' p99 rose in each of three comparisons: from 3.4 to
-168 ms, from 14.4 to 3,590, and from 7.3 to 55.6. Commits come first, so 0d0f0fb paces the copy again, and the replicas' lag remains.
+168 ms, from 14.4 to 3,590, and from 7.3 to 55.6. Commits come first, so 0d0f0fb paces the copy again, and the replicas' lag remained
+until [the copy was read in order](bug-paced-copy-stalls-replicas.md).

@@ -51,7 +51,9 @@ void BlockCache::read_payloads(const Request& request, std::span<const IndexEntr
         if (!range) range = load_range(request, offset, entries);
         if (!range->content) {
           ++pending->missing_count;
-          waiters_[range->load_number].push_back(pending);
+          waiters_[range->ticket.number].push_back(pending);
+          // Another consumer's read-ahead can wait for seconds in a paced queue.
+          budget_.inherit_priority(range->ticket, request.consumer);
         }
       }
       const uint64_t size = std::min(end_offset, range->get_end_offset()) - offset;
@@ -100,21 +102,20 @@ BlockCache::RangePointer BlockCache::load_range(const Request& request, uint64_t
   const uint64_t size = (is_dense ? limit : align_up(needed_end)) - begin;
   if (is_dense) needed_bytes = static_cast<uint64_t>(request.density * static_cast<double>(size));
 
-  auto range = std::make_shared<Range>(
-      Range{.key = {segment.generation, begin}, .size = size, .load_number = ++load_count_});
+  auto range = std::make_shared<Range>(Range{.key = {segment.generation, begin}, .size = size});
   if (!request.bypasses_cache) ranges_[range->key] = range;
   pin_segment(context_, request.segment_id);
-  budget_.submit(request.consumer, size, needed_bytes,
-                 [this, range, request, file = segment.file](Task on_finished) {
-                   context_.add_to_statistic(&JournalStatistics::read_bytes, range->size);
-                   context_.loop.read_file(file, range->key.second, range->size,
-                                           context_.guard([=, this](Result<Bytes> content) {
-                                             on_finished();
-                                             if (!content)
-                                               return reload_range(range, request, file);
-                                             finish_load(range, request, std::move(content), true);
-                                           }));
-                 });
+  range->ticket = budget_.submit(
+      request.consumer, size, needed_bytes,
+      [this, range, request, file = segment.file](Task on_finished) {
+        context_.add_to_statistic(&JournalStatistics::read_bytes, range->size);
+        context_.loop.read_file(file, range->key.second, range->size,
+                                context_.guard([=, this](Result<Bytes> content) {
+                                  on_finished();
+                                  if (!content) return reload_range(range, request, file);
+                                  finish_load(range, request, std::move(content), true);
+                                }));
+      });
   return range;
 }
 
@@ -156,7 +157,7 @@ void BlockCache::finish_load(const RangePointer& range, const Request& request,
     while (cached_bytes_ > context_.limits.cache_bytes) evict_oldest();
   }
   range->content = std::move(content);
-  const auto waiters = waiters_.extract(range->load_number);
+  const auto waiters = waiters_.extract(range->ticket.number);
   for (const auto& pending : waiters.mapped()) pending->count_arrival();
   unpin_segment(context_, request.segment_id);
 }

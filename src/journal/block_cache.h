@@ -36,7 +36,7 @@ class BlockCache {
   struct Range {
     Key key;
     uint64_t size = 0;
-    uint64_t load_number = 0;
+    IoBudget::Ticket ticket;
     std::optional<Result<Bytes>> content;
     TimePoint use_time;
     /// Valid while `content` is set and the range is in the cache.
@@ -64,9 +64,8 @@ class BlockCache {
   /// The loaded ranges, the least recently used first.
   std::list<Key> use_order_;
   uint64_t cached_bytes_ = 0;
-  /// By Range::load_number.
+  /// By the number of Range::ticket.
   std::map<uint64_t, std::vector<std::shared_ptr<PendingRead>>> waiters_;
-  uint64_t load_count_ = 0;
 };
 
 }  // namespace walwitness::journal

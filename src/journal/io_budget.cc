@@ -34,9 +34,30 @@ IoBudget::IoBudget(EventLoop& loop, const JournalOptions& options)
       rate_(options.latency_objective),
       timer_(loop.create_timer([this] { start_operations(); })) {}
 
-void IoBudget::submit(Consumer consumer, uint64_t size, uint64_t cost_bytes, Operation operation) {
-  queues_[consumer].push_back({size, cost_bytes, std::move(operation)});
+IoBudget::Ticket IoBudget::submit(Consumer consumer, uint64_t size, uint64_t cost_bytes,
+                                  Operation operation) {
+  const Ticket ticket{consumer, ++submitted_count_};
+  queues_[consumer].push_back({size, cost_bytes, std::move(operation), ticket.number});
   queued_bytes_ += size;
+  start_operations();
+  return ticket;
+}
+
+std::pair<ReadPriority, double> IoBudget::get_rank(Consumer consumer) const {
+  const auto reader = readers_.find(consumer);
+  if (reader == readers_.end()) return {ReadPriority::kBackground, 0};
+  return {reader->second.priority, reader->second.floor_tokens};
+}
+
+void IoBudget::inherit_priority(Ticket& ticket, Consumer waiter) {
+  const auto queue = queues_.find(ticket.consumer);
+  if (queue == queues_.end() || get_rank(waiter) <= get_rank(ticket.consumer)) return;
+  const auto operation = std::ranges::find(queue->second, ticket.number, &QueuedOperation::number);
+  if (operation == queue->second.end()) return;
+  queues_[waiter].push_back(std::move(*operation));
+  queue->second.erase(operation);
+  if (queue->second.empty()) queues_.erase(queue);
+  ticket.consumer = waiter;
   start_operations();
 }
 

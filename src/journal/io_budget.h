@@ -35,8 +35,18 @@ class IoBudget {
 
   IoBudget(EventLoop& loop, const JournalOptions& options);
 
+  /// Identifies a submitted operation.
+  struct Ticket {
+    Consumer consumer;
+    uint64_t number = 0;
+  };
+
   /// `cost_bytes` is the part of `size` that consumers need. May start the operation at once.
-  void submit(Consumer consumer, uint64_t size, uint64_t cost_bytes, Operation operation);
+  Ticket submit(Consumer consumer, uint64_t size, uint64_t cost_bytes, Operation operation);
+  /// `waiter` needs the result of the operation of `ticket`. If that is still queued, and the
+  /// waiter has a higher priority or more floor tokens, it moves to the waiter's queue, and may
+  /// start at once.
+  void inherit_priority(Ticket& ticket, Consumer waiter);
   /// Applies `priority` to the consumer's operations for a while, also to the queued ones.
   void record_reader(Consumer consumer, ReadPriority priority);
   /// Returns the size of the reads to submit, a power of two.
@@ -55,6 +65,7 @@ class IoBudget {
     uint64_t size;
     uint64_t cost_bytes;
     Operation start;
+    uint64_t number;
   };
   struct Reader {
     ReadPriority priority = ReadPriority::kBackground;
@@ -63,6 +74,8 @@ class IoBudget {
   };
   using Queues = std::map<Consumer, std::deque<QueuedOperation>>;
 
+  /// Returns the priority and the floor tokens.
+  std::pair<ReadPriority, double> get_rank(Consumer consumer) const;
   void start_operations();
   /// Returns the next consumer that may start an operation, and charges that operation.
   Queues::iterator admit_operation();
@@ -76,6 +89,7 @@ class IoBudget {
   Queues queues_;
   Consumer last_consumer_;
   std::map<Consumer, Reader> readers_;
+  uint64_t submitted_count_ = 0;
   uint64_t queued_bytes_ = 0;
   uint64_t running_count_ = 0;
   uint64_t running_bytes_ = 0;

@@ -59,6 +59,10 @@ class RpcServer {
   using SessionHandler = std::function<void(const Identity& identity, Request request,
                                             uint32_t request_id, std::unique_ptr<Channel> channel)>;
 
+  /// Returns a token that expires when the connection closes whose request is being handled. Valid
+  /// only until the handler returns; the token may be tested on any thread.
+  std::weak_ptr<void> get_caller_token() const { return caller_token_; }
+
   template <typename Request>
   void add_request_handler(RequestHandler<Request> handler) {
     add_dispatcher<Request>([this, handler](uint64_t peer_id, const Identity& identity,
@@ -75,6 +79,7 @@ class RpcServer {
       reserved_bytes_ += reserved_bytes;
       ++peer.pending_request_count;
       peer.reserved_bytes += reserved_bytes;
+      caller_token_ = peer.lifetime.get_token();
       update_flow_control(peer_id);
       handler(identity, std::move(request),
               lifetime_.guard([this, peer_id, reserved_bytes,
@@ -109,6 +114,7 @@ class RpcServer {
     TimePoint request_time;
     /// The common name, if kMaxTenantConnectionCount applies to it.
     std::optional<std::string> tenant_name;
+    Lifetime lifetime;
   };
   using Dispatcher = std::function<Status(uint64_t peer_id, const Identity&, const Frame&)>;
 
@@ -146,6 +152,7 @@ class RpcServer {
   ClientMemory queued_memory_{kMaxTotalQueuedBytes};
   size_t reserved_bytes_ = 0;
   uint64_t last_peer_id_ = 0;
+  std::weak_ptr<void> caller_token_;
   Lifetime lifetime_;
 };
 

@@ -96,6 +96,19 @@ ReadPriority SlotTracker::get_read_priority(const LogCursor& reader, uint64_t ca
   return is_near_cap ? ReadPriority::kForeground : ReadPriority::kGuaranteed;
 }
 
+ReadPriority SlotTracker::get_copy_priority(Lsn lsn, uint64_t cap_bytes) const {
+  bool is_awaited = false;
+  for (const Slot& slot : slot_table_.slots) {
+    if (!is_dependable(slot)) continue;
+    if (slot.flush_lsn > lsn) return ReadPriority::kBackground;
+    is_awaited = true;
+  }
+  if (!is_awaited) return ReadPriority::kBackground;
+  // The replicas, and soon the commits, wait only for a gap of the owner.
+  const bool is_near_cap = context_.is_mirror() && context_.get_commit_lsn() - lsn >= cap_bytes / 2;
+  return is_near_cap ? ReadPriority::kForeground : ReadPriority::kGuaranteed;
+}
+
 /// Compares the positions with their saved values. Without slots, commit_lsn alone frees log.
 bool SlotTracker::has_slot_advanced(uint64_t min_bytes) const {
   const std::vector<Slot>& durable = context_.store.get_durable_slots();

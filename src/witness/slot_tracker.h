@@ -35,6 +35,8 @@ class SlotTracker {
   /// Returns the first position that each slot and its reader need, unless none meets a gap.
   std::vector<Lsn> list_needed_lsns() const;
   ReadPriority get_read_priority(const LogCursor& reader, uint64_t cap_bytes) const;
+  /// For another witness's copy of the log at `lsn`.
+  ReadPriority get_copy_priority(Lsn lsn, uint64_t cap_bytes) const;
   bool has_slot_advanced(uint64_t min_bytes) const;
 
   /// Returns the first position that a slot can need whose pin has not reached this mirror yet.

@@ -197,7 +197,8 @@ void Stream::read_log(Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) 
   make_context().read_log(begin_lsn, max_bytes, ReadPriority::kBackground, std::move(on_done));
 }
 
-void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply) {
+void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply,
+                       std::weak_ptr<void> caller_token) {
   const Configuration& configuration = metadata_.configuration;
   if (log_.is_empty()) {
     return reply(make_error(ErrorCode::kLogNotRetained, "witness {} stores no log of stream {}",
@@ -216,9 +217,38 @@ void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply) {
   }
   ++pending_read_count_;
   last_use_time_ = shard_.loop.get_time();
+  if (request.begin_lsn == request.end_lsn || make_context().is_sealed())
+    return start_read(std::move(request), std::move(reply));
+  // Concurrent requests would share the paced rate, so that none ends before the whole window is
+  // read. They would also take several cursors, each with the floor of a catch-up.
+  paced_reads_.push_back({std::move(request), std::move(reply), std::move(caller_token)});
+  if (paced_reads_.size() == 1) start_paced_read();
+}
+
+void Stream::start_paced_read() {
+  // A backfill starts again whenever a replica overtakes it, and leaves a window of requests.
+  for (; !paced_reads_.empty() && paced_reads_.front().caller_token.expired();
+       paced_reads_.pop_front()) {
+    --pending_read_count_;
+    paced_reads_.front().reply(make_error(ErrorCode::kUnavailable, "the connection has closed"));
+  }
+  if (paced_reads_.empty()) return;
+  start_read(std::move(paced_reads_.front().request), [this](Result<ReadLogResponse> response) {
+    paced_reads_.front().reply(std::move(response));
+    paced_reads_.pop_front();
+    start_paced_read();
+  });
+}
+
+void Stream::start_read(ReadLog request, Callback<ReadLogResponse> reply) {
   serve_read_log(
       std::move(request), [this]() -> const History& { return metadata_.configuration.history; },
-      std::bind_front(&Stream::read_log, this),
+      [this](Lsn begin_lsn, size_t max_bytes, Callback<Bytes> on_done) {
+        make_context().read_log(
+            begin_lsn, max_bytes,
+            service_ ? service_->get_copy_priority(begin_lsn) : ReadPriority::kBackground,
+            std::move(on_done));
+      },
       [this, reply = std::move(reply)](Result<ReadLogResponse> response) {
         --pending_read_count_;
         reply(std::move(response));

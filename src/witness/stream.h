@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -41,7 +42,9 @@ class Stream final : public AdapterStream {
   void apply_configuration(ApplyConfiguration request, Callback<EmptyResponse> reply);
   void report_configuration(GetConfiguration request, Callback<GetConfigurationResponse> reply);
   void apply_record(std::shared_ptr<const StreamRecord> record);
-  void serve_log(ReadLog request, Callback<ReadLogResponse> reply);
+  /// A request that has not started is dropped once `caller_token` has expired.
+  void serve_log(ReadLog request, Callback<ReadLogResponse> reply,
+                 std::weak_ptr<void> caller_token);
   void update_archive(UpdateArchive request, Callback<EmptyResponse> reply);
   void begin_resync(BeginResync request, Callback<BeginResyncResponse> reply);
   void record_busy_primary(ReportBusy request, Callback<EmptyResponse> reply);
@@ -110,6 +113,14 @@ class Stream final : public AdapterStream {
   void finish_transition(const Status& status);
   void start_synchronizer(const Synchronize& request, Callback<SynchronizeResponse> reply);
 
+  struct PacedRead {
+    ReadLog request;
+    Callback<ReadLogResponse> reply;
+    std::weak_ptr<void> caller_token;
+  };
+  void start_paced_read();
+  void start_read(ReadLog request, Callback<ReadLogResponse> reply);
+
   bool is_log_needed() const;
   void collect_retired_log(TimePoint now);
   void report_retired_bytes(uint64_t retired_bytes);
@@ -140,6 +151,8 @@ class Stream final : public AdapterStream {
   TimePoint last_use_time_;
   uint64_t retired_bytes_ = 0;
   size_t pending_read_count_ = 0;
+  /// The paced ReadLog requests, of which only the first runs.
+  std::deque<PacedRead> paced_reads_;
   ReplicaVerifier replica_verifier_{*this};
   Lifetime lifetime_;
 };

@@ -25,6 +25,9 @@ class StreamService {
   Acknowledger& get_acknowledger() { return acknowledger_; }
   SlotRequests& get_slot_requests() { return slot_requests_; }
   ArchiveRetention& get_archive() { return retention_.get_archive(); }
+  ReadPriority get_copy_priority(Lsn lsn) const {
+    return slots_.get_copy_priority(lsn, retention_.get_limits().cap_bytes);
+  }
 
   /// Acts on new positions: breaks slots, and notifies the writer and the readers.
   void update();

@@ -79,8 +79,10 @@ class LogHost final : public Witness, private AdapterHost {
 
   void add_request_handlers();
   void add_readiness_handlers();
-  template <typename Request>
-  void add_stream_handler(void (Stream::*method)(Request, Callback<typename Request::Response>));
+  /// `method` can take the result of RpcServer::get_caller_token as its third parameter.
+  template <typename Request, typename... Token>
+  void add_stream_handler(void (Stream::*method)(Request, Callback<typename Request::Response>,
+                                                 Token...));
   Result<const Location*> route_request(const Identity& identity, const Seal& request);
   Result<const Location*> route_request(const Identity& identity, const Synchronize& request);
   Result<const Location*> route_request(const Identity& identity,
@@ -303,9 +305,10 @@ void LogHost::add_readiness_handlers() {
 }
 
 /// A null location means that the request needs no action.
-template <typename Request>
+template <typename Request, typename... Token>
 void LogHost::add_stream_handler(void (Stream::*method)(Request,
-                                                        Callback<typename Request::Response>)) {
+                                                        Callback<typename Request::Response>,
+                                                        Token...)) {
   using Response = typename Request::Response;
   server_->add_request_handler<Request>([this, method](const Identity& identity, Request request,
                                                        Callback<Response> reply) {
@@ -322,10 +325,11 @@ void LogHost::add_stream_handler(void (Stream::*method)(Request,
     const Callback<Response> post_reply = [&loop = loop_, reply](Result<Response> response) {
       loop.post([reply, response = std::move(response)]() mutable { reply(std::move(response)); });
     };
-    directory_.post_to_stream(
-        **location, [method, request = std::move(request), post_reply](Stream& stream) mutable {
-          (stream.*method)(std::move(request), post_reply);
-        });
+    directory_.post_to_stream(**location,
+                              [method, request = std::move(request), post_reply,
+                               token = server_->get_caller_token()](Stream& stream) mutable {
+                                (stream.*method)(std::move(request), post_reply, Token(token)...);
+                              });
   });
 }
 
