@@ -1,5 +1,7 @@
 #include "controller/asynchrony_tracker.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/logging.h"
 #include "protocol/asynchronous_primary.h"
@@ -12,10 +14,21 @@ constexpr uint64_t kRevokedAttemptId = 2;
 
 }  // namespace
 
-void AsynchronyTracker::record_report(const Configuration& active, const StreamStatus& status) {
-  reported_version_ = {active.term, active.revision};
-  is_confirmed_ = is_marked_asynchronous(active) && !is_marked_detaching(active) &&
-                  has_confirmed_synchronous(active, status);
+void AsynchronyTracker::record_report(const Configuration& active, const std::string& host,
+                                      const StreamStatus* status) {
+  const std::pair version{active.term, active.revision};
+  if (std::exchange(reported_version_, version) != version) confirming_hosts_.clear();
+  const bool is_removable = is_marked_asynchronous(active) && !is_marked_detaching(active);
+  if (is_removable && status && has_confirmed_synchronous(active, *status)) {
+    confirming_hosts_.insert(host);
+  } else {
+    confirming_hosts_.erase(host);
+  }
+  // The mark has set the flag of each witness, and any flag forbids a promotion.
+  is_confirmed_ =
+      is_removable && std::ranges::all_of(list_witnesses(active), [this](const Member& witness) {
+        return confirming_hosts_.contains(witness.name);
+      });
   is_probed_ &= is_confirmed_;
 }
 

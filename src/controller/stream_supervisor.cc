@@ -79,10 +79,8 @@ void StreamSupervisor::record_report(const StoredStream& stream, const std::stri
                                      TimePoint request_time, const StreamStatus* status) {
   follow_record(stream);
   witness_policy_.get_monitor().record_report(stream.record.active, host, request_time, status);
-  if (host == leading_witness_.name) {
-    detector_.record_report(request_time, status);
-    if (status) asynchrony_tracker_.record_report(stream.record.active, *status);
-  }
+  if (host == leading_witness_.name) detector_.record_report(request_time, status);
+  asynchrony_tracker_.record_report(stream.record.active, host, status);
   if (reconfiguration_ || request_time < record_time_) return;
   maintenance_.review_report(stream, host, status);
 }

@@ -55,10 +55,10 @@ void begin_membership(StreamMetadata& metadata, const Configuration& next,
                       std::string_view witness_name) {
   const Member* member = find_witness(next, witness_name);
   const bool is_new_term = next.term != metadata.configuration.term;
-  if (is_new_term) {
-    metadata.commit_lsn = next.history.back().start_lsn;
+  if (is_new_term) metadata.commit_lsn = next.history.back().start_lsn;
+  // A host that was not listed has only inherited the flag from the mark of an earlier revision.
+  if (is_new_term || !find_witness(metadata.configuration, witness_name))
     metadata.is_primary_asynchronous = false;
-  }
   metadata.is_synchronized = member && is_synchronized_as(metadata, next, *member);
   // A mirror's copy is no newer than the slots that it is given.
   if (!metadata.is_synchronized || metadata.configuration.witness.name != witness_name)

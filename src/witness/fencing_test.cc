@@ -44,6 +44,18 @@ TEST_F(FencingTest, ServesOnlyWithNameIncarnationSynchronizeAndNoHigherPromise) 
   EXPECT_EQ(compute_role(metadata_, witness_), WitnessRole::kStale);
 }
 
+TEST_F(FencingTest, JoiningHostKeepsNoAsynchronousFlagOfAnEarlierRevision) {
+  metadata_.is_primary_asynchronous = true;
+  Configuration next = metadata_.configuration;
+  next.revision = 1;
+  next.mirrors = {{"mirror", "", Incarnation{4}, next.revision}};
+  StreamMetadata joining = metadata_;
+  install_configuration(joining, next, "mirror");
+  EXPECT_FALSE(joining.is_primary_asynchronous);
+  install_configuration(metadata_, next, "host");
+  EXPECT_TRUE(metadata_.is_primary_asynchronous);
+}
+
 TEST_F(FencingTest, AcceptsClaimOnlyAtOrAboveThePromiseAndOnCurrentBase) {
   metadata_.promised_term = Term{5};
   const Configuration& base = metadata_.configuration;

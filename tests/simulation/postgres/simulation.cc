@@ -39,8 +39,6 @@ class PostgresSimulation {
       return is_marked_asynchronous(deployment_.record.active) ? "it is not attached"
                                                                : find_lagging_node(0);
     });
-    // 'postgres attach' also waits until each witness has checked the primary.
-    world_.run_for(1s);
     report_.add_trace("phase: faults");
     faults_.start();
     const TimePoint deadline = world_.get_time() + random_.draw_duration({4s, 20s});
