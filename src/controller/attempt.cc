@@ -400,7 +400,9 @@ void Attempt::review_seal() {
 
 void Attempt::end_seal() {
   const std::string& primary = choice_.primary.name;
-  if (primary == base_.primary.name && !seal_responses_.contains(primary)) {
+  // After a loss of data, the end of the log can depend on the candidate's.
+  const bool is_seal_required = primary == base_.primary.name || request_.policy.allow_data_loss;
+  if (is_seal_required && !seal_responses_.contains(primary)) {
     return fail({ErrorCode::kUnavailable, "cannot seal " + primary}, primary);
   }
   amend_last_copy_response(snapshot_, primary, seal_responses_);
