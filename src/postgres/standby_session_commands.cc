@@ -104,9 +104,12 @@ StandbySession::CommandResult StandbySession::send_history_file(TimelineId timel
                               get_history_file_name(timeline));
   }
   if (!may_target_skipped_timeline_) {
+    // The primary is a standby again if it has restarted from a copy that precedes its promotion.
+    const Configuration& configuration = stream_.get_configuration();
     may_target_skipped_timeline_ =
         is_skipped_timeline(metadata, timeline - 1) &&
-        find_member(stream_.get_configuration().replicas, client_->application_name);
+        (find_member(configuration.replicas, client_->application_name) ||
+         client_->application_name == configuration.primary.name);
   }
   // A standby targets the newest timeline of which it has the file, and leaves that only for a
   // descendant (rescanLatestTimeLine in xlogrecovery.c).
