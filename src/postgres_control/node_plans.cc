@@ -182,10 +182,12 @@ Result<Statements> plan_repoint(const Configuration& configuration, const std::s
       has_same_server(settings.at("primary_conninfo"), state.primary_conninfo)) {
     return statements;
   }
+  // A node that ignores reloads can have the settings of a handover only in its file.
+  const bool ends_handover = state.has_unverified_log && name != kHandoverApplicationName;
   for (const auto& [setting, current_value] :
        {std::pair{"primary_conninfo", state.primary_conninfo},
         std::pair{"primary_slot_name", state.primary_slot_name}}) {
-    if (settings.at(setting) == current_value) continue;
+    if (settings.at(setting) == current_value && !ends_handover) continue;
     statements.push_back(make_set_statement(setting, settings.at(setting)));
   }
   if (!statements.empty()) statements.emplace_back(kReloadStatement);
