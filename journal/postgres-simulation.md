@@ -116,9 +116,18 @@ request advance the slot, because that would release log on the word of an unver
 
 The seal still sets the slot name. A restarted candidate used to keep streaming from the deposed primary, so its seal found no end.
 
-On 5ef9d1c, 2 of 20,000 seeds fail, both without a loss or a handover, and both are open. In 15012, a standby targets a skipped
-timeline, as above. In 10312, a lost primary still counts as asynchronous, so no promotion is permitted. On the commit before 70fb71c,
-seeds 10795 and 18807 also stayed fenced, for lack of log that a source had removed. We did not find their cause.
+## Later failures
+
+Each was replayed on the commit where it failed. `directed_fault_test.cc` has a test for each defect of the product.
+
+| Seed | Commit | Cause |
+|---|---|---|
+| 10312 | ac2646d | [A mirror's asynchronous flag](bug-mark-removed-before-mirror-confirms.md) |
+| 15012 | ac2646d | [A primary targets a skipped timeline](bug-restored-primary-targets-skipped-timeline.md) |
+| 10795 | 3c4b573 | A restarted candidate kept streaming from the deposed primary, so its seal found no end. Fixed by 70fb71c |
+| 18807, 102583 | 3c4b573, bfd5da7 | [A term at position 0](bug-forced-promotion-without-candidates-seal.md) |
+| 110590 | bfd5da7 | [A handover without its marker](bug-handover-outlives-its-marker.md) |
+| 107009 | bfd5da7 | The model stopped replaying when its receiver ended, also inside a page that it had read. It never passed an empty record at the end of a timeline |
 
 ## Mutations
 

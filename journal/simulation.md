@@ -222,12 +222,12 @@ the five on 4161a15 are lost; four commits fixed them.
 | 4161a15 | A host lost its disk between its copy and a delayed edit, and was counted. The loss of the primary's disk then needed `--allow-data-loss` | 8a9cc38: it stays `joining` until it serves |
 | 8a9cc38: 54303805 | **Lost commits**, with the simulator's history limit of 2 terms. Pruning made the only replica resync, and the primary then returned on an old disk | 6ce3006: the history stays while no slot is active |
 | 8a9cc38: 53600284 | A change of witnesses from before a rollback replaced the recovered record in the controller's cache, and every later poll failed | 8f12915: the cache keeps the recovered record |
-| 8a9cc38: 67001173 | Paced reads never let a new mirror backfill near the cap, so it was removed as slow and added again about 80 times. Nothing was lost | **Open.** The seed passes on 7bb0925, where it takes another course. 610e209 spaces such additions, but the pacing is unchanged |
+| 8a9cc38: 67001173 | Paced reads never let a new mirror backfill near the cap, so it was removed as slow and added again about 80 times. Nothing was lost | 610e209 spaces such additions, so that previous witnesses are released, which was the failed check. The mirror was also too slow for its window, as in 110431563. For the backfill, see [the fix](bug-paced-copy-stalls-replicas.md) |
 | 7bb0925: 100365743 | **Lost commits.** A mirror alone committed a record of 44 KiB under a cap of 32 KiB. The lagging owner activated a second replica and permitted the removal of the first. That revision left only a broken slot in the mirror's copy, so the mirror kept just one cap of log, and released the record's start. The primary then returned on an old disk | ac84138: with `require_replica`, a mirror keeps all log above the owner's last reported `commit_lsn`, and throttles at the cap instead |
 | 7bb0925: 100142850, 100694682 | The case of 68d5258 without a recovery. The delayed removal gave the restored record the mark of the lost edit, so the hosts withdrew their reports. The controller's next edit removed the last active slot | edaf47d: a host that sees two configurations with one mark reports the rollback until a recovery |
 | 7bb0925: 100294583, 100636062 | No free host could keep up with the writes. Each removal ended the running addition, which therefore never raised the backoff. A change was always running, so the previous witnesses were never released | 610e209: an interrupted addition counts too. The unit test has at most 6 additions in 40 s, against 21 |
 | 7bb0925: 100480323 | Without `require_replica`, a mirror released the log of slots that a distant owner held back. The controller took that gap for repeated skips and removed the faster witness. Commits then waited up to a minute for the owner | e12883a: that gap neither marks a mirror as slow nor blocks the owner's removal |
-| 09f7381: 110431563 | Every added mirror fell behind the owner and was removed as slow, so the stream kept one witness. Commits continued, and nothing was lost | **Open.** Why the mirrors could not catch up was not established |
+| 09f7381: 110431563 | Every added mirror fell behind the owner and was removed as slow, so the stream kept one witness. Commits continued, and nothing was lost | The check was wrong; see [below](#a-mirror-that-cannot-keep-up) |
 
 Each fix after 7bb0925 has a unit test that fails without it, and these seeds pass on e12883a. No check of the simulator
 changed. No check on separate machines followed these four fixes.
@@ -241,6 +241,15 @@ them by reading the code, and no seed has shown them:
 - A delayed edit of the witnesses skips 1,000 revisions, so it overtakes lost edits of the replicas and undoes them.
 
 Either can leave a stream without an active replica. Commits then wait for a resync.
+
+### A mirror that cannot keep up
+
+In 110431563, every free host was 28 to 32 ms from the primary, and the window was 1 KiB. A mirror could therefore take at most
+37 KB/s, and the stream wrote 62 KB/s. Removing such a mirror as slow is the documented behavior. Each addition satisfied the check
+for a second, so it failed only if the additions of three streams never coincided.
+
+Under load, the check now exempts a stream from its witness count if that bound is below its rate over 60 s, and no other host is
+in the primary's zone. After the load, every stream must still have its witnesses. With only this change, the seed passes on ac2646d.
 
 ## Mutations
 

@@ -17,6 +17,8 @@ constexpr Duration kStatisticsInterval = 1s;
 constexpr Duration kRecoveryTimeout = 120s;
 /// After this long without progress, the operator does what the documentation prescribes.
 constexpr Duration kOperatorDelay = 10s;
+/// The shortest time over which a stream's write rate is averaged.
+constexpr Duration kRateInterval = 60s;
 
 class Simulation {
  public:
@@ -79,7 +81,36 @@ class Simulation {
     }
     wait_for_streams("no_progress", create_progress_check());
     // Replicas must catch up while the load continues.
-    wait_for_streams("no_catch_up", std::bind_front(&Simulation::find_unready_member, this));
+    wait_for_streams("no_catch_up", [this, exceeds_window = create_window_check()](
+                                        const Stream& stream) mutable {
+      return find_unready_member(stream, /*needs_all_witnesses=*/!exceeds_window(stream));
+    });
+  }
+
+  /// The result returns true if no host but the owner can keep up with a stream's average rate:
+  /// all are in other zones, and take at most one window per round trip.
+  std::function<bool(const Stream&)> create_window_check() {
+    std::map<const Stream*, std::pair<TimePoint, Lsn>> first_samples;
+    return [this, first_samples](const Stream& stream) mutable {
+      if (!stream.is_active()) return false;
+      const Configuration& active = stream.record.active;
+      const Node& primary = *cluster_.find_node(active.primary.name);
+      const auto is_local_mirror = [&](const Node* host) {
+        return host->zone_index == primary.zone_index && host->get_name() != active.witness.name;
+      };
+      if (!primary.get_database() ||
+          std::ranges::any_of(cluster_.list_nodes(NodeType::kWitness), is_local_mirror)) {
+        return false;
+      }
+      const TimePoint now = world_.get_time();
+      const Lsn lsn = primary.get_database()->get_status().applied_lsn;
+      const auto [first_time, first_lsn] =
+          first_samples.try_emplace(&stream, now, lsn).first->second;
+      const uint64_t round_trip_count =
+          (now - first_time) / (2 * scenario_.cross_zone_latency.minimum);
+      return now - first_time >= kRateInterval &&
+             lsn - first_lsn > round_trip_count * scenario_.witness.stream.max_window_bytes;
+    };
   }
 
   /// Returns false if the stream depends on the lost machine by design.
@@ -97,11 +128,11 @@ class Simulation {
     };
   }
 
-  std::string find_unready_member(const Stream& stream) {
+  std::string find_unready_member(const Stream& stream, bool needs_all_witnesses) {
     const Configuration& active = stream.record.active;
     if (!stream.is_active() || stream.record.pending) return "a configuration is pending";
     if (!active.previous_witnesses.empty()) return "a previous witness is still listed";
-    if (list_counted_witnesses(active).size() != active.witness_count ||
+    if ((needs_all_witnesses && list_counted_witnesses(active).size() != active.witness_count) ||
         active.mirrors.size() >= active.witness_count) {
       return fmt::format("the witnesses do not match witness_count={}", active.witness_count);
     }
@@ -118,7 +149,9 @@ class Simulation {
   }
 
   std::string find_difference(const Stream& stream) {
-    if (std::string reason = find_unready_member(stream); !reason.empty()) return reason;
+    if (std::string reason = find_unready_member(stream, /*needs_all_witnesses=*/true);
+        !reason.empty())
+      return reason;
     const std::vector<Node*> members = cluster_.list_members(stream);
     const Lsn end_lsn = members.front()->get_database()->get_status().flush_lsn;
     for (const Node* node : members) {

@@ -1,5 +1,7 @@
 #include "tests/simulation/postgres/faults.h"
 
+#include "postgres_control/statements.h"
+
 #include "tests/simulation/postgres/session.h"
 
 namespace walwitness::simulation {
@@ -193,6 +195,11 @@ bool PostgresFaults::has_recovered() {
   const auto is_current = [&](const PostgresNode* node) {
     const Server* server = node->find_server();
     if (!server || (server != deployment_.find_primary() && !node->files->is_standby)) return false;
+    // A restarted standby can be below the point at which its log has left the history.
+    if (node->files->settings.contains("primary_slot_name") &&
+        node->files->settings.at("primary_slot_name") == postgres::kDivergedSlotName) {
+      return false;
+    }
     const uint64_t row = server->position.last_row;
     return row > damage_row_ && oracle.is_ancestor(std::min(row, oracle.get_confirmed_row()),
                                                    std::max(row, oracle.get_confirmed_row()));

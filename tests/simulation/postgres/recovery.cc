@@ -83,8 +83,9 @@ void Recovery::advance_replay() {
     rescan_timelines();
     start_receiver();
   }
-  if (source_ == Source::kStream && !connection_) return handle_stream_failure();
+  // The rest of a page that it has read needs no receiver.
   if (replay_record()) return;
+  if (source_ == Source::kStream && !connection_) return handle_stream_failure();
   if (source_ == Source::kFiles) {
     return is_promotion_requested_ ? begin_promotion() : start_receiver();
   }
@@ -103,7 +104,7 @@ bool Recovery::replay_record() {
   // While it streams, it reads a page only after it has received more than the record's header.
   const Lsn needed_lsn = next.lsn + (next.lsn - server_.position.lsn <= kEmptyRecordBytes);
   if (source_ == Source::kStream && next.lsn > buffered_lsn_) {
-    if (receive_lsn_ < needed_lsn) return false;
+    if (!connection_ || receive_lsn_ < needed_lsn) return false;
     buffered_lsn_ = std::min(receive_lsn_, next.lsn + (-next.lsn.value % kWalPageBytes));
   }
   if (record->kind == WalRecord::Kind::kEndOfRecovery) {

@@ -1,0 +1,158 @@
+#include <gtest/gtest.h>
+
+#include "postgres/module_protocol.h"
+#include "postgres_control/conninfo.h"
+#include "protocol/asynchronous_primary.h"
+#include "tests/simulation/postgres/deployment.h"
+
+namespace walwitness::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using enum PostgresNode::Type;
+
+/// Injects one fault at a chosen step. The parameter varies only the zones and the latencies.
+class DirectedFaultTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  DirectedFaultTest() {
+    for (PostgresNode* node : deployment_.list_nodes(kDatabase)) node->behavior.has_archive = true;
+  }
+
+  void attach_stream() {
+    ASSERT_TRUE(world_.run_until([&] { return active_.term != Term{}; }));
+    write_rows();
+    ASSERT_TRUE(world_.run_until([&] { return !is_marked_asynchronous(active_); }));
+  }
+
+  void wait_for_mirror() {
+    ASSERT_TRUE(world_.run_until([&] { return list_counted_witnesses(active_).size() == 2; }));
+    world_.run_for(2s);
+  }
+
+  /// Clients write to every server that is not in recovery, also to a deposed one.
+  void write_rows() {
+    for (const PostgresNode* node : deployment_.list_nodes(kDatabase)) {
+      Server* server = node->find_server();
+      if (server && !server->recovery && !node->process->is_paused()) server->commit_row(100);
+    }
+    world_.schedule(5ms, [this] { write_rows(); });
+  }
+
+  void expect_commit() {
+    const RowOracle& oracle = deployment_.oracle;
+    EXPECT_TRUE(world_.run_until(
+        [&, row = oracle.get_newest_row()] { return oracle.get_confirmed_row() > row; }, 30s));
+    EXPECT_EQ(report_.get_result().violation, "");
+  }
+
+  static void erase_node(PostgresNode& node) {
+    node.machine.lose_power();
+    node.machine.get_disk().restore_image({});
+    node.files.reset();
+  }
+
+  static void restore_files(PostgresNode& node, const ServerFiles& files) {
+    node.machine.lose_power();
+    node.files = files;
+  }
+
+  World world_{GetParam()};
+  Report report_{world_, /*is_tracing=*/std::getenv("WALWITNESS_TEST_LOG") != nullptr};
+  Deployment deployment_{world_, report_, /*uses_two_witnesses=*/true};
+  const Configuration& active_ = deployment_.record.active;
+  PostgresNode& primary_ = *deployment_.find_node("db-0");
+  PostgresNode& candidate_ = *deployment_.find_node("db-1");
+};
+
+TEST_P(DirectedFaultTest, PrimaryIsReplacedOnceTheAsynchronousMarkIsRemoved) {
+  attach_stream();
+  erase_node(primary_);
+  expect_commit();
+}
+
+TEST_P(DirectedFaultTest, PrimaryFollowsItsTimelineFromACopyThatHasOnlySkippedIds) {
+  attach_stream();
+  wait_for_mirror();
+  erase_node(primary_);
+  PostgresNode* promoted = nullptr;
+  ASSERT_TRUE(world_.run_until([&] {
+    promoted = deployment_.find_node(active_.primary.name);
+    return promoted->files && !promoted->files->wal.history_files.empty();
+  }));
+  const ServerFiles files = *promoted->files;
+  ASSERT_TRUE(files.is_standby);
+  expect_commit();
+
+  const uint64_t row = deployment_.oracle.get_confirmed_row();
+  restore_files(*promoted, files);
+  EXPECT_TRUE(world_.run_until(
+      [&] { return promoted->find_server() && promoted->server->position.last_row >= row; }, 30s));
+  expect_commit();
+}
+
+TEST_P(DirectedFaultTest, RestartedCandidateStopsFollowingTheDeposedPrimary) {
+  attach_stream();
+  wait_for_mirror();
+  // The candidate must fetch the end of the log from the primary.
+  candidate_.behavior.disk_resume_time = world_.get_time() + 200ms;
+  deployment_.promote({kPostgresStream, candidate_.get_name()});
+  ASSERT_TRUE(world_.run_until([&] { return active_.primary.name == candidate_.get_name(); }));
+  ServerSettings& settings = candidate_.files->settings;
+  settings["primary_conninfo"] = fmt::format("application_name={} host=db-0 port=5432 user=ledger",
+                                             postgres::kHandoverApplicationName);
+  settings["primary_slot_name"] = "";
+  settings[postgres::kUnverifiedLogSetting] = "on";
+  ASSERT_TRUE(candidate_.files->is_standby);
+  candidate_.machine.lose_power();
+  for (PostgresNode* controller : deployment_.list_nodes(kController))
+    world_.get_fabric().partition(controller->machine, primary_.machine);
+  world_.get_fabric().partition(deployment_.operator_process.get_machine(), primary_.machine);
+  expect_commit();
+}
+
+TEST_P(DirectedFaultTest, ForcedPromotionKeepsTheLogOfACandidateWhoseSealTimesOut) {
+  attach_stream();
+  wait_for_mirror();
+  const Lsn replayed_lsn = candidate_.server->position.lsn;
+  erase_node(primary_);
+  for (const Member& witness : list_witnesses(active_))
+    erase_node(*deployment_.find_node(witness.name));
+  world_.run_for(2s);
+  deployment_.allows_data_loss = true;
+  deployment_.promote({kPostgresStream, candidate_.get_name(), false, /*allow_data_loss=*/true});
+  ASSERT_TRUE(world_.run_until([&] { return deployment_.record.pending.has_value(); }));
+  for (const Member& replica : active_.replicas)
+    deployment_.find_node(replica.name)->process->pause();
+  world_.run_for(ReconfigurationOptions().request_timeout + 500ms);
+  for (const Member& replica : active_.replicas)
+    deployment_.find_node(replica.name)->process->resume();
+
+  ASSERT_TRUE(world_.run_until([&] { return deployment_.promotion_count == 0; }));
+  if (active_.primary.name == primary_.get_name())
+    deployment_.promote({kPostgresStream, candidate_.get_name(), false, /*allow_data_loss=*/true});
+  expect_commit();
+  EXPECT_GE(active_.history.back().start_lsn, replayed_lsn);
+}
+
+TEST_P(DirectedFaultTest, AbandonedHandoverDoesNotTakeEffectWithALaterReload) {
+  attach_stream();
+  wait_for_mirror();
+  ServerSettings& settings = candidate_.files->settings;
+  const std::string witness_conninfo = settings["primary_conninfo"];
+  // What a promotion leaves in the file of a candidate that ignores reloads.
+  candidate_.behavior.ignores_reloads = true;
+  settings["primary_conninfo"] = fmt::format("application_name={} host=db-0 port=5432 user=ledger",
+                                             postgres::kHandoverApplicationName);
+  settings["primary_slot_name"] = "";
+  settings[postgres::kUnverifiedLogSetting] = "on";
+
+  ASSERT_TRUE(world_.run_until([&] { return settings[postgres::kUnverifiedLogSetting] == "off"; }));
+  EXPECT_EQ(postgres::parse_conninfo(settings["primary_conninfo"]),
+            postgres::parse_conninfo(witness_conninfo));
+  EXPECT_NE(settings["primary_slot_name"], "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Topologies, DirectedFaultTest, testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace walwitness::simulation
