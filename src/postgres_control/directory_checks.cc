@@ -31,6 +31,24 @@ std::string_view get_port(std::string_view address) {
   return address.substr(address.rfind(':') + 1);
 }
 
+/// Returns the setting with which a primary acknowledges commits alone, or an empty string.
+Result<std::string> find_asynchronous_setting(const DataDirectory& directory) {
+  const std::string mode = directory.read_setting("walwitness.enforce").value_or("");
+  if (::strcasecmp(mode.c_str(), "allow_data_loss") == 0 ||
+      ::strcasecmp(mode.c_str(), "detached") == 0) {
+    return "walwitness.enforce = " + mode;
+  }
+  ASSIGN_OR_RETURN(const std::string names, directory.read_setting("synchronous_standby_names"));
+  if (parse_witness_list(names).term == Term{}) return "no witness in synchronous_standby_names";
+  ASSIGN_OR_RETURN(const std::string level, directory.read_setting("synchronous_commit"));
+  if (level != "off" && level != "local") return "";
+  for (const char* name : {"shared_preload_libraries", "session_preload_libraries"}) {
+    ASSIGN_OR_RETURN(const std::string libraries, directory.read_setting(name));
+    if (libraries.find("walwitness") != std::string::npos) return "";
+  }
+  return fmt::format("synchronous_commit = {} and without the module", level);
+}
+
 }  // namespace
 
 Status check_attached_stream(const DataDirectory& directory, const Configuration& active) {
@@ -113,17 +131,13 @@ Status check_exclusive_links(ClusterClient& client, const Configuration& active,
 Status check_no_override(const DataDirectory& directory, const ControlData& data) {
   // A backup has not run since it was taken.
   if (data.was_standby || directory.has_file("backup_label")) return {};
-  const std::string mode = directory.read_setting("walwitness.enforce").value_or("");
-  const bool is_overridden = ::strcasecmp(mode.c_str(), "allow_data_loss") == 0 ||
-                             ::strcasecmp(mode.c_str(), "detached") == 0;
-  ASSIGN_OR_RETURN(const std::string names, directory.read_setting("synchronous_standby_names"));
-  if (!is_overridden && parse_witness_list(names).term != Term{}) return {};
+  ASSIGN_OR_RETURN(const std::string setting, find_asynchronous_setting(directory));
+  if (setting.empty()) return {};
   return make_error(
       ErrorCode::kDataLoss,
       "{} may hold the only copy of commits, because it has run as a primary with {}; "
       "save what you need, then pass --discard-lost-commits",
-      directory.get_path().string(),
-      is_overridden ? "walwitness.enforce = " + mode : "no witness in synchronous_standby_names");
+      directory.get_path().string(), setting);
 }
 
 Status check_override_record(const DataDirectory& directory, Lsn fork_lsn) {
