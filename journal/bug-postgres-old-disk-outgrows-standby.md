@@ -15,6 +15,9 @@ each standby's committed log with the primary's. If they differ, the primary cou
 A first version only rejected the log. No probe showed that, so the controller claimed 80 terms in 90 s, and the operator's
 `promote --allow-data-loss` lost every race. The seal now marks the node, and `status` names it.
 
+With `--allow-data-loss`, a rejected candidate ended the log at position 0, to which the witness was then synchronized. Such an
+attempt now fails at the seal.
+
 Requiring `--trust-disk` was rejected: every power loss of both members would have needed an operator.
 
 **Tests.** `test_postgres_old_disk_without_witness.py` and `RestartedPrimaryWaitsForAReplicaThatWasNotCompared`.

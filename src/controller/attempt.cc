@@ -406,6 +406,12 @@ void Attempt::end_seal() {
     return fail({ErrorCode::kUnavailable, "cannot seal " + primary}, primary);
   }
   amend_last_copy_response(snapshot_, primary, seal_responses_);
+  // The term would start at lsn=0, and the witness would drop its log.
+  if (request_.policy.allow_data_loss && rules_.writes_without_term() &&
+      !seal_responses_.at(primary).is_log_intact) {
+    return fail({ErrorCode::kHistoryDiverged, "the log of " + primary + " is not the stream's"},
+                primary);
+  }
   const Result<SealOutcome> outcome =
       decide_log_end(base_, seal_responses_, snapshot_, request_.policy,
                      {primary, rules_.writes_without_term(), request_.may_defer_backlog});

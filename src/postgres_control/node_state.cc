@@ -134,9 +134,8 @@ std::string describe_unusable_state(const Configuration& configuration, const st
   if (name == configuration.primary.name) {
     if (state.incarnation != configuration.primary.incarnation) {
       if (state.primary_slot_name == kOldDiskSlotName) {
-        return "it has restarted from an old disk, and a standby has commits that it lacks; "
-               "promote "
-               "that one, or if it is lost, reset primary_slot_name";
+        return "it has restarted from an old disk, and a standby has commits that it lacks; to "
+               "keep it anyway, stop that standby and reset primary_slot_name";
       }
       const Member* replica = find_replica_by_slot_name(configuration, state.primary_slot_name);
       if (replica && state.is_in_recovery) {

@@ -7,7 +7,7 @@ from postgres_lab import PostgresLab, retry_sql
 from walwitness_lab.postgres_programs import give_to_server_user
 
 
-def restart_members(start_lab, has_old_disk):
+def restart_members(start_lab, has_old_disk, writes_wal=True):
     lab = start_lab("--replicas=1", lab_type=PostgresLab)
     lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
     with lab.pause_nodes(*CONTROLLERS):
@@ -23,7 +23,8 @@ def restart_members(start_lab, has_old_disk):
             lab.kill_nodes(HOME_NODE)
         lab.start_nodes(HOME_NODE, LOG_HOST)
         # As archive_timeout would.
-        retry_sql(lambda: lab.query(HOME_NODE, "SELECT pg_switch_wal()"), "the primary writes WAL")
+        statement = "SELECT pg_switch_wal()" if writes_wal else "SELECT 1"
+        retry_sql(lambda: lab.query(HOME_NODE, statement), "the primary runs")
     return lab
 
 
@@ -45,3 +46,11 @@ def test_current_disk_starts_a_term(start_lab):
     lab = restart_members(start_lab, has_old_disk=False)
     assert lab.wait_for_term_above(1)["primary"] == HOME_NODE
     assert lab.query(HOME_NODE, "SELECT count(*) FROM payment", options="") == [1000]
+
+
+def test_override_starts_no_term_with_a_disk_that_the_seal_rejects(start_lab):
+    lab = restart_members(start_lab, has_old_disk=True, writes_wal=False)
+    flags = ("--to", HOME_NODE, "--allow-data-loss", "--retry-timeout=1s")
+    with pytest.raises(CommandError, match="from an old disk") as refusal:
+        lab.run_walwitness("promote", STREAM, *flags)
+    assert "sealed term" not in str(refusal.value)
