@@ -128,6 +128,8 @@ Each was replayed on the commit where it failed. `directed_fault_test.cc` has a 
 | 18807, 102583 | 3c4b573, bfd5da7 | [A term at position 0](bug-forced-promotion-without-candidates-seal.md) |
 | 110590 | bfd5da7 | [A handover without its marker](bug-handover-outlives-its-marker.md) |
 | 107009 | bfd5da7 | The model stopped replaying when its receiver ended, also inside a page that it had read. It never passed an empty record at the end of a timeline |
+| 203111 | A draft | [`promote` never ended](bug-promote-waits-for-restarted-candidate.md), so the simulated operator ran no other command |
+| 204411 | A draft | The faults took a diverged standby for a current one, and erased the only usable database |
 
 ## Mutations
 

@@ -116,7 +116,9 @@ class ReconfigureCommand : public Command {
       if (status && status->is_serving_primary && !status->is_replaying &&
           status->term >= active.term)
         return finish(active);
-      if (status && status->is_replaying) extend_retry_deadline();
+      // A node that has restarted never serves this term, however long it replays.
+      if (status && status->is_replaying && status->incarnation == active.primary.incarnation)
+        extend_retry_deadline();
       const Error error{
           ErrorCode::kUnavailable,
           fmt::format("{} is the primary of term {}, but does not serve yet{}", active.primary.name,

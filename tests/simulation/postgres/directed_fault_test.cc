@@ -2,6 +2,7 @@
 
 #include "postgres/module_protocol.h"
 #include "postgres_control/conninfo.h"
+#include "postgres_control/demotion_plans.h"
 #include "protocol/asynchronous_primary.h"
 #include "tests/simulation/postgres/deployment.h"
 
@@ -150,6 +151,25 @@ TEST_P(DirectedFaultTest, AbandonedHandoverDoesNotTakeEffectWithALaterReload) {
   EXPECT_EQ(postgres::parse_conninfo(settings["primary_conninfo"]),
             postgres::parse_conninfo(witness_conninfo));
   EXPECT_NE(settings["primary_slot_name"], "");
+}
+
+TEST_P(DirectedFaultTest, PromoteEndsIfItsCandidateRestartsDuringADemotion) {
+  attach_stream();
+  wait_for_mirror();
+  // Without another candidate, the switchover demotes the primary.
+  for (const Member& replica : active_.replicas) {
+    if (replica.name != candidate_.get_name()) erase_node(*deployment_.find_node(replica.name));
+  }
+  for (PostgresNode* controller : deployment_.list_nodes(kController)) controller->process->pause();
+  deployment_.promote({kPostgresStream, candidate_.get_name()});
+  ASSERT_TRUE(world_.run_until([&] {
+    return active_.primary.name == candidate_.get_name() &&
+           candidate_.files->settings["primary_conninfo"].find(
+               postgres::kHandoverApplicationName) != std::string::npos;
+  }));
+  ASSERT_NE(postgres::find_demoted_node(active_), nullptr);
+  candidate_.machine.lose_power();
+  EXPECT_TRUE(world_.run_until([&] { return deployment_.promotion_count == 0; }, 60s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Topologies, DirectedFaultTest, testing::Range<uint64_t>(1, 9));
