@@ -37,13 +37,19 @@ compaction**, which copies more than it frees and shares the device with the app
 - The best usable slot never makes log expendable.
 - A segment that was closed within the last second is compacted last.
 
-In A, the streams with current replicas now wait at most 73 ms, and no slot breaks instead of six. In B, no commit waits over 29 ms.
+In A, before the margin for evictions was widened by the reserve, the streams with current replicas waited at most 73 ms, and no slot broke instead of six. In B, no commit waited over 29 ms.
 
 ## Cost
 
 On a host without free segments, the lagging streams bear the whole wait. In A that was at most 6.8 s for those that returned, and
 13.6 s without the last change; in a smaller model it rose from 9 s to over 12 s. A slot with a substitute can break in a journal
 that is only a third full, if compaction cannot keep up. A journal of fewer than 30 segments has no reserve. No format changes.
+
+## Still open
+
+The lagging streams' wait comes before their caps. The device cannot carry the log, the catch-up and the compaction at once, and
+breaking a last replica's slot is not allowed. Segments per stream would need no compaction, but a write per stream in every group.
+`StreamsWhoseReplicasReturnDoNotWaitForCompaction` is expected to fail.
 
 ## Tests
 

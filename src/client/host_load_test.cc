@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "client/load_testing.h"
@@ -20,6 +22,23 @@ class FullHostTest : public LoadTest {
         simulation::SerialDevice{35us, 80us, device_bytes_per_second, device_bytes_per_second});
   }
 
+  /// Streams 0 to 6 lose both replicas, and those of 0 to 2 return. Streams 7 and 8 keep theirs.
+  void run_partial_return() {
+    start_single_host(14 * kMB);
+    for (int index = 0; index < 9; ++index) add_load_stream(800 * kKB);
+    start_load();
+    const auto offline = std::views::take(loads_, 7);
+    for (LoadStream& load : offline) {
+      for (LoadReplica& replica : load.replicas) replica.disconnect();
+    }
+    world_.run_for(12s);
+    // Their releases leave every segment half live.
+    for (LoadStream& load : std::views::take(loads_, 3)) {
+      for (LoadReplica& replica : load.replicas) replica.connect();
+    }
+    world_.run_for(20s);
+  }
+
   size_t count_broken_slots() {
     size_t broken_count = 0;
     for (const StreamStatus& stream : get_value(call(hosts_[0], GetHostStatus{})).streams) {
@@ -31,25 +50,18 @@ class FullHostTest : public LoadTest {
 };
 
 TEST_F(FullHostTest, StreamsWithCurrentReplicasDoNotWaitForCompaction) {
-  start_single_host(14 * kMB);
-  for (int index = 0; index < 9; ++index) add_load_stream(800 * kKB);
-  start_load();
-  const auto offline = std::views::take(loads_, 7);
-  for (LoadStream& load : offline) {
-    for (LoadReplica& replica : load.replicas) replica.disconnect();
-  }
-  world_.run_for(12s);
-  // Their releases leave every segment half live.
-  for (LoadStream& load : std::views::take(loads_, 3)) {
-    for (LoadReplica& replica : load.replicas) replica.connect();
-  }
-  world_.run_for(20s);
-
+  run_partial_return();
   EXPECT_GT(loads_[6].max_commit_delay / 1ms, 2000) << "the journal did not run out of segments";
   for (const LoadStream& load : std::views::drop(loads_, 7))
     EXPECT_LT(load.max_commit_delay / 1ms, 1000);
   // Breaking one of two slots at the same position would free nothing.
   EXPECT_EQ(count_broken_slots(), 0);
+}
+
+/// Expected to fail: below their caps, lagging streams wait for compaction on a saturated device.
+TEST_F(FullHostTest, StreamsWhoseReplicasReturnDoNotWaitForCompaction) {
+  run_partial_return();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(loads_[0].max_commit_delay / 1ms, 1000), "max_commit_delay");
 }
 
 TEST_F(FullHostTest, BreaksSlotsInsteadOfWaitingForCompaction) {
