@@ -27,5 +27,5 @@ open would help only while their caches hold every catalog entry that a promotio
 has locked a catalog loses its connection if the witness is away for `confirmation_timeout`, instead of waiting. Each commit that has
 taken any `ACCESS EXCLUSIVE` lock reads the lock table once.
 
-**Open.** If the primary fails while a *shared* catalog such as `pg_authid` is locked, no login to a standby works, and a
-promotion without SQL does not exist. The test marks that as an expected failure.
+No login to a standby works while a *shared* catalog such as `pg_authid` is locked. That needs
+[the agent](bug-standby-without-logins-not-promoted.md).

@@ -16,6 +16,5 @@ leaves a starting standby alone while that has replayed all that its WAL receive
 
 **Cost.** The stream can then use space up to the host cap.
 
-**Open.** A transaction above the host cap still deadlocks. If the primary fails meanwhile, that standby cannot be
-promoted, because a promotion needs SQL; `status` shows it as not promotable. The test marks that case as an expected
-failure.
+**Open.** A transaction above the host cap still deadlocks. If the primary fails meanwhile, the promotion needs
+[the agent](bug-standby-without-logins-not-promoted.md).

@@ -37,6 +37,7 @@ NodeSupervisor::NodeSupervisor(ClusterClient& client, RejoinRequest request)
       request_(std::move(request)),
       directory_(make_data_directory(request_)),
       repair_marker_(directory_.get_sibling(".agent")),
+      blocked_standby_(client, directory_, request_.node),
       publisher_(client, request_.node),
       backoff_(seconds(1), std::chrono::minutes(5), seconds(10)) {}
 
@@ -52,6 +53,9 @@ void NodeSupervisor::review_node() {
 
 void NodeSupervisor::observe_and_repair() {
   if (is_rejoin_running(directory_)) return set_progress("an operator's rejoin is running");
+  if (const Status status = blocked_standby_.restore_signal_file(); !status) {
+    return set_progress(status.error().message);
+  }
   // A promotion removes this file after its activation, so the file is read before the registry.
   NodeObservation node{observe_server(), directory_.has_file("standby.signal")};
   if (lock_file_ && lock_file_->phase == LockFile::Phase::kReady) {
@@ -146,6 +150,9 @@ void NodeSupervisor::observe_stream(NodeObservation& node) {
   } else if (!record->pending) {
     node.membership = Membership::kReplica;
   }
+  if (node.membership == Membership::kPrimary && !node.is_standby) blocked_standby_.clear_fork();
+  node.must_fork = node.membership != Membership::kManaged && node.is_standby &&
+                   blocked_standby_.must_fork(active, lock_file_);
   if (node.membership == Membership::kReplica && node.server == ServerState::kRunning) {
     find_defect(active, node);
   } else {
@@ -163,6 +170,10 @@ void NodeSupervisor::observe_stream(NodeObservation& node) {
 void NodeSupervisor::find_defect(const Configuration& active, NodeObservation& node) {
   const Result<StreamStatus> witness = client_.get_stream_status(active);
   if (!witness) return stall_time_.reset();
+  if (blocked_standby_.has_forked()) {
+    if (witness->is_primary_connected) node.defect = "it has forked a timeline of its own";
+    return stall_time_.reset();
+  }
   const auto slot = std::ranges::find(witness->slots, request_.node,
                                       [](const SlotStatus& entry) { return entry.slot.replica; });
   if (slot == witness->slots.end()) return stall_time_.reset();
@@ -176,6 +187,11 @@ void NodeSupervisor::find_defect(const Configuration& active, NodeObservation& n
     const std::string file = find_replayed_file(*lock_file_);
     if (file.empty()) return stall_time_.reset();
     if (is_stalled_at(file)) node.defect = "its recovery is stalled in " + file;
+    return;
+  }
+  if (const ServerActivity activity = read_server_activity(*lock_file_);
+      activity.has_waiting_login && !activity.has_receiver && witness->is_primary_connected) {
+    if (is_stalled_at("")) node.defect = "a replayed lock blocks logins, and it does not stream";
     return;
   }
   const Result<NodeState> state =
@@ -232,22 +248,31 @@ Status NodeSupervisor::run_repair(const RepairAction& action) {
     progress_ = fmt::format("{}; {}", action.reason, step);
     publisher_.publish_progress(progress_);
   };
-  const bool is_start = action.kind == RepairAction::Kind::kStart;
+  const bool is_start =
+      action.kind == RepairAction::Kind::kStart || action.kind == RepairAction::Kind::kFork;
   set_progress(action.reason + (is_start ? "; starting it" : "; rejoining it"));
   publisher_.publish_progress(progress_);
   ready_time_.reset();
   stall_time_.reset();
+  if (action.kind == RepairAction::Kind::kFork) {
+    RETURN_IF_ERROR(write_file(repair_marker_, ""));
+    RETURN_IF_ERROR(blocked_standby_.fork_timeline(*configuration_));
+  }
   if (is_start) return start_server();
   RejoinRequest request = request_;
   request.needs_base_backup = action.kind == RepairAction::Kind::kReplaceData;
   request.should_start = false;
-  request.on_stopping = [this] { return write_file(repair_marker_, ""); };
+  request.on_stopping = [this]() -> Status {
+    RETURN_IF_ERROR(blocked_standby_.mark_diverged());
+    return write_file(repair_marker_, "");
+  };
   request.on_progress = report_step;
   if (const Status status = rejoin_node(client_, request); !status) {
     // Data that cannot be replaced gets another start.
     if (request.needs_base_backup) start_count_ = std::max(start_count_ - 1, 0);
     return status;
   }
+  blocked_standby_.clear_fork();
   has_replaced_data_ |= request.needs_base_backup;
   return start_server();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/backoff.h"
+#include "postgres_agent/blocked_standby.h"
 #include "postgres_agent/progress_publisher.h"
 #include "postgres_agent/repair_policy.h"
 #include "postgres_control/lock_file.h"
@@ -36,6 +37,7 @@ class NodeSupervisor {
   const DataDirectory directory_;
   /// Exists from before the agent stops the server until the server runs again.
   const std::filesystem::path repair_marker_;
+  BlockedStandby blocked_standby_;
   ProgressPublisher publisher_;
   Backoff backoff_;
   std::string progress_;

@@ -29,6 +29,9 @@ RepairAction choose_repair(const NodeObservation& node) {
   if (node.server == ServerState::kShutDown) {
     return {kWait, "the server was shut down, and stays down until it is started"};
   }
+  if (node.must_fork) {
+    return {kFork, "a transaction of the lost primary blocks logins until recovery ends"};
+  }
   if (node.membership == Membership::kReplica) return choose_replica_repair(node);
   if (node.server == ServerState::kRunning) return {};
   if (node.membership == Membership::kNone) return {kWait, "the stream does not list the node"};

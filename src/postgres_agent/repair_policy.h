@@ -37,10 +37,12 @@ struct NodeObservation {
   bool has_replaced_data = false;
   /// False if the witness has no primary from which data could be copied.
   bool has_primary = true;
+  /// See BlockedStandby.
+  bool must_fork = false;
 };
 
 struct RepairAction {
-  enum class Kind : uint8_t { kNone, kWait, kStart, kRejoin, kReplaceData };
+  enum class Kind : uint8_t { kNone, kWait, kStart, kRejoin, kReplaceData, kFork };
   Kind kind = Kind::kNone;
   std::string reason;
 };

@@ -217,6 +217,8 @@ Status DataDirectory::run_crash_recovery() const {
                                         path_,
                                         "--data_directory=" + path_.string(),
                                         "--wal_keep_size=2147483647",
+                                        "--restore_command=false",
+                                        "--hot_standby=off",
                                         "--archive_mode=off",
                                         "--shared_preload_libraries=",
                                         "--session_preload_libraries=",

@@ -56,7 +56,8 @@ class DataDirectory {
   /// Fails if the server accepts no connection after `timeout`, but does not stop it.
   Status start_server(Duration timeout) const;
   Status sync_files() const;
-  /// Replays a primary's log after a crash, and keeps every WAL file for pg_rewind.
+  /// Replays a primary's log after a crash, and keeps every WAL file for pg_rewind. With a
+  /// recovery.signal, it then starts a new timeline.
   Status run_crash_recovery() const;
   /// Replays a restored backup through its restore_command up to `end_lsn`, and accepts no client.
   Status run_archive_recovery(TimelineId timeline, Lsn end_lsn,

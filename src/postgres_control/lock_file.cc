@@ -108,23 +108,33 @@ Status check_no_orphan(const std::filesystem::path& data_directory) {
   return {};
 }
 
-std::string find_replayed_file(const LockFile& lock_file) {
+ServerActivity read_server_activity(const LockFile& lock_file) {
   static const std::regex kPattern("startup (?:recovering|waiting for) ([0-9A-F]{24})");
   static const std::regex kReceiverPattern("walreceiver streaming ([0-9A-F]+/[0-9A-F]+)");
-  std::string file;
-  std::string received_lsn;
+  static const std::regex kLoginPattern(" (?:authentication|startup) waiting *$");
+  ServerActivity activity;
   std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", lock_file.pid));
   for (std::string pid; children >> pid;) {
     std::string title;
     std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", pid)), title, '\0');
     std::smatch match;
-    if (std::regex_search(title, match, kPattern)) file = match[1];
-    if (std::regex_search(title, match, kReceiverPattern)) received_lsn = match[1];
+    if (std::regex_search(title, match, kPattern)) activity.replayed_file = match[1];
+    if (std::regex_search(title, match, kReceiverPattern)) {
+      if (const Result<Lsn> lsn = parse_lsn(match.str(1))) activity.received_lsn = *lsn;
+    }
+    activity.has_receiver |= title.find(" walreceiver ") != std::string::npos;
+    activity.has_waiting_login |= std::regex_search(title, kLoginPattern);
   }
+  return activity;
+}
+
+std::string find_replayed_file(const LockFile& lock_file) {
+  const ServerActivity activity = read_server_activity(lock_file);
+  const std::string& file = activity.replayed_file;
+  const std::optional<Lsn>& lsn = activity.received_lsn;
   std::error_code error;
   const uint64_t segment_bytes =
       std::filesystem::file_size(fmt::format("/proc/{}/cwd/pg_wal/{}", lock_file.pid, file), error);
-  const Result<Lsn> lsn = parse_lsn(received_lsn);
   if (error || segment_bytes == 0 || !lsn) return file;
   // The first 8 digits are the timeline.
   return file.ends_with(get_segment_file_name(0, *lsn, segment_bytes).substr(8)) ? "" : file;

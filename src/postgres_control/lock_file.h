@@ -6,6 +6,7 @@
 #include <string>
 
 #include "walwitness/result.h"
+#include "walwitness/types.h"
 
 namespace walwitness::postgres {
 
@@ -29,6 +30,19 @@ void remove_stale_lock_files(const std::filesystem::path& data_directory);
 /// Fails while a process that a killed server left still works in `data_directory`: one of the
 /// server's own, or a command whose session leader is gone, such as an archive_command.
 Status check_no_orphan(const std::filesystem::path& data_directory);
+
+/// What the titles of a server's processes show, which needs no login.
+struct ServerActivity {
+  /// The WAL file that the startup process replays or waits for.
+  std::string replayed_file;
+  bool has_receiver = false;
+  /// The end of the WAL that the receiver has flushed, if it has received any that was new.
+  std::optional<Lsn> received_lsn;
+  /// A new connection waits for a lock.
+  bool has_waiting_login = false;
+};
+
+ServerActivity read_server_activity(const LockFile& lock_file);
 
 /// Returns the WAL file that a starting server replays or waits for, or an empty string if its
 /// process title does not show one. It is also empty while the server streams into that file,

@@ -4,14 +4,16 @@ import contextlib
 import time
 from concurrent import futures
 
+import psycopg
 import pytest
 
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, wait_until
 from module_server import COUNT, PRELOAD_SETTINGS, run_module_server
 from postgres_lab import PostgresLab
 
-SHARED_CATALOG = pytest.param(
+NO_AGENT = pytest.param(
     "pg_authid",
+    [],
     marks=pytest.mark.xfail(reason="no controller can log in to the standby", strict=True),
 )
 
@@ -40,9 +42,11 @@ def test_maintenance_of_a_catalog_keeps_no_lock_while_the_witness_is_down(start_
         wait_until(is_finished, "another witness acknowledges that commit")
 
 
-@pytest.mark.parametrize("catalog", ["pg_attribute", SHARED_CATALOG])
-def test_replayed_catalog_lock_blocks_no_failover(start_lab, catalog):
-    lab = start_lab("--replicas=1", lab_type=PostgresLab)
+@pytest.mark.parametrize(
+    "catalog, flags", [("pg_attribute", []), ("pg_authid", ["--agents"]), NO_AGENT]
+)
+def test_replayed_catalog_lock_blocks_no_failover(start_lab, catalog, flags):
+    lab = start_lab("--replicas=1", *flags, lab_type=PostgresLab)
     lock_query = f"""SELECT count(*) FROM pg_locks
         WHERE relation = {lab.query(HOME_NODE, f"SELECT '{catalog}'::regclass::oid")[0]}
           AND mode = 'AccessExclusiveLock'"""
@@ -65,7 +69,7 @@ def test_replayed_catalog_lock_blocks_no_failover(start_lab, catalog):
         wait_until(lambda: observer.execute(lock_query).fetchone()[0], "the standby has the lock")
         observer.execute(end_sessions)
         lab.kill_nodes(HOME_NODE, wipe=True)
-    if catalog == "pg_authid":
+    if catalog == "pg_authid" and not flags:
         time.sleep(15)
         assert lab.get_stream()["primary"] == EAST_NODE
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
@@ -103,3 +107,27 @@ def test_commit_with_a_catalog_lock_admits_logins_and_shows_nothing(preload_sett
         server.connect_client()
         read = server.start_waiting(reader, COUNT, "Extension")
         assert server.complete_with_witness(read, commit)[0].fetchone() == (1,)
+
+
+def admits_login(lab, name):
+    with contextlib.suppress(psycopg.OperationalError):
+        psycopg.connect(lab.get_conninfo(name), connect_timeout=2).close()
+        return True
+    return False
+
+
+def test_agent_repoints_a_standby_with_a_replayed_lock(start_lab):
+    lab = start_lab("--replicas=1", "--agents", lab_type=PostgresLab)
+    message = "SELECT pg_logical_emit_message(true, 'test', '')"
+    with contextlib.ExitStack() as stack:
+        client, writer = (
+            stack.enter_context(contextlib.closing(lab.connect(HOME_NODE))) for _ in range(2)
+        )
+        writer.execute(message)
+        client.execute("BEGIN; CREATE TABLE payment (); LOCK pg_authid")
+        writer.execute(message)
+        wait_until(lambda: not admits_login(lab, EAST_NODE), "the standby has the lock")
+        lab.kill_nodes(LOG_HOST)
+        client.pgconn.send_query(b"COMMIT")
+        wait_until(lambda: admits_login(lab, EAST_NODE), "the standby has the commit")
+    assert lab.query(EAST_NODE, "TABLE payment") == []

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from lab import EAST_NODE, HOME_NODE, wait_until
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, wait_until
 from postgres_lab import PostgresLab, retry_sql
 
 SUBTRANSACTIONS = """DO $$ BEGIN FOR row_id IN 1..100 LOOP
@@ -56,8 +56,29 @@ def test_agent_leaves_the_standby_alone(start_lab):
         assert "its recovery is stalled" not in lab.read_log(EAST_NODE)
 
 
+def test_agent_lets_the_standby_take_over(start_lab):
+    lab = start_lab("--replicas=1", "--agents", lab_type=PostgresLab)
+    with restart_standby_in_transaction(lab):
+        lab.commit_on_primary("INSERT INTO payment VALUES (0)")
+        lab.kill_nodes(HOME_NODE, wipe=True)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    lab.commit_on_primary("CREATE TABLE refund ()")
+    assert lab.query(EAST_NODE, "TABLE payment") == [0]
+
+
+def test_standby_that_has_forked_rejoins_a_primary_that_returns(start_lab):
+    lab = start_lab("--replicas=1", "--agents", lab_type=PostgresLab)
+    with lab.pause_nodes(*CONTROLLERS):
+        with restart_standby_in_transaction(lab) as connection:
+            with lab.pause_nodes(HOME_NODE):
+                history_path = lab.get_data_directory(EAST_NODE) / "pg_wal/00000002.history"
+                wait_until(history_path.exists, "the standby forks")
+            connection.execute("COMMIT")
+    retry_sql(lambda: len(lab.query(EAST_NODE, "TABLE payment", "")) == 100, "the standby follows")
+
+
 @pytest.mark.xfail(reason="no controller can log in to the standby, to promote it", strict=True)
-def test_standby_takes_over(start_lab):
+def test_standby_without_an_agent_takes_over(start_lab):
     lab = start_lab("--replicas=1", lab_type=PostgresLab)
     with restart_standby_in_transaction(lab):
         lab.kill_nodes(HOME_NODE, wipe=True)
