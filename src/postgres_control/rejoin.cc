@@ -594,13 +594,45 @@ class Rejoin {
           client_.run_query(active_, active_.primary, make_end_record_query(request_.node)));
       ASSIGN_OR_RETURN(const Lsn end_lsn, parse_lsn(result.get_text(0, 0)));
       RETURN_IF_ERROR(client_.run_query(active_, active_.primary, "SELECT pg_switch_wal()"));
+      RETURN_IF_ERROR(wait_for_fork_segments());
       RETURN_IF_ERROR(copy.run_archive_recovery(
           primary_.metadata.timeline, end_lsn,
           monitor_copy("replaying the archive to " + format_lsn(end_lsn), false)));
+      RETURN_IF_ERROR(check_replayed_history(copy));
       ASSIGN_OR_RETURN(is_behind, is_slot_broken());
       if (is_behind) RETURN_IF_ERROR(begin_resync());
     }
     return {};
+  }
+
+  /// Until the archive has the first segment of a timeline, a recovery reads that of the parent
+  /// timeline instead (XLogFileReadAnyTLI), which a deposed primary can have continued.
+  Status wait_for_fork_segments() {
+    const uint64_t segment_bytes = primary_.metadata.segment_bytes;
+    return client_.wait_until(request_.timeout, [&]() -> Status {
+      ASSIGN_OR_RETURN(const StreamStatus witness, client_.get_stream_status(active_));
+      for (const TimelineEnd& ancestor : get_ancestors(primary_.metadata)) {
+        const Lsn lsn = get_segment_start(ancestor.end_lsn, segment_bytes);
+        if (witness.archive.archived_lsn.value_or(kMaxLsn) > lsn ||
+            witness.archive.has_archived_range(lsn, lsn + segment_bytes)) {
+          continue;
+        }
+        return make_error(ErrorCode::kUnavailable,
+                          "the archive lacks {}, which follows a promotion; check the archiver",
+                          get_replayed_file_name(primary_.metadata, lsn));
+      }
+      return {};
+    });
+  }
+
+  /// The archive can have a gap at such a segment.
+  Status check_replayed_history(const DataDirectory& copy) const {
+    ASSIGN_OR_RETURN(const ControlData data, copy.read_control_data());
+    ASSIGN_OR_RETURN(const bool has_diverged, has_diverged_wal(copy.get_path() / "pg_wal",
+                                                               data.metadata, primary_.metadata));
+    if (!has_diverged) return {};
+    return make_error(ErrorCode::kHistoryDiverged,
+                      "the archive has supplied WAL that a promotion dropped; take a new backup");
   }
 
   Status configure_standby() {
