@@ -123,10 +123,14 @@ bool has_followed_successor(const Configuration& configuration, const NodeState&
   if (!state.is_in_recovery || slots.empty()) return false;
   const Term term{decode_witness_name(slots.front()).term};
   if (list_term_slots(state, term) != slots) return false;
-  // A term that stored no log is not listed, and its successor can have reused its timeline ID.
-  const auto entry = std::ranges::find(history, term, &Timeline::term);
-  if (entry == history.end() || std::next(entry) == history.end()) return false;
-  return get_timeline_at(state.metadata, state.replay_lsn).begin_lsn >= std::next(entry)->start_lsn;
+  const auto next = std::ranges::upper_bound(history, term, {}, &Timeline::term);
+  const TimelineRange timeline = get_timeline_at(state.metadata, state.replay_lsn);
+  if (next == history.end() || timeline.begin_lsn < next->start_lsn) return false;
+  // A term that stored no log is not listed, and the node's own timeline can begin where the next
+  // term does. Its ID is then below that of any later promotion.
+  const TimelineId reserved_timeline = get_reserved_timeline(configuration);
+  return std::ranges::count(history, term, &Timeline::term) > 0 ||
+         (reserved_timeline != 0 && timeline.timeline >= reserved_timeline);
 }
 
 std::string describe_unusable_state(const Configuration& configuration, const std::string& name,

@@ -3,6 +3,20 @@
 #include <charconv>
 
 namespace walwitness {
+namespace {
+
+/// Patroni restarts a crashed leader as a standby, and promotes it again. A primary that lacks the
+/// reserved timeline is still in its first promotion.
+bool is_promotion(const Configuration& next, const Configuration& base,
+                  const StatusSnapshot& snapshot) {
+  if (next.primary.name != base.primary.name) return true;
+  const DatabaseStatus* primary = snapshot.find_database(base.primary.name);
+  return primary != nullptr && primary->is_in_recovery &&
+         primary->incarnation != base.primary.incarnation &&
+         primary->newest_timeline >= get_reserved_timeline(base);
+}
+
+}  // namespace
 
 uint32_t get_reserved_timeline(const Configuration& configuration) {
   const auto setting = configuration.settings.find(kTimelineSetting);
@@ -15,7 +29,7 @@ uint32_t get_reserved_timeline(const Configuration& configuration) {
 
 void reserve_timeline(Configuration& next, const Configuration& base,
                       const SealResponses& responses, const StatusSnapshot& snapshot) {
-  if (next.database == DatabaseKind::kNative || next.primary.name == base.primary.name) return;
+  if (next.database == DatabaseKind::kNative || !is_promotion(next, base, snapshot)) return;
   uint32_t used_timeline = get_reserved_timeline(base);
   bool has_archive = false;
   for (const auto& [name, status] : snapshot.databases) {

@@ -30,7 +30,6 @@ def write_segment(archive):
     return archive.directory / archive.write_segments(1)
 
 
-@pytest.mark.xfail(reason="a promotion of the same node reserves no timeline ID", strict=False)
 def test_leader_that_crashes_avoids_the_timeline_of_a_restored_copy(archive):
     """Patroni starts a crashed leader as a standby, and then promotes it."""
     cluster = archive.lab

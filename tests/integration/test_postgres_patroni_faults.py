@@ -122,6 +122,26 @@ def test_standby_takes_over_if_the_hook_fails_on_the_longest_log(start_patroni):
     workload.verify_nodes(absent_nodes={"db1"})
 
 
+def test_leader_that_restarts_and_is_not_promoted_stays_a_usable_standby(start_patroni):
+    """As after its loss of etcd, it gets a term in which it stores no log."""
+    cluster, workload = start_patroni()
+    cluster.wait_for_standbys()
+    workload.stop_threads()
+    member = cluster.members["db1"]
+    configuration = json.loads(member.configuration_path.read_text())
+    wait_for_slot = f"until test -d {member.data_directory}/pg_replslot/walwitness_2; do sleep 0.1"
+    configuration["postgresql"]["pre_promote"] = f"sh -c '{wait_for_slot}; done; false'"
+    member.configuration_path.write_text(json.dumps(configuration))
+    member.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "Reloading PostgreSQL" in cluster.read_log("db1"), "Patroni reloads")
+
+    os.kill(int((member.data_directory / "postmaster.pid").read_text().split()[0]), signal.SIGINT)
+
+    cluster.wait_for_primary(cluster.wait_for_leader(*STANDBYS))
+    retry_sql(lambda: not cluster.list_slots("db1"), "a controller accepts db1 as a standby")
+    assert "running pg_rewind" not in cluster.read_log("db1")
+
+
 def test_standby_counts_only_if_patroni_would_elect_it(start_patroni):
     cluster, _ = start_patroni("--tls")
     cluster.wait_for_standbys()
