@@ -76,7 +76,10 @@ SELECT is_standby,
   'on' IN (current_setting('walwitness_standby.unverified_log', true), (SELECT setting
     FROM file_values WHERE name = 'walwitness_standby.unverified_log' ORDER BY seqno DESC LIMIT 1)),
   (SELECT setting FROM file_values WHERE name = 'walwitness_node.failover_slots'
-     ORDER BY seqno DESC LIMIT 1)
+     ORDER BY seqno DESC LIMIT 1),
+  (SELECT min(oid) FROM pg_ls_dir('pg_tblspc') AS oid WHERE is_standby AND oid ~ '^[0-9]+$'
+     AND NOT EXISTS (SELECT FROM pg_ls_dir('pg_tblspc/' || oid, true, false) AS name WHERE
+       starts_with(name, 'PG_' || current_setting('server_version_num')::int / 10000 || '_')))
 FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
@@ -165,6 +168,12 @@ std::string describe_unusable_state(const Configuration& configuration, const st
                         ? "; if Patroni does not rewind it, run 'patronictl reinit'"
                         : "; run 'walwitness postgres rejoin' on its machine");
   }
+  if (!state.missing_tablespace.empty()) {
+    return fmt::format(
+        "pg_tblspc/{} has no data; stop the server and mount that volume, or run 'walwitness "
+        "postgres rejoin' on its machine",
+        state.missing_tablespace);
+  }
   if (state.is_shutting_down) return "it is shutting down; start it again";
   if (state.is_attached()) return "";
   return "its synchronous_standby_names names no witness; run 'walwitness postgres attach' again";
@@ -240,6 +249,7 @@ Result<NodeState> parse_state(const PqResult& result) {
   state.has_own_receiver = take_column() == "t";
   state.has_unverified_log = take_column() == "t";
   state.failover_slots = take_column();
+  state.missing_tablespace = take_column();
   return state;
 }
 

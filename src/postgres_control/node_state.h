@@ -72,6 +72,8 @@ struct NodeState {
   bool has_unverified_log = false;
   /// kFailoverSlotsSetting in the configuration files.
   std::string failover_slots;
+  /// The OID of a standby's tablespace that has no directory. The server starts without it.
+  std::string missing_tablespace;
 
   /// True if commits on this node wait for a witness, or would after a promotion.
   bool is_attached() const { return required_term != Term{}; }

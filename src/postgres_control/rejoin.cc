@@ -39,8 +39,11 @@ constexpr Duration kOtherStandbyTimeout = std::chrono::seconds(3);
 constexpr Duration kCapStallTimeout = std::chrono::seconds(3);
 
 constexpr std::string_view kTablespaceQuery = R"(
-SELECT format('PG_%s_%s', current_setting('server_version_num')::int / 10000, catalog_version_no),
-  oid, location FROM pg_control_system() LEFT JOIN (pg_tablespace
+SELECT name, oid, location, (pg_stat_file(format('pg_tblspc/%s/%s', oid, name), true)).isdir
+FROM pg_control_system()
+  CROSS JOIN format('PG_%s_%s', current_setting('server_version_num')::int / 10000,
+    catalog_version_no) AS name
+  LEFT JOIN (pg_tablespace
     CROSS JOIN pg_tablespace_location(oid) AS location) ON starts_with(location, '/'))";
 
 /// The result has no symbolic link and no trailing slash.
@@ -262,7 +265,13 @@ class Rejoin {
     tablespaces_ = {result.get_text(0, 0)};
     for (size_t row_index = 0; row_index < result.rows.size(); ++row_index) {
       const std::string oid = result.get_text(row_index, 1);
-      if (!oid.empty()) tablespaces_.locations[oid] = result.get_text(row_index, 2);
+      if (oid.empty()) continue;
+      tablespaces_.locations[oid] = result.get_text(row_index, 2);
+      if (result.get_text(row_index, 3) == "t") continue;
+      return make_error(ErrorCode::kDataLoss,
+                        "tablespace {} of primary {} has no data in {}, so this node can hold its "
+                        "only copy; restore it on the primary, or drop the tablespace",
+                        oid, active_.primary.name, result.get_text(row_index, 2));
     }
     return {};
   }
