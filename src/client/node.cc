@@ -32,6 +32,13 @@ Status validate_options(const DatabaseNodeOptions& options) {
   return {};
 }
 
+/// Returns true if the stream of `record` can have been created after one that reached `term`.
+bool starts_after(const StreamRecord& record, Term term) {
+  return std::ranges::all_of(record.active.history, [&](const Timeline& timeline) {
+    return timeline.term == Term{} || timeline.term > term;
+  });
+}
+
 /// Creates and connects the parts of a database node, and passes the registry's records to them.
 class Node final : public DatabaseNode {
  public:
@@ -160,14 +167,24 @@ void Node::receive_stream_record(const StreamRecord& record) {
     if (verifier_) verifier_->request_record();
     return roles_->adopt_configuration(record.active);
   }
-  // The watch can lag behind a request that announced a new database of the same name.
-  const bool is_outdated =
-      membership_->configuration && record.claimed_term < metadata.promised_term;
   if (status.error().code != ErrorCode::kWrongSystemId) {
-    log_error("node {}: ignoring the registry's configuration: {}", options_.name, status.error());
-  } else if (!is_outdated) {
-    fail(status.error());
+    return log_error("node {}: ignoring the registry's configuration: {}", options_.name,
+                     status.error());
   }
+  // The watch can lag behind a request that announced a new database of the same name, and a
+  // restore of the registry can bring back an earlier one, or another cluster's.
+  const bool is_running = membership_->configuration && !membership_->is_deleted;
+  if (record.claimed_term < metadata.promised_term ||
+      (is_running && !starts_after(record, log_->get_active_term()))) {
+    return log_warning(
+        "node {}: ignoring system_id={} in the registry, because data_directory={} has "
+        "system_id={} and promised_term={}; if etcd was restored, run 'walwitness registry "
+        "recover', and otherwise check --etcd and the directory",
+        options_.name, record.active.system_id, options_.data_directory, metadata.system_id,
+        metadata.promised_term);
+  }
+  fail({status.error().code,
+        status.error().message + ", unless --etcd is wrong or holds another cluster's snapshot"});
 }
 
 /// If `record` is newer than the configuration, the watch will deliver it and request another read.

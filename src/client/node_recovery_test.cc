@@ -291,6 +291,29 @@ TEST_F(NodeRecoveryTest, RefusesAndKeepsDirectoryOfAnotherDatabase) {
   EXPECT_TRUE(world_.run_until([&] { return third_.records == expected_records_; }));
 }
 
+TEST_F(NodeRecoveryTest, OutlivesARestoredRecordOfAnotherDatabase) {
+  const Configuration restored = active_;
+  promote(second_);
+  commit_records(3);
+  wait_for_convergence();
+  const auto publish_foreign = [&](Configuration configuration) {
+    configuration.system_id = SystemId{8};
+    ASSERT_TRUE(world_.get_registry_server().write(
+        {kStreamKeyPrefix + "stream",
+         encode_record(StreamRecord{configuration, configuration.term})}));
+    world_.run_for(1s);
+  };
+  publish_foreign(active_);
+  commit_records(1);
+
+  publish_foreign(restored);
+  ASSERT_TRUE(third_.start());
+  world_.run_for(1s);
+  publish_revision();
+  wait_for_convergence();
+  for (const auto* node : {&first_, &second_, &third_}) EXPECT_FALSE(node->failure);
+}
+
 TEST_F(NodeRecoveryTest, EmptyReplicaResyncsFromOtherReplicaUnderLoad) {
   commit_until_log_is_released();
   third_.machine.lose_power();
