@@ -216,6 +216,23 @@ TEST_F(ControllerTest, PromotesIfThePrimaryReachesNoWitness) {
   expect_convergence();
 }
 
+TEST_F(ControllerTest, ReplacementsOfTheWitnessDoNotDelayAFailover) {
+  append_interval_ = 50ms;
+  create_streams();
+  start_leader();
+  for (int change_count = 0; change_count < 5; ++change_count) {
+    const std::string host = get_active().witness.name;
+    get_machine(host).lose_power();
+    ASSERT_TRUE(wait_until([&] { return get_active().witness.name != host; }));
+    start_host(host);
+    expect_convergence();
+  }
+  world_.run_for(1s);
+  ASSERT_EQ(get_active().primary.name, "s0-home");
+  isolate("s0-home");
+  EXPECT_TRUE(wait_until([&] { return get_active().primary.name != "s0-home"; }, 5s));
+}
+
 TEST_F(ControllerTest, FlappingLinksCauseNoStorm) {
   append_interval_ = 50ms;
   create_streams();

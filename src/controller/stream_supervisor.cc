@@ -17,6 +17,10 @@ bool keeps_running_primary(std::optional<Cause> cause) {
   return cause == Cause::kLinkFailed || cause == Cause::kNotServing;
 }
 
+bool is_primary_lost(const Diagnosis& diagnosis) {
+  return diagnosis.cause == Cause::kPrimaryFailed && !diagnosis.is_primary_running;
+}
+
 void count_result(CauseStatistics& statistics, const ReconfigurationResult& result) {
   if (result.configuration) {
     ++statistics.activated_count;
@@ -41,6 +45,7 @@ StreamSupervisor::StreamSupervisor(Supervision& supervision, const StoredStream&
       logged_term_(stream.record.active.term),
       flapping_backoff_(supervision.times.failure_timeout, 30 * supervision.times.failure_timeout,
                         5 * supervision.times.failure_timeout),
+      failover_backoff_(flapping_backoff_),
       retry_backoff_(supervision.times.tick_interval, 2 * supervision.times.failure_timeout,
                      supervision.times.failure_timeout),
       placement_backoff_(5 * supervision.times.failure_timeout,
@@ -299,8 +304,9 @@ void StreamSupervisor::probe_primary(const Configuration& active) {
 }
 
 void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis) {
+  const Backoff& backoff = is_primary_lost(diagnosis) ? failover_backoff_ : flapping_backoff_;
   if (!supervision_.may_act || !retry_backoff_.is_ready(get_time()) ||
-      (diagnosis.is_inferred && !flapping_backoff_.is_ready(get_time()))) {
+      (diagnosis.is_inferred && !backoff.is_ready(get_time()))) {
     return;
   }
   const Configuration& active = stream.record.active;
@@ -363,7 +369,10 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
       (cause == Cause::kWitnessSlow && reconfiguration_->may_claim_term())) {
     placement_backoff_.record_event(get_time());
   }
-  if (diagnosis.is_inferred && result.attempt_id != 0) flapping_backoff_.record_event(get_time());
+  if (diagnosis.is_inferred && result.attempt_id != 0) {
+    flapping_backoff_.record_event(get_time());
+    if (is_primary_lost(diagnosis)) failover_backoff_.record_event(get_time());
+  }
   if (result.configuration) {
     log_info("{}", result.summary);
     logged_term_ = result.configuration->term;

@@ -71,6 +71,8 @@ class StreamSupervisor {
   Term logged_term_;
   /// Spaces reconfigurations that a timeout alone caused.
   Backoff flapping_backoff_;
+  /// Counts only the replacements of a failed primary, which other reconfigurations must not delay.
+  Backoff failover_backoff_;
   /// Spaces attempts after a failed one.
   Backoff retry_backoff_;
   Backoff placement_backoff_;
