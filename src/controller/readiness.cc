@@ -13,6 +13,20 @@ void append_problem(std::string& problems, const std::string& problem) {
 
 }  // namespace
 
+void limit_problem_texts(ReportReadiness& report) {
+  constexpr size_t kMaxTotalBytes = 512 * kKiB;
+  std::vector<std::string*> problems;
+  for (StreamReadiness& stream : report.streams) {
+    problems.push_back(&stream.problem);
+    for (ReplicaReadiness& replica : stream.replicas) problems.push_back(&replica.problem);
+  }
+  std::erase_if(problems, [](const std::string* problem) { return problem->empty(); });
+  for (std::string* problem : problems) {
+    // An empty text would mean that there is no problem.
+    problem->resize(std::min(problem->size(), 1 + kMaxTotalBytes / problems.size()));
+  }
+}
+
 CandidateCheck::CandidateCheck(const ControlContext& context, const ClusterState& cluster,
                                const Configuration& active, const Member& node,
                                const std::string& host, Duration timeout,

@@ -22,6 +22,10 @@ struct CandidateReadiness {
   bool is_ready() const { return node_problem.empty() && host_problem.empty(); }
 };
 
+/// Shortens the texts of `report` alike, so that it fits in one frame, as does the status of the
+/// log host that repeats them.
+void limit_problem_texts(ReportReadiness& report);
+
 /// Tries what a term with the given primary and witness would need, over fresh connections: from
 /// this process to the node, and between the two. For a replica, both also connect to the active
 /// witness. It fences nothing, and leaves no change behind. A problem predicts a failure, but does

@@ -364,6 +364,7 @@ void ReadinessMonitor::send_report(const std::string& host, const std::string& p
                             readiness.replicas.size() == state->second.replicas.size();
     if (is_decided) report.streams.push_back(std::move(readiness));
   }
+  limit_problem_texts(report);
   context_.nodes.call({host, host_state->second.node->address}, report, ReportReadiness::kValidity,
                       [host](const Result<EmptyResponse>& response) {
                         if (!response) log_debug("cannot report to {}: {}", host, response.error());
