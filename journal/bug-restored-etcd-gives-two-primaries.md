@@ -46,6 +46,7 @@ the removal of a replica would then stop with the votes.
 **Tests.** `test_registry_restore_with_tied_votes.py`, `test_registry_restore_with_edits.py` and `TiedVotesTest`. The case with the same
 ID now expects the report of the restart while the partition lasts, and that of the rollback after it. The test of the recovery
 drains the second host to get its two primaries. Half of the simulator's rollbacks change the ID, and those run with any votes, drains and cancellations.
+The others now also run where exactly half of the votes hold the lost claim.
 
 **Cost.** One new key. After a restore with a new token nothing is reconfigured until `registry recover`, even if the snapshot was current.
 After a restart of all of etcd, a cluster with half of its votes down is not reconfigured until a host returns or is drained. Each

@@ -178,7 +178,11 @@ std::optional<RollbackVotes> DamageInjector::find_rollback_votes(const RegistryS
   }
   const auto cluster_entry = image.entries.find(kClusterKey);
   if (changes_store_id && cluster_entry != image.entries.end()) marking_hosts.clear();
-  RollbackVotes votes(std::move(voters), std::move(marking_hosts));
+  const bool notices_restart =
+      cluster_entry != image.entries.end() &&
+      !decode_cluster_entry({kClusterKey, cluster_entry->second.value.value_or("")})
+           .process_ids.empty();
+  RollbackVotes votes(std::move(voters), std::move(marking_hosts), notices_restart);
   return votes.is_detectable() ? std::optional(std::move(votes)) : std::nullopt;
 }
 

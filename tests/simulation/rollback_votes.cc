@@ -7,7 +7,9 @@ namespace walwitness::simulation {
 bool RollbackVotes::is_detectable() const {
   return std::ranges::all_of(voter_lists_, [&](const std::vector<Voter>& voters) {
     return std::ranges::all_of(marking_hosts_, [&](const std::set<std::string>& hosts) {
-      return count_votes(voters, hosts) == VoteShare::kMajority;
+      const VoteShare share = count_votes(voters, hosts);
+      return share == VoteShare::kMajority ||
+             (share == VoteShare::kHalf && notices_restart_ && !holds_majority(voters, {}));
     });
   });
 }
