@@ -36,7 +36,7 @@ Status run_agent(const AgentOptions& options) {
         .on_progress = [](const std::string& message) { log_info("{}", message); }};
     postgres::ClusterClient client(dynamic_cast<SystemLoop&>(repair_runtime->get_loop()), *registry,
                                    operator_options);
-    postgres::NodeSupervisor supervisor(client, options.node);
+    postgres::NodeSupervisor supervisor(client, options.node, server.get_primary_time());
     for (;;) supervisor.review_node();
   }).detach();
   // A repair may be interrupted at any step, and its programs end with this process.

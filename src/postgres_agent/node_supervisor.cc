@@ -21,6 +21,10 @@ constexpr Duration kStableInterval = seconds(30);
 constexpr Duration kStallTimeout = seconds(15);
 constexpr Duration kStartTimeout = seconds(5);
 constexpr Duration kLocalQueryTimeout = seconds(2);
+/// The example haproxy.cfg leaves a primary after three failed checks. These take up to 4.5 s if
+/// the server hangs, and 1.5 s if it is stopped.
+constexpr Duration kMaxRoutingDuration = seconds(5);
+constexpr Duration kStoppedRoutingDuration = seconds(2);
 
 constexpr std::string_view kConnectionQuery = R"(
 SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')
@@ -32,9 +36,11 @@ WHERE synced AND temporary)";
 
 }  // namespace
 
-NodeSupervisor::NodeSupervisor(ClusterClient& client, RejoinRequest request)
+NodeSupervisor::NodeSupervisor(ClusterClient& client, RejoinRequest request,
+                               const std::atomic<TimePoint>& primary_time)
     : client_(client),
       request_(std::move(request)),
+      primary_time_(primary_time),
       directory_(make_data_directory(request_)),
       repair_marker_(directory_.get_sibling(".agent")),
       blocked_standby_(client, directory_, request_.node),
@@ -143,7 +149,9 @@ void NodeSupervisor::observe_stream(NodeObservation& node) {
   configuration_ = active;
   if (has_external_leader(active)) {
     node.membership = Membership::kManaged;
-  } else if (active.primary.name == request_.node) {
+  } else if (active.primary.name == request_.node ||
+             (is_replica && !node.is_standby && directory_.find_slot_term() > active.term)) {
+    // After a restore of the registry, 'registry recover' needs the primary of the later term.
     node.membership = Membership::kPrimary;
   } else if (!is_replica) {
     node.membership = Membership::kNone;
@@ -280,6 +288,11 @@ Status NodeSupervisor::run_repair(const RepairAction& action) {
 /// A server that needs longer is observed like any other that runs.
 Status NodeSupervisor::start_server() {
   ++start_count_;
+  // A load balancer must not take the standby for the primary that it was.
+  if (directory_.has_file("standby.signal") &&
+      get_time() < primary_time_.load() + kMaxRoutingDuration) {
+    client_.sleep_for(kStoppedRoutingDuration);
+  }
   if (directory_.is_demoted()) RETURN_IF_ERROR(convert_failover_slots(directory_));
   const Status status = directory_.start_server(kStartTimeout);
   if (status) filesystem::remove(repair_marker_);

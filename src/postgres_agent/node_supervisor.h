@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "controller/backoff.h"
 #include "postgres_agent/blocked_standby.h"
 #include "postgres_agent/progress_publisher.h"
@@ -13,7 +15,9 @@ namespace walwitness::postgres {
 /// It has no state that a restart may not lose, except a file that marks a server which it stopped.
 class NodeSupervisor {
  public:
-  NodeSupervisor(ClusterClient& client, RejoinRequest request);
+  /// `primary_time` is that of the RoleServer.
+  NodeSupervisor(ClusterClient& client, RejoinRequest request,
+                 const std::atomic<TimePoint>& primary_time);
 
   /// Observes the node, makes at most one repair, and waits for the next review.
   void review_node();
@@ -34,6 +38,7 @@ class NodeSupervisor {
 
   ClusterClient& client_;
   const RejoinRequest request_;
+  const std::atomic<TimePoint>& primary_time_;
   const DataDirectory directory_;
   /// Exists from before the agent stops the server until the server runs again.
   const std::filesystem::path repair_marker_;

@@ -35,7 +35,8 @@ void RoleServer::handle_request(std::string_view path, const HttpServer::Reply& 
   if (route == kAcceptedRoles.end()) {
     return reply(kHttpNotFound, "the paths are /primary, /replica, /read-only and /health\n");
   }
-  probe_.check_role([&roles = route->second, reply](const ProbeResult& result) {
+  probe_.check_role([this, &roles = route->second, reply](const ProbeResult& result) {
+    if (result.role == kPrimary) primary_time_ = loop_.get_time();
     reply(roles.contains(result.role) ? kHttpOk : kHttpUnavailable, describe_result(result));
   });
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "metrics/http_server.h"
 #include "postgres_agent/role_probe.h"
 
@@ -15,11 +17,14 @@ class RoleServer {
     return server_.listen(loop_.get_plain_network(), address);
   }
   std::string get_address() const { return server_.get_address(); }
+  /// When a request last found the server to be the primary. Any thread may read it.
+  const std::atomic<TimePoint>& get_primary_time() const { return primary_time_; }
 
  private:
   void handle_request(std::string_view path, const HttpServer::Reply& reply);
 
   EventLoop& loop_;
+  std::atomic<TimePoint> primary_time_{TimePoint::min()};
   RoleProbe probe_;
   HttpServer server_;
 };

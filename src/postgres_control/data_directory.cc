@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/check.h"
@@ -46,6 +47,10 @@ bool is_empty_directory(const filesystem::path& directory) {
            const filesystem::path name = entry.path().filename();
            return name == "lost+found" || (name == "pg_wal" && is_empty_directory(entry));
          });
+}
+
+bool is_primary_slot(const std::string& name) {
+  return name == kHandoverSlotName || decode_witness_name(name).term != 0;
 }
 
 /// pg_ctl passes its --options to a shell.
@@ -97,9 +102,30 @@ std::vector<std::string> DataDirectory::list_slots() const {
 }
 
 bool DataDirectory::has_primary_slot() const {
-  return std::ranges::any_of(list_slots(), [](const std::string& name) {
-    return name == kHandoverSlotName || decode_witness_name(name).term != 0;
-  });
+  return std::ranges::any_of(list_slots(), is_primary_slot);
+}
+
+Term DataDirectory::find_slot_term() const {
+  Term term;
+  for (const std::string& name : list_slots())
+    term = std::max(term, Term{decode_witness_name(name).term});
+  return term;
+}
+
+Status DataDirectory::demote_primary() const {
+  RETURN_IF_ERROR(write_file(path_ / "standby.signal", ""));
+  // As after pg_rewind, no slot stays. Those that mark a former primary are removed last.
+  std::vector<std::string> names = list_slots();
+  std::ranges::stable_partition(names, std::not_fn(is_primary_slot));
+  const filesystem::path slot_directory = path_ / "pg_replslot";
+  for (const std::string& name : names) {
+    // A server refuses to start with half a slot, but deletes a directory with this suffix.
+    const filesystem::path temporary_path = slot_directory / (name + ".removed.tmp");
+    filesystem::rename(slot_directory / name, temporary_path);
+    RETURN_IF_ERROR(sync_path(slot_directory));
+    filesystem::remove_all(temporary_path);
+  }
+  return {};
 }
 
 bool DataDirectory::is_demoted() const {

@@ -43,6 +43,10 @@ class DataDirectory {
   std::vector<std::string> list_slots() const;
   /// Returns true if it has a term's slot or the handover slot, as only a former primary does.
   bool has_primary_slot() const;
+  /// Returns the highest term of which it has a slot, or 0.
+  Term find_slot_term() const;
+  /// Gives a primary that was shut down cleanly the state that is_demoted describes.
+  Status demote_primary() const;
   Result<ControlData> read_control_data() const;
   /// Needs no history file, which a restored backup can lack.
   Result<SystemId> read_system_id() const;

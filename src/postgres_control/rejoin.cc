@@ -426,6 +426,12 @@ class Rejoin {
       return {};
     }
     RETURN_IF_ERROR(check_common_log(data.metadata, fork_lsn_));
+    // A shutdown checkpoint is the last record, and pg_rewind would find nothing to do.
+    if (!is_broken && data.is_shut_down && !data.was_standby && data.checkpoint_lsn < fork_lsn_) {
+      RETURN_IF_ERROR(check_log_continues(data));
+      report_progress("the node was shut down cleanly, and the stream has all of its log");
+      return directory_.demote_primary();
+    }
     if (is_broken) RETURN_IF_ERROR(begin_resync());
     // Before a checkpoint, pg_rewind 15 can read the primary's previous timeline.
     RETURN_IF_ERROR(client_.run_query(active_, active_.primary, "CHECKPOINT", request_.timeout));
