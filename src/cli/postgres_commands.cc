@@ -148,6 +148,20 @@ void add_rejoin_command(CLI::App& group) {
   });
 }
 
+void add_pre_promote_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand(
+      "pre-promote", "Patroni's hook: wait until a controller has made this node the primary");
+  auto request = std::make_shared<ReplicaRequest>();
+  command.add_option("STREAM", request->stream, "Name of the stream")->required();
+  command.add_option("NODE", request->replica, "Name of this node")->required();
+  set_blocking_action(command, [request](ClusterClient& client) -> Status {
+    ASSIGN_OR_RETURN(const Configuration active,
+                     postgres::request_promotion(client, request->stream, request->replica));
+    print_configuration([](const Status&) {})(active);
+    return {};
+  });
+}
+
 void add_reset_archive_command(CLI::App& group) {
   CLI::App& command = *group.add_subcommand(
       "reset-archive", "Stop reporting a gap in the WAL archive, after a new base backup");
@@ -173,6 +187,7 @@ void add_postgres_commands(CLI::App& program) {
   add_standby_command(group);
   add_rejoin_command(group);
   add_agent_command(group);
+  add_pre_promote_command(group);
   add_reset_archive_command(group);
 }
 

@@ -105,6 +105,7 @@ bool StreamSupervisor::review_stream(const StoredStream& stream) {
     review_pending(stream);
     return true;
   }
+  if (review_promotion_requests(stream)) return true;
   maintenance_.update_addresses(stream);
   const HostContact host = supervision_.get_contact(leading_witness_.name);
   const bool is_suspected = detector_.is_suspected(host);
@@ -136,7 +137,8 @@ void StreamSupervisor::review_pending(const StoredStream& stream) {
       supervision_.context.options.pending_timeout * (is_unclaimed ? kUnclaimedTimeoutFactor : 1);
   const bool is_own = record.pending && record.pending->attempt_id == own_attempt_id_;
   if (is_own || get_time() - record_time_ >= timeout) {
-    return start_reconfiguration(stream, {Cause::kUnfinished});
+    if (!review_promotion_requests(stream)) start_reconfiguration(stream, {Cause::kUnfinished});
+    return;
   }
   // Another process renews its claim while it waits for a primary that has failed meanwhile.
   if (record.active.term == Term{} || record.pending->primary != record.active.primary.name) {
@@ -150,6 +152,24 @@ void StreamSupervisor::review_pending(const StoredStream& stream) {
   if (!reconfiguration_ && !probe_permit_ && detector_.is_probe_due(get_time(), host)) {
     probe_primary(record.active);
   }
+}
+
+/// The attempt checks that the cluster manager has elected the node.
+bool StreamSupervisor::review_promotion_requests(const StoredStream& stream) {
+  const Configuration& active = stream.record.active;
+  if (!supervision_.may_act || !has_external_leader(active)) return false;
+  for (const Member& node : list_database_nodes(active)) {
+    const NodeRecord* record = supervision_.cluster.find_node(node.name);
+    if (!record || !record->promotion_request) continue;
+    const PromotionRequest request = *record->promotion_request;
+    if (request.term != active.term || request.id == promotion_request_ids_[node.name]) continue;
+    run_request(stream, {Cause::kPromote},
+                {.cause = Cause::kPromote, .assignments = {{node.name, ""}}, .may_place = true});
+    if (!reconfiguration_) return false;
+    promotion_request_ids_[node.name] = request.id;
+    return true;
+  }
+  return false;
 }
 
 void StreamSupervisor::review_health(const StoredStream& stream, HostContact host) {
@@ -343,7 +363,9 @@ void StreamSupervisor::run_request(const StoredStream& stream, Diagnosis diagnos
   reconfiguration_permits_.clear();
   witness_policy_.record_start(request);
   std::vector permits = {supervision_.reconfiguration_limit.try_acquire()};
-  if (is_planned(request.cause)) permits.push_back(supervision_.move_limit.try_acquire());
+  if (is_planned(request.cause) && request.cause != Cause::kPromote) {
+    permits.push_back(supervision_.move_limit.try_acquire());
+  }
   if (std::ranges::count(permits, nullptr) > 0) return;
   reconfiguration_permits_ = std::move(permits);
 

@@ -30,6 +30,8 @@ class StreamSupervisor {
   /// Logs a term that a command or another controller has activated.
   void log_activation(const StreamRecord& record);
   void review_pending(const StoredStream& stream);
+  /// Returns true if it has started an attempt for a PromotionRequest.
+  bool review_promotion_requests(const StoredStream& stream);
   void review_health(const StoredStream& stream, HostContact host);
   /// Returns true if a change of witnesses runs or is due.
   bool review_witnesses(const StoredStream& stream);
@@ -68,6 +70,8 @@ class StreamSupervisor {
   std::unique_ptr<Reconfiguration> reconfiguration_;
   std::vector<ConcurrencyLimit::Permit> reconfiguration_permits_;
   uint64_t own_attempt_id_ = 0;
+  /// By node: the last PromotionRequest for which an attempt began.
+  std::map<std::string, uint64_t> promotion_request_ids_;
   Term logged_term_;
   /// Spaces reconfigurations that a timeout alone caused.
   Backoff flapping_backoff_;

@@ -22,11 +22,13 @@ void Command::extend_retry_deadline() {
   retry_deadline_ = context_.loop.get_time() + options_.retry_timeout;
 }
 
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kConflict || error.code == ErrorCode::kUnavailable ||
+         error.code == ErrorCode::kTimeout;
+}
+
 bool Command::schedule_retry(const Error& error) {
-  const bool is_transient = error.code == ErrorCode::kConflict ||
-                            error.code == ErrorCode::kUnavailable ||
-                            error.code == ErrorCode::kTimeout;
-  if (!is_transient || context_.loop.get_time() >= retry_deadline_) return false;
+  if (!is_transient(error) || context_.loop.get_time() >= retry_deadline_) return false;
   if (std::exchange(last_retry_message_, error.message) != error.message) {
     report_progress("retrying: " + error.message);
   }

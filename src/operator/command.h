@@ -5,6 +5,9 @@
 
 namespace walwitness {
 
+/// Returns true if a repetition of the request that failed with `error` can succeed.
+bool is_transient(const Error& error);
+
 /// One running operator command. Destruction abandons it. The callback that a command receives at
 /// its creation is invoked once, and may destroy the command.
 class Command {

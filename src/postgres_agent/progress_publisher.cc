@@ -19,11 +19,9 @@ void ProgressPublisher::publish_progress(const std::string& text) {
 }
 
 Status ProgressPublisher::write_progress(const std::string& text) {
-  ASSIGN_OR_RETURN(const auto entries, client_.read_registry(key_, Registry::Match::kKey));
-  if (entries.empty()) return make_error(ErrorCode::kNotFound, "the node is not registered");
-  ASSIGN_OR_RETURN(NodeRecord record, decode_record<NodeRecord>(entries.front().value));
-  if (std::exchange(record.agent_progress, text.substr(0, kMaxProgressBytes)) == text) return {};
-  return client_.write_registry({key_, encode_record(record), entries.front().revision});
+  return client_.edit_node_record(node_, [&](NodeRecord& record) {
+    return std::exchange(record.agent_progress, text.substr(0, kMaxProgressBytes)) != text;
+  });
 }
 
 }  // namespace walwitness::postgres

@@ -8,7 +8,7 @@ namespace walwitness::postgres {
 class ProgressPublisher {
  public:
   ProgressPublisher(ClusterClient& client, std::string node)
-      : client_(client), key_(kNodeKeyPrefix + std::move(node)) {}
+      : client_(client), node_(std::move(node)) {}
 
   /// Writes at most once per interval, and ignores failures, so call it repeatedly.
   void publish_progress(const std::string& text);
@@ -17,7 +17,7 @@ class ProgressPublisher {
   Status write_progress(const std::string& text);
 
   ClusterClient& client_;
-  const std::string key_;
+  const std::string node_;
   std::optional<std::string> published_text_;
   TimePoint next_write_time_;
 };

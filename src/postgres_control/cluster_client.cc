@@ -80,6 +80,16 @@ Status ClusterClient::write_registry(const RegistryWrite& request) {
       [&](auto on_done) { registry_.write(request, discard_value<int64_t>(std::move(on_done))); });
 }
 
+Status ClusterClient::edit_node_record(const std::string& node,
+                                       const std::function<bool(NodeRecord&)>& change) {
+  const std::string key = kNodeKeyPrefix + node;
+  ASSIGN_OR_RETURN(const auto entries, read_registry(key, Registry::Match::kKey));
+  if (entries.empty()) return make_error(ErrorCode::kNotFound, "{} is not registered", node);
+  ASSIGN_OR_RETURN(NodeRecord record, decode_record<NodeRecord>(entries.front().value));
+  if (!change(record)) return {};
+  return write_registry({key, encode_record(record), entries.front().revision});
+}
+
 Status ClusterClient::edit_configuration(const std::string& stream,
                                          std::function<Result<bool>(Configuration&)> change) {
   std::optional<StreamUpdate> update;

@@ -36,6 +36,8 @@ class ClusterClient {
   Result<std::vector<RegistryEntry>> read_registry(
       const std::string& key, Registry::Match match = Registry::Match::kPrefix);
   Status write_registry(const RegistryWrite& request);
+  /// Writes the node's record by compare-and-swap, if `change` returns true.
+  Status edit_node_record(const std::string& node, const std::function<bool(NodeRecord&)>& change);
   /// See make_configuration_edit.
   Status edit_configuration(const std::string& stream,
                             std::function<Result<bool>(Configuration&)> change);
@@ -68,6 +70,7 @@ class ClusterClient {
   EventLoop& get_loop() { return loop_; }
   Registry& get_registry() { return registry_; }
   Operator& get_operator() { return *operator_; }
+  Duration get_retry_timeout() const { return options_.retry_timeout; }
   void report_progress(const std::string& message) const { options_.on_progress(message); }
 
   static constexpr Duration kRequestTimeout = std::chrono::seconds(10);

@@ -39,6 +39,11 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request);
 Status add_standby(ClusterClient& client, const std::string& stream,
                    const NodeSpecification& standby, const AttachOptions& options);
 
+/// A cluster manager's hook before it promotes `node`: waits until a controller has begun a term
+/// with that primary. Needs only the node's own access to the registry.
+Result<Configuration> request_promotion(ClusterClient& client, const std::string& stream,
+                                        const std::string& node);
+
 /// Deletes the stream. A PostgreSQL cluster then commits without a witness, with its standbys
 /// streaming from the primary. Unless `force` is set, its primary must be reachable.
 Status delete_stream(ClusterClient& client, const std::string& stream, bool force);

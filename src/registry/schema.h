@@ -89,6 +89,15 @@ inline constexpr size_t kMaxNodeRecordBytes = 4 * kKiB;
 /// In bytes of log per second.
 inline constexpr uint64_t kDefaultMaxWriteRate = 2 * kGiB;
 
+/// Asks the leading controller for one attempt to make the node the primary. It applies only to a
+/// stream whose cluster manager has elected the node, and only while `term` is active.
+struct PromotionRequest {
+  Term term;
+  /// Differs from that of the node's previous request.
+  uint64_t id = 0;
+  WALWITNESS_FIELDS(term, id)
+};
+
 struct NodeRecord {
   std::string name;
   NodeKind kind = NodeKind::kWitness;
@@ -105,8 +114,9 @@ struct NodeRecord {
   uint64_t feature_level = 0;
   /// For a witness: above this many bytes of log per second, controllers move streams off it.
   uint64_t max_write_rate = kDefaultMaxWriteRate;
+  std::optional<PromotionRequest> promotion_request;
   WALWITNESS_FIELDS(name, kind, zone, address, client_address, stream, max_stream_count,
-                    agent_progress, feature_level, max_write_rate)
+                    agent_progress, feature_level, max_write_rate, promotion_request)
 };
 
 struct ShutdownRecord {

@@ -54,13 +54,16 @@ class PatroniNode:
     def write_configuration(self, has_hook=True, has_tag=True):
         directory, etcd_url = self.cluster.node_directory, self.cluster.etcd_url
         address = f"{self.host}:{self.port}"
-        hook = f"{directory}/walwitness promote {STREAM} --to {self.name} --retry-timeout 30s"
-        hook = " ".join([hook, *self.cluster.get_registry_flags()])
+        hook = f"{directory}/walwitness {self.cluster.hook_command} {self.name} --retry-timeout 30s"
+        hook = " ".join([hook, *self.cluster.get_registry_flags(self.name)])
         configuration = {
             "scope": "ledger",
             "name": self.name,
             "restapi": {"listen": self.api_address, "connect_address": self.api_address},
-            "etcd3": {"hosts": re.sub("https?://", "", etcd_url), **self.cluster.etcd_login},
+            "etcd3": {
+                "hosts": re.sub("https?://", "", etcd_url),
+                **self.cluster.get_etcd_login(self.name),
+            },
             "bootstrap": {"dcs": DYNAMIC_CONFIGURATION, "initdb": [{"wal-segsize": "1"}]},
             "tags": {"replicatefrom": "walwitness"} if has_tag else {},
             "watchdog": {"mode": "off"},
@@ -115,6 +118,8 @@ class PatroniNode:
 class PatroniCluster(PostgresLab):
     """Queries and the workload go to the Patroni nodes in `members`."""
 
+    hook_command = f"postgres pre-promote {STREAM}"
+
     def start_cluster(self, *flags):
         # Not under pytest's directory, which another account cannot enter.
         self.node_directory = Path(tempfile.mkdtemp(prefix="walwitness-patroni-"))
@@ -131,9 +136,16 @@ class PatroniCluster(PostgresLab):
             self.set_up_access()
 
     def set_up_access(self):
-        """Gives Patroni its own etcd user, and its replication user a login on the log hosts."""
-        for name, path in self.tls_files.items():
-            self.node_tls_files[name] = shutil.copy(path, self.node_directory / name)
+        """Gives each node a certificate, Patroni its own etcd user, and its replication user a
+        login on the log hosts."""
+        identities = [f"database:{STREAM}:{node}" for node in NODE_NAMES]
+        for node, identity in zip(NODE_NAMES, identities):
+            self.node_tls_files[node] = {
+                name: shutil.copy(path, self.node_directory / f"{node}-{name}")
+                for name, path in self.issue_certificate(identity).items()
+            }
+        certificates = self.directory / "certificates"
+        self.run_walwitness("access", "grant", f"--directory={certificates}", *identities)
         give_to_server_user(self.node_directory, is_recursive=True)
         keys = {"key": encode_base64("/service/"), "range_end": encode_base64("/service0")}
         gateway = EtcdGateway(self, TIMEOUT_SECONDS)
@@ -144,15 +156,17 @@ class PatroniCluster(PostgresLab):
             ("user/grant", {"user": "patroni", "role": "patroni"}),
         ]:
             wait_until(lambda: gateway.send_request(f"auth/{path}", request), f"etcd runs {path}")
-        files = map(str, (self.node_tls_files[name] for name in ("ca", "certificate", "key")))
-        self.etcd_login = dict(zip(("cacert", "cert", "key"), files))
-        self.etcd_login |= {"protocol": "https", "username": "patroni", "password": PASSWORD}
+        self.etcd_login = {"protocol": "https", "username": "patroni", "password": PASSWORD}
         (self.directory / "certificates/postgres-users").write_text(
             f"{STREAM} {STREAM} {PASSWORD}\n"
         )
 
-    def get_registry_flags(self):
-        flags = [f"--tls-{name}={path}" for name, path in self.node_tls_files.items()]
+    def get_etcd_login(self, node):
+        files = map(str, self.node_tls_files.get(node, {}).values())
+        return dict(zip(("cacert", "cert", "key"), files)) | self.etcd_login
+
+    def get_registry_flags(self, node):
+        flags = [f"--tls-{name}={path}" for name, path in self.node_tls_files.get(node, {}).items()]
         return [f"--etcd={self.etcd_url}", *flags]
 
     def stop_cluster(self):
@@ -209,7 +223,7 @@ class PatroniCluster(PostgresLab):
 
     def rejoin_member(self, name, *extra_flags):
         flags = [f"--data-directory={self.members[name].data_directory}", *extra_flags]
-        flags += [f"--bin-directory={POSTGRES_DIRECTORY}", *self.get_registry_flags()]
+        flags += [f"--bin-directory={POSTGRES_DIRECTORY}", *self.get_registry_flags(name)]
         command = [self.node_directory / "walwitness", "postgres", "rejoin", STREAM, name, *flags]
         result = subprocess.run(
             command, capture_output=True, text=True, cwd="/", **SERVER_USER_ARGUMENTS

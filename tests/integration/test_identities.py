@@ -170,11 +170,3 @@ def test_tenant_cannot_stop_a_promotion_with_an_alarm(start_lab):
     alarm = {"action": "ACTIVATE", "alarm": "NOSPACE"}
     log_in_as_tenant(lab).send_request("maintenance/alarm", alarm)
     lab.run_walwitness("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=5s")
-
-
-@pytest.mark.xfail(reason="Patroni's hook needs an operator's key on each node", strict=True)
-def test_standby_is_promoted_with_its_own_certificate(start_lab):
-    lab = start_lab("--tls", "--no-auto-failover", lab_type=PostgresLab)
-    lab.kill_nodes(HOME_NODE)
-    lab.tls_files = lab.issue_certificate(f"database:{STREAM}:{EAST_NODE}")
-    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)

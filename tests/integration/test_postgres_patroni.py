@@ -13,6 +13,7 @@ from lab import (
     STREAM,
     CommandError,
     get_replica_states,
+    run_program,
     wait_until,
 )
 from patroni_cluster import PatroniCluster
@@ -26,8 +27,9 @@ def start_patroni(start_lab):
     """Starts and attaches a cluster, and returns it with a workload that commits."""
     workloads = []
 
-    def start(*flags, has_hook=True, witness_count=1):
+    def start(*flags, has_hook=True, witness_count=1, hook_command=PatroniCluster.hook_command):
         cluster = start_lab(*flags, lab_type=PatroniCluster)
+        cluster.hook_command = hook_command
         cluster.start_members(has_hook)
         output = cluster.attach_stream(f"--log-host={LOG_HOST}", f"--witnesses={witness_count}")
         assert "is protected" in output
@@ -58,11 +60,16 @@ def crash_leader_ahead_of_standbys(cluster, workload):
     return missing_rows, cluster.wait_for_leader(*STANDBYS)
 
 
-def test_failover_keeps_commits_that_only_the_witness_holds(start_patroni):
-    cluster, workload = start_patroni()
+@pytest.mark.parametrize("hook_command", [PatroniCluster.hook_command, f"promote {STREAM} --to"])
+def test_failover_keeps_commits_that_only_the_witness_holds(start_patroni, hook_command):
+    cluster, workload = start_patroni(hook_command=hook_command)
     _, leader = crash_leader_ahead_of_standbys(cluster, workload)
 
-    wait_until(lambda: "sealed term 1" in cluster.read_log(leader), "the hook has sealed term 1")
+    reporters = (leader, *CONTROLLERS)
+    wait_until(
+        lambda: any("sealed term 1" in cluster.read_log(name) for name in reporters),
+        "term 1 is sealed",
+    )
     assert is_standby(cluster, leader)
     cluster.resume_receivers()
     cluster.wait_for_primary(leader)
@@ -147,6 +154,23 @@ def test_standbys_follow_a_replaced_witness_and_can_take_over(start_patroni):
     workload.verify_nodes(absent_nodes={"db1"})
 
 
+def test_certificate_of_a_node_promotes_only_the_node_that_patroni_elected(start_patroni):
+    cluster, workload = start_patroni("--tls")
+
+    def run_as_node(*arguments):
+        flags = (*cluster.get_registry_flags("db2"), "--retry-timeout=2s")
+        return run_program("walwitness", *arguments, *flags)
+
+    for arguments in (("promote", STREAM, "--to=db2"), ("postgres", "pre-promote", STREAM, "db3")):
+        with pytest.raises(CommandError, match="permission"):
+            run_as_node(*arguments)
+    with pytest.raises(CommandError, match="no controller has made db2 the primary"):
+        run_as_node("postgres", "pre-promote", STREAM, "db2")
+    cluster.wait_for_controller_log("db2 is not the cluster manager's leader")
+    assert cluster.get_stream()["term"] == 1
+    workload.wait_for_commits()
+
+
 def test_only_patroni_chooses_the_primary(start_patroni):
     cluster, workload = start_patroni()
 
@@ -213,8 +237,12 @@ def test_restarted_witness_needs_the_operator(start_patroni):
     cluster.clear_tmpfs_state(LOG_HOST)
     cluster.start_nodes(LOG_HOST, SPARE_HOST, *CONTROLLERS)
     wait_until(
-        lambda: any("--trust-disk" in cluster.read_log(name) for name in STANDBYS),
-        "a hook refuses the promotion",
+        lambda: any(
+            "cause=promote" in line and "--trust-disk" in line
+            for name in CONTROLLERS
+            for line in cluster.read_log(name).splitlines()
+        ),
+        "a controller refuses a hook's request",
     )
     assert all(is_standby(cluster, name) for name in STANDBYS)
 
