@@ -42,7 +42,8 @@ LogFetcher::LogFetcher(EventLoop& loop, LogStore& log, ReadLog range, bool is_ar
       is_archive_(is_archive),
       sources_(std::move(sources)),
       on_done_(std::move(on_done)),
-      requested_lsn_(log.get_positions().write_lsn) {
+      requested_lsn_(log.get_positions().write_lsn),
+      stall_timer_(loop.create_timer([this] { handle_stall(); })) {
   loop.defer(lifetime_.guard([this] {
     if (requested_lsn_ >= range_.end_lsn) {
       // An interrupted copy to a later end can have stopped exactly here, without a mark.
@@ -62,6 +63,7 @@ uint64_t LogFetcher::get_part_size(Lsn begin_lsn) const {
 void LogFetcher::request_parts() {
   while (requested_lsn_ < range_.end_lsn &&
          requested_lsn_ - log_.get_positions().flush_lsn < kWindowBytes) {
+    if (!is_archive_ && !stall_timer_->is_started()) stall_timer_->start(stall_timeout_);
     ReadLog request = range_;
     request.begin_lsn = requested_lsn_;
     request.end_lsn = requested_lsn_ = requested_lsn_ + get_part_size(requested_lsn_);
@@ -90,6 +92,8 @@ void LogFetcher::receive_part(Lsn begin_lsn, Result<Bytes> data) {
     if (!part) return switch_source(part.error());
     const Lsn end_lsn = entry.key() + part->size();
     clear_failures(end_lsn);
+    stall_timer_->cancel();
+    if (!is_archive_ && end_lsn < requested_lsn_) stall_timer_->start(stall_timeout_);
     const bool is_last = end_lsn == range_.end_lsn;
     const Result<Lsn> record_end_lsn = find_record_end(*part, end_lsn);
     if (!record_end_lsn) return finish(make_error(record_end_lsn.error()));
@@ -101,9 +105,15 @@ void LogFetcher::receive_part(Lsn begin_lsn, Result<Bytes> data) {
   }
 }
 
+/// A node whose disk hangs still answers probes, and a reconfiguration would time out before the
+/// read.
+void LogFetcher::handle_stall() {
+  if (failures_.size() + 1 >= sources_.size()) return;
+  stall_timeout_ *= 2;
+  use_next_source();
+}
+
 void LogFetcher::switch_source(const Error& error) {
-  source_lifetime_.reset();
-  received_parts_.clear();
   requested_lsn_ = log_.get_positions().write_lsn;
   if (!sources_.empty()) failures_[source_index_] = error;
   if (failures_.size() == sources_.size() && !split_failed_part()) {
@@ -117,6 +127,14 @@ void LogFetcher::switch_source(const Error& error) {
                              "stream {}: none of {} sources supplies the log at lsn={}{}",
                              range_.stream, sources_.size(), requested_lsn_, messages));
   }
+  use_next_source();
+}
+
+void LogFetcher::use_next_source() {
+  source_lifetime_.reset();
+  stall_timer_->cancel();
+  received_parts_.clear();
+  requested_lsn_ = log_.get_positions().write_lsn;
   do {
     source_index_ = (source_index_ + 1) % sources_.size();
   } while (failures_.contains(source_index_));
@@ -144,6 +162,7 @@ void LogFetcher::clear_failures(Lsn lsn) {
 void LogFetcher::finish(const Status& status) {
   source_lifetime_.reset();
   lifetime_.reset();
+  stall_timer_->cancel();
   std::exchange(on_done_, {})(status);
 }
 

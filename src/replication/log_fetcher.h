@@ -11,7 +11,8 @@
 namespace walwitness {
 
 /// Copies a log range from other nodes into a LogStore, with pipelined reads and bounded memory.
-/// When a source fails, the next one continues from the same byte. Does not use the store's
+/// When a source fails, the next one continues from the same byte. So it does if a source stalls,
+/// unless `is_archive` is set, since those reads may be paced. Does not use the store's
 /// handlers.
 class LogFetcher {
  public:
@@ -35,7 +36,10 @@ class LogFetcher {
   uint64_t get_part_size(Lsn begin_lsn) const;
   void request_parts();
   void receive_part(Lsn begin_lsn, Result<Bytes> data);
+  void handle_stall();
   void switch_source(const Error& error);
+  /// Requires a source that has not failed.
+  void use_next_source();
   /// A source can hold the start of a part but not its end. Returns false if smaller parts cannot
   /// help.
   bool split_failed_part();
@@ -58,6 +62,9 @@ class LogFetcher {
   Lsn requested_lsn_;
   /// Parts that arrived before an earlier one.
   std::map<Lsn, Result<Bytes>> received_parts_;
+  /// Doubles with each stall, so that the copy also finishes if every source is slow.
+  Duration stall_timeout_ = std::chrono::seconds(3);
+  std::unique_ptr<Timer> stall_timer_;
   /// Covers the reads from the current source.
   Lifetime source_lifetime_;
   Lifetime lifetime_;

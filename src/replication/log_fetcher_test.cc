@@ -30,6 +30,7 @@ struct SourceNode {
       serve_read_log(
           std::move(request), [this]() -> const History& { return history; },
           [this](Lsn lsn, size_t max_bytes, auto on_done) {
+            if (do_reads_hang) return;
             store->read(lsn, std::min<size_t>(max_bytes, 100'000), on_done);
           },
           reply);
@@ -40,6 +41,7 @@ struct SourceNode {
   simulation::Process& process;
   std::unique_ptr<LogStore> store;
   History history = kHistory;
+  bool do_reads_hang = false;
   RpcServer server;
 };
 
@@ -105,6 +107,12 @@ TEST_F(LogFetcherTest, SkipsUnreachableAndDivergedSourcesWithinSeconds) {
   diverged.store->append(data_, {});
   add_source();
   expect_complete_copy(2s);
+}
+
+TEST_F(LogFetcherTest, LeavesASourceWhoseDiskHangsBeforeAReconfigurationTimesOut) {
+  add_source().do_reads_hang = true;
+  add_source();
+  expect_complete_copy(5s);
 }
 
 TEST_F(LogFetcherTest, ContinuesFromNextSourceSoonAfterOneFallsSilent) {
