@@ -16,6 +16,10 @@ seal. The sealed witness refused its busy reports, so a controller took it for f
 sending them, and a controller promotes nobody while they arrive (`test_move_of_busy_primary.py`). Commits wait for the transaction, as they do
 without a move.
 
+**Open.** A long `READONLY` transaction that begins between the primary's synchronization and the activation, which is one etcd write, still deposes it, without
+a loss. The primary reports to the old witness, because it has not learned the new one's address. `Synchronize` could carry that address; this was not built. Holding
+such requests while the node is sealed would make `READONLY` depend on the witness. The case is an expected failure in the same test.
+
 **Tests.** `RepairTest.FailoverDoesNotWaitForAMoveThatNeedsThePrimary` and `WitnessFailureTest.BlockedRemovalDeposesNoPrimaryThatCommits`.
 
 **Cost.** If the controller cannot reach a primary that commits, a removal stays unfinished until it can.

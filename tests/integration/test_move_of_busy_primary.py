@@ -4,6 +4,7 @@ import os
 import subprocess
 import time
 
+import pytest
 from lab import HOME_NODE, PROGRAM_DIRECTORY, SPARE_HOST, STREAM
 
 TRANSACTION_SECONDS = 12
@@ -24,11 +25,29 @@ def execute_transaction(connection):
     return time.monotonic() - start_time
 
 
-def test_move_in_a_new_term_deposes_no_busy_primary(start_lab):
+@pytest.mark.parametrize(
+    "progress_line",
+    [
+        "claimed term",
+        pytest.param(
+            "sealed term",
+            marks=pytest.mark.xfail(
+                reason="a primary reports to the new witness only once it has applied the term",
+                strict=False,
+            ),
+        ),
+    ],
+    ids=["before_seal", "before_activation"],
+)
+def test_move_in_a_new_term_deposes_no_busy_primary(start_lab, progress_line):
     lab = start_lab()
     client = lab.create_client(HOME_NODE)
     client.mset({f"key:{index}": 1 for index in range(100_000)})
     connection = client.connection_pool.get_connection("EXEC")
+    if progress_line == "sealed term":
+        # A sealed primary runs only the requests of such a connection.
+        connection.send_command("READONLY")
+        connection.read_response()
     queue_scans(connection, 20)
     queue_scans(connection, int(20 * TRANSACTION_SECONDS / execute_transaction(connection)))
 
@@ -39,7 +58,7 @@ def test_move_in_a_new_term_deposes_no_busy_primary(start_lab):
         stderr=subprocess.PIPE,
         text=True,
     ) as command:
-        next(line for line in command.stderr if line.startswith("claimed term"))
+        next(line for line in command.stderr if line.startswith(progress_line))
         execute_transaction(connection)
         print(command.stderr.read())
 
