@@ -10,3 +10,6 @@ Limiting `pg_replication_slot_advance` instead would not help: the witness can c
 
 `test_sql_function_decodes_all_that_was_asked_or_fails` replaces a test that expected the shortened result. While the witness
 lags, a consumer gets older changes only with an `upto_lsn` that is confirmed. A call that waits writes one empty WAL record.
+
+**Cost.** A decoding call waits for the witness, and fails after `confirmation_timeout` where it returned fewer changes. Its latency was
+not measured.

@@ -12,3 +12,6 @@ mapping would avoid that restart, but needs its own cleanup after a crash, and s
 
 Test: `tests/integration/test_postgres_shared_memory.py`. A server that has overflowed while an earlier module was in
 `session_preload_libraries` needs a restart with the upgrade.
+
+**Cost.** With `shared_preload_libraries` the server reserves 16 KiB. Otherwise `attach` needs a restart of a server whose lock table has
+overflowed.

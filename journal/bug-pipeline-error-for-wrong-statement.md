@@ -11,3 +11,5 @@ The first version let a cancel end that wait, and failed one run of its test: th
 
 Tests: `test_timeout_on_a_current_primary_follows_the_earlier_replies`, and `test_postgres_healthy_replies.py`, which compares the
 replies to seeded protocol sequences with those of an administrative session. Such an error arrives up to 1 s later without a witness.
+
+**Cost.** Such an error takes one more round trip to the witness, which was not measured, and up to 1 s without one.

@@ -21,3 +21,6 @@ commits of a stream with another user during the upgrade. A replication role can
 `session_preload_libraries` it can make waiting commits time out.
 
 Test: `tests/integration/test_postgres_module_roles.py`.
+
+**Cost.** Each commit processes pending invalidations, and each session looks up the role at its login and after a change of any role.
+Neither was measured. A witness that logs in as another role confirms nothing.

@@ -12,3 +12,6 @@ the witness now waits for it; sessions that were already connected do not.
 
 `test_clients_skip_a_primary_until_it_confirms_its_term` still expected such a new session to read. It now expects that of a new
 superuser session, and of an ordinary one that connected before the outage.
+
+**Cost.** Each ordinary user's login sends one term request. With `confirm_reads = off`, the session's first statement can wait for
+that round trip, which was not measured.

@@ -12,3 +12,6 @@ value. The module now requests a reload in that case, which precedes the first s
 
 Tests: `test_standby_in_a_handover_sends_no_log_until_it_is_verified` and
 `test_connection_option_of_a_user_does_not_reset_unverified_log`. A restarted standby's consumers now wait until it has caught up.
+
+**Cost.** A standby's consumers get no log whenever it refuses reads: during a handover, and after a restart until it has caught up. A
+session with such a connection option reloads the configuration once. Neither delay was measured.

@@ -10,7 +10,7 @@ admits none until the standby's snapshot is complete (`ProcArrayApplyRecoveryInf
 recovery changes either, and a module in `session_preload_libraries` loads after the login.
 
 **Fix.** The agent recognizes the state from process titles. It waits until no witness has a primary, no usable node answers, and the
-node's WAL reaches every witness's end. It then ends recovery in single-user mode, which aborts those transactions on a new timeline,
+node's WAL reaches the owner's end. It copies what only a mirror has. It then ends recovery in single-user mode, which aborts those transactions on a new timeline,
 and starts the node as a standby with `unverified_log`. The rest is an ordinary failover. That already accepts a candidate on a later
 timeline only if the fork is at or after the sealed end, so a wrong decision of the agent costs a rewind and no commit. If another node
 becomes the primary, the agent rejoins its own. It also rejoins a locked standby that does not stream, which gives it the witness's address.
@@ -28,4 +28,4 @@ becomes the primary, the agent rejoins its own. It also rejoins a locked standby
 replay from the last restartpoint. It uses one more timeline ID. If the primary returns after the fork, the standby needs a rewind.
 
 **Open.** Without an agent, and under Patroni, nothing can reach the server; expected failures in both files show that. The agent also
-does nothing without automatic failover, or if a mirror has more log than the standby's witness.
+does nothing without automatic failover.

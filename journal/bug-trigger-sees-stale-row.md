@@ -9,3 +9,5 @@ function, which had the same fault.
 
 Test: `test_later_write_of_a_transaction_passes_no_stale_row_to_a_function`. Each other write, also one to a partitioned table or through a
 view, now takes a round trip.
+
+**Cost.** One round trip to the witness for each such write, which was not measured. It fails with 57P03 while the witness is unreachable.

@@ -68,6 +68,20 @@ ArchiveState choose_archive_state(const SealedLog& log) {
   return state;
 }
 
+Status check_archive_backlog(const Configuration& base, const StatusSnapshot& snapshot) {
+  const StreamStatus* witness = snapshot.find_witness(base.witness.name);
+  if (!witness) return {};
+  const ArchiveState& archive = witness->archive;
+  if (archive.retained_lsn <= archive.archived_lsn.value_or(kMaxLsn) || archive.is_disabled) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kDataLoss,
+      "the witness no longer keeps the log from archived_lsn={}, so a switchover can "
+      "leave a gap in the archive; let a controller see {} archive it, or pass --allow-data-loss",
+      archive.archived_lsn.value_or(Lsn{}), base.primary.name);
+}
+
 void record_archived_lsn(Configuration& next, const SealedLog& log) {
   next.settings.erase(kArchivedLsnSetting);
   if (const std::optional<Lsn> lsn = choose_archive_state(log).archived_lsn) {

@@ -17,4 +17,8 @@ ArchiveState choose_archive_state(const SealedLog& log);
 /// Sets kArchivedLsnSetting in `next`, or removes it for a database without an archive.
 void record_archived_lsn(Configuration& next, const SealedLog& log);
 
+/// Fails if the primary can have the only copy of log that the archive lacks, which a rejoin would
+/// discard after a switchover.
+Status check_archive_backlog(const Configuration& base, const StatusSnapshot& snapshot);
+
 }  // namespace walwitness

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/archive_handover.h"
 #include "controller/last_copy.h"
 #include "protocol/log_gap.h"
 #include "protocol/position_format.h"
@@ -106,6 +107,12 @@ void Attempt::choose_next_members() {
   const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
   if (!choice) return fail(choice.error());
   choice_ = *choice;
+  if (choice_.primary.name != base_.primary.name && is_planned_and_serving() &&
+      !request_.policy.allow_data_loss) {
+    if (const Status status = check_archive_backlog(base_, snapshot_); !status) {
+      return fail(status.error());
+    }
+  }
   result_.primary = choice_.primary.name;
   actions_.emplace_back(action::ReserveHost{choice_.witness.name});
   const bool is_primary_kept =

@@ -34,7 +34,10 @@ bool BlockedStandby::must_fork(const Configuration& active,
   // The WAL receiver starts only after the replay of the local WAL.
   const bool is_blocked = activity.has_receiver && (activity.has_waiting_login ||
                                                     lock_file->phase == LockFile::Phase::kStarting);
-  if (!is_blocked || !replica || !is_auto_failover_enabled(active) || !find_final_lsn(active)) {
+  Result<std::vector<Lsn>> final_lsns = std::vector<Lsn>{};
+  if (is_blocked && replica && is_auto_failover_enabled(active))
+    final_lsns = list_final_lsns(active);
+  if (!final_lsns || final_lsns->empty()) {
     block_time_.reset();
     return false;
   }
@@ -43,7 +46,7 @@ bool BlockedStandby::must_fork(const Configuration& active,
   if (now - *block_time_ < kForkDelay * (replica - active.replicas.data() + 1)) return false;
   block_time_.reset();
   replayed_file_ = activity.replayed_file;
-  return is_last_resort(active) && has_final_log(active).value_or(false);
+  return is_last_resort(active) && check_local_log(final_lsns->front());
 }
 
 /// The second login to a node uses another database, whose catalogs are not locked.
@@ -62,9 +65,9 @@ bool BlockedStandby::is_last_resort(const Configuration& active) {
   return true;
 }
 
-Result<Lsn> BlockedStandby::find_final_lsn(const Configuration& active) {
+Result<std::vector<Lsn>> BlockedStandby::list_final_lsns(const Configuration& active) {
   Configuration target = active;
-  Lsn final_lsn;
+  std::vector<Lsn> final_lsns;
   for (const Member& witness : list_witnesses(active)) {
     target.witness = witness;
     ASSIGN_OR_RETURN(const HostStatus host,
@@ -74,38 +77,60 @@ Result<Lsn> BlockedStandby::find_final_lsn(const Configuration& active) {
         status->is_primary_connected) {
       return make_error(ErrorCode::kUnavailable, "the log on {} may not be final", witness.name);
     }
-    final_lsn = std::max(final_lsn, status->flush_lsn);
+    final_lsns.push_back(status->flush_lsn);
   }
-  return final_lsn;
+  return final_lsns;
 }
 
-Result<bool> BlockedStandby::has_final_log(const Configuration& active) {
-  ASSIGN_OR_RETURN(const Lsn final_lsn, find_final_lsn(active));
+Result<ControlData> BlockedStandby::read_control_data() const {
   ASSIGN_OR_RETURN(ControlData data, directory_.read_control_data());
   ClusterMetadata& metadata = data.metadata;
-  const filesystem::path wal_directory = directory_.get_path() / "pg_wal";
   // The control file can still have an earlier timeline.
   const auto timeline = static_cast<TimelineId>(
       std::strtoul(replayed_file_.substr(0, 8).c_str(), nullptr, /*base=*/16));
   if (timeline > metadata.timeline) {
     metadata.timeline = timeline;
     ASSIGN_OR_RETURN(metadata.history_files[timeline],
-                     read_file(wal_directory / get_history_file_name(timeline)));
+                     read_file(directory_.get_path() / "pg_wal" / get_history_file_name(timeline)));
     RETURN_IF_ERROR(validate_metadata(metadata));
   }
-  return has_wal_up_to(wal_directory, metadata, final_lsn);
+  return data;
+}
+
+Status BlockedStandby::check_local_log(Lsn end_lsn) const {
+  ASSIGN_OR_RETURN(const ControlData data, read_control_data());
+  // A recovery cannot end before it is consistent.
+  end_lsn = std::max(end_lsn, data.min_recovery_lsn);
+  ASSIGN_OR_RETURN(const bool has_log,
+                   has_wal_up_to(directory_.get_path() / "pg_wal", data.metadata, end_lsn));
+  if (has_log) return {};
+  return make_error(ErrorCode::kLogGap, "the node lacks WAL below {}", format_lsn(end_lsn));
+}
+
+Status BlockedStandby::complete_local_log(const Configuration& active) {
+  ASSIGN_OR_RETURN(const std::vector<Lsn> final_lsns, list_final_lsns(active));
+  const auto longest = std::ranges::max_element(final_lsns);
+  if (check_local_log(*longest)) return {};
+  RETURN_IF_ERROR(check_local_log(final_lsns.front()));
+  ASSIGN_OR_RETURN(const ControlData data, read_control_data());
+  Configuration source = active;
+  source.witness = list_witnesses(active)[longest - final_lsns.begin()];
+  RETURN_IF_ERROR(fetch_witness_segments(client_, source, data.metadata, final_lsns.front(),
+                                         *longest, directory_.get_path() / "pg_wal"));
+  return check_local_log(*longest);
 }
 
 Status BlockedStandby::fork_timeline(const Configuration& active) {
   RETURN_IF_ERROR(directory_.stop_server());
   ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream_record(active.stream));
-  if (record.active.term != active.term || !has_final_log(active).value_or(false)) return {};
+  if (record.active.term != active.term) return {};
+  RETURN_IF_ERROR(complete_local_log(active));
   RETURN_IF_ERROR(write_file(fork_marker_, ""));
   // As after a handover, the node's log is not the witness's, and the module refuses reads.
   RETURN_IF_ERROR(append_setting(kUnverifiedLogSetting, "on"));
   filesystem::rename(directory_.get_path() / "standby.signal",
                      directory_.get_path() / "recovery.signal");
-  const Status status = directory_.run_crash_recovery();
+  Status status = directory_.run_crash_recovery();
   RETURN_IF_ERROR(restore_signal_file());
   return status;
 }
@@ -118,7 +143,8 @@ Status BlockedStandby::restore_signal_file() const {
   }
   RETURN_IF_ERROR(check_no_orphan(path));
   RETURN_IF_ERROR(write_file(path / "standby.signal", ""));
-  filesystem::remove(path / "recovery.signal");
+  // The server removes this file before it writes the new timeline's history.
+  if (filesystem::remove(path / "recovery.signal")) clear_fork();
   return {};
 }
 

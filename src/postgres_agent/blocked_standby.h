@@ -32,9 +32,12 @@ class BlockedStandby {
 
  private:
   bool is_last_resort(const Configuration& active);
-  /// Returns the highest end of a witness's log. Fails if any witness may have a primary.
-  Result<Lsn> find_final_lsn(const Configuration& active);
-  Result<bool> has_final_log(const Configuration& active);
+  /// Returns the end of each witness's log, the owner's first. Fails if any may have a primary.
+  Result<std::vector<Lsn>> list_final_lsns(const Configuration& active);
+  Result<ControlData> read_control_data() const;
+  Status check_local_log(Lsn end_lsn) const;
+  /// Copies what only a mirror has. Requires that the server is stopped.
+  Status complete_local_log(const Configuration& active);
   Status append_setting(std::string_view name, std::string_view value) const;
 
   ClusterClient& client_;

@@ -113,11 +113,8 @@ class ArchivePlanner {
   void record_position() {
     const Lsn lsn = std::min(unarchived_lsn_, fork_lsn_ + metadata_.segment_bytes);
     if (metadata_.timeline == 1 || recorded_lsn_ >= lsn || plan_.report.has_gap()) return;
-    plan_.commands.push_back(fmt::format(": > {}{}_{}", kPositionPrefix, own_prefix_, lsn));
-    if (recorded_lsn_) {
-      plan_.commands.push_back(
-          fmt::format("rm -f {}{}_{}", kPositionPrefix, own_prefix_, *recorded_lsn_));
-    }
+    plan_.commands.push_back(make_position_command(metadata_.timeline, lsn));
+    remove_position_file();
   }
 
   /// Keeps the gap on the primary too, and reports it to a witness that lacks it.
@@ -146,11 +143,18 @@ class ArchivePlanner {
     static const std::regex kPattern(std::string(kPositionPrefix) + R"(([0-9A-F]{8})_(\d{1,19}))");
     std::smatch match;
     if (!std::regex_match(name, match, kPattern)) return;
-    if (match[1] == own_prefix_ && !recorded_lsn_) {
-      recorded_lsn_ = Lsn{std::stoull(match[2])};
-    } else {
-      plan_.commands.push_back("rm -f " + name);
+    const Lsn lsn{std::stoull(match[2])};
+    if (match[1] != own_prefix_ || recorded_lsn_ > lsn) {
+      return plan_.commands.push_back("rm -f " + name);
     }
+    remove_position_file();
+    recorded_lsn_ = lsn;
+  }
+
+  void remove_position_file() {
+    if (!recorded_lsn_) return;
+    plan_.commands.push_back(
+        fmt::format("rm -f {}{}_{}", kPositionPrefix, own_prefix_, *recorded_lsn_));
   }
 
   void read_superseding_file(const std::string& name) {
@@ -338,6 +342,8 @@ class ArchivePlanner {
       if (planned_files_.contains(file)) continue;
       if (marker.state == kArchived || !listing_.wal_files.contains(file)) {
         plan_.commands.push_back("rm -f " + get_marker_name(file, marker));
+      } else if (is_known_archived(file)) {
+        abandon_file(file);
       } else {
         plan_.has_inherited_files = true;
         advance_file(file);
@@ -472,6 +478,10 @@ ArchivePlan plan_archiving(const NodeState& primary, const ArchiveListing& listi
 std::string make_queue_command(const std::string& file, TimelineId timeline) {
   return fmt::format("rm -f {0}.done; : > {0}.ready; : > {1}", file,
                      format_marker_name(file, timeline, {std::string(kQueued)}));
+}
+
+std::string make_position_command(TimelineId timeline, Lsn lsn) {
+  return fmt::format(": > {}{:08X}_{}", kPositionPrefix, timeline, lsn);
 }
 
 Lsn get_fork_segment_start(const ClusterMetadata& metadata) {

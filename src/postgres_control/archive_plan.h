@@ -52,6 +52,10 @@ std::vector<std::string> plan_archive_reads(const ArchivePlan& plan, TimelineId 
 /// primary of `timeline`.
 std::string make_queue_command(const std::string& file, TimelineId timeline);
 
+/// Returns a shell command for pg_wal/archive_status that tells the plans for the primary of
+/// `timeline` that the log below `lsn` is archived.
+std::string make_position_command(TimelineId timeline, Lsn lsn);
+
 /// Returns the start of the first segment of metadata.timeline.
 Lsn get_fork_segment_start(const ClusterMetadata& metadata);
 

@@ -123,6 +123,19 @@ Status fetch_missing_wal(ClusterClient& client, const Configuration& active,
   return {};
 }
 
+Status fetch_witness_segments(ClusterClient& client, const Configuration& active,
+                              const ClusterMetadata& metadata, Lsn begin_lsn, Lsn end_lsn,
+                              const filesystem::path& wal_directory) {
+  const uint64_t segment_bytes = metadata.segment_bytes;
+  for (Lsn lsn = get_segment_start(begin_lsn, segment_bytes); lsn < end_lsn; lsn += segment_bytes) {
+    ASSIGN_OR_RETURN(std::string segment,
+                     read_witness_log(client, active, lsn, std::min(lsn + segment_bytes, end_lsn)));
+    segment.resize(segment_bytes);
+    RETURN_IF_ERROR(write_file(wal_directory / get_replayed_file_name(metadata, lsn), segment));
+  }
+  return {};
+}
+
 Status fetch_primary_segments(ClusterClient& client, const Configuration& active,
                               const ClusterMetadata& metadata, Lsn begin_lsn, Lsn end_lsn,
                               const filesystem::path& wal_directory) {

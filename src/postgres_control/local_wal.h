@@ -29,6 +29,12 @@ Status fetch_missing_wal(ClusterClient& client, const Configuration& active,
                          const NodeState& primary, Lsn fork_lsn,
                          const std::filesystem::path& wal_directory);
 
+/// Replaces the segments from the one that contains `begin_lsn` by the log of active.witness up to
+/// `end_lsn`.
+Status fetch_witness_segments(ClusterClient& client, const Configuration& active,
+                              const ClusterMetadata& metadata, Lsn begin_lsn, Lsn end_lsn,
+                              const std::filesystem::path& wal_directory);
+
 /// Copies each segment that `wal_directory` lacks from the primary, from the one that contains
 /// `begin_lsn` to the last one that is complete at `end_lsn`.
 Status fetch_primary_segments(ClusterClient& client, const Configuration& active,

@@ -5,6 +5,7 @@
 #include "postgres/module_protocol.h"
 #include "postgres/naming.h"
 #include "postgres_control/archive_barrier.h"
+#include "postgres_control/archive_position.h"
 #include "postgres_control/demotion_operations.h"
 #include "postgres_control/demotion_plans.h"
 #include "postgres_control/failover_slots.h"
@@ -661,7 +662,14 @@ class ConfigurationChange final : public Operation<Configuration, void> {
                                           UpdateArchive::Action::kReportTimeline,
                                           {.foreign_timeline = state_.newest_metadata.timeline}},
                             context_.timeout, [](const Result<EmptyResponse>&) {});
-    run_statements(plan_shutdown(request_, state_), [this] { finish({}); });
+    Statements statements = plan_shutdown(request_, state_);
+    const Task send_signal = keep_alive([this, statement = statements.back()] {
+      run_statements({statement}, [this] { finish({}); });
+    });
+    statements.pop_back();
+    run_statements(statements, [=, this] {
+      pass_on_archive_position(context_, request_, state_, send_signal);
+    });
   }
 };
 

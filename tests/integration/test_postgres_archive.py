@@ -323,10 +323,6 @@ def test_switchover_lets_the_running_archive_command_finish(start_archive):
     assert finished_path.exists()
 
 
-@pytest.mark.xfail(
-    reason="a file that the old primary archives after its seal is repeated, and then refused",
-    strict=False,
-)
 def test_switchover_repeats_no_file_of_an_unreadable_archive(start_archive):
     lab, archive = start_archive(on_duplicate="refuse")
     archive.wait_until_complete()
@@ -531,6 +527,8 @@ def test_backlog_past_the_cap_is_reported_and_then_becomes_a_gap(start_archive):
     metrics = lab.read_metrics(entry["log_host"])
     assert metrics[f'walwitness_stream_archive_problem{{stream="{STREAM}"}}'] == 1
     assert metrics[f'walwitness_stream_unarchived_bytes{{stream="{STREAM}"}}'] > 64 << 20
+    with pytest.raises(CommandError, match="can leave a gap in the archive"):
+        lab.run_walwitness("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=1s")
     for standby in (EAST_NODE, WEST_NODE):
         archive.remove_from_standby(standby, segment)
     fail_primary(lab)

@@ -122,3 +122,21 @@ def test_unlogged_identity_needs_no_witness(stream):
     client.execute("CREATE UNLOGGED TABLE staging (number bigint GENERATED ALWAYS AS IDENTITY)")
     with pause_witness(stream):
         assert query_value(client, "INSERT INTO staging DEFAULT VALUES RETURNING number") == 1
+
+
+@pytest.mark.xfail(reason="a status query must answer without the witness", strict=False)
+def test_successor_does_not_assign_an_id_that_was_shown_without_a_witness(stream):
+    client = stream.primary.connect(options="-c walwitness.confirm_reads=off")
+    observer = stream.primary.connect()
+    stream.witness.stop_process()
+    client.execute(f"BEGIN; {INSERT}")
+    statement = OTHER_SESSION_QUERIES["status_query"].format(pid=client.info.backend_pid)
+    transaction_id = query_value(observer, statement)
+    stream.primary.crash_server()
+    stream.restart_witness(stream.witness)
+
+    stream.fail_over(stream.standby)
+    client = stream.primary.connect()
+    client.execute(INSERT)
+
+    assert query_value(client, "SELECT pg_xact_status(%s)", transaction_id) == "aborted"

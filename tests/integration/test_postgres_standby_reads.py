@@ -5,10 +5,12 @@ import os
 import signal
 import time
 
+import psycopg
 import pytest
 from psycopg import errors
 
-from lab import wait_until
+from lab import TIMEOUT_SECONDS, wait_until
+from postgres_stream import pause_witness
 from standalone_postgres import query_value
 
 COUNT = "SELECT count(*) FROM payment"
@@ -251,3 +253,35 @@ def test_session_that_was_idle_during_the_catch_up_is_not_refused(postgres_strea
     standby.alter_system("primary_conninfo", stream.get_standby_conninfo())
     assert wait_for_first_count(standby.connect()) == 1
     assert count_rows(idle_client) == 1
+
+
+NEEDS_CONNECTION = pytest.mark.xfail(
+    reason="the witness confirms its term through an ordinary session", strict=False
+)
+
+
+@pytest.mark.parametrize("is_session_lost", [False, pytest.param(True, marks=NEEDS_CONNECTION)])
+def test_restarted_standby_answers_while_the_primary_has_no_free_connection(
+    postgres_stream, is_session_lost
+):
+    stream = postgres_stream.start_default(max_connections=12)
+    primary, standby = stream.primary, add_standby(stream, "shared_preload_libraries")
+    stream.commit_rows(1)
+    stream.wait_until_protected()
+    with pause_witness(stream):
+        if is_session_lost:
+            primary.admin.execute(
+                """SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity
+                WHERE usename = 'walwitness' AND backend_type = 'client backend'"""
+            )
+        with pytest.raises(psycopg.OperationalError, match="too many clients"):
+            while True:
+                primary.connect()
+    standby.crash_server()
+    standby.start_server()
+
+    client = standby.connect()
+    deadline = time.monotonic() + (5 if is_session_lost else TIMEOUT_SECONDS)
+    while count_rows(client) != 1:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)

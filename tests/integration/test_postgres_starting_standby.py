@@ -56,10 +56,17 @@ def test_agent_leaves_the_standby_alone(start_lab):
         assert "its recovery is stalled" not in lab.read_log(EAST_NODE)
 
 
-def test_agent_lets_the_standby_take_over(start_lab):
-    lab = start_lab("--replicas=1", "--agents", lab_type=PostgresLab)
-    with restart_standby_in_transaction(lab):
-        lab.commit_on_primary("INSERT INTO payment VALUES (0)")
+@pytest.mark.parametrize("witness_count", [1, 2])
+def test_agent_lets_the_standby_take_over(start_lab, witness_count):
+    flags = ("--replicas=1", "--agents", f"--witnesses={witness_count}")
+    lab = start_lab(*flags, lab_type=PostgresLab)
+    lab.wait_for_witnesses(witness_count)
+    owner = lab.get_stream()["log_host"]
+    with restart_standby_in_transaction(lab), lab.pause_nodes(*CONTROLLERS):
+        if witness_count == 2:
+            # Only the mirror gets the next commit.
+            lab.run_lab("partition", HOME_NODE, owner)
+        lab.query(HOME_NODE, "INSERT INTO payment VALUES (0) RETURNING id", options="")
         lab.kill_nodes(HOME_NODE, wipe=True)
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     lab.commit_on_primary("CREATE TABLE refund ()")

@@ -23,6 +23,7 @@ constexpr std::string_view kEmptyStatements[] = {"WITH file_settings",
                                                  "mkdir -p pg_wal/archive_status/",
                                                  "rm -df pg_wal/archive_status/",
                                                  "AS slot",
+                                                 "FROM pg_stat_archiver",
                                                  "SET LOCAL",
                                                  "SELECT set_config(",
                                                  "FROM pg_replication_slots, pg_settings",
@@ -174,6 +175,7 @@ void Session::run_program(const std::string& statement) {
   static const std::regex kHistoryCommand(R"(test -e \.\./(\w{8})\.history \|\| \{ echo (\S+) .*)");
   std::istringstream script(list_literals(statement).front());
   for (std::string command; std::getline(script, command);) {
+    if (command.starts_with(": > walwitness_position_")) continue;
     std::smatch match;
     if (!std::regex_match(command, match, kHistoryCommand)) {
       return server_.report.add_violation("unknown_command", "{}", command);
