@@ -24,4 +24,4 @@ showed a successor that assigned IDs below a returned xmin, so a consumer with t
 ## Test and cost
 
 `tests/integration/test_postgres_transaction_state.py`. A transaction block that returns its ID takes one more flush and round trip;
-an autocommit write shares its commit's. A reply with commit state takes up to one per 8 kB. Both wait while the stream is throttled.
+an autocommit write shares its commit's. A reply with commit state takes up to one per 1 MB. Both wait while the stream is throttled.

@@ -1,13 +1,10 @@
 #include "postgres_module/assigned_ids.h"
 
 #include "postgres_module/confirmation.h"
-#include "postgres_module/shared_memory.h"
+#include "postgres_module/shared_caches.h"
 
 namespace walwitness::postgres_module {
 namespace {
-
-/// In shared memory: the highest argument of `record_confirmed_id`.
-pg_atomic_uint64* confirmed_id = nullptr;
 
 /// Like `insert_empty_record`, but with any `id`, whereas XLogInsert uses the caller's own.
 void insert_id_record(TransactionId id) {
@@ -36,11 +33,6 @@ void insert_id_record(TransactionId id) {
 
 }  // namespace
 
-void attach_assigned_id_state() {
-  confirmed_id = attach_shared_memory<pg_atomic_uint64>(
-      "walwitness confirmed ID v1", [](pg_atomic_uint64& id) { pg_atomic_init_u64(&id, 0); });
-}
-
 FullTransactionId get_newest_id() {
 #if PG_VERSION_NUM >= 170000
   uint64* next_id = &TransamVariables->nextXid.value;
@@ -53,7 +45,7 @@ FullTransactionId get_newest_id() {
 }
 
 bool is_id_confirmed(FullTransactionId id) {
-  return id.value <= pg_atomic_read_u64(confirmed_id);
+  return id.value <= pg_atomic_read_u64(&get_shared_caches().confirmed_id);
 }
 
 FullTransactionId log_newest_id() {
@@ -67,7 +59,7 @@ FullTransactionId log_newest_id() {
 }
 
 void record_confirmed_id(FullTransactionId id) {
-  raise_atomic_value(confirmed_id, id.value);
+  raise_atomic_value(&get_shared_caches().confirmed_id, id.value);
 }
 
 }  // namespace walwitness::postgres_module

@@ -6,8 +6,6 @@
 
 namespace walwitness::postgres_module {
 
-void attach_assigned_id_state();
-
 /// Returns the last ID that the server has assigned. Takes no lock, so an error report can call it.
 FullTransactionId get_newest_id();
 

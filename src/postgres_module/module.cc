@@ -138,7 +138,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
 
 void handle_subtransaction_event(SubXactEvent event, SubTransactionId /*id*/,
                                  SubTransactionId /*parent_id*/, void* /*argument*/) {
-  if (event == SUBXACT_EVENT_START_SUB) track_subtransaction();
+  track_subtransaction(event);
   if (event == SUBXACT_EVENT_ABORT_SUB) set_error_exemption(false);
 }
 
@@ -323,6 +323,7 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
     // EXECUTE can parse and plan its statement again.
     set_error_exemption(!IsA(statement->utilityStmt, ExecuteStmt));
   }
+  track_cursor(statement->utilityStmt);
   track_maintenance(statement->utilityStmt, context == PROCESS_UTILITY_TOPLEVEL);
   if (is_second_phase) begin_protected_commit();
   // The abort after an error restores the variable.

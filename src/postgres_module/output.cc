@@ -19,6 +19,8 @@ constexpr char kResultMessageTypes[] = "TDd";
 /// DataRow, CopyData, FunctionCallResponse, NoticeResponse and CommandComplete.
 constexpr char kDataMessageTypes[] = "DdVNC";
 constexpr size_t kMaxBufferBytes = 8192;
+/// A hold for the log can begin again with the next row, and each costs a flush.
+constexpr size_t kMaxLogBufferBytes = 1'000'000;
 /// How long an exempt error waits for the confirmation of the replies that precede it.
 constexpr int kMaxErrorDelayMs = 1000;
 
@@ -211,7 +213,8 @@ int put_message(char type, const char* body, size_t body_bytes) {
     prepare_error(body);
   } else if (is_holding && can_raise_error() &&
              (strchr(kReplaceableMessageTypes, type) == nullptr ||
-              static_cast<size_t>(buffer.len) + body_bytes > kMaxBufferBytes)) {
+              static_cast<size_t>(buffer.len) + body_bytes >
+                  (is_hold_for_log ? kMaxLogBufferBytes : kMaxBufferBytes))) {
     confirm_output();
     // The wait resets the latch. A lock wait that logs a notice would then miss its wakeup.
     SetLatch(MyLatch);

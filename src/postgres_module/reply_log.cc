@@ -16,15 +16,18 @@ constexpr const char* kIdColumns[] = {"backend_xid", "backend_xmin", "transactio
 bool can_show_own_id = false;
 bool can_show_other_id = false;
 bool can_show_commit_state = false;
-bool has_subtransaction = false;
+bool has_holdable_cursor = false;
+/// No subtransaction but the current one has a later ID.
+uint64 max_subtransaction_id = 0;
 /// Of the last plan that started.
 bool has_system_view = false;
 bool has_delayed_status = false;
 
 bool has_unconfirmed_own_id() {
-  const FullTransactionId top_id = GetTopFullTransactionIdIfAny();
-  return can_show_own_id && FullTransactionIdIsValid(top_id) &&
-         !is_id_confirmed(has_subtransaction ? get_newest_id() : top_id);
+  const uint64 top_id = GetTopFullTransactionIdIfAny().value;
+  if (!can_show_own_id || top_id == 0) return false;
+  const uint64 id = Max(top_id, GetCurrentFullTransactionIdIfAny().value);
+  return !is_id_confirmed({Max(id, max_subtransaction_id)});
 }
 
 bool has_unconfirmed_other_id() {
@@ -40,6 +43,18 @@ bool selects_id_column(const PermissionEntry* view) {
     const AttrNumber column = get_attnum(view->relid, name);
     // A reference to the whole row has the column number 0.
     if (column != InvalidAttrNumber && (is_selected(view, column) || is_selected(view, 0))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// A commit that has written only such tables does not wait for the witness.
+bool uses_unlogged_table(const PlannedStmt* plan) {
+  for (int index = 0; index < list_length(plan->rtable); ++index) {
+    const auto* entry = static_cast<const RangeTblEntry*>(list_nth(plan->rtable, index));
+    if (entry->rtekind == RTE_RELATION && get_rel_relkind(entry->relid) == RELKIND_RELATION &&
+        get_rel_persistence(entry->relid) != RELPERSISTENCE_PERMANENT) {
       return true;
     }
   }
@@ -94,9 +109,10 @@ void track_system_columns(const PlannedStmt* plan) {
   for (int index = 0; index < list_length(entries); ++index) {
     const auto* entry = static_cast<const PermissionEntry*>(list_nth(entries, index));
     // The xmin of a visible row is committed, or the transaction's own.
+    const bool has_xmin = is_selected(entry, MinTransactionIdAttributeNumber);
     const bool has_xmax = is_selected(entry, MaxTransactionIdAttributeNumber);
-    can_show_own_id |= has_xmax || is_selected(entry, MinTransactionIdAttributeNumber);
-    can_show_other_id |= has_xmax;
+    can_show_own_id |= has_xmin || has_xmax;
+    can_show_other_id |= has_xmax || (has_xmin && uses_unlogged_table(plan));
     if (OidIsValid(entry->relid) && entry->relid < FirstNormalObjectId &&
         get_rel_relkind(entry->relid) == RELKIND_VIEW) {
       has_system_view = true;
@@ -105,8 +121,20 @@ void track_system_columns(const PlannedStmt* plan) {
   }
 }
 
-void track_subtransaction() {
-  has_subtransaction = true;
+void track_subtransaction(SubXactEvent event) {
+  // The server does not tell the ID of a parent that is a subtransaction.
+  const bool hides_parent_id = event == SUBXACT_EVENT_START_SUB &&
+                               GetCurrentTransactionNestLevel() > 2 &&
+                               TransactionIdIsValid(GetTopTransactionIdIfAny());
+  const FullTransactionId id =
+      hides_parent_id ? get_newest_id() : GetCurrentFullTransactionIdIfAny();
+  max_subtransaction_id = Max(max_subtransaction_id, id.value);
+}
+
+void track_cursor(const Node* utility_statement) {
+  has_holdable_cursor |= IsA(utility_statement, DeclareCursorStmt) &&
+                         (reinterpret_cast<const DeclareCursorStmt*>(utility_statement)->options &
+                          CURSOR_OPT_HOLD) != 0;
 }
 
 bool depends_on_log(char type) {
@@ -135,7 +163,13 @@ void delay_status_reply() {
 }
 
 void log_shown_ids() {
-  if (!TransactionIdIsValid(GetTopTransactionIdIfAny())) return;
+  const bool has_id = TransactionIdIsValid(GetTopTransactionIdIfAny());
+  // A later transaction can show what this one has stored in a cursor or in a table without WAL.
+  if ((has_id ? XactLastRecEnd == InvalidXLogRecPtr : has_holdable_cursor) &&
+      (can_show_commit_state || (settings.confirm_reads && has_unconfirmed_other_id()))) {
+    confirm_reply_log();
+  }
+  if (!has_id) return;
   // The client can ask for the outcome, and the server waits for no commit without WAL.
   if (can_show_own_id && XactLastRecEnd == InvalidXLogRecPtr) insert_empty_record();
   // The commit record has the transaction's own IDs.
@@ -148,7 +182,8 @@ void reset_reply_log() {
   can_show_own_id = false;
   can_show_other_id = false;
   can_show_commit_state = false;
-  has_subtransaction = false;
+  has_holdable_cursor = false;
+  max_subtransaction_id = 0;
   has_system_view = false;
 }
 

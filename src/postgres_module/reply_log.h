@@ -13,8 +13,8 @@ namespace walwitness::postgres_module {
 void track_function_call(Oid function);
 void track_system_columns(const PlannedStmt* plan);
 
-/// Call at the start of each subtransaction.
-void track_subtransaction();
+void track_subtransaction(SubXactEvent event);
+void track_cursor(const Node* utility_statement);
 
 /// Whether a message of `type` that is produced now needs `confirm_reply_log`.
 bool depends_on_log(char type);
@@ -29,6 +29,7 @@ void confirm_reply_log();
 void delay_status_reply();
 
 /// Call before a commit, which then covers the IDs that the transaction has shown or stored.
+/// Raises the errors of `confirm_reply_log`.
 void log_shown_ids();
 
 /// Call at the end of each transaction.

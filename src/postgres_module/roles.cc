@@ -1,7 +1,7 @@
 #include "postgres_module/roles.h"
 
 #include "postgres_module/settings.h"
-#include "postgres_module/shared_memory.h"
+#include "postgres_module/shared_caches.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -13,9 +13,6 @@ Oid witness_role = InvalidOid;
 /// A role that is dropped and created again keeps its name, but not its OID.
 uint64 role_change_count = 0;
 uint64 loaded_change_count = 0;
-/// In shared memory: the `witness_role` of the last process that committed. A waiting commit cannot
-/// read the catalogs.
-pg_atomic_uint32* shared_witness_role = nullptr;
 
 void count_role_change(Datum /*argument*/, int /*cache_id*/, uint32 /*hash_value*/) {
   ++role_change_count;
@@ -40,14 +37,11 @@ void refresh_roles() {
 
 }  // namespace
 
-void attach_role_state() {
-  shared_witness_role = attach_shared_memory<pg_atomic_uint32>(
-      "walwitness role v1", [](pg_atomic_uint32& role) { pg_atomic_init_u32(&role, InvalidOid); });
-}
-
 void load_roles() {
   if (MyBackendType != B_BACKEND && MyBackendType != B_BG_WORKER && !am_walsender) return;
   refresh_roles();
+  // A waiting commit cannot read the catalogs.
+  pg_atomic_uint32* shared_witness_role = &get_shared_caches().witness_role;
   // A transaction with an ID can see its own change of a role.
   if (!TransactionIdIsValid(GetTopTransactionIdIfAny()) &&
       pg_atomic_read_u32(shared_witness_role) != witness_role) {
@@ -57,7 +51,7 @@ void load_roles() {
 
 bool is_witness_role(Oid role) {
   return role == BOOTSTRAP_SUPERUSERID || role == witness_role ||
-         (OidIsValid(role) && role == pg_atomic_read_u32(shared_witness_role)) ||
+         (OidIsValid(role) && role == pg_atomic_read_u32(&get_shared_caches().witness_role)) ||
          NameStr(witness_role_name)[0] == '\0';
 }
 

@@ -5,8 +5,6 @@
 
 namespace walwitness::postgres_module {
 
-void attach_role_state();
-
 /// Call before each commit, the first of which ends the login. Reads the catalogs only then, and
 /// after a change of `postgres::kWitnessRoleSetting` or of any role.
 void load_roles();

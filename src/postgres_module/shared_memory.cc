@@ -1,9 +1,7 @@
 #include "postgres_module/shared_memory.h"
 
-#include "postgres_module/assigned_ids.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/replay.h"
-#include "postgres_module/roles.h"
 #include "postgres_module/term_state.h"
 #include "postgres_module/wakeup.h"
 
@@ -22,8 +20,6 @@ void attach_objects() {
   attach_confirmation_state();
   attach_replay_state();
   attach_term_state();
-  attach_assigned_id_state();
-  attach_role_state();
 }
 
 void request_memory() {

@@ -66,6 +66,56 @@ def test_successor_does_not_assign_an_id_that_was_shown(stream, source):
     assert query_value(client, "SELECT pg_xact_status(%s)", transaction_id) == "aborted"
 
 
+@pytest.mark.parametrize(
+    "storage, query",
+    [
+        ("DECLARE saved CURSOR WITH HOLD FOR SELECT xmax::text FROM payment", "FETCH saved"),
+        ("INSERT INTO saved SELECT xmax FROM payment", "TABLE saved"),
+    ],
+    ids=["cursor", "temporary_table"],
+)
+def test_successor_does_not_assign_an_id_that_a_session_has_kept(stream, storage, query):
+    observer = stream.primary.connect()
+    observer.execute("CREATE TEMPORARY TABLE saved (id text)")
+    stream.primary.connect().execute("BEGIN; DELETE FROM payment")
+    observer.execute(storage)
+    assert_id_is_not_assigned(stream, query_value(observer, query))
+
+
+def test_successor_does_not_assign_the_xmin_of_an_unlogged_row(stream):
+    client = stream.primary.connect()
+    client.execute("CREATE UNLOGGED TABLE scratch (id int)")
+    client.execute("INSERT INTO scratch VALUES (1)")
+    assert_id_is_not_assigned(stream, query_value(client, "SELECT xmin::text FROM scratch"))
+
+
+def assert_id_is_not_assigned(stream, transaction_id):
+    next_id = query_value(replace_primary(stream), "SELECT txid_current()")
+    assert next_id > int(transaction_id)
+
+
+def test_large_result_with_ids_needs_few_confirmations(stream):
+    """Each row takes a new ID, so each part of the result needs a record."""
+    client = stream.primary.connect()
+    client.execute(
+        f"""CREATE FUNCTION take_id() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+          BEGIN {INSERT}; EXCEPTION WHEN unique_violation THEN NULL; END;
+          RETURN txid_current();
+        END $$"""
+    )
+    statement = "SELECT take_id(), pg_current_wal_flush_lsn(), repeat('x', 10000)"
+    rows = client.execute(f"{statement} FROM generate_series(1, 200)").fetchall()
+    assert len({flush_lsn for _, flush_lsn, _ in rows}) < 20
+
+
+def test_own_id_is_confirmed_once_despite_a_savepoint_and_other_writers(stream):
+    client = stream.primary.connect(options="-c walwitness.confirm_reads=off")
+    client.execute(f"BEGIN; SAVEPOINT a; {INSERT} RETURNING xmin; RELEASE a")
+    stream.commit_rows(1)
+    with pause_witness(stream):
+        assert query_value(client, "SELECT txid_current()")
+
+
 def test_commit_covers_an_id_that_it_has_stored(stream):
     observer = stream.primary.connect()
     observer.execute("CREATE TABLE observation (id text)")

@@ -38,3 +38,12 @@ def test_module_does_not_load_after_an_overflow(postgres_stream):
     with pytest.raises(errors.OutOfMemory, match="Restart the server"):
         client.execute(f"LOAD '{primary.module_path}'")
     assert query_value(client, COUNT) == 0
+
+
+def test_module_adds_no_shared_object(postgres_stream):
+    """A new module file cannot allocate one on a server whose lock table has overflowed."""
+    postgres_stream.create_primary()
+    admin = postgres_stream.primary.admin
+    admin.execute(f"LOAD '{postgres_stream.primary.module_path}'")
+    statement = "SELECT count(*) FROM pg_shmem_allocations WHERE name LIKE 'walwitness%'"
+    assert query_value(admin, statement) == 6
