@@ -22,5 +22,5 @@ Starting the writer only after the replay was rejected: the controller would tak
 `candidate_holds_reads`. The simulator and the promise check now judge a read by the registry's primary.
 
 **Cost.** While a claim is undecided, reads without `READONLY` on its candidate wait. If another node is promoted instead, those
-connections must reconnect or send `READONLY`, as on a former primary. The wire format has one new `stall` value and two optional
+reads fail ([and no later ones](bug-failed-claim-breaks-replica-readers.md)). The wire format has one new `stall` value and two optional
 status fields, which older releases ignore.

@@ -178,6 +178,8 @@ Status execute_commands(KeyStore& store, std::string_view commands, Reply& reply
       return make_error(ErrorCode::kUnsupportedVersion, "a logged command has an unknown format");
     }
     ASSIGN_OR_RETURN(const Command* command, find_command(arguments));
+    // A replica would otherwise repeat the reads of every logged transaction.
+    if (command->access != Access::kWrite && reply.is_closed()) continue;
     command->execute(store, arguments, reply);
   }
   return {};

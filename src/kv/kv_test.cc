@@ -110,6 +110,21 @@ TEST(CommandsTest, AppliesConditionalAndMultiKeyWrites) {
             "ERR wrong number of arguments for 'mset' command");
 }
 
+TEST(CommandsTest, ExecutesOnlyTheWritesOfATransactionWhoseReplyIsDiscarded) {
+  KeyStore store(64);
+  for (int index = 0; index < 200000; ++index) store.set_value(std::to_string(index), "");
+  const auto encode_command = [](std::string_view line) {
+    return **RequestParser().parse_next(line);
+  };
+  // Executing these scans would take hours.
+  const std::string scan_command = encode_command("SCAN 0 MATCH *absent* COUNT 200000\n");
+  std::string commands;
+  for (int index = 0; index < 500000; ++index) commands += scan_command;
+  Reply reply = Reply::create_discarded();
+  ASSERT_TRUE(execute_commands(store, commands + encode_command("INCR counter\n"), reply));
+  EXPECT_EQ(store.find_value("counter"), "1");
+}
+
 TEST(ReplyTest, BecomesOneErrorBeyondItsLimit) {
   Reply reply;
   reply.limit_size(13).add_array(2).add_string("abc");

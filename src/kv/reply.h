@@ -33,6 +33,8 @@ class Reply {
   /// The next 2 * `entry_count` values are the map's keys and values, in turn.
   Reply& add_map(size_t entry_count);
 
+  /// Returns true if further values are dropped.
+  bool is_closed() const { return is_closed_; }
   Protocol get_protocol() const { return protocol_; }
   std::string_view get_text() const { return text_; }
   std::string take_text() { return std::move(text_); }
@@ -45,7 +47,6 @@ class Reply {
 
   Protocol protocol_;
   size_t max_bytes_ = SIZE_MAX;
-  /// Further values are dropped.
   bool is_closed_ = false;
   std::string text_;
 };

@@ -9,7 +9,10 @@ Server::Server(EventLoop& loop, ServerOptions options, std::function<void(const 
     : loop_(loop),
       options_(std::move(options)),
       on_failed_(std::move(on_failed)),
-      store_(options_.partition_count) {}
+      store_(options_.partition_count),
+      scheduler_(loop, [this](uint64_t session_id) {
+        if (Session* session = find_session(session_id)) session->resume_processing();
+      }) {}
 
 Server::~Server() = default;
 

@@ -5,6 +5,7 @@
 
 #include "kv/key_store.h"
 #include "kv/reply.h"
+#include "kv/session_scheduler.h"
 #include "protocol/client_limits.h"
 #include "walwitness/lifetime.h"
 
@@ -85,6 +86,7 @@ class Server final : private StateMachine {
   /// in turn.
   std::deque<uint64_t> waiting_session_ids_;
   std::deque<AppendedWrite> appended_writes_;
+  SessionScheduler scheduler_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   ClientMemory client_memory_{options_.client_memory_bytes};
   uint64_t last_session_id_ = 0;

@@ -52,7 +52,9 @@ Session::Session(Server& server, uint64_t session_id, std::unique_ptr<Connection
 }
 
 void Session::schedule_processing() {
-  has_seen_primary_ |= is_primary(server_.role_);
+  has_seen_replica_ |= server_.role_ == NodeRole::kReplica;
+  has_seen_primary_ |= server_.role_ == NodeRole::kPrimary ||
+                       (server_.role_ == NodeRole::kSealed && !has_seen_replica_);
   if (std::exchange(is_processing_scheduled_, true)) return;
   server_.loop_.defer(lifetime_.guard([this] {
     is_processing_scheduled_ = false;
@@ -66,27 +68,65 @@ void Session::take_write_turn() {
   process_requests();
 }
 
+void Session::resume_processing() {
+  const Duration wait_duration = server_.loop_.get_time() - *std::exchange(enqueue_time_, {});
+  if (!requests_.empty() && !is_request_blocked_) {
+    resume_time_ = std::min(std::max(requests_.front().arrival_time, resume_time_) + wait_duration,
+                            server_.loop_.get_time());
+  }
+  process_requests();
+}
+
+bool Session::can_start_request() const {
+  return !requests_.empty() && !is_output_full() && held_output_bytes_ < kMaxHeldOutputBytes;
+}
+
+void Session::start_requests() {
+  SessionScheduler& scheduler = server_.scheduler_;
+  bool has_request = can_start_request();
+  for (TimePoint time = server_.loop_.get_time(); has_request || input_.get_size() > 0;
+       time = scheduler.record_work(time)) {
+    // A write that lost its turn here could find the space taken every time.
+    const bool uses_write_turn =
+        has_write_turn_ && has_request && requests_.front().access == Access::kWrite;
+    if (!scheduler.has_time() && !uses_write_turn) {
+      if (enqueue_time_) return;
+      enqueue_time_ = time;
+      return scheduler.enqueue_session(session_id_);
+    }
+    if (!has_request) {
+      parse_input();
+      has_request = can_start_request();
+      continue;
+    }
+    is_request_blocked_ = !try_start_request(requests_.front());
+    if (!is_request_blocked_) {
+      request_bytes_ -= requests_.front().held_bytes;
+      requests_.pop_front();
+      ++first_request_index_;
+    }
+    has_request = !is_request_blocked_ && can_start_request();
+  }
+}
+
 /// May destroy the session.
 void Session::process_requests() {
   if (was_output_full_) resume_time_ = server_.loop_.get_time();
-  while (!requests_.empty() && !is_output_full() && held_output_bytes_ < kMaxHeldOutputBytes &&
-         try_start_request(requests_.front())) {
-    request_bytes_ -= requests_.front().held_bytes;
-    requests_.pop_front();
-    ++first_request_index_;
-  }
+  start_requests();
   has_write_turn_ = false;
   was_output_full_ = is_output_full();
   const bool is_input_full =
       requests_.size() > kMaxWaitingRequestCount || request_bytes_ > kMaxWaitingRequestBytes;
-  connection_->set_reading_paused(is_closing_ || is_input_full);
+  connection_->set_reading_paused(is_closing_ || is_input_full || enqueue_time_.has_value());
   if (is_input_full && was_output_full_ && !output_timer_->is_started()) {
     output_timer_->start(server_.options_.commit_timeout);
   }
   if (!pending_writes_.empty() || !requests_.empty()) {
     const TimePoint deadline = pending_writes_.empty() ? get_deadline(requests_.front())
                                                        : pending_writes_.front().deadline;
-    if (!deadline_timer_->is_started() && !is_output_full()) {
+    // Without a time slice, only a pending write can time out.
+    const bool can_expire = !pending_writes_.empty() || !enqueue_time_;
+    if (!deadline_timer_->is_started() && !is_output_full() && can_expire) {
       deadline_timer_->start(deadline - server_.loop_.get_time());
     }
   } else if (is_closing_ && connection_->get_queued_bytes() == 0) {
@@ -100,7 +140,7 @@ TimePoint Session::get_deadline(const Request& request) const {
 }
 
 size_t Session::count_held_bytes() const {
-  return sizeof(Session) + parser_.get_buffered_bytes() +
+  return sizeof(Session) + input_.get_size() + parser_.get_buffered_bytes() +
          (transaction_ ? transaction_->commands.size() : 0) + request_bytes_ +
          pending_writes_.size() * sizeof(PendingWrite) + held_output_bytes_ +
          connection_->get_queued_bytes();
@@ -161,7 +201,8 @@ bool Session::try_append_write(Request& request) {
 }
 
 bool Session::try_execute_read(Request& request) {
-  const bool needs_confirmation = has_seen_primary_ && !request.allows_stale_read &&
+  const bool needs_confirmation = (has_seen_primary_ || request.expects_primary) &&
+                                  !request.allows_stale_read &&
                                   first_request_index_ >= confirmed_request_index_;
   if (needs_confirmation && server_.role_ == NodeRole::kReplica) {
     send_reply(Reply().add_error(

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "io/byte_queue.h"
 #include "kv/commands.h"
 #include "kv/server.h"
 
@@ -24,6 +25,8 @@ class Session {
   void schedule_processing();
   /// Continues at once, ahead of the sessions that wait for space. May destroy the session.
   void take_write_turn();
+  /// Continues after a wait in SessionScheduler. May destroy the session.
+  void resume_processing();
   /// Precedes the destruction of a session whose client has not closed it.
   void announce_close(const Error& error);
 
@@ -39,6 +42,9 @@ class Session {
     std::optional<size_t> command_count;
     /// The value of READONLY when the request arrived.
     bool allows_stale_read = false;
+    /// The node was a primary or a candidate when the request arrived.
+    bool expects_primary = false;
+    /// When the request was parsed.
     TimePoint arrival_time;
     /// Its part of request_bytes_.
     size_t held_bytes = 0;
@@ -54,6 +60,8 @@ class Session {
   };
 
   void receive_data(const Bytes& data);
+  /// Parses a bounded prefix of input_, which is not empty.
+  void parse_input();
   Status authorize_client();
   void receive_command(std::string command);
   void refuse_command(Reply error);
@@ -65,7 +73,11 @@ class Session {
   Reply describe_replication() const;
 
   void process_requests();
-  /// Time that a request spends behind its own connection's reads and replies does not count.
+  /// Starts and parses requests until all have to wait, or the sessions' time slice is used.
+  void start_requests();
+  bool can_start_request() const;
+  /// Time that a request spends behind its own connection's reads and replies, or waiting for a
+  /// time slice, does not count.
   TimePoint get_deadline(const Request& request) const;
   size_t count_held_bytes() const;
   /// Returns true if the client must read before a further request starts.
@@ -91,6 +103,8 @@ class Session {
   /// Runs while neither side of the connection can send, because neither reads.
   std::unique_ptr<Timer> output_timer_;
   std::unique_ptr<Timer> authorization_timer_;
+  /// Received bytes that wait for a time slice to be parsed.
+  ByteQueue input_;
   RequestParser parser_;
   Arguments arguments_;
 
@@ -101,6 +115,8 @@ class Session {
   bool allows_stale_read_ = false;
   /// Once true, reads without READONLY are never answered by a replica.
   bool has_seen_primary_ = false;
+  /// Once true, a claim that never makes the node a primary does not set has_seen_primary_.
+  bool has_seen_replica_ = false;
   bool is_authorized_ = false;
   bool is_closing_ = false;
   bool is_processing_scheduled_ = false;
@@ -108,6 +124,10 @@ class Session {
   /// True while the session is in Server::waiting_session_ids_.
   bool is_awaiting_turn_ = false;
   bool has_write_turn_ = false;
+  /// The first request could not start at its last attempt.
+  bool is_request_blocked_ = false;
+  /// Set while the session is in SessionScheduler's queue.
+  std::optional<TimePoint> enqueue_time_;
   /// When the requests last ceased to wait for one of the connection's own reads or replies.
   TimePoint resume_time_;
 

@@ -7,11 +7,18 @@ namespace walwitness::kv {
 namespace {
 
 constexpr size_t kMaxIdleArgumentCount = 1024;
+constexpr size_t kMaxParseBytes = 16 * kKiB;
 
 }  // namespace
 
 void Session::receive_data(const Bytes& data) {
-  std::string_view input = data.view();
+  input_.append(data);
+  process_requests();
+}
+
+void Session::parse_input() {
+  std::string_view input = input_.get_parts().front().view().substr(0, kMaxParseBytes);
+  const size_t input_bytes = input.size();
   const Status authorization = authorize_client();
   while (!is_closing_) {
     Result<std::optional<std::string>> command =
@@ -26,7 +33,7 @@ void Session::receive_data(const Bytes& data) {
     }
   }
   if (arguments_.capacity() > kMaxIdleArgumentCount) arguments_ = Arguments();
-  process_requests();
+  input_.remove_prefix(is_closing_ ? input_.get_size() : input_bytes);
 }
 
 Status Session::authorize_client() {
@@ -104,10 +111,10 @@ bool Session::receive_session_command() {
     if (transaction_) {
       is_transaction_aborted_ = true;
       reply.add_error(fmt::format("ERR {} is not allowed inside MULTI", name));
-    } else if (is_info) {
-      reply = describe_replication();
-    } else if (is_hello) {
-      reply = negotiate_protocol();
+    } else if (is_info || is_hello) {
+      // Both replies name the role.
+      has_seen_primary_ |= is_primary(server_.role_);
+      reply = is_info ? describe_replication() : negotiate_protocol();
     } else {
       allows_stale_read_ = is_keyword(name, "readonly");
       reply.add_status("OK");
@@ -150,6 +157,7 @@ void Session::receive_exec() {
 
 void Session::enqueue_request(Request request) {
   request.allows_stale_read = allows_stale_read_;
+  request.expects_primary = is_primary(server_.role_);
   request.arrival_time = server_.loop_.get_time();
   request.held_bytes = sizeof request + request.commands.size() + request.reply.get_text().size();
   request_bytes_ += request.held_bytes;
