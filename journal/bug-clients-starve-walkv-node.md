@@ -20,6 +20,7 @@ before the claim nor a primary. A limit on `COUNT` would leave `MGET` and transa
 **Measured.** The three scripts committed again after 1.1 to 2.7 s in 9 of 9 runs, with read latencies of 0.5 to 2.8 s. With
 single transactions of 1 to 2.5 s each, three failovers took 3.6 to 6.2 s. Both figures are from a version that delayed after 2 ms
 instead of 10 ms. Its `redis-benchmark` throughput was 0.4 to 2.9 times the old one's on an overloaded machine, which shows nothing.
+The final version took 1.4 to 1.9 s in one run of each script.
 
 **Tests.** `test_kv_read_load.py` and `CommandsTest.ExecutesOnlyTheWritesOfATransactionWhoseReplyIsDiscarded`.
 

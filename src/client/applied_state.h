@@ -55,6 +55,10 @@ class AppliedState {
   void start_checkpoint_if_due();
   /// Returns the space that the running or the next checkpoint is expected to need from now on.
   uint64_t estimate_checkpoint_space() const;
+  /// The state is assumed to grow by at most the size of the log that is applied to it.
+  uint64_t estimate_state_bytes() const {
+    return checkpoint_bytes_ + (get_applied_lsn() - checkpoint_lsn_);
+  }
   /// See StallSample.
   std::optional<uint64_t> get_checkpoint_part_count() const {
     return checkpoint_writer_ ? std::optional(checkpoint_writer_->get_part_count()) : std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
 #include "base/check.h"
 #include "base/codec.h"
 #include "journal/short_recovery.h"
@@ -73,6 +74,13 @@ Status NodeLog::load_metadata(const DatabaseNodeOptions& options) {
   if (journal_->was_recovered_short()) set_metadata(&NodeMetadata::is_log_intact, false);
   truncate_to_durable_record(*store_);
   return {};
+}
+
+uint64_t NodeLog::get_max_record_bytes(uint64_t state_bytes) const {
+  const auto space = journal_->get_space();
+  // The node's two checkpoints lower the limit. Other files, which can be deleted, only delay it.
+  const uint64_t min_bytes = subtract_saturating(space.max_usable_bytes, 2 * state_bytes);
+  return std::max({space.usable_bytes, min_bytes, space.max_usable_bytes / 16}) / 16 * 7;
 }
 
 Term NodeLog::get_active_term() const {

@@ -41,8 +41,9 @@ class NodeLog {
   const LogPositions& get_positions() const { return store_->get_positions(); }
   uint64_t get_usable_bytes() const { return journal_->get_space().usable_bytes; }
   void reserve_file_system_space(uint64_t size) { journal_->reserve_file_system_space(size); }
-  /// A record is released only after it is applied, so a larger one could fill the log for good.
-  uint64_t get_max_record_bytes() const { return journal_->get_space().max_usable_bytes / 16 * 7; }
+  /// Returns the limit for a node whose state has `state_bytes`. A record is released only after it
+  /// is applied and in a checkpoint, so a larger one could fill the log for good.
+  uint64_t get_max_record_bytes(uint64_t state_bytes) const;
 
   const NodeMetadata& get_metadata() const { return metadata_; }
   /// Returns the last term of the history.

@@ -38,5 +38,58 @@ TEST_F(NodeRecordSizeTest, ReplicaResyncsPastARecordAboveItsLimit) {
   EXPECT_GT(third_.clear_count, 0);
 }
 
+/// Every record adds to the state. The file system of one node holds little more than two
+/// checkpoints.
+class NodeSpaceTest : public NodeTest {
+ protected:
+  static constexpr size_t kRecordBytes = 100000;
+
+  void commit_slowly(size_t record_count) {
+    for (size_t index = 0; index < record_count; ++index) {
+      ASSERT_TRUE(world_.run_until([&] { return !first_.node->is_full(); }));
+      commit_records(1, kRecordBytes);
+      world_.run_for(100ms);
+    }
+  }
+
+  void expect_record_limit(ListDatabase& database) {
+    database.machine.get_disk().options.capacity_bytes = 20 * kMiB;
+    commit_slowly(80);
+    world_.run_for(5s);
+    const Result<Lsn> end_lsn = first_.node->append(world_.get_random().draw_bytes(2 * kMiB));
+    ASSERT_FALSE(end_lsn);
+    EXPECT_EQ(end_lsn.error().code, ErrorCode::kLimitExceeded);
+
+    commit_records(1, get_status(database).max_record_bytes);
+    wait_for_convergence();
+    world_.run_for(10s);
+    EXPECT_EQ(get_status(database).disk_problem, "");
+    commit_slowly(1);
+  }
+};
+
+TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfThePrimary) {
+  expect_record_limit(first_);
+}
+
+TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfAReplica) {
+  expect_record_limit(second_);
+}
+
+TEST_F(NodeSpaceTest, LogShrinksForASnapshotAboveTheOwnCheckpoint) {
+  third_.machine.get_disk().options.capacity_bytes = 14 * kMiB;
+  // The log that is retained for the offline replica makes the journal grow.
+  second_.crash();
+  commit_slowly(35);
+  wait_for_convergence();
+  ASSERT_TRUE(call(get_member(third_), RequestResync{"stream", active_.term}));
+  third_.crash();
+  ASSERT_TRUE(second_.start());
+  commit_slowly(50);
+  ASSERT_TRUE(third_.start());
+  wait_for_convergence();
+  EXPECT_GT(third_.clear_count, 0);
+}
+
 }  // namespace
 }  // namespace walwitness

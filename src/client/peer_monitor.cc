@@ -42,8 +42,8 @@ Status PeerMonitor::check_record_size(size_t size) const {
     const uint64_t max_bytes = peer.status ? peer.status->max_record_bytes : 0;
     if (max_bytes == 0 || size <= max_bytes) continue;
     return make_error(ErrorCode::kLimitExceeded,
-                      "record has size={}; the log's capacity on node {} permits {} bytes", size,
-                      name, max_bytes);
+                      "record has size={}; the log's usable space on node {} permits {} bytes",
+                      size, name, max_bytes);
   }
   return {};
 }

@@ -4,8 +4,18 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "base/units.h"
 
 namespace walwitness {
+namespace {
+
+/// Smaller records are never refused for the space of a log host.
+constexpr size_t kLargeRecordBytes = 64 * kKiB;
+/// Each attempt to store a record without space costs all clients a new term, and a controller
+/// takes several such terms in a row for a failed primary.
+constexpr Duration kRecordLimitDuration = std::chrono::minutes(1);
+
+}  // namespace
 
 PrimaryRole::PrimaryRole(NodeContext context, std::unique_ptr<SystemLoop> background_loop,
                          Handlers handlers)
@@ -49,7 +59,8 @@ void PrimaryRole::start_writer(const std::string& resync_reason) {
         context_.options.name, writer_term_, start_lsn, positions.record_end_lsn,
         resync_reason.empty() ? "its log is unreadable or ends elsewhere" : resync_reason);
   }
-  is_fenced_ = false;
+  fence_code_.reset();
+  large_records_.clear();
   admission_ = std::make_unique<AdmissionControl>(context_.options.commit_timeout, start_lsn);
   writer_ = create_log_writer(context_.loop, configuration, context_.log.get_store(),
                               context_.options.writer,
@@ -62,7 +73,7 @@ void PrimaryRole::start_writer(const std::string& resync_reason) {
                                    [this](const Error& error) {
                                      log_info("node {}: the witness refuses term={}: {}",
                                               context_.options.name, writer_term_, error);
-                                     is_fenced_ = true;
+                                     fence_code_ = error.code;
                                      handlers_.on_fenced();
                                    },
                                .on_slots = std::bind_front(&PrimaryRole::receive_slots, this),
@@ -107,9 +118,24 @@ void PrimaryRole::update_busy_reporter() {
                                 configuration.primary.name, configuration.primary.incarnation}}});
 }
 
+Status PrimaryRole::check_record_size(size_t size) const {
+  const size_t max_bytes = std::max(kLargeRecordBytes, dropped_record_bytes_ / 2);
+  const TimePoint now = context_.loop.get_time();
+  if (size <= max_bytes || now >= limit_end_time_) return peers_.check_record_size(size);
+  return make_error(ErrorCode::kLimitExceeded,
+                    "record has size={}; no log host had space for a record of size={}, so the "
+                    "limit is {} bytes for the next {}",
+                    size, dropped_record_bytes_, max_bytes, format_duration(limit_end_time_ - now));
+}
+
 Result<Lsn> PrimaryRole::append(std::string_view payload, Duration wait_duration) {
   ASSIGN_OR_RETURN(appended_lsn_, writer_->append(payload));
   admission_->record_append(context_.loop.get_time(), appended_lsn_, wait_duration);
+  while (!large_records_.empty() &&
+         large_records_.front().end_lsn <= context_.state.get_commit_lsn()) {
+    large_records_.pop_front();
+  }
+  if (payload.size() > kLargeRecordBytes) large_records_.push_back({appended_lsn_, payload.size()});
   return appended_lsn_;
 }
 
@@ -147,6 +173,13 @@ std::deque<Callback<void>> PrimaryRole::take_confirmations() {
 void PrimaryRole::abandon_records(Lsn divergence_lsn) {
   if (divergence_lsn >= appended_lsn_) return;
   appended_lsn_ = divergence_lsn;
+  const auto dropped =
+      std::ranges::upper_bound(large_records_, divergence_lsn, {}, &LargeRecord::end_lsn);
+  if (fence_code_ == ErrorCode::kNoSpace && dropped != large_records_.end()) {
+    dropped_record_bytes_ =
+        std::ranges::max_element(dropped, large_records_.end(), {}, &LargeRecord::size)->size;
+    limit_end_time_ = context_.loop.get_time() + kRecordLimitDuration;
+  }
   context_.state_machine.abandon_records(divergence_lsn);
 }
 

@@ -25,14 +25,15 @@ class PrimaryRole {
 
   /// Returns nullptr if the node has no writer.
   LogWriter* find_writer() const { return writer_.get(); }
-  bool is_serving() const { return writer_ && !is_fenced_; }
+  bool is_serving() const { return writer_ && !fence_code_; }
   /// Returns true if the node has a writer, but has not applied all log of earlier terms.
   bool is_replaying() const;
   /// See DatabaseNode.
   bool is_awaiting_replica();
   /// Returns the end of this incarnation's own records that were not abandoned.
   Lsn get_appended_lsn() const { return appended_lsn_; }
-  const PeerMonitor& get_peers() const { return peers_; }
+  /// Fails if another database node or the log hosts lack the space for a record of `size` bytes.
+  Status check_record_size(size_t size) const;
 
   /// Starts or stops the writer, as the membership requires. See ReplicaRole::get_resync_reason.
   void reconcile(const std::string& resync_reason);
@@ -54,6 +55,11 @@ class PrimaryRole {
   void forget_records() { appended_lsn_ = {}; }
 
  private:
+  struct LargeRecord {
+    Lsn end_lsn;
+    size_t size = 0;
+  };
+
   void start_writer(const std::string& resync_reason);
   void receive_slots(const std::vector<Slot>& slots);
   void release_replies();
@@ -72,8 +78,14 @@ class PrimaryRole {
   /// The last term in which a witness has reported an active slot, or acknowledged a record.
   Term released_term_;
   bool is_release_awaited_ = false;
-  bool is_fenced_ = false;
+  /// Why the witness refuses the last writer.
+  std::optional<ErrorCode> fence_code_;
   Lsn appended_lsn_;
+  /// The large records of the last writer that were uncommitted at its last append.
+  std::deque<LargeRecord> large_records_;
+  /// The size of the last record for which no log host had space, and until when it limits others.
+  size_t dropped_record_bytes_ = 0;
+  TimePoint limit_end_time_;
   std::deque<Callback<void>> confirmations_;
   /// The commit_lsn at which a witness answered, for the first elements of confirmations_.
   std::deque<Lsn> confirmed_lsns_;

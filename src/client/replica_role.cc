@@ -92,7 +92,7 @@ void ReplicaRole::start_receiver() {
                         .on_connected = on_connected,
                         .on_slots = handlers_.on_slots,
                         .on_stopped = std::bind_front(&ReplicaRole::handle_receiver_stop, this)},
-                    context_.log.get_max_record_bytes());
+                    context_.log.get_max_record_bytes(/*state_bytes=*/0));
 }
 
 void ReplicaRole::handle_receiver_stop(const Error& error) {

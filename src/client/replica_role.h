@@ -30,6 +30,8 @@ class ReplicaRole {
   std::string get_resync_reason() const;
   /// See Resync::describe_progress.
   std::string describe_resync() const { return resync_ ? resync_->describe_progress() : ""; }
+  /// See Resync::has_lacked_space.
+  bool has_resync_lacked_space() const { return resync_ && resync_->has_lacked_space(); }
 
   /// Returns true once the applied state has reached a read floor.
   bool is_readable() const { return is_readable_; }

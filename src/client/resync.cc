@@ -64,6 +64,7 @@ void Resync::try_next_donor() {
       configuration_.history, [this, donor_name = donor.name](Result<DownloadedSnapshot> snapshot) {
         download_.reset();
         if (!snapshot) {
+          has_lacked_space_ |= snapshot.error().code == ErrorCode::kNoSpace;
           failure_messages_ += fmt::format("; {}: {}", donor_name, snapshot.error());
           return try_next_donor();
         }

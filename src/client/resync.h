@@ -19,6 +19,8 @@ class Resync {
 
   /// Returns the size of the download so far, or the last failures, as "; ...". Can be empty.
   std::string describe_progress() const;
+  /// Returns true if a download has failed because the file system was full.
+  bool has_lacked_space() const { return has_lacked_space_; }
 
  private:
   void pin_log();
@@ -36,6 +38,7 @@ class Resync {
   /// Donors that this attempt has not tried.
   std::deque<Member> donors_;
   std::string failure_messages_;
+  bool has_lacked_space_ = false;
   ExponentialDelay retry_delay_{std::chrono::milliseconds(50), std::chrono::seconds(1)};
   TimePoint next_warning_time_;
   std::unique_ptr<Timer> retry_timer_;

@@ -22,12 +22,12 @@ RoleCoordinator::RoleCoordinator(NodeContext context, std::unique_ptr<SystemLoop
                {.on_fenced = [this] { update_role(); },
                 .on_slots = [this](const auto& slots) { storage_.receive_slots(slots); },
                 .on_below_cap = [this] { storage_.report_available_space(); }}),
-      storage_(context, primary_),
       replica_(context, {.on_changed = [this] { reconcile(); },
                          .on_read_floor = [this] { update_role(); },
                          .on_slots = [this](const auto& slots) { storage_.receive_slots(slots); },
                          .on_resync = [this](const Error& cause) { stop_appenders(cause); },
                          .on_installed = [this] { primary_.forget_records(); }}),
+      storage_(context, primary_, replica_),
       repair_(context, [this] { reconcile(); }) {}
 
 std::string RoleCoordinator::get_unusable_reason() const {

@@ -64,8 +64,8 @@ class RoleCoordinator {
   std::vector<Callback<EmptyResponse>> role_replies_;
   SnapshotServer snapshot_server_;
   PrimaryRole primary_;
-  StorageMonitor storage_;
   ReplicaRole replica_;
+  StorageMonitor storage_;
   std::optional<Synchronization> synchronization_;
   LogRepair repair_;
   std::optional<CopyFinder> copy_finder_;

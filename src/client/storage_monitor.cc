@@ -8,12 +8,16 @@ namespace walwitness {
 namespace {
 
 constexpr Duration kMaintenanceDelay = std::chrono::milliseconds(10);
+/// Larger than any file system, so the log shrinks to its minimum.
+constexpr uint64_t kMaxReservedBytes = UINT64_MAX / 2;
 
 }  // namespace
 
-StorageMonitor::StorageMonitor(NodeContext context, const PrimaryRole& primary)
+StorageMonitor::StorageMonitor(NodeContext context, const PrimaryRole& primary,
+                               const ReplicaRole& replica)
     : context_(context),
       primary_(primary),
+      replica_(replica),
       max_log_bytes_(context.log.get_usable_bytes() / 8 * 7),
       maintenance_timer_(context.loop.create_timer([this] { maintain_log(); })),
       stall_timer_(context.loop.create_timer([this] { detect_stall(); })) {
@@ -39,10 +43,11 @@ bool StorageMonitor::is_full() const {
 }
 
 Status StorageMonitor::check_record_size(size_t size) const {
-  const uint64_t max_bytes = context_.log.get_max_record_bytes();
-  if (size <= max_bytes) return primary_.get_peers().check_record_size(size);
+  const uint64_t max_bytes =
+      context_.log.get_max_record_bytes(context_.state.estimate_state_bytes());
+  if (size <= max_bytes) return primary_.check_record_size(size);
   return make_error(ErrorCode::kLimitExceeded,
-                    "record has size={}; the local log's capacity permits {} bytes", size,
+                    "record has size={}; the local log's usable space permits {} bytes", size,
                     max_bytes);
 }
 
@@ -79,13 +84,17 @@ void StorageMonitor::maintain_log() {
   if (is_space_awaited_) schedule_maintenance();
 }
 
-/// Only a checkpoint releases log, so the log must not take its space. An incomplete record may,
-/// because nothing is applied before it ends.
+/// Only a checkpoint releases log, so the log must not take its space. An incomplete record that
+/// is above the limit may, because nothing is applied before it ends.
 void StorageMonitor::reserve_checkpoint_space() const {
+  // The size of a donor's snapshot is unknown until it is complete.
+  if (replica_.has_resync_lacked_space())
+    return context_.log.reserve_file_system_space(kMaxReservedBytes);
   const LogPositions& positions = context_.log.get_positions();
-  const uint64_t partial_bytes = positions.flush_lsn - positions.record_end_lsn;
+  const uint64_t excess_bytes = subtract_saturating(positions.flush_lsn - positions.record_end_lsn,
+                                                    context_.log.get_usable_bytes() / 2);
   context_.log.reserve_file_system_space(
-      subtract_saturating(context_.state.estimate_checkpoint_space(), 2 * partial_bytes));
+      subtract_saturating(context_.state.estimate_checkpoint_space(), 2 * excess_bytes));
 }
 
 bool StorageMonitor::is_log_full() const {
@@ -111,7 +120,7 @@ void StorageMonitor::detect_stall() {
   const DatabaseNodeOptions& options = context_.options;
   stall_timer_->start(options.stall_timeout / StallDetector::kSampleCount);
   // max_log_bytes_ may date from a full file system, and an idle node has no other event.
-  if (is_log_full()) maintain_log();
+  if (is_log_full() || replica_.has_resync_lacked_space()) maintain_log();
   reserve_checkpoint_space();
   const LogPositions& positions = context_.log.get_positions();
   const PrimaryStall previous_stall = stall_detector_.get_stall();

@@ -2,6 +2,7 @@
 
 #include "client/log_retention.h"
 #include "client/primary_role.h"
+#include "client/replica_role.h"
 #include "client/stall_detector.h"
 
 namespace walwitness {
@@ -10,7 +11,7 @@ namespace walwitness {
 /// database when it may append, and reports storage that makes no progress.
 class StorageMonitor {
  public:
-  StorageMonitor(NodeContext context, const PrimaryRole& primary);
+  StorageMonitor(NodeContext context, const PrimaryRole& primary, const ReplicaRole& replica);
 
   /// See DatabaseNode::is_full.
   bool is_full() const;
@@ -40,6 +41,7 @@ class StorageMonitor {
 
   const NodeContext context_;
   const PrimaryRole& primary_;
+  const ReplicaRole& replica_;
   ReportedSlots slot_report_;
   /// The local log counts as full above this size.
   uint64_t max_log_bytes_;

@@ -64,6 +64,12 @@ class OversizedRecordTest : public ClusterTest {
     primary.process->run_in_process(
         [&] { ASSERT_TRUE(primary.node->append(world_.get_random().draw_bytes(kRecordBytes))); });
   }
+  void drain_large_hosts() {
+    for (const char* host : {"host-home-0", "host-home-1", "host-east-0", "host-west-0"}) {
+      ASSERT_TRUE(world_.get_registry_server().write(
+          {kDrainKeyPrefix + host, encode_record(DrainRecord{host})}));
+    }
+  }
   bool is_record_committed() {
     return std::ranges::count(get_node("home").records, kRecordBytes, &std::string::size) > 0;
   }
@@ -78,14 +84,35 @@ TEST_F(OversizedRecordTest, CommitsThroughAHostWithSpace) {
 }
 
 TEST_F(OversizedRecordTest, IsAbandonedIfNoHostHasSpace) {
-  for (const char* host : {"host-home-0", "host-home-1", "host-east-0", "host-west-0"}) {
-    ASSERT_TRUE(world_.get_registry_server().write(
-        {kDrainKeyPrefix + host, encode_record(DrainRecord{host})}));
-  }
+  drain_large_hosts();
   append_oversized_record();
   EXPECT_TRUE(wait_until([&] { return get_node("home").abandoned_lsn.has_value(); }));
   expect_convergence();
   EXPECT_FALSE(is_record_committed());
+}
+
+TEST_F(OversizedRecordTest, RetryIsRefusedForAMinuteWithoutANewTerm) {
+  drain_large_hosts();
+  append_oversized_record();
+  ListDatabase& primary = get_node("home");
+  ASSERT_TRUE(
+      wait_until([&] { return primary.abandoned_lsn && primary.role == NodeRole::kPrimary; }));
+  const Term term = get_active().term;
+  const auto retry_record = [&] {
+    Result<Lsn> end_lsn;
+    primary.process->run_in_process(
+        [&] { end_lsn = primary.node->append(std::string(kRecordBytes, 'x')); });
+    return end_lsn;
+  };
+
+  const Result<Lsn> end_lsn = retry_record();
+
+  ASSERT_FALSE(end_lsn);
+  EXPECT_THAT(end_lsn.error().message, testing::HasSubstr("no log host had space"));
+  expect_convergence();
+  EXPECT_EQ(get_active().term, term);
+  world_.run_for(1min);
+  EXPECT_TRUE(retry_record());
 }
 
 }  // namespace
