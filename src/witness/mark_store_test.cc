@@ -7,6 +7,8 @@
 namespace walwitness {
 namespace {
 
+const std::vector<std::string> kDirectories = {"/data"};
+
 TEST(MarkStoreTest, DurableMarkSurvivesAFailureInAnyDiskOperation) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
     simulation::World world(seed);
@@ -14,7 +16,7 @@ TEST(MarkStoreTest, DurableMarkSurvivesAFailureInAnyDiskOperation) {
     Term durable_term;
     for (int start_count = 0; start_count < 6; ++start_count) {
       simulation::Process& process = machine.start_process();
-      MarkStore& store = process.own(std::make_unique<MarkStore>(process.get_loop(), "/data"));
+      MarkStore& store = process.own(std::make_unique<MarkStore>(process.get_loop(), kDirectories));
       machine.get_disk().set_mutation_trigger(0, {});
       ASSERT_TRUE(store.load_marks());
       Term term = store.get_marks().empty() ? Term{} : store.get_marks().at("s").claimed_term;
@@ -44,7 +46,7 @@ TEST(MarkStoreTest, SavesKnownSubjectsOnAFullFileSystem) {
   MarkStore* store = nullptr;
   const auto start_store = [&] {
     simulation::Process& process = machine.start_process();
-    store = &process.own(std::make_unique<MarkStore>(process.get_loop(), "/data"));
+    store = &process.own(std::make_unique<MarkStore>(process.get_loop(), kDirectories));
     ASSERT_TRUE(store->load_marks());
   };
   const auto save_mark = [&](const std::string& subject, uint64_t term) {
@@ -76,6 +78,30 @@ TEST(MarkStoreTest, SavesKnownSubjectsOnAFullFileSystem) {
   start_store();
   EXPECT_EQ(store->get_marks().at("old").claimed_term, Term{2});
   EXPECT_TRUE(store->get_marks().contains("new"));
+}
+
+TEST(MarkStoreTest, SavesMarksWhileAnyDirectoryWorks) {
+  simulation::World world;
+  simulation::Machine& machine = world.add_machine("host");
+  simulation::Disk& disk = machine.get_disk();
+  uint64_t term = 0;
+  for (const std::string failed_prefix : {"none", "/first/", "/second/", "/"}) {
+    simulation::Process& process = machine.start_process();
+    MarkStore& store = process.own(std::make_unique<MarkStore>(
+        process.get_loop(), std::vector<std::string>{"/first", "/second"}));
+    for (const std::string& path : disk.list_files()) {
+      disk.find_inode(path)->is_unwritable = path.starts_with(failed_prefix);
+    }
+    ASSERT_TRUE(store.load_marks());
+    EXPECT_EQ(term == 0 ? Term{} : store.get_marks().at("s").claimed_term, Term{term});
+
+    std::optional<Status> result;
+    store.raise_mark({"s", Term{++term}});
+    store.wait_until_durable([&](const Status& status) { result = status; }, "s");
+    world.run_for(std::chrono::seconds(1));
+    EXPECT_EQ(result.value().has_value(), failed_prefix != "/") << failed_prefix;
+    machine.lose_power();
+  }
 }
 
 }  // namespace

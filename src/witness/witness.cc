@@ -52,7 +52,7 @@ class LogHost final : public Witness, private AdapterHost {
         registry_(registry),
         options_(std::move(options)),
         directory_(loops, options_, adapters_),
-        mark_store_(loop_, options_.data_directories.front()),
+        mark_store_(loop_, options_.data_directories),
         mark_service_(loop_, registry, mark_store_, options_.name),
         watermark_keeper_(loop_, registry, mark_service_, options_),
         registry_follower_(options_.name, directory_) {}
