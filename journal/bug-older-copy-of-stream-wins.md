@@ -16,4 +16,8 @@ position. The `shutdown` record now has an optional list of `data_directories`.
 
 **Tests.** `SecondCopyTest` and `ResumesAfterACleanShutdownWithOtherDirectoriesInFront` in `src/witness/data_directory_test.cc`.
 
-**Cost.** None. The ignored copy keeps its space until a start finds no better copy and retires it.
+**The ignored copy was never deleted**, as an independent model-run test of the move between devices found. It lowered the other
+streams' caps, even after `stream delete`. Its log is now deleted once the stream is deleted, or the copy in use serves a primary
+and lacks nothing that a replica or the archive needs. Until then it may be the only copy of that log. `SecondCopyTest` checks both.
+
+**Cost.** If the stream leaves the host before that, the ignored copy keeps its space until the next start retires it.

@@ -72,6 +72,7 @@ Stream* Shard::find_stream(StreamKey key) {
 std::vector<StreamStatus> Shard::list_stream_statuses() const {
   std::vector<StreamStatus> statuses;
   for (const auto& [key, entry] : streams_) {
+    if (!entry.is_started) continue;
     if (auto status = entry.stream->get_status()) statuses.push_back(std::move(*status));
   }
   return statuses;

@@ -53,6 +53,8 @@ class Stream final : public AdapterStream {
   void accept_session(DatabaseKind database, std::unique_ptr<IncomingSession> session);
   void handle_tick(TimePoint now);
   void review_space();
+  /// Deletes the log of a copy that was never started.
+  void discard_log() { log_.clear(); }
 
   const StreamMetadata& get_metadata() const { return metadata_; }
   /// Returns nullopt if only a tombstone remains.

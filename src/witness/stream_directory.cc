@@ -10,6 +10,21 @@ namespace walwitness {
 namespace {
 
 constexpr Duration kCheckpointTimeout = std::chrono::seconds(1);
+/// A stream leaves a stalled device for another of its host only this late, because the host then
+/// no longer serves the old copy. Until then, a controller can move it to another host.
+constexpr Duration kMaxStallDuration = std::chrono::seconds(20);
+constexpr Duration kIgnoredCopyInterval = std::chrono::seconds(10);
+
+/// Returns true if another copy on this host, with `ignored_rank`, can hold no log that is needed.
+bool replaces_other_copy(const Stream& stream, const CopyRank& ignored_rank) {
+  const StreamMetadata& metadata = stream.get_metadata();
+  if (metadata.deleted_term > ignored_rank.term) return true;
+  const std::optional<StreamStatus> status = stream.get_status();
+  const ArchiveState& archive = metadata.archive;
+  return status && status->role == WitnessRole::kServing && status->is_primary_connected &&
+         !status->is_backfilling && !archive.has_gap() &&
+         status->start_lsn <= archive.archived_lsn.value_or(kMaxLsn);
+}
 
 Status check_log_owner(const std::string& directory, const std::string& witness_name, LogId log_id,
                        std::string_view encoded) {
@@ -143,7 +158,9 @@ void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
       log_warning("stream {}: ignoring a second copy with term={} and end_lsn={} in {}",
                   stream.name, stream.rank.term, stream.rank.end_lsn,
                   options_.data_directories[key.device_index]);
-      shard.post([&shard, key] { shard.close_stream(key); });
+      std::unique_ptr<Timer>& timer = ignored_copy_timers_[key];
+      timer = loops_.control->create_timer([this, stream] { review_ignored_copy(stream); });
+      timer->start(kIgnoredCopyInterval);
       continue;
     }
     add_location(stream.name, stream.location);
@@ -153,6 +170,21 @@ void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
   for (size_t index = 0; index < devices_.size(); ++index) {
     if (devices_[index].journal->was_recovered_short()) save_short_recovery(index);
   }
+}
+
+void StreamDirectory::review_ignored_copy(const RecoveredStream& ignored) {
+  const StreamKey key = ignored.location.key;
+  ignored_copy_timers_.at(key)->start(kIgnoredCopyInterval);
+  const Task delete_copy = lifetime_.guard([this, ignored, key] {
+    if (ignored_copy_timers_.erase(key) == 0) return;
+    log_info("stream {}: deleting the log of the second copy in {}", ignored.name,
+             options_.data_directories[key.device_index]);
+    post_to_stream(ignored.location, &Stream::discard_log);
+  });
+  post_to_stream(locations_.at(ignored.name),
+                 [control = loops_.control, rank = ignored.rank, delete_copy](Stream& stream) {
+                   if (replaces_other_copy(stream, rank)) control->post(delete_copy);
+                 });
 }
 
 void StreamDirectory::save_short_recovery(size_t device_index) {
@@ -261,10 +293,22 @@ Result<const StreamDirectory::Location*> StreamDirectory::create_stream(const st
   return find_location(name);
 }
 
+Duration StreamDirectory::measure_stall(size_t device_index) {
+  if (devices_[device_index].journal->check_progress()) {
+    stall_start_times_.erase(device_index);
+    return {};
+  }
+  const TimePoint now = loops_.control->get_time();
+  return now - stall_start_times_.try_emplace(device_index, now).first->second;
+}
+
 /// The stream keeps its shard, so that no request falls between the two copies.
 bool StreamDirectory::replace_failed_copy(const std::string& name) {
   Location& location = locations_.at(name);
-  if (!devices_[location.key.device_index].journal->get_failure()) return false;
+  if (!devices_[location.key.device_index].journal->get_failure() &&
+      measure_stall(location.key.device_index) < kMaxStallDuration) {
+    return false;
+  }
   const Result<StreamKey> key = allocate_key();
   if (!key) return false;
   const StreamKey failed_key = std::exchange(location.key, *key);
@@ -317,6 +361,7 @@ void StreamDirectory::collect_status(const std::string& stream,
           std::ranges::move(part.status.streams, std::back_inserter(host.streams));
           metrics.acknowledge_latency_ns.merge(part.acknowledge_latency_ns);
         }
+        for (size_t index = 0; index < devices_.size(); ++index) measure_stall(index);
         bool has_working_device = false;
         for (const Device& device : devices_) {
           const JournalSpace space = device.journal->get_space();
