@@ -29,10 +29,20 @@ nodes thus repair each other, whatever their roles.
 **Not built.** Reading the whole rest from the witness before the discard would have fixed only the second symptom, and the
 witness could still fail before the replica has received it again.
 
+**The log behind unrepaired damage.** If another node has the damaged bytes only in its checkpoint, nothing repairs the log.
+With the witness lost too, the override kept 100 of 200 commits, although that node could copy the rest. A seal now also reports
+the log behind the last known damage, and the override counts it as a source for every other node. Reporting the whole log
+would be simpler, but each copy that then failed at the damage would cost an attempt, and cancel the others.
+
+**Still open.** A restarted primary knows record boundaries only up to its stored `commit_lsn`. If its damage lies above that and
+the witness is lost, the override drops the commits in between, which were in flight together with the damaged one. A scan as in the
+witness's seal would find them, but that needs three faults and was not built.
+`test_promotion_keeps_pipelined_commits_before_the_damage_of_the_primary` is expected to fail.
+
 **Tests.** `tests/integration/test_two_damaged_copies.py`, `test_allow_data_loss_keeps_the_log_before_an_unreadable_sector`,
 `NodeRecoveryTest.SealCombinesTwoDamagedLogs` and `ClaimOfLogBehindTheDamageDiscardsNothing`, and `LogApplierTest`.
 `PrimaryWithCorruptLogIsUnusableUntilItFollows` now stops the replicas first, since the primary would repair itself from them.
 
-**Cost.** No format changes. The `Seal` of a damaged node takes up to 1.5 s. Each round copies up to 1 MiB from every member,
+**Cost.** `SealResponse` has two more optional fields. The `Seal` of a damaged node takes up to 1.5 s. Each round copies up to 1 MiB from every member,
 so a lost segment is repaired at about 1 MiB per connection set-up. A primary that finds damage in the replay of its own term
 needs a restart before the override can use it.

@@ -33,6 +33,8 @@ class AppliedState {
   const std::string& get_invalid_reason() const { return invalid_reason_; }
   /// Returns why the local log cannot be applied to its end, or an empty string.
   std::string get_log_damage() const;
+  /// Returns the end of the last range that is known to be damaged, or 0.
+  Lsn get_damage_end_lsn() const { return damage_end_lsn_; }
   bool has_unreadable_record() const { return apply_error_.has_value(); }
   bool is_record_error_transient() const {
     return apply_error_ && apply_error_->code == ErrorCode::kIoError;

@@ -123,13 +123,19 @@ void RequestServer::answer_seal(const Seal& request, const Callback<SealResponse
     const LogPositions& positions = log_.get_positions();
     // Damaged log that the witness never received would make the end of the log unreachable.
     const bool is_readable = state_.get_log_damage().empty();
+    const Lsn damage_end_lsn = state_.get_damage_end_lsn();
+    const bool has_tail = !is_readable && state_.get_invalid_reason().empty() &&
+                          damage_end_lsn > state_.get_applied_lsn() &&
+                          damage_end_lsn < positions.record_end_lsn;
     reply(
         SealResponse{.incarnation = membership_.get_incarnation(),
                      .is_log_intact = log_.get_metadata().is_log_intact && is_readable,
                      .start_lsn = positions.start_lsn,
                      .flush_lsn = is_readable ? positions.record_end_lsn : state_.get_applied_lsn(),
                      .commit_lsn = get_commit_lsn(),
-                     .slots = roles_.get_storage().get_slots()});
+                     .slots = roles_.get_storage().get_slots(),
+                     .tail_start_lsn = has_tail ? damage_end_lsn : Lsn{},
+                     .tail_end_lsn = has_tail ? positions.record_end_lsn : Lsn{}});
   });
 }
 

@@ -198,7 +198,7 @@ void set_sources(Synchronize& request, const SealedLog& log, const std::string& 
   std::erase_if(request.database_sources, [&](const Member& node) {
     const auto response = log.responses.find(node.name);
     return response != log.responses.end() && !response->second.is_log_intact &&
-           response->second.flush_lsn == Lsn{};
+           response->second.flush_lsn == Lsn{} && response->second.tail_end_lsn == Lsn{};
   });
 }
 

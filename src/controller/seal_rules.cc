@@ -36,9 +36,20 @@ CommitEvidence find_commit_evidence(const Configuration& base, const SealRespons
   return evidence;
 }
 
+/// A witness that is stale although it has the configured incarnation has a failed device.
+bool has_unusable_device(const Member& witness, const StreamStatus& status) {
+  return status.role == WitnessRole::kStale && status.incarnation == witness.incarnation;
+}
+
 std::string describe_member(const Member& member, const SealResponses& responses,
                             const StatusSnapshot& snapshot) {
   const SealResponse* response = find_response(member, responses);
+  // Its log can be intact, since a failed write or a stall only ends the acknowledgements.
+  if (const StreamStatus* witness = snapshot.find_witness(member.name);
+      witness && has_unusable_device(member, *witness) && !(response && response->is_log_intact)) {
+    return fmt::format("{} cannot use its device ({}), but may have its log after a restart",
+                       member.name, witness->unprotected_reason);
+  }
   if (!response) {
     const Error* error = snapshot.find_error(member.name);
     return member.name + (error ? " is unreachable (" + error->message + ")" : " did not answer");
@@ -209,11 +220,8 @@ SealResponse predict_database_response(const Configuration& base, const Database
 SealResponse predict_witness_response(const Member& witness,
                                       const std::optional<StreamStatus>& status) {
   if (!status) return {.is_log_intact = false};
-  // A witness that is stale although it has the configured incarnation has a failed device.
-  const bool has_failed =
-      status->role == WitnessRole::kStale && status->incarnation == witness.incarnation;
-  SealResponse response{status->incarnation, !has_failed, status->start_lsn, status->flush_lsn,
-                        status->commit_lsn};
+  SealResponse response{status->incarnation, !has_unusable_device(witness, *status),
+                        status->start_lsn, status->flush_lsn, status->commit_lsn};
   for (const SlotStatus& slot : status->slots) response.slots.push_back(slot.slot);
   return response;
 }
@@ -256,6 +264,7 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
     if (!completeness || name == base.primary.name || find_witness(base, name)) {
       outcome.end_lsn = std::max(outcome.end_lsn, get_held_end(response));
     }
+    if (!completeness) outcome.end_lsn = std::max(outcome.end_lsn, response.tail_end_lsn);
   }
   outcome.commit_lsn = std::min(evidence.lsn, outcome.end_lsn);
   const std::string& primary = next_primary.name;
@@ -281,7 +290,12 @@ Result<SealOutcome> decide_log_end(const Configuration& base, const SealResponse
     }
   }
   if (policy.allow_data_loss) {
-    const auto ranges = list_sealed_ranges(base, responses, snapshot, outcome.end_lsn);
+    auto ranges = list_sealed_ranges(base, responses, snapshot, outcome.end_lsn);
+    for (const auto& [name, response] : responses) {
+      // No node has a name with a slash.
+      if (name != primary)
+        ranges[name + "/tail"] = {response.tail_start_lsn, response.tail_end_lsn};
+    }
     const Lsn own_lsn = ranges.at(primary).end_lsn;
     const Lsn reachable_lsn = policy.keeps_own_log ? own_lsn : find_reachable_end(own_lsn, ranges);
     if (reachable_lsn < outcome.end_lsn) {

@@ -51,6 +51,14 @@ TEST_F(SealRulesTest, RestartedPrimaryMustHaveBeenComparedWithEachSealedWitness)
   EXPECT_THAT(decide({.trust_disk = true}), has_error(ErrorCode::kUnavailable, "be compared"));
 }
 
+TEST_F(SealRulesTest, RefusalNamesTheFailedDeviceOfAWitness) {
+  snapshot_.witnesses[base_.witness.name] = StreamStatus{.role = WitnessRole::kStale,
+                                                         .incarnation = base_.witness.incarnation,
+                                                         .unprotected_reason = "write error"};
+  EXPECT_THAT(predict_log_end(base_, snapshot_, {}),
+              has_error(ErrorCode::kUnavailable, "(write error), but may have its log"));
+}
+
 TEST_F(SealRulesTest, RestartedMemberAloneNeedsTrustDisk) {
   for (const std::string name : {"home", "host-home-0"}) {
     responses_ = {{name, make_seal_response(500, kRestarted)}};

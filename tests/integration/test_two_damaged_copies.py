@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE, run_program, wait_until
 from test_damaged_copies import LAB_FLAGS, VALUES
 from test_disks import flip_bit
@@ -54,3 +56,44 @@ def test_replica_keeps_the_log_that_is_damaged_on_the_witness(start_lab):
     log_directory = lab.get_data_directory(EAST_NODE) / "log"
     listing = run_program("walwitness", "journal", "list", log_directory)
     assert str(info["applied_lsn"]) in listing.split()
+
+
+def test_promotion_combines_a_snapshot_with_the_log_behind_damage(start_lab):
+    lab = start_lab(*LAB_FLAGS)
+    primary = lab.create_client(HOME_NODE)
+    items = list(VALUES.items())
+    for key, value in items[:100]:
+        assert primary.set(key, value)
+    # The replica then has these commits in its checkpoint, and not in its log.
+    lab.run_walwitness("resync", STREAM, EAST_NODE, "--force")
+    wait_until(lambda: "received a snapshot" in lab.read_log(EAST_NODE), "the replica resyncs")
+    lab.wait_for_replicas()
+    lab.stop_nodes(EAST_NODE)
+    for key, value in items[100:]:
+        assert primary.set(key, value)
+    lab.stop_nodes(HOME_NODE)
+    lab.kill_nodes(LOG_HOST, wipe=True)
+    flip_bit(lab, HOME_NODE, VALUES["key-10"][:24])
+    lab.start_nodes(LOG_HOST, EAST_NODE, HOME_NODE)
+
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    assert lab.create_client(lab.get_stream()["primary"]).exists(*VALUES) == len(VALUES)
+
+
+@pytest.mark.xfail(reason="a damaged primary's seal ends at its stored commit_lsn", strict=False)
+def test_promotion_keeps_pipelined_commits_before_the_damage_of_the_primary(start_lab):
+    lab = start_lab(*LAB_FLAGS)
+    lab.kill_nodes(EAST_NODE)
+    pipeline = lab.create_client(HOME_NODE).pipeline(transaction=False)
+    for key, value in VALUES.items():
+        pipeline.set(key, value)
+    assert all(pipeline.execute())
+    # The journal's next checkpoint shows that the last write is not a torn one.
+    time.sleep(2)
+    lab.stop_nodes(HOME_NODE)
+    lab.kill_nodes(LOG_HOST, wipe=True)
+    flip_bit(lab, HOME_NODE, VALUES["key-199"][:24])
+    lab.start_nodes(LOG_HOST, EAST_NODE, HOME_NODE)
+
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    assert lab.create_client(lab.get_stream()["primary"]).exists(*VALUES) >= 140
