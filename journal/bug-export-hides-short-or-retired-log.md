@@ -17,5 +17,10 @@ each witness, and the runbook compares the exports.
 **Tests.** In `tests/integration/test_offline_tools.py`: `test_lost_end_is_still_reported_after_a_restart`,
 `test_export_of_a_former_witness_fails` and `test_export_of_a_replaced_witness_has_an_older_revision`.
 
-**Cost.** Two new fields in `manifest.json`, and a last column in `journal list`. The export of a former witness is still
+**A gap in this fix**, found by an independent model-run test of it. Only the end was checked. The export of a new witness that
+was still backfilling lacked the unarchived WAL, and PostgreSQL recovered 1 of 8 rows without an error. The export now fails if
+it starts above the stored `archived_lsn`, and names the previous log hosts. Without an archive it cannot know where the reader's
+log ends, so it only names them. `tests/integration/test_postgres_export.py` shows it.
+
+**Cost.** Three new fields in `manifest.json`, and a last column in `journal list`. The export of a former witness is still
 written, but exits with 1.

@@ -65,25 +65,43 @@ Result<Lsn> write_log(FileSystem& file_system, const OfflineStream& stream, Lsn 
                                    std::bind_front(&OfflineStream::read, &stream));
 }
 
-std::vector<std::string> list_witness_names(const Configuration& configuration) {
+std::vector<std::string> list_names(const std::vector<Member>& members) {
   std::vector<std::string> names;
-  for (const Member& witness : list_witnesses(configuration)) names.push_back(witness.name);
+  names.reserve(members.size());
+  for (const Member& member : members) names.push_back(member.name);
   return names;
+}
+
+/// A recovery from the archive would end at the missing log, and report no error.
+Status check_archive_continuity(const OfflineStream& stream, Lsn start_lsn) {
+  const ArchiveState& archive = stream.get_archive();
+  if (!archive.archived_lsn || start_lsn <= *archive.archived_lsn ||
+      archive.has_archived_range(*archive.archived_lsn, start_lsn)) {
+    return {};
+  }
+  const DatabaseKind database = stream.get_metadata().configuration.database;
+  return make_error(ErrorCode::kLogNotRetained,
+                    "the log in [{}, {}) is neither in the export nor known to be archived, and a "
+                    "recovery would end there; add it from the exports of the other log hosts",
+                    format_position(database, *archive.archived_lsn),
+                    format_position(database, start_lsn));
 }
 
 Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn start_lsn,
                       bool is_end_uncertain, const std::string& directory) {
   const Configuration& configuration = stream.get_metadata().configuration;
-  nlohmann::ordered_json manifest = {{"version", kExportVersion},
-                                     {"stream", configuration.stream},
-                                     {"system_id", configuration.system_id.value},
-                                     {"term", configuration.term.value},
-                                     {"revision", configuration.revision},
-                                     {"witnesses", list_witness_names(configuration)},
-                                     {"start_lsn", start_lsn.value},
-                                     {"commit_lsn", stream.get_commit_lsn().value},
-                                     {"end_lsn", stream.get_end_lsn().value},
-                                     {"is_end_uncertain", is_end_uncertain}};
+  nlohmann::ordered_json manifest = {
+      {"version", kExportVersion},
+      {"stream", configuration.stream},
+      {"system_id", configuration.system_id.value},
+      {"term", configuration.term.value},
+      {"revision", configuration.revision},
+      {"witnesses", list_names(list_witnesses(configuration))},
+      {"previous_witnesses", list_names(configuration.previous_witnesses)},
+      {"start_lsn", start_lsn.value},
+      {"commit_lsn", stream.get_commit_lsn().value},
+      {"end_lsn", stream.get_end_lsn().value},
+      {"is_end_uncertain", is_end_uncertain}};
   for (const auto& [term, timeline_lsn] : configuration.history) {
     manifest["history"].push_back({{"term", term.value}, {"start_lsn", timeline_lsn.value}});
   }
@@ -116,14 +134,21 @@ Status export_stream(FileSystem& file_system, OfflineJournal& journal,
   fmt::print("exported [{}, {}) of stream {}, {}, to {}\n", format_lsn(start_lsn),
              format_lsn(stream.get_end_lsn()), request.stream,
              format_size(stream.get_end_lsn() - start_lsn), directory);
-  const std::string names = fmt::format("{}", fmt::join(list_witness_names(configuration), ", "));
+  const std::string names =
+      fmt::format("{}", fmt::join(list_names(list_witnesses(configuration)), ", "));
   fmt::print(
       "the last configuration that this host knew has term={}, revision={} and witnesses={}\n",
       configuration.term, configuration.revision, names);
   if (!configuration.mirrors.empty()) {
     fmt::print("a commit may be on one witness only; export each, and use the highest end_lsn\n");
   }
-  if (uncertainty.empty()) return {};
+  if (!configuration.previous_witnesses.empty()) {
+    fmt::print("older log may be only on the previous log hosts {}; export those too\n",
+               fmt::join(list_names(configuration.previous_witnesses), ", "));
+  }
+  Status continuity = request.start_lsn ? Status() : check_archive_continuity(stream, start_lsn);
+  if (uncertainty.empty()) return continuity;
+  if (!continuity) fmt::print("{}\n", continuity.error().message);
   return make_error(ErrorCode::kCorruption,
                     "{}, so the export may lack acknowledged commits after end_lsn={}; 'journal "
                     "verify' lists any damage",

@@ -27,6 +27,11 @@ class OfflineStream {
   /// cannot tell what happened after its host stopped, or what only another witness acknowledged.
   std::string describe_uncertain_end() const;
 
+  /// Returns the state of the database's archive, as far as this witness knows it.
+  const ArchiveState& get_archive() const {
+    return metadata_.pending ? metadata_.pending->archive : metadata_.archive;
+  }
+
   /// Reads between 1 and `max_bytes` verified bytes below get_end_lsn, from any run that has them.
   /// Fails with kLogNotRetained or kCorruption.
   Result<Bytes> read(Lsn begin_lsn, size_t max_bytes) const;
