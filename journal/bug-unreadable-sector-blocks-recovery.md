@@ -25,6 +25,18 @@ without a watermark, and checks that the whole log is there once the error ends.
 the last batch of an active segment still refuses the start: nothing shows that it is unused. A database node that holds
 the only copy of a checkpoint needs a restart to read it again.
 
+**Still open: the block behind the last write.** A batch can be one block, so a journal whose next block is unreadable has
+the same readable bytes whether that block is unused or holds an acknowledged write. No rule on the directory can tell them apart.
+
+| Option | Why not |
+|---|---|
+| Start as after a lost end | The next checkpoint forgets the block for good. A transient error would cost a commit that a later start recovers today |
+| Give every batch a second block with a copy of its header | Doubles the bytes of small writes, and changes the format |
+| Start once other nodes show that they hold every commit | Safe, but the process would have to run without its journal. It only automates emptying the directory, and does not help the only copy |
+
+The refusal stays, and the runbook says how to start on a copy. `test_unused_sector_after_the_last_write_permits_a_start`
+is expected to fail.
+
 **Two gaps in this fix**, found by an independent model-run test of it. `CheckpointDirectory` reported a failed read as
 corruption, so a replica did not wait for another copy. It began a resync without a source, the witness released its
 log, and after a transient error only 200 of 300 commits could be promoted. The error now keeps its code. Also, a node

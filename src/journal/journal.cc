@@ -36,6 +36,7 @@ class SegmentJournal final : public Journal, private JournalPort {
         context_(loop, options, limits, std::move(recovered.catalog), lanes_->sequencer, manifest),
         incarnation_(context_.catalog.journal.incarnation),
         was_recovered_short_(recovered.is_short),
+        short_log_ids_(recovered.short_log_ids),
         logs_(*this, lanes_, context_.catalog, recovered.damaged_ranges),
         budget_(loop, options),
         checkpointer_(context_, pool_, manifest),
@@ -84,6 +85,10 @@ class SegmentJournal final : public Journal, private JournalPort {
       return checkpointer_.request_checkpoint(context_.guard(std::move(on_done)));
     }
     applier_.wait_for_batch(sequence, [this, on_done] { write_checkpoint(on_done); });
+  }
+
+  bool was_log_recovered_short(LogId log_id) const {
+    return !short_log_ids_ || short_log_ids_->contains(log_id);
   }
 
   /// The checkpoint that clears the flag also covers the owner's records of the loss.
@@ -135,9 +140,13 @@ class SegmentJournal final : public Journal, private JournalPort {
         };
     context_.loop.post(context_.guard([this, request, post_result] {
       applier_.wait_for_batch(request.sequence, [this, request, post_result] {
-        if (request.sequence <= context_.catalog.journal.batch_sequence)
-          return reader_.read_range(request, post_result);
-        post_result(make_error(*get_failure()));
+        if (request.sequence > context_.catalog.journal.batch_sequence)
+          return post_result(make_error(*get_failure()));
+        ++context_.pending_read_count;
+        reader_.read_range(request, [this, post_result](const Result<RawRead>& raw_read) {
+          --context_.pending_read_count;
+          post_result(raw_read);
+        });
       });
     }));
   }
@@ -190,6 +199,7 @@ class SegmentJournal final : public Journal, private JournalPort {
       lanes_, context_.options.writer_loop ? *context_.options.writer_loop : context_.loop);
   const Incarnation incarnation_;
   const bool was_recovered_short_;
+  const std::optional<std::set<LogId>> short_log_ids_;
   LogTable logs_;
   IoBudget budget_;
   IndexCache index_cache_{context_};
@@ -268,6 +278,10 @@ Result<std::unique_ptr<Journal>> open_journal(EventLoop& loop, const JournalOpti
                                                  manifest, std::move(watermark_file));
   RETURN_IF_ERROR(opened->start(recovered.unlisted_segment_ids));
   return std::unique_ptr<Journal>(std::move(opened));
+}
+
+bool was_log_recovered_short(const Journal& journal, LogId log_id) {
+  return dynamic_cast<const journal::SegmentJournal&>(journal).was_log_recovered_short(log_id);
 }
 
 void acknowledge_short_recovery(Journal& journal) {

@@ -56,6 +56,7 @@ OfflineJournal::Summary OfflineJournal::get_summary() const {
                   .capacity_bytes = record.capacity_bytes,
                   .segment_bytes = record.segment_bytes,
                   .has_torn_write = recovered_.has_torn_write,
+                  .may_have_corrupt_end = recovered_.may_have_corrupt_end,
                   .is_short = recovered_.is_short};
   for (const Segment& segment : recovered_.catalog.get_segments()) {
     if (segment.state == SegmentState::kAbsent) continue;

@@ -22,6 +22,8 @@ class OfflineJournal {
     uint64_t free_segment_count = 0;
     /// The last write is incomplete: either a crash interrupted it, or it is corrupt.
     bool has_torn_write = false;
+    /// See RecoveredJournal.
+    bool may_have_corrupt_end = false;
     /// Durable writes are lost, so any log may have ended later than it does now.
     bool is_short = false;
   };

@@ -29,12 +29,16 @@ class Recovery {
     find_damaged_ranges();
     evaluate_completeness();
     const bool has_read_error = !unreadable_paths_.empty();
-    if (is_read_only || result_.is_short || has_read_error)
-      RETURN_IF_ERROR(find_unlisted_batches());
-    if ((has_read_error && result_.is_short) || (may_hide_batch_ && !is_watermark_applicable())) {
+    const std::set<LogId> short_log_ids = list_logs_with_damaged_end();
+    const auto has_loss = [&] { return result_.is_short || !short_log_ids.empty(); };
+    result_.reaches_watermark &= !has_loss();
+    if (is_read_only || has_loss() || has_read_error) RETURN_IF_ERROR(find_unlisted_batches());
+    if ((has_read_error && has_loss()) || (may_hide_batch_ && !is_watermark_applicable())) {
       RETURN_IF_ERROR(handle_unknown_end(is_read_only));
     }
     result_.is_short |= catalog_.journal.is_recovered_short;
+    if (!result_.is_short) result_.short_log_ids = short_log_ids;
+    result_.is_short = has_loss();
     return std::move(result_);
   }
 
@@ -209,6 +213,7 @@ class Recovery {
                                     sequence != std::max(applied_sequence, durable_sequence_) + 1;
       if (!was_durable(sequence) && (!batch.is_intact() || lacks_dependency)) {
         result_.has_torn_write = true;
+        result_.may_have_corrupt_end |= batch.has_intact_entries && !batch.is_intact();
         continue;
       }
       if (!batch.is_intact()) {
@@ -326,10 +331,15 @@ class Recovery {
       result_.is_short = true;
     }
     result_.is_short |= may_lack_end_ && !is_end_known;
-    for (const LogRange& range : result_.damaged_ranges) {
-      result_.is_short |= range.end_lsn == catalog_.find_log(range.log_id)->flush_lsn;
-    }
     result_.reaches_watermark = is_end_known && !result_.is_short;
+  }
+
+  std::set<LogId> list_logs_with_damaged_end() const {
+    std::set<LogId> log_ids;
+    for (const LogRange& range : result_.damaged_ranges) {
+      if (range.end_lsn == catalog_.find_log(range.log_id)->flush_lsn) log_ids.insert(range.log_id);
+    }
+    return log_ids;
   }
 
   FileSystem& file_system_;

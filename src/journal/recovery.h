@@ -23,8 +23,12 @@ struct RecoveredJournal {
   uint64_t unlisted_sequence = 0;
   /// Replay skipped a batch that is incomplete and not known to be durable.
   bool has_torn_write = false;
+  /// Such a batch has its first and last bytes, so it can as well be an acknowledged, corrupt one.
+  bool may_have_corrupt_end = false;
   /// Durable mutations, or the last bytes of a log, are lost.
   bool is_short = false;
+  /// If set, these logs have lost their last bytes, and no other log has lost its end.
+  std::optional<std::set<LogId>> short_log_ids;
   /// The journal has the watermark's incarnation and every batch that the watermark covers.
   bool reaches_watermark = false;
 };

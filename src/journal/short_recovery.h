@@ -4,6 +4,9 @@
 
 namespace walwitness {
 
+/// As Journal::was_recovered_short, but false if the loss is known to concern only other logs.
+bool was_log_recovered_short(const Journal& journal, LogId log_id);
+
 /// After a short recovery, Journal::was_recovered_short is true in every later run, until the owner
 /// has durably recorded the loss in all its logs and then calls this function, on the journal's
 /// loop. Takes effect with a manifest checkpoint, for which it does not wait. `journal` is a result

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "journal/short_recovery.h"
 
 namespace walwitness {
 namespace {
@@ -35,7 +36,10 @@ Stream::Stream(ShardContext& shard, Device& device, StreamId stream_id,
   metadata_.witness_name = identity_.name;
   const LogStore* head = log_.find_head();
   if (head) metadata_.commit_lsn = std::max(metadata_.commit_lsn, head->get_positions().commit_lsn);
-  if (!head || device.journal->was_recovered_short()) metadata_.is_log_complete = false;
+  if (!head ||
+      was_log_recovered_short(*device.journal, make_log_id(stream_id, *metadata_.runs.head))) {
+    metadata_.is_log_complete = false;
+  }
   if (!metadata_.is_log_complete) {
     metadata_.is_synchronized = false;
     metadata_.pending.reset();
