@@ -8,7 +8,7 @@
 | After a drain, the stream was protected only through the log host or the vote of the primary's machine, and then did not fail over | The readiness check excluded the replica's machine alone | It excludes the primary's machine too, for the host and for the votes |
 | A log host that restarted cleanly on its primary's machine kept the term | Machines were compared only when members were chosen | The stream shows as unprotected, and a controller moves the witness to any other machine |
 | An unfinished claim blocked every failover, and the stream stayed protected | No check runs during a claim, but its old findings were renewed | A claim older than 5 s is a problem of the stream |
-| etcd's quorum or the only controller ran on the primary's machine, and the stream showed as protected | The check knew neither location | The leader lists etcd's members, and each controller registers its machine's names under its lease. A member that does not answer does not count |
+| etcd's quorum or the only controller ran on the primary's machine, and the stream showed as protected | The check knew neither location | The leader lists etcd's members, and each controller registers its machine's names under its lease. A member counts only if etcd's metrics show it connected to a peer. Matching URLs with `--etcd`, as at first, missed a dead member that was spelled differently |
 | While the owner of two witnesses was down, dead replicas showed as connected | The mirror kept the owner's last list | That list expires after 3 s |
 
 Refusing a replica on the primary's machine was rejected. It is a valid read replica, and a failover creates the same layout from

@@ -45,7 +45,7 @@ struct RegistryHealth {
 struct RegistryMember {
   /// Each HOST:PORT that it advertises.
   std::vector<std::string> addresses;
-  /// False if the last request for its process ID got no answer.
+  /// False if it is known to be down, or cut off from the others.
   bool is_reachable = true;
 };
 

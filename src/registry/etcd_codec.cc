@@ -120,7 +120,7 @@ Response decode_fields(const Json& object) {
   }
   for (const Json& member : object.value("members", Json::array())) {
     if (member.value("isLearner", false)) continue;
-    std::vector<std::string>& urls = response.member_urls.emplace_back();
+    std::vector<std::string>& urls = response.member_urls[std::stoull(member.value("ID", "0"))];
     for (const char* name : {"peerURLs", "clientURLs"}) {
       std::ranges::copy(member.value(name, std::vector<std::string>()), std::back_inserter(urls));
     }
@@ -141,6 +141,24 @@ std::optional<double> find_metric(std::string_view body, std::string_view name) 
   double value = -1;
   std::from_chars(body.data() + offset + prefix.size(), body.data() + body.size(), value);
   return value >= 0 && value <= 0x1p53 ? std::optional(value) : std::nullopt;
+}
+
+/// Reads the lines etcd_network_active_peers{Local="HEX",Remote="HEX"} 1.
+std::set<uint64_t> find_connected_members(std::string_view body) {
+  constexpr std::string_view kPrefix = "\netcd_network_active_peers{";
+  std::set<uint64_t> ids;
+  for (size_t offset = body.find(kPrefix); offset != body.npos;
+       offset = body.find(kPrefix, offset)) {
+    offset += kPrefix.size();
+    const std::string_view line = body.substr(offset, body.find('\n', offset) - offset);
+    if (!line.ends_with("} 1")) continue;
+    for (size_t index = line.find("=\""); index != line.npos; index = line.find("=\"", index + 1)) {
+      uint64_t id = 0;
+      std::from_chars(line.data() + index + 2, line.data() + line.size(), id, 16);
+      ids.insert(id);
+    }
+  }
+  return ids;
 }
 
 }  // namespace
@@ -279,6 +297,7 @@ Result<Response> decode_metrics(std::string_view body) {
     if (!value) return make_error(ErrorCode::kNotFound, "the metrics have no valid {}", name);
     *bytes = static_cast<uint64_t>(*value);
   }
+  response.connected_member_ids = find_connected_members(body);
   response.process_id =
       static_cast<uint64_t>(find_metric(body, "process_start_time_seconds").value_or(0) * 1000);
   return response;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "walwitness/registry.h"
 
 /// Requests and responses of etcd's JSON gateway. Performs no I/O.
@@ -10,7 +13,7 @@ struct Response;
 /// Decodes a response body, or one line of a watch. An error is kUnavailable or kTimeout if another
 /// attempt can succeed.
 Result<Response> decode_response(std::string_view body);
-/// Decodes the sizes and the start time in a member's Prometheus metrics.
+/// Decodes the sizes, the start time and the peers in a member's Prometheus metrics.
 Result<Response> decode_metrics(std::string_view body);
 using ResponseDecoder = Result<Response> (*)(std::string_view body);
 
@@ -80,8 +83,10 @@ struct Response {
   uint64_t used_bytes = 0;
   /// For the metrics: the start time of the member's process in milliseconds, or 0.
   uint64_t process_id = 0;
-  /// For encode_member_listing: the peer and client URLs of each voting member.
-  std::vector<std::vector<std::string>> member_urls;
+  /// For the metrics: the IDs of the member's connected peers, and its own if it has any.
+  std::set<uint64_t> connected_member_ids;
+  /// For encode_member_listing: the peer and client URLs of each voting member, by its ID.
+  std::map<uint64_t, std::vector<std::string>> member_urls;
   /// The keys of the range, or the events of a watch, in which a deleted key has revision 0.
   std::vector<RegistryEntry> entries;
   /// For a watch: the revision of each entry's event.

@@ -18,5 +18,18 @@ TEST(EtcdCodecTest, DecodesTheErrorsOfEveryGatewayVersion) {
   }
 }
 
+TEST(EtcdCodecTest, DecodesTheConnectedMembersInTheMetrics) {
+  const Response response = decode_metrics(R"(
+etcd_mvcc_db_total_size_in_bytes 1
+etcd_mvcc_db_total_size_in_use_in_bytes 1
+etcd_network_active_peers{Local="a1",Remote="b2"} 0
+etcd_network_active_peers{Local="a1",Remote="fedcba9876543210"} 1
+process_start_time_seconds 1.5e+09
+)")
+                                .value();
+  EXPECT_EQ(response.connected_member_ids, (std::set<uint64_t>{0xa1, 0xfedcba9876543210}));
+  EXPECT_EQ(response.process_id, 1'500'000'000'000);
+}
+
 }  // namespace
 }  // namespace walwitness::etcd

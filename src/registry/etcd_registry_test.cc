@@ -372,6 +372,23 @@ TEST_F(EtcdTest, CallbackMayDestroyRegistryBeforeItsWatch) {
   EXPECT_EQ(callback_count, 1);
 }
 
+TEST_F(EtcdTest, FindsADeadMemberThatNoUrlNames) {
+  start_cluster(3);
+  registry_->start_monitoring();
+  const auto wait_for_reachable = [&](int64_t expected_count) {
+    const TimePoint deadline = loop_->get_time() + 60s;
+    while (std::ranges::count(registry_->get_members(), true, &RegistryMember::is_reachable) !=
+           expected_count) {
+      ASSERT_LT(loop_->get_time(), deadline);
+      registry_->list_process_ids({}, [](const std::vector<uint64_t>&) {});
+      run_for(*loop_, 100ms);
+    }
+  };
+  wait_for_reachable(3);
+  cluster_->kill_member(0);
+  wait_for_reachable(2);
+}
+
 TEST_F(EtcdTest, GeneratedCertificatesServeMembersPeersAndClients) {
   TestCertificates certificates;
   const TlsFiles client_files = certificates.create_files(

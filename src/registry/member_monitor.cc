@@ -28,14 +28,17 @@ void MemberMonitor::list_members() {
 }
 
 std::vector<RegistryMember> MemberMonitor::get_members() const {
+  std::optional<std::set<uint64_t>> connected_ids;
+  for (const Endpoint& endpoint : endpoints_) {
+    if (!endpoint.connected_member_ids) continue;
+    if (!connected_ids) connected_ids.emplace();
+    connected_ids->merge(std::set(*endpoint.connected_member_ids));
+  }
   std::vector<RegistryMember> members;
-  for (const std::vector<std::string>& urls : member_urls_) {
+  for (const auto& [id, urls] : member_urls_) {
     RegistryMember& member = members.emplace_back();
     std::ranges::transform(urls, std::back_inserter(member.addresses), get_url_address);
-    for (size_t index = 0; index < endpoints_.size(); ++index) {
-      if (std::ranges::count(urls, client_.get_urls()[index]) == 0) continue;
-      member.is_reachable = endpoints_[index].is_reachable;
-    }
+    member.is_reachable = !connected_ids || connected_ids->contains(id) || member_urls_.size() == 1;
   }
   return members;
 }
@@ -56,7 +59,8 @@ void MemberMonitor::request_process_id(size_t member_index) {
       [this, member_index, &endpoint, token = lifetime_.get_token(),
        queries = std::exchange(endpoint.waiting_queries, {})](const Result<Response>& metrics) {
         endpoint.is_requesting = false;
-        endpoint.is_reachable = metrics || metrics.error().code == ErrorCode::kNotFound;
+        endpoint.connected_member_ids.reset();
+        if (metrics) endpoint.connected_member_ids = metrics->connected_member_ids;
         request_process_id(member_index);
         const uint64_t process_id = metrics ? metrics->process_id : 0;
         for (const std::shared_ptr<Query>& query : queries) {

@@ -29,7 +29,8 @@ class MemberMonitor {
   struct Endpoint {
     std::vector<std::shared_ptr<Query>> waiting_queries;
     bool is_requesting = false;
-    bool is_reachable = true;
+    /// From its last metrics. nullopt if it did not answer, or is a proxy without them.
+    std::optional<std::set<uint64_t>> connected_member_ids;
   };
 
   void list_members();
@@ -38,7 +39,7 @@ class MemberMonitor {
   Client& client_;
   /// By member_index.
   std::vector<Endpoint> endpoints_;
-  std::vector<std::vector<std::string>> member_urls_;
+  std::map<uint64_t, std::vector<std::string>> member_urls_;
   std::unique_ptr<Timer> listing_timer_;
   Lifetime lifetime_;
 };
