@@ -16,7 +16,8 @@ disconnected standby: up to the cap, with two copies. The mirror cannot do bette
 failure. Making the owner wait for the mirror before it changes a slot would change only the slot's name: the standby's data is gone either way.
 
 **Tests.** `MirroredWriterTest.ObeysAnOwnerThatHasNoActiveSlot`, `WitnessMonitorTest.FindsAMirrorThatKeepsAnActiveSlotThatTheOwnerLacks` and
-`test_mirror_slots.py`, whose PostgreSQL case waits for the removal instead of 5 s. `IgnoresCapOfDisconnectedWitness` used a cap of 0 for
+`test_mirror_slots.py`, whose PostgreSQL case waits for the removal instead of 5 s. `WitnessChangeTest.RemovesAMirrorWithOutdatedSlotsWithinThreeSeconds`
+bounds that in simulated time, and the time before the removal is an expected failure. `IgnoresCapOfDisconnectedWitness` used a cap of 0 for
 one that is reached, and now uses the end of a record.
 
 **Cost.** None beyond the wait that was promised.

@@ -38,7 +38,8 @@ A delayed edit could also take the revision of a lost one. The hash that showed 
 missed it. It is now a field of the stored mark, which replaced the detector's own table.
 
 **What remains** has no evidence left to find. If the hosts that stored the lost claim are drained, wiped or unknown to the restored data,
-the remaining voters are a majority that never saw it; a drain is the operator's statement that a host is lost. If further edits raise a
+the remaining voters are a majority that never saw it; a drain is the operator's statement that a host is lost. A snapshot without process IDs, from before the upgrade or from the second
+after a recovery, permits a tie as before; one from before the upgrade also lacks the `cluster_id`, which every log host that has one reports. If further edits raise a
 restored record past the lost revision before any host reads it, the lost edits of replicas and settings stay undone, as the snapshot says.
 No term or commit is affected, because `claimed_term` is compared first. Polling before every edit would close that, but `stream set` and
 the removal of a replica would then stop with the votes.

@@ -15,7 +15,7 @@ void add_promote_command(CLI::App& program) {
       ->type_name("NODE");
   command.add_flag("--trust-disk", request->trust_disk,
                    "Declare that the disk of a restarted primary or log host is current, while the "
-                   "other of the two is unreachable");
+                   "other of the two or a replica is unreachable");
   command.add_flag("--allow-data-loss", request->allow_data_loss,
                    "Continue from the longest surviving log, even if acknowledged commits are "
                    "missing. First make sure that an unreachable primary is stopped");

@@ -72,6 +72,20 @@ class WitnessFailureTest : public WitnessChangeTest,
   }
 };
 
+TEST_F(WitnessChangeTest, RemovesAMirrorWithOutdatedSlotsWithinThreeSeconds) {
+  create_mirrored_stream();
+  start_leader();
+  partition("host-home-0", "host-home-1");
+  for (const char* zone : {"east", "west"}) get_node(zone).crash();
+  RpcClient client(start_process("client-home").get_loop(), "host-home-0:1");
+  const Configuration active = get_active();
+  for (const Member& replica : active.replicas) {
+    client.call(BeginResync{active.stream, active.system_id, active.term, replica.name}, 1s,
+                [](const auto& response) { EXPECT_TRUE(response); });
+  }
+  EXPECT_TRUE(wait_until([&] { return !find_witness(get_active(), "host-home-1"); }, 3s));
+}
+
 TEST_P(WitnessFailureTest, ReplacesAHostThatLosesPower) {
   get_machine(GetParam()).lose_power();
   expect_replacement(GetParam());

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import pytest
 import redis
-from lab import EAST_NODE, HOME_NODE, STREAM, list_witnesses
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, list_witnesses
 from native_protocol import send_request
 from postgres_lab import PostgresLab
 from standalone_postgres import POSTGRES_DIRECTORY
@@ -43,17 +43,33 @@ def test_commits_wait_without_active_replica_while_witnesses_are_partitioned(sta
     assert not is_acknowledged, entry["throttle_reason"]
 
 
-def test_postgres_waits_without_active_standby_while_witnesses_are_partitioned(start_lab):
+@pytest.mark.parametrize(
+    "removes_mirror",
+    [
+        pytest.param(True, id="after_removal"),
+        pytest.param(
+            False,
+            id="before_removal",
+            marks=pytest.mark.xfail(reason="the mirror acknowledges on old slots", strict=False),
+        ),
+    ],
+)
+def test_postgres_waits_without_active_standby_while_witnesses_are_partitioned(
+    start_lab, removes_mirror
+):
     lab = start_lab("--witnesses=2", "--replicas=1", "--log-hosts=3", lab_type=PostgresLab)
     entry = lab.wait_for_witnesses(2)
     owner, mirror = list_witnesses(entry)
     system_id = lab.query(HOME_NODE, "SELECT system_identifier FROM pg_control_system()")[0]
+    if not removes_mirror:
+        lab.kill_nodes(*CONTROLLERS)
     lab.run_lab("partition", owner, mirror)
     lab.kill_nodes(EAST_NODE, wipe=True)
     request = BeginResync(STREAM, system_id % 2**64, entry["term"], EAST_NODE)
     send_request(("127.0.0.1", lab.get_port(owner, "peer_address")), request)
     lab.wait_for_replica_state(EAST_NODE, "resyncing")
-    lab.wait_for_stream("the mirror is removed", lambda entry: mirror not in list_witnesses(entry))
+    if removes_mirror:
+        lab.wait_for_stream("the removal", lambda entry: mirror not in list_witnesses(entry))
 
     command = [POSTGRES_DIRECTORY / "psql", lab.get_conninfo(HOME_NODE), "-c", "CREATE TABLE a ()"]
     with pytest.raises(subprocess.TimeoutExpired):

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import time
+from pathlib import Path
 
 import pytest
 import redis
@@ -14,9 +15,13 @@ DRAIN_KEY = f"/walwitness/drain/{SECOND_HOST}"
 DRAIN_RECORD = json.dumps({"host": SECOND_HOST, "version": 1})
 
 
-def wait_for_process_ids(lab):
+def wait_for_process_ids(lab, min_count=1):
     arguments = ("get", "--print-value-only", "/walwitness/cluster")
-    wait_until(lambda: json.loads(run_as_operator(lab, *arguments))["process_ids"], "etcd is known")
+    wait_until(
+        lambda: len(json.loads(run_as_operator(lab, *arguments) or "{}").get("process_ids", []))
+        >= min_count,
+        f"{min_count} processes of etcd are listed",
+    )
 
 
 def restore_with_tied_votes(start_lab, changes_token):
@@ -75,3 +80,25 @@ def test_recovery_discards_no_commits_of_two_primaries(start_lab):
         lab.run_walwitness("registry", "recover", f"--ignore={DRAINED_HOST}")
     assert lab.create_client(HOME_NODE).get("lost") == b"value"
     assert client.get("second") == b"value"
+
+
+def count_start_times(lab):
+    """Members that start in the same clock tick have one process ID."""
+    nodes = lab.refresh_nodes()
+    statuses = [Path(f"/proc/{nodes[name]['pid']}/stat").read_text() for name in ETCD_MEMBERS]
+    return len({status.split()[21] for status in statuses})
+
+
+def test_half_of_the_votes_fail_over_after_a_confirmed_restart_of_etcd(start_lab):
+    lab = start_lab("--log-hosts=1", "--replicas=1", "--tls")
+    lab.retry_walwitness("drain", DRAINED_HOST)
+    old_count = count_start_times(lab)
+    wait_for_process_ids(lab, old_count)
+    lab.kill_nodes(*ETCD_MEMBERS)
+    lab.start_nodes(*ETCD_MEMBERS)
+    wait_for_process_ids(lab, old_count + count_start_times(lab))
+
+    lab.kill_nodes(LOG_HOST, ETCD_MEMBERS[0])
+
+    lab.set_on_primary("key", "value")
+    assert lab.get_stream()["log_host"] == SECOND_HOST
