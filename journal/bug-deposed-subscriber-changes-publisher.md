@@ -14,7 +14,8 @@ and would miss changes of tables that only the successor subscribes to.
 The server drops the slot before it commits (`process_syncing_tables_for_sync`), so a failover between the two left the second case, as
 an independent model-run test of this fix showed. The module now commits when the worker stops streaming, just before the drop. That alone
 would trade the error for a slot that silently retains WAL. So each apply worker first drops the subscription's inactive
-synchronization slots whose table no longer needs one. A commit inside the drop's command was rejected by reading: it would free the
+synchronization slots whose table no longer needs one. The worker keeps its lock on the subscription across
+that commit, because a waiting `DROP SUBSCRIPTION` would otherwise end it before the drop. A commit inside the drop's command was rejected by reading: it would free the
 command's text. This costs one query to the publisher per start of an apply worker (`test_postgres_table_synchronization.py`).
 
 Test: `tests/integration/test_postgres_deposed_subscriber.py`. Each report to a publisher costs one round trip to the witness.

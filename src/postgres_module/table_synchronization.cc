@@ -29,8 +29,14 @@ void commit_finished_synchronization() {
       MyLogicalRepWorker->relstate != SUBREL_STATE_SYNCDONE || !IsTransactionState()) {
     return;
   }
+  // Until the drop, the transaction's lock must still keep DROP SUBSCRIPTION from ending the
+  // worker.
+  const Oid subscription = MyLogicalRepWorker->subid;
+  LockSharedObjectForSession(SubscriptionRelationId, subscription, 0, AccessShareLock);
   CommitTransactionCommand();
   StartTransactionCommand();
+  LockSharedObject(SubscriptionRelationId, subscription, 0, AccessShareLock);
+  UnlockSharedObjectForSession(SubscriptionRelationId, subscription, 0, AccessShareLock);
   // A commit that has given up its wait ends the process here.
   CHECK_FOR_INTERRUPTS();
 }

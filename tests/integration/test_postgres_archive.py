@@ -343,8 +343,8 @@ def test_switchover_repeats_no_file_of_an_unreadable_archive(start_archive):
     assert entry["archive_problem"] == ""
 
 
-def test_refused_duplicate_is_reported_until_a_read_finds_it(start_archive):
-    lab, archive = start_archive(on_duplicate="refuse")
+def fail_over_after_unreported_segment(lab, archive):
+    """Returns that segment, once the archive has one of the new primary."""
     archive.wait_until_complete()
     # The witness learns nothing of the next segment, so the new primary archives it again.
     lab.run_lab("pause", *CONTROLLERS)
@@ -358,6 +358,19 @@ def test_refused_duplicate_is_reported_until_a_read_finds_it(start_archive):
     lab.wait_for_new_primary(HOME_NODE)
     segment = archive.write_segments(1)
     wait_until((archive.directory / segment).exists, f"{segment} is archived")
+    return duplicate
+
+
+@pytest.mark.xfail(reason="a refused duplicate looks like any other failure", strict=False)
+def test_failover_repeats_no_file_of_an_unreadable_archive(start_archive):
+    lab, archive = start_archive(on_duplicate="refuse")
+    fail_over_after_unreported_segment(lab, archive)
+    assert lab.get_stream()["archive_problem"] == ""
+
+
+def test_refused_duplicate_is_reported_until_a_read_finds_it(start_archive):
+    lab, archive = start_archive(on_duplicate="refuse")
+    duplicate = fail_over_after_unreported_segment(lab, archive)
     archive.wait_for_problem(f"refuses {duplicate}")
     lab.alter_system(
         lab.get_stream()["primary"], "walwitness.restore_command", f"cp {archive.directory}/%f %p"

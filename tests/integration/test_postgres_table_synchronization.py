@@ -1,12 +1,14 @@
 """A subscription's initial copy of a table must survive a failover of the subscriber."""
 
+import contextlib
 import os
 import signal
 import time
+from concurrent import futures
 
 import pytest
 
-from lab import wait_until
+from lab import TIMEOUT_SECONDS, wait_until
 from postgres_stream import Node, pause_witness
 
 SYNCHRONIZATION_TIMEOUT_SECONDS = 10
@@ -21,15 +23,14 @@ def publisher():
     node.destroy_cluster()
 
 
-@pytest.mark.parametrize("is_commit_kept", [False, True], ids=["failover", "restart"])
-def test_failure_during_the_last_commit_of_a_synchronization(
-    publisher, postgres_stream, is_commit_kept
-):
+@contextlib.contextmanager
+def delay_last_commit(publisher, stream):
+    """Yields the standby, and the PID of the stopped WAL sender for which that commit waits."""
+
     def get_worker_pid(condition):
         statement = "SELECT max(pid) FROM pg_stat_subscription JOIN pg_stat_activity USING (pid)"
         return wait_until(lambda: primary.query(f"{statement} WHERE {condition}"), condition)
 
-    stream = postgres_stream
     stream.create_primary()
     stream.attach_with_module("shared_preload_libraries")
     primary, standby = stream.primary, stream.add_standby()
@@ -55,10 +56,44 @@ def test_failure_during_the_last_commit_of_a_synchronization(
         os.kill(sender_pid, signal.SIGSTOP)
         os.kill(apply_pid, signal.SIGCONT)
         get_worker_pid("relid IS NOT NULL AND wait_event = 'SyncRep'")
+        yield standby, sender_pid
     finally:
-        with pause_witness(stream):
-            os.kill(sender_pid, signal.SIGKILL)
-            primary.crash_server()
+        for pid in (sender_pid, apply_pid):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+
+def list_slots(publisher):
+    return publisher.query("SELECT array_agg(slot_name::text) FROM pg_replication_slots")
+
+
+def test_drop_during_the_last_commit_leaves_no_slot(publisher, postgres_stream):
+    with contextlib.ExitStack() as stack:
+        executor = stack.enter_context(futures.ThreadPoolExecutor(1))
+        with delay_last_commit(publisher, postgres_stream):
+            primary = postgres_stream.primary
+            drop = executor.submit(primary.connect().execute, "DROP SUBSCRIPTION payments")
+            statement = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+            wait_until(lambda: primary.query(statement), "the statement waits for the worker")
+            # Without this session, the confirmation before the slot's drop takes 100 ms.
+            exchange_pid = primary.query(
+                "SELECT max(pid) FROM pg_stat_activity WHERE query LIKE 'SET walwitness.term%%'"
+            )
+            os.kill(exchange_pid, signal.SIGSTOP)
+            stack.callback(os.kill, exchange_pid, signal.SIGCONT)
+        drop.result(TIMEOUT_SECONDS)
+    assert not list_slots(publisher)
+
+
+@pytest.mark.parametrize("is_commit_kept", [False, True], ids=["failover", "restart"])
+def test_failure_during_the_last_commit_of_a_synchronization(
+    publisher, postgres_stream, is_commit_kept
+):
+    stream = postgres_stream
+    with delay_last_commit(publisher, stream) as (standby, sender_pid), pause_witness(stream):
+        primary = stream.primary
+        os.kill(sender_pid, signal.SIGKILL)
+        primary.crash_server()
 
     if is_commit_kept:
         primary.start_server()
@@ -70,5 +105,4 @@ def test_failure_during_the_last_commit_of_a_synchronization(
     while standby.count_rows() != 2:
         assert time.monotonic() < deadline, standby.log_path.read_text()[-300:]
         time.sleep(0.1)
-    slot_query = "SELECT array_agg(slot_name::text) FROM pg_replication_slots"
-    wait_until(lambda: publisher.query(slot_query) == ["payments"], "the table's slot is dropped")
+    wait_until(lambda: list_slots(publisher) == ["payments"], "the table's slot is dropped")
