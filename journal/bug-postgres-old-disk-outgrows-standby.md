@@ -18,6 +18,9 @@ A first version only rejected the log. No probe showed that, so the controller c
 With `--allow-data-loss`, a rejected candidate ended the log at position 0, to which the witness was then synchronized. Such an
 attempt now fails at the seal.
 
+An independent model-run test then found that the comparison skipped a primary which had restarted again as a standby. It no
+longer does.
+
 Requiring `--trust-disk` was rejected: every power loss of both members would have needed an operator.
 
 **Tests.** `test_postgres_old_disk_without_witness.py` and `RestartedPrimaryWaitsForAReplicaThatWasNotCompared`.

@@ -10,9 +10,13 @@ which tells a controller that the log is verified. A controller's comparison was
 starts at the beginning of a segment, and overwrites log that the node has already replayed.
 
 **Fix.** A standby that missed that term, and has log past its start on an older timeline, is off the history. A rejoin needs
-`--discard-lost-commits` and takes a base backup, and a controller stops the node without a comparison.
+`--discard-lost-commits` and takes a base backup. A controller stops the node, unless the witness shows that it was at or below
+that position when it connected.
+
+A first version lacked that exception. An independent model-run test showed that it stopped every standby which had only been
+behind, because the WAL receiver always passes the position before a controller looks.
 
 **Tests.** `test_postgres_dropped_log.py`.
 
-**Cost.** If the primary kept its timeline, a standby that was behind and unreachable during the override is stopped too,
-once it streams past that position before a controller has seen it. Run `rejoin` before its start to avoid that base backup.
+**Cost.** `SlotStatus` has the optional field `resume_lsn`. A standby that was behind is still stopped if it passes the position
+and reconnects before a controller has seen it. With a log host of 0.2.0, it stays unpromotable until that host's upgrade.

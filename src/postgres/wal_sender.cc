@@ -74,6 +74,7 @@ void WalSender::handle_reader(Result<std::unique_ptr<StreamReader>> reader) {
   }
   history_ = configuration.history;
   reader_ = std::move(*reader);
+  reader_->report_replay_lsn(resume_lsn_);
   reader_->set_handlers({.on_readable = [this] { send_available_wal(); },
                          .on_closed =
                              [this](const Error& error) {
@@ -178,6 +179,7 @@ Status WalSender::handle_status(const StandbyStatus& status) {
                       format_lsn(timeline_.end_lsn));
   }
   client_flush_lsn_ = status.flush_lsn;
+  if (resume_lsn_ == Lsn{}) resume_lsn_ = status.apply_lsn;
   if (reader_) reader_->report_replay_lsn(status.apply_lsn);
   report_flush_lsn();
   return {};

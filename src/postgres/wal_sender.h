@@ -85,6 +85,8 @@ class WalSender {
   std::deque<Lsn> record_end_lsns_;
   Lsn record_end_lsn_;
   Lsn client_flush_lsn_;
+  /// The client's first apply_lsn, which each new reader gets first.
+  Lsn resume_lsn_;
   std::vector<Bytes> parts_;
   Lifetime lifetime_;
 };

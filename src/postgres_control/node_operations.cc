@@ -226,7 +226,6 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
                  .is_primary_asynchronous = node.is_primary_asynchronous};
     first_replay_lsn_ = state_.replay_lsn;
     const bool is_restarted_primary = context_.node.name == request_.base.primary.name &&
-                                      !state_.is_in_recovery &&
                                       state_.incarnation != request_.base.primary.incarnation;
     is_restarted_primary ? compare_witnesses(list_witnesses(request_.base)) : fence_node();
   }
@@ -258,8 +257,10 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
       const StreamStatus& stream = host->streams.front();
       current_witness_count_ +=
           stream.incarnation == witness.incarnation && stream.role != WitnessRole::kStale;
-      // The node's slot keeps the segment in which an old disk's log ended.
-      if (stream.term != request_.base.term || stream.flush_lsn <= state_.gapless_start_lsn) {
+      // The node's slot keeps the segment in which an old disk's log ended. A standby can be
+      // behind, and is compared when it is synchronized.
+      if (state_.is_in_recovery || stream.term != request_.base.term ||
+          stream.flush_lsn <= state_.gapless_start_lsn) {
         return on_compared(true);
       }
       if (stream.flush_lsn > state_.end_lsn) return on_compared(false);
@@ -599,10 +600,35 @@ class ConfigurationChange final : public Operation<Configuration, void> {
       return is_promotable ? reject_unless_needed(cause) : reject_standby(cause);
     }
     if (!may_hold_dropped_log(request_, state_)) return on_verified();
-    // If the primary has kept its timeline, the WAL receiver overwrites dropped log that the node
-    // has already replayed, so no comparison would find it.
-    if (state_.end_lsn > get_data_loss_lsn(request_)) return reject_standby(kDroppedLogCause);
-    verify_log_end(state_.end_lsn, on_verified, [this] { reject_standby(kDroppedLogCause); });
+    const Task compare_end = [=, this] {
+      verify_log_end(state_.end_lsn, on_verified, [this] { reject_standby(kDroppedLogCause); });
+    };
+    state_.end_lsn > get_data_loss_lsn(request_) ? verify_resume_position(compare_end)
+                                                 : compare_end();
+  }
+
+  /// If the primary has kept its timeline, the WAL receiver overwrites dropped log that the node
+  /// has already replayed, so no comparison would find it. Only its position at its connection
+  /// tells.
+  void verify_resume_position(const Task& on_verified) {
+    auto on_status = [=, this](const Result<HostStatus>& host) {
+      if (!host) return session_.fail(host.error());
+      Lsn resume_lsn;
+      for (const StreamStatus& stream : host->streams) {
+        for (const SlotStatus& entry : stream.slots) {
+          if (entry.slot.replica == context_.node.name) resume_lsn = entry.resume_lsn;
+        }
+        if (stream.term == request_.term && stream.flush_lsn < state_.end_lsn) resume_lsn = kMaxLsn;
+      }
+      if (resume_lsn == Lsn{} && state_.has_own_receiver) {
+        return finish(make_error(ErrorCode::kUnavailable, "{} has not reported to {} yet",
+                                 context_.node.name, request_.witness.name));
+      }
+      const bool was_behind = resume_lsn != Lsn{} && resume_lsn <= get_data_loss_lsn(request_);
+      was_behind ? on_verified() : reject_standby(kDroppedLogCause);
+    };
+    context_.witnesses.get_host_status(request_.witness, request_.stream, context_.timeout,
+                                       session_.guard(keep_alive(on_status)));
   }
 
   /// While the stream has no primary, an operator can need the node for an override.

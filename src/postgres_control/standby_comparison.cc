@@ -72,9 +72,12 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
   }
 
   void add_sample(const std::string& standby, const Result<Sample>& sample) {
-    if (!sample) {
+    // A primary that has restarted as a standby writes no log, so the lengths show if it is behind.
+    const bool is_behind = sample && primary_.is_in_recovery && sample->end_lsn > primary_.end_lsn;
+    if (!sample || (is_behind && !primary_.is_end_exact)) {
       result_.uncompared_standbys.push_back(standby);
-    } else if (sample->end_lsn > primary_.gapless_start_lsn && !sample->hash.empty()) {
+    } else if (!is_behind && sample->end_lsn > primary_.gapless_start_lsn &&
+               !sample->hash.empty()) {
       // The primary's slot keeps the segment in which an old disk's log ended.
       samples_.push_back(*sample);
     }

@@ -14,7 +14,9 @@ struct SlotStatus {
   std::optional<Duration> headroom_duration;
   /// What the connected replica has applied, or 0 if it does not report that.
   Lsn replay_lsn;
-  WALWITNESS_FIELDS(slot, is_connected, headroom_bytes, headroom_duration, replay_lsn)
+  /// The first replay_lsn of its connection.
+  Lsn resume_lsn;
+  WALWITNESS_FIELDS(slot, is_connected, headroom_bytes, headroom_duration, replay_lsn, resume_lsn)
 };
 
 enum class WitnessRole : uint8_t {

@@ -19,11 +19,15 @@ class LogCursor final : public StreamReader {
   Lsn get_next_lsn() const override { return next_lsn_; }
   size_t take_log(size_t max_bytes, std::vector<Bytes>& parts) override;
   void report_flush_lsn(Lsn flush_lsn) override;
-  void report_replay_lsn(Lsn replay_lsn) override { replay_lsn_ = replay_lsn; }
+  void report_replay_lsn(Lsn replay_lsn) override {
+    if (resume_lsn_ == Lsn{}) resume_lsn_ = replay_lsn;
+    replay_lsn_ = replay_lsn;
+  }
 
   /// Empty for a reader without a slot.
   const std::string& get_replica() const { return replica_; }
   Lsn get_replay_lsn() const { return replay_lsn_; }
+  Lsn get_resume_lsn() const { return resume_lsn_; }
   /// Both may destroy this object.
   void notify_if_readable();
   void close(const Error& error);
@@ -40,6 +44,7 @@ class LogCursor final : public StreamReader {
   Handlers handlers_;
   Lsn next_lsn_;
   Lsn replay_lsn_;
+  Lsn resume_lsn_;
   /// Bytes from next_lsn_ that were read from disk.
   Bytes prefetched_;
   bool is_reading_ = false;

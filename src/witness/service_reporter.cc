@@ -111,8 +111,10 @@ void ServiceReporter::fill_status(StreamStatus& status) const {
   for (SlotStatus& entry : status.slots) {
     const Slot& slot = entry.slot;
     entry.is_connected = slots_.is_connected(slot);
-    if (const LogCursor* reader = forwarder_.find_reader(slot.replica))
+    if (const LogCursor* reader = forwarder_.find_reader(slot.replica)) {
       entry.replay_lsn = reader->get_replay_lsn();
+      entry.resume_lsn = reader->get_resume_lsn();
+    }
     if (slot.state == SlotState::kBroken) continue;
     entry.headroom_bytes =
         slot.flush_lsn + retention_.get_slot_cap(slot) - context_.get_commit_lsn();

@@ -49,3 +49,23 @@ def test_standby_is_stopped_although_it_has_overwritten_its_dropped_log(start_la
         statement = f"SELECT pg_last_wal_receive_lsn() >= '{lsn}'"
         retry_sql(lambda: lab.query(EAST_NODE, statement)[0], "the standby has the new log")
     lab.wait_until_stopped(EAST_NODE)
+
+
+def test_standby_that_was_behind_continues(start_lab):
+    lab = start_lab("--replicas=1", lab_type=PostgresLab)
+    lab.run_walwitness("stream", "set", STREAM, "--no-require-replica")
+    lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
+    lab.stop_nodes(EAST_NODE)
+    lab.commit_on_primary("INSERT INTO payment VALUES (2)")
+    lab.kill_nodes(HOME_NODE, LOG_HOST)
+    lab.clear_tmpfs_state(LOG_HOST)
+    lab.start_nodes(HOME_NODE, LOG_HOST)
+    output = lab.retry_walwitness("promote", STREAM, "--to", HOME_NODE, "--allow-data-loss")
+    assert lab.get_stream()["log_host"] == LOG_HOST, output
+    lab.commit_on_primary("INSERT INTO payment VALUES (3)")
+    lsn = lab.commit_marker(HOME_NODE)
+    with lab.pause_nodes(*CONTROLLERS):
+        lab.run_lab("start", EAST_NODE)
+        retry_sql(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the new log")
+    lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])
+    assert lab.query(EAST_NODE, "SELECT count(*) FROM payment", options="") == [3]

@@ -7,7 +7,7 @@ from postgres_lab import PostgresLab, retry_sql
 from walwitness_lab.postgres_programs import give_to_server_user
 
 
-def restart_members(start_lab, has_old_disk, writes_wal=True):
+def restart_members(start_lab, has_old_disk, writes_wal=True, restarts_as_standby=False):
     lab = start_lab("--replicas=1", lab_type=PostgresLab)
     lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
     with lab.pause_nodes(*CONTROLLERS):
@@ -25,6 +25,12 @@ def restart_members(start_lab, has_old_disk, writes_wal=True):
         # As archive_timeout would.
         statement = "SELECT pg_switch_wal()" if writes_wal else "SELECT 1"
         retry_sql(lambda: lab.query(HOME_NODE, statement), "the primary runs")
+        if restarts_as_standby:
+            lab.kill_nodes(HOME_NODE)
+            signal_path = lab.get_data_directory(HOME_NODE) / "standby.signal"
+            signal_path.touch()
+            give_to_server_user(signal_path, is_recursive=False)
+            lab.run_lab("start", HOME_NODE)
     return lab
 
 
@@ -42,10 +48,18 @@ def test_old_disk_that_writes_past_the_standby_starts_no_term(start_lab):
     assert lab.query(EAST_NODE, "SELECT count(*) FROM payment") == [1000]
 
 
-def test_current_disk_starts_a_term(start_lab):
-    lab = restart_members(start_lab, has_old_disk=False)
+def test_old_disk_that_restarts_as_a_standby_starts_no_term(start_lab):
+    lab = restart_members(start_lab, has_old_disk=True, restarts_as_standby=True)
+    wait_until(lambda: "from an old disk" in lab.run_walwitness("status"), "status names the disk")
+    assert lab.get_stream()["term"] == 1
+
+
+@pytest.mark.parametrize("restarts_as_standby", [False, True])
+def test_current_disk_starts_a_term(start_lab, restarts_as_standby):
+    lab = restart_members(start_lab, has_old_disk=False, restarts_as_standby=restarts_as_standby)
     assert lab.wait_for_term_above(1)["primary"] == HOME_NODE
-    assert lab.query(HOME_NODE, "SELECT count(*) FROM payment", options="") == [1000]
+    statement = "SELECT count(*) FROM payment"
+    assert retry_sql(lambda: lab.query(HOME_NODE, statement, options=""), "a read") == [1000]
 
 
 def test_override_starts_no_term_with_a_disk_that_the_seal_rejects(start_lab):
