@@ -29,3 +29,4 @@ slot on each standby would make new copies usable without a restart, but would h
 **Remaining.** If every standby answers and none has a usable copy, the failover proceeds, because one machine's failure must
 not stop the database. That takes a wrong setting, a slot that is under a minute old, or an idle one that lags by over 1 GiB or
 has no agent. `status` shows the stream as unprotected meanwhile.
+`test_slot_that_no_standby_has_copied_follows_a_failover` is expected to fail.

@@ -11,4 +11,5 @@ rewound it without `--discard-lost-commits`.
 
 **Test.** `test_postgres_rejoin_without_module.py`.
 
-**Cost.** None. Without the module, a value that was reverted, or set for a role, a database or a session, still leaves no trace in the files.
+**Cost.** None. Without the module, a value that was reverted, or set for a role, a database or a session, still leaves no trace in the files,
+and no code of ours runs in such a server to record it. The test's reverted case is expected to fail.

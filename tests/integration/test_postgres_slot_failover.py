@@ -129,6 +129,18 @@ def test_failover_waits_for_a_standby_that_has_the_slot(start_postgres):
 
 
 @needs_slot_synchronization
+@pytest.mark.xfail(reason="a failover proceeds if no standby has a copy of the slot", strict=True)
+def test_slot_that_no_standby_has_copied_follows_a_failover(start_postgres):
+    lab = start_slot_lab(start_postgres, "--replicas=1")
+    lab.alter_system(EAST_NODE, "sync_replication_slots", "off")
+    lab.query(HOME_NODE, CREATE_SLOT.replace("consumer", "recent").format(", failover => true"))
+    wait_until(lambda: "failover slot recent" in lab.run_walwitness("status"), "status names it")
+    lab.run_lab("pause", HOME_NODE)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    assert "recent" in lab.list_slots(EAST_NODE)
+
+
+@needs_slot_synchronization
 def test_agent_copies_a_new_slot_whose_consumer_is_idle(start_postgres):
     lab = start_slot_lab(start_postgres, "--replicas=1")
     lab.alter_system(EAST_NODE, "sync_replication_slots", "off")
