@@ -34,6 +34,11 @@ With the witness lost too, the override kept 100 of 200 commits, although that n
 the log behind the last known damage, and the override counts it as a source for every other node. Reporting the whole log
 would be simpler, but each copy that then failed at the damage would cost an attempt, and cancel the others.
 
+**Damage in a restarted primary's last commit**, found by an independent model-run test of this fix. The stored `commit_lsn` was
+below the damage, so the replay never reached it, and the node stayed unusable although the witness had the bytes. A claim may now
+use such a node. Its `Synchronize` supplies the `commit_lsn`, and waits for the repair. Damage above that is repaired after the
+activation, and the node then needs a failover or a restart to serve. `test_restarted_primary_repairs_its_last_commit` shows it.
+
 **Still open.** A restarted primary knows record boundaries only up to its stored `commit_lsn`. If its damage lies above that and
 the witness is lost, the override drops the commits in between, which were in flight together with the damaged one. A scan as in the
 witness's seal would find them, but that needs three faults and was not built.

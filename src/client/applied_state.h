@@ -33,6 +33,11 @@ class AppliedState {
   const std::string& get_invalid_reason() const { return invalid_reason_; }
   /// Returns why the local log cannot be applied to its end, or an empty string.
   std::string get_log_damage() const;
+  /// Returns true if the replay has reached commit_lsn, and the log is damaged above it.
+  bool has_damage_above_commit() const {
+    return !apply_error_ && invalid_reason_.empty() && applier_.get_backlog_bytes() == 0 &&
+           !get_log_damage().empty();
+  }
   /// Returns the end of the last range that is known to be damaged, or 0.
   Lsn get_damage_end_lsn() const { return damage_end_lsn_; }
   bool has_unreadable_record() const { return apply_error_.has_value(); }

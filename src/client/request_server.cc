@@ -52,8 +52,9 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
     writer->confirm_term([](const Status&) {});
   }
   const LogPositions& positions = log_.get_positions();
-  const Lsn end_lsn =
-      roles_.has_unrepairable_record() ? state_.get_applied_lsn() : positions.record_end_lsn;
+  const Lsn end_lsn = roles_.has_unrepairable_record() || state_.has_damage_above_commit()
+                          ? state_.get_applied_lsn()
+                          : positions.record_end_lsn;
   reply(DatabaseStatus{
       .name = options_.name,
       .system_id = metadata.system_id,
@@ -149,6 +150,20 @@ Status RequestServer::handle_request(const Identity& peer, Synchronize request,
   }
   roles_.adopt_configuration(request.base);
   roles_.reconcile();
+  if (request.term == request.base.term || !state_.has_damage_above_commit()) {
+    return start_synchronize(std::move(request), std::move(reply));
+  }
+  // A restarted primary's stored commit_lsn lags, and only committed log is repaired.
+  state_.get_applier().advance_commit_lsn(std::min(request.commit_lsn, request.end_lsn));
+  roles_.get_repair().wait_for_outcome([this, request, reply] {
+    Status status = membership_.check_claim(request.base, request.term);
+    if (status) status = start_synchronize(request, reply);
+    if (!status) reply(make_error(status.error()));
+  });
+  return {};
+}
+
+Status RequestServer::start_synchronize(Synchronize request, Callback<SynchronizeResponse> reply) {
   // Only a claim that accepts the loss of commits ends the log at a committed record.
   if (request.term != request.base.term && roles_.has_unrepairable_record() &&
       request.end_lsn == state_.get_applied_lsn()) {
@@ -165,7 +180,9 @@ Status RequestServer::check_synchronize(const Synchronize& request) const {
     return make_error(ErrorCode::kStaleTerm, "node {} has active term={}; the base has term={}",
                       options_.name, log_.get_active_term(), request.base.term);
   }
-  if (const std::string damage = state_.get_log_damage(); !damage.empty()) {
+  // The next witness gets the log above commit_lsn before the activation, and can then repair it.
+  if (const std::string damage = state_.get_log_damage();
+      !damage.empty() && !(is_claimed && state_.has_damage_above_commit())) {
     return make_error(ErrorCode::kCorruption, "node {} is unusable: {}", options_.name, damage);
   }
   // A consistent state that awaits a resync can be the last copy of the database. A claim may use

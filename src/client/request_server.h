@@ -18,6 +18,7 @@ class RequestServer {
   template <typename Request>
   void add_request_handler();
   void answer_seal(const Seal& request, const Callback<SealResponse>& reply);
+  Status start_synchronize(Synchronize request, Callback<SynchronizeResponse> reply);
   Status check_synchronize(const Synchronize& request) const;
   Lsn get_commit_lsn() const;
 

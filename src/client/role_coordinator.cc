@@ -42,7 +42,9 @@ std::string RoleCoordinator::get_unusable_reason() const {
 }
 
 bool RoleCoordinator::is_resync_optional() const {
-  if (has_unrepairable_record()) return !membership_.is_configured_primary();
+  if (has_unrepairable_record() || context_.state.has_damage_above_commit()) {
+    return !membership_.is_stopped() && !membership_.is_configured_primary();
+  }
   return !replica_.get_resync_reason().empty() && !membership_.is_stopped() &&
          !membership_.is_configured_primary() && context_.state.get_invalid_reason().empty() &&
          context_.state.get_log_damage().empty();

@@ -72,6 +72,25 @@ def test_replica_replaces_damaged_log_once_the_primary_returns(start_lab):
     assert lab.create_client(EAST_NODE).mget(list(VALUES)) == list(VALUES.values())
 
 
+def test_restarted_primary_repairs_its_last_commit(start_lab):
+    lab = start_lab(*LAB_FLAGS)
+    lab.kill_nodes(EAST_NODE)
+    primary = lab.create_client(HOME_NODE)
+    for key, value in VALUES.items():
+        assert primary.set(key, value)
+    manifest_path = lab.get_data_directory(HOME_NODE) / "log/manifest-0"
+    # The manifest then covers the last write, so that it does not pass for a torn one.
+    flush_lsn = lab.get_info(HOME_NODE)["flush_lsn"].to_bytes(8, "little")
+    wait_until(lambda: flush_lsn in manifest_path.read_bytes(), "the journal has a checkpoint")
+    lab.kill_nodes(HOME_NODE)
+    flip_bit(lab, HOME_NODE, VALUES["key-199"][:24])
+    lab.start_nodes(HOME_NODE)
+
+    client = lab.create_client(HOME_NODE)
+    assert wait_until(lambda: client.mget(list(VALUES)), "it serves") == list(VALUES.values())
+    assert "the replay continues" in lab.read_log(HOME_NODE)
+
+
 def test_refused_name_keeps_the_incarnation_of_a_clean_shutdown(start_lab):
     lab = start_lab(*LAB_FLAGS)
     lab.set_on_primary("key", "value")
