@@ -7,13 +7,11 @@ stream as protected and the replica as promotable.
 
 **Cause.** Only writes counted for `stall_timeout`.
 
-**Fix.** The device is also stalled while a log's reader waits and a read of the device has taken six times `stall_timeout`.
-Controllers then move its streams, and the new witness copies from the primary.
+**Tried, and undone.** The device also counted as stalled while a log's reader waited and a read had taken six times
+`stall_timeout`. With a spare host, the stream then moved and the replica caught up. But a stalled device refuses seals, and an
+independent model-run test of that change found two regressions. Without another host, one stream's hung read blocked the failover
+of every stream on the device, which had taken 1.2 s. With a second device, it fenced a committing stream for 20 s.
 
-- The time of the reader's request is not used, because it includes the pacing of background reads.
-- A hung read that no reader waits for is ignored. A stalled device refuses seals, so a scrub could block a failover.
-- The block-by-block retries after an I/O error do not count, so a bad sector still costs only its bytes.
+**Still open.** A hung read needs a report of its own, which asks for a planned move and leaves seals and votes alone.
 
-**Test.** `tests/integration/test_hung_reads.py`.
-
-**Cost.** A replica waits 30 s by default. A database node whose reads hang still only shows a growing replay lag.
+**Test.** `tests/integration/test_hung_reads.py`, which is expected to fail.

@@ -8,16 +8,13 @@
 namespace walwitness::journal {
 namespace {
 
-/// A read may take this many times stall_timeout, because a disk retries a weak sector for seconds.
-constexpr int kReadTimeoutFactor = 6;
-
 Status make_stall_error(const JournalOptions& options) {
   return make_error(ErrorCode::kUnavailable, "no write to {} has completed within stall_timeout={}",
                     options.directory, format_duration(options.stall_timeout));
 }
 
 void log_stall_change(const JournalOptions& options, const Status& progress) {
-  if (progress) return log_info("journal {}: reads and writes complete again", options.directory);
+  if (progress) return log_info("journal {}: writes complete again", options.directory);
   log_error("journal: {}", progress.error().message);
 }
 
@@ -65,22 +62,9 @@ void Context::detect_stall(Duration interval) {
     progress = make_stall_error(options);
     if (options.fails_on_stall) return fail({ErrorCode::kIoError, progress.error().message});
   }
-  for (Duration& duration : read_durations_) duration += interval;
-  const Duration read_timeout = kReadTimeoutFactor * std::max(options.stall_timeout, interval);
-  // A hung scrub alone delays nobody, and a stalled device refuses seals.
-  if (progress && pending_read_count > 0 && !read_durations_.empty() &&
-      read_durations_.front() > read_timeout) {
-    progress = make_error(ErrorCode::kUnavailable, "a read of {} has not completed within {}",
-                          options.directory, format_duration(read_timeout));
-  }
   const Status previous = access_published(
       [&](PublishedState& state) { return std::exchange(state.progress, progress); });
   if (previous.has_value() != progress.has_value()) log_stall_change(options, progress);
-}
-
-Task Context::track_read() {
-  const auto entry = read_durations_.emplace(read_durations_.end());
-  return [this, entry] { read_durations_.erase(entry); };
 }
 
 void Context::check_device(Callback<void> on_done) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <list>
 #include <mutex>
 
 #include "journal/catalog.h"
@@ -36,8 +35,6 @@ class Context {
   std::atomic<uint64_t> usable_bytes = 0;
   std::atomic<uint64_t> max_usable_bytes = 0;
   std::atomic<uint64_t> disk_bytes = 0;
-  /// The reads of the logs' owners that have no result yet.
-  size_t pending_read_count = 0;
   /// Starts whatever work is due.
   Task on_maintenance;
   std::function<void(const Error&)> on_failure;
@@ -54,8 +51,6 @@ class Context {
   bool has_failed() const { return has_failed_; }
   /// Must be called every `interval`. Counting calls keeps a paused process from seeing a stall.
   void detect_stall(Duration interval);
-  /// Lets detect_stall see a read of the device, until the result is invoked.
-  Task track_read();
 
   /// Runs `work` on a worker thread. With `is_mutation`, the directory stays locked until it ends,
   /// even if the journal is destroyed.
@@ -107,8 +102,6 @@ class Context {
   /// The lanes' oldest write at the last detect_stall, and for how long it has been that.
   std::optional<uint64_t> oldest_sequence_;
   Duration lane_stall_duration_{};
-  /// For how long detect_stall has seen each running read.
-  std::list<Duration> read_durations_;
   bool is_opening_ = true;
   bool is_maintenance_scheduled_ = false;
   bool has_failed_ = false;

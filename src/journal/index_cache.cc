@@ -42,8 +42,7 @@ void IndexCache::load_index(SegmentId segment_id, Callback<void> on_loaded) {
         ASSIGN_OR_RETURN(*loaded.index, journal::load_index(*loaded.file, record));
         return loaded;
       },
-      [this, segment_id, end_read = context_.track_read()](const Result<LoadedSegment>& loaded) {
-        end_read();
+      [this, segment_id](const Result<LoadedSegment>& loaded) {
         if (!loaded || !loaded->index->is_partial) return finish_load(segment_id, loaded);
         context_.check_device([this, segment_id, loaded](const Status& status) {
           finish_load(segment_id, status ? loaded : make_error(status.error()));

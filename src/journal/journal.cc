@@ -140,13 +140,9 @@ class SegmentJournal final : public Journal, private JournalPort {
         };
     context_.loop.post(context_.guard([this, request, post_result] {
       applier_.wait_for_batch(request.sequence, [this, request, post_result] {
-        if (request.sequence > context_.catalog.journal.batch_sequence)
-          return post_result(make_error(*get_failure()));
-        ++context_.pending_read_count;
-        reader_.read_range(request, [this, post_result](const Result<RawRead>& raw_read) {
-          --context_.pending_read_count;
-          post_result(raw_read);
-        });
+        if (request.sequence <= context_.catalog.journal.batch_sequence)
+          return reader_.read_range(request, post_result);
+        post_result(make_error(*get_failure()));
       });
     }));
   }

@@ -1,9 +1,12 @@
 """Reads of a log host's segments hang while its writes complete, through a library for preadv."""
 
 import subprocess
+import time
 
+import pytest
 from lab import EAST_NODE, HOME_NODE, LOG_HOST, wait_until
 
+OBSERVATION_SECONDS = 10
 LIBRARY_SOURCE = r"""
 #define _GNU_SOURCE
 #include <sys/uio.h>
@@ -16,6 +19,7 @@ ssize_t preadv(int descriptor, const struct iovec* parts, int part_count, off_t 
 """
 
 
+@pytest.mark.xfail(reason="only writes count for the stall timeout", strict=True)
 def test_stream_leaves_a_device_whose_reads_hang(start_lab, tmp_path, monkeypatch):
     path, library_path = tmp_path / "fault", tmp_path / "hung_reads.so"
     command = ["cc", "-shared", "-fPIC", f'-DFAULT_PATH="{path}"', "-xc", "-", "-o", library_path]
@@ -33,7 +37,7 @@ def test_stream_leaves_a_device_whose_reads_hang(start_lab, tmp_path, monkeypatc
     path.touch()
     lab.start_nodes(EAST_NODE)
     try:
-        replica = lab.create_client(EAST_NODE)
-        assert wait_until(lambda: replica.get("key"), "the replica has the commit") == b"value"
+        time.sleep(OBSERVATION_SECONDS)
+        assert lab.get_info(EAST_NODE)["applied_lsn"] == lab.get_info(HOME_NODE)["applied_lsn"]
     finally:
         path.unlink()
