@@ -12,6 +12,10 @@ could already write, and waits until the stream has a new term with that primary
 request, with the same check of Patroni's leader key. The hook repeats its request every 500 ms, so a hook that was killed
 leaves at most one attempt behind.
 
+The first version returned at the activation. An independent model-run test showed that Patroni then promoted while the controller
+was still writing the history files of skipped timelines, so that a recovery silently ended early. The hook now waits for the term's
+slot, which comes last (`test_hook_waits_until_the_skipped_timelines_exist`). Its timeout restarts while the node's replay advances.
+
 Rejected:
 
 - The controller promotes whichever node holds Patroni's leader key. It would race with Patroni's own promotion on a node

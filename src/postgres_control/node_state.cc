@@ -171,7 +171,8 @@ std::string describe_unusable_state(const Configuration& configuration, const st
   if (!state.missing_tablespace.empty()) {
     return fmt::format(
         "pg_tblspc/{} has no data; stop the server and mount that volume, or run 'walwitness "
-        "postgres rejoin' on its machine",
+        "postgres rejoin' on its machine. To continue without its tables, create an empty "
+        "directory PG_VERSION_CATALOGVERSION in it",
         state.missing_tablespace);
   }
   if (state.is_shutting_down) return "it is shutting down; start it again";

@@ -270,8 +270,10 @@ class Rejoin {
       if (result.get_text(row_index, 3) == "t") continue;
       return make_error(ErrorCode::kDataLoss,
                         "tablespace {} of primary {} has no data in {}, so this node can hold its "
-                        "only copy; restore it on the primary, or drop the tablespace",
-                        oid, active_.primary.name, result.get_text(row_index, 2));
+                        "only copy; restore it on the primary, or if it held no table, create the "
+                        "directory {} there",
+                        oid, active_.primary.name, result.get_text(row_index, 2),
+                        tablespaces_.version_directory);
     }
     return {};
   }

@@ -3,7 +3,7 @@
 import pytest
 
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, CommandError, wait_until
-from postgres_lab import PostgresLab
+from postgres_lab import PostgresLab, retry_sql
 from postgres_rejoin import run_rejoin
 from test_postgres_rejoin_files import ROW_COUNT, count_accounts, hash_files, link_directories
 
@@ -40,6 +40,16 @@ def test_standby_is_promoted_only_with_its_tablespace(lab, server_directory):
     assert count_accounts(lab, lab.wait_for_new_primary(HOME_NODE)) == ROW_COUNT
 
 
+def test_empty_directory_makes_a_standby_promotable_again(lab, server_directory):
+    lab.stop_nodes(EAST_NODE)
+    (directory,) = (server_directory / "a=b").glob("PG_*")
+    unmount_tablespace(directory.parent)
+    lab.start_nodes(EAST_NODE)
+    lab.kill_nodes(HOME_NODE)
+    directory.mkdir()
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+
+
 def test_rejoin_keeps_a_tablespace_that_the_primary_lacks(lab, server_directory):
     lab.kill_nodes(HOME_NODE)
     lab.wait_for_new_primary(HOME_NODE)
@@ -57,6 +67,6 @@ def test_standby_that_replayed_into_a_missing_tablespace_is_not_promoted(lab, se
     unmount_tablespace(server_directory / "a=b")
     lab.commit_on_primary("CREATE TABLE payment TABLESPACE fast AS SELECT 1")
     lab.start_nodes(EAST_NODE)
-    lab.wait_for_replicas()
+    retry_sql(lambda: lab.query(EAST_NODE, "TABLE payment"), "the standby has replayed the table")
     with pytest.raises(CommandError, match="pg_tblspc"):
         lab.run_walwitness("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=5s")

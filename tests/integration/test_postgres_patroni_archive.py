@@ -43,3 +43,18 @@ def test_leader_that_crashes_avoids_the_timeline_of_a_restored_copy(archive):
     archive.write_segments(2)
     assert poll_condition(write_segment(archive).exists)
     assert archive.recover_row_count() == archive.row_count
+
+
+def test_hook_waits_until_the_skipped_timelines_exist(archive):
+    """An earlier promotion would take one of their IDs, and a recovery would pass it by."""
+    cluster = archive.lab
+    wait_until(write_segment(archive).exists, "the backup's WAL is archived")
+    cluster.wait_for_standbys()
+
+    cluster.run_patronictl("switchover", "--candidate=db2", "--force")
+    cluster.wait_for_primary("db2")
+
+    path = write_segment(archive)
+    assert path.name.startswith("00000009")
+    assert poll_condition(path.exists)
+    assert archive.recover_row_count() == archive.row_count
