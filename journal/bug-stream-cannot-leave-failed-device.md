@@ -11,17 +11,18 @@ promises. A `Seal` does not, so the old copy serves reads until the host is chos
 
 **Two gaps in this fix**, found by an independent model-run test of it.
 
-- A stalled device kept its streams, because it may recover with the only copy. Commits then stopped for as long as it hung.
-  The stream now leaves once the host has seen the stall for 20 s. Leaving at once would be worse: placement prefers the
-  current host, so every short stall would close a copy that lagging replicas and the archive may need.
+- A stalled device keeps its streams, because it may recover with the only copy. Without another host, commits stop for as long
+  as it hangs. **This is still open.** Letting the stream leave after 20 s of stall worked, but was undone: an independent
+  model-run test lost the primary during the copy, and the closed copy, by then the only complete one, stayed unusable after the
+  device had recovered. A fix must keep that copy open until the new one is complete.
 - The marks were only in the first data directory. If that device failed, the host could not vote, so none of its streams
-  could be reconfigured. Each directory now has a copy, a mark is durable once any has it, and a start takes the highest.
+  could be reconfigured. A failed save now continues in the next directory, and a start takes the highest mark of all. Writing
+  every directory at once was undone, because a write to an idle, hung device then blocked the host's shutdown.
 
-**Tests.** `DataDirectoryTest.StreamLeavesAFailedDeviceForAnotherOfItsHost` and `StreamLeavesADeviceThatStaysStalled`, and
-`MarkStoreTest.SavesMarksWhileAnyDirectoryWorks`.
+**Tests.** `DataDirectoryTest.StreamLeavesAFailedDeviceForAnotherOfItsHost` and `MarkStoreTest.SavesMarksWhileAnyDirectoryWorks`.
+`tests/integration/test_hung_device.py` is expected to fail.
 
-**Cost.** A mark is written to every device, and a host's disk test shows its fastest one. The copy on a device that recovers
-keeps its space until the host restarts. A stream that returns to a host still goes to its former device if that one works.
+**Cost.** The copy on a failed device keeps its space until the host restarts. A stream that returns to a host still goes to its former device if that one works.
 
 A refused promotion also said that a witness with a failed device had "lost its log", and advised `--allow-data-loss`. It now says that
 a restart of that host may suffice: `SealRulesTest.RefusalNamesTheFailedDeviceOfAWitness`.

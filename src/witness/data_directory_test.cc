@@ -92,32 +92,6 @@ TEST_F(DataDirectoryTest, StreamLeavesAFailedDeviceForAnotherOfItsHost) {
   expect_whole_log(stream_, *open_reader(stream_, "east"));
 }
 
-TEST_F(DataDirectoryTest, StreamLeavesADeviceThatStaysStalled) {
-  host_.options.data_directories = {"/first", "/second"};
-  create_stream(stream_, start_host(host_));
-  commit_records(stream_, *open_writer(stream_), 5000);
-  world_.run_for(1min);
-  // Only the write of this promise hangs, because the other device is idle.
-  simulation::DiskOptions& disk = host_.machine.get_disk().options;
-  disk.latency = {1h, 1h};
-  RpcClient client(loop_, host_.options.listen_address);
-  client.call(Seal{stream_.configuration, Term{3}}, 1s, [](const auto&) {});
-  world_.run_for(100ms);
-  disk = {};
-  world_.run_for(10s);
-
-  const Synchronize request =
-      make_synchronize(stream_, Term{4}, stream_.get_end_lsn(), {{"east", SlotState::kActive}});
-  EXPECT_EQ(get_error_code(synchronize(host_, request)), ErrorCode::kUnavailable);
-  world_.run_for(30s);
-  start_term(stream_, host_, request);
-  commit_records(stream_, *open_writer(stream_), 5000);
-
-  world_.run_for(2h);
-  restart_host(host_);
-  commit_records(stream_, *open_writer(stream_), 5000);
-}
-
 class SecondCopyTest : public DataDirectoryTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(BothDirectoryOrders, SecondCopyTest, testing::Bool());
 

@@ -133,6 +133,9 @@ Result<MarkMap> MarkFiles::load_marks() {
 void MarkFiles::record_change(const std::string& subject, bool is_new) {
   if (is_new) new_subjects_.insert(subject);
   ++change_count_;
+}
+
+void MarkFiles::schedule_save() {
   if (!save_timer_->is_started()) save_timer_->start(kSaveDelay);
 }
 

@@ -23,8 +23,10 @@ class MarkFiles {
 
   /// Reads the files. A missing or damaged one holds no marks. Fails with kUnsupportedVersion.
   Result<MarkMap> load_marks();
-  /// Starts a save. `is_new` means that these files may have no space for `subject`.
+  /// `is_new` means that these files may have no space for `subject`.
   void record_change(const std::string& subject, bool is_new);
+  /// Saves the changes soon, although nobody waits for them.
+  void schedule_save();
   /// Completes once every earlier change is durable. Can complete at once. Of the subjects that a
   /// save has omitted, only `subject` causes an error.
   void wait_until_durable(Callback<void> on_done, const std::string& subject);

@@ -48,18 +48,20 @@ void MarkStore::raise_mark(RegistryMark mark) {
   }
   if (find_conflict(mark) || std::exchange(marks_[mark.subject], mark) == mark) return;
   for (MarkFiles& copy : copies_) copy.record_change(mark.subject, is_new);
+  copies_.front().schedule_save();
 }
 
 void MarkStore::wait_until_durable(Callback<void> on_done, const std::string& subject) {
-  // The first success completes the wait, or else the last failure.
-  const auto pending_count = std::make_shared<size_t>(copies_.size());
-  const Callback<void> on_saved = [pending_count,
-                                   on_done = std::move(on_done)](const Status& status) {
-    if (*pending_count == 0) return;
-    *pending_count = status ? 0 : *pending_count - 1;
-    if (*pending_count == 0) on_done(status);
+  wait_for_copy(copies_.begin(), std::move(on_done), subject);
+}
+
+void MarkStore::wait_for_copy(std::list<MarkFiles>::iterator copy, Callback<void> on_done,
+                              const std::string& subject) {
+  const auto on_saved = [this, next = std::next(copy), on_done = std::move(on_done),
+                         subject](const Status& status) {
+    status || next == copies_.end() ? on_done(status) : wait_for_copy(next, on_done, subject);
   };
-  for (MarkFiles& copy : copies_) copy.wait_until_durable(on_saved, subject);
+  copy->wait_until_durable(on_saved, subject);
 }
 
 void MarkStore::rewrite_marks(Callback<void> on_done, const std::string& subject) {

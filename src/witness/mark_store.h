@@ -6,8 +6,8 @@
 
 namespace walwitness {
 
-/// A log host's newest mark per subject. Each data directory has a copy, and a mark is durable once
-/// any has it, so that the host keeps its vote while one device works.
+/// A log host's newest mark per subject. They are saved in the first data directory that takes the
+/// write, so that the host keeps its vote after a device has failed.
 class MarkStore {
  public:
   static constexpr Duration kSaveTimeout = MarkFiles::kSaveTimeout;
@@ -29,6 +29,9 @@ class MarkStore {
   void rewrite_marks(Callback<void> on_done, const std::string& subject = {});
 
  private:
+  void wait_for_copy(std::list<MarkFiles>::iterator copy, Callback<void> on_done,
+                     const std::string& subject);
+
   MarkMap marks_;
   std::list<MarkFiles> copies_;
 };

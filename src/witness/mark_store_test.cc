@@ -100,6 +100,9 @@ TEST(MarkStoreTest, SavesMarksWhileAnyDirectoryWorks) {
     store.wait_until_durable([&](const Status& status) { result = status; }, "s");
     world.run_for(std::chrono::seconds(1));
     EXPECT_EQ(result.value().has_value(), failed_prefix != "/") << failed_prefix;
+    if (failed_prefix == "none") {
+      EXPECT_EQ(disk.list_files().size(), 2) << "a write to another device could hang";
+    }
     machine.lose_power();
   }
 }

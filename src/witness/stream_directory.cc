@@ -10,9 +10,6 @@ namespace walwitness {
 namespace {
 
 constexpr Duration kCheckpointTimeout = std::chrono::seconds(1);
-/// A stream leaves a stalled device for another of its host only this late, because the host then
-/// no longer serves the old copy. Until then, a controller can move it to another host.
-constexpr Duration kMaxStallDuration = std::chrono::seconds(20);
 constexpr Duration kIgnoredCopyInterval = std::chrono::seconds(10);
 
 /// Returns true if another copy on this host, with `ignored_rank`, can hold no log that is needed.
@@ -293,22 +290,10 @@ Result<const StreamDirectory::Location*> StreamDirectory::create_stream(const st
   return find_location(name);
 }
 
-Duration StreamDirectory::measure_stall(size_t device_index) {
-  if (devices_[device_index].journal->check_progress()) {
-    stall_start_times_.erase(device_index);
-    return {};
-  }
-  const TimePoint now = loops_.control->get_time();
-  return now - stall_start_times_.try_emplace(device_index, now).first->second;
-}
-
 /// The stream keeps its shard, so that no request falls between the two copies.
 bool StreamDirectory::replace_failed_copy(const std::string& name) {
   Location& location = locations_.at(name);
-  if (!devices_[location.key.device_index].journal->get_failure() &&
-      measure_stall(location.key.device_index) < kMaxStallDuration) {
-    return false;
-  }
+  if (!devices_[location.key.device_index].journal->get_failure()) return false;
   const Result<StreamKey> key = allocate_key();
   if (!key) return false;
   const StreamKey failed_key = std::exchange(location.key, *key);
@@ -361,7 +346,6 @@ void StreamDirectory::collect_status(const std::string& stream,
           std::ranges::move(part.status.streams, std::back_inserter(host.streams));
           metrics.acknowledge_latency_ns.merge(part.acknowledge_latency_ns);
         }
-        for (size_t index = 0; index < devices_.size(); ++index) measure_stall(index);
         bool has_working_device = false;
         for (const Device& device : devices_) {
           const JournalSpace space = device.journal->get_space();

@@ -32,9 +32,8 @@ class StreamDirectory {
   const Location* find_location(const std::string& name) const;
   /// Creates an empty stream on the least loaded shard and working device.
   Result<const Location*> create_stream(const std::string& name);
-  /// If the stream's device has failed or stays stalled, and another one works, gives its location
-  /// an empty stream there, with the same promises, and returns true. Requires that the stream
-  /// exists.
+  /// If the stream's device has failed and another one works, gives its location an empty stream
+  /// there, with the same promises, and returns true. Requires that the stream exists.
   bool replace_failed_copy(const std::string& name);
   Shard& get_shard(const Location& location) { return shards_[location.shard_index]; }
   /// Runs `task` on the stream's shard, unless the stream is closed by then.
@@ -62,8 +61,6 @@ class StreamDirectory {
   /// Acknowledges the device's short recovery once each of its streams has saved the loss.
   void save_short_recovery(size_t device_index);
   void close_devices(Task on_done);
-  /// Returns for how long every call has found the device stalled.
-  Duration measure_stall(size_t device_index);
   /// Returns an unused key on the least loaded working device.
   Result<StreamKey> allocate_key();
   size_t choose_shard(size_t device_index, const std::vector<size_t>& stream_counts) const;
@@ -78,8 +75,6 @@ class StreamDirectory {
   std::set<StreamKey> used_keys_;
   std::vector<size_t> shard_stream_counts_;
   std::vector<size_t> device_stream_counts_;
-  /// By device index.
-  std::map<size_t, TimePoint> stall_start_times_;
   std::map<StreamKey, std::unique_ptr<Timer>> ignored_copy_timers_;
   std::unique_ptr<Timer> close_timer_;
   size_t open_device_count_ = 0;
