@@ -9,3 +9,5 @@ An independent model-run review listed these. The others became files named `bug
 | A disk that is over half full blocks the rejoin of the last other node | True, and kept. `pg_rewind` changes files in place, so without room for a copy it would destroy the only database that survives the primary's loss. The agent reports the error, and the operator decides |
 | A rejoin waits while another standby holds the stream at its cap | True, and kept. That standby is the last usable replica, and the copy is unusable until the witness has confirmed its log. Breaking the slot first would leave no node that can take over |
 | `attach` refuses a copy of another stream's primary that started in the same microsecond | Not changed. Nothing is modified, and a restart of either server ends it |
+| A switchover right after `attach` sometimes skips the demotion | Not reproduced in 8 runs on an overloaded machine. A disconnected witness skips it, so [a dropped slot](bug-repeated-configuration-drops-slot.md) may have been the cause; that is not established |
+| After `promote --trust-disk` with a disk that was old, a standby that was silent and ahead is not verified | Not tried. That override records no `data_loss_lsn`, which starts the verification |
