@@ -68,5 +68,7 @@ def test_standby_that_replayed_into_a_missing_tablespace_is_not_promoted(lab, se
     lab.commit_on_primary("CREATE TABLE payment TABLESPACE fast AS SELECT 1")
     lab.start_nodes(EAST_NODE)
     retry_sql(lambda: lab.query(EAST_NODE, "TABLE payment"), "the standby has replayed the table")
+    # A promotion that is not refused stops the former primary.
+    lab.expected_dead_nodes.add(HOME_NODE)
     with pytest.raises(CommandError, match="pg_tblspc"):
         lab.run_walwitness("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=5s")
