@@ -18,3 +18,4 @@ A replica's threshold for a resync still follows its capacity. The current limit
 
 **Cost.** On a tight file system the limit is lower (25 MiB in the case above), and falls further between a large write and its
 checkpoint. A replica that its primary has never reached can still receive a record that leaves no space for its checkpoint.
+`NodeSpaceTest.RecordLeavesSpaceForTheCheckpointOfAnUnreachedReplica` is expected to fail.

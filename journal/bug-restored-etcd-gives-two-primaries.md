@@ -44,6 +44,9 @@ restored record past the lost revision before any host reads it, the lost edits 
 No term or commit is affected, because `claimed_term` is compared first. Polling before every edit would close that, but `stream set` and
 the removal of a replica would then stop with the votes.
 
+`test_restore_is_noticed_without_the_host_of_the_lost_term` is expected to fail for a drained, a wiped and an unlisted host. In each case
+term 2 is activated again, and the replica that lacks an acknowledged write commits as its primary.
+
 **Tests.** `test_registry_restore_with_tied_votes.py`, `test_registry_restore_with_edits.py` and `TiedVotesTest`. The case with the same
 ID now expects the report of the restart while the partition lasts, and that of the rollback after it. The test of the recovery
 drains the second host to get its two primaries. Half of the simulator's rollbacks change the ID, and those run with any votes, drains and cancellations.

@@ -44,6 +44,12 @@ the witness is lost, the override drops the commits in between, which were in fl
 witness's seal would find them, but that needs three faults and was not built.
 `test_promotion_keeps_pipelined_commits_before_the_damage_of_the_primary` is expected to fail.
 
+**Still open: the log between two damaged ranges**, found by an independent model-run test of storage. With commits 10 and 190 damaged
+on the primary, 100 commits in the replica's snapshot and the witness lost, the override keeps 100 commits instead of 190. The log behind
+commit 190 is useless, since nothing supplies that commit. Commits 100 to 189 are not: they are intact, and continue the snapshot without
+a gap. A node merges its damaged ranges into one, so its seal reports only the log before the first and behind the last. No fix was tried.
+`test_promotion_combines_a_snapshot_with_the_log_between_damaged_ranges` is expected to fail.
+
 **Tests.** `tests/integration/test_two_damaged_copies.py`, `test_allow_data_loss_keeps_the_log_before_an_unreadable_sector`,
 `NodeRecoveryTest.SealCombinesTwoDamagedLogs` and `ClaimOfLogBehindTheDamageDiscardsNothing`, and `LogApplierTest`.
 `PrimaryWithCorruptLogIsUnusableUntilItFollows` now stops the replicas first, since the primary would repair itself from them.

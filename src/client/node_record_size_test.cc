@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/node_testing.h"
 
 namespace walwitness {
@@ -74,6 +76,25 @@ TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfThePrimary) {
 
 TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfAReplica) {
   expect_record_limit(second_);
+}
+
+/// Expected to fail: a replica accepts any record that fits in the capacity of its log.
+TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfAnUnreachedReplica) {
+  third_.machine.get_disk().options.capacity_bytes = 20 * kMiB;
+  commit_slowly(80);
+  world_.run_for(5s);
+  ASSERT_EQ(get_status(third_).disk_problem, "");
+  ASSERT_LT(get_status(third_).max_record_bytes, 2 * kMiB);
+  third_.crash();
+  // The restarted primary cannot ask for the limit.
+  ASSERT_TRUE(first_.start());
+  promote(first_);
+  commit_records(1, get_status(first_).max_record_bytes);
+  ASSERT_TRUE(third_.start());
+  wait_for_convergence();
+  world_.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(third_).disk_problem, ""),
+                          "cannot write a checkpoint: no_space");
 }
 
 TEST_F(NodeSpaceTest, LogShrinksForASnapshotAboveTheOwnCheckpoint) {

@@ -24,7 +24,7 @@ def wait_for_process_ids(lab, min_count=1):
     )
 
 
-def restore_with_tied_votes(start_lab, changes_token):
+def restore_with_tied_votes(start_lab, changes_token, lists_second_host=True):
     """Returns a lab in which only the members of term 1 run. They lack the key "lost"."""
     lab = start_lab("--log-hosts=1", "--replicas=1")
     wait_for_cluster_id(lab)
@@ -32,7 +32,13 @@ def restore_with_tied_votes(start_lab, changes_token):
     lab.set_on_primary("first", "value")
     lab.wait_for_replicas()
     wait_for_process_ids(lab)
-    save_snapshot(lab)
+    if lists_second_host:
+        save_snapshot(lab)
+    else:
+        lab.kill_nodes(SECOND_HOST)
+        assert run_as_operator(lab, "del", f"/walwitness/nodes/{SECOND_HOST}").strip() == "1"
+        save_snapshot(lab)
+        lab.start_nodes(SECOND_HOST)
     lab.kill_nodes(LOG_HOST, EAST_NODE, DRAINED_HOST)
     lab.set_on_primary("lost", "value")
 
@@ -46,15 +52,19 @@ def restore_with_tied_votes(start_lab, changes_token):
     return lab
 
 
-@pytest.mark.parametrize("changes_token", [True, False], ids=["new_cluster_id", "same_cluster_id"])
-def test_restore_yields_no_second_primary(start_lab, changes_token):
-    lab = restore_with_tied_votes(start_lab, changes_token)
-
+def assert_no_second_primary(lab):
     deadline = time.monotonic() + 10
     while time.monotonic() < deadline:
         with contextlib.suppress(redis.RedisError):
             assert not lab.create_client(EAST_NODE, timeout_seconds=1).set("second", "value")
         time.sleep(0.2)
+
+
+@pytest.mark.parametrize("changes_token", [True, False], ids=["new_cluster_id", "same_cluster_id"])
+def test_restore_yields_no_second_primary(start_lab, changes_token):
+    lab = restore_with_tied_votes(start_lab, changes_token)
+
+    assert_no_second_primary(lab)
     assert lab.create_client(HOME_NODE).set("later", "value")
     report = "etcd has lost writes" if changes_token else "every member of etcd has restarted"
     wait_until(lambda: report in lab.run_walwitness("status"), "the report")
@@ -67,6 +77,23 @@ def test_restore_yields_no_second_primary(start_lab, changes_token):
     client = lab.create_client(EAST_NODE)
     wait_until(lambda: client.set("second", "value"), "the replica is promoted")
     assert client.mget("lost", "later") == [b"value", b"value"]
+
+
+@pytest.mark.xfail(reason="no remaining voter has seen the lost term", strict=False)
+@pytest.mark.parametrize("host_state", ["drained", "wiped", "unlisted"])
+def test_restore_is_noticed_without_the_host_of_the_lost_term(start_lab, host_state):
+    lab = restore_with_tied_votes(
+        start_lab, changes_token=False, lists_second_host=host_state != "unlisted"
+    )
+    if host_state == "drained":
+        wait_until(lambda: run_as_operator(lab, "put", DRAIN_KEY, DRAIN_RECORD), "the drain")
+    elif host_state == "wiped":
+        lab.kill_nodes(HOME_NODE)
+        lab.kill_nodes(SECOND_HOST, wipe=True)
+        lab.run_lab("heal")
+        lab.start_nodes(SECOND_HOST)
+
+    assert_no_second_primary(lab)
 
 
 def test_recovery_discards_no_commits_of_two_primaries(start_lab):

@@ -58,7 +58,8 @@ def test_replica_keeps_the_log_that_is_damaged_on_the_witness(start_lab):
     assert str(info["applied_lsn"]) in listing.split()
 
 
-def test_promotion_combines_a_snapshot_with_the_log_behind_damage(start_lab):
+def promote_with_snapshot_and_damaged_log(start_lab, damaged_keys):
+    """Returns a client of the new primary. The replica had 100 commits, and the witness none."""
     lab = start_lab(*LAB_FLAGS)
     primary = lab.create_client(HOME_NODE)
     items = list(VALUES.items())
@@ -73,11 +74,24 @@ def test_promotion_combines_a_snapshot_with_the_log_behind_damage(start_lab):
         assert primary.set(key, value)
     lab.stop_nodes(HOME_NODE)
     lab.kill_nodes(LOG_HOST, wipe=True)
-    flip_bit(lab, HOME_NODE, VALUES["key-10"][:24])
+    for key in damaged_keys:
+        flip_bit(lab, HOME_NODE, VALUES[key][:24])
     lab.start_nodes(LOG_HOST, EAST_NODE, HOME_NODE)
 
     lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
-    assert lab.create_client(lab.get_stream()["primary"]).exists(*VALUES) == len(VALUES)
+    return lab.create_client(lab.get_stream()["primary"])
+
+
+def test_promotion_combines_a_snapshot_with_the_log_behind_damage(start_lab):
+    client = promote_with_snapshot_and_damaged_log(start_lab, ["key-10"])
+    assert client.exists(*VALUES) == len(VALUES)
+
+
+@pytest.mark.xfail(reason="a seal reports no log between two damaged ranges", strict=False)
+def test_promotion_combines_a_snapshot_with_the_log_between_damaged_ranges(start_lab):
+    client = promote_with_snapshot_and_damaged_log(start_lab, ["key-10", "key-190"])
+    # One checksum covers fewer than 60 of these commits.
+    assert client.exists(*VALUES) >= 130
 
 
 @pytest.mark.xfail(reason="a damaged primary's seal ends at its stored commit_lsn", strict=False)
