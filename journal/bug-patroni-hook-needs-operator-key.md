@@ -15,6 +15,7 @@ leaves at most one attempt behind.
 The first version returned at the activation. An independent model-run test showed that Patroni then promoted while the controller
 was still writing the history files of skipped timelines, so that a recovery silently ended early. The hook now waits for the term's
 slot, which comes last (`test_hook_waits_until_the_skipped_timelines_exist`). Its timeout restarts while the node's replay advances.
+`promote` had the same fault if its notification of the node failed, and now repeats that until it succeeds.
 
 Rejected:
 

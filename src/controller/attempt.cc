@@ -528,7 +528,8 @@ void Attempt::start_copy(const Member& node, Synchronize request) {
   awaited_nodes_.insert(node.name);
   actions_.emplace_back(action::CopyLog{
       node, is_witness ? DatabaseKind::kNative : base_.database, std::move(request),
-      is_link_suspected ? options_.link_copy_stall_timeout : options_.copy_stall_timeout});
+      is_link_suspected ? options_.link_copy_stall_timeout : options_.copy_stall_timeout,
+      /*should_retry=*/is_link_suspected});
 }
 
 }  // namespace walwitness

@@ -63,6 +63,8 @@ struct CopyLog {
   DatabaseKind kind;
   Synchronize request;
   Duration stall_timeout;
+  /// See LogCopy.
+  bool should_retry = false;
 };
 /// TermActivated.
 struct ActivateTerm {

@@ -136,9 +136,9 @@ void AttemptRunner::execute_action(const action::SealNode& action) {
 }
 
 void AttemptRunner::execute_action(const action::CopyLog& action) {
-  copies_.push_back(std::make_unique<LogCopy>(context_, action.kind, action.node, action.request,
-                                              action.stall_timeout, on_progress_,
-                                              make_callback<event::LogCopied>(action.node.name)));
+  copies_.push_back(std::make_unique<LogCopy>(
+      context_, action.kind, action.node, action.request, action.stall_timeout, on_progress_,
+      make_callback<event::LogCopied>(action.node.name), action.should_retry));
 }
 
 void AttemptRunner::execute_action(const action::ActivateTerm& action) {

@@ -13,7 +13,8 @@ constexpr Duration kMinRequestInterval = std::chrono::milliseconds(10);
 }  // namespace
 
 LogCopy::LogCopy(const ControlContext& context, DatabaseKind kind, Member node, Synchronize request,
-                 Duration stall_timeout, ProgressHandler on_progress, Callback<Incarnation> on_done)
+                 Duration stall_timeout, ProgressHandler on_progress, Callback<Incarnation> on_done,
+                 bool should_retry)
     : context_(context),
       kind_(kind),
       node_(std::move(node)),
@@ -21,6 +22,7 @@ LogCopy::LogCopy(const ControlContext& context, DatabaseKind kind, Member node, 
       stall_timeout_(stall_timeout),
       on_progress_(std::move(on_progress)),
       on_done_(std::move(on_done)),
+      should_retry_(should_retry),
       advance_time_(context.loop.get_time()),
       report_time_(advance_time_),
       repeat_timer_(context.loop.create_timer([this] { send_request(); })) {
@@ -38,13 +40,17 @@ void LogCopy::handle_response(const Result<SynchronizeResponse>& response) {
   const auto finish = [this](Result<Incarnation> result) {
     std::exchange(on_done_, {})(std::move(result));
   };
+  const TimePoint now = context_.loop.get_time();
   if (!response) {
+    if (should_retry_ && response.error().code == ErrorCode::kUnavailable &&
+        now - advance_time_ < stall_timeout_) {
+      return repeat_timer_->start(kMinRequestInterval);
+    }
     return finish(make_error(response.error().code, "{} cannot synchronize: {}", node_.name,
                              response.error().message));
   }
   if (response->is_complete) return finish(response->incarnation);
 
-  const TimePoint now = context_.loop.get_time();
   // A node that repeats a failed copy reports lower positions again, which is no progress.
   if (response->flush_lsn > flush_lsn_) {
     flush_lsn_ = response->flush_lsn;

@@ -10,9 +10,10 @@ using ProgressHandler = std::function<void(const std::string& message)>;
 class LogCopy {
  public:
   /// `kind` is kNative for a witness. `on_done` receives the node's incarnation, and may destroy
-  /// the copy.
+  /// the copy. With `should_retry`, kUnavailable only counts as a lack of progress.
   LogCopy(const ControlContext& context, DatabaseKind kind, Member node, Synchronize request,
-          Duration stall_timeout, ProgressHandler on_progress, Callback<Incarnation> on_done);
+          Duration stall_timeout, ProgressHandler on_progress, Callback<Incarnation> on_done,
+          bool should_retry = false);
 
  private:
   void send_request();
@@ -25,6 +26,7 @@ class LogCopy {
   Duration stall_timeout_;
   ProgressHandler on_progress_;
   Callback<Incarnation> on_done_;
+  bool should_retry_;
   Lsn flush_lsn_;
   TimePoint request_time_;
   TimePoint advance_time_;

@@ -27,8 +27,8 @@ class ReconfigureCommand : public Command {
   /// configuration that the command found when it began.
   virtual bool is_goal_reached(const Configuration& first, const Configuration& active) const = 0;
   virtual Result<ReconfigurationRequest> make_request(const StreamRecord& record) const = 0;
-  /// Returns true if the command lasts until the primary of `active` accepts writes.
-  virtual bool awaits_primary(const Configuration& /*active*/) const { return false; }
+  /// Returns true if the command lasts until the primary has applied the new term.
+  virtual bool awaits_primary() const { return false; }
 
   /// Decides whether to retry after an attempt that changed nothing.
   virtual void review_refusal(const Configuration& /*active*/, const Error& error) {
@@ -103,7 +103,7 @@ class ReconfigureCommand : public Command {
   /// An activation ends even if the primary has failed to apply it, or is slow to.
   void wait_for_primary(Configuration active) {
     if (activated_primary_.empty()) {
-      if (!awaits_primary(active)) return finish(active);
+      if (!awaits_primary()) return finish(active);
       activated_primary_ = active.primary.name;
       extend_retry_deadline();
     }
@@ -112,6 +112,15 @@ class ReconfigureCommand : public Command {
                                activated_primary_, active.primary.name));
     }
     cluster_.refresh_addresses(active);
+    if (has_external_leader(active)) {
+      // A cluster manager promotes the node only after its hook, this command, has returned.
+      return context_.nodes.apply_configuration(
+          active.primary, active, context_.options.request_timeout,
+          lifetime_.guard([this, active](const Status& status) {
+            status ? finish(active)
+                   : retry_or_fail({ErrorCode::kUnavailable, status.error().message}, on_done_);
+          }));
+    }
     auto on_status = [this, active](const Result<DatabaseStatus>& status) {
       if (status && status->is_serving_primary && !status->is_replaying &&
           status->term >= active.term)
@@ -158,10 +167,7 @@ class PromoteCommand final : public ReconfigureCommand {
                                     : active.primary.name == request_.primary;
   }
 
-  /// A cluster manager promotes the node only after its hook, this command, has returned.
-  bool awaits_primary(const Configuration& active) const override {
-    return !has_external_leader(active);
-  }
+  bool awaits_primary() const override { return true; }
 
   /// While this command runs as a hook, the cluster manager neither rewinds the node nor elects
   /// another one.

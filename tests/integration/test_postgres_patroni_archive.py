@@ -1,9 +1,11 @@
 """Patroni's promotions with a WAL archive, checked by point-in-time recovery."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
-from lab import wait_until
-from patroni_cluster import DYNAMIC_CONFIGURATION
+from lab import STREAM, wait_until
+from patroni_cluster import DYNAMIC_CONFIGURATION, PatroniCluster
 from test_postgres_archive import Archive, archive_server
 from test_postgres_patroni import start_patroni
 from test_postgres_slot_witness_change import poll_condition
@@ -13,9 +15,10 @@ __all__ = ["archive_server", "start_patroni"]
 
 
 @pytest.fixture
-def archive(archive_server, start_patroni, monkeypatch):
+def archive(request, archive_server, start_patroni, monkeypatch):
     monkeypatch.setitem(DYNAMIC_CONFIGURATION["postgresql"], "parameters", {"archive_mode": "on"})
-    cluster, workload = start_patroni()
+    hook_command = getattr(request, "param", PatroniCluster.hook_command)
+    cluster, workload = start_patroni(hook_command=hook_command)
     workload.stop_threads()
     archive = Archive(cluster, archive_server, "compare", source_node="db1")
     directory = archive_server.data_directory
@@ -45,13 +48,24 @@ def test_leader_that_crashes_avoids_the_timeline_of_a_restored_copy(archive):
     assert archive.recover_row_count() == archive.row_count
 
 
+@pytest.mark.parametrize(
+    "archive", [PatroniCluster.hook_command, f"promote {STREAM} --to"], indirect=True
+)
 def test_hook_waits_until_the_skipped_timelines_exist(archive):
     """An earlier promotion would take one of their IDs, and a recovery would pass it by."""
     cluster = archive.lab
     wait_until(write_segment(archive).exists, "the backup's WAL is archived")
     cluster.wait_for_standbys()
 
-    cluster.run_patronictl("switchover", "--candidate=db2", "--force")
+    status_directory = cluster.members["db2"].data_directory / "pg_wal/archive_status"
+    status_directory.chmod(0o500)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(cluster.run_patronictl, "switchover", "--candidate=db2", "--force")
+        wait_until(
+            lambda: cluster.read_log("db2").count("Permission denied") >= 3,
+            "the preparation fails repeatedly",
+        )
+        status_directory.chmod(0o700)
     cluster.wait_for_primary("db2")
 
     path = write_segment(archive)
