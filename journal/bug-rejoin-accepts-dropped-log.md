@@ -16,6 +16,9 @@ that position when it connected.
 A first version lacked that exception. An independent model-run test showed that it stopped every standby which had only been
 behind, because the WAL receiver always passes the position before a controller looks.
 
+Another such test found that a standby with a replay backlog was verified by its replay position, before it had reached the dropped
+log, and was then promoted. Until it has replayed its local WAL, it is now neither verified nor promoted.
+
 **Tests.** `test_postgres_dropped_log.py`.
 
 **Cost.** `SlotStatus` has the optional field `resume_lsn`. A standby that was behind is still stopped if it passes the position

@@ -599,6 +599,10 @@ class ConfigurationChange final : public Operation<Configuration, void> {
       const bool is_promotable = find_fork_lsn(request_, state_) != Lsn{};
       return is_promotable ? reject_unless_needed(cause) : reject_standby(cause);
     }
+    if (may_replay_dropped_log(request_, state_)) {
+      return finish(
+          make_error(ErrorCode::kUnavailable, "{} is replaying its local WAL", context_.node.name));
+    }
     if (!may_hold_dropped_log(request_, state_)) return on_verified();
     const Task compare_end = [=, this] {
       verify_log_end(state_.end_lsn, on_verified, [this] { reject_standby(kDroppedLogCause); });

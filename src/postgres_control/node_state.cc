@@ -168,6 +168,9 @@ std::string describe_unusable_state(const Configuration& configuration, const st
                         ? "; if Patroni does not rewind it, run 'patronictl reinit'"
                         : "; run 'walwitness postgres rejoin' on its machine");
   }
+  if (state.is_attached() && may_replay_dropped_log(configuration, state)) {
+    return "it missed a promotion that dropped commits, and is still replaying its local WAL";
+  }
   if (!state.missing_tablespace.empty()) {
     return fmt::format(
         "pg_tblspc/{} has no data; stop the server and mount that volume, or run 'walwitness "
@@ -302,6 +305,13 @@ bool may_hold_dropped_log(const Configuration& configuration, const NodeState& s
   const Lsn begin_lsn = get_timeline_at(state.metadata, state.end_lsn).begin_lsn;
   return state.is_in_recovery &&
          state.end_lsn > find_dropped_log_start(configuration, state.promised_term, begin_lsn);
+}
+
+bool may_replay_dropped_log(const Configuration& configuration, const NodeState& state) {
+  if (!state.is_in_recovery || state.is_end_exact) return false;
+  const Lsn begin_lsn = get_timeline_at(state.metadata, state.end_lsn).begin_lsn;
+  const Lsn start_lsn = find_dropped_log_start(configuration, state.promised_term, begin_lsn);
+  return start_lsn != kMaxLsn && state.end_lsn <= start_lsn;
 }
 
 bool is_in_handover(const NodeState& state) {

@@ -100,6 +100,8 @@ Lsn find_dropped_log_start(const Configuration& configuration, Term promised_ter
 /// Returns true if a promotion that the standby has missed may have dropped the end of its log. Its
 /// timeline cannot show that until it has fetched the new history file.
 bool may_hold_dropped_log(const Configuration& configuration, const NodeState& state);
+/// Returns true if only local WAL that the standby has yet to replay can be such log.
+bool may_replay_dropped_log(const Configuration& configuration, const NodeState& state);
 
 /// Returns true for a standby that was pointed at a database node, to be promoted. That node can
 /// have sent it log which no witness has confirmed.

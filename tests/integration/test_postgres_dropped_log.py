@@ -8,15 +8,23 @@ from postgres_rejoin import run_rejoin
 from walwitness_lab.postgres_programs import give_to_server_user
 
 
-def drop_commits(start_lab):
+def drop_commits(start_lab, has_backlog=False):
     """Returns a lab in which only the stopped standby has the rows from 2 on."""
     lab = start_lab("--replicas=1", lab_type=PostgresLab)
     lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
+    if has_backlog:
+        lab.query(EAST_NODE, "SELECT pg_wal_replay_pause()")
+        lab.commit_on_primary("CREATE TABLE filler AS SELECT generate_series(1, 2000000)")
     with lab.pause_nodes(*CONTROLLERS):
         lab.copy_data_directory(HOME_NODE)
     lab.commit_on_primary("INSERT INTO payment SELECT generate_series(2, 2000)")
     lsn = lab.commit_marker(HOME_NODE)
-    wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the commit")
+    if has_backlog:
+        lsn = lab.query(HOME_NODE, "SELECT pg_current_wal_flush_lsn()::text")[0]
+        statement = f"SELECT pg_last_wal_receive_lsn() >= '{lsn}'"
+        wait_until(lambda: lab.query(EAST_NODE, statement)[0], "the standby has the commit")
+    else:
+        wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the commit")
     lab.stop_nodes(EAST_NODE)
     lab.kill_nodes(HOME_NODE, LOG_HOST, wipe=True)
     lab.restore_data_directory(HOME_NODE)
@@ -48,6 +56,15 @@ def test_standby_is_stopped_although_it_has_overwritten_its_dropped_log(start_la
         lab.run_lab("start", EAST_NODE)
         statement = f"SELECT pg_last_wal_receive_lsn() >= '{lsn}'"
         retry_sql(lambda: lab.query(EAST_NODE, statement)[0], "the standby has the new log")
+    lab.wait_until_stopped(EAST_NODE)
+
+
+def test_standby_is_stopped_although_its_replay_has_not_reached_the_dropped_log(start_lab):
+    lab = drop_commits(start_lab, has_backlog=True)
+    lab.run_walwitness("stream", "set", STREAM, "--no-require-replica")
+    lab.commit_on_primary("INSERT INTO payment VALUES (-1)")
+    lab.expected_dead_nodes.add(EAST_NODE)
+    lab.run_lab("start", EAST_NODE)
     lab.wait_until_stopped(EAST_NODE)
 
 
