@@ -212,7 +212,10 @@ TEST(DatabaseStatusTest, TrustsNoLogThatAMissedPromotionMayHaveDropped) {
   EXPECT_EQ(get_commit_lsn(state), kForkLsn + 8);
   configuration.settings[kDataLossSetting] = std::to_string(kForkLsn.value);
   EXPECT_EQ(get_commit_lsn(state), Lsn{});
-  EXPECT_EQ(get_commit_lsn(make_standby(kForkLsn)), kForkLsn);
+  NodeState behind = make_standby(kForkLsn);
+  EXPECT_EQ(get_commit_lsn(behind), Lsn{});
+  behind.is_end_exact = true;
+  EXPECT_EQ(get_commit_lsn(behind), kForkLsn);
   EXPECT_EQ(get_commit_lsn(make_standby(kForkLsn + 8, make_second_timeline())), kForkLsn + 8);
   state.promised_term = Term{4};
   EXPECT_EQ(get_commit_lsn(state), kForkLsn + 8);
