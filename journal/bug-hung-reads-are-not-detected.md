@@ -14,4 +14,6 @@ of every stream on the device, which had taken 1.2 s. With a second device, it f
 
 **Still open.** A hung read needs a report of its own, which asks for a planned move and leaves seals and votes alone.
 
+**Cost.** None, since the change is undone.
+
 **Test.** `tests/integration/test_hung_reads.py`, which is expected to fail.

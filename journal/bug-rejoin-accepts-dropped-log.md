@@ -17,7 +17,8 @@ A first version lacked that exception. An independent model-run test showed that
 behind, because the WAL receiver always passes the position before a controller looks.
 
 Another such test found that a standby with a replay backlog was verified by its replay position, before it had reached the dropped
-log, and was then promoted. Until it has replayed its local WAL, it is now neither verified nor promoted.
+log, and was then promoted. Until it has replayed its local WAL, it is now neither verified nor promoted. A third test showed that this
+must hold up to the override's position, also if the standby had missed an earlier, ordinary term.
 
 **Tests.** `test_postgres_dropped_log.py`.
 

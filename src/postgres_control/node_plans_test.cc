@@ -221,6 +221,17 @@ TEST(DatabaseStatusTest, TrustsNoLogThatAMissedPromotionMayHaveDropped) {
   EXPECT_EQ(get_commit_lsn(state), kForkLsn + 8);
 }
 
+TEST(DatabaseStatusTest, WaitsForLocalReplayAlsoAfterAMissedTermThatDroppedNothing) {
+  Configuration configuration = make_configuration();
+  configuration.history.push_back({Term{4}, kForkLsn});
+  configuration.history.push_back({Term{5}, kForkLsn + 16});
+  configuration.settings[kDataLossSetting] = std::to_string(kForkLsn.value + 16);
+  NodeState state = make_standby(kForkLsn + 8);
+  EXPECT_TRUE(may_replay_dropped_log(configuration, state));
+  state.is_end_exact = true;
+  EXPECT_FALSE(may_replay_dropped_log(configuration, state));
+}
+
 TEST(DatabaseStatusTest, AcceptsAFormerPatroniLeaderOnlyOnItsSuccessorsTimeline) {
   Configuration configuration = make_configuration();
   configuration.history = {{Term{3}, Lsn{0x1000000}}, {Term{4}, kForkLsn}};

@@ -311,7 +311,7 @@ bool may_replay_dropped_log(const Configuration& configuration, const NodeState&
   if (!state.is_in_recovery || state.is_end_exact) return false;
   const Lsn begin_lsn = get_timeline_at(state.metadata, state.end_lsn).begin_lsn;
   const Lsn start_lsn = find_dropped_log_start(configuration, state.promised_term, begin_lsn);
-  return start_lsn != kMaxLsn && state.end_lsn <= start_lsn;
+  return start_lsn != kMaxLsn && state.end_lsn <= get_data_loss_lsn(configuration);
 }
 
 bool is_in_handover(const NodeState& state) {

@@ -72,7 +72,7 @@ def test_replica_replaces_damaged_log_once_the_primary_returns(start_lab):
     assert lab.create_client(EAST_NODE).mget(list(VALUES)) == list(VALUES.values())
 
 
-def test_restarted_primary_repairs_its_last_commit(start_lab):
+def restart_with_damaged_last_commit(start_lab, *names):
     lab = start_lab(*LAB_FLAGS)
     lab.kill_nodes(EAST_NODE)
     primary = lab.create_client(HOME_NODE)
@@ -82,13 +82,25 @@ def test_restarted_primary_repairs_its_last_commit(start_lab):
     # The manifest then covers the last write, so that it does not pass for a torn one.
     flush_lsn = lab.get_info(HOME_NODE)["flush_lsn"].to_bytes(8, "little")
     wait_until(lambda: flush_lsn in manifest_path.read_bytes(), "the journal has a checkpoint")
-    lab.kill_nodes(HOME_NODE)
+    lab.kill_nodes(*names)
     flip_bit(lab, HOME_NODE, VALUES["key-199"][:24])
-    lab.start_nodes(HOME_NODE)
+    lab.start_nodes(*names)
+    return lab
 
+
+def test_restarted_primary_repairs_its_last_commit(start_lab):
+    lab = restart_with_damaged_last_commit(start_lab, HOME_NODE)
     client = lab.create_client(HOME_NODE)
     assert wait_until(lambda: client.mget(list(VALUES)), "it serves") == list(VALUES.values())
     assert "the replay continues" in lab.read_log(HOME_NODE)
+
+
+@pytest.mark.xfail(reason="nothing opens the writer after a repair in the new term", strict=False)
+def test_primary_that_restarts_with_its_witness_serves_after_its_repair(start_lab):
+    lab = restart_with_damaged_last_commit(start_lab, HOME_NODE, LOG_HOST)
+    wait_until(lambda: "the replay continues" in lab.read_log(HOME_NODE), "it is repaired")
+    lab.run_walwitness("promote", STREAM, "--to", HOME_NODE, "--retry-timeout=5s")
+    assert lab.create_client(HOME_NODE).mget(list(VALUES)) == list(VALUES.values())
 
 
 def test_refused_name_keeps_the_incarnation_of_a_clean_shutdown(start_lab):

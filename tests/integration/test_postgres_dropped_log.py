@@ -2,7 +2,16 @@
 
 import pytest
 
-from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, CommandError, wait_until
+from lab import (
+    CONTROLLERS,
+    EAST_NODE,
+    HOME_NODE,
+    LOG_HOST,
+    SPARE_HOST,
+    STREAM,
+    CommandError,
+    wait_until,
+)
 from postgres_lab import PostgresLab, retry_sql
 from postgres_rejoin import run_rejoin
 from walwitness_lab.postgres_programs import give_to_server_user
@@ -70,6 +79,8 @@ def test_standby_is_stopped_although_its_replay_has_not_reached_the_dropped_log(
 
 def test_standby_that_was_behind_continues(start_lab):
     lab = start_lab("--replicas=1", lab_type=PostgresLab)
+    # The standby must find the new term at the same log host, while no controller repoints it.
+    lab.run_walwitness("drain", SPARE_HOST)
     lab.run_walwitness("stream", "set", STREAM, "--no-require-replica")
     lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
     lab.stop_nodes(EAST_NODE)

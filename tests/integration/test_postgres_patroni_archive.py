@@ -60,12 +60,14 @@ def test_hook_waits_until_the_skipped_timelines_exist(archive):
     status_directory = cluster.members["db2"].data_directory / "pg_wal/archive_status"
     status_directory.chmod(0o500)
     with ThreadPoolExecutor() as executor:
-        executor.submit(cluster.run_patronictl, "switchover", "--candidate=db2", "--force")
+        arguments = ("switchover", "--candidate=db2", "--force")
+        switchover = executor.submit(cluster.run_patronictl, *arguments)
         wait_until(
             lambda: cluster.read_log("db2").count("Permission denied") >= 3,
             "the preparation fails repeatedly",
         )
         status_directory.chmod(0o700)
+        switchover.result()
     cluster.wait_for_primary("db2")
 
     path = write_segment(archive)
