@@ -24,3 +24,7 @@ must hold up to the override's position, also if the standby had missed an earli
 
 **Cost.** `SlotStatus` has the optional field `resume_lsn`. A standby that was behind is still stopped if it passes the position
 and reconnects before a controller has seen it. With a log host of 0.2.0, it stays unpromotable until that host's upgrade.
+
+**Two tests failed now and then,** both in their set-up. One assumed that the override chooses the former log host; it now moves the
+stream there. The other waited for all new log to arrive, but replay ends the WAL receiver at the first invalid record; it now waits
+until the receiver has passed the replayed log.

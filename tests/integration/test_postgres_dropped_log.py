@@ -2,19 +2,16 @@
 
 import pytest
 
-from lab import (
-    CONTROLLERS,
-    EAST_NODE,
-    HOME_NODE,
-    LOG_HOST,
-    SPARE_HOST,
-    STREAM,
-    CommandError,
-    wait_until,
-)
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, CommandError, wait_until
 from postgres_lab import PostgresLab, retry_sql
 from postgres_rejoin import run_rejoin
 from walwitness_lab.postgres_programs import give_to_server_user
+
+
+def promote_with_data_loss(lab):
+    lab.retry_walwitness("promote", STREAM, "--to", HOME_NODE, "--allow-data-loss")
+    # The standby must find the new term at its former log host, while no controller repoints it.
+    lab.retry_walwitness("move", STREAM, "--to", LOG_HOST)
 
 
 def drop_commits(start_lab, has_backlog=False):
@@ -39,7 +36,7 @@ def drop_commits(start_lab, has_backlog=False):
     lab.restore_data_directory(HOME_NODE)
     give_to_server_user(lab.get_data_directory(HOME_NODE), is_recursive=True)
     lab.start_nodes(HOME_NODE, LOG_HOST)
-    lab.retry_walwitness("promote", STREAM, "--to", HOME_NODE, "--allow-data-loss")
+    promote_with_data_loss(lab)
     return lab
 
 
@@ -59,11 +56,11 @@ def test_standby_is_stopped_although_it_has_overwritten_its_dropped_log(start_la
     lab = drop_commits(start_lab)
     lab.run_walwitness("stream", "set", STREAM, "--no-require-replica")
     lab.write_log(1)
-    lsn = lab.query(HOME_NODE, "SELECT pg_current_wal_flush_lsn()::text")[0]
     lab.expected_dead_nodes.add(EAST_NODE)
     with lab.pause_nodes(*CONTROLLERS):
         lab.run_lab("start", EAST_NODE)
-        statement = f"SELECT pg_last_wal_receive_lsn() >= '{lsn}'"
+        # Replay ends the receiver at the first invalid record, so it may not get all new log.
+        statement = "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()"
         retry_sql(lambda: lab.query(EAST_NODE, statement)[0], "the standby has the new log")
     lab.wait_until_stopped(EAST_NODE)
 
@@ -79,8 +76,6 @@ def test_standby_is_stopped_although_its_replay_has_not_reached_the_dropped_log(
 
 def test_standby_that_was_behind_continues(start_lab):
     lab = start_lab("--replicas=1", lab_type=PostgresLab)
-    # The standby must find the new term at the same log host, while no controller repoints it.
-    lab.run_walwitness("drain", SPARE_HOST)
     lab.run_walwitness("stream", "set", STREAM, "--no-require-replica")
     lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
     lab.stop_nodes(EAST_NODE)
@@ -88,8 +83,7 @@ def test_standby_that_was_behind_continues(start_lab):
     lab.kill_nodes(HOME_NODE, LOG_HOST)
     lab.clear_tmpfs_state(LOG_HOST)
     lab.start_nodes(HOME_NODE, LOG_HOST)
-    output = lab.retry_walwitness("promote", STREAM, "--to", HOME_NODE, "--allow-data-loss")
-    assert lab.get_stream()["log_host"] == LOG_HOST, output
+    promote_with_data_loss(lab)
     lab.commit_on_primary("INSERT INTO payment VALUES (3)")
     lsn = lab.commit_marker(HOME_NODE)
     with lab.pause_nodes(*CONTROLLERS):
