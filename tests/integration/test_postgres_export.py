@@ -1,6 +1,7 @@
 """`walwitness journal export` as the continuation of a WAL archive."""
 
 import json
+import re
 
 import pytest
 from lab import CONTROLLERS, LOG_HOST, CommandError
@@ -18,8 +19,17 @@ def test_export_of_a_backfilling_witness_reports_the_unarchived_log(start_archiv
         if name.startswith(("host-east", "host-west")):
             lab.run_lab("partition", LOG_HOST, name)
     fail_primary(lab)
-    log_host = lab.get_stream()["log_host"]
-    lab.kill_nodes(*CONTROLLERS, log_host, LOG_HOST)
+    lab.kill_nodes(*CONTROLLERS, LOG_HOST)
+    stream = lab.get_stream()
+    log_host = stream["log_host"]
+    if LOG_HOST in [entry["name"] for entry in stream["witnesses"]] or any(
+        re.search(f"term=[2-9] primary=\\S+ log_host={LOG_HOST} ", lab.read_log(name))
+        for name in CONTROLLERS
+    ):
+        pytest.skip("the failover kept the former log host, which has the unarchived log")
+    # Without the start of a segment, the export would fail before it writes any file.
+    archive.write_segments(2)
+    lab.kill_nodes(log_host)
 
     with pytest.raises(CommandError, match="neither in the export nor known to be archived"):
         export_stream(lab.get_data_directory(log_host), tmp_path / "export")
