@@ -61,6 +61,13 @@ def wait_for_result(pgconn, timeout_seconds):
     return True
 
 
+def read_result(pgconn):
+    """Returns the next result, or None after ReadyForQuery."""
+    if not wait_for_result(pgconn, REPLY_TIMEOUT_SECONDS):
+        raise psycopg.OperationalError("no reply")
+    return pgconn.get_result()
+
+
 def run_transaction(connection, transaction, generator):
     """Cancels a slow transaction as a driver's timeout would, and abandons it if that fails."""
     pgconn = connection.pgconn
@@ -69,16 +76,18 @@ def run_transaction(connection, transaction, generator):
         key=generator.randrange(REGISTER_COUNT),
         padding_bytes=generator.choices((10, 10_000, 300_000), (200, 10, 1))[0],
     )
-    if transaction.is_deferrable and generator.random() < 0.5:
+    is_extended_protocol = transaction.is_deferrable and generator.random() < 0.5
+    if is_extended_protocol:
         pgconn.send_query_params(statement.encode(), [])
     else:
         pgconn.send_query(statement.encode())
     if not wait_for_result(pgconn, generator.choice(CANCEL_DELAYS_SECONDS)):
         transaction.was_cancel_sent = True
         connection.cancel()
-        if not wait_for_result(pgconn, REPLY_TIMEOUT_SECONDS):
-            raise psycopg.OperationalError("no reply")
-    result = pgconn.get_result()
+    result = read_result(pgconn)
+    if is_extended_protocol and result.status == pq.ExecStatus.COMMAND_OK:
+        # CommandComplete answers Execute. The commit follows at Sync, and can still fail.
+        result = read_result(pgconn) or result
     transaction.end_time = time.monotonic()
     if result.status == pq.ExecStatus.TUPLES_OK:
         transaction.timeline = int(result.get_value(0, 0), 16)
@@ -87,7 +96,7 @@ def run_transaction(connection, transaction, generator):
         transaction.outcome = Outcome.ACKNOWLEDGED
     elif result.error_field(pq.DiagnosticField.SEVERITY_NONLOCALIZED) == b"ERROR":
         transaction.outcome = Outcome.ABORTED
-    if not wait_for_result(pgconn, REPLY_TIMEOUT_SECONDS) or pgconn.get_result():
+    if read_result(pgconn):
         raise psycopg.OperationalError("the connection is not idle")
 
 

@@ -1,13 +1,26 @@
 """Runs a short campaign, and shows that each of its checks can fail."""
 
+import contextlib
+import random
 import shutil
 import time
 
+import psycopg
 import pytest
 
 from lab import HOME_NODE
+from module_server import run_module_server
 from postgres_campaign import FAULTS, LAB_FLAGS, Campaign
-from postgres_history import History, Outcome, Probe, Read, Transaction, check_history
+from postgres_clients import SCHEMA, run_transaction
+from postgres_history import (
+    History,
+    Outcome,
+    Probe,
+    Read,
+    Transaction,
+    check_history,
+    check_outcomes,
+)
 from postgres_lab import PostgresLab, retry_sql
 from postgres_node_checks import (
     SEGMENT_BYTES,
@@ -157,3 +170,22 @@ def test_node_checks_fail_on_damage(campaign, tmp_path):
     lab.commit_on_primary("INSERT INTO register VALUES (-1, 0, 0)")
     lab.commit_on_primary(set_index_state.format("true"))
     assert get_check_names(check_pages(lab, primary)) == {"amcheck"}
+
+
+def test_transaction_that_fails_at_commit_is_recorded_as_aborted():
+    """In the extended protocol, the server sends CommandComplete before the error."""
+    with run_module_server(preload_setting=None, synchronous_commit="local") as server:
+        server.admin.execute(SCHEMA)
+        server.admin.execute(
+            "ALTER TABLE written ADD FOREIGN KEY (id) REFERENCES payment INITIALLY DEFERRED;"
+            "INSERT INTO payment SELECT generate_series(0, 19, 2)"
+        )
+        generator = random.Random(1)
+        transactions = [Transaction(index, "a", 0, is_deferrable=True) for index in range(20)]
+        for transaction in transactions:
+            # `run_transaction` abandons a slow statement.
+            with contextlib.suppress(psycopg.OperationalError):
+                run_transaction(server.connect("postgres"), transaction, generator)
+        written_ids = {row[0] for row in server.admin.execute("SELECT id FROM written")}
+    assert list(check_outcomes(History(transactions), written_ids)) == []
+    assert {Outcome.ACKNOWLEDGED, Outcome.ABORTED} <= {t.outcome for t in transactions}
