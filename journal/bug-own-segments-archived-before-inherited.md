@@ -51,4 +51,5 @@ and `test_postgres_archive_barrier.py`.
 After a promotion, the primary archives no segment of its own until a controller has worked through the backlog, and keeps that
 WAL meanwhile. Under controllers of release 0.2.0 that lasts 5 minutes, and `archive_problem` does not show it. After an expiry the
 primary's segments can precede inherited ones, which `archived_lsn` and the server's log show. Each session takes one more `stat` call,
-and each commit does while a barrier exists. With `--no-module`, a barrier does not expire.
+and each commit does while a barrier exists. The agent also removes an expired barrier, which covers `--no-module`; with neither, it stays until a controller
+runs.

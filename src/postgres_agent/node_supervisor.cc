@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/local_files.h"
+#include "postgres_control/archive_barrier.h"
 #include "postgres_control/failover_slots.h"
 #include "postgres_control/statements.h"
 #include "protocol/protection.h"
@@ -16,6 +17,7 @@ using std::chrono::seconds;
 constexpr Duration kReviewInterval = std::chrono::milliseconds(500);
 /// For a server that reports a connection to the witness, which spares the registry.
 constexpr Duration kStreamCheckInterval = seconds(10);
+constexpr Duration kBarrierCheckInterval = seconds(5);
 /// A server that has run for this long did not fail because of its data.
 constexpr Duration kStableInterval = seconds(30);
 constexpr Duration kStallTimeout = seconds(15);
@@ -66,6 +68,10 @@ void NodeSupervisor::observe_and_repair() {
   NodeObservation node{observe_server(), directory_.has_file("standby.signal")};
   if (lock_file_ && lock_file_->phase == LockFile::Phase::kReady) {
     filesystem::remove(repair_marker_);
+    if (!node.is_standby && get_time() >= next_barrier_check_time_) {
+      next_barrier_check_time_ = get_time() + kBarrierCheckInterval;
+      remove_expired_barriers(directory_.get_path() / "pg_wal");
+    }
     if (!ready_time_) ready_time_ = get_time();
     if (get_time() - *ready_time_ >= kStableInterval) {
       start_count_ = 0;

@@ -49,6 +49,7 @@ class NodeSupervisor {
   /// The last one that was read.
   std::optional<Configuration> configuration_;
   TimePoint next_stream_check_time_;
+  TimePoint next_barrier_check_time_;
   std::optional<LockFile> lock_file_;
   /// Since when the server has accepted connections.
   std::optional<TimePoint> ready_time_;

@@ -4,6 +4,9 @@
 
 #include <regex>
 
+#include "base/logging.h"
+#include "postgres/archive_barrier_lease.h"
+
 namespace walwitness::postgres {
 namespace {
 
@@ -38,6 +41,27 @@ std::string make_remove_barriers_statement() {
   return "COPY (SELECT pid FROM pg_stat_activity WHERE backend_type = 'archiver') TO PROGRAM "
          "'rm -df pg_wal/archive_status/????????00000000.ready pg_wal/????????00000000 && "
          "xargs -r kill -USR1'";
+}
+
+void remove_expired_barriers(const std::filesystem::path& wal_directory) {
+  namespace filesystem = std::filesystem;
+  const auto expiry_time =
+      filesystem::file_time_type::clock::now() - std::chrono::seconds(kBarrierLeaseSeconds);
+  std::error_code error;
+  for (const auto& entry :
+       filesystem::directory_iterator(wal_directory / "archive_status", error)) {
+    const std::string name = entry.path().filename();
+    // A controller or the module can remove it meanwhile.
+    if (!entry.is_directory(error) || !is_archive_barrier_name(name) ||
+        entry.last_write_time(error) > expiry_time || !filesystem::remove(entry, error)) {
+      continue;
+    }
+    filesystem::remove(wal_directory / get_link_name(name), error);
+    log_warning(
+        "removed archive barrier {}, because no controller has renewed it; the archive can "
+        "lack WAL of earlier timelines",
+        entry.path().string());
+  }
 }
 
 }  // namespace walwitness::postgres

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "postgres/cluster_metadata.h"
 
 /// An archive barrier stops a primary's archiver before the segments of one timeline, without a
@@ -9,7 +11,8 @@
 /// Its file in pg_wal is a dangling link, which is missing for the archiver's stat, but exists for
 /// the lstat with which pgBackRest measures its queue.
 ///
-/// ArchiveKeeper renews the directory's modification time. The module removes an old one.
+/// ArchiveKeeper renews the directory's modification time. The module or the agent removes an old
+/// one.
 namespace walwitness::postgres {
 
 std::string get_archive_barrier_name(TimelineId timeline);
@@ -21,5 +24,8 @@ std::string make_create_barrier_statement(TimelineId timeline);
 std::string make_remove_barrier_command(const std::string& name);
 /// Removes the barriers of all timelines, and wakes the archiver.
 std::string make_remove_barriers_statement();
+
+/// For a primary on this machine.
+void remove_expired_barriers(const std::filesystem::path& wal_directory);
 
 }  // namespace walwitness::postgres

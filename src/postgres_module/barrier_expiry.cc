@@ -1,15 +1,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "postgres/archive_barrier_lease.h"
 #include "postgres_module/barrier_expiry.h"
 #include "postgres_module/server_headers.h"
 #include "postgres_module/settings.h"
 
 namespace walwitness::postgres_module {
 namespace {
-
-/// Longer than a controller's round, which renews the barrier at its start.
-constexpr time_t kBarrierLeaseSeconds = 300;
 
 /// A barrier is created only before a promotion.
 bool may_have_barrier = true;
@@ -26,7 +24,7 @@ void remove_expired_barrier() {
     may_have_barrier = errno != ENOENT;
     return;
   }
-  const bool is_expired = time(nullptr) - barrier.st_mtime >= kBarrierLeaseSeconds;
+  const bool is_expired = time(nullptr) - barrier.st_mtime >= postgres::kBarrierLeaseSeconds;
   if ((settings.enforce == kOn && !is_expired) || rmdir(path) != 0) return;
   snprintf(path, sizeof(path), XLOGDIR "/%08X00000000", GetWALInsertionTimeLine());
   unlink(path);
