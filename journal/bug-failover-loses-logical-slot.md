@@ -30,3 +30,17 @@ slot on each standby would make new copies usable without a restart, but would h
 not stop the database. That takes a wrong setting, a slot that is under a minute old, or an idle one that lags by over 1 GiB or
 has no agent. `status` shows the stream as unprotected meanwhile.
 `test_slot_that_no_standby_has_copied_follows_a_failover` is expected to fail.
+
+These attempts on PostgreSQL 17 found no way to keep such a slot:
+
+| Attempt | Result |
+|---|---|
+| Find the slot in the witness's log | Its creation wrote one `RUNNING_XACTS` record, and no WAL file had its name. If the primary's disk is lost before a check has listed the slot, no machine knows of it |
+| Create it again on the new primary, and move it back | `cannot advance replication slot to 0/3000028, minimum is 0/30177B8`. The consumer would skip changes without an error |
+| Make the standby's temporary copy permanent | `cannot copy unfinished logical replication slot`. The copy has no confirmed position, and the promotion dropped it |
+| Write the slot's file into the running standby | Ignored after a reload and a checkpoint. Only a start reads it, which is why the agent restarts a standby |
+| Let the creation wait for a usable copy (not run) | The copy becomes usable once the consumer advances, which it cannot before the creation has returned |
+
+Storing each new slot's file, snapshot and WAL on every standby, and restarting the candidate during the failover, would shorten the first
+minute to the 10 s between checks. It cannot close that interval, and was not built. Refusing the failover saves the slot only if the primary's disk
+returns. The consumer gets an error that names the missing slot, and can copy its tables again.

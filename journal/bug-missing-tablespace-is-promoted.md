@@ -10,9 +10,23 @@ rewound the former primary from it, which removed the tablespace there too.
 **Fix.** The node's state names a link in `pg_tblspc` that has no directory of the server's version. Such a standby is unusable, so
 it is never promoted; an unready one would be, as the last candidate. A rejoin replaces nothing while the primary lacks one.
 
-**Still open.** If the standby replays a change of that tablespace first, PostgreSQL creates the directories again
-(`TablespaceCreateDbspace`), and the other files are missing as on any server that lost data files. Only a check before the replay
-could see it, and systemd starts the server without walwitness. Give the unit `RequiresMountsFor=`.
+If the standby replays a change of that tablespace first, PostgreSQL creates the directories again (`TablespaceCreateDbspace`). So each
+tablespace of a standby has a marker with a unique name, which a record in `pg_replslot` repeats. Files without the marker make the
+standby unusable. The readiness check then invalidates the record, because the volume lacks those changes when it is mounted again.
+
+| Rejected | Fault |
+|---|---|
+| A check before the start | systemd starts the server without walwitness |
+| The directory's inode or birth time | A tablespace that the operator has copied to a new volume would count as lost |
+| A comparison with `pg_class` | It needs a session in every database, and replay creates a changed table's file too |
+| A marker file | `DROP TABLESPACE` fails on it, but removes an empty directory. A failed one does so too, so a primary drops its records |
+
+A rejoin also removed the control file of a standby without its volume before it began the base backup. If the primary was lost during
+that copy, mounting the volume no longer helped. The data now stays valid until the copy is complete.
+
+**Limits.** A tablespace has no marker until the first readiness check after its creation. If the operator mounts the volume again before
+any readiness check or rejoin has seen the wrong directory, nothing records the changes that went there. PostgreSQL replays those again, unless a
+restartpoint has passed them.
 
 **Test.** `test_postgres_missing_tablespace.py`.
 

@@ -21,6 +21,10 @@ attempt now fails at the seal.
 An independent model-run test then found that the comparison skipped a primary which had restarted again as a standby. It no
 longer does.
 
+With old disks of both members, the witness's log contradicted the primary's first, and that path set no mark. Nothing was lost, but the
+controller again claimed over 70 terms, and `status` did not name the disk. Every contradiction now marks the node. A standby that is shutting down or
+lacks a tablespace was skipped as unusable, although its log is valid; it now counts as silent. That was found by reading, and has no test.
+
 Requiring `--trust-disk` was rejected: every power loss of both members would have needed an operator.
 
 **Tests.** `test_postgres_old_disk_without_witness.py` and `RestartedPrimaryWaitsForAReplicaThatWasNotCompared`.

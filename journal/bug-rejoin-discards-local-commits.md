@@ -9,7 +9,12 @@ rewound it without `--discard-lost-commits`.
 
 **Fix.** It also refuses `synchronous_commit = off` or `local`, unless a preload setting names the module.
 
+A value that was reverted, or set for a role, a database or a session, leaves no trace in those files, and neither does a canceled wait.
+A commit record does not tell whether its client got a reply. So on a stream without the module, a rejoin now reads the former primary's WAL
+past the fork, and refuses if that has a commit or a prepared transaction, or is gone. The commits of probes and seals do not count. Keeping
+the discarded WAL instead was rejected: it is of no use without the data that the rewind changes.
+
 **Test.** `test_postgres_rejoin_without_module.py`.
 
-**Cost.** None. Without the module, a value that was reverted, or set for a role, a database or a session, still leaves no trace in the files,
-and no code of ours runs in such a server to record it. The test's reverted case is expected to fail.
+**Cost.** Without the module, most failovers and switchovers under load leave such a commit, and so can an automatic `ANALYZE`. The former primary then
+needs `--discard-lost-commits`, and with two nodes commits wait for that. A demotion leaves none. Streams with the module are not affected.

@@ -10,4 +10,5 @@ An independent model-run review listed these. The others became files named `bug
 | A rejoin waits while another standby holds the stream at its cap | True, and kept. That standby is the last usable replica, and the copy is unusable until the witness has confirmed its log. Breaking the slot first would leave no node that can take over |
 | `attach` refuses a copy of another stream's primary that started in the same microsecond | Not changed. Nothing is modified, and a restart of either server ends it |
 | A switchover right after `attach` sometimes skips the demotion | Not reproduced in 8 runs on an overloaded machine. A disconnected witness skips it, so [a dropped slot](bug-repeated-configuration-drops-slot.md) may have been the cause; that is not established |
-| After `promote --trust-disk` with a disk that was old, a standby that was silent and ahead is not verified | Not tried. That override records no `data_loss_lsn`, which starts the verification |
+| The test of a downgrade waits for the record's version, which can hide a fault | It does: an operator who downgrades the controllers right after the first log host has no such wait, and 0.1.0 then ignores the stream. The downgrade's steps must always include `move --new-term` after the last drain |
+| Patroni's former leader keeps its failover slots | Not reproduced: Patroni 3.0.2 rewinds every former leader of PostgreSQL 16 and later, which removes its slots. By reading, one that is not rewound keeps a slot at its old position, which retains WAL and stops slot synchronization. It would repeat changes, but skip none |

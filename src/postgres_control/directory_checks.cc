@@ -9,6 +9,7 @@
 #include "postgres/module_protocol.h"
 #include "postgres/override_record.h"
 #include "postgres/witness_list.h"
+#include "postgres_control/local_wal.h"
 #include "postgres_control/lock_file.h"
 #include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
@@ -151,6 +152,23 @@ Status check_override_record(const DataDirectory& directory, Lsn fork_lsn) {
                     "a primary with walwitness.enforce = allow_data_loss; save what you need, then "
                     "pass --discard-lost-commits",
                     directory.get_path().string(), format_lsn(fork_lsn), format_lsn(commit_lsn));
+}
+
+Status check_unconfirmed_commits(const DataDirectory& directory, const ControlData& data,
+                                 Lsn fork_lsn) {
+  const bool was_primary = !data.was_standby || directory.has_primary_slot();
+  if (!was_primary || directory.has_file("backup_label") || fork_lsn == kMaxLsn) return {};
+  const filesystem::path wal_directory = directory.get_path() / "pg_wal";
+  ASSIGN_OR_RETURN(const bool has_wal, has_record_after(wal_directory, data.metadata, fork_lsn));
+  ASSIGN_OR_RETURN(const bool has_commit,
+                   has_client_commit_after(wal_directory, data.metadata, fork_lsn));
+  const bool is_wal_removed = !has_wal && data.checkpoint_lsn >= fork_lsn;
+  if (!has_commit && !is_wal_removed) return {};
+  return make_error(ErrorCode::kDataLoss,
+                    "{} may hold the only copy of commits after {}, which a primary without the "
+                    "module acknowledges with synchronous_commit = local or after a cancel; save "
+                    "what you need, then pass --discard-lost-commits",
+                    directory.get_path().string(), format_lsn(fork_lsn));
 }
 
 }  // namespace walwitness::postgres

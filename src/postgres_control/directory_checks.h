@@ -29,5 +29,9 @@ Status check_exclusive_links(ClusterClient& client, const Configuration& active,
 Status check_no_override(const DataDirectory& directory, const ControlData& data);
 /// Fails if the node has committed above `fork_lsn` under an override, even one that has ended.
 Status check_override_record(const DataDirectory& directory, Lsn fork_lsn);
+/// For a stream without the module, whose primary can acknowledge any commit alone and records
+/// nothing about that: fails if a former primary has a client's commit above `fork_lsn`.
+Status check_unconfirmed_commits(const DataDirectory& directory, const ControlData& data,
+                                 Lsn fork_lsn);
 
 }  // namespace walwitness::postgres

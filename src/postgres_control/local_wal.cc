@@ -4,8 +4,10 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "io/base64.h"
 #include "io/local_files.h"
+#include "postgres/wal_format.h"
 #include "postgres/wal_scanner.h"
 #include "postgres_control/statements.h"
 
@@ -15,7 +17,12 @@ namespace {
 namespace filesystem = std::filesystem;
 
 constexpr size_t kSegmentNameBytes = 24;
-constexpr size_t kRecordAlignment = 8;
+/// Covers the name of a restore point, and the start of a logical message's prefix.
+constexpr size_t kRecordPrefixBytes = 80;
+constexpr uint8_t kXlogResourceManager = 0;
+constexpr uint8_t kTransactionResourceManager = 1;
+constexpr uint8_t kMessageResourceManager = 21;
+constexpr uint8_t kRestorePointInfo = 0x70;
 constexpr uint64_t kFileChunkBytes = 16 * kMiB;
 
 std::set<TimelineId> list_segment_timelines(const filesystem::path& wal_directory) {
@@ -45,26 +52,77 @@ Result<std::string> read_witness_log(ClusterClient& client, const Configuration&
   return bytes;
 }
 
-}  // namespace
+bool is_commit_record(const WalRecordHeader& header) {
+  constexpr uint8_t kOperationMask = 0x70;
+  constexpr uint8_t kCommit = 0x00, kPrepare = 0x10, kCommitPrepared = 0x30;
+  const uint8_t operation = header.info & kOperationMask;
+  return header.resource_manager == kTransactionResourceManager &&
+         (operation == kCommit || operation == kPrepare || operation == kCommitPrepared);
+}
 
-// The scan starts at a segment boundary, because only the link to its predecessor tells a record
-// from one that a recycled file has kept.
-Result<bool> has_record_after(const filesystem::path& wal_directory, const ClusterMetadata& node,
-                              Lsn lsn) {
+/// Receives up to kRecordPrefixBytes of a record, without page headers.
+using RecordPredicate = std::function<bool(std::string_view prefix)>;
+
+/// Returns true if a record that ends above `lsn` satisfies `predicate`. The scan starts at a
+/// segment boundary, because only the link to its predecessor tells a record from one that a
+/// recycled file has kept.
+Result<bool> find_record(const filesystem::path& wal_directory, const ClusterMetadata& node,
+                         Lsn lsn, const RecordPredicate& predicate) {
   const uint64_t segment_bytes = node.segment_bytes;
   Lsn segment_lsn = get_segment_start(lsn, segment_bytes);
   WalScanner scanner(get_layout(node), segment_lsn);
+  std::string prefix;
   for (;; segment_lsn += segment_bytes) {
     const filesystem::path path = wal_directory / get_replayed_file_name(node, segment_lsn);
     if (!filesystem::exists(path)) return false;
     ASSIGN_OR_RETURN(const std::string file, read_file(path));
     // An error hides the records that the same call has passed.
     for (size_t offset = 0; offset < file.size(); offset += kRecordAlignment) {
-      const Result<Lsn> end_lsn =
-          scanner.scan({file.data() + offset, std::min(kRecordAlignment, file.size() - offset)});
-      if (!end_lsn || *end_lsn > lsn) return end_lsn.has_value();
+      const std::string_view word = std::string_view(file).substr(offset, kRecordAlignment);
+      const Result<Lsn> end_lsn = scanner.scan(word);
+      if (!end_lsn) return false;
+      const bool is_page_header = offset < sizeof(PageHeader) + sizeof(SegmentHeader) ||
+                                  offset % node.page_bytes < sizeof(PageHeader);
+      if (!is_page_header && segment_lsn + (offset + word.size()) > lsn &&
+          prefix.size() < kRecordPrefixBytes) {
+        prefix += word;
+      }
+      if (*end_lsn <= lsn) continue;
+      if (predicate(prefix)) return true;
+      lsn = *end_lsn;
+      prefix.clear();
     }
   }
+}
+
+}  // namespace
+
+Result<bool> has_record_after(const filesystem::path& wal_directory, const ClusterMetadata& node,
+                              Lsn lsn) {
+  return find_record(wal_directory, node, lsn, [](std::string_view) { return true; });
+}
+
+// A probe commits a logical message. A seal commits no record of its own after a restore point,
+// which has no transaction ID.
+Result<bool> has_client_commit_after(const filesystem::path& wal_directory,
+                                     const ClusterMetadata& node, Lsn lsn) {
+  std::map<uint32_t, bool> has_client_record;
+  size_t seal_count = 0;
+  return find_record(wal_directory, node, lsn, [&](std::string_view prefix) {
+    if (prefix.size() < sizeof(WalRecordHeader)) return true;
+    const auto header = load_unaligned<WalRecordHeader>(prefix.data());
+    const bool has_own_name = prefix.find("walwitness") != prefix.npos;
+    const auto transaction = has_client_record.find(header.transaction_id);
+    if (!is_commit_record(header)) {
+      seal_count += has_own_name && header.resource_manager == kXlogResourceManager &&
+                    header.info == kRestorePointInfo;
+      has_client_record[header.transaction_id] |=
+          !has_own_name || header.resource_manager != kMessageResourceManager;
+      return false;
+    }
+    if (transaction != has_client_record.end()) return transaction->second;
+    return seal_count-- == 0;
+  });
 }
 
 Result<bool> has_diverged_wal(const filesystem::path& wal_directory, const ClusterMetadata& control,

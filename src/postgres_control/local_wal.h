@@ -17,6 +17,11 @@ Result<bool> has_diverged_wal(const std::filesystem::path& wal_directory,
 Result<bool> has_record_after(const std::filesystem::path& wal_directory,
                               const ClusterMetadata& node, Lsn lsn);
 
+/// Returns true if those files show that a client has committed or prepared a transaction above
+/// `lsn`, which is a record boundary. Blocks, and throws filesystem_error.
+Result<bool> has_client_commit_after(const std::filesystem::path& wal_directory,
+                                     const ClusterMetadata& node, Lsn lsn);
+
 /// Returns true if the WAL of a stopped standby that has not diverged reaches `lsn`. Blocks, and
 /// throws filesystem_error.
 Result<bool> has_wal_up_to(const std::filesystem::path& wal_directory,

@@ -14,6 +14,7 @@
 #include "postgres_control/segment_fill.h"
 #include "postgres_control/standby_comparison.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/tablespace_marker.h"
 #include "postgres_control/timeline_plan.h"
 #include "postgres_control/wal_sample.h"
 #include "postgres_control/witness_plans.h"
@@ -276,9 +277,7 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
     auto on_compared = [this](const StandbyComparison& comparison) {
       const std::string standby = comparison.contradicting_standby;
       response_.uncompared_replicas = comparison.uncompared_standbys;
-      if (standby.empty()) return fence_node();
-      // No probe would show this, so controllers would claim one term after another.
-      run_statements(plan_old_disk_marker(), [this, standby] { reject_old_disk(standby); });
+      standby.empty() ? fence_node() : reject_old_disk(standby);
     };
     compare_with_standbys(context_, request_.base, state_, keep_alive(on_compared));
   }
@@ -286,7 +285,8 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
   void reject_old_disk(const std::string& other_node) {
     log_warning("stream {}: {} has restarted from an old disk: it lacks log that {} has",
                 request_.base.stream, context_.node.name, other_node);
-    reject_log();
+    // No probe would show this, so controllers would claim one term after another.
+    run_statements(plan_old_disk_marker(), [this] { reject_log(); });
   }
 
   void fence_node() {
@@ -510,8 +510,10 @@ class ConfigurationChange final : public Operation<Configuration, void> {
   }
 
   void reset_standby_settings() {
-    run_statements(has_external_leader(request_) ? Statements{} : plan_standby_reset(state_),
-                   [this] { clear_log_marker(); });
+    Statements statements =
+        has_external_leader(request_) ? Statements{} : plan_standby_reset(state_);
+    if (state_.has_tablespaces) statements.push_back(make_remove_tablespace_records_statement());
+    run_statements(statements, [this] { clear_log_marker(); });
   }
 
   void clear_log_marker() {
@@ -607,8 +609,8 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     const Task compare_end = [=, this] {
       verify_log_end(state_.end_lsn, on_verified, [this] { reject_standby(kDroppedLogCause); });
     };
-    state_.end_lsn > get_data_loss_lsn(request_) ? verify_resume_position(compare_end)
-                                                 : compare_end();
+    state_.end_lsn > find_kept_log_end(request_, state_) ? verify_resume_position(compare_end)
+                                                         : compare_end();
   }
 
   /// If the primary has kept its timeline, the WAL receiver overwrites dropped log that the node
@@ -628,7 +630,8 @@ class ConfigurationChange final : public Operation<Configuration, void> {
         return finish(make_error(ErrorCode::kUnavailable, "{} has not reported to {} yet",
                                  context_.node.name, request_.witness.name));
       }
-      const bool was_behind = resume_lsn != Lsn{} && resume_lsn <= get_data_loss_lsn(request_);
+      const bool was_behind =
+          resume_lsn != Lsn{} && resume_lsn <= find_kept_log_end(request_, state_);
       was_behind ? on_verified() : reject_standby(kDroppedLogCause);
     };
     context_.witnesses.get_host_status(request_.witness, request_.stream, context_.timeout,

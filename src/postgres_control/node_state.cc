@@ -78,8 +78,13 @@ SELECT is_standby,
   (SELECT setting FROM file_values WHERE name = 'walwitness_node.failover_slots'
      ORDER BY seqno DESC LIMIT 1),
   (SELECT min(oid) FROM pg_ls_dir('pg_tblspc') AS oid WHERE is_standby AND oid ~ '^[0-9]+$'
-     AND NOT EXISTS (SELECT FROM pg_ls_dir('pg_tblspc/' || oid, true, false) AS name WHERE
-       starts_with(name, 'PG_' || current_setting('server_version_num')::int / 10000 || '_')))
+     AND NOT EXISTS (SELECT FROM pg_ls_dir('pg_tblspc/' || oid, true, false) AS name,
+         pg_read_file('pg_replslot/walwitness.tablespace_' || oid, 0, 100, true) AS marker
+       WHERE CASE WHEN starts_with(name,
+           'PG_' || current_setting('server_version_num')::int / 10000 || '_')
+         THEN (SELECT bool_or(entry = marker) IS NOT FALSE
+           FROM pg_ls_dir('pg_tblspc/' || oid || '/' || name, true, false) AS entry) END)),
+  EXISTS (SELECT FROM pg_ls_dir('pg_tblspc'))
 FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
@@ -118,6 +123,12 @@ Status parse_slots(const std::string& text, NodeState& state) {
   return {};
 }
 
+std::optional<Lsn> find_lsn_setting(const Configuration& configuration, const std::string& name) {
+  const auto setting = configuration.settings.find(name);
+  if (setting == configuration.settings.end()) return std::nullopt;
+  return Lsn{parse_unsigned(name, setting->second).value_or(kMaxLsn.value)};
+}
+
 /// Returns true for a former primary that replays a timeline which began after its last term, so
 /// that its own WAL is part of that timeline's history.
 bool has_followed_successor(const Configuration& configuration, const NodeState& state) {
@@ -141,8 +152,8 @@ std::string describe_unusable_state(const Configuration& configuration, const st
   if (name == configuration.primary.name) {
     if (state.incarnation != configuration.primary.incarnation) {
       if (state.primary_slot_name == kOldDiskSlotName) {
-        return "it has restarted from an old disk, and a standby has commits that it lacks; to "
-               "keep it anyway, stop that standby and reset primary_slot_name";
+        return "it has restarted from an old disk, and a standby or a witness has log that it "
+               "lacks; to keep it anyway, stop that node and reset primary_slot_name";
       }
       const Member* replica = find_replica_by_slot_name(configuration, state.primary_slot_name);
       if (replica && state.is_in_recovery) {
@@ -169,13 +180,16 @@ std::string describe_unusable_state(const Configuration& configuration, const st
                         : "; run 'walwitness postgres rejoin' on its machine");
   }
   if (state.is_attached() && may_replay_dropped_log(configuration, state)) {
-    return "it missed a promotion that dropped commits, and is still replaying its local WAL";
+    return fmt::format(
+        "it missed a promotion that dropped commits, and is still replaying its local WAL{}",
+        state.has_apply_delay ? "; reset recovery_min_apply_delay" : "");
   }
   if (!state.missing_tablespace.empty()) {
     return fmt::format(
-        "pg_tblspc/{} has no data; stop the server and mount that volume, or run 'walwitness "
-        "postgres rejoin' on its machine. To continue without its tables, create an empty "
-        "directory PG_VERSION_CATALOGVERSION in it",
+        "pg_tblspc/{0} lacks data, because the server has run without its volume; stop the server "
+        "and mount that, then run 'walwitness postgres rejoin' on its machine. To continue without "
+        "that data, delete pg_replslot/walwitness.tablespace_{0}, and create the directory "
+        "PG_VERSION_CATALOGVERSION in the tablespace",
         state.missing_tablespace);
   }
   if (state.is_shutting_down) return "it is shutting down; start it again";
@@ -254,6 +268,7 @@ Result<NodeState> parse_state(const PqResult& result) {
   state.has_unverified_log = take_column() == "t";
   state.failover_slots = take_column();
   state.missing_tablespace = take_column();
+  state.has_tablespaces = take_column() == "t";
   return state;
 }
 
@@ -286,9 +301,12 @@ bool has_replayed(const NodeState& state, Lsn record_end_lsn) {
 }
 
 Lsn get_data_loss_lsn(const Configuration& configuration) {
-  const auto setting = configuration.settings.find(kDataLossSetting);
-  if (setting == configuration.settings.end()) return {};
-  return Lsn{parse_unsigned(setting->first, setting->second).value_or(kMaxLsn.value)};
+  return find_lsn_setting(configuration, kDataLossSetting).value_or(Lsn{});
+}
+
+Lsn get_previous_data_loss_lsn(const Configuration& configuration) {
+  return find_lsn_setting(configuration, kPreviousDataLossSetting)
+      .value_or(get_data_loss_lsn(configuration));
 }
 
 Lsn find_dropped_log_start(const Configuration& configuration, Term promised_term,
@@ -305,6 +323,12 @@ bool may_hold_dropped_log(const Configuration& configuration, const NodeState& s
   const Lsn begin_lsn = get_timeline_at(state.metadata, state.end_lsn).begin_lsn;
   return state.is_in_recovery &&
          state.end_lsn > find_dropped_log_start(configuration, state.promised_term, begin_lsn);
+}
+
+Lsn find_kept_log_end(const Configuration& configuration, const NodeState& state) {
+  const Lsn start_lsn = find_dropped_log_start(configuration, state.promised_term, Lsn{});
+  const bool may_have_missed_several = start_lsn <= get_previous_data_loss_lsn(configuration);
+  return may_have_missed_several ? start_lsn : get_data_loss_lsn(configuration);
 }
 
 bool may_replay_dropped_log(const Configuration& configuration, const NodeState& state) {

@@ -11,6 +11,8 @@ namespace walwitness::postgres {
 
 /// The primary_slot_name of a primary whose log a standby's has contradicted.
 inline constexpr std::string_view kOldDiskSlotName = "walwitness_old_disk";
+/// The value that kDataLossSetting had before its last change, or 0.
+inline constexpr char kPreviousDataLossSetting[] = "previous_data_loss_lsn";
 
 /// What one query reports about a database node.
 struct NodeState {
@@ -72,8 +74,10 @@ struct NodeState {
   bool has_unverified_log = false;
   /// kFailoverSlotsSetting in the configuration files.
   std::string failover_slots;
-  /// The OID of a standby's tablespace that has no directory. The server starts without it.
+  /// The OID of a standby's tablespace that has no directory, or files without its marker. See
+  /// tablespace_marker.h.
   std::string missing_tablespace;
+  bool has_tablespaces = false;
 
   /// True if commits on this node wait for a witness, or would after a promotion.
   bool is_attached() const { return required_term != Term{}; }
@@ -93,6 +97,8 @@ bool has_passed_replay_timeline(const NodeState& state);
 bool has_replayed(const NodeState& state, Lsn record_end_lsn);
 /// Returns the end of the log at the last promotion that may have lost commits, or 0.
 Lsn get_data_loss_lsn(const Configuration& configuration);
+/// The same for the promotion before that. Equals the above if the record does not tell.
+Lsn get_previous_data_loss_lsn(const Configuration& configuration);
 /// Returns the position above which a standby's log can be one that such a promotion has dropped,
 /// or kMaxLsn. `timeline_begin_lsn` is the start of the standby's timeline.
 Lsn find_dropped_log_start(const Configuration& configuration, Term promised_term,
@@ -100,6 +106,9 @@ Lsn find_dropped_log_start(const Configuration& configuration, Term promised_ter
 /// Returns true if a promotion that the standby has missed may have dropped the end of its log. Its
 /// timeline cannot show that until it has fetched the new history file.
 bool may_hold_dropped_log(const Configuration& configuration, const NodeState& state);
+/// Returns a position up to which no promotion that the standby has missed has dropped log.
+/// Requires may_hold_dropped_log.
+Lsn find_kept_log_end(const Configuration& configuration, const NodeState& state);
 /// Returns true if only local WAL that the standby has yet to replay can be such log.
 bool may_replay_dropped_log(const Configuration& configuration, const NodeState& state);
 

@@ -8,8 +8,10 @@
 #include "postgres_control/failover_slots.h"
 #include "postgres_control/patroni.h"
 #include "postgres_control/readiness_queries.h"
+#include "postgres_control/server_program.h"
 #include "postgres_control/setting_checks.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/tablespace_marker.h"
 #include "postgres_control/timeline_plan.h"
 
 namespace walwitness::postgres {
@@ -86,7 +88,12 @@ void ReadinessCheck::handle_state(const NodeState& state) {
                  : identity.error().message + "; correct its address, or rejoin it";
     if (!reason.empty()) {
       findings_.problems.push_back(reason);
-      return std::exchange(on_done_, {})(std::move(findings_));
+      if (!identity || state.missing_tablespace.empty()) {
+        return std::exchange(on_done_, {})(std::move(findings_));
+      }
+      plan_tablespace_markers();
+      session_ = &open_session();
+      return run_next_step();
     }
   }
   if (is_attached && state.is_in_recovery) standby_state_ = state;
@@ -115,9 +122,15 @@ void ReadinessCheck::plan_steps(const NodeState& state) {
              make_slot_query()},
             {"run a shell command", "check the server's process and file limits",
              make_file_query(state.metadata.segment_bytes)}};
+  if (configuration_.term != Term{} && state.has_tablespaces) plan_tablespace_markers();
   // A cluster manager chooses the credentials of its standbys when it repoints them.
   if (!state.is_in_recovery || has_external_leader(configuration_)) return;
   for (const NodeRecord& host : hosts_) plan_login(state, host);
+}
+
+void ReadinessCheck::plan_tablespace_markers() {
+  steps_.push_back({"mark its tablespaces", "check their directories, pg_replslot and the disks",
+                    make_program_statement(get_tablespace_marker_script(), {})});
 }
 
 void ReadinessCheck::plan_login(const NodeState& state, const NodeRecord& host) {

@@ -32,6 +32,7 @@ class ReadinessCheck {
   NodeSession& open_session();
   void handle_state(const NodeState& state);
   void plan_steps(const NodeState& state);
+  void plan_tablespace_markers();
   void plan_login(const NodeState& state, const NodeRecord& host);
   void run_next_step();
   void check_patroni();

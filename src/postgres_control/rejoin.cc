@@ -19,6 +19,7 @@
 #include "postgres_control/rejoin_files.h"
 #include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/tablespace_marker.h"
 #include "postgres_control/wal_sample.h"
 #include "protocol/colocation.h"
 
@@ -115,6 +116,7 @@ class Rejoin {
     RETURN_IF_ERROR(check_directory());
     RETURN_IF_ERROR(restore_data());
     RETURN_IF_ERROR(configure_standby());
+    RETURN_IF_ERROR(update_tablespace_markers(directory_));
     if (is_demoted()) RETURN_IF_ERROR(convert_failover_slots(directory_));
     copy_slots();
     RETURN_IF_ERROR(files_.finish_rejoin());
@@ -209,8 +211,10 @@ class Rejoin {
     RETURN_IF_ERROR(check_lost_commits(data));
     RETURN_IF_ERROR(check_other_primaries(client_, active_, directory_));
     RETURN_IF_ERROR(check_no_override(directory_, data));
-    return check_override_record(directory_,
-                                 find_timeline_divergence(data.metadata, primary_.metadata));
+    const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
+    RETURN_IF_ERROR(check_override_record(directory_, fork_lsn));
+    return is_module_required(active_) ? Status{}
+                                       : check_unconfirmed_commits(directory_, data, fork_lsn);
   }
 
   Status check_server() const {
@@ -225,14 +229,42 @@ class Rejoin {
     const Lsn loss_lsn = get_data_loss_lsn(active_);
     if (loss_lsn == Lsn{}) return {};
     const Lsn fork_lsn = find_timeline_divergence(data.metadata, primary_.metadata);
-    const Lsn loss_end_lsn = get_timeline_at(primary_.metadata, Lsn{loss_lsn.value - 1}).end_lsn;
     ASSIGN_OR_RETURN(const bool is_on_history, is_standby_on_history(data));
-    if (fork_lsn > loss_end_lsn || is_on_history) return {};
-    return make_error(ErrorCode::kDataLoss,
-                      "{} may hold the only copy of commits after {}, which 'promote "
-                      "--allow-data-loss' dropped; save what you need, then pass "
-                      "--discard-lost-commits",
-                      directory_.get_path().string(), format_lsn(loss_lsn));
+    ASSIGN_OR_RETURN(const bool is_later_primary, was_primary_after_data_loss());
+    if (is_on_history || !may_share_lossy_timeline(data, fork_lsn) ||
+        (is_later_primary && fork_lsn > loss_lsn)) {
+      return {};
+    }
+    return make_error(
+        ErrorCode::kDataLoss,
+        "{} may hold the only copy of commits after {}, where 'promote "
+        "--allow-data-loss' or '--trust-disk' ended the log; save what you need, then "
+        "pass --discard-lost-commits",
+        directory_.get_path().string(), format_lsn(std::min(loss_lsn, fork_lsn)));
+  }
+
+  /// Returns false if the node left the stream's history on a timeline that lost no commit.
+  bool may_share_lossy_timeline(const ControlData& data, Lsn fork_lsn) const {
+    const auto get_timeline_below = [&](Lsn lsn) {
+      return get_timeline_at(primary_.metadata, Lsn{lsn.value - 1});
+    };
+    const TimelineRange timeline = get_timeline_below(get_data_loss_lsn(active_));
+    const Lsn previous_lsn = get_previous_data_loss_lsn(active_);
+    // A standby's control file can name an earlier timeline than its WAL has.
+    const bool has_left_before = !data.was_standby && fork_lsn <= timeline.begin_lsn;
+    return (!has_left_before && fork_lsn <= timeline.end_lsn) ||
+           (previous_lsn != Lsn{} && fork_lsn <= get_timeline_below(previous_lsn).end_lsn);
+  }
+
+  /// A primary that stays through an override continues its timeline with the stream's log.
+  Result<bool> was_primary_after_data_loss() const {
+    ASSIGN_OR_RETURN(const std::string names, directory_.read_setting("synchronous_standby_names"));
+    const Term promised_term = parse_witness_list(names).term;
+    if (!directory_.has_primary_slot() || promised_term == Term{}) return false;
+    // A seal replaces the slot of the node's term, and promises a later term.
+    const Term slot_term = directory_.find_slot_term();
+    const Term term = slot_term != Term{} ? slot_term : Term{promised_term.value - 1};
+    return find_dropped_log_start(active_, term, Lsn{}) == kMaxLsn;
   }
 
   Result<bool> is_standby_on_history(const ControlData& data) const {
@@ -299,15 +331,20 @@ class Rejoin {
     return is_connected;
   }
 
+  Status check_tablespaces() const {
+    RETURN_IF_ERROR(files_.check_tablespaces(tablespaces_));
+    return update_tablespace_markers(directory_);
+  }
+
   Status restore_data() {
     RETURN_IF_ERROR(read_tablespaces());
     RETURN_IF_ERROR(files_.restore_local_files());
     files_.remove_copy(tablespaces_);
-    if (const Status status = files_.check_tablespaces(tablespaces_); !status) {
-      report_progress("the existing data is incomplete: " + status.error().message);
-      RETURN_IF_ERROR(files_.invalidate_data(active_.system_id));
-    }
-    if (!request_.needs_base_backup && !is_incomplete() && !directory_.is_empty()) {
+    // The volume may only be unmounted, so the data stays valid until a copy is complete.
+    const Status completeness = check_tablespaces();
+    if (!completeness) {
+      report_progress("the existing data is incomplete: " + completeness.error().message);
+    } else if (!request_.needs_base_backup && !is_incomplete() && !directory_.is_empty()) {
       Status status = reuse_data();
       RETURN_IF_ERROR(files_.restore_local_files());
       if (status) return {};

@@ -53,9 +53,12 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
   void read_sample(NodeSession& session, const std::string& name, const NodeState& state,
                    const Callback<Sample>& on_sample) {
     const DatabaseStatus status = make_database_status(base_, name, state);
-    if (status.system_id != base_.system_id || !status.unusable_reason.empty()) {
-      return session.finish(on_sample, Sample{});
+    if (status.system_id != base_.system_id) return session.finish(on_sample, Sample{});
+    // Such a standby is unusable, but its log is the stream's.
+    if (state.is_in_recovery && (state.is_shutting_down || !state.missing_tablespace.empty())) {
+      return session.fail({ErrorCode::kUnavailable, status.unusable_reason});
     }
+    if (!status.unusable_reason.empty()) return session.finish(on_sample, Sample{});
     if (!state.is_end_exact) return session.fail({ErrorCode::kUnavailable, "it is replaying"});
     const Lsn commit_lsn = status.commit_position.lsn;
     if (commit_lsn <= get_term_start()) return session.finish(on_sample, Sample{});

@@ -61,7 +61,6 @@ def test_rejoin_keeps_a_tablespace_that_the_primary_lacks(lab, server_directory)
     assert expected_hashes and hash_files(server_directory / "own") == expected_hashes
 
 
-@pytest.mark.xfail(reason="replay creates the missing directories again", strict=False)
 def test_standby_that_replayed_into_a_missing_tablespace_is_not_promoted(lab, server_directory):
     lab.stop_nodes(EAST_NODE)
     unmount_tablespace(server_directory / "a=b")

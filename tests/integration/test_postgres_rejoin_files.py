@@ -126,18 +126,22 @@ def test_base_backup_that_is_killed_after_each_program_leaves_no_partial_standby
     workload.verify_nodes()
 
 
-def test_emptied_tablespace_keeps_the_server_from_starting_until_a_copy_is_complete(
+def test_emptied_tablespace_keeps_the_server_from_a_promotion_until_a_copy_is_complete(
     start_postgres, server_directory
 ):
     lab, workload = start_postgres("--replicas=1")
-    directory, tablespace, _ = link_directories(lab, server_directory)
+    _, tablespace, _ = link_directories(lab, server_directory)
     shutil.rmtree(next(tablespace.iterdir()))
     programs = wrap_programs(server_directory / "bin", pg_basebackup=KILL_REJOIN)
     with pytest.raises(CommandError, match="exit_status=-9"):
         run_rejoin(lab, EAST_NODE, "--base-backup", bin_directory=programs)
-    with pytest.raises(CommandError, match="pg_control"):
-        run_as_server_user(POSTGRES_DIRECTORY / "postgres", "-D", directory)
-    run_rejoin(lab, EAST_NODE)
+    lab.commit_on_primary("CREATE TABLE payment TABLESPACE fast AS SELECT 1")
+    lab.start_nodes(EAST_NODE)
+    retry_sql(lambda: lab.query(EAST_NODE, "TABLE payment"), "the standby has replayed the table")
+    with pytest.raises(CommandError, match="pg_tblspc"):
+        lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.stop_nodes(EAST_NODE)
+    assert "base backup" in run_rejoin(lab, EAST_NODE)
     lab.start_nodes(EAST_NODE)
     assert count_accounts(lab, EAST_NODE) == ROW_COUNT
     workload.verify_nodes()
