@@ -28,6 +28,8 @@ constexpr size_t kMaxReadCount = 8;
 constexpr std::string_view kSupersedingPrefix = "walwitness_superseding_";
 constexpr std::string_view kPositionPrefix = "walwitness_position_";
 constexpr std::string_view kGapPrefix = "walwitness_gap_";
+/// Followed by a timeline, and the end of its segments that were removed with archive_mode = off.
+constexpr std::string_view kRemovedPrefix = "walwitness_removed_";
 constexpr std::string_view kQueued = "queued";
 constexpr std::string_view kDeferred = "deferred";
 constexpr std::string_view kArchived = "archived";
@@ -55,10 +57,10 @@ class ArchivePlanner {
   ArchivePlan make_plan(uint64_t max_queued_bytes) {
     read_status_files();
     const Lsn start_lsn = find_start_lsn();
-    const Lsn own_start_lsn = std::max(start_lsn, fork_lsn_);
+    const Lsn own_start_lsn = plan_own_backlog(std::max(start_lsn, fork_lsn_));
     const Lsn own_end_lsn = find_own_unarchived_lsn(own_start_lsn);
     unarchived_lsn_ = own_end_lsn;
-    plan_segments(start_lsn, max_queued_bytes);
+    plan_segments(start_lsn, own_start_lsn, max_queued_bytes);
     plan_history_files(start_lsn);
     plan_.report.add_archived_range(own_start_lsn, own_end_lsn);
     plan_other_files();
@@ -203,14 +205,58 @@ class ArchivePlanner {
     return lsn;
   }
 
-  /// A primary removes a segment of its own only after it has archived it.
+  /// A server that left recovery with archive_mode = off has queued neither its history file nor
+  /// its segments. Those that it has removed count as inherited. Returns their end, or
+  /// `start_lsn` if that is higher.
+  Lsn plan_own_backlog(Lsn start_lsn) {
+    static const std::regex kPattern(std::string(kRemovedPrefix) + R"(([0-9A-F]{8})_(\d{1,19}))");
+    Lsn end_lsn = start_lsn;
+    for (const std::string& name : listing_.status_files) {
+      std::smatch match;
+      if (!name.starts_with(kRemovedPrefix) || !std::regex_match(name, match, kPattern)) continue;
+      const Lsn lsn{std::stoull(match[2])};
+      if (match[1] == own_prefix_ && lsn > start_lsn) {
+        end_lsn = std::max(end_lsn, lsn);
+      } else {
+        plan_.commands.push_back("rm -f " + name);
+      }
+    }
+    const std::string history_file = get_history_file_name(metadata_.timeline);
+    if (!is_unarchived(history_file) || ready_files_.contains(history_file)) return end_lsn;
+    const uint64_t segment_bytes = metadata_.segment_bytes;
+    const Lsn current_lsn = get_segment_start(primary_.end_lsn, segment_bytes);
+    while (end_lsn < current_lsn && !listing_.wal_files.contains(get_segment_name(end_lsn))) {
+      end_lsn += segment_bytes;
+    }
+    plan_own_file(history_file, fmt::format("{}{}_{}", kRemovedPrefix, own_prefix_, end_lsn));
+    for (Lsn lsn = end_lsn; lsn < current_lsn; lsn += segment_bytes) {
+      const std::string name = get_segment_name(lsn);
+      if (is_unarchived(name) && !ready_files_.contains(name)) plan_own_file(name, name + ".ready");
+    }
+    plan_own_file(history_file, history_file + ".ready");
+    return end_lsn;
+  }
+
+  /// Creates `status_file` if `file` has no status. A listing can miss one that is being renamed.
+  void plan_own_file(const std::string& file, const std::string& status_file) {
+    plan_.commands.push_back(
+        fmt::format("test -e {0}.ready || test -e {0}.done || : > {1}", file, status_file));
+  }
+
+  /// For a file of the primary's timeline.
+  bool is_unarchived(const std::string& file) const {
+    return listing_.wal_files.contains(file) && !has_status(file, "done");
+  }
+
+  /// From `start_lsn` on, the primary removes a segment only after it has archived it. A recovery
+  /// finds no segment without the history file.
   Lsn find_own_unarchived_lsn(Lsn start_lsn) const {
+    if (is_unarchived(get_history_file_name(metadata_.timeline))) return start_lsn;
     const uint64_t segment_bytes = metadata_.segment_bytes;
     const Lsn end_lsn = get_segment_start(primary_.end_lsn, segment_bytes);
     for (Lsn lsn = std::max(start_lsn, get_segment_start(primary_.start_lsn, segment_bytes));
          lsn < end_lsn; lsn += segment_bytes) {
-      const std::string name = get_segment_name(lsn);
-      if (listing_.wal_files.contains(name) && !has_status(name, "done")) return lsn;
+      if (is_unarchived(get_segment_name(lsn))) return lsn;
     }
     return end_lsn;
   }
@@ -294,10 +340,10 @@ class ArchivePlanner {
     return std::ranges::count(plan_.refused_files, file) > 0;
   }
 
-  void plan_segments(Lsn start_lsn, uint64_t max_queued_bytes) {
+  void plan_segments(Lsn start_lsn, Lsn end_lsn, uint64_t max_queued_bytes) {
     const uint64_t segment_bytes = metadata_.segment_bytes;
     uint64_t queued_bytes = 0;
-    for (Lsn lsn = start_lsn; lsn < fork_lsn_; lsn += segment_bytes) {
+    for (Lsn lsn = start_lsn; lsn < end_lsn; lsn += segment_bytes) {
       const std::string name = get_segment_name(lsn);
       if (archive_.has_archived_range(lsn, lsn + segment_bytes) || plan_inherited_file(name)) {
         plan_.report.add_archived_range(lsn, lsn + segment_bytes);
