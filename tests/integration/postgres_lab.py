@@ -80,7 +80,11 @@ class PostgresLab(Lab):
             self.commit_on_primary(f"SELECT {message}")
 
     def list_slots(self, name):
-        return self.query(name, "SELECT slot_name FROM pg_replication_slots ORDER BY 1")
+        """Omits the slot that each readiness check creates and drops in one statement."""
+        condition = "NOT (temporary AND starts_with(slot_name, 'readiness_check_'))"
+        return self.query(
+            name, f"SELECT slot_name FROM pg_replication_slots WHERE {condition} ORDER BY 1"
+        )
 
     def wait_for_new_primary(self, old_primary):
         """The controller stops the old primary if it can reach it."""

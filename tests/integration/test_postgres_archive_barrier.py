@@ -5,6 +5,7 @@ import os
 import time
 
 from lab import CONTROLLERS, HOME_NODE, wait_until
+from postgres_lab import PostgresLab
 from test_postgres_archive import archive_server, fail_primary, start_archive
 from test_postgres_slot_witness_change import poll_condition
 
@@ -94,6 +95,21 @@ def test_barrier_expires_unless_a_controller_renews_it(start_archive):
         return (archive.directory / segment).exists()
 
     wait_until(is_archived, f"{segment} is archived")
+
+
+def test_agent_removes_only_an_expired_barrier(start_lab):
+    """A stream need not have the module. Here it ignores the barriers, which are not timeline 1's,
+    and so do the controllers, because the node has no archive."""
+    lab = start_lab("--agents", "--replicas=1", lab_type=PostgresLab)
+    wal_directory = lab.get_data_directory(HOME_NODE) / "pg_wal"
+    renewed, expired = (wal_directory / f"archive_status/{id:08X}00000000.ready" for id in (8, 9))
+    link = wal_directory / expired.stem
+    link.symlink_to("walwitness_barrier")
+    renewed.mkdir()
+    expired.mkdir()
+    os.utime(expired, (0, 0))
+    wait_until(lambda: not link.is_symlink() and not expired.exists(), "the barrier expires")
+    assert renewed.exists()
 
 
 def require_queued_files(lab, archive, stat_options):

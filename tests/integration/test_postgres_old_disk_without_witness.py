@@ -7,15 +7,21 @@ from postgres_lab import PostgresLab, retry_sql
 from walwitness_lab.postgres_programs import give_to_server_user
 
 
-def restart_members(start_lab, has_old_disk, writes_wal=True, restarts_as_standby=False):
+def restart_members(
+    start_lab, has_old_disk, writes_wal=True, restarts_as_standby=False, has_old_journal=False
+):
     lab = start_lab("--replicas=1", lab_type=PostgresLab)
     lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
     with lab.pause_nodes(*CONTROLLERS):
         lab.copy_data_directory(HOME_NODE)
+        if has_old_journal:
+            lab.copy_data_directory(LOG_HOST)
         lab.query(HOME_NODE, "INSERT INTO payment SELECT generate_series(2, 1000)", options="")
         lsn = lab.commit_marker(HOME_NODE)
         wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the commit")
         lab.kill_nodes(LOG_HOST, wipe=True)
+        if has_old_journal:
+            lab.restore_data_directory(LOG_HOST)
         if has_old_disk:
             lab.revert_to_copy(HOME_NODE, wipe=False)
             give_to_server_user(lab.get_data_directory(HOME_NODE), is_recursive=True)
@@ -46,6 +52,15 @@ def test_old_disk_that_writes_past_the_standby_starts_no_term(start_lab):
     lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
     assert lab.get_stream()["primary"] == EAST_NODE
     assert lab.query(EAST_NODE, "SELECT count(*) FROM payment") == [1000]
+
+
+def test_old_disks_of_both_members_start_no_term(start_lab):
+    lab = restart_members(start_lab, has_old_disk=True, has_old_journal=True)
+    lab.expected_dead_nodes.add(HOME_NODE)
+    wait_until(lambda: "from an old disk" in lab.run_walwitness("status"), "status names the disk")
+    assert lab.get_stream()["term"] == 1
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    assert lab.query(lab.get_stream()["primary"], "SELECT count(*) FROM payment") == [1000]
 
 
 def test_old_disk_that_restarts_as_a_standby_starts_no_term(start_lab):

@@ -63,7 +63,7 @@ def test_hook_waits_until_the_skipped_timelines_exist(archive):
         arguments = ("switchover", "--candidate=db2", "--force")
         switchover = executor.submit(cluster.run_patronictl, *arguments)
         wait_until(
-            lambda: cluster.read_log("db2").count("Permission denied") >= 3,
+            lambda: cluster.read_log("db2").count("history.ready: Permission denied") >= 3,
             "the preparation fails repeatedly",
         )
         status_directory.chmod(0o700)

@@ -2,6 +2,8 @@
 but admits no connection until that transaction has ended."""
 
 import contextlib
+import os
+import signal
 import time
 
 import pytest
@@ -70,6 +72,19 @@ def test_agent_lets_the_standby_take_over(start_lab, witness_count):
         lab.kill_nodes(HOME_NODE, wipe=True)
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     lab.commit_on_primary("CREATE TABLE refund ()")
+    assert lab.query(EAST_NODE, "TABLE payment") == [0]
+
+
+def test_agent_ends_a_recovery_despite_an_apply_delay(start_lab):
+    lab = start_lab("--replicas=1", "--agents", lab_type=PostgresLab)
+    directory = lab.get_data_directory(EAST_NODE)
+    with restart_standby_in_transaction(lab):
+        with (directory / "postgresql.auto.conf").open("a") as file:
+            file.write("recovery_min_apply_delay = '1h'\n")
+        os.kill(int((directory / "postmaster.pid").read_text().split()[0]), signal.SIGHUP)
+        lab.query(HOME_NODE, "INSERT INTO payment VALUES (0)", options="")
+        lab.kill_nodes(HOME_NODE, wipe=True)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     assert lab.query(EAST_NODE, "TABLE payment") == [0]
 
 

@@ -184,7 +184,8 @@ def test_harmless_changes_and_one_faulty_standby_leave_the_stream_protected(star
         {"name": LOG_HOST, "flush_lsn": entry["flush_lsn"], "state": "counted", "added_revision": 0}
     ]
     assert (lab.get_data_directory(WEST_NODE) / "postgresql.auto.conf").read_text() == settings
-    wait_until(lambda: lab.list_slots(WEST_NODE) == ["backup"], "no slot is left behind")
+    statement = "SELECT slot_name FROM pg_replication_slots"
+    wait_until(lambda: lab.query(WEST_NODE, statement) == ["backup"], "no slot is left behind")
 
 
 def test_failover_skips_a_preferred_standby_that_is_not_promotable(start_lab):
