@@ -31,24 +31,37 @@ witness could still fail before the replica has received it again.
 
 **The log behind unrepaired damage.** If another node has the damaged bytes only in its checkpoint, nothing repairs the log.
 With the witness lost too, the override kept 100 of 200 commits, although that node could copy the rest. A seal now also reports
-the log behind the last known damage, and the override counts it as a source for every other node. Reporting the whole log
-would be simpler, but each copy that then failed at the damage would cost an attempt, and cancel the others.
+the log behind the damage, and the override counts it as a source for every other node. Reporting the whole log
+would be simpler, but each copy that then failed at the damage would cost an attempt.
 
 **Damage in a restarted primary's last commit**, found by an independent model-run test of this fix. The stored `commit_lsn` was
 below the damage, so the replay never reached it, and the node stayed unusable although the witness had the bytes. A claim may now
-use such a node. Its `Synchronize` supplies the `commit_lsn`, and waits for the repair. Damage above that is repaired after the
-activation, and the node then needs a failover or a restart to serve. `test_restarted_primary_repairs_its_last_commit` shows it.
+use such a node. Its `Synchronize` supplies the `commit_lsn`, and waits for the repair. `test_restarted_primary_repairs_its_last_commit` shows it.
 
-**Still open.** A restarted primary knows record boundaries only up to its stored `commit_lsn`. If its damage lies above that and
-the witness is lost, the override drops the commits in between, which were in flight together with the damaged one. A scan as in the
-witness's seal would find them, but that needs three faults and was not built.
-`test_promotion_keeps_pipelined_commits_before_the_damage_of_the_primary` is expected to fail.
+Damage above that `commit_lsn` is repaired after the activation, which stops the writer. A primary without a writer reported itself
+as unusable, even once it was repaired, so without a replica it stayed `LOADING`. It now does so only if its log ends elsewhere than
+its term starts, and a controller otherwise gives it a new term. A second writer in the same term would save that term, but could
+reuse the first one's positions. `test_primary_that_restarts_with_its_witness_serves_after_its_repair` shows it.
 
-**Still open: the log between two damaged ranges**, found by an independent model-run test of storage. With commits 10 and 190 damaged
-on the primary, 100 commits in the replica's snapshot and the witness lost, the override keeps 100 commits instead of 190. The log behind
-commit 190 is useless, since nothing supplies that commit. Commits 100 to 189 are not: they are intact, and continue the snapshot without
-a gap. A node merges its damaged ranges into one, so its seal reports only the log before the first and behind the last. No fix was tried.
-`test_promotion_combines_a_snapshot_with_the_log_between_damaged_ranges` is expected to fail.
+**Commits in flight with the damaged one.** A restarted primary knew record boundaries only up to its stored `commit_lsn`. With damage
+above that and the witness lost, the override dropped the commits in between. The seal now scans them, as a witness's does. That
+range is bounded by the uncommitted window. `test_promotion_keeps_pipelined_commits_before_the_damage_of_the_primary` shows it.
+
+**The log between two damaged ranges**, found by an independent model-run test of storage. With commits 10 and 190 damaged
+on the primary, 100 commits in the replica's snapshot and the witness lost, the override kept 100 commits instead of 190, because
+a seal reported only the log behind the last damage. It now reports the log behind the first. The candidate copies until no source
+has the next byte, and the next attempt ends the log at its last complete record.
+
+Reporting each intact range would save that attempt. But a range must end at a record boundary, which the damaged node can find
+only by a scan from another node's position, and that scan can outlast the seal's timeout.
+
+A failed copy could lose intact log in two ways, also at damage that no node had noticed yet:
+
+- The witness's copy failed first, and cancelled the candidate's. After a loss it now starts once the candidate's is complete.
+- The next candidate was tried first, and succeeded with less log. It is now refused if it cannot get what the first one has.
+
+A seal that timed out during a long replay also omitted the log between the replay and the damage. It now reports that log too.
+`test_promotion_combines_a_snapshot_with_the_log_between_damaged_ranges` shows the main case.
 
 **Tests.** `tests/integration/test_two_damaged_copies.py`, `test_allow_data_loss_keeps_the_log_before_an_unreadable_sector`,
 `NodeRecoveryTest.SealCombinesTwoDamagedLogs` and `ClaimOfLogBehindTheDamageDiscardsNothing`, and `LogApplierTest`.
@@ -56,4 +69,4 @@ a gap. A node merges its damaged ranges into one, so its seal reports only the l
 
 **Cost.** `SealResponse` has two more optional fields. The `Seal` of a damaged node takes up to 1.5 s. Each round copies up to 1 MiB from every member,
 so a lost segment is repaired at about 1 MiB per connection set-up. A primary that finds damage in the replay of its own term
-needs a restart before the override can use it.
+needs a restart before the override can use it. An override that meets further damage takes one more term.

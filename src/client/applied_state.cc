@@ -159,7 +159,7 @@ Lsn AppliedState::adopt_history(const History& history) {
     log_.set_metadata(&NodeMetadata::unbroken_term, get_last_term(history));
   }
   const Lsn divergence_lsn = log_.adopt_history(history);
-  damage_end_lsn_ = std::min(damage_end_lsn_, divergence_lsn);
+  truncate_damage(divergence_lsn);
   if (!invalid_reason_.empty()) return divergence_lsn;
   if (divergence_lsn < get_applied_lsn()) {
     invalidate(fmt::format("applied_lsn={} is beyond lsn={}, where the history of term={} diverges",
@@ -175,8 +175,27 @@ Lsn AppliedState::adopt_history(const History& history) {
 void AppliedState::record_log_damage(Lsn begin_lsn, Lsn end_lsn) {
   log_warning("node {}: the local log is damaged in [{}, {})", options_.name, begin_lsn, end_lsn);
   damage_begin_lsn_ = std::min(damage_begin_lsn_, begin_lsn);
-  damage_end_lsn_ = std::max(damage_end_lsn_, end_lsn);
+  damage_end_lsns_.insert(end_lsn);
   start_checkpoint_if_due();
+}
+
+Lsn AppliedState::find_damage_end(Lsn lsn) const {
+  const auto end_lsn = damage_end_lsns_.upper_bound(lsn);
+  return end_lsn == damage_end_lsns_.end() ? lsn : *end_lsn;
+}
+
+Lsn AppliedState::get_damage_end_lsn() const {
+  return damage_end_lsns_.empty() ? Lsn{} : *damage_end_lsns_.rbegin();
+}
+
+void AppliedState::truncate_damage(Lsn end_lsn) {
+  if (end_lsn >= get_damage_end_lsn()) return;
+  damage_end_lsns_.erase(damage_end_lsns_.upper_bound(end_lsn), damage_end_lsns_.end());
+  if (damage_begin_lsn_ < end_lsn) {
+    damage_end_lsns_.insert(end_lsn);
+  } else {
+    damage_begin_lsn_ = kMaxLsn;
+  }
 }
 
 std::string AppliedState::get_log_damage() const {
@@ -184,7 +203,7 @@ std::string AppliedState::get_log_damage() const {
     return fmt::format("the record at lsn={} is unreadable: {}", get_applied_lsn(), *apply_error_);
   }
   const Lsn begin_lsn = std::max(damage_begin_lsn_, get_applied_lsn());
-  const Lsn end_lsn = std::min(damage_end_lsn_, log_.get_store().get_cache().get_start_lsn());
+  const Lsn end_lsn = std::min(get_damage_end_lsn(), log_.get_store().get_cache().get_start_lsn());
   if (begin_lsn >= end_lsn) return {};
   return fmt::format("the local log is damaged in [{}, {})", begin_lsn, end_lsn);
 }
@@ -202,7 +221,7 @@ void AppliedState::discard_unreadable_log() {
   }
   log_.set_metadata(&NodeMetadata::is_log_intact, false);
   log_.get_store().truncate(applied_lsn);
-  damage_end_lsn_ = std::min(damage_end_lsn_, applied_lsn);
+  truncate_damage(applied_lsn);
   restart_applier(applied_lsn);
 }
 
@@ -231,8 +250,8 @@ void AppliedState::start_checkpoint_if_due() {
   const uint64_t replay_bytes = applied_lsn - checkpoint_lsn_;
   const uint64_t usable_bytes = log_.get_usable_bytes();
   const uint64_t interval_bytes = get_checkpoint_interval_bytes();
-  const bool is_replay_damaged = std::max(checkpoint_lsn_, damage_begin_lsn_) < damage_end_lsn_ &&
-                                 damage_end_lsn_ <= applied_lsn;
+  const Lsn damage_end_lsn = get_damage_end_lsn();
+  const bool is_replay_damaged = checkpoint_lsn_ < damage_end_lsn && damage_end_lsn <= applied_lsn;
   if (!checkpoint_writer_ && (replay_bytes > interval_bytes || is_replay_damaged)) {
     checkpoint_writer_.emplace(
         loop_, directory_, create_encoder(), options_.snapshot_part_bytes,
@@ -273,8 +292,7 @@ void AppliedState::install_snapshot(std::unique_ptr<CheckpointFile> file, Lsn ap
   installed_file_->commit([this, applied_lsn, finish](const Status& status) {
     if (!status) return finish(status);
     log_.get_store().reset(applied_lsn);
-    damage_begin_lsn_ = kMaxLsn;
-    damage_end_lsn_ = {};
+    truncate_damage({});
     discarded_lsn_.reset();
     // The slot becomes active at applied_lsn, so the log must not fall back below it.
     log_.get_store().flush([this, finish](const Status& flushed) {

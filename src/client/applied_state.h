@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/checkpoint_writer.h"
 #include "client/log_applier.h"
 #include "client/node_log.h"
@@ -38,8 +40,8 @@ class AppliedState {
     return !apply_error_ && invalid_reason_.empty() && applier_.get_backlog_bytes() == 0 &&
            !get_log_damage().empty();
   }
-  /// Returns the end of the last range that is known to be damaged, or 0.
-  Lsn get_damage_end_lsn() const { return damage_end_lsn_; }
+  /// Returns the end of the first known damaged range that ends above `lsn`, or `lsn` without one.
+  Lsn find_damage_end(Lsn lsn) const;
   bool has_unreadable_record() const { return apply_error_.has_value(); }
   bool is_record_error_transient() const {
     return apply_error_ && apply_error_->code == ErrorCode::kIoError;
@@ -89,6 +91,9 @@ class AppliedState {
   void resume_from_checkpoint(Lsn checkpoint_lsn, uint64_t checkpoint_bytes);
   uint64_t get_checkpoint_interval_bytes() const;
   void restart_applier(Lsn applied_lsn);
+  Lsn get_damage_end_lsn() const;
+  /// Follows a truncation of the log at `end_lsn`.
+  void truncate_damage(Lsn end_lsn);
   void restore_snapshot(Callback<void> on_done);
   void finish_checkpoint(Lsn checkpoint_lsn, const Result<uint64_t>& size);
 
@@ -111,9 +116,9 @@ class AppliedState {
   bool has_read_error_ = false;
   /// Where the log was last discarded because of an unreadable record.
   std::optional<Lsn> discarded_lsn_;
-  /// Encloses the damaged ranges of the log. Empty if damage_end_lsn_ <= damage_begin_lsn_.
+  /// The start of the log's first damaged range, and the end of each.
   Lsn damage_begin_lsn_ = kMaxLsn;
-  Lsn damage_end_lsn_;
+  std::set<Lsn> damage_end_lsns_;
 };
 
 }  // namespace walwitness

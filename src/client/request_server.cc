@@ -3,6 +3,22 @@
 #include "base/check.h"
 
 namespace walwitness {
+namespace {
+
+constexpr uint64_t kScanPartBytes = 256 * kKiB;
+
+/// Passes `on_done` the end of the last complete record before the first byte that `log` cannot
+/// read. `scanner` has consumed the log up to `lsn`, and has returned `record_end_lsn`.
+void scan_readable_records(LogStore& log, const std::shared_ptr<RecordScanner>& scanner, Lsn lsn,
+                           Lsn record_end_lsn, const std::function<void(Lsn)>& on_done) {
+  log.read(lsn, kScanPartBytes, [=, &log](const Result<Bytes>& data) {
+    const Result<Lsn> end_lsn = data ? scanner->scan(data->view()) : make_error(data.error());
+    if (!end_lsn) return on_done(record_end_lsn);
+    scan_readable_records(log, scanner, lsn + data->size(), *end_lsn, on_done);
+  });
+}
+
+}  // namespace
 
 template <typename Request>
 void RequestServer::add_request_handler() {
@@ -113,30 +129,40 @@ Status RequestServer::handle_request(const Identity& peer, Seal request,
   roles_.adopt_configuration(request.base);
   roles_.reconcile();
   // The next term can end where this node's readable log does, so the answer awaits the repair.
-  roles_.get_repair().wait_for_outcome([this, request, reply] { answer_seal(request, reply); });
+  roles_.get_repair().wait_for_outcome([this, request, reply] {
+    const Lsn applied_lsn = state_.get_applied_lsn();
+    if (!state_.has_damage_above_commit()) return answer_seal(request, applied_lsn, reply);
+    // The stored commit_lsn lags, so acknowledged records can lie between it and the damage.
+    scan_readable_records(
+        log_.get_store(), create_native_scanner(applied_lsn), applied_lsn, applied_lsn,
+        [this, request, reply](Lsn readable_lsn) { answer_seal(request, readable_lsn, reply); });
+  });
   return {};
 }
 
-void RequestServer::answer_seal(const Seal& request, const Callback<SealResponse>& reply) {
-  log_.get_store().flush([this, request, reply](Status status) {
+void RequestServer::answer_seal(const Seal& request, Lsn readable_lsn,
+                                const Callback<SealResponse>& reply) {
+  log_.get_store().flush([this, request, readable_lsn, reply](Status status) {
     if (status) status = membership_.check_claim(request.base, request.term);
     if (!status) return reply(make_error(status.error()));
     const LogPositions& positions = log_.get_positions();
     // Damaged log that the witness never received would make the end of the log unreachable.
     const bool is_readable = state_.get_log_damage().empty();
-    const Lsn damage_end_lsn = state_.get_damage_end_lsn();
-    const bool has_tail = !is_readable && state_.get_invalid_reason().empty() &&
-                          damage_end_lsn > state_.get_applied_lsn() &&
-                          damage_end_lsn < positions.record_end_lsn;
-    reply(
-        SealResponse{.incarnation = membership_.get_incarnation(),
-                     .is_log_intact = log_.get_metadata().is_log_intact && is_readable,
-                     .start_lsn = positions.start_lsn,
-                     .flush_lsn = is_readable ? positions.record_end_lsn : state_.get_applied_lsn(),
-                     .commit_lsn = get_commit_lsn(),
-                     .slots = roles_.get_storage().get_slots(),
-                     .tail_start_lsn = has_tail ? damage_end_lsn : Lsn{},
-                     .tail_end_lsn = has_tail ? positions.record_end_lsn : Lsn{}});
+    const Lsn flush_lsn =
+        is_readable ? positions.record_end_lsn : std::max(readable_lsn, state_.get_applied_lsn());
+    // A replay that is still running has not shown where the readable log ends.
+    const bool is_at_damage = state_.has_unreadable_record() || state_.has_damage_above_commit();
+    const Lsn tail_start_lsn = is_at_damage ? state_.find_damage_end(flush_lsn) : flush_lsn;
+    const bool has_tail =
+        state_.get_invalid_reason().empty() && tail_start_lsn < positions.record_end_lsn;
+    reply(SealResponse{.incarnation = membership_.get_incarnation(),
+                       .is_log_intact = log_.get_metadata().is_log_intact && is_readable,
+                       .start_lsn = positions.start_lsn,
+                       .flush_lsn = flush_lsn,
+                       .commit_lsn = get_commit_lsn(),
+                       .slots = roles_.get_storage().get_slots(),
+                       .tail_start_lsn = has_tail ? tail_start_lsn : Lsn{},
+                       .tail_end_lsn = has_tail ? positions.record_end_lsn : Lsn{}});
   });
 }
 

@@ -17,7 +17,8 @@ class RequestServer {
  private:
   template <typename Request>
   void add_request_handler();
-  void answer_seal(const Seal& request, const Callback<SealResponse>& reply);
+  /// If the log is damaged, `readable_lsn` is the record boundary up to which it is readable.
+  void answer_seal(const Seal& request, Lsn readable_lsn, const Callback<SealResponse>& reply);
   Status start_synchronize(Synchronize request, Callback<SynchronizeResponse> reply);
   Status check_synchronize(const Synchronize& request) const;
   Lsn get_commit_lsn() const;

@@ -458,9 +458,11 @@ void Attempt::start_synchronization() {
   }
 
   // A witness with its new slots may release log, so it waits while the primary copies from it.
+  // After a loss its copy can fail at damage, which must not cancel the primary's.
   const bool is_primary_complete = seal_responses_.contains(primary) &&
                                    seal_responses_.at(primary).flush_lsn >= outcome_.end_lsn;
-  is_witness_deferred_ = !is_primary_complete && find_member(request.witness_sources, witness);
+  is_witness_deferred_ = !is_primary_complete && (find_member(request.witness_sources, witness) ||
+                                                  !outcome_.data_loss.empty());
   start_copy(choice_.primary, std::move(request));
   if (!is_witness_deferred_) start_copy(choice_.witness, witness_request_);
 }

@@ -79,7 +79,11 @@ void EscalationPolicy::exclude_failed_node(const AttemptResult& attempt,
   const auto exclude_node = [&](const std::string& name) {
     result_.failed_nodes.insert(name);
     request_.excluded_nodes.insert(name);
-    if (concession && !concessions_.contains(*concession)) readmissions_[*concession].insert(name);
+    if (!concession || concessions_.contains(*concession)) return;
+    readmissions_[*concession].insert(name);
+    if (request_.policy.allow_data_loss && name == attempt.primary) {
+      request_.postponed_candidates.insert(name);
+    }
   };
   exclude_node(attempt.failed_node);
   // A full host, or one that a precopy has not reached, says nothing about the primary.
@@ -111,6 +115,7 @@ void EscalationPolicy::exclude_failed_node(const AttemptResult& attempt,
 void EscalationPolicy::readmit_node(const std::string& name) {
   result_.failed_nodes.erase(name);
   request_.excluded_nodes.erase(name);
+  request_.postponed_candidates.erase(name);
 }
 
 bool EscalationPolicy::make_concession() {

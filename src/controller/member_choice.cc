@@ -160,6 +160,10 @@ class MemberChooser {
     }
     RETURN_IF_ERROR(get_usable_end(base_, *status));
     const Lsn reachable_lsn = find_reachable_end(ranges_.at(name).end_lsn, ranges_);
+    for (const std::string& other : request_.postponed_candidates) {
+      if (!ranges_.contains(other) || ranges_.at(other).end_lsn <= reachable_lsn) continue;
+      return make_error(ErrorCode::kUnavailable, "{} has more log than {} can get", other, name);
+    }
     if (reachable_lsn >= end_lsn_ || request_.policy.allow_data_loss) return {};
     return make_error(ErrorCode::kLogNotRetained,
                       "{} needs the log from lsn={} to lsn={}, which no reachable node retains",

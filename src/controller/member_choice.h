@@ -45,6 +45,9 @@ struct ReconfigurationRequest {
   std::set<std::string> unreachable_nodes;
   /// Nodes that become neither the primary nor the witness.
   std::set<std::string> excluded_nodes;
+  /// Excluded candidates whose copy has failed, and that a later attempt uses with the log that
+  /// they have. Until then, no candidate is chosen that would end the log below theirs.
+  std::set<std::string> postponed_candidates;
   /// Nodes that failed this stream a short while ago, and are chosen last.
   std::set<std::string> avoided_nodes;
 

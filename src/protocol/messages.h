@@ -277,8 +277,8 @@ struct SealResponse {
   std::vector<std::string> uncompared_witnesses;
   /// The same for its replicas, which are compared unless every witness is current.
   std::vector<std::string> uncompared_replicas;
-  /// The log that a damaged database node holds behind the damage. It cannot apply that part, but
-  /// another node can copy it. Empty if the two are equal.
+  /// The log that a damaged database node holds behind the first damage. It cannot apply that part,
+  /// but another node can copy it, up to any further damage. Empty if the two are equal.
   Lsn tail_start_lsn;
   Lsn tail_end_lsn;
   WALWITNESS_FIELDS(incarnation, is_log_intact, start_lsn, flush_lsn, commit_lsn, slots,

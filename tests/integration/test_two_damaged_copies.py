@@ -87,15 +87,14 @@ def test_promotion_combines_a_snapshot_with_the_log_behind_damage(start_lab):
     assert client.exists(*VALUES) == len(VALUES)
 
 
-@pytest.mark.xfail(reason="a seal reports no log between two damaged ranges", strict=False)
 def test_promotion_combines_a_snapshot_with_the_log_between_damaged_ranges(start_lab):
     client = promote_with_snapshot_and_damaged_log(start_lab, ["key-10", "key-190"])
     # One checksum covers fewer than 60 of these commits.
     assert client.exists(*VALUES) >= 130
 
 
-@pytest.mark.xfail(reason="a damaged primary's seal ends at its stored commit_lsn", strict=False)
-def test_promotion_keeps_pipelined_commits_before_the_damage_of_the_primary(start_lab):
+@pytest.mark.parametrize("flags", [[], ["--to", EAST_NODE], ["--to", HOME_NODE]])
+def test_promotion_keeps_pipelined_commits_before_the_damage_of_the_primary(start_lab, flags):
     lab = start_lab(*LAB_FLAGS)
     lab.kill_nodes(EAST_NODE)
     pipeline = lab.create_client(HOME_NODE).pipeline(transaction=False)
@@ -109,5 +108,5 @@ def test_promotion_keeps_pipelined_commits_before_the_damage_of_the_primary(star
     flip_bit(lab, HOME_NODE, VALUES["key-199"][:24])
     lab.start_nodes(LOG_HOST, EAST_NODE, HOME_NODE)
 
-    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss", *flags)
     assert lab.create_client(lab.get_stream()["primary"]).exists(*VALUES) >= 140
