@@ -52,8 +52,8 @@ void PrimaryRole::start_writer(const std::string& resync_reason) {
   writer_term_ = configuration.term;
   const Lsn start_lsn = configuration.history.back().start_lsn;
   const LogPositions& positions = context_.log.get_positions();
-  if (positions.record_end_lsn != start_lsn || positions.write_lsn != start_lsn ||
-      !resync_reason.empty() || context_.state.has_unreadable_record()) {
+  has_mismatched_log_ = positions.record_end_lsn != start_lsn || positions.write_lsn != start_lsn;
+  if (has_mismatched_log_ || !resync_reason.empty() || context_.state.has_unreadable_record()) {
     return log_error(
         "node {}: cannot serve term={} with start_lsn={} and flush_lsn={}: {}",
         context_.options.name, writer_term_, start_lsn, positions.record_end_lsn,

@@ -26,6 +26,9 @@ class PrimaryRole {
   /// Returns nullptr if the node has no writer.
   LogWriter* find_writer() const { return writer_.get(); }
   bool is_serving() const { return writer_ && !fence_code_; }
+  /// Returns true if the last writer could not start, because the log does not end where its term
+  /// starts.
+  bool has_mismatched_log() const { return has_mismatched_log_; }
   /// Returns true if the node has a writer, but has not applied all log of earlier terms.
   bool is_replaying() const;
   /// See DatabaseNode.
@@ -75,6 +78,7 @@ class PrimaryRole {
   std::unique_ptr<AdmissionControl> admission_;
   /// The last term that had a writer. A second writer could reuse the first one's positions.
   Term writer_term_;
+  bool has_mismatched_log_ = false;
   /// The last term in which a witness has reported an active slot, or acknowledged a record.
   Term released_term_;
   bool is_release_awaited_ = false;

@@ -34,7 +34,7 @@ std::string RoleCoordinator::get_unusable_reason() const {
   if (membership_.is_deleted) return "the stream was deleted";
   if (std::string reason = replica_.get_resync_reason(); !reason.empty()) return reason;
   if (membership_.is_term_current() && membership_.is_configured_primary() &&
-      !primary_.find_writer()) {
+      primary_.has_mismatched_log()) {
     return fmt::format("the node cannot serve term={} from its log",
                        membership_.configuration->term);
   }

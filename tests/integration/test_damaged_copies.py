@@ -95,12 +95,11 @@ def test_restarted_primary_repairs_its_last_commit(start_lab):
     assert "the replay continues" in lab.read_log(HOME_NODE)
 
 
-@pytest.mark.xfail(reason="nothing opens the writer after a repair in the new term", strict=False)
 def test_primary_that_restarts_with_its_witness_serves_after_its_repair(start_lab):
     lab = restart_with_damaged_last_commit(start_lab, HOME_NODE, LOG_HOST)
     wait_until(lambda: "the replay continues" in lab.read_log(HOME_NODE), "it is repaired")
-    lab.run_walwitness("promote", STREAM, "--to", HOME_NODE, "--retry-timeout=5s")
-    assert lab.create_client(HOME_NODE).mget(list(VALUES)) == list(VALUES.values())
+    client = lab.create_client(HOME_NODE)
+    assert wait_until(lambda: client.mget(list(VALUES)), "it serves") == list(VALUES.values())
 
 
 def test_refused_name_keeps_the_incarnation_of_a_clean_shutdown(start_lab):
