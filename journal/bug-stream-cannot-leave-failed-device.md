@@ -15,6 +15,10 @@ promises. A `Seal` does not, so the old copy serves reads until the host is chos
   as it hangs. **This is still open.** Letting the stream leave after 20 s of stall worked, but was undone: an independent
   model-run test lost the primary during the copy, and the closed copy, by then the only complete one, stayed unusable after the
   device had recovered. A fix must keep that copy open until the new one is complete.
+  That was designed, and not built. The old copy must answer status requests and seals until the new term is active, and then
+  supply older log as a previous witness does. But requests, sources and `previous_witnesses` name a host, not a copy, and a restart
+  in between picks one copy by rank. Each of those would need a rule whose failure loses commits, for a wait that ends once any other
+  log host runs in any zone.
 - The marks were only in the first data directory. If that device failed, the host could not vote, so none of its streams
   could be reconfigured. A failed save now continues in the next directory, and a start takes the highest mark of all. Writing
   every directory at once was undone, because a write to an idle, hung device then blocked the host's shutdown.

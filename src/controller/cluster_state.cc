@@ -111,7 +111,12 @@ void ClusterState::record_host_status(const std::string& host, const Result<Host
   state.cluster_id = status->cluster_id;
   state.usable_bytes = status->usable_bytes + status->missing_bytes;
   state.live_bytes = status->live_bytes + status->missing_bytes;
-  for (const StreamStatus& stream : status->streams) record_write_rate(stream);
+  state.has_hung_reads = status->has_hung_reads;
+  state.streams_with_hung_reads.clear();
+  for (const StreamStatus& stream : status->streams) {
+    record_write_rate(stream);
+    if (stream.has_hung_reads) state.streams_with_hung_reads.insert(stream.stream);
+  }
 }
 
 void ClusterState::record_write_rate(const StreamStatus& status) {

@@ -29,6 +29,9 @@ struct HostState {
   bool is_unstable = false;
   /// Its acknowledgements have been slow for a while, and still are.
   bool is_slow = false;
+  /// See HostStatus::has_hung_reads, and the streams of the devices concerned.
+  bool has_hung_reads = false;
+  std::set<std::string> streams_with_hung_reads;
   /// The write_rate at which it became slow in the last minutes. Lowers its max_write_rate.
   std::optional<uint64_t> saturation_rate;
   /// Both include the space that other files have taken from the journals.

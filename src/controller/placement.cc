@@ -46,9 +46,9 @@ auto rank_host(const HostState& host, const PlacementRequest& request, uint64_t 
   const uint64_t used_tenths = host.live_bytes / std::max<uint64_t>(host.usable_bytes / 10, 1);
   const double load = compute_load(host, request.stream, write_rate);
   const double write_share = compute_write_share(host, request.stream, write_rate);
-  const bool would_be_slow =
-      host.is_slow || (host.saturation_rate && write_share > kMaxTargetShare &&
-                       !host.streams.contains(request.stream));
+  const bool would_be_slow = host.is_slow || host.has_hung_reads ||
+                             (host.saturation_rate && write_share > kMaxTargetShare &&
+                              !host.streams.contains(request.stream));
   // Breaks ties differently for each stream, which spreads commands that do not see each other. A
   // checksum alone is linear, and would order the hosts alike for many streams.
   const uint64_t hash = compute_checksum(request.stream + node.name) * 0x9E3779B97F4A7C15;

@@ -21,6 +21,16 @@ bool is_primary_lost(const Diagnosis& diagnosis) {
   return diagnosis.cause == Cause::kPrimaryFailed && !diagnosis.is_primary_running;
 }
 
+/// Returns an empty string if the reads of every witness complete.
+std::string find_witness_with_hung_reads(const ClusterState& cluster, const Configuration& active) {
+  for (const Member& witness : list_witnesses(active)) {
+    if (cluster.get_hosts().at(witness.name).streams_with_hung_reads.contains(active.stream)) {
+      return witness.name;
+    }
+  }
+  return "";
+}
+
 void count_result(CauseStatistics& statistics, const ReconfigurationResult& result) {
   if (result.configuration) {
     ++statistics.activated_count;
@@ -245,20 +255,25 @@ void StreamSupervisor::review_placement(const StoredStream& stream) {
   }
   const ClusterState& cluster = supervision_.cluster;
   const Configuration& active = stream.record.active;
-  const std::string colocated_witness = find_colocated_witness(cluster, active);
+  const std::string hung_witness = find_witness_with_hung_reads(cluster, active);
+  // With such a witness, the primary's failure would stop the stream, so any zone is better.
+  const std::string unsafe_witness =
+      hung_witness.empty() ? find_colocated_witness(cluster, active) : hung_witness;
   ReconfigurationRequest request{
-      .cause = Cause::kReturnToZone,
+      .cause = hung_witness.empty() ? Cause::kReturnToZone : Cause::kMove,
       .assignments = {{active.primary.name, ""}},
       .may_place = true,
       .avoided_nodes = list_avoided_nodes(),
-      .removed_witness = colocated_witness.empty() ? find_misplaced_witness(cluster, stream.record)
-                                                   : colocated_witness};
+      .removed_witness =
+          unsafe_witness.empty() ? find_misplaced_witness(cluster, stream.record) : unsafe_witness};
   if (request.removed_witness.empty()) return;
   request.excluded_nodes = {request.removed_witness};
   const Result<std::string> host = choose_joining_host(request, active, cluster);
-  const bool is_better = host && cluster.get_zone(*host) == cluster.get_zone(active.primary.name) &&
+  const bool is_usable = host && !cluster.get_hosts().at(*host).has_hung_reads;
+  const bool is_better = is_usable &&
+                         cluster.get_zone(*host) == cluster.get_zone(active.primary.name) &&
                          !cluster.get_hosts().at(*host).is_unstable;
-  if (is_better || (host && !colocated_witness.empty())) {
+  if (is_better || (is_usable && !unsafe_witness.empty())) {
     start_witness_change(stream, std::move(request));
   } else {
     placement_backoff_.restart(get_time());
@@ -387,7 +402,7 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
   witness_policy_.record_result(result, get_time());
   if (result.attempt_id != 0) own_attempt_id_ = result.attempt_id;
   for (const std::string& node : result.failed_nodes) avoid_node(node);
-  if (cause == Cause::kReturnToZone ||
+  if (cause == Cause::kReturnToZone || cause == Cause::kMove ||
       (cause == Cause::kWitnessSlow && reconfiguration_->may_claim_term())) {
     placement_backoff_.record_event(get_time());
   }

@@ -109,12 +109,14 @@ BlockCache::RangePointer BlockCache::load_range(const Request& request, uint64_t
       request.consumer, size, needed_bytes,
       [this, range, request, file = segment.file](Task on_finished) {
         context_.add_to_statistic(&JournalStatistics::read_bytes, range->size);
-        context_.loop.read_file(file, range->key.second, range->size,
-                                context_.guard([=, this](Result<Bytes> content) {
-                                  on_finished();
-                                  if (!content) return reload_range(range, request, file);
-                                  finish_load(range, request, std::move(content), true);
-                                }));
+        context_.loop.read_file(
+            file, range->key.second, range->size,
+            context_.guard([=, this, end_read = context_.track_read()](Result<Bytes> content) {
+              end_read();
+              on_finished();
+              if (!content) return reload_range(range, request, file);
+              finish_load(range, request, std::move(content), true);
+            }));
       });
   return range;
 }

@@ -8,6 +8,9 @@
 namespace walwitness::journal {
 namespace {
 
+/// A read may take this many times stall_timeout, because a disk retries a weak sector for seconds.
+constexpr int kReadTimeoutFactor = 3;
+
 Status make_stall_error(const JournalOptions& options) {
   return make_error(ErrorCode::kUnavailable, "no write to {} has completed within stall_timeout={}",
                     options.directory, format_duration(options.stall_timeout));
@@ -65,6 +68,25 @@ void Context::detect_stall(Duration interval) {
   const Status previous = access_published(
       [&](PublishedState& state) { return std::exchange(state.progress, progress); });
   if (previous.has_value() != progress.has_value()) log_stall_change(options, progress);
+}
+
+void Context::detect_hung_read(Duration interval) {
+  for (Duration& duration : read_durations_) duration += interval;
+  const Duration timeout = kReadTimeoutFactor * std::max(options.stall_timeout, interval);
+  Status progress;
+  if (!read_durations_.empty() && read_durations_.front() > timeout) {
+    progress = make_error(ErrorCode::kUnavailable, "a read of {} has not completed within {}",
+                          options.directory, format_duration(timeout));
+  }
+  const Status previous = access_published(
+      [&](PublishedState& state) { return std::exchange(state.read_progress, progress); });
+  if (previous && !progress) log_error("journal: {}", progress.error().message);
+  if (!previous && progress) log_info("journal {}: reads complete again", options.directory);
+}
+
+Task Context::track_read() {
+  const auto entry = read_durations_.emplace(read_durations_.end());
+  return [this, entry] { read_durations_.erase(entry); };
 }
 
 void Context::check_device(Callback<void> on_done) {

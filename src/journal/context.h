@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <mutex>
 
 #include "journal/catalog.h"
@@ -15,6 +16,7 @@ struct PublishedState {
   JournalStatistics statistics;
   std::optional<Error> failure;
   Status progress;
+  Status read_progress;
   bool is_starving_readers = false;
 };
 
@@ -51,6 +53,10 @@ class Context {
   bool has_failed() const { return has_failed_; }
   /// Must be called every `interval`. Counting calls keeps a paused process from seeing a stall.
   void detect_stall(Duration interval);
+  /// The same for reads.
+  void detect_hung_read(Duration interval);
+  /// Lets detect_hung_read see a read of the device, until the result is invoked.
+  Task track_read();
 
   /// Runs `work` on a worker thread. With `is_mutation`, the directory stays locked until it ends,
   /// even if the journal is destroyed.
@@ -59,10 +65,11 @@ class Context {
     if (is_opening_) return on_done(work());
     auto result = std::make_shared<std::optional<Result<T>>>();
     if (is_mutation) ++running_write_count_;
+    const Task end_tracking = is_mutation ? [this] { record_write_completion(); } : track_read();
     loop.run_blocking([result, work = std::move(work)] { *result = work(); },
-                      guard([this, is_mutation, result, on_done = std::move(on_done),
+                      guard([end_tracking, result, on_done = std::move(on_done),
                              lock = is_mutation ? directory_lock_ : nullptr] {
-                        if (is_mutation) record_write_completion();
+                        end_tracking();
                         on_done(std::move(**result));
                       }));
   }
@@ -102,6 +109,8 @@ class Context {
   /// The lanes' oldest write at the last detect_stall, and for how long it has been that.
   std::optional<uint64_t> oldest_sequence_;
   Duration lane_stall_duration_{};
+  /// For how long detect_hung_read has seen each running read, the oldest first.
+  std::list<Duration> read_durations_;
   bool is_opening_ = true;
   bool is_maintenance_scheduled_ = false;
   bool has_failed_ = false;

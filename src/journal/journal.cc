@@ -121,6 +121,9 @@ class SegmentJournal final : public Journal, private JournalPort {
     return get_published(&PublishedState::is_starving_readers);
   }
   Status check_progress() const override { return get_published(&PublishedState::progress); }
+  Status check_read_progress() const override {
+    return get_published(&PublishedState::read_progress);
+  }
 
  private:
   template <typename T>
@@ -169,6 +172,7 @@ class SegmentJournal final : public Journal, private JournalPort {
 
   void handle_tick() {
     context_.detect_stall(kTickInterval);
+    context_.detect_hung_read(kTickInterval);
     context_.access_published(
         [&](PublishedState& state) { state.is_starving_readers = budget_.is_starving_readers(); });
     if (tick_count_ % kTicksPerHeadReview == 0) {

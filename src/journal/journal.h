@@ -154,7 +154,7 @@ class Journal {
   /// deleting free segments, down to about an eighth of the capacity. Called on the journal's loop.
   virtual void reserve_file_system_space(uint64_t byte_count) = 0;
 
-  /// These five are thread-safe, and get_space takes no lock.
+  /// These six are thread-safe, and get_space takes no lock.
   virtual JournalSpace get_space() const = 0;
   virtual JournalStatistics get_statistics() const = 0;
   virtual std::optional<Error> get_failure() const = 0;
@@ -162,6 +162,8 @@ class Journal {
   virtual bool is_starving_readers() const = 0;
   /// Fails with kUnavailable while the device is stalled.
   virtual Status check_progress() const = 0;
+  /// Fails with kUnavailable while a read of the device hangs. Its writes may still work.
+  virtual Status check_read_progress() const = 0;
 };
 
 /// Recovers or creates the journal in options.directory, and locks it. Blocks. A damaged or missing

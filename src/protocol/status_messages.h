@@ -68,12 +68,14 @@ struct StreamStatus {
   Duration acknowledge_delay{};
   /// The connected primary reports PrimaryStall::kReplay.
   bool is_primary_replaying = false;
+  /// A read of the stream's device hangs. The witness still acknowledges and can be sealed.
+  bool has_hung_reads = false;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
                     unprotected_reason, host_cap_bytes, has_prepared_removal,
                     is_primary_asynchronous, is_primary_stalled, archive, readiness, slot_revision,
-                    is_mirror, acknowledge_delay, is_primary_replaying)
+                    is_mirror, acknowledge_delay, is_primary_replaying, has_hung_reads)
 };
 
 struct HostStatus {
@@ -97,9 +99,11 @@ struct HostStatus {
   std::optional<Duration> disk_latency;
   /// The cluster that the host's data directories belong to, or 0.
   uint64_t cluster_id = 0;
+  /// A read of one of the host's devices hangs.
+  bool has_hung_reads = false;
   WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams, missing_bytes,
                     client_address, is_catch_up_starved, leadership, leader_silence, disk_latency,
-                    cluster_id)
+                    cluster_id, has_hung_reads)
 };
 
 struct GetHostStatus {

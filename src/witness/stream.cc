@@ -7,6 +7,9 @@
 namespace walwitness {
 namespace {
 
+/// On a device with a hung read, a stream whose own read has taken this long waits for that one.
+constexpr Duration kMaxHungReadDelay = std::chrono::seconds(1);
+
 std::string_view get_role_name(WitnessRole role) {
   constexpr auto kNames =
       std::to_array<std::string_view>({"serving", "sealed", "stale", "retired"});
@@ -215,6 +218,11 @@ void Stream::serve_log(ReadLog request, Callback<ReadLogResponse> reply,
   if (const Status progress = device_.journal->check_progress(); !progress) {
     return reply(make_error(progress.error()));
   }
+  // A copy then takes another source at once. After a seal, this log may be the only one.
+  if (const Status progress = device_.journal->check_read_progress();
+      !progress && !make_context().is_sealed() && log_.get_read_delay() >= kMaxHungReadDelay) {
+    return reply(make_error(progress.error()));
+  }
   if (pending_read_count_ >= kMaxPendingReadCount) {
     return reply(make_error(ErrorCode::kUnavailable, "stream {}: the limit is {} concurrent reads",
                             request.stream, kMaxPendingReadCount));
@@ -352,6 +360,10 @@ std::optional<StreamStatus> Stream::get_status() const {
     // Only the report changes, so the term continues if the device recovers before it is replaced.
     status.role = WitnessRole::kStale;
     status.unprotected_reason = progress.error().message;
+  } else if (const Status read_progress = device_.journal->check_read_progress(); !read_progress) {
+    status.has_hung_reads = true;
+    std::string& reason = status.unprotected_reason;
+    reason = read_progress.error().message + (reason.empty() ? "" : "; " + reason);
   }
   return status;
 }

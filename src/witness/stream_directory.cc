@@ -261,9 +261,12 @@ const StreamDirectory::Location* StreamDirectory::find_location(const std::strin
 
 Result<StreamKey> StreamDirectory::allocate_key() {
   std::optional<size_t> device_index;
+  const auto rank_device = [this](size_t index) {
+    return std::pair(!devices_[index].journal->check_read_progress(), device_stream_counts_[index]);
+  };
   for (size_t index = 0; index < devices_.size(); ++index) {
     if (devices_[index].check_health() &&
-        (!device_index || device_stream_counts_[index] < device_stream_counts_[*device_index])) {
+        (!device_index || rank_device(index) < rank_device(*device_index))) {
       device_index = index;
     }
   }
@@ -358,6 +361,7 @@ void StreamDirectory::collect_status(const std::string& stream,
           has_working_device = true;
           host.usable_bytes += space.usable_bytes;
           host.live_bytes += space.live_bytes;
+          host.has_hung_reads |= !device.journal->check_read_progress();
           host.is_catch_up_starved |= device.journal->is_starving_readers();
           host.missing_bytes += space.max_usable_bytes - space.usable_bytes;
         }

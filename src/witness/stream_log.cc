@@ -301,13 +301,18 @@ void StreamLog::read(Lsn begin_lsn, size_t max_bytes, ReadPriority priority,
     return loop_.defer(lifetime_.guard([error, on_done = std::move(on_done)] { on_done(error); }));
   }
   const uint64_t read_id = ++last_read_id_;
-  pending_reads_[read_id] = {extent->run_id, std::move(on_done)};
+  pending_reads_[read_id] = {extent->run_id, std::move(on_done), loop_.get_time()};
   RetainedLog& store = *runs_.at(extent->run_id).store;
   store.set_read_priority(priority);
   store.read(begin_lsn, std::min(max_bytes, extent->end_lsn - begin_lsn),
              [this, read_id](Result<Bytes> data) {
                pending_reads_.extract(read_id).mapped().on_done(std::move(data));
              });
+}
+
+Duration StreamLog::get_read_delay() const {
+  if (pending_reads_.empty()) return {};
+  return loop_.get_time() - pending_reads_.begin()->second.start_time;
 }
 
 LogStore& StreamLog::select_fetch_target(Lsn begin_lsn) {

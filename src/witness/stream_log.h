@@ -67,6 +67,8 @@ class StreamLog {
 
   /// As LogStore::read. A range that the journal reports as damaged becomes a gap.
   void read(Lsn begin_lsn, size_t max_bytes, ReadPriority priority, Callback<Bytes> on_done);
+  /// Returns the age of the oldest read that has no result yet, or 0.
+  Duration get_read_delay() const;
   /// Reads the damaged ranges that no other run replaces again at intervals, because an I/O error
   /// can be transient. What is intact then is no longer a gap.
   void retry_damaged_ranges(TimePoint now);
@@ -93,6 +95,7 @@ class StreamLog {
   struct PendingRead {
     RunId run_id = 0;
     Callback<Bytes> on_done;
+    TimePoint start_time;
   };
   struct Extent {
     RunId run_id = 0;

@@ -1,12 +1,11 @@
 """Reads of a log host's segments hang while its writes complete, through a library for preadv."""
 
 import subprocess
-import time
 
 import pytest
-from lab import EAST_NODE, HOME_NODE, LOG_HOST, wait_until
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, wait_until
 
-OBSERVATION_SECONDS = 10
+LAB_FLAGS = ("--replicas=1", "--witness-flags=--stall-timeout=1s")
 LIBRARY_SOURCE = r"""
 #define _GNU_SOURCE
 #include <sys/uio.h>
@@ -19,25 +18,53 @@ ssize_t preadv(int descriptor, const struct iovec* parts, int part_count, off_t 
 """
 
 
-@pytest.mark.xfail(reason="only writes count for the stall timeout", strict=True)
-def test_stream_leaves_a_device_whose_reads_hang(start_lab, tmp_path, monkeypatch):
+@pytest.fixture
+def hang_reads(tmp_path, monkeypatch):
+    """Returns a function after which the replica waits for a commit that LOG_HOST cannot read."""
     path, library_path = tmp_path / "fault", tmp_path / "hung_reads.so"
     command = ["cc", "-shared", "-fPIC", f'-DFAULT_PATH="{path}"', "-xc", "-", "-o", library_path]
     subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
-    lab = start_lab("--replicas=1", "--witness-flags=--stall-timeout=1s")
-    lab.kill_nodes(EAST_NODE)
-    assert lab.create_client(HOME_NODE).set("key", "value")
-    # The restarted log host has that commit only on its device.
-    lab.kill_nodes(LOG_HOST)
-    with monkeypatch.context() as environment:
-        environment.setenv("LD_PRELOAD", str(library_path))
-        environment.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
-        lab.start_nodes(LOG_HOST)
-    wait_until(lambda: lab.read_log(LOG_HOST).count("is listening") == 2, "the host has started")
-    path.touch()
-    lab.start_nodes(EAST_NODE)
-    try:
-        time.sleep(OBSERVATION_SECONDS)
-        assert lab.get_info(EAST_NODE)["applied_lsn"] == lab.get_info(HOME_NODE)["applied_lsn"]
-    finally:
-        path.unlink()
+
+    def start_fault(lab):
+        lab.kill_nodes(EAST_NODE)
+        assert lab.create_client(HOME_NODE).set("key", "value")
+        # No controller may replace the log host, which then has that commit only on its device.
+        lab.stop_nodes(*CONTROLLERS)
+        lab.kill_nodes(LOG_HOST)
+        with monkeypatch.context() as environment:
+            environment.setenv("LD_PRELOAD", str(library_path))
+            environment.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+            lab.start_nodes(LOG_HOST)
+        wait_until(lambda: lab.read_log(LOG_HOST).count("is listening") == 2, "the host starts")
+        assert lab.create_client(HOME_NODE).set("filler", "value")
+        path.touch()
+        lab.start_nodes(*CONTROLLERS, EAST_NODE)
+        return path
+
+    yield start_fault
+    path.unlink(missing_ok=True)
+
+
+def test_stream_leaves_a_device_whose_reads_hang(start_lab, hang_reads):
+    lab = start_lab(*LAB_FLAGS)
+    hang_reads(lab)
+    replica = lab.create_client(EAST_NODE)
+    assert wait_until(lambda: replica.get("key"), "the replica has the commit") == b"value"
+
+
+def test_only_log_host_reports_hung_reads_and_takes_a_new_term(start_lab, hang_reads):
+    lab = start_lab(*LAB_FLAGS, "--log-hosts=1")
+    for name in ("host-east-0", "host-west-0"):
+        lab.run_walwitness("drain", name)
+    path = hang_reads(lab)
+    lab.wait_for_stream(
+        "the read is reported", lambda entry: "a read of" in entry["unprotected_reason"]
+    )
+    assert lab.create_client(HOME_NODE).set("other", "value")
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
+    assert lab.create_client(EAST_NODE).mget("key", "other") == [b"value", b"value"]
+
+    path.unlink()
+    lab.wait_for_stream(
+        "the report ends", lambda entry: "a read of" not in entry["unprotected_reason"]
+    )
