@@ -12,10 +12,10 @@ An incomplete record was even given that space. Once complete, only a checkpoint
 the capacity less two checkpoints, so a file system that something else fills still delays writes instead of refusing them. Only
 the part of a record above half of the usable space takes reserved space, which happens if the primary did not know the limit.
 
-A replica's threshold for a resync still follows its capacity. The current limit varies, and would cause needless resyncs.
+A primary that has not reached a replica does not know its limit. So the replica resyncs past a record above half of its usable space,
+instead of storing it. That is 8/7 of its limit, which leaves a margin for a limit that has fallen since the primary applied it.
 
-**Tests.** `NodeSpaceTest.RecordLeavesSpaceForTheCheckpointOfThePrimary` and `...OfAReplica`.
+**Tests.** `NodeSpaceTest.RecordLeavesSpaceForTheCheckpointOfThePrimary`, `...OfAReplica` and `...OfAnUnreachedReplica`.
 
 **Cost.** On a tight file system the limit is lower (25 MiB in the case above), and falls further between a large write and its
-checkpoint. A replica that its primary has never reached can still receive a record that leaves no space for its checkpoint.
-`NodeSpaceTest.RecordLeavesSpaceForTheCheckpointOfAnUnreachedReplica` is expected to fail.
+checkpoint. A replica on such a file system can resync where the record would just have fitted.

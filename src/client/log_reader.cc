@@ -33,7 +33,8 @@ class NativeLogReader final : public LogReader {
         LogReceiver::Handlers{
             .on_connected = [this](Lsn lsn) { defer_handler(handlers_.on_connected, lsn); },
             .on_slots = [this](const auto& slots) { defer_handler(handlers_.on_slots, slots); },
-            .on_stopped = [this](const Error& error) { stop(error); }});
+            .on_stopped = [this](const Error& error) { stop(error); }},
+        [] { return kMaxRecordBytes; });
   }
 
   Lsn get_applied_lsn() const override {

@@ -78,7 +78,6 @@ TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfAReplica) {
   expect_record_limit(second_);
 }
 
-/// Expected to fail: a replica accepts any record that fits in the capacity of its log.
 TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfAnUnreachedReplica) {
   third_.machine.get_disk().options.capacity_bytes = 20 * kMiB;
   commit_slowly(80);
@@ -93,8 +92,20 @@ TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfAnUnreachedReplica) {
   ASSERT_TRUE(third_.start());
   wait_for_convergence();
   world_.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(third_).disk_problem, ""),
-                          "cannot write a checkpoint: no_space");
+  EXPECT_EQ(get_status(third_).disk_problem, "");
+}
+
+/// Expected to fail: the replica cannot tell that the space which it lacks will return.
+TEST_F(NodeSpaceTest, OtherFileOfAReplicaDoesNotLowerTheLimit) {
+  commit_slowly(80);
+  world_.run_for(5s);
+  ASSERT_GT(get_status(third_).max_record_bytes, 2 * kMiB);
+  simulation::Disk& disk = third_.machine.get_disk();
+  disk.options.capacity_bytes = disk.get_used_bytes();
+  world_.run_for(15s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(get_error_code(first_.node->append(std::string(2 * kMiB, 'x'))), std::nullopt),
+      "get_error_code");
 }
 
 TEST_F(NodeSpaceTest, LogShrinksForASnapshotAboveTheOwnCheckpoint) {

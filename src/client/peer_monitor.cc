@@ -59,13 +59,11 @@ void PeerMonitor::send_requests() {
                         Peer& asked = entry.second;
                         // A limit that a full file system has lowered must not outlast the node's
                         // answers.
-                        if (!status && asked.status)
-                          asked.status->max_record_bytes = asked.peak_record_bytes;
+                        if (!status && asked.status) {
+                          asked.status->max_record_bytes = std::max(
+                              asked.status->max_record_bytes, asked.status->capacity_record_bytes);
+                        }
                         if (!status || status->name != entry.first) return;
-                        if (asked.status && asked.status->incarnation != status->incarnation)
-                          asked.peak_record_bytes = 0;
-                        asked.peak_record_bytes =
-                            std::max(asked.peak_record_bytes, status->max_record_bytes);
                         asked.status = *status;
                         on_answer_();
                       });

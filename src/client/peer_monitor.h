@@ -26,8 +26,6 @@ class PeerMonitor {
     std::unique_ptr<RpcClient> client;
     /// The last answer.
     std::optional<DatabaseStatus> status;
-    /// The highest max_record_bytes of that incarnation.
-    uint64_t peak_record_bytes = 0;
   };
 
   void send_requests();

@@ -90,7 +90,8 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
       .supports_blocks = true,
       .is_replaying = roles_.get_primary().is_replaying(),
       .max_record_bytes = log_.get_max_record_bytes(state_.estimate_state_bytes()),
-      .has_complete_state = roles_.is_resync_optional()});
+      .has_complete_state = roles_.is_resync_optional(),
+      .capacity_record_bytes = log_.get_max_record_bytes(/*state_bytes=*/0)});
   return {};
 }
 

@@ -167,11 +167,14 @@ struct DatabaseStatus {
   std::string promotion_loss;
   /// The PostgreSQL node runs as a standby.
   bool is_in_recovery = false;
+  /// max_record_bytes on a file system with enough space. 0 if the node does not report it.
+  uint64_t capacity_record_bytes = 0;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
                     is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline, has_archive,
                     supports_mirrors, mirror_problem, supports_blocks, is_replaying,
-                    max_record_bytes, has_complete_state, fork_lsn, promotion_loss, is_in_recovery)
+                    max_record_bytes, has_complete_state, fork_lsn, promotion_loss, is_in_recovery,
+                    capacity_record_bytes)
 };
 
 struct GetDatabaseStatus {
