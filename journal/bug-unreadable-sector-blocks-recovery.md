@@ -35,7 +35,7 @@ the same readable bytes whether that block is unused or holds an acknowledged wr
 | Start once other nodes show that they hold every commit | Safe, but the process would have to run without its journal. It only automates emptying the directory, and does not help the only copy |
 
 The refusal stays, and the runbook says how to start on a copy. `test_unused_sector_after_the_last_write_permits_a_start`
-is expected to fail.
+is expected to fail, and `test_only_copy_starts_after_the_dd_step_of_the_runbook` runs that step.
 
 **Two gaps in this fix**, found by an independent model-run test of it. `CheckpointDirectory` reported a failed read as
 corruption, so a replica did not wait for another copy. It began a resync without a source, the witness released its

@@ -1,6 +1,7 @@
-"""Reads of one sector fail with EIO, through a library that replaces preadv."""
+"""Reads of one sector fail with EIO, through a library that replaces preadv and read."""
 
 import contextlib
+import os
 import re
 import subprocess
 
@@ -16,22 +17,30 @@ LIBRARY_SOURCE = r"""
 #include <stdio.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
-ssize_t preadv(int descriptor, const struct iovec* parts, int part_count, off_t offset) {
+static int is_unreadable(int descriptor, off_t offset, off_t end_offset) {
   unsigned long inode = 0;
   long sector_offset = 0;
   FILE* fault = fopen(FAULT_PATH, "re");
   const int has_fault = fault && fscanf(fault, "%lu %ld", &inode, &sector_offset) == 2;
   if (fault) fclose(fault);
+  struct stat attributes;
+  return has_fault && fstat(descriptor, &attributes) == 0 && attributes.st_ino == inode &&
+         offset < sector_offset + 4096 && sector_offset < end_offset;
+}
+
+ssize_t preadv(int descriptor, const struct iovec* parts, int part_count, off_t offset) {
   off_t end_offset = offset;
   for (int index = 0; index < part_count; ++index) end_offset += parts[index].iov_len;
-  struct stat attributes;
-  if (has_fault && fstat(descriptor, &attributes) == 0 && attributes.st_ino == inode &&
-      offset < sector_offset + 4096 && sector_offset < end_offset) {
-    errno = EIO;
-    return -1;
-  }
+  if (is_unreadable(descriptor, offset, end_offset)) return errno = EIO, -1;
   return preadv2(descriptor, parts, part_count, offset, 0);
+}
+
+ssize_t read(int descriptor, void* buffer, size_t size) {
+  const off_t offset = lseek(descriptor, 0, SEEK_CUR);
+  if (offset >= 0 && is_unreadable(descriptor, offset, offset + size)) return errno = EIO, -1;
+  return readv(descriptor, &(struct iovec){buffer, size}, 1);
 }
 """
 
@@ -131,13 +140,8 @@ def test_allow_data_loss_keeps_the_log_before_an_unreadable_sector(start_lab, fa
     assert read_values(lab, EAST_NODE)[:40] == VALUES[:40]
 
 
-@pytest.mark.xfail(reason="without a watermark, the sector may hide a commit", strict=False)
-@pytest.mark.parametrize("name", [EAST_NODE, LOG_HOST])
-def test_unused_sector_after_the_last_write_permits_a_start(start_lab, fault_path, name):
-    lab = start_lab("--replicas=1", DATABASE_FLAGS)
-    commit_values(lab, range(10))
-    lab.wait_for_replicas()
-    lab.kill_nodes(name)
+def start_with_unreadable_next_sector(lab, fault_path, name):
+    """Starts the dead node `name`, after a reboot, and waits until it runs or has refused to."""
     if name == LOG_HOST:
         lab.clear_tmpfs_state(name)
     for path in lab.get_data_directory(name).rglob("segment-*"):
@@ -154,4 +158,36 @@ def test_unused_sector_after_the_last_write_permits_a_start(start_lab, fault_pat
         return "cannot read a block" in log or len(re.findall("is listening|listens on", log)) > 1
 
     wait_until(has_finished_start, "the start has succeeded or failed")
-    assert "cannot read a block" not in lab.read_log(name)
+
+
+@pytest.mark.xfail(
+    reason="without a watermark, the sector may hide a commit",
+    raises=pytest.fail.Exception,
+    strict=False,
+)
+@pytest.mark.parametrize("name", [EAST_NODE, LOG_HOST])
+def test_unused_sector_after_the_last_write_permits_a_start(start_lab, fault_path, name):
+    lab = start_lab("--replicas=1", DATABASE_FLAGS)
+    commit_values(lab, range(10))
+    lab.wait_for_replicas()
+    lab.kill_nodes(name)
+    start_with_unreadable_next_sector(lab, fault_path, name)
+    if "cannot read a block" in lab.read_log(name):
+        pytest.fail("the start is refused")
+
+
+def test_only_copy_starts_after_the_dd_step_of_the_runbook(start_lab, fault_path):
+    lab = start_lab("--replicas=1", DATABASE_FLAGS)
+    lab.kill_nodes(EAST_NODE)
+    commit_values(lab, range(10))
+    lab.kill_nodes(LOG_HOST, HOME_NODE)
+    start_with_unreadable_next_sector(lab, fault_path, LOG_HOST)
+    [path] = set(re.findall(r"cannot read a block of (\S+)", lab.read_log(LOG_HOST)))
+
+    command = ["dd", f"if={path}", f"of={path}.copy", "bs=4096", "conv=noerror,sync,fsync"]
+    assert "Input/output error" in subprocess.run(command, capture_output=True, text=True).stderr
+    os.replace(f"{path}.copy", path)
+    fault_path.unlink()
+    lab.start_nodes(LOG_HOST, EAST_NODE)
+    lab.retry_walwitness("promote", STREAM, "--trust-disk")
+    assert read_values(lab, EAST_NODE)[:10] == VALUES[:10]
