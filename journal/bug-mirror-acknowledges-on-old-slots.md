@@ -11,13 +11,21 @@ that commits wait.
 copy was rejected, because the mirror must keep committing while the owner is down.
 
 PostgreSQL takes the first acknowledgement of either witness, and knows no cap. A controller therefore removes a mirror that has had an
-active slot for 2 s while the owner had none. For those seconds, or while no controller acts, such commits continue as they do with a
-disconnected standby: up to the cap, with two copies. The mirror cannot do better by itself, since it cannot tell this from the owner's
-failure. Making the owner wait for the mirror before it changes a slot would change only the slot's name: the standby's data is gone either way.
+active slot for 2 s while the owner had none. That first fix left commits running for about 3 s, or while no controller acted. The mirror
+cannot tell this from the owner's failure, but the primary can. So the owner now reports its flush position plus 1 as written while it has no
+active slot, and the module starts no commit while a listed witness's WAL sender shows that. Every session can read those positions, also with only
+`session_preload_libraries`. Without the module, or with one of 0.2.0, only the removal applies.
+
+| Alternative | Why it was not built |
+|---|---|
+| The module ignores the mirror's flush meanwhile | The server releases the commit anyway, so the module would have to hold all reads until a standby is active |
+| The mirror reads the owner's report from `pg_stat_replication` | It would learn of it up to 1 s later, and needs a free connection and a privilege |
+| The owner waits for the mirror before it changes a slot | That changes only the slot's name: the standby's data is gone either way |
 
 **Tests.** `MirroredWriterTest.ObeysAnOwnerThatHasNoActiveSlot`, `WitnessMonitorTest.FindsAMirrorThatKeepsAnActiveSlotThatTheOwnerLacks` and
-`test_mirror_slots.py`, whose PostgreSQL case waits for the removal instead of 5 s. `WitnessChangeTest.RemovesAMirrorWithOutdatedSlotsWithinThreeSeconds`
-bounds that in simulated time, and the time before the removal is an expected failure. `IgnoresCapOfDisconnectedWitness` used a cap of 0 for
+`test_mirror_slots.py`, whose PostgreSQL cases run before and after the removal. `WitnessChangeTest.RemovesAMirrorWithOutdatedSlotsWithinThreeSeconds`
+bounds the removal in simulated time. `IgnoresCapOfDisconnectedWitness` used a cap of 0 for
 one that is reached, and now uses the end of a record.
 
-**Cost.** None beyond the wait that was promised.
+**Cost.** With two witnesses, each PostgreSQL commit reads the state of `max_wal_senders` WAL senders. It waits for a standby before its record instead of
+after it, so a cancel aborts it. One that has locked a system catalog fails after 500 ms, since it could block the witness's login.

@@ -18,7 +18,7 @@ showed a successor that assigned IDs below a returned xmin, so a consumer with t
 
 | Alternative | Why it was not built |
 |---|---|
-| Skip IDs at a promotion | Autovacuum and administrative sessions can take IDs first, and subtransactions make the gap unbounded |
+| Only skip IDs at a promotion | Added later for other sessions' IDs. It needs the module in every process of the successor |
 | Wait before the statement | The functions read the state later |
 
 ## Test and cost

@@ -70,6 +70,10 @@ class PostgresStreamAdapter final : public StreamAdapter {
     for (StandbySession& session : sessions_) session.handle_state_change();
   }
 
+  void handle_slots_change() override {
+    if (link_) link_->handle_slots_change();
+  }
+
   void handle_tick(TimePoint now) override {
     Feedback feedback = cluster_.collect_replica_feedback();
     for (StandbySession& session : sessions_) {

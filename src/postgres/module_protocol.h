@@ -18,6 +18,11 @@ constexpr uint64_t encode_end_lsn(uint64_t end_lsn, bool is_confirmed) {
   return is_confirmed ? end_lsn | kConfirmedEndFlag : end_lsn & ~kConfirmedEndFlag;
 }
 
+/// The owner of two witnesses reports a write position this far above its flush position while no
+/// standby is active. The module then starts no commit, which a mirror with old slots would
+/// confirm.
+inline constexpr uint64_t kNoActiveStandbyOffset = 1;
+
 /// Begins the name of every slot and connection that this system creates on a database node.
 inline constexpr std::string_view kNamePrefix = "walwitness_";
 inline constexpr std::string_view kRevisionInfix = "revision_";

@@ -88,9 +88,10 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
   // A smart shutdown waits for SQL sessions, but not for the receiver, which its commits need.
   if (finding == AdmissionProbe::Finding::kShuttingDown) return monitor_.reset();
   if (!monitor_) {
-    monitor_ = std::make_unique<PrimaryMonitor>(cluster_, monitor_options_, [this] {
-      if (receiver_->is_throttled()) receiver_->record_liveness();
-    });
+    monitor_ = std::make_unique<PrimaryMonitor>(
+        cluster_, monitor_options_, make_options(ConnectionPurpose::kCheckIncarnation), [this] {
+          if (receiver_->is_throttled()) receiver_->record_liveness();
+        });
   }
   if (!feedback_slot_) {
     feedback_slot_.emplace(cluster_, monitor_options_, make_options(ConnectionPurpose::kReadLog));
@@ -100,6 +101,10 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
   // A throttled receiver reads no keepalives, so the monitor's answers stand in for them.
   monitor_->handle_tick(now, /*is_urgent=*/receiver_->is_throttled(),
                         receiver_->is_throttled() || receiver_->is_withholding());
+}
+
+void PrimaryLink::handle_slots_change() {
+  if (receiver_ && receiver_->is_acknowledging()) receiver_->handle_slots_change();
 }
 
 std::string PrimaryLink::get_unprotected_reason() const {

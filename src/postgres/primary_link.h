@@ -15,6 +15,7 @@ class PrimaryLink {
   /// Returns true if the stream's configuration still leads to the same connections.
   bool matches_configuration() const;
   void handle_tick(TimePoint now, const Feedback& feedback);
+  void handle_slots_change();
   /// See StreamAdapter::get_unprotected_reason.
   std::string get_unprotected_reason() const;
 

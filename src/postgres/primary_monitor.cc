@@ -44,10 +44,12 @@ std::string build_limit_command(Lsn limit_lsn) {
 
 }  // namespace
 
-PrimaryMonitor::PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_answered)
+PrimaryMonitor::PrimaryMonitor(ClusterView& cluster, PqOptions options, PqOptions term_options,
+                               Task on_answered)
     : cluster_(cluster),
       witness_name_(cluster.get_own_name()),
       options_(std::move(options)),
+      term_options_(std::move(term_options)),
       on_answered_(std::move(on_answered)) {
   start_check();
 }
@@ -117,6 +119,7 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
     synchronous_check_count_ = 0;
     cluster_.set_failover_slots(std::nullopt);
     set_problems(fmt::format("cannot check the primary's settings: {}", settings.error().message));
+    check_term();
     return connection_.reset();
   }
   const Configuration& configuration = cluster_.get_stream().get_configuration();
@@ -146,6 +149,28 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
     disk_probe_.clear_failure();
   }
   on_answered_();
+}
+
+/// A restarted standby refuses reads until the term is confirmed, so that must not depend on
+/// max_connections. A replication connection takes one of max_wal_senders instead.
+void PrimaryMonitor::check_term() {
+  EventLoop& loop = cluster_.get_stream().get_loop();
+  const uint64_t request_index = cluster_.get_term_request_count();
+  if (term_connection_ && loop.get_time() - term_check_time_ < kCheckTimeout) return;
+  term_connection_.reset();
+  if (cluster_.is_term_confirmed(request_index)) return;
+  term_check_time_ = loop.get_time();
+  term_connection_ = std::make_unique<PqConnection>(loop, term_options_);
+  term_connection_->execute(
+      get_term_query(witness_name_), [this, request_index](const Result<PqResult>& result) {
+        const Result<PrimarySettings> settings =
+            result ? parse_term_settings(*result) : make_error(result.error());
+        if (settings && is_term_current(*settings, cluster_.get_stream().get_configuration()) &&
+            !cluster_.is_term_confirmed(request_index)) {
+          cluster_.confirm_term(request_index);
+        }
+        term_connection_.reset();
+      });
 }
 
 void PrimaryMonitor::refresh_failover_slots(uint64_t server_version_number) {

@@ -16,8 +16,8 @@ class PrimaryMonitor {
  public:
   static constexpr std::string_view kNotChecked = "the primary's settings are not checked yet";
 
-  /// `on_answered` runs after each answer from the primary.
-  PrimaryMonitor(ClusterView& cluster, PqOptions options, Task on_answered);
+  /// `on_answered` runs after each answer to a check. `term_options` are for kCheckIncarnation.
+  PrimaryMonitor(ClusterView& cluster, PqOptions options, PqOptions term_options, Task on_answered);
   ~PrimaryMonitor() { cluster_.set_failover_slots(std::nullopt); }
 
   /// If `is_urgent`, a check starts without waiting for the interval. `do_commits_wait` means
@@ -34,6 +34,7 @@ class PrimaryMonitor {
   void start_check();
   std::string build_retention_commands() const;
   void finish_check(const Result<PqResult>& result);
+  void check_term();
   void refresh_failover_slots(uint64_t server_version_number);
   void track_asynchrony(const PrimarySettings& settings);
   void review_catch_up();
@@ -42,11 +43,15 @@ class PrimaryMonitor {
   ClusterView& cluster_;
   const std::string witness_name_;
   const PqOptions options_;
+  const PqOptions term_options_;
   Task on_answered_;
   DiskProbe disk_probe_;
   bool do_commits_wait_ = true;
   bool is_feedback_slot_unused_ = false;
   std::unique_ptr<PqConnection> connection_;
+  /// Exists during check_term.
+  std::unique_ptr<PqConnection> term_connection_;
+  TimePoint term_check_time_;
   /// Exists while the primary has the module.
   std::unique_ptr<TermExchange> term_exchange_;
   TimePoint check_time_;

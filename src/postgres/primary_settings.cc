@@ -79,6 +79,20 @@ Result<PrimarySettings> parse_settings(const PqResult& result) {
   return settings;
 }
 
+std::string get_term_query(const std::string& witness_name) {
+  return fmt::format(R"(SELECT {}, current_setting('synchronous_standby_names'),
+      EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{}') AND NOT pg_is_in_recovery())",
+                     kIncarnationExpression, witness_name);
+}
+
+Result<PrimarySettings> parse_term_settings(const PqResult& result) {
+  PrimarySettings settings{.synchronous_standby_names = result.get_text(0, 1),
+                           .has_term_slot = result.get_text(0, 2) == "t"};
+  ASSIGN_OR_RETURN(settings.incarnation.value,
+                   parse_unsigned("incarnation", result.get_text(0, 0)));
+  return settings;
+}
+
 bool is_term_current(const PrimarySettings& settings, const Configuration& configuration) {
   // A restarted primary can have a disk from before its seal.
   return settings.incarnation == configuration.primary.incarnation && settings.has_term_slot &&

@@ -56,6 +56,11 @@ Status check_major_version(std::string_view version);
 std::string get_settings_query();
 Result<PrimarySettings> parse_settings(const PqResult& result);
 
+/// The same for only what is_term_current needs, without parameters, which a replication connection
+/// does not accept.
+std::string get_term_query(const std::string& witness_name);
+Result<PrimarySettings> parse_term_settings(const PqResult& result);
+
 /// Returns true if `settings` are those of the primary of `configuration`, and it is not sealed.
 bool is_term_current(const PrimarySettings& settings, const Configuration& configuration);
 

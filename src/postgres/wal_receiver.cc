@@ -3,7 +3,9 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "base/units.h"
+#include "postgres/module_protocol.h"
 #include "postgres/primary_settings.h"
+#include "witness/slot_table.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -167,11 +169,16 @@ void WalReceiver::update_throttle() {
   connection_.set_reading_paused(is_throttled_);
 }
 
-/// remote_write waits for the write position, so that is never above the durable one. Nothing is
-/// ever applied. Before the writer opens, all positions are 0, which PostgreSQL ignores.
+/// remote_write waits for the write position, so that covers no record above the durable one.
+/// Nothing is ever applied. Before the writer opens, all positions are 0, which PostgreSQL ignores.
 void WalReceiver::send_status(bool is_reply_requested) {
+  const Configuration& configuration = stream_.get_configuration();
+  const bool forbids_commits = writer_ && configuration.require_replica &&
+                               !configuration.mirrors.empty() && !cluster_.is_mirror() &&
+                               !has_active_slot(stream_.get_durable_slots());
+  const Lsn write_lsn = progress_.flush_lsn + (forbids_commits ? kNoActiveStandbyOffset : 0);
   connection_.send_copy_data(
-      encode_status({progress_.flush_lsn, progress_.flush_lsn, Lsn{}, is_reply_requested}));
+      encode_status({write_lsn, progress_.flush_lsn, Lsn{}, is_reply_requested}));
 }
 
 void WalReceiver::repeat_status() {

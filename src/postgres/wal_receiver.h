@@ -32,6 +32,7 @@ class WalReceiver {
   /// Requires is_acknowledging().
   void set_stall(PrimaryStall stall) { writer_->set_stall(stall); }
   std::string get_server_address() const { return connection_.get_server_address(); }
+  void handle_slots_change() { send_status(/*is_reply_requested=*/false); }
   /// Can invoke on_ended.
   void handle_tick(const Feedback& feedback);
 

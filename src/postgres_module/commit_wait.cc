@@ -11,6 +11,7 @@ namespace {
 
 /// After this long, a commit releases locks that block logins.
 constexpr int kMaxLoginDelayMs = 500;
+constexpr long kStandbyPollIntervalMs = 20;
 
 /// What `end_protected_commit` restores.
 struct SessionState {
@@ -42,6 +43,20 @@ void wait_for_latch(long timeout_ms, uint32 wait_event) {
   const int events = WL_LATCH_SET | WL_POSTMASTER_DEATH | (timeout_ms >= 0 ? WL_TIMEOUT : 0);
   if ((WaitLatch(MyLatch, events, timeout_ms, wait_event) & WL_POSTMASTER_DEATH) != 0) _exit(2);
   ResetLatch(MyLatch);
+}
+
+/// Waits before the commit record, since the server takes either witness's flush of that.
+void wait_for_active_standby(bool blocks_logins) {
+  for (long wait_ms = 0; is_active_standby_missing(); wait_ms += kStandbyPollIntervalMs) {
+    if (blocks_logins && wait_ms >= kMaxLoginDelayMs) {
+      ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+              errmsg("cannot commit a transaction that has locked a system catalog while the "
+                     "witness reports no active standby"),
+              errhint("Check the stream with \"walwitness status\"."));
+    }
+    wait_for_latch(kStandbyPollIntervalMs, WAIT_EVENT_SYNC_REP);
+    CHECK_FOR_INTERRUPTS();
+  }
 }
 
 /// Unlike a shutdown, `pg_terminate_backend` takes effect only after the wait.
@@ -122,6 +137,7 @@ void begin_protected_commit(bool blocks_logins) {
   }
   require_protection();
   deliver_deferred_cancel();
+  wait_for_active_standby(blocks_logins);
   session_state = {synchronous_commit, log_min_messages, emit_log_hook, {}};
   sigset_t cancel_signal;
   sigemptyset(&cancel_signal);

@@ -14,6 +14,7 @@ void install_commit_hook();
 
 /// Applies that to the server's next wait, and defers SIGINT. Raises the errors of
 /// `require_protection` and of a pending interrupt, so call it while the transaction can abort.
+/// Waits while `is_active_standby_missing`.
 ///
 /// A witness must log in before it confirms. So with `blocks_logins`, a commit that stays
 /// unconfirmed holds all other sessions, releases its locks, and only then finishes its wait. No

@@ -117,6 +117,19 @@ bool is_lsn_confirmed(XLogRecPtr lsn) {
   return pg_atomic_read_u64(&witness_progress->confirmed_lsn) >= lsn || get_confirmed_lsn() >= lsn;
 }
 
+bool is_active_standby_missing() {
+  if (SyncRepConfig == nullptr || SyncRepConfig->nmembers == 1) return false;
+  for (int index = 0; index < max_wal_senders; ++index) {
+    WalSnd* sender = &WalSndCtl->walsnds[index];
+    SpinLockAcquire(&sender->mutex);
+    const pid_t pid = sender->sync_standby_priority > 0 ? sender->pid : 0;
+    const bool has_report = sender->write == sender->flush + postgres::kNoActiveStandbyOffset;
+    SpinLockRelease(&sender->mutex);
+    if (pid != 0 && has_report && is_witness_process(pid)) return true;
+  }
+  return false;
+}
+
 void publish_confirmed_lsn(XLogRecPtr lsn) {
   WitnessProgress& progress = *witness_progress;
   if (lsn <= pg_atomic_read_u64(&progress.confirmed_lsn)) return;
@@ -202,7 +215,12 @@ bool wait_for_confirmed_lsn(XLogRecPtr lsn, int timeout_ms) {
 }
 
 void require_confirmed_lsn(XLogRecPtr lsn) {
-  if (wait_for_confirmed_lsn(lsn, settings.confirmation_timeout_ms)) return;
+  if (!wait_for_confirmed_lsn(lsn, settings.confirmation_timeout_ms)) {
+    raise_unconfirmed_lsn_error(lsn);
+  }
+}
+
+void raise_unconfirmed_lsn_error(XLogRecPtr lsn) {
   ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
           errmsg("witness %s has not confirmed LSN %X/%X within "
                  "walwitness.confirmation_timeout (%d ms)",

@@ -23,6 +23,9 @@ bool is_configured_witness(const char* name);
 XLogRecPtr get_confirmed_lsn();
 bool is_lsn_confirmed(XLogRecPtr lsn);
 
+/// Whether a connected witness reports that no standby is active. Only the owner of two does.
+bool is_active_standby_missing();
+
 /// In the witness's WAL sender: records the witness's position, and ends the calls of
 /// `wait_for_witness_progress`.
 void publish_confirmed_lsn(XLogRecPtr lsn);
@@ -59,5 +62,6 @@ bool wait_for_confirmed_lsn(XLogRecPtr lsn, int timeout_ms);
 
 /// The same, but raises an error after `walwitness.confirmation_timeout`.
 void require_confirmed_lsn(XLogRecPtr lsn);
+void raise_unconfirmed_lsn_error(XLogRecPtr lsn);
 
 }  // namespace walwitness::postgres_module

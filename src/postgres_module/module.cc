@@ -1,6 +1,7 @@
 /// A preload module that keeps PostgreSQL from acknowledging, or acting on, a commit that the
 /// witness has not confirmed. This file holds the server hooks. See docs/postgresql-module.md.
 
+#include "postgres_module/assigned_ids.h"
 #include "postgres_module/barrier_expiry.h"
 #include "postgres_module/commit_wait.h"
 #include "postgres_module/confirmation.h"
@@ -79,6 +80,7 @@ void finish_second_phase() {
 void handle_pre_commit(bool is_prepare) {
   if (is_commit_protected()) finish_second_phase();
   load_roles();
+  skip_unlogged_ids();
   remove_expired_barrier();
   start_login_confirmation();
   wait_for_catch_up(/*may_wait=*/is_session_covered());
@@ -109,6 +111,9 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       return handle_pre_commit(event == XACT_EVENT_PRE_PREPARE);
     case XACT_EVENT_COMMIT:
       if (is_commit_protected()) confirm_protected_commit(XactLastCommitEnd);
+      if (is_commit_protected() && is_lsn_confirmed(XactLastCommitEnd)) {
+        record_confirmed_id(GetTopFullTransactionIdIfAny());
+      }
       if (is_commit_protected() && has_deferred_write) {
         release_output();
         record_confirmation_time();
@@ -153,6 +158,7 @@ bool is_exempt_statement(bool accesses_user_data) {
 /// Runs after the statement's snapshot is taken, so it covers every commit in that snapshot.
 void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   deliver_deferred_cancel();
+  skip_unlogged_ids();
   load_standby_settings();
   if (!has_caught_up() && is_session_covered() && !is_exempt_statement(accesses_user_data)) {
     refuse_during_replay();
@@ -211,6 +217,7 @@ void start_executor(QueryDesc* query, int flags) {
                                               : can_overlap_read(statement));
   if (is_deferred || is_overlapped) {
     deliver_deferred_cancel();
+    skip_unlogged_ids();
     require_protection();
     if (!is_deferred) start_confirmation();
     has_accessed_user_data = true;
@@ -222,6 +229,7 @@ void start_executor(QueryDesc* query, int flags) {
                     returns_no_rows && has_written_log() && uses_only_plain_relations(statement));
   }
   if (is_enforced()) track_system_columns(statement);
+  if (is_enforced() && !CommandIsReadOnly(query->plannedstmt)) limit_unconfirmed_ids();
   start_with_decoding_limit(next_executor_start, query, flags);
 }
 

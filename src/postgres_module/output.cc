@@ -208,7 +208,7 @@ int put_message(char type, const char* body, size_t body_bytes) {
     if (!is_holding && can_raise_error() && has_unconfirmed_commit()) hold_output();
     hold_output_for_log(type);
   }
-  if ((type == 'D' || type == 'd') && !is_hold_for_log && can_raise_error()) delay_status_reply();
+  if ((type == 'D' || type == 'd') && !is_hold_for_log && can_raise_error()) confirm_status_row();
   if (type == 'E') {
     prepare_error(body);
   } else if (is_holding && can_raise_error() &&

@@ -4,16 +4,18 @@
 #include "postgres_module/assigned_ids.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/settings.h"
-#include "postgres_module/term_state.h"
+#include "postgres_module/term.h"
 
 namespace walwitness::postgres_module {
 namespace {
 
-constexpr int kMaxStatusDelayMs = 1000;
+/// Writes wait well before replies do, so that reads continue while the stream is throttled.
+constexpr uint64 kMaxUnconfirmedWriteCount = kSkippedIdCount / 2;
 /// The columns of system views with the IDs of running transactions.
 constexpr const char* kIdColumns[] = {"backend_xid", "backend_xmin", "transactionid"};
 
 bool can_show_own_id = false;
+/// Matters only for status queries, since any other reply is assumed to show an ID.
 bool can_show_other_id = false;
 bool can_show_commit_state = false;
 bool has_holdable_cursor = false;
@@ -21,7 +23,6 @@ bool has_holdable_cursor = false;
 uint64 max_subtransaction_id = 0;
 /// Of the last plan that started.
 bool has_system_view = false;
-bool has_delayed_status = false;
 
 bool has_unconfirmed_own_id() {
   const uint64 top_id = GetTopFullTransactionIdIfAny().value;
@@ -30,8 +31,9 @@ bool has_unconfirmed_own_id() {
   return !is_id_confirmed({Max(id, max_subtransaction_id)});
 }
 
-bool has_unconfirmed_other_id() {
-  return can_show_other_id && !is_id_confirmed(get_newest_id());
+/// Whether a successor could assign the server's newest ID again.
+bool has_reusable_id() {
+  return count_unconfirmed_ids() > kSkippedIdCount;
 }
 
 bool is_selected(const PermissionEntry* entry, int column) {
@@ -43,18 +45,6 @@ bool selects_id_column(const PermissionEntry* view) {
     const AttrNumber column = get_attnum(view->relid, name);
     // A reference to the whole row has the column number 0.
     if (column != InvalidAttrNumber && (is_selected(view, column) || is_selected(view, 0))) {
-      return true;
-    }
-  }
-  return false;
-}
-
-/// A commit that has written only such tables does not wait for the witness.
-bool uses_unlogged_table(const PlannedStmt* plan) {
-  for (int index = 0; index < list_length(plan->rtable); ++index) {
-    const auto* entry = static_cast<const RangeTblEntry*>(list_nth(plan->rtable, index));
-    if (entry->rtekind == RTE_RELATION && get_rel_relkind(entry->relid) == RELKIND_RELATION &&
-        get_rel_persistence(entry->relid) != RELPERSISTENCE_PERMANENT) {
       return true;
     }
   }
@@ -75,9 +65,6 @@ void track_function_call(Oid function) {
     case F_PG_STAT_GET_ACTIVITY:
       // Only a view tells which columns the statement reads.
       can_show_other_id |= !has_system_view;
-      break;
-    case F_PG_GET_MULTIXACT_MEMBERS:
-      can_show_other_id = true;
       break;
     case F_PG_CURRENT_SNAPSHOT:
     case F_PG_LAST_COMMITTED_XACT:
@@ -105,14 +92,10 @@ void track_system_columns(const PlannedStmt* plan) {
   const List* entries = plan->rtable;
 #endif
   has_system_view = false;
-  has_delayed_status = false;
   for (int index = 0; index < list_length(entries); ++index) {
     const auto* entry = static_cast<const PermissionEntry*>(list_nth(entries, index));
-    // The xmin of a visible row is committed, or the transaction's own.
-    const bool has_xmin = is_selected(entry, MinTransactionIdAttributeNumber);
-    const bool has_xmax = is_selected(entry, MaxTransactionIdAttributeNumber);
-    can_show_own_id |= has_xmin || has_xmax;
-    can_show_other_id |= has_xmax || (has_xmin && uses_unlogged_table(plan));
+    can_show_own_id |= is_selected(entry, MinTransactionIdAttributeNumber) ||
+                       is_selected(entry, MaxTransactionIdAttributeNumber);
     if (OidIsValid(entry->relid) && entry->relid < FirstNormalObjectId &&
         get_rel_relkind(entry->relid) == RELKIND_VIEW) {
       has_system_view = true;
@@ -139,9 +122,7 @@ void track_cursor(const Node* utility_statement) {
 
 bool depends_on_log(char type) {
   // CommandComplete has only a row count.
-  return can_show_commit_state ||
-         (type != 'C' &&
-          (has_unconfirmed_own_id() || (settings.confirm_reads && has_unconfirmed_other_id())));
+  return can_show_commit_state || (type != 'C' && (has_unconfirmed_own_id() || has_reusable_id()));
 }
 
 void confirm_reply_log() {
@@ -150,30 +131,40 @@ void confirm_reply_log() {
   record_confirmed_id(id);
 }
 
-void delay_status_reply() {
-  if (has_delayed_status || !has_unconfirmed_other_id() ||
-      postgres::is_internal_connection(application_name) ||
-      pg_atomic_read_u32(&get_term_state().witness_session_count) == 0) {
+void confirm_status_row() {
+  if (can_show_other_id && has_reusable_id() &&
+      !postgres::is_internal_connection(application_name)) {
+    confirm_reply_log();
+  }
+}
+
+void limit_unconfirmed_ids() {
+  if (TransactionIdIsValid(GetCurrentTransactionIdIfAny()) ||
+      count_unconfirmed_ids() < kMaxUnconfirmedWriteCount) {
     return;
   }
-  // Both views read the server's state before their first row.
-  has_delayed_status = true;
   const FullTransactionId id = log_newest_id();
-  if (wait_for_confirmed_lsn(GetXLogInsertRecPtr(), kMaxStatusDelayMs)) record_confirmed_id(id);
+  const XLogRecPtr lsn = GetXLogInsertRecPtr();
+  for (TermRequest request = send_term_request();
+       !wait_for_confirmed_lsn(lsn, settings.confirmation_timeout_ms);
+       request = send_term_request()) {
+    if (!has_term_response(request)) raise_unconfirmed_lsn_error(lsn);
+  }
+  record_confirmed_id(id);
 }
 
 void log_shown_ids() {
   const bool has_id = TransactionIdIsValid(GetTopTransactionIdIfAny());
   // A later transaction can show what this one has stored in a cursor or in a table without WAL.
   if ((has_id ? XactLastRecEnd == InvalidXLogRecPtr : has_holdable_cursor) &&
-      (can_show_commit_state || (settings.confirm_reads && has_unconfirmed_other_id()))) {
+      can_show_commit_state) {
     confirm_reply_log();
   }
   if (!has_id) return;
   // The client can ask for the outcome, and the server waits for no commit without WAL.
   if (can_show_own_id && XactLastRecEnd == InvalidXLogRecPtr) insert_empty_record();
   // The commit record has the transaction's own IDs.
-  if (XactLastRecEnd != InvalidXLogRecPtr && (can_show_other_id || can_show_commit_state)) {
+  if (XactLastRecEnd != InvalidXLogRecPtr && (can_show_commit_state || has_reusable_id())) {
     log_newest_id();
   }
 }

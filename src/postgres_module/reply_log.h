@@ -23,10 +23,14 @@ bool depends_on_log(char type);
 /// of `require_confirmed_lsn`.
 void confirm_reply_log();
 
-/// Call before each row that `depends_on_log` does not hold, such as a status query's. If the row
-/// can show another session's ID, waits up to 1 s per statement for a connected witness to have
-/// that.
-void delay_status_reply();
+/// Call before each row that `depends_on_log` does not hold, such as a status query's. Calls
+/// `confirm_reply_log` if the row can show an ID beyond those that a successor skips.
+void confirm_status_row();
+
+/// Call before a write, which waits if half as many IDs are unconfirmed as a successor skips. Like
+/// a commit, it has no timeout while the witness throttles the stream, but it raises the errors of
+/// `require_confirmed_lsn` if the witness does not confirm the term either.
+void limit_unconfirmed_ids();
 
 /// Call before a commit, which then covers the IDs that the transaction has shown or stored.
 /// Raises the errors of `confirm_reply_log`.

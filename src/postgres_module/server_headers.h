@@ -9,8 +9,11 @@ extern "C" {
 // clang-format off
 #include <postgres.h>
 // clang-format on
+#include <access/clog.h>
+#include <access/commit_ts.h>
 #include <access/htup_details.h>
 #include <access/parallel.h>
+#include <access/subtrans.h>
 #include <access/transam.h>
 #include <access/xact.h>
 #include <access/xlog.h>

@@ -12,6 +12,8 @@ struct SharedCaches {
   pg_atomic_uint64 confirmed_id;
   /// The witness's role, as the last process that committed has read it from the catalogs.
   pg_atomic_uint32 witness_role;
+  /// The newest ID after `skip_unlogged_ids`, or 0 until that has run on the primary.
+  pg_atomic_uint64 start_id;
 };
 
 static_assert(sizeof(TermState) + sizeof(SharedCaches) <= PG_CACHE_LINE_SIZE);

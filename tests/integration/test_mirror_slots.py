@@ -43,17 +43,7 @@ def test_commits_wait_without_active_replica_while_witnesses_are_partitioned(sta
     assert not is_acknowledged, entry["throttle_reason"]
 
 
-@pytest.mark.parametrize(
-    "removes_mirror",
-    [
-        pytest.param(True, id="after_removal"),
-        pytest.param(
-            False,
-            id="before_removal",
-            marks=pytest.mark.xfail(reason="the mirror acknowledges on old slots", strict=False),
-        ),
-    ],
-)
+@pytest.mark.parametrize("removes_mirror", [True, False], ids=["after_removal", "before_removal"])
 def test_postgres_waits_without_active_standby_while_witnesses_are_partitioned(
     start_lab, removes_mirror
 ):

@@ -174,7 +174,6 @@ def test_unlogged_identity_needs_no_witness(stream):
         assert query_value(client, "INSERT INTO staging DEFAULT VALUES RETURNING number") == 1
 
 
-@pytest.mark.xfail(reason="a status query must answer without the witness", strict=False)
 def test_successor_does_not_assign_an_id_that_was_shown_without_a_witness(stream):
     client = stream.primary.connect(options="-c walwitness.confirm_reads=off")
     observer = stream.primary.connect()

@@ -255,12 +255,7 @@ def test_session_that_was_idle_during_the_catch_up_is_not_refused(postgres_strea
     assert count_rows(idle_client) == 1
 
 
-NEEDS_CONNECTION = pytest.mark.xfail(
-    reason="the witness confirms its term through an ordinary session", strict=False
-)
-
-
-@pytest.mark.parametrize("is_session_lost", [False, pytest.param(True, marks=NEEDS_CONNECTION)])
+@pytest.mark.parametrize("is_session_lost", [False, True])
 def test_restarted_standby_answers_while_the_primary_has_no_free_connection(
     postgres_stream, is_session_lost
 ):
@@ -281,7 +276,7 @@ def test_restarted_standby_answers_while_the_primary_has_no_free_connection(
     standby.start_server()
 
     client = standby.connect()
-    deadline = time.monotonic() + (5 if is_session_lost else TIMEOUT_SECONDS)
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while count_rows(client) != 1:
         assert time.monotonic() < deadline
         time.sleep(0.05)
