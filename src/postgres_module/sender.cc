@@ -6,6 +6,7 @@
 #include "postgres_module/roles.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shutdown.h"
+#include "postgres_module/term.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -16,11 +17,20 @@ constexpr int kKeepaliveIntervalMs = 200;
 /// the end of the log, a time and whether it requests a reply.
 constexpr size_t kLsnOffset = 1;
 constexpr size_t kWalHeaderBytes = 25;
+/// How long a client may take to read the end of its stream.
+constexpr int kMaxCloseDelayMs = 5000;
 
 const PQcommMethods* next_methods = nullptr;
 PQcommMethods methods;
 /// The position in the last keepalive that the server sent. A consumer may resume there.
 XLogRecPtr keepalive_lsn = InvalidXLogRecPtr;
+/// Whether the process is in COPY BOTH mode.
+bool is_streaming = false;
+/// The start of the last record whose decoded changes were sent.
+XLogRecPtr decoded_record_lsn = InvalidXLogRecPtr;
+/// The last check of the term, or index 0, and its time or that of the stream's start.
+TermRequest term_request;
+TimestampTz term_request_time = 0;
 
 XLogRecPtr read_lsn(const char* body) {
   uint64 lsn = 0;
@@ -70,9 +80,43 @@ void send_keepalive(bool is_reply_requested) {
   pfree(message.data);
 }
 
-/// Returns once `can_send(lsn)`, with no timeout. Ends the process if the client
-/// disconnects or the server shuts down.
-void wait_for_witness(XLogRecPtr lsn, bool is_streaming) {
+/// Ends the command as a success, since an error would disable a subscription that has
+/// `disable_on_error`. An exit with unread input would reset the connection before that arrives.
+void end_stream() {
+  ereport(LOG_SERVER_ONLY,
+          errmsg("ending replication to \"%s\" because witness %s has not confirmed that this "
+                 "server is still the primary within walwitness.confirmation_timeout (%d ms)",
+                 application_name, SyncRepStandbyNames, settings.confirmation_timeout_ms));
+  constexpr char kCommandTag[] = "START_REPLICATION";
+  next_methods->putmessage_noblock('c', nullptr, 0);
+  next_methods->putmessage_noblock('C', kCommandTag, sizeof(kCommandTag));
+  next_methods->putmessage_noblock('Z', "I", 1);
+  const TimestampTz start_time = GetCurrentTimestamp();
+  while (next_methods->flush_if_writable() == 0 && pq_check_connection() &&
+         !TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(), kMaxCloseDelayMs)) {
+    wait_for_witness_progress();
+  }
+  whereToSendOutput = DestNone;
+  proc_exit(0);
+}
+
+/// Keepalives would keep the client of a deposed primary from looking for the successor. This
+/// writes no marker record, which a shutdown forbids, but accepts the flush of any later record.
+void check_term() {
+  if (!is_streaming || !is_sender_held() || RecoveryInProgress()) return;
+  // At the end of its stream, a table synchronization would commit a part of a transaction.
+  if (MyWalSnd->sentPtr == decoded_record_lsn) return;
+  const TimestampTz now = GetCurrentTimestamp();
+  if (!TimestampDifferenceExceeds(term_request_time, now, settings.confirmation_timeout_ms)) return;
+  if (!has_term_response(term_request)) end_stream();
+  term_request = send_term_request();
+  term_request.marker_lsn = GetXLogInsertRecPtr() + 1;
+  term_request_time = now;
+}
+
+/// Returns once `can_send(lsn)`. Ends the process if the client disconnects or the server shuts
+/// down, and through `check_term`.
+void wait_for_witness(XLogRecPtr lsn) {
   if (can_send(lsn)) return;
   TimestampTz check_time = GetCurrentTimestamp();
   // The server reads no reply meanwhile, and one is enough to reset wal_sender_timeout afterwards.
@@ -89,6 +133,7 @@ void wait_for_witness(XLogRecPtr lsn, bool is_streaming) {
       whereToSendOutput = DestNone;
       proc_exit(0);
     }
+    check_term();
     if (is_streaming && !next_methods->is_send_pending()) {
       send_keepalive(is_reply_requested);
       is_reply_requested = false;
@@ -105,7 +150,7 @@ void send_physical_wal(const char* body, size_t body_bytes) {
   StringInfoData part;
   initStringInfo(&part);
   for (const char* data = body + kWalHeaderBytes; begin_lsn < end_lsn;) {
-    wait_for_witness(begin_lsn + 1, /*is_streaming=*/true);
+    wait_for_witness(begin_lsn + 1);
     const XLogRecPtr part_end_lsn = can_send(end_lsn) ? end_lsn : Min(get_confirmed_lsn(), end_lsn);
     if (part_end_lsn <= begin_lsn) continue;
     resetStringInfo(&part);
@@ -122,14 +167,17 @@ void send_physical_wal(const char* body, size_t body_bytes) {
 }
 
 void put_stream_message(char type, const char* body, size_t body_bytes) {
+  // CopyDone ends the streaming.
+  if (type == 'c') is_streaming = false;
   if (type == 'd' && is_sender_held()) {
     if (body[0] == 'k') {
-      wait_for_witness(read_lsn(body), /*is_streaming=*/true);
+      wait_for_witness(read_lsn(body));
       keepalive_lsn = read_lsn(body);
     } else if (has_logical_slot()) {
       // A change has its own LSN, not that of its commit. The record being decoded begins at
       // `sentPtr`, and the witness confirms only whole records.
-      wait_for_witness(MyWalSnd->sentPtr + 1, /*is_streaming=*/true);
+      wait_for_witness(MyWalSnd->sentPtr + 1);
+      decoded_record_lsn = MyWalSnd->sentPtr;
     } else {
       return send_physical_wal(body, body_bytes);
     }
@@ -151,11 +199,17 @@ void refuse_reserved_name() {
 
 int put_message(char type, const char* body, size_t body_bytes) {
   // CopyBothResponse starts the streaming.
-  if (type == 'W') refuse_reserved_name();
+  if (type == 'W') {
+    refuse_reserved_name();
+    term_request = {};
+    term_request_time = GetCurrentTimestamp();
+  }
+  // CommandComplete or ErrorResponse follows it.
+  if (type == 'W' || type == 'C' || type == 'E') is_streaming = type == 'W';
   // Only CREATE_REPLICATION_SLOT describes a result while it has a logical slot. The snapshot has
   // every commit below the slot's first position.
   if (type == 'T' && has_logical_slot()) {
-    wait_for_witness(MyReplicationSlot->data.confirmed_flush, /*is_streaming=*/false);
+    wait_for_witness(MyReplicationSlot->data.confirmed_flush);
   }
   return next_methods->putmessage(type, body, body_bytes);
 }
@@ -166,6 +220,7 @@ int flush_stream() {
       is_configured_witness(application_name)) {
     publish_confirmed_lsn(MyWalSnd->flush);
   }
+  check_term();
   return next_methods->flush_if_writable();
 }
 

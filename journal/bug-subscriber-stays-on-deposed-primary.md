@@ -1,0 +1,21 @@
+# A subscriber stayed connected to a deposed primary
+
+**Found by** an independent model-run review of the module, and then reproduced with a subscription that listed both nodes.
+
+**Symptom.** After a failover that left the old primary running, the subscriber never connected to the successor, and received no more changes.
+
+**Cause.** A held WAL sender sends keepalives. So does an idle one, which the review had missed: the module checked the term only at the login.
+
+**Fix.** A WAL sender that the module covers requests a confirmation of the term once per `confirmation_timeout`, and ends its stream if the previous request has none.
+It sends CopyDone, CommandComplete and ReadyForQuery, because an error or a closed socket disables a subscription with `disable_on_error`. It does so only
+between decoded records: from version 17, a table synchronization commits its open transaction at the end of its stream (`finish_sync_worker`).
+
+| Alternative | Why it was not built |
+|---|---|
+| Stop the keepalives | An idle sender's are the server's own, and the subscriber's timeout is an error |
+| Limit the duration of a hold | A throttled stream holds senders too, and an idle sender is not held |
+| Write a marker record, as a statement does | A WAL sender still runs after the shutdown checkpoint |
+
+**Test.** `test_connected_subscriber_leaves_a_deposed_primary`.
+
+**Cost.** Replication clients must reconnect after the witness was away for 10 to 20 s. So must those of an idle primary on which the witness has no session.
