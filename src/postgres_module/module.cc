@@ -341,6 +341,10 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
                        receiver, completion);
   if (is_shown_read_only) XactReadOnly = false;
   set_error_exemption(false);
+  if (context == PROCESS_UTILITY_TOPLEVEL && end_copy_input()) {
+    reset_request_term();
+    admit_statement(/*accesses_user_data=*/true);
+  }
   if (is_second_phase) finish_second_phase();
 }
 

@@ -1,5 +1,7 @@
 #include "postgres_module/output.h"
 
+#include <utility>
+
 #include "postgres_module/confirmation.h"
 #include "postgres_module/replay.h"
 #include "postgres_module/reply_log.h"
@@ -46,6 +48,8 @@ bool is_callback_registered = false;
 /// Whether the buffer has an exempt error, which is sent even without a confirmation.
 bool has_delayed_error = false;
 bool is_data_output = false;
+/// From CopyInResponse until the end of that statement.
+bool is_reading_copy_input = false;
 
 bool can_hold_output() {
   return MyBackendType == B_BACKEND && MessageContext != nullptr && is_session_covered();
@@ -201,7 +205,15 @@ void wait_for_notifying_commit() {
   }
 }
 
+/// COPY reads its messages without the reset of MessageContext that ends a confirmation.
+void track_copy_input(char type) {
+  if (is_reading_copy_input && (type == 'N' || type == 'E')) reset_request_term();
+  if (is_reading_copy_input && type == 'N') hold_output();
+  if (type == 'G' || type == 'E') is_reading_copy_input = type == 'G';
+}
+
 int put_message(char type, const char* body, size_t body_bytes) {
+  track_copy_input(type);
   // A commit can give up its wait while this session listens, runs a statement or waits for a lock.
   if (type == 'A') wait_for_notifying_commit();
   if (is_data_output && !is_error_exempt && strchr(kDataMessageTypes, type) != nullptr) {
@@ -281,6 +293,10 @@ void release_output() {
 void discard_output() {
   send_buffer(/*is_confirmed=*/!is_holding);
   release_output();
+}
+
+bool end_copy_input() {
+  return std::exchange(is_reading_copy_input, false);
 }
 
 void set_data_output(bool shows_data) {

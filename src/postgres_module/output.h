@@ -25,6 +25,9 @@ void release_output();
 /// Ends a hold that will never be confirmed, and drops its messages.
 void discard_output();
 
+/// Call after a top-level utility statement. Returns whether it has read COPY data from the client.
+bool end_copy_input();
+
 /// While `shows_data`, a reply starts a hold if a commit that the witness lacks can be visible, or
 /// if it `depends_on_log`. Requires that recovery has ended.
 void set_data_output(bool shows_data);

@@ -19,9 +19,10 @@ bool is_transaction_confirmed = false;
 bool is_transaction_snapshot_confirmed = false;
 /// The request that was sent since the client's current message arrived, if its index is not 0.
 TermRequest message_request;
+bool is_callback_registered = false;
 MemoryContextCallback request_end_callback{.func = [](void*) {
-  is_request_confirmed = false;
-  message_request = {};
+  is_callback_registered = false;
+  reset_request_term();
 }};
 PollingWait response_wait;
 /// A request that followed the login, while that is unconfirmed. Otherwise its index is 0.
@@ -89,6 +90,8 @@ bool is_term_confirmed() {
 void start_confirmation() {
   if (message_request.index != 0) return;
   message_request = send_term_request();
+  if (is_callback_registered) return;
+  is_callback_registered = true;
   // The server resets MessageContext before it reads a client's next message.
   const bool has_client =
       (MyBackendType == B_BACKEND || am_db_walsender) && MessageContext != nullptr;
@@ -132,6 +135,11 @@ bool has_recent_confirmation() {
 void record_confirmation_time() {
   pg_atomic_write_u64(&get_term_state().confirmation_time,
                       static_cast<uint64>(GetCurrentTimestamp()));
+}
+
+void reset_request_term() {
+  is_request_confirmed = false;
+  message_request = {};
 }
 
 void reset_transaction_term() {

@@ -61,6 +61,9 @@ bool has_recent_confirmation();
 /// Raises no error.
 void record_confirmation_time();
 
+/// Call if the server has read further input within one statement, which no earlier request covers.
+void reset_request_term();
+
 /// Call at the end of each transaction.
 void reset_transaction_term();
 
