@@ -16,9 +16,9 @@ seal. The sealed witness refused its busy reports, so a controller took it for f
 sending them, and a controller promotes nobody while they arrive (`test_move_of_busy_primary.py`). Commits wait for the transaction, as they do
 without a move.
 
-**Open.** A long `READONLY` transaction that begins between the primary's synchronization and the activation, which is one etcd write, still deposes it, without
-a loss. The primary reports to the old witness, because it has not learned the new one's address. `Synchronize` could carry that address; this was not built. Holding
-such requests while the node is sealed would make `READONLY` depend on the witness. The case is an expected failure in the same test.
+A long `READONLY` transaction that began between the primary's synchronization and the activation still deposed it, because it reported only to the old witness.
+`Synchronize` now carries the new witness's address in an optional field, and a witness accepts a report of an earlier term from its own primary. Holding
+such requests while the node is sealed would have made `READONLY` depend on the witness.
 
 **Tests.** `RepairTest.FailoverDoesNotWaitForAMoveThatNeedsThePrimary` and `WitnessFailureTest.BlockedRemovalDeposesNoPrimaryThatCommits`.
 

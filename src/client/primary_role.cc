@@ -50,6 +50,7 @@ void PrimaryRole::update_block_support() {
 void PrimaryRole::start_writer(const std::string& resync_reason) {
   const Configuration& configuration = *context_.membership.configuration;
   writer_term_ = configuration.term;
+  next_witness_address_.clear();
   const Lsn start_lsn = configuration.history.back().start_lsn;
   const LogPositions& positions = context_.log.get_positions();
   has_mismatched_log_ = positions.record_end_lsn != start_lsn || positions.write_lsn != start_lsn;
@@ -105,6 +106,11 @@ void PrimaryRole::apply_revision() {
   if (!context_.membership.configuration->require_replica) release_replies();
 }
 
+void PrimaryRole::set_next_witness(std::string address) {
+  next_witness_address_ = std::move(address);
+  update_busy_reporter();
+}
+
 void PrimaryRole::update_busy_reporter() {
   if (!busy_reporter_) return;
   // A sealed primary can still be applying a large record.
@@ -113,7 +119,9 @@ void PrimaryRole::update_busy_reporter() {
     return busy_reporter_->set_target(std::nullopt);
   }
   const Configuration& configuration = *membership.configuration;
-  busy_reporter_->set_target({{list_counted_witnesses(configuration),
+  std::vector<Member> witnesses = list_counted_witnesses(configuration);
+  if (!next_witness_address_.empty()) witnesses.push_back({.address = next_witness_address_});
+  busy_reporter_->set_target({{std::move(witnesses),
                                {configuration.stream, configuration.system_id, writer_term_,
                                 configuration.primary.name, configuration.primary.incarnation}}});
 }

@@ -43,6 +43,8 @@ class PrimaryRole {
   void stop() { writer_.reset(); }
   /// Follows a new revision of the writer's term.
   void apply_revision();
+  /// The node can become too busy to apply the activation of a claim that has this witness.
+  void set_next_witness(std::string address);
 
   /// These require a writer.
   AdmissionControl& get_admission() const { return *admission_; }
@@ -73,6 +75,8 @@ class PrimaryRole {
   const NodeContext context_;
   const Handlers handlers_;
   std::optional<BusyReporter> busy_reporter_;
+  /// Empty if no claim has followed writer_term_.
+  std::string next_witness_address_;
   PeerMonitor peers_;
   std::unique_ptr<LogWriter> writer_;
   std::unique_ptr<AdmissionControl> admission_;

@@ -192,6 +192,7 @@ void RoleCoordinator::start_synchronization(Synchronize request) {
     synchronization_->cancel({ErrorCode::kConflict, "a newer Synchronize replaced the request"});
   }
   if (is_claimed) candidate_term_ = request.term;
+  if (is_claimed) primary_.set_next_witness(request.next_witness_address);
   update_role();
   replica_.stop_resync();
   if (!primary_.find_writer()) {

@@ -446,6 +446,7 @@ void Attempt::start_synchronization() {
           : plan_synchronization(log, primary, options_.max_blocking_copy_bytes);
   request.term = record_.claimed_term;
   witness_request_ = request;
+  request.next_witness_address = choice_.witness.address;
   set_sources(request, log, primary);
   set_sources(witness_request_, log, witness);
   if (outcome_.has_log_gap) {

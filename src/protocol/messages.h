@@ -113,7 +113,7 @@ struct Append {
 };
 
 /// Counts as a message of the writer session. A primary sends it on another connection, while its
-/// loop is too busy to send keepalives.
+/// loop is too busy to send keepalives. It can then have missed a later term that keeps it.
 struct ReportBusy {
   static constexpr MessageType kType = MessageType::kReportBusy;
   using Response = EmptyResponse;
@@ -335,8 +335,11 @@ struct Synchronize {
   bool is_joining = false;
   /// No node has all the log below start_lsn, so even a witness whose log is current starts there.
   bool should_skip_log = false;
+  /// For the next primary of a claimed term: the term's witness, to which it sends ReportBusy.
+  std::string next_witness_address;
   WALWITNESS_FIELDS(base, term, start_lsn, end_lsn, witness_sources, database_sources, slots,
-                    adapter_metadata, commit_lsn, archive, is_joining, should_skip_log)
+                    adapter_metadata, commit_lsn, archive, is_joining, should_skip_log,
+                    next_witness_address)
 };
 
 /// Announces a configuration that is or was active, as the registry also does. Older ones are

@@ -161,7 +161,8 @@ void Stream::begin_resync(BeginResync request, Callback<BeginResyncResponse> rep
 }
 
 void Stream::record_busy_primary(ReportBusy request, Callback<EmptyResponse> reply) {
-  // A primary can be too busy to answer its own seal.
+  // A primary can be too busy to answer its own seal, or to apply the term that follows it.
+  request.term = std::max(request.term, metadata_.configuration.term);
   const bool is_sealed = metadata_.promised_term > request.term;
   const Status status = check_session(is_sealed ? SessionKind::kReader : SessionKind::kWriter,
                                       request.system_id, request.term);
