@@ -248,8 +248,8 @@ In 110431563, every free host was 28 to 32 ms from the primary, and the window w
 37 KB/s, and the stream wrote 62 KB/s. Removing such a mirror as slow is the documented behavior. Each addition satisfied the check
 for a second, so it failed only if the additions of three streams never coincided.
 
-Under load, the check now exempts a stream from its witness count if that bound is below its rate over 60 s, and no other host is
-in the primary's zone. After the load, every stream must still have its witnesses. With only this change, the seed passes on ac2646d.
+Under load, the check now exempts a stream from its witness count if that bound is below its rate over 60 s, and no other host is in
+the primary's zone, but only once it has had all of its witnesses under that load. So only the coincidence is waived. After the load, every stream must still have its witnesses. With only this change, the seed passes on ac2646d.
 
 ## Mutations
 

@@ -66,6 +66,8 @@ struct Stream {
   std::set<Term> consumed_terms;
   /// When each log host last acknowledged log.
   std::map<std::string, TimePoint> acknowledgement_times;
+  /// From the last status of each log host and database node.
+  std::map<std::string, Incarnation> reported_incarnations;
   /// True once the operator began to delete the stream.
   bool is_retired = false;
   checker::StreamHistory history;

@@ -81,9 +81,15 @@ class Simulation {
     }
     wait_for_streams("no_progress", create_progress_check());
     // Replicas must catch up while the load continues.
-    wait_for_streams("no_catch_up", [this, exceeds_window = create_window_check()](
-                                        const Stream& stream) mutable {
-      return find_unready_member(stream, /*needs_all_witnesses=*/!exceeds_window(stream));
+    std::set<const Stream*> completed_streams;
+    wait_for_streams("no_catch_up", [&,
+                                     exceeds_window = create_window_check()](const Stream& stream) {
+      // A mirror that cannot keep up is removed again, so such streams need not have theirs at the
+      // same moment. Each must still complete an addition under the load.
+      const bool may_lack_mirror = exceeds_window(stream) && completed_streams.contains(&stream);
+      std::string reason = find_unready_member(stream, /*needs_all_witnesses=*/!may_lack_mirror);
+      if (reason.empty()) completed_streams.insert(&stream);
+      return reason;
     });
   }
 
@@ -183,6 +189,18 @@ class Simulation {
     }
   }
 
+  /// Returns true if neither the primary nor all witnesses have their configured incarnations. The
+  /// crash of a log host's process usually keeps its incarnation.
+  static bool can_both_disks_be_old(const Stream& stream) {
+    const auto has_new_incarnation = [&](const Member& member) {
+      const auto reported = stream.reported_incarnations.find(member.name);
+      return reported != stream.reported_incarnations.end() &&
+             reported->second != member.incarnation;
+    };
+    return has_new_incarnation(stream.record.active.primary) &&
+           std::ranges::any_of(list_witnesses(stream.record.active), has_new_incarnation);
+  }
+
   /// Acts only in the cases in which a controller waits by design.
   void assist_stream(const Stream& stream) {
     if (!stream.is_active()) return;
@@ -200,7 +218,7 @@ class Simulation {
       console_.promote(
           {stream.name, lost_node == primary ? "" : primary->get_name(), /*trust_disk=*/true});
     } else if (lost_node && find_member(stream.record.active.replicas, lost_node->get_name()) &&
-               has_restarted(primary) && std::ranges::any_of(hosts, has_restarted)) {
+               can_both_disks_be_old(stream)) {
       console_.promote({stream.name, primary->get_name(), /*trust_disk=*/true});
     } else if (!scenario_.controller.is_auto_failover_enabled) {
       console_.cancel_drains();

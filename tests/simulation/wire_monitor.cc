@@ -120,7 +120,15 @@ void WireMonitor::observe_response(Session& session, MessageType request_type, c
     const auto host = decode_body<HostStatus>(frame);
     for (const StreamStatus& status : host.streams) {
       oracle_.observe_stream_status(*session.server, status);
+      for (Stream* stream : cluster_.list_live_streams()) {
+        if (stream->name == status.stream)
+          stream->reported_incarnations[host.name] = status.incarnation;
+      }
     }
+  }
+  if (frame.type == MessageType::kResponse && request_type == MessageType::kGetDatabaseStatus) {
+    const auto status = decode_body<DatabaseStatus>(frame);
+    session.server->stream->reported_incarnations[status.name] = status.incarnation;
   }
 }
 
