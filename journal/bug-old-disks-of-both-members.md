@@ -19,7 +19,14 @@ special case, and applies to PostgreSQL too. `status` now prints why the members
 
 **Tests.** `test_old_disks_of_both_members.py` and `SealRulesTest.TwoRestartedMembersNeedEveryReplicaOrTrustDisk`.
 
-**Cost.** After a power loss of both members, commits also wait for every replica, including a former primary that has not
-rejoined. A clean restart or a process crash of the log host keeps its incarnation, and needs no replica.
+**Cost.** After a power loss of both members, commits also wait for every replica, or for [its agent](bug-power-loss-waits-for-standby.md). A clean restart or a process crash of the log host keeps its incarnation, and needs no replica.
+
+**The wait cannot be avoided.** Take a snapshot of both disks, commit once more, let only replica R receive that, and return both disks to the snapshot. While R is
+silent, every other node is in the state that a power loss at the moment of the snapshot leaves. A record of each commit outside the two disks would tell the runs
+apart, but that is a third synchronous copy. A position that is saved to etcd periodically would only shorten the loss to one period.
+
+The native simulator's operator passes `--trust-disk` for a replica only in that state: a replica is gone, and both the primary and a witness have reported another incarnation than the
+configured one. At first it did so after any restart of the two processes, which includes the crash of a log host that keeps its incarnation. The PostgreSQL
+simulator no longer passes it for a standby.
 
 **Limit.** Commits that no replica had received leave no trace outside the two disks. That is the documented loss of both disks.

@@ -109,13 +109,32 @@ bool have_witnesses_answered(const Configuration& base, const SealResponses& res
   });
 }
 
+/// Returns true if the agent of `replica` has found no log in its files that the witnesses lack.
+bool has_current_report(const Configuration& base, const SealResponses& responses,
+                        const StatusSnapshot& snapshot, const Member& replica) {
+  const auto report = snapshot.log_reports.find(replica.name);
+  if (report == snapshot.log_reports.end()) return false;
+  LogReport current{.term = base.term, .end_lsn = report->second.end_lsn};
+  for (const Member& witness : list_witnesses(base)) {
+    const auto answer = snapshot.witnesses.find(witness.name);
+    if (answer == snapshot.witnesses.end() || !answer->second) return false;
+    current.witness_incarnations.push_back(
+        answer->second->value_or(StreamStatus{}).incarnation.value);
+  }
+  const std::optional<Member> longest = find_longest_witness(base, responses);
+  const Lsn witness_lsn = longest ? responses.at(longest->name).flush_lsn : Lsn{};
+  return report->second == current &&
+         current.end_lsn <= std::max(witness_lsn, base.history.back().start_lsn);
+}
+
 /// Returns a replica that has not answered its probe, or the primary's comparison. The disks of all
 /// restarted members can be old, and then only the replicas can show that.
 const Member* find_silent_replica(const Configuration& base, const SealResponses& responses,
                                   const StatusSnapshot& snapshot) {
   const std::vector<std::string>& uncompared = responses.at(base.primary.name).uncompared_replicas;
   const auto replica = std::ranges::find_if(base.replicas, [&](const Member& node) {
-    return !snapshot.find_database(node.name) || std::ranges::count(uncompared, node.name) > 0;
+    return (!snapshot.find_database(node.name) || std::ranges::count(uncompared, node.name) > 0) &&
+           !has_current_report(base, responses, snapshot, node);
   });
   return replica == base.replicas.end() ? nullptr : &*replica;
 }
@@ -347,6 +366,14 @@ SealResponses predict_seal_responses(const Configuration& base, const StatusSnap
   SealResponses responses;
   for (const auto& [name, status] : snapshot.databases) {
     if (status) responses[name] = predict_database_response(base, *status);
+  }
+  for (const Member& replica : base.replicas) {
+    const auto primary = responses.find(base.primary.name);
+    const DatabaseStatus* status = snapshot.find_database(replica.name);
+    if (primary != responses.end() && primary->second.is_log_intact && status &&
+        status->is_in_recovery && status->is_replaying) {
+      primary->second.uncompared_replicas.push_back(replica.name);
+    }
   }
   for (const Member& witness : list_witnesses(base)) {
     const auto answer = snapshot.witnesses.find(witness.name);

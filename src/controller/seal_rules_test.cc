@@ -94,6 +94,39 @@ TEST_F(SealRulesTest, RestartedPrimaryWaitsForAReplicaThatWasNotCompared) {
   EXPECT_TRUE(decide({.trust_disk = true}));
 }
 
+TEST_F(SealRulesTest, CurrentLogReportAnswersForASilentReplica) {
+  seal_primary(make_seal_response(300, kRestarted));
+  seal_witness(make_seal_response(500, kRestarted));
+  snapshot_.databases.emplace("east", make_database_status("east", 200));
+  snapshot_.witnesses.emplace("host-home-0",
+                              std::optional(StreamStatus{.incarnation = kRestarted}));
+  snapshot_.log_reports["west"] = {base_.term, Lsn{500}, {kRestarted.value}};
+  EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+
+  for (const LogReport& report :
+       {LogReport{base_.term, Lsn{501}, {kRestarted.value}},
+        LogReport{base_.term, Lsn{500}, {kRestarted.value + 1}},
+        LogReport{Term{base_.term.value - 1}, Lsn{500}, {kRestarted.value}}}) {
+    snapshot_.log_reports["west"] = report;
+    EXPECT_THAT(decide(), has_error(ErrorCode::kUnavailable, "wait for replica west"));
+  }
+}
+
+TEST_F(SealRulesTest, PredictsTheWaitForAStandbyThatIsReplaying) {
+  DatabaseStatus primary = make_database_status("home", 500);
+  primary.incarnation = kRestarted;
+  snapshot_.databases.emplace("home", primary);
+  StreamStatus witness = make_stream_status(500);
+  witness.incarnation = kRestarted;
+  snapshot_.witnesses.emplace("host-home-0", std::optional(witness));
+  probe_replicas();
+  EXPECT_TRUE(predict_log_end(base_, snapshot_, {}));
+  snapshot_.databases.at("west")->is_in_recovery = true;
+  snapshot_.databases.at("west")->is_replaying = true;
+  EXPECT_THAT(predict_log_end(base_, snapshot_, {}),
+              has_error(ErrorCode::kUnavailable, "wait for replica west"));
+}
+
 TEST_F(SealRulesTest, DamagedMemberIsNotCurrentEvenWithTrustDisk) {
   seal_witness({.incarnation = kConfigured, .is_log_intact = false, .flush_lsn = Lsn{500}});
   EXPECT_THAT(decide({.trust_disk = true}),

@@ -24,6 +24,11 @@ StatusCollector::StatusCollector(const ControlContext& context, ClusterState& cl
                                        lifetime_.guard(on_status));
   }
 
+  for (const Member& replica : base.replicas) {
+    const NodeRecord* node = cluster.find_node(replica.name);
+    if (node && node->log_report) snapshot_.log_reports[replica.name] = *node->log_report;
+  }
+
   std::vector<Member> witnesses = base.previous_witnesses;
   std::erase_if(witnesses, [&](const Member& witness) {
     return cluster.get_host(witness.name).health == HostState::Health::kUnusable;

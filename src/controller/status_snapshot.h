@@ -15,6 +15,8 @@ struct StatusSnapshot {
   std::map<std::string, Result<DatabaseStatus>> databases;
   /// The active and the previous witnesses. nullopt if the host does not hold the stream.
   std::map<std::string, Result<std::optional<StreamStatus>>> witnesses;
+  /// From the replicas' node records.
+  std::map<std::string, LogReport> log_reports;
 
   /// Both return nullptr unless the node answered with a status of the stream.
   const DatabaseStatus* find_database(const std::string& name) const;

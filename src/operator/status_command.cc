@@ -67,6 +67,9 @@ class StatusCommand final : public Command {
       if (report && report->role != WitnessRole::kStale) continue;
       for (const Member& node : list_database_nodes(active)) {
         if (++probed_node_count_ > kMaxProbedNodeCount) return;
+        const NodeRecord* record = cluster_.find_node(node.name);
+        if (record && record->log_report)
+          snapshots_[name].log_reports[node.name] = *record->log_report;
         ++outstanding_count_;
         auto on_status = [this, name, node](Result<DatabaseStatus> status) {
           snapshots_[name].databases.emplace(node.name, std::move(status));

@@ -105,6 +105,11 @@ void NodeSupervisor::observe_and_repair() {
   observe_stream(node);
 
   const RepairAction action = choose_repair(node);
+  // A silent witness must not delay the first start.
+  if (configuration_ && node.membership != Membership::kManaged &&
+      (action.kind != RepairAction::Kind::kStart || start_count_ > 0)) {
+    log_reporter_.review_log(*configuration_);
+  }
   if (action.kind == RepairAction::Kind::kNone || action.kind == RepairAction::Kind::kWait) {
     set_progress(action.reason);
   } else if (backoff_.is_ready(get_time())) {
@@ -281,7 +286,10 @@ Status NodeSupervisor::run_repair(const RepairAction& action) {
     return write_file(repair_marker_, "");
   };
   request.on_progress = report_step;
-  if (const Status status = rejoin_node(client_, request); !status) {
+  // A demoted primary starts without a witness, and then answers for itself.
+  Status status = lock_file_ || directory_.is_demoted() ? Status{} : wait_for_witness();
+  if (status) status = rejoin_node(client_, request);
+  if (!status) {
     // Data that cannot be replaced gets another start.
     if (request.needs_base_backup) start_count_ = std::max(start_count_ - 1, 0);
     return status;
@@ -289,6 +297,16 @@ Status NodeSupervisor::run_repair(const RepairAction& action) {
   blocked_standby_.clear_fork();
   has_replaced_data_ |= request.needs_base_backup;
   return start_server();
+}
+
+/// A rejoin would wait for this too, but the witness's next term can need the node's log report.
+Status NodeSupervisor::wait_for_witness() {
+  return client_.wait_until(request_.timeout, [this]() -> Status {
+    ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream_record(request_.stream));
+    log_reporter_.review_log(record.active);
+    RETURN_IF_ERROR(client_.get_stream_status(record.active));
+    return {};
+  });
 }
 
 /// A server that needs longer is observed like any other that runs.

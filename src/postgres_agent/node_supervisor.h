@@ -4,6 +4,7 @@
 
 #include "controller/backoff.h"
 #include "postgres_agent/blocked_standby.h"
+#include "postgres_agent/log_reporter.h"
 #include "postgres_agent/progress_publisher.h"
 #include "postgres_agent/repair_policy.h"
 #include "postgres_control/lock_file.h"
@@ -32,6 +33,7 @@ class NodeSupervisor {
   bool is_stalled_at(const std::string& position);
   bool is_serving_locally();
   Status run_repair(const RepairAction& action);
+  Status wait_for_witness();
   Status start_server();
   void set_progress(std::string text);
   TimePoint get_time() const { return client_.get_loop().get_time(); }
@@ -44,6 +46,7 @@ class NodeSupervisor {
   const std::filesystem::path repair_marker_;
   BlockedStandby blocked_standby_;
   ProgressPublisher publisher_;
+  LogReporter log_reporter_{client_, directory_, request_.node};
   Backoff backoff_;
   std::string progress_;
   /// The last one that was read.

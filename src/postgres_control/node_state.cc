@@ -451,6 +451,7 @@ DatabaseStatus make_database_status(const Configuration& configuration, const st
   status.is_replaying = name == configuration.primary.name && is_in_handover(state) &&
                         find_demoted_node(configuration) != nullptr;
   if (status.unusable_reason.empty()) {
+    status.is_replaying |= name != configuration.primary.name && !state.is_end_exact;
     status.commit_position = get_log_position(history, std::min(commit_lsn, state.end_lsn));
   } else if (name != configuration.primary.name) {
     status.fork_lsn = find_fork_lsn(configuration, state);

@@ -153,7 +153,8 @@ struct DatabaseStatus {
   std::string mirror_problem;
   /// The node can apply the native log's blocks.
   bool supports_blocks = false;
-  /// The serving primary holds requests until it has applied the log of earlier terms.
+  /// The serving primary holds requests until it has applied the log of earlier terms, or a
+  /// PostgreSQL standby has not yet found the end of its log.
   bool is_replaying = false;
   /// The largest record that the native node's log can store. 0 if the node does not report it.
   uint64_t max_record_bytes = 0;

@@ -98,6 +98,17 @@ struct PromotionRequest {
   WALWITNESS_FIELDS(term, id)
 };
 
+/// A replica's agent has found no log of the stream above end_lsn in the node's files.
+struct LogReport {
+  Term term;
+  Lsn end_lsn;
+  /// What each listed witness reported before the files were read. One that has restarted forwards
+  /// no log of `term` again, and one that has not still has all that it forwarded.
+  std::vector<uint64_t> witness_incarnations;
+  WALWITNESS_FIELDS(term, end_lsn, witness_incarnations)
+  bool operator==(const LogReport&) const = default;
+};
+
 struct NodeRecord {
   std::string name;
   NodeKind kind = NodeKind::kWitness;
@@ -115,8 +126,9 @@ struct NodeRecord {
   /// For a witness: above this many bytes of log per second, controllers move streams off it.
   uint64_t max_write_rate = kDefaultMaxWriteRate;
   std::optional<PromotionRequest> promotion_request;
+  std::optional<LogReport> log_report;
   WALWITNESS_FIELDS(name, kind, zone, address, client_address, stream, max_stream_count,
-                    agent_progress, feature_level, max_write_rate, promotion_request)
+                    agent_progress, feature_level, max_write_rate, promotion_request, log_report)
 };
 
 struct ShutdownRecord {

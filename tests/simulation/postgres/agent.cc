@@ -1,6 +1,7 @@
 #include "tests/simulation/postgres/agent.h"
 
 #include "postgres_control/statements.h"
+#include "postgres_control/timeline_reservation.h"
 #include "tests/simulation/postgres/recovery.h"
 
 namespace walwitness::simulation {
@@ -36,11 +37,40 @@ std::string Agent::find_defect() const {
 void Agent::check_node() {
   const Configuration& active = deployment_.record.active;
   if (!find_member(active.replicas, node_.get_name()) || (!copy_ && find_defect().empty())) return;
+  report_log(active, {active.term, active.history.back().start_lsn});
   deployment_.witnesses->get_host_status(active.witness, active.stream, interval_ / 2,
                                          [this](const Result<HostStatus>& host) {
                                            if (host && !host->streams.empty())
                                              handle_status(host->streams.front());
                                          });
+}
+
+/// Asks the next witness. Models only the report of a node that has no log of the current timeline.
+void Agent::report_log(const Configuration& active, LogReport report) {
+  if (node_.files) {
+    const auto& histories = node_.files->wal.history_files;
+    const postgres::TimelineId timeline = histories.empty() ? 1 : histories.rbegin()->first;
+    if (timeline >= get_reserved_timeline(active)) return;
+  }
+  const std::vector<Member> witnesses = list_witnesses(active);
+  const size_t index = report.witness_incarnations.size();
+  if (index < witnesses.size()) {
+    auto on_status = [=, this](const Result<HostStatus>& host) mutable {
+      if (!host) return;
+      report.witness_incarnations.push_back(
+          host->streams.empty() ? 0 : host->streams.front().incarnation.value);
+      report_log(active, report);
+    };
+    return deployment_.witnesses->get_host_status(witnesses[index], active.stream, interval_ / 2,
+                                                  on_status);
+  }
+  RegistryServer& registry = deployment_.world.get_registry_server();
+  const std::string key = kNodeKeyPrefix + node_.get_name();
+  NodeRecord record =
+      decode_record<NodeRecord>(registry.read(key, Registry::Match::kKey).at(0).value).value();
+  if (std::exchange(record.log_report, report) != report) {
+    registry.write({key, encode_record(record)}).value();
+  }
 }
 
 void Agent::handle_status(const StreamStatus& witness) {

@@ -15,6 +15,7 @@ class Agent {
   void check_node();
   void handle_status(const StreamStatus& witness);
   void copy_primary(const Server& primary);
+  void report_log(const Configuration& active, LogReport report);
   /// Returns an empty string if the node needs no rejoin.
   std::string find_defect() const;
 

@@ -76,29 +76,25 @@ class PostgresSimulation {
     const PostgresNode* primary = deployment_.find_node(deployment_.record.active.primary.name);
     const bool is_stalled = world_.get_time() - commit_time_ > kOperatorDelay;
     const bool trusts_disk = !primary->files && is_stalled;
-    if (is_stalled && primary->find_server()) trust_restarted_members(*primary->find_server());
+    if (is_stalled && primary->find_server()) trust_primary_with_gap(*primary->find_server());
     if (deployment_.promotion_count == 0 && (trusts_disk || deployment_.allows_data_loss)) {
       deployment_.promote({kPostgresStream, "", trusts_disk, deployment_.allows_data_loss});
     }
     world_.schedule(random_.draw_duration({1s, 6s}), [this] { assist_stream(); });
   }
 
-  /// A restarted primary and witness wait for a stopped standby, whose rejoin needs their term.
-  void trust_restarted_members(const Server& primary) {
+  /// A restarted primary that has removed the end of a restarted witness's log cannot be compared
+  /// with it, and no standby can get the log in between.
+  void trust_primary_with_gap(const Server& primary) {
     const Configuration& active = deployment_.record.active;
-    const bool is_standby_stopped = std::ranges::any_of(active.replicas, [&](const Member& node) {
-      return !deployment_.find_node(node.name)->find_server();
-    });
-    if (primary.incarnation == active.primary.incarnation || !is_standby_stopped) return;
+    if (primary.incarnation == active.primary.incarnation) return;
+    const Lsn start_lsn = primary.files.wal.segments.begin()->first.first;
     for (const Member& witness : list_witnesses(active)) {
-      auto on_status = [this, witness](const Result<HostStatus>& host) {
-        if (!host || deployment_.promotion_count > 0 ||
-            std::ranges::count(host->streams, witness.incarnation, &StreamStatus::incarnation) >
-                0) {
-          return;
-        }
-        deployment_.promote({kPostgresStream, deployment_.record.active.primary.name,
-                             /*trust_disk=*/true});
+      auto on_status = [=, this, name = active.primary.name](const Result<HostStatus>& host) {
+        if (!host || deployment_.promotion_count > 0) return;
+        const StreamStatus status = host->streams.empty() ? StreamStatus{} : host->streams.front();
+        if (status.incarnation == witness.incarnation || status.commit_lsn >= start_lsn) return;
+        deployment_.promote({kPostgresStream, name, /*trust_disk=*/true});
       };
       deployment_.operator_process.run_in_process(
           [&] { deployment_.witnesses->get_host_status(witness, kPostgresStream, 1s, on_status); });
