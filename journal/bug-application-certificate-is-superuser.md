@@ -15,9 +15,7 @@ the login too. A list of node names would need an edit on every node for each ne
 monitors have a critical extension that OpenSSL knows and Go does not, so etcd refuses them with no change of its
 settings. A second CA would have needed new files on every machine.
 
-**Still open.** Database nodes and log hosts must connect, so etcd 3.4.23 gives them every record through a nested
-transaction, and lets them raise its alarm. Closing that needs a newer etcd, or nodes that reach the registry only through
-log hosts. `status` reports such an etcd. `test_identities.py` has an expected failure for each.
+Database nodes and log hosts must still connect; see [the bug that this left](bug-etcd-ignores-permissions.md).
 
 **Test.** `test_only_certificates_of_nodes_log_in_and_no_function_of_a_user_runs`,
 `test_application_uses_only_the_client_port_of_its_stream`, `test_each_identity_has_only_its_registry_keys`.

@@ -37,19 +37,46 @@ after hosts with a strict majority have shown no mark above the records. A stric
 A delayed edit could also take the revision of a lost one. The hash that showed this was kept only in memory, so restarted log hosts
 missed it. It is now a field of the stored mark, which replaced the detector's own table.
 
-**What remains** has no evidence left to find. If the hosts that stored the lost claim are drained, wiped or unknown to the restored data,
-the remaining voters are a majority that never saw it; a drain is the operator's statement that a host is lost. A snapshot without process IDs, from before the upgrade or from the second
+## The hosts that stored the lost term are drained, wiped or unlisted
+
+The remaining voters were then a majority that had never seen the term. Term 2 was activated again, and the replica that lacked an acknowledged
+write committed as its primary. We first wrote that no evidence was left. There are two kinds.
+
+- **The stream's own nodes.** Every later term has sealed the primary or the witnesses of the record, and has one of its database nodes as the primary.
+  If the primary answers with its log, and so do all witnesses or all replicas, no term is lost.
+- **Every former voter.** Each log host stores who has a vote, but only while a listed process of etcd runs. So a drain or a missing node record in
+  restored data does not shorten that list, and a host that was wiped across the restore has none.
+
+**Fix.** After a restart of all of etcd, a stream gets a new term only with one of the two, or with `--trust-disk`. A controller looks for them at once, and stores
+the streams that have neither in the key `cluster`. One stream with a dead primary therefore delays no other stream's later failover.
+
+| Other option | Why not |
+|---|---|
+| Only the stream's own nodes | A primary that dies during an outage of etcd would always need an operator. `test_failure_during_an_etcd_outage_is_repaired_afterwards` requires a failover |
+| Every registered host, drained or not | One retired host would have that effect for good, and it finds no unlisted host |
+| A host counts if it has a mark of the stream | A wiped host gets one from the restored record |
+| One confirmation for all streams | A dead host and one dead primary would stop every later failover |
+
+**Cost.** If etcd restarts as a whole, and both a log host and a stream's primary stay down, that stream needs `promote --trust-disk`. A drain does not end that wait, and
+a log host of 0.2.0 counts as down. Each poll of an attempt also reads etcd's metrics, concurrently. Each log host stores one more mark per log host.
+
+**What remains** cannot be fixed while a failure during an outage of etcd is repaired. Let host A and a replica be cut off, and let host B register only then and
+store term 2. Now restore etcd to before B, and let only A and the replica return. Their disks and messages, and etcd's, are those of a run in which etcd was
+merely down and the primary died. The same holds if B returns with a disk from before term 2. The case `unknown` of
+`test_restore_is_noticed_without_the_host_of_the_lost_term` is expected to fail.
+
+A mark that a failed first device left only on a second one is such an old disk to release 0.2.0, which reads only the first. By reading, that needs a restore
+before the downgraded host has followed the record once, so nothing was changed for it.
+
+A snapshot without process IDs, from before the upgrade or from the second
 after a recovery, permits a tie as before; one from before the upgrade also lacks the `cluster_id`, which every log host that has one reports. If further edits raise a
 restored record past the lost revision before any host reads it, the lost edits of replicas and settings stay undone, as the snapshot says.
 No term or commit is affected, because `claimed_term` is compared first. Polling before every edit would close that, but `stream set` and
 the removal of a replica would then stop with the votes.
 
-`test_restore_is_noticed_without_the_host_of_the_lost_term` is expected to fail for a drained, a wiped and an unlisted host. In each case
-term 2 is activated again, and the replica that lacks an acknowledged write commits as its primary.
-
-**Tests.** `test_registry_restore_with_tied_votes.py`, `test_registry_restore_with_edits.py` and `TiedVotesTest`. The case with the same
+**Tests.** `test_registry_restore_with_tied_votes.py`, `test_registry_restore_with_edits.py`, `TiedVotesTest` and `LostVoteTest`. The case with the same
 ID now expects the report of the restart while the partition lasts, and that of the rollback after it. The test of the recovery
-drains the second host to get its two primaries. Half of the simulator's rollbacks change the ID, and those run with any votes, drains and cancellations.
+drains the second host and passes `--trust-disk` to get its two primaries. Half of the simulator's rollbacks change the ID, and those run with any votes, drains and cancellations.
 The others now also run where exactly half of the votes hold the lost claim.
 
 **Cost.** One new key. After a restore with a new token nothing is reconfigured until `registry recover`, even if the snapshot was current.

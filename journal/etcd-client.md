@@ -33,6 +33,14 @@ and as the leader it repaired nothing. A restore ends every connection, so a wat
 each failure. It compares the values too, because a restored etcd reuses revisions. The cost, one listing
 per reconnection, was not measured.
 
-## Hedged and batched writes
+## Hedged writes
 
-A write that replaces a known revision is the exception to the first section: [remaining-pauses.md](remaining-pauses.md).
+A write that replaces a known revision or value is the exception to the first section: [remaining-pauses.md](remaining-pauses.md). The batches
+described there were [removed](bug-etcd-ignores-permissions.md).
+
+## Releases after 3.4
+
+The member list and the metrics have run only against 3.4.16 and 3.4.23, because neither Debian 12 nor conda-forge has a later release. They were compared with the
+source of 3.5.37, 3.6.18 and 3.7.5. Each serves `/metrics` on the client URLs without a login, from the default Prometheus registry, which has
+`process_start_time_seconds`. The names and labels of the two sizes and of `etcd_network_active_peers`, and the fields of a member, are unchanged. The member
+list needs a login there but no role, and controllers send their token.

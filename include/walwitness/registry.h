@@ -25,11 +25,9 @@ struct RegistryWrite {
   std::optional<int64_t> expected_revision;
   /// If not 0, the key is deleted when this lease expires.
   int64_t lease_id = 0;
-  /// As expected_revision, for the value. A store that was restored from a snapshot reuses
-  /// revisions.
+  /// Replaces expected_revision: the key must have this value. A store that was restored from a
+  /// snapshot reuses revisions.
   std::optional<std::string> expected_value;
-  /// If set, the write fails with kConflict if this other key exists.
-  std::optional<std::string> absent_key;
 };
 
 struct RegistryHealth {

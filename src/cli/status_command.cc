@@ -40,13 +40,6 @@ Status print_status(const ClusterStatus& full_status, const StatusOptions& optio
   return make_error(ErrorCode::kUnavailable, "streams with a problem: {}", problem_count);
 }
 
-void report_unsafe_etcd(const std::string& url) {
-  fmt::print(stderr,
-             "etcd at {} checks no permission in a nested transaction, so any node's key can "
-             "change every stream; see \"What is not covered\" in docs/security.md\n",
-             url);
-}
-
 Status run_status(StatusOptions options) {
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.runtime));
   ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
@@ -56,7 +49,7 @@ Status run_status(StatusOptions options) {
   std::optional<etcd::PermissionProbe> probe;
   if (runtime->get_tls_context() && !options.runtime.is_insecure) {
     probe.emplace(runtime->get_loop(), options.runtime.etcd_urls, options.runtime.tls,
-                  report_unsafe_etcd);
+                  [](const std::string& message) { fmt::print(stderr, "{}\n", message); });
   }
   std::unique_ptr<Timer> timer;
   const auto on_status = [&](const Result<ClusterStatus>& status) {

@@ -45,7 +45,20 @@ void Attempt::apply_event(const event::MarksPolled& event) {
                          request_.policy.allow_data_loss;
   if (const Status status = cluster_.check_no_rollback(); !status) return fail(status.error());
   if (!event.status && !is_waived) return fail(event.status.error());
-  if (get_step() == Step::kMark) return fence_next_claim();
+  const bool is_unconfirmed =
+      event.is_record_unconfirmed && base_.term != Term{} && !request_.policy.is_forced();
+  if (get_step() == Step::kMark) {
+    const std::string& host = choice_.witness.name;
+    if (event.is_added_host_draining) {
+      return fail({ErrorCode::kUnavailable, host + " is draining"}, host);
+    }
+    // The nodes were probed before that restart of the registry.
+    if (is_unconfirmed && !is_record_unconfirmed_) {
+      return fail({ErrorCode::kUnavailable, describe_unconfirmed_record(base_)});
+    }
+    return fence_next_claim();
+  }
+  is_record_unconfirmed_ = is_unconfirmed;
   is_record_checked_ = true;
   review_snapshot();
 }
@@ -85,6 +98,7 @@ void Attempt::review_snapshot() {
 }
 
 bool Attempt::can_choose_early() const {
+  if (is_record_unconfirmed_ && !check_later_terms_visible(base_, snapshot_)) return false;
   // After both members have restarted, only a replica may be able to show that the record is old.
   if (list_complete_members(base_, predict_seal_responses(base_, snapshot_)).empty()) return false;
   // These causes mean that the primary has just answered, so a slow answer must not depose it.
@@ -97,9 +111,11 @@ bool Attempt::can_choose_early() const {
 }
 
 void Attempt::choose_next_members() {
-  if (const Status status = check_record_current(record_, snapshot_); !status) {
-    return fail(status.error());
+  Status record_status = check_record_current(record_, snapshot_);
+  if (record_status && is_record_unconfirmed_) {
+    record_status = check_later_terms_visible(base_, snapshot_);
   }
+  if (!record_status) return fail(record_status.error());
   if (request_.policy.allow_data_loss && request_.assignments.size() == 1 &&
       admit_last_copy(base_, request_.assignments.front().primary, snapshot_)) {
     request_.policy.keeps_own_log = true;
@@ -309,7 +325,9 @@ void Attempt::apply_event(const event::TermClaimed& event) {
   report_progress(fmt::format("claimed term {} for primary {} and log host {}",
                               record_.claimed_term, choice_.primary.name, choice_.witness.name));
   enter_step(Step::kMark);
-  actions_.emplace_back(action::PollMarks{{make_stream_mark(record_), /*should_store=*/true}});
+  const std::string& host = choice_.witness.name;
+  actions_.emplace_back(action::PollMarks{{make_stream_mark(record_), /*should_store=*/true},
+                                          find_witness(base_, host) ? "" : host});
 }
 
 // Step::kFence

@@ -63,6 +63,7 @@ class Attempt final : public Procedure {
   const uint64_t attempt_id_;
 
   bool is_record_checked_ = false;
+  bool is_record_unconfirmed_ = false;
   StatusSnapshot snapshot_;
   bool is_snapshot_complete_ = false;
   MemberChoice choice_;

@@ -27,6 +27,9 @@ struct ProbeNodes {
 /// MarksPolled.
 struct PollMarks {
   CheckMark request;
+  /// A host that the stream is moving to, or empty. A drain writes its key before it reads the
+  /// records, so either it finds a record that names the host, or a later poll finds the key.
+  std::string added_host;
 };
 /// Counts the stream on `host` until the attempt ends.
 struct ReserveHost {
@@ -86,8 +89,6 @@ struct ReadSlotTable {};
 /// RecordEdited. `edit` may run on several versions of the record, and returns false to keep one.
 struct EditRecord {
   std::function<bool(StreamRecord&)> edit;
-  /// See StreamUpdate.
-  std::string added_host;
 };
 /// PrimaryFenced.
 struct FencePrimary {
@@ -105,6 +106,9 @@ struct SnapshotChanged {
 };
 struct MarksPolled {
   Status status;
+  bool is_added_host_draining = false;
+  /// The registry's store has restarted, and no controller has confirmed the stream's record since.
+  bool is_record_unconfirmed = false;
 };
 struct PrimaryAuthorized {
   Status status;

@@ -1,6 +1,14 @@
 #include "controller/attempt_runner.h"
 
+#include <algorithm>
+
 namespace walwitness {
+namespace {
+
+constexpr int kMaxTryCount = 8;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
+
+}  // namespace
 
 AttemptRunner::AttemptRunner(const ControlContext& context, ClusterState& cluster,
                              StoredStream stream, std::unique_ptr<Procedure> procedure,
@@ -32,7 +40,34 @@ auto AttemptRunner::make_callback(Fields... fields) {
 void AttemptRunner::deliver_event(AttemptEvent event) {
   procedure_->handle_event(context_.loop.get_time(), std::move(event));
   execute_actions();
-  if (const AttemptResult* result = procedure_->find_result()) finish(*result);
+  const AttemptResult* result = procedure_->find_result();
+  if (!result) return;
+  const bool has_compared_record =
+      result->step == Step::kProbe || result->step == Step::kCheck || result->step == Step::kMark;
+  if (has_compared_record && !result->status &&
+      result->status.error().code == ErrorCode::kConflict) {
+    return explain_conflict(*result);
+  }
+  finish(*result);
+}
+
+/// A node that is ahead of the record shows a rollback only if a later read finds that record.
+void AttemptRunner::explain_conflict(AttemptResult result) {
+  execute_action(action::CancelRequests{});
+  if (claim_) {
+    cluster_.store_stream(claim_->get_stream(), &stream_);
+    stream_ = std::exchange(claim_, nullptr)->get_stream();
+  }
+  auto on_read = [this, result](const Result<std::vector<RegistryEntry>>& entries) mutable {
+    if (!entries || entries->empty()) return finish(std::move(result));
+    const Result<StoredStream> stream = decode_stream_entry(entries->front());
+    if (stream && supersedes(make_stream_mark(stream->record), make_stream_mark(stream_.record))) {
+      result.status.error().message = describe_concurrent_change(stream->record);
+    }
+    finish(std::move(result));
+  };
+  context_.registry.read(kStreamKeyPrefix + stream_.record.active.stream, Registry::Match::kKey,
+                         step_lifetime_.guard(std::move(on_read)));
 }
 
 /// No action delivers its event before it returns.
@@ -60,6 +95,7 @@ void AttemptRunner::execute_action(const action::CancelRequests&) {
   timer_->cancel();
   collector_.reset();
   mark_poll_.reset();
+  retry_timers_.clear();
   candidate_check_.reset();
   copies_.clear();
 }
@@ -83,16 +119,54 @@ void AttemptRunner::execute_action(const action::ProbeNodes& action) {
 void AttemptRunner::execute_action(const action::PollMarks& action) {
   // The response to the claim names the store, which the watch may not have reached yet.
   cluster_.set_store_id(context_.registry.get_store_id());
-  const auto check_tie = [this](const std::function<void(bool)>& on_done) {
-    const ClusterRecord& record = cluster_.get_cluster_record();
-    if (record.process_ids.empty()) return on_done(true);
-    context_.registry.list_process_ids(record.process_ids, [=](const std::vector<uint64_t>& ids) {
-      on_done(is_store_continuous(record, ids));
-    });
+  // The poll, the check of the store's processes and the read of the drain key run concurrently.
+  const auto polled = std::make_shared<event::MarksPolled>();
+  const auto outstanding_count = std::make_shared<int>(action.added_host.empty() ? 2 : 3);
+  const Callback<void> count_answer = step_lifetime_.guard([=, this](const Status& status) {
+    const bool has_conflict = !status && status.error().code == ErrorCode::kConflict;
+    if (polled->status || has_conflict) polled->status = status;
+    if (--*outstanding_count == 0 || has_conflict) deliver_event(*polled);
+  });
+  mark_poll_ = std::make_unique<MarkPoll>(
+      context_.loop, context_.nodes.get_clients(), cluster_.list_voters(), action.request,
+      count_answer, "", [this](const auto& on_done) { check_continuity(on_done); });
+  const bool is_listed = std::ranges::binary_search(
+      cluster_.get_cluster_record().unconfirmed_streams, stream_.record.active.stream);
+  check_continuity([=](bool is_continuous) {
+    polled->is_record_unconfirmed = is_listed || !is_continuous;
+    count_answer({});
+  });
+  if (action.added_host.empty()) return;
+  read_drain_key(action.added_host, [=](const Result<bool>& is_draining) {
+    if (!is_draining) return count_answer(make_error(is_draining.error()));
+    polled->is_added_host_draining = *is_draining;
+    count_answer({});
+  });
+}
+
+void AttemptRunner::check_continuity(const std::function<void(bool)>& on_done, int try_count) {
+  const ClusterRecord record{.process_ids = cluster_.get_cluster_record().process_ids};
+  if (record.process_ids.empty()) return on_done(true);
+  auto on_listed = [=, this](const std::vector<uint64_t>& ids) {
+    if (!ids.empty() || try_count == kMaxTryCount) return on_done(is_store_continuous(record, ids));
+    schedule_retry([=, this] { check_continuity(on_done, try_count + 1); });
   };
-  mark_poll_ = std::make_unique<MarkPoll>(context_.loop, context_.nodes.get_clients(),
-                                          cluster_.list_voters(), action.request,
-                                          make_callback<event::MarksPolled>(), "", check_tie);
+  context_.registry.list_process_ids(record.process_ids, step_lifetime_.guard(on_listed));
+}
+
+void AttemptRunner::read_drain_key(const std::string& host, const Callback<bool>& on_done,
+                                   int try_count) {
+  auto on_read = [=, this](const Result<std::vector<RegistryEntry>>& entries) {
+    if (entries) return on_done(!entries->empty());
+    if (try_count == kMaxTryCount) return on_done(make_error(entries.error()));
+    schedule_retry([=, this] { read_drain_key(host, on_done, try_count + 1); });
+  };
+  context_.registry.read(kDrainKeyPrefix + host, Registry::Match::kKey,
+                         step_lifetime_.guard(on_read));
+}
+
+void AttemptRunner::schedule_retry(Task retry) {
+  retry_timers_.emplace_back(context_.loop.create_timer(std::move(retry)))->start(kRetryDelay);
 }
 
 void AttemptRunner::execute_action(const action::ReserveHost& action) {
@@ -176,8 +250,7 @@ void AttemptRunner::execute_action(const action::EditRecord& action) {
   };
   update_ = std::make_unique<StreamUpdate>(
       context_, stream_.record.active.stream, stream_,
-      [edit = action.edit](StoredStream& stream) { return edit(stream.record); }, on_updated,
-      action.added_host);
+      [edit = action.edit](StoredStream& stream) { return edit(stream.record); }, on_updated);
 }
 
 void AttemptRunner::execute_action(const action::FencePrimary& action) {

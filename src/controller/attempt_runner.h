@@ -27,6 +27,12 @@ class AttemptRunner {
   template <typename Event, typename... Fields>
   auto make_callback(Fields... fields);
   DatabaseDriver& get_driver() const;
+  /// Both repeat a failed request, since a failure after a claim costs a term.
+  void check_continuity(const std::function<void(bool is_continuous)>& on_done, int try_count = 1);
+  void read_drain_key(const std::string& host, const Callback<bool>& on_done, int try_count = 1);
+  void schedule_retry(Task retry);
+  /// Ends the procedure with `result`, whose error can be due to a concurrent change.
+  void explain_conflict(AttemptResult result);
   void finish(AttemptResult result);
 
   void execute_action(const action::CancelRequests& action);
@@ -60,6 +66,7 @@ class AttemptRunner {
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<StatusCollector> collector_;
   std::unique_ptr<MarkPoll> mark_poll_;
+  std::vector<std::unique_ptr<Timer>> retry_timers_;
   std::unique_ptr<CandidateCheck> candidate_check_;
   std::vector<std::unique_ptr<LogCopy>> copies_;
   std::unique_ptr<Notification> notification_;

@@ -11,12 +11,16 @@ constexpr Duration kReviewInterval = std::chrono::seconds(1);
 constexpr Duration kRecordPollInterval = std::chrono::milliseconds(100);
 /// A running process whose ID is dropped is added again.
 constexpr size_t kMaxProcessIdCount = 32;
+/// A log host accepts 256 requests per connection.
+constexpr size_t kMaxProbeCount = 64;
 
 }  // namespace
 
-ContinuityMonitor::ContinuityMonitor(const ControlContext& context, ClusterState& cluster)
+ContinuityMonitor::ContinuityMonitor(const ControlContext& context, ClusterState& cluster,
+                                     const bool& is_leader)
     : context_(context),
       cluster_(cluster),
+      is_leader_(is_leader),
       review_timer_(context.loop.create_timer([this] { list_processes(); })) {
   review_timer_->start(kRecordPollInterval);
 }
@@ -32,18 +36,32 @@ void ContinuityMonitor::schedule_review() {
   review_timer_->start(kReviewInterval);
 }
 
-void ContinuityMonitor::review_processes(std::vector<uint64_t> process_ids) {
-  const ClusterRecord& record = cluster_.get_cluster_record();
-  const bool is_continuous = is_store_continuous(record, process_ids);
-  cluster_.set_store_restarted(!is_continuous);
-  new_ids_ = std::move(process_ids);
-  std::erase_if(new_ids_, [&](uint64_t id) { return std::ranges::count(record.process_ids, id); });
-  if (new_ids_.empty()) return schedule_review();
-  is_continuous ? write_process_ids() : list_marks();
+void ContinuityMonitor::review_processes(const std::vector<uint64_t>& process_ids) {
+  entry_ = cluster_.get_cluster_entry();
+  record_ = cluster_.get_cluster_record();
+  is_continuous_ = is_store_continuous(record_, process_ids);
+  cluster_.set_store_restarted(!is_continuous_);
+  if (process_ids.empty()) return schedule_review();
+  has_enough_votes_ = true;
+  if (is_continuous_ || !is_store_continuous({.process_ids = running_ids_}, process_ids)) {
+    confirmed_streams_.clear();
+  }
+  running_ids_ = process_ids;
+  std::vector<uint64_t>& ids = record_.process_ids;
+  for (const uint64_t id : process_ids) {
+    if (std::ranges::count(ids, id) == 0) ids.push_back(id);
+  }
+  ids.erase(ids.begin(), ids.end() - std::min(ids.size(), kMaxProcessIdCount));
+  if (!is_continuous_) return list_marks();
+  if (!is_leader_ || record_.unconfirmed_streams.empty()) return write_record();
+  const bool is_voter_down = std::ranges::any_of(cluster_.list_voters(), [&](const Voter& voter) {
+    return !voter.is_draining && cluster_.is_unusable(voter.name);
+  });
+  is_voter_down ? probe_streams() : list_marks();
 }
 
 void ContinuityMonitor::list_marks() {
-  marks_.clear();
+  listings_.clear();
   const auto count_answer = [this] {
     if (--outstanding_count_ > 0) return;
     // The records are read last, so only a rollback can leave one below a mark.
@@ -54,10 +72,10 @@ void ContinuityMonitor::list_marks() {
   };
   outstanding_count_ = 1;
   for (const Voter& voter : cluster_.list_voters()) {
-    if (voter.is_draining) continue;
+    if (voter.is_draining && cluster_.is_unusable(voter.name)) continue;
     ++outstanding_count_;
-    auto on_listed = [=, this](Result<std::vector<RegistryMark>> marks) {
-      if (marks) marks_[voter.name] = std::move(*marks);
+    auto on_listed = [=, this](Result<ListMarksResponse> listing) {
+      if (listing) listings_[voter.name] = std::move(*listing);
       count_answer();
     };
     context_.nodes.list_marks({voter.name, voter.address}, context_.options.probe_timeout,
@@ -80,32 +98,85 @@ void ContinuityMonitor::compare_marks(const std::vector<RegistryEntry>& entries)
            (current->second && supersedes(known, *current->second));
   };
   std::set<std::string> hosts;
-  for (const auto& [host, marks] : marks_) {
-    if (std::ranges::any_of(marks, shows_rollback)) return schedule_review();
+  for (const auto& [host, listing] : listings_) {
+    if (std::ranges::any_of(listing.marks, shows_rollback)) return schedule_review();
     hosts.insert(host);
   }
-  holds_majority(cluster_.list_voters(), hosts) ? write_process_ids() : schedule_review();
+  std::vector<std::string>& streams = record_.unconfirmed_streams;
+  if (have_all_voters_answered()) {
+    streams.clear();
+  } else if (!is_continuous_) {
+    has_enough_votes_ = holds_majority(cluster_.list_voters(), hosts);
+    streams.clear();
+    for (const auto& [name, mark] : current_marks) {
+      if (mark && mark->term != Term{} && !confirmed_streams_.contains(name))
+        streams.push_back(name);
+    }
+  }
+  probe_streams();
 }
 
-void ContinuityMonitor::write_process_ids() {
-  if (!cluster_.check_no_rollback()) return schedule_review();
-  ClusterRecord record = cluster_.get_cluster_record();
-  std::vector<uint64_t>& ids = record.process_ids;
-  for (const uint64_t id : new_ids_) {
-    if (std::ranges::count(ids, id) == 0) ids.push_back(id);
+/// A voter is one of the registry, or one that an answering host remembers.
+bool ContinuityMonitor::have_all_voters_answered() const {
+  const auto has_answered = [this](const std::string& host) {
+    return listings_.contains(host) && listings_.at(host).voters;
+  };
+  for (const Voter& voter : cluster_.list_voters()) {
+    if (!voter.is_draining && !has_answered(voter.name)) return false;
   }
-  ids.erase(ids.begin(), ids.end() - std::min(ids.size(), kMaxProcessIdCount));
-  const RegistryEntry& entry = cluster_.get_cluster_entry();
-  context_.registry.write({.key = kClusterKey,
-                           .value = encode_record(record),
-                           .expected_revision = entry.revision,
-                           .expected_value = entry.value},
-                          lifetime_.guard([this](const Result<int64_t>& revision) {
-                            if (revision) cluster_.set_store_restarted(false);
-                            if (!revision)
-                              log_debug("cannot write {}: {}", kClusterKey, revision.error());
-                            schedule_review();
-                          }));
+  return !listings_.empty() && std::ranges::all_of(listings_, [&](const auto& entry) {
+    const std::optional<std::vector<std::string>>& voters = entry.second.voters;
+    return !voters || std::ranges::all_of(*voters, has_answered);
+  });
+}
+
+void ContinuityMonitor::probe_streams() {
+  if (is_leader_) unprobed_streams_ = record_.unconfirmed_streams;
+  start_probes();
+}
+
+void ContinuityMonitor::start_probes() {
+  while (!unprobed_streams_.empty() && probes_.size() < kMaxProbeCount) {
+    const std::string name = std::move(unprobed_streams_.back());
+    unprobed_streams_.pop_back();
+    const StoredStream* stream = cluster_.find_stream(name);
+    if (!stream) std::erase(record_.unconfirmed_streams, name);
+    if (!stream || !context_.nodes.has_driver(stream->record.active.database)) continue;
+    Configuration active = stream->record.active;
+    cluster_.refresh_addresses(active);
+    probes_[name] = std::make_unique<StatusCollector>(
+        context_, cluster_, active, std::set<std::string>{},
+        std::bind_front(&ContinuityMonitor::review_probe, this, stream->record));
+  }
+  if (probes_.empty()) write_record();
+}
+
+void ContinuityMonitor::review_probe(const StreamRecord& record) {
+  const std::string& name = record.active.stream;
+  const StatusCollector& probe = *probes_.at(name);
+  if (check_later_terms_visible(record.active, probe.get_snapshot()) &&
+      check_record_current(record, probe.get_snapshot())) {
+    std::erase(record_.unconfirmed_streams, name);
+    confirmed_streams_.insert(name);
+  } else if (!probe.is_complete()) {
+    return;
+  }
+  probes_.erase(name);
+  start_probes();
+}
+
+void ContinuityMonitor::write_record() {
+  if (!has_enough_votes_ || record_ == decode_cluster_entry(entry_) ||
+      !cluster_.check_no_rollback()) {
+    return schedule_review();
+  }
+  context_.registry.write(
+      {.key = kClusterKey, .value = encode_record(record_), .expected_value = entry_.value},
+      lifetime_.guard([this](const Result<int64_t>& revision) {
+        if (revision) cluster_.set_store_restarted(false);
+        if (!revision) log_debug("cannot write {}: {}", kClusterKey, revision.error());
+        schedule_review();
+      }));
 }
 
 }  // namespace walwitness

@@ -281,7 +281,7 @@ class ControllerImpl final : public Controller {
   ClusterState& cluster_;
   LeaderElection election_;
   ClusterRecordWriter cluster_record_writer_{supervision_.context, cluster_};
-  ContinuityMonitor continuity_monitor_{supervision_.context, cluster_};
+  ContinuityMonitor continuity_monitor_{supervision_.context, cluster_, supervision_.may_act};
   LeaderMonitor leader_monitor_{supervision_.times};
   std::map<std::string, std::unique_ptr<HostMonitor>> monitors_;
   std::map<std::string, std::unique_ptr<StreamSupervisor>> supervisors_;

@@ -33,7 +33,7 @@ void NodeClient::get_database_status(const Configuration& configuration, const M
 }
 
 void NodeClient::list_marks(const Member& host, Duration timeout,
-                            Callback<std::vector<RegistryMark>> on_done,
+                            Callback<ListMarksResponse> on_done,
                             std::vector<RegistryMark> listed_marks) {
   const ListMarks request{listed_marks.empty() ? "" : listed_marks.back().subject};
   call(host, request, timeout,
@@ -42,7 +42,9 @@ void NodeClient::list_marks(const Member& host, Duration timeout,
          if (!response && !RpcServer::is_unknown_request(response.error())) {
            return on_done(make_error(response.error()));
          }
-         if (!response || response->marks.empty()) return on_done(std::move(marks));
+         if (!response) return on_done(ListMarksResponse{});
+         if (response->marks.empty())
+           return on_done(ListMarksResponse{std::move(marks), response->voters});
          marks.insert(marks.end(), response->marks.begin(), response->marks.end());
          list_marks(host, timeout, std::move(on_done), std::move(marks));
        });

@@ -33,7 +33,7 @@ class NodeClient {
                            Callback<DatabaseStatus> on_done);
 
   /// Returns the marks of all streams. A log host of release 0.1.0 has none.
-  void list_marks(const Member& host, Duration timeout, Callback<std::vector<RegistryMark>> on_done,
+  void list_marks(const Member& host, Duration timeout, Callback<ListMarksResponse> on_done,
                   std::vector<RegistryMark> listed_marks = {});
 
   /// Sends `configuration` to a database node of it, or to a witness.

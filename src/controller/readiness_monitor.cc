@@ -278,6 +278,10 @@ std::string ReadinessMonitor::describe_stream_problem(const StreamRecord& record
   }
   if (std::string problem = describe_witness_problem(active, host); !problem.empty())
     return problem;
+  if (std::ranges::binary_search(cluster_.get_cluster_record().unconfirmed_streams,
+                                 active.stream)) {
+    return describe_unconfirmed_record(active);
+  }
   if (const std::string witness = find_colocated_witness(cluster_, active); !witness.empty()) {
     return fmt::format(
         "log host {} shares a machine with the primary or another witness; move the stream",

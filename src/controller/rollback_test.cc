@@ -7,6 +7,7 @@ namespace walwitness {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
 
 class RollbackTest : public ClusterTest {
  protected:
@@ -157,6 +158,93 @@ TEST_F(TiedVotesTest, HalfOfTheVotesStartNoTermAfterARestore) {
   world_.run_for(10s);
   expect_refusal({"s0", "s0-west"}, "every member of etcd has restarted");
   EXPECT_EQ(get_record().claimed_term, Term{1});
+}
+
+enum class LostVote : uint8_t { kDrained, kWiped, kUnlisted };
+
+class LostVoteTest : public TiedVotesTest, public testing::WithParamInterface<LostVote> {};
+
+TEST_P(LostVoteTest, RestoreStartsNoTermWithoutTheHostThatStoredTheLostOne) {
+  const std::string host = "host-east-0";
+  image_ = registry_.copy_image();
+  for (const char* name : {"host-home-0", "s0-west"}) {
+    registry_.set_partitioned(get_machine(name), true);
+    isolate(name);
+  }
+  ASSERT_TRUE(wait_until([&] { return get_active().witness.name == host; }));
+  world_.run_for(1s);
+  stop_machines({"s0-home", "s0-east", host, "controller-west"});
+  registry_.restore_image(*image_);
+  if (GetParam() == LostVote::kDrained) {
+    ASSERT_TRUE(registry_.write({kDrainKeyPrefix + host, encode_record(DrainRecord{host})}));
+  } else if (GetParam() == LostVote::kUnlisted) {
+    ASSERT_TRUE(registry_.write({kNodeKeyPrefix + host}));
+  } else {
+    replace_disk(host);
+    start_host(host);
+  }
+  registry_.heal_all();
+  world_.get_fabric().heal_all();
+  start_leader();
+  world_.run_for(10s);
+  expect_refusal({"s0", "s0-west"}, "may have been restored");
+  EXPECT_EQ(get_record().claimed_term, Term{1});
+  EXPECT_THAT(
+      run_command<ClusterStatus>(&Operator::get_status)->streams.at(0).status.unprotected_reason,
+      HasSubstr("may have been restored"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Hosts, LostVoteTest,
+                         testing::Values(LostVote::kDrained, LostVote::kWiped,
+                                         LostVote::kUnlisted));
+
+TEST_F(TiedVotesTest, PrimaryThatFailsDuringARestartIsReplacedIfEveryVoterAnswers) {
+  stop_machines({"s0-home"});
+  registry_.restart_processes();
+  expect_convergence();
+  EXPECT_NE(get_active().primary.name, "s0-home");
+}
+
+TEST_F(RollbackTest, StreamThatServesAfterARestartFailsOverWithoutAVoter) {
+  start_leader();
+  world_.run_for(3s);
+  stop_machines({"host-home-1"});
+  registry_.restart_processes();
+  world_.run_for(4s);
+  stop_machines({"s0-home"});
+  expect_convergence();
+  EXPECT_NE(get_active().primary.name, "s0-home");
+}
+
+TEST_F(RollbackTest, UnconfirmedStreamIsPromotedWithTrustDisk) {
+  start_leader();
+  world_.run_for(3s);
+  stop_machines({"host-home-1", "s0-home"});
+  registry_.restart_processes();
+  world_.run_for(10s);
+  expect_refusal({"s0", "s0-east"}, "--trust-disk");
+  ASSERT_TRUE(promote({"s0", "s0-east", /*trust_disk=*/true}));
+  expect_convergence();
+  world_.run_for(3s);
+  const RegistryEntry entry = registry_.read(kClusterKey, Registry::Match::kKey).at(0);
+  EXPECT_THAT(decode_cluster_entry(entry).unconfirmed_streams, testing::IsEmpty());
+}
+
+TEST_F(RollbackTest, LostRaceIsNotReportedAsARestore) {
+  for (Duration delay{}; delay < 400ms; delay += 20ms) {
+    const std::string primary = get_active().primary.name == "s0-east" ? "s0-west" : "s0-east";
+    int done_count = 0;
+    operator_->promote({"s0", primary}, [&](const auto&) { ++done_count; });
+    world_.run_for(delay);
+    operator_->promote({"s0", primary}, [&](const auto&) { ++done_count; });
+    while (done_count < 2) {
+      const Result<ClusterStatus> status = run_command<ClusterStatus>(&Operator::get_status);
+      ASSERT_THAT(status->streams.at(0).status.unprotected_reason, Not(HasSubstr("restored")));
+    }
+    expect_convergence();
+  }
+  EXPECT_THAT(progress_, HasSubstr("another change"));
+  EXPECT_THAT(progress_, Not(HasSubstr("restored")));
 }
 
 TEST_F(TiedVotesTest, HalfOfTheVotesSufficeOnceAMajorityHasConfirmedARestart) {

@@ -69,6 +69,30 @@ Status check_record_current(const StreamRecord& record, const StatusSnapshot& sn
   return {};
 }
 
+Status check_later_terms_visible(const Configuration& active, const StatusSnapshot& snapshot) {
+  const auto has_database = [&](const Member& node) {
+    const DatabaseStatus* status = snapshot.find_database(node.name);
+    return status && get_usable_end(active, *status);
+  };
+  const auto has_stream = [&](const Member& witness) {
+    const StreamStatus* status = snapshot.find_witness(witness.name);
+    return status && status->incarnation != Incarnation{};
+  };
+  if (has_database(active.primary) && (std::ranges::all_of(list_witnesses(active), has_stream) ||
+                                       std::ranges::all_of(active.replicas, has_database))) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "{}", describe_unconfirmed_record(active));
+}
+
+std::string describe_unconfirmed_record(const Configuration& active) {
+  return fmt::format(
+      "every member of etcd has restarted, so it may have been restored and have lost a term after "
+      "term {}; wait until a controller reaches every log host, or primary {} and its log host; "
+      "if etcd was not restored, use promote --trust-disk",
+      active.term, active.primary.name);
+}
+
 Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseStatus& node) {
   if (!node.unusable_reason.empty() && !node.has_complete_state) {
     return make_error(ErrorCode::kUnavailable, "{} is unusable: {}", node.name,

@@ -39,6 +39,12 @@ bool is_serving(const Configuration& configuration, const StatusSnapshot& snapsh
 /// change has just replaced the record, or the registry was restored from an older snapshot.
 Status check_record_current(const StreamRecord& record, const StatusSnapshot& snapshot);
 
+/// Succeeds if the nodes that answered would show every later term, even one that the registry and
+/// all other log hosts have lost. Such a term has sealed a member, and has a database node as its
+/// primary. See check_record_current.
+Status check_later_terms_visible(const Configuration& active, const StatusSnapshot& snapshot);
+std::string describe_unconfirmed_record(const Configuration& active);
+
 /// Returns the end of the node's log that agrees with the configuration, or why that log cannot
 /// be continued.
 Result<Lsn> get_usable_end(const Configuration& configuration, const DatabaseStatus& node);

@@ -12,12 +12,11 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& stream,
                            std::optional<StoredStream> known, Edit edit,
-                           Callback<StoredStream> on_done, std::string added_host)
+                           Callback<StoredStream> on_done)
     : context_(context),
       key_(kStreamKeyPrefix + stream),
       edit_(std::move(edit)),
       on_done_(std::move(on_done)),
-      added_host_(std::move(added_host)),
       should_read_reports_(!known),
       store_id_(context.registry.get_store_id()),
       deadline_(context.loop.get_time() + context.options.registry_timeout),
@@ -36,7 +35,6 @@ void StreamUpdate::read_record() {
   std::vector keys = {key_};
   if (should_read_reports_)
     keys.insert(keys.end(), {kRecoveryKey, kShutdownKeyPrefix, kClusterKey});
-  if (!added_host_.empty()) keys.push_back(kDrainKeyPrefix + added_host_);
   const auto unread_count = std::make_shared<size_t>(keys.size());
   const auto stream = std::make_shared<Result<StoredStream>>();
   const auto value = std::make_shared<std::string>();
@@ -50,7 +48,6 @@ void StreamUpdate::read_record() {
         *stream = decode_stream_entry(entry);
         *value = entry.value;
       }
-      is_added_host_draining_ |= entry.key.starts_with(kDrainKeyPrefix);
       const std::string reason =
           entry.key == kClusterKey
               ? describe_restore(decode_cluster_entry(entry), context_.registry.get_store_id())
@@ -83,11 +80,7 @@ void StreamUpdate::edit_record(StoredStream stream, std::string value) {
   if (const Status status = validate_configuration(stream.record.active); !status) {
     return finish(make_error(status.error()));
   }
-  if (is_added_host_draining_) {
-    return finish(make_error(ErrorCode::kConflict, "{} is draining", added_host_));
-  }
   RegistryWrite request{key_, encode_record(stream.record), stream.revision};
-  if (!added_host_.empty()) request.absent_key = kDrainKeyPrefix + added_host_;
   if (stream.revision != 0) request.expected_value = std::move(value);
   auto on_written = [this, record = std::move(stream.record)](const Result<int64_t>& revision) {
     if (!revision) return retry_update(revision.error());
@@ -115,6 +108,12 @@ void StreamUpdate::finish(Result<StoredStream> result) {
 Status check_stream_exists(const std::string& name, const StoredStream& stream) {
   if (stream.revision != 0 && !stream.record.is_deleted) return {};
   return make_error(ErrorCode::kNotFound, "stream {} does not exist", name);
+}
+
+std::string describe_concurrent_change(const StreamRecord& record) {
+  return fmt::format(
+      "another change came first: the registry has term={} revision={} claimed_term={}",
+      record.active.term, record.active.revision, record.claimed_term);
 }
 
 StreamUpdate::Edit make_configuration_edit(const std::string& stream,

@@ -17,11 +17,9 @@ class StreamUpdate {
 
   /// `known` saves the first read. Without it, the update fails with kDataLoss while a rollback of
   /// the registry is reported. `on_done` receives the record as it is stored, and may destroy the
-  /// update. After kTimeout the change may still take effect. If the edit places the stream on
-  /// `added_host`, it fails with kConflict once a drain of that host has begun.
+  /// update. After kTimeout the change may still take effect.
   StreamUpdate(const ControlContext& context, const std::string& stream,
-               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done,
-               std::string added_host = "");
+               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done);
 
  private:
   void read_record();
@@ -34,8 +32,6 @@ class StreamUpdate {
   std::string key_;
   Edit edit_;
   Callback<StoredStream> on_done_;
-  std::string added_host_;
-  bool is_added_host_draining_ = false;
   /// True until one read has found no report of a rollback.
   bool should_read_reports_;
   /// See Registry::get_store_id. Of the store for which the update was decided.
@@ -48,6 +44,9 @@ class StreamUpdate {
 
 /// Fails with kNotFound for a missing or deleted stream.
 Status check_stream_exists(const std::string& name, const StoredStream& stream);
+
+/// Returns the message for a change that has lost a race against the one that wrote `record`.
+std::string describe_concurrent_change(const StreamRecord& record);
 
 /// Returns an Edit that applies `change` to the active configuration and raises its revision, if
 /// `change` returns true. It fails with kConflict while a configuration is pending.

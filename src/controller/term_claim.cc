@@ -51,8 +51,7 @@ TermClaim::TermClaim(const ControlContext& context, StoredStream observed,
     if (status) heartbeat_timer_->start(context_.options.heartbeat_interval);
     on_claimed(status);
   };
-  const bool is_listed = find_witness(stream_.record.active, pending_.witness) != nullptr;
-  start_update(claim_term, std::move(on_updated), is_listed ? "" : pending_.witness);
+  start_update(claim_term, std::move(on_updated));
 }
 
 void TermClaim::activate(Configuration next, bool is_placement_temporary, std::string summary,
@@ -89,16 +88,14 @@ Error TermClaim::describe_conflict(const StreamRecord& record) const {
                       term_, record.active.term, record.active.revision, record.claimed_term)};
 }
 
-void TermClaim::start_update(StreamUpdate::Edit edit, Callback<void> on_done,
-                             std::string added_host) {
+void TermClaim::start_update(StreamUpdate::Edit edit, Callback<void> on_done) {
   auto on_updated = [this, on_done = std::move(on_done)](Result<StoredStream> stream) {
     if (!stream) return on_done(make_error(stream.error()));
     stream_ = std::move(*stream);
     on_done({});
   };
-  update_ =
-      std::make_unique<StreamUpdate>(context_, stream_.record.active.stream, stream_,
-                                     std::move(edit), std::move(on_updated), std::move(added_host));
+  update_ = std::make_unique<StreamUpdate>(context_, stream_.record.active.stream, stream_,
+                                           std::move(edit), std::move(on_updated));
 }
 
 void TermClaim::write_heartbeat() {

@@ -27,7 +27,7 @@ class TermClaim {
  private:
   bool is_owned(const StreamRecord& record) const;
   Error describe_conflict(const StreamRecord& record) const;
-  void start_update(StreamUpdate::Edit edit, Callback<void> on_done, std::string added_host = "");
+  void start_update(StreamUpdate::Edit edit, Callback<void> on_done);
   void write_heartbeat();
 
   ControlContext context_;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "controller/stream_update.h"
 #include "controller/witness_rules.h"
 #include "protocol/position_format.h"
 
@@ -230,19 +231,28 @@ void WitnessChange::apply_event(const event::LogCopied& event) {
 void WitnessChange::start_check(Step next_step) {
   checked_step_ = next_step;
   enter_step(Step::kCheck);
-  actions_.emplace_back(action::PollMarks{{make_stream_mark(record_)}});
+  actions_.emplace_back(action::PollMarks{{make_stream_mark(record_)},
+                                          next_step == Step::kJoin ? joining_host_->name : ""});
 }
 
 /// Once the mark is stored, no rollback of the registry can hide a joining or leaving witness.
 void WitnessChange::start_mark() {
   enter_step(Step::kMark);
   actions_.emplace_back(action::AnnounceConfiguration{record_.active, list_witnesses(base_)});
-  actions_.emplace_back(action::PollMarks{{make_stream_mark(record_), /*should_store=*/true}});
+  const Member* host = joining_host_ ? find_witness(base_, joining_host_->name) : nullptr;
+  actions_.emplace_back(
+      action::PollMarks{{make_stream_mark(record_), /*should_store=*/true},
+                        host && host->state == WitnessState::kJoining ? host->name : ""});
 }
 
 void WitnessChange::apply_event(const event::MarksPolled& event) {
   if (const Status status = cluster_.check_no_rollback(); !status) return fail(status.error());
   if (!event.status) return fail(event.status.error());
+  if (event.is_added_host_draining) {
+    Error error{ErrorCode::kConflict, joining_host_->name + " is draining"};
+    if (get_step() == Step::kCheck) return fail(std::move(error));
+    undo_addition(std::move(error));
+  }
   if (get_step() == Step::kMark) {
     if (find_witness_in_state(base_, WitnessState::kJoining)) {
       enter_step(Step::kAdopt);
@@ -278,8 +288,7 @@ void WitnessChange::start_edit(Step step, const std::function<void(StreamRecord&
     change(record);
     return true;
   };
-  actions_.emplace_back(
-      action::EditRecord{std::move(edit), step == Step::kJoin ? joining_host_->name : ""});
+  actions_.emplace_back(action::EditRecord{std::move(edit)});
 }
 
 void WitnessChange::apply_event(const event::RecordEdited& event) {
@@ -288,10 +297,7 @@ void WitnessChange::apply_event(const event::RecordEdited& event) {
   const bool is_barrier_void = get_step() == Step::kDrop && have_same_witnesses(record, record_) &&
                                ++drop_count_ < kMaxDropCount;
   if (!is_barrier_void && !have_same_witnesses(record, expected_record_)) {
-    return fail({ErrorCode::kConflict,
-                 fmt::format("another change came first: the registry has term={} revision={} "
-                             "claimed_term={}",
-                             record.active.term, record.active.revision, record.claimed_term)});
+    return fail({ErrorCode::kConflict, describe_concurrent_change(record)});
   }
   record_ = record;
   base_ = record.active;
@@ -394,10 +400,14 @@ void WitnessChange::abandon_catch_up(Error error) {
     return other.name != preferred_witness_ && find_serving_status(other);
   });
   if (!joining_host_ || !has_substitute) return fail(std::move(error));
+  undo_addition(std::move(error));
+  choose_step();
+}
+
+void WitnessChange::undo_addition(Error error) {
   addition_error_ = std::move(error);
   request_.removed_witness = std::exchange(preferred_witness_, "");
   request_.has_witness_failed = true;
-  choose_step();
 }
 
 void WitnessChange::apply_event(const event::PrimaryFenced& event) {

@@ -46,6 +46,8 @@ class WitnessChange final : public Procedure {
   void review_adoption();
   void review_catch_up();
   void abandon_catch_up(Error error);
+  /// Makes the change remove the host that it has added, and then fail with `error`.
+  void undo_addition(Error error);
   void review_confirmation();
   void start_drop(const std::string& successor);
 

@@ -96,9 +96,9 @@ class RecoverCommand final : public Command {
   }
 
   void list_marks(const Member& host) {
-    auto on_listed = [this, host](const Result<std::vector<RegistryMark>>& marks) {
-      if (!marks) return finish_host(host, make_error(marks.error()));
-      for (const RegistryMark& mark : *marks) {
+    auto on_listed = [this, host](const Result<ListMarksResponse>& listing) {
+      if (!listing) return finish_host(host, make_error(listing.error()));
+      for (const RegistryMark& mark : listing->marks) {
         RegistryMark& newest = waiting_streams_[mark.subject].mark;
         if (supersedes(mark, newest)) newest = mark;
       }

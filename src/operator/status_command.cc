@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "operator/commands.h"
 
 namespace walwitness {
@@ -81,8 +83,26 @@ class StatusCommand final : public Command {
     }
   }
 
+  /// A host that is ahead of a record shows a rollback only if a later read finds that record.
   void count_answer() {
     if (--outstanding_count_ > 0) return;
+    const bool is_host_ahead = std::ranges::any_of(hosts_, [this](const auto& host) {
+      return host.second && std::ranges::any_of(host.second->streams, [this](const auto& report) {
+               const StoredStream* stream = cluster_.find_stream(report.stream);
+               return stream && report.term > stream->record.claimed_term;
+             });
+    });
+    if (!is_host_ahead) return report_status();
+    auto on_read = [this](const Result<std::vector<RegistryEntry>>& entries) {
+      for (const RegistryEntry& entry : entries.value_or(std::vector<RegistryEntry>{})) {
+        std::ignore = cluster_.apply_entry(entry);
+      }
+      report_status();
+    };
+    context_.registry.read(kStreamKeyPrefix, Registry::Match::kPrefix, lifetime_.guard(on_read));
+  }
+
+  void report_status() {
     ClusterStatus status{.leader = leader_,
                          .registry = {registry_health_, cluster_.get_rollback_reason()}};
     for (const auto& [name, stream] : cluster_.get_streams()) {

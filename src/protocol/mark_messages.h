@@ -50,7 +50,10 @@ struct CheckMark {
 
 struct ListMarksResponse {
   std::vector<RegistryMark> marks;
-  WALWITNESS_FIELDS(marks)
+  /// The log hosts that had votes when this one last found the registry free of a rollback. nullopt
+  /// if it never has, so that it may have lost its marks.
+  std::optional<std::vector<std::string>> voters;
+  WALWITNESS_FIELDS(marks, voters)
 };
 
 /// Returns the marks of streams whose names sort after `after_stream`, in order. An empty response

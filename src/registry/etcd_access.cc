@@ -55,21 +55,14 @@ std::deque<Request> plan_grant(const Credentials& credentials, const Identity& i
 /// etcd cannot keep a database node from writing kind=witness into its own record. Under a drained
 /// name, that record gets no vote and no stream from any release.
 std::deque<Request> plan_drains(const std::vector<Credentials>& users) {
-  // etcd's default limit is 128.
-  constexpr size_t kMaxWriteCount = 64;
   std::set<std::string> names;
   for (const Credentials& credentials : users) {
     const Result<Identity> identity = parse_identity(credentials.user);
     if (identity && identity->role == Role::kDatabase) names.insert(identity->name);
   }
   std::deque<Request> requests;
-  std::vector<RegistryWrite> writes;
   for (const std::string& name : names) {
-    writes.push_back({kDrainKeyPrefix + name, encode_record(DrainRecord{name})});
-    if (writes.size() == kMaxWriteCount || name == *names.rbegin()) {
-      requests.push_back(encode_writes(writes));
-      writes.clear();
-    }
+    requests.push_back(encode_write({kDrainKeyPrefix + name, encode_record(DrainRecord{name})}));
   }
   return requests;
 }

@@ -42,37 +42,6 @@ Json encode_key_range(const KeyRange& range) {
   return {{"key", encode_base64(range.key)}, {"range_end", encode_base64(range.range_end)}};
 }
 
-Json encode_transaction(const std::vector<RegistryWrite>& writes) {
-  Json body;
-  for (const RegistryWrite& write : writes) {
-    const std::string key = encode_base64(write.key);
-    Json operation;
-    if (write.value) {
-      operation["request_put"] = {{"key", key},
-                                  {"value", encode_base64(*write.value)},
-                                  {"lease", std::to_string(write.lease_id)}};
-    } else {
-      operation["request_delete_range"]["key"] = key;
-    }
-    body["success"].push_back(std::move(operation));
-    const auto compare_revision = [&](const std::string& encoded_key, int64_t revision) {
-      body["compare"].push_back({{"key", encoded_key},
-                                 {"target", "MOD"},
-                                 {"result", "EQUAL"},
-                                 {"mod_revision", std::to_string(revision)}});
-    };
-    if (write.expected_revision) compare_revision(key, *write.expected_revision);
-    if (write.absent_key) compare_revision(encode_base64(*write.absent_key), 0);
-    if (write.expected_value) {
-      body["compare"].push_back({{"key", key},
-                                 {"target", "VALUE"},
-                                 {"result", "EQUAL"},
-                                 {"value", encode_base64(*write.expected_value)}});
-    }
-  }
-  return body;
-}
-
 /// Unary calls report {"code": N, "message": TEXT}, and before etcd 3.6 also "error": TEXT.
 /// Streaming calls report that object as "error", and before etcd 3.6 with "grpc_code".
 Error decode_error(const Json& document) {
@@ -113,10 +82,6 @@ Response decode_fields(const Json& object) {
                     .users = object.value("users", std::vector<std::string>())};
   for (const Json& entry : object.value("kvs", Json::array())) {
     response.entries.push_back(decode_entry(entry));
-  }
-  for (const Json& nested : object.value("responses", Json::array())) {
-    if (!nested.contains("response_txn")) continue;
-    response.nested_successes.push_back(nested.at("response_txn").value("succeeded", false));
   }
   for (const Json& member : object.value("members", Json::array())) {
     if (member.value("isLearner", false)) continue;
@@ -181,20 +146,34 @@ Request encode_range(const RangeQuery& query) {
   return {"/v3/kv/range", body.dump()};
 }
 
-Request encode_writes(const std::vector<RegistryWrite>& writes) {
-  return {"/v3/kv/txn", encode_transaction(writes).dump(), /*is_idempotent=*/false};
-}
-
-Request encode_independent_writes(const std::vector<RegistryWrite>& writes) {
+Request encode_write(const RegistryWrite& write) {
+  const std::string key = encode_base64(write.key);
+  Json operation;
+  if (write.value) {
+    operation["request_put"] = {{"key", key},
+                                {"value", encode_base64(*write.value)},
+                                {"lease", std::to_string(write.lease_id)}};
+  } else {
+    operation["request_delete_range"]["key"] = key;
+  }
   Json body;
-  for (const RegistryWrite& write : writes) {
-    body["success"].push_back({{"request_txn", encode_transaction({write})}});
+  body["success"].push_back(std::move(operation));
+  if (write.expected_value) {
+    body["compare"].push_back({{"key", key},
+                               {"target", "VALUE"},
+                               {"result", "EQUAL"},
+                               {"value", encode_base64(*write.expected_value)}});
+  } else if (write.expected_revision) {
+    body["compare"].push_back({{"key", key},
+                               {"target", "MOD"},
+                               {"result", "EQUAL"},
+                               {"mod_revision", std::to_string(*write.expected_revision)}});
   }
   return {"/v3/kv/txn", body.dump(), /*is_idempotent=*/false};
 }
 
 Request encode_quota_probe() {
-  Request request = encode_writes({{kLeaderKey, "", std::numeric_limits<int64_t>::max()}});
+  Request request = encode_write({kLeaderKey, "", std::numeric_limits<int64_t>::max()});
   request.is_idempotent = true;
   return request;
 }

@@ -43,10 +43,9 @@ struct RangeQuery {
 };
 
 Request encode_range(const RangeQuery& query);
-/// Applies all writes if every expected_revision holds, and otherwise none.
-Request encode_writes(const std::vector<RegistryWrite>& writes);
-/// Applies each write whose expected_revision holds, all at one revision. The keys must differ.
-Request encode_independent_writes(const std::vector<RegistryWrite>& writes);
+/// Has at most one comparison and one operation, so that etcd can run with --max-txn-ops=1. That
+/// setting refuses nested transactions, in which release 3.4.23 checks no permission.
+Request encode_write(const RegistryWrite& write);
 /// A write whose condition never holds. It fails with kNoSpace while the quota alarm is raised.
 Request encode_quota_probe();
 /// Every client may read a member's metrics, whereas some releases give its status only to root.
@@ -95,8 +94,6 @@ struct Response {
   /// Keys in the range, regardless of limit and min_mod_revision.
   int64_t key_count = 0;
   bool has_succeeded = false;
-  /// For encode_independent_writes: one per write.
-  std::vector<bool> nested_successes;
   /// Set by the client if it sent copies, one of which can make another's condition fail.
   bool is_hedged = false;
   int64_t lease_id = 0;

@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "registry/etcd_access.h"
 #include "registry/etcd_watch.h"
-#include "registry/etcd_write_batcher.h"
 #include "registry/member_monitor.h"
 #include "registry/space_monitor.h"
 
@@ -34,7 +33,22 @@ class EtcdRegistry final : public Registry {
   }
 
   void write(RegistryWrite request, Callback<int64_t> on_done) override {
-    write_batcher_.write(std::move(request), std::move(on_done));
+    Request transaction = encode_write(request);
+    // Such a write changes the value at most once, however often it is sent.
+    transaction.may_hedge =
+        request.value && (request.expected_value || request.expected_revision.value_or(0) != 0);
+    auto on_response = [key = std::move(request.key),
+                        on_done = std::move(on_done)](const Result<Response>& response) {
+      if (!response) return on_done(make_error(response.error()));
+      if (response->has_succeeded) return on_done(response->revision);
+      if (!response->is_hedged) {
+        return on_done(make_error(ErrorCode::kConflict, "key {} has changed", key));
+      }
+      on_done(make_error(ErrorCode::kTimeout,
+                         "the write of key {} was slow and sent twice, and may have succeeded",
+                         key));
+    };
+    client_.queue_request(std::move(transaction), std::move(on_response));
   }
 
   std::unique_ptr<RegistryWatch> watch(const std::string& key, Match match,
@@ -98,7 +112,6 @@ class EtcdRegistry final : public Registry {
  private:
   EventLoop& loop_;
   Client client_;
-  WriteBatcher write_batcher_{client_};
   MemberMonitor member_monitor_{loop_, client_};
   std::optional<SpaceMonitor> space_monitor_;
   std::list<Watch> watches_;

@@ -177,7 +177,7 @@ TEST_F(EtcdTest, HedgesReplacementsAndRenewalsToTheNextMember) {
   EXPECT_EQ(get_value(read_keys(*registry_, "key")).at(0).value, "third");
 }
 
-TEST_F(EtcdTest, BatchesReplacementsThatSucceedOrConflictIndependently) {
+TEST_F(EtcdTest, ConcurrentReplacementsSucceedOrConflictIndependently) {
   start_cluster(1);
   constexpr size_t kKeyCount = 300;
   std::vector<RegistryWrite> writes;
@@ -210,15 +210,13 @@ TEST_F(EtcdTest, BatchesReplacementsThatSucceedOrConflictIndependently) {
   run_writes();
 
   const Entries entries = get_value(read_keys(*registry_, "w/", Match::kPrefix));
-  std::set<int64_t> revisions;
   for (size_t index = 0; index < kKeyCount - 1; ++index) {
     if (index % 7 == 0) {
       EXPECT_EQ(get_error_code(results[index]), ErrorCode::kConflict) << index;
     } else {
-      EXPECT_EQ(*revisions.insert(get_value(results[index])).first, entries.at(index).revision);
+      EXPECT_EQ(get_value(results[index]), entries.at(index).revision);
     }
   }
-  EXPECT_LT(revisions.size(), kKeyCount / 4);
   EXPECT_NE(results[kKeyCount - 1].has_value(), results[kKeyCount].has_value());
   EXPECT_EQ(get_error_code(results.back()), ErrorCode::kLimitExceeded);
   EXPECT_TRUE(wait_for_values(expected));

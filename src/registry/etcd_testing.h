@@ -48,7 +48,8 @@ class TestCluster {
                                           "--listen-peer-urls=" + peer_urls_[index],
                                           "--initial-advertise-peer-urls=" + peer_urls_[index],
                                           "--initial-cluster=" + initial_cluster_,
-                                          "--pre-vote"};
+                                          "--pre-vote",
+                                          "--max-txn-ops=1"};
     for (const std::string prefix : {"--", "--peer-"}) {
       if (!tls_) break;
       arguments.insert(arguments.end(), {prefix + "trusted-ca-file=" + tls_->ca_file,

@@ -1,19 +1,22 @@
 #pragma once
 
+#include <set>
+
 #include "registry/etcd_http.h"
 
 namespace walwitness::etcd {
 
-/// Finds a member that checks no permission inside a nested transaction, as etcd 3.4.23 does not.
-/// It reads one unused key without a login. An unreachable member is not reported.
+/// Finds permission checks that a member omits, as etcd 3.4.23 does. It sends requests that change
+/// nothing, without a login. An unreachable member is not reported.
 class PermissionProbe {
  public:
-  /// Calls `on_unsafe` at most once, with the member's URL.
+  /// Calls `on_unsafe` at most once per kind of request, with a message that names the member.
   PermissionProbe(EventLoop& loop, const std::vector<std::string>& urls, const TlsFiles& tls,
-                  std::function<void(const std::string& url)> on_unsafe);
+                  std::function<void(const std::string& message)> on_unsafe);
 
  private:
-  std::function<void(const std::string& url)> on_unsafe_;
+  std::function<void(const std::string& message)> on_unsafe_;
+  std::set<std::string> reported_paths_;
   HttpClient http_;
 };
 

@@ -175,7 +175,10 @@ struct ClusterRecord {
   /// Processes of the store that are known to serve data without a rollback, oldest first. See
   /// Registry::list_process_ids.
   std::vector<uint64_t> process_ids;
-  WALWITNESS_FIELDS(cluster_id, store_id, process_ids)
+  /// Sorted. Each may have had a later term before the store restarted, which no node that has
+  /// answered since then knows.
+  std::vector<std::string> unconfirmed_streams;
+  WALWITNESS_FIELDS(cluster_id, store_id, process_ids, unconfirmed_streams)
   bool operator==(const ClusterRecord&) const = default;
 };
 

@@ -34,7 +34,7 @@ class SpaceMonitorTest : public testing::Test {
                                      [&](auto done) { client_->send_request(request, done); });
   }
   Result<Response> rewrite_key() {
-    return send_request(encode_writes({{"key", std::string(kMiB, 'x')}}));
+    return send_request(encode_write({"key", std::string(kMiB, 'x')}));
   }
 
   std::unique_ptr<SystemLoop> loop_ = get_value(create_system_loop());
@@ -50,7 +50,7 @@ TEST_F(SpaceMonitorTest, RewritesOfOneKeyDoNotFillTheQuota) {
     for (uint64_t bytes = 0; bytes < kRoundBytes; bytes += kMiB) ASSERT_TRUE(rewrite_key());
     // The writes continue at a low rate, because only growth triggers a compaction.
     wait_for_condition([&] {
-      get_value(send_request(encode_writes({{"other", std::string(16 * kKiB, 'x')}})));
+      get_value(send_request(encode_write({"other", std::string(16 * kKiB, 'x')})));
       const Result<Response> old_value = send_request(encode_range({{"other"}, 0, revision}));
       return !old_value && is_already_compacted(old_value.error());
     });

@@ -6,6 +6,14 @@ namespace walwitness {
 namespace {
 
 constexpr std::string_view kShutdownSubjectPrefix = "shutdown/";
+/// Followed by a log host's name. The mark's claimed_term is odd while that host has a vote. Every
+/// release omits this prefix from its listing of streams.
+constexpr std::string_view kVoterSubjectPrefix = "shutdown/voter/";
+constexpr Duration kVoterRetryDelay = std::chrono::milliseconds(500);
+
+bool has_vote(const RegistryMark& mark) {
+  return mark.claimed_term.value % 2 == 1;
+}
 
 Status authorize_check(const Identity& identity, const CheckMark& request) {
   std::string_view name = request.mark.subject;
@@ -25,7 +33,12 @@ std::string get_shutdown_subject(const std::string& host) {
 }
 
 MarkService::MarkService(EventLoop& loop, Registry* registry, MarkStore& store, std::string host)
-    : loop_(loop), registry_(registry), store_(store), host_(std::move(host)), clients_(loop) {
+    : loop_(loop),
+      registry_(registry),
+      store_(store),
+      host_(std::move(host)),
+      clients_(loop),
+      voter_timer_(loop.create_timer([this] { store_voters(); })) {
   if (!registry) return;
   for (const std::string& prefix : {kNodeKeyPrefix, kDrainKeyPrefix, kClusterKey}) {
     unlisted_prefixes_.insert(prefix);
@@ -53,6 +66,50 @@ void MarkService::apply_entries(const std::string& prefix,
     const Result<NodeRecord> node = decode_record<NodeRecord>(entry.value);
     if (node && node->kind == NodeKind::kWitness) hosts_[name] = *node;
   }
+  voter_timer_->start({});
+}
+
+void MarkService::start_storing_voters(const ClusterBinding& binding) {
+  binding_ = &binding;
+  voter_timer_->start({});
+}
+
+std::vector<RegistryMark> MarkService::list_voter_changes() const {
+  std::map<std::string, bool> votes;
+  for (const auto& [subject, mark] : store_.get_marks()) {
+    if (subject.starts_with(kVoterSubjectPrefix)) votes[subject] = false;
+  }
+  for (const auto& [name, node] : hosts_) {
+    votes[std::string(kVoterSubjectPrefix) + name] = !draining_hosts_.contains(name);
+  }
+  std::vector<RegistryMark> changes;
+  for (const auto& [subject, is_voter] : votes) {
+    const auto stored = store_.get_marks().find(subject);
+    RegistryMark mark = stored == store_.get_marks().end() ? RegistryMark{subject} : stored->second;
+    if (has_vote(mark) == is_voter) continue;
+    ++mark.claimed_term.value;
+    changes.push_back(std::move(mark));
+  }
+  return changes;
+}
+
+/// Neither a restored list of voters nor a host that has learned its marks from restored records
+/// may pass for evidence against a restore.
+void MarkService::store_voters() {
+  if (!binding_ || !unlisted_prefixes_.empty()) return;
+  std::vector<RegistryMark> changes = list_voter_changes();
+  if (changes.empty() || !cluster_record_.unconfirmed_streams.empty()) return;
+  if (binding_->get_cluster_id() != cluster_record_.cluster_id) {
+    return voter_timer_->start(kVoterRetryDelay);
+  }
+  auto on_listed = [this, record = cluster_record_,
+                    changes = std::move(changes)](const std::vector<uint64_t>& process_ids) {
+    if (!is_store_continuous(record, process_ids)) return voter_timer_->start(kVoterRetryDelay);
+    for (const RegistryMark& mark : changes) store_.raise_mark(mark);
+    voter_timer_->start({});
+  };
+  if (cluster_record_.process_ids.empty()) return on_listed({});
+  registry_->list_process_ids(cluster_record_.process_ids, lifetime_.guard(std::move(on_listed)));
 }
 
 void MarkService::add_request_handlers(RpcServer& server) {
@@ -97,9 +154,12 @@ void MarkService::check_mark(const Identity& identity, const CheckMark& request,
 ListMarksResponse MarkService::list_marks(const ListMarks& request) const {
   ListMarksResponse response;
   for (const auto& [subject, mark] : store_.get_marks()) {
+    if (subject.starts_with(kVoterSubjectPrefix)) {
+      if (!response.voters) response.voters.emplace();
+      if (has_vote(mark)) response.voters->push_back(subject.substr(kVoterSubjectPrefix.size()));
+    }
     if (subject <= request.after_stream || subject.starts_with(kShutdownSubjectPrefix)) continue;
-    response.marks.push_back(mark);
-    if (response.marks.size() == ListMarks::kMaxMarkCount) break;
+    if (response.marks.size() < ListMarks::kMaxMarkCount) response.marks.push_back(mark);
   }
   return response;
 }

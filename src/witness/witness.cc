@@ -203,6 +203,7 @@ void LogHost::finish_start(const Status& status, const Callback<void>& on_starte
     registry_follower_.start_watching(
         loop_, *registry_, mark_store_, cluster_binding_,
         [this, on_started](const Status& checked) { update_registration(checked, on_started); });
+    mark_service_.start_storing_voters(cluster_binding_);
     readiness_store_.emplace(loop_, *registry_);
   }
   on_started({});

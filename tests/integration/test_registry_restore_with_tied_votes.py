@@ -8,7 +8,16 @@ from pathlib import Path
 import pytest
 import redis
 from etcd_backup import restore_snapshot, run_as_operator, save_snapshot, wait_for_cluster_id
-from lab import CONTROLLERS, EAST_NODE, ETCD_MEMBERS, HOME_NODE, LOG_HOST, CommandError, wait_until
+from lab import (
+    CONTROLLERS,
+    EAST_NODE,
+    ETCD_MEMBERS,
+    HOME_NODE,
+    LOG_HOST,
+    STREAM,
+    CommandError,
+    wait_until,
+)
 
 SECOND_HOST, DRAINED_HOST = "host-east-0", "host-west-0"
 DRAIN_KEY = f"/walwitness/drain/{SECOND_HOST}"
@@ -100,6 +109,9 @@ def test_recovery_discards_no_commits_of_two_primaries(start_lab):
     lab = restore_with_tied_votes(start_lab, changes_token=False)
     # Declares the host lost, which takes its vote away.
     wait_until(lambda: run_as_operator(lab, "put", DRAIN_KEY, DRAIN_RECORD), "the host is drained")
+    # No partition of the lab applies to a command.
+    with lab.pause_nodes(HOME_NODE, SECOND_HOST):
+        lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE, "--trust-disk")
     client = lab.create_client(EAST_NODE)
     wait_until(lambda: client.set("second", "value"), "the replica is promoted")
 

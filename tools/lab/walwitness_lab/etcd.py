@@ -64,6 +64,7 @@ def build_etcd_command(lab: Lab, member: Node, is_joining: bool) -> Command:
         flags["peer-client-cert-auth"] = "true"
         flags["peer-cert-allowed-cn"] = get_identity(member)
         flags["bcrypt-cost"] = 4
+        flags["max-txn-ops"] = 1
     return Command(["etcd", *(f"--{name}={value}" for name, value in flags.items())])
 
 
