@@ -20,12 +20,18 @@ constexpr std::string_view kCommitQuery =
 constexpr std::string_view kSessionOptions =
     "-c walwitness.administrative=off -c walwitness.confirm_reads=on -c synchronous_commit=on";
 
+/// A smart shutdown waits for the session, and only a new one shows that logins succeed.
+constexpr Duration kSessionLifetime = std::chrono::seconds(5);
+
 }  // namespace
 
 RoleProbe::RoleProbe(EventLoop& loop, std::filesystem::path data_directory)
     : loop_(loop),
       data_directory_(std::move(data_directory)),
-      start_timer_(loop.create_timer([this] { start_probe(); })) {}
+      start_timer_(loop.create_timer([this] { start_probe(); })),
+      session_timer_(loop.create_timer([this] {
+        if (!is_probing_) connection_.reset();
+      })) {}
 
 void RoleProbe::check_role(std::function<void(const ProbeResult&)> on_done) {
   const auto request = requests_.insert(requests_.end(), {std::move(on_done)});
@@ -42,12 +48,14 @@ void RoleProbe::start_probe() {
   is_probing_ = true;
   timeout_result_ = {ServerRole::kDown, "the server does not answer"};
   for (Request& request : requests_) request.is_probed = true;
+  const std::optional<LockFile> lock_file = read_lock_file(data_directory_);
+  if (!lock_file || lock_file->address.empty() || lock_file->phase == LockFile::Phase::kStopping) {
+    connection_.reset();
+    return finish_probe({ServerRole::kDown, "the server accepts no connections"});
+  }
   const bool is_reused = connection_ != nullptr;
   if (!is_reused) {
-    const std::optional<LockFile> lock_file = read_lock_file(data_directory_);
-    if (!lock_file || lock_file->address.empty()) {
-      return finish_probe({ServerRole::kDown, "the server does not listen"});
-    }
+    session_timer_->start(kSessionLifetime);
     connection_ = std::make_unique<PqConnection>(
         loop_, PqOptions{lock_file->address,
                          {{"application_name", "walwitness_agent"},
@@ -88,6 +96,7 @@ void RoleProbe::handle_state(const PqResult& state) {
 
 void RoleProbe::finish_probe(const ProbeResult& result) {
   is_probing_ = false;
+  if (!session_timer_->is_started()) connection_.reset();
   while (!requests_.empty() && requests_.front().is_probed) {
     const auto on_done = std::move(requests_.front().on_done);
     requests_.pop_front();

@@ -51,6 +51,8 @@ class RoleProbe {
   ProbeResult timeout_result_;
   std::list<Request> requests_;
   std::unique_ptr<Timer> start_timer_;
+  /// Runs until connection_ must be closed.
+  std::unique_ptr<Timer> session_timer_;
 };
 
 }  // namespace walwitness::postgres

@@ -84,6 +84,34 @@ def test_roles_follow_the_confirmed_term_and_need_no_registry(start_postgres):
     workload.verify_nodes()
 
 
+def test_probe_session_neither_delays_a_smart_shutdown_nor_hides_it(start_postgres):
+    lab, workload = start_postgres("--agents")
+    wait_for_roles(lab)
+    workload.stop_threads()
+    lab.expected_dead_nodes.update((EAST_NODE, WEST_NODE))
+    paths = [lab.get_data_directory(name) / "postmaster.pid" for name in (EAST_NODE, WEST_NODE)]
+    # This client keeps EAST_NODE in its shutdown. The agent of WEST_NODE gets no further request.
+    with lab.connect(EAST_NODE):
+        for lock_path in paths:
+            os.kill(int(lock_path.read_text().split()[0]), signal.SIGTERM)
+        wait_until(lambda: "stopping" in paths[0].read_text(), "the shutdown has begun")
+        for path in ("/replica", "/read-only", "/health"):
+            assert get_http_status(lab, EAST_NODE, path) == 503
+    wait_until(lambda: not any(path.exists() for path in paths), "both shutdowns have ended")
+
+
+def test_agent_reports_a_standby_whose_postmaster_accepts_no_connection(start_postgres):
+    lab, _ = start_postgres("--agents")
+    wait_for_roles(lab)
+    pid = lab.refresh_nodes()[EAST_NODE]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: get_http_status(lab, EAST_NODE, "/replica") == 503, "it is down")
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    wait_for_roles(lab)
+
+
 def test_server_that_was_shut_down_stays_down_and_resyncs_after_its_start(start_postgres):
     lab, workload = start_postgres("--agents", "--stream-cap=64MiB")
     lab.stop_nodes(WEST_NODE)
