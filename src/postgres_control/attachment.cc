@@ -16,6 +16,10 @@ namespace {
 /// PostgreSQL's default of 5 s would delay a standby after each refused connection.
 constexpr std::string_view kRetryInterval = "200ms";
 
+constexpr std::string_view kListedSlotQuery = R"(SELECT name
+  FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots', true)), '[ ,"]+')
+    AS name WHERE name <> '')";
+
 /// The value of a list setting cannot be assigned as one literal.
 std::string make_preload_statement(const PqResult& libraries, const std::string& module) {
   std::string values;
@@ -36,17 +40,22 @@ Status check_replay(ClusterClient& client, const Configuration& configuration,
                     standby.name, format_lsn(lsn), format_lsn(state.end_lsn));
 }
 
+std::string make_missing_slot_query() {
+  return fmt::format(
+      "{} AND name <> '{}' AND name NOT IN (SELECT slot_name FROM pg_replication_slots)",
+      kListedSlotQuery, kConfirmedSlotName);
+}
+
 Status replace_synchronized_slot(ClusterClient& client, const Configuration& configuration,
                                  const Member& node, std::string_view slot,
                                  std::string_view replacement) {
   constexpr std::string_view kQuery = R"(
     SELECT string_agg(DISTINCT CASE WHEN name = {0} THEN nullif({1}, '') ELSE name END, ', ')
-    FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots', true)), '[ ,"]+')
-      AS name
-    WHERE name <> '' HAVING bool_or(name = {0}))";
-  ASSIGN_OR_RETURN(const PqResult names, client.run_query(configuration, node,
-                                                          fmt::format(kQuery, quote_literal(slot),
-                                                                      quote_literal(replacement))));
+    FROM ({2}) AS listed HAVING bool_or(name = {0}))";
+  ASSIGN_OR_RETURN(const PqResult names,
+                   client.run_query(configuration, node,
+                                    fmt::format(kQuery, quote_literal(slot),
+                                                quote_literal(replacement), kListedSlotQuery)));
   if (names.rows.empty()) return {};
   client.report_progress(fmt::format("setting synchronized_standby_slots of {} to '{}'", node.name,
                                      names.get_text(0, 0)));
@@ -82,6 +91,9 @@ Status Attachment::finish_nodes(const std::vector<Member>& nodes) {
     RETURN_IF_ERROR(retry_step(&Attachment::finish_node, node));
   }
   for (const std::string& slot : former_slots_) RETURN_IF_ERROR(drop_former_slot(slot));
+  for (const Member& node : nodes) {
+    RETURN_IF_ERROR(retry_step(&Attachment::replace_missing_slots, node));
+  }
   return {};
 }
 
@@ -254,19 +266,40 @@ Status Attachment::finish_node(const Member& node) {
 
 /// The slot through which a standby streamed from another node would keep WAL forever.
 Status Attachment::drop_former_slot(const std::string& slot) {
-  RETURN_IF_ERROR(
-      replace_synchronized_slot(client_, active_, active_.primary, slot, kConfirmedSlotName));
   if (slot.empty()) return {};
+  const auto drop_slot = [&](const Member& node) -> Result<PqResult> {
+    RETURN_IF_ERROR(replace_synchronized_slot(client_, active_, node, slot, kConfirmedSlotName));
+    return client_.run_query(active_, node,
+                             "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots "
+                             "WHERE NOT active AND slot_type = 'physical' AND slot_name = " +
+                                 quote_literal(slot));
+  };
   for (const Member& node : list_database_nodes(active_)) {
-    const Result<PqResult> result =
-        client_.run_query(active_, node,
-                          "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots "
-                          "WHERE NOT active AND slot_type = 'physical' AND slot_name = " +
-                              quote_literal(slot));
+    const Result<PqResult> result = drop_slot(node);
     // A standby that is down does not hinder the addition of another.
     if (!result && node.name == active_.primary.name) return make_error(result.error());
     if (!result || result->rows.empty()) continue;
     client_.report_progress(fmt::format("dropped the unused slot {} of {}", slot, node.name));
+  }
+  return {};
+}
+
+/// A standby can list the slot through which the primary would stream from it. A slot that the
+/// primary has belongs to a client outside the stream, and stays in the list.
+Status Attachment::replace_missing_slots(const Member& node) {
+  ASSIGN_OR_RETURN(const PqResult names,
+                   client_.run_query(active_, node, make_missing_slot_query()));
+  for (const PqResult::Row& row : names.rows) {
+    const std::string& slot = *row.at(0);
+    ASSIGN_OR_RETURN(const PqResult primary_slots,
+                     client_.run_query(active_, active_.primary,
+                                       "SELECT FROM pg_replication_slots WHERE slot_name = " +
+                                           quote_literal(slot)));
+    if (!primary_slots.rows.empty()) continue;
+    RETURN_IF_ERROR(replace_synchronized_slot(client_, active_, node, slot, kConfirmedSlotName));
+    // A reload is asynchronous, so the step repeats until the node shows the result.
+    return make_error(ErrorCode::kTimeout, "{} still has {} in synchronized_standby_slots",
+                      node.name, slot);
   }
   return {};
 }

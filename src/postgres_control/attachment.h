@@ -10,6 +10,10 @@ namespace walwitness::postgres {
 Status check_replay(ClusterClient& client, const Configuration& configuration,
                     const Member& standby, Lsn lsn);
 
+/// Returns a query with the column `name`, for each slot in a node's synchronized_standby_slots
+/// that the node lacks and that no witness would create.
+std::string make_missing_slot_query();
+
 /// In `node`'s synchronized_standby_slots, replaces `slot` by `replacement`, which can be empty.
 /// Logical decoding waits forever for a listed slot that is missing or does not advance.
 Status replace_synchronized_slot(ClusterClient& client, const Configuration& configuration,
@@ -45,6 +49,7 @@ class Attachment {
   Status require_witness();
   Status finish_node(const Member& node);
   Status drop_former_slot(const std::string& slot);
+  Status replace_missing_slots(const Member& node);
   Status remove_asynchronous_mark();
   Status check_protection();
   Status check_witness_count();

@@ -19,7 +19,8 @@ from standalone_postgres import (
 )
 
 STREAM = "ledger"
-SLOT_QUERY = "SELECT array(SELECT slot_name::text FROM pg_replication_slots ORDER BY 1)"
+SLOT_QUERY = """SELECT array(SELECT slot_name::text FROM pg_replication_slots
+    WHERE NOT starts_with(slot_name, 'readiness_check_') ORDER BY 1)"""
 
 
 class Server(StandalonePostgres):
@@ -457,6 +458,17 @@ def test_attach_and_detach_keep_failover_slots_decoding(cluster):
     assert count_decoded_rows() == 1
     cluster.lab.run_walwitness("stream", "delete", STREAM)
     assert count_decoded_rows() == 1
+
+
+def test_attach_replaces_the_synchronized_slots_of_a_standby(cluster):
+    primary, standby = cluster.primary, cluster.standby
+    if int(primary.get_setting("server_version_num")) < 170000:
+        pytest.skip("synchronized_standby_slots needs PostgreSQL 17")
+    primary.admin.execute("SELECT pg_create_physical_replication_slot('external', true)")
+    standby.alter_system("synchronized_standby_slots", "standby, db_1, external")
+    cluster.attach()
+    assert standby.get_setting("synchronized_standby_slots") == "external, walwitness_confirmed"
+    assert primary.get_setting("synchronized_standby_slots") == ""
 
 
 def test_check_finds_a_missing_user_and_root_certificate(start_lab, cluster):
