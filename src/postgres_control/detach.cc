@@ -69,7 +69,15 @@ bool follows_log_host(const ClusterState& cluster, const NodeState& state) {
 Status detach_standby(ClusterClient& client, const ClusterState& cluster,
                       const Configuration& configuration, const Member& standby) {
   bool was_attached = false;
-  const WalSource source = make_database_source(configuration, configuration.primary);
+  WalSource source = make_database_source(configuration, configuration.primary);
+  // Without primary_slot_name, the copies of failover slots would stop advancing and retain WAL.
+  ASSIGN_OR_RETURN(
+      const PqResult synchronization,
+      client.run_query(configuration, standby,
+                       "SELECT WHERE current_setting('sync_replication_slots', true) = 'on'"));
+  if (!synchronization.rows.empty() && !has_external_leader(configuration)) {
+    source.slot_name = get_slot_name(standby.name);
+  }
   RETURN_IF_ERROR(
       client.change_node(configuration, standby, [&](const NodeState& state) -> Result<Statements> {
         Statements statements = plan_slot_removal(state);
@@ -86,6 +94,13 @@ Status detach_standby(ClusterClient& client, const ClusterState& cluster,
       }));
   RETURN_IF_ERROR(release_commits(client, configuration, standby));
   if (!was_attached) return {};
+  if (!source.slot_name.empty()) {
+    RETURN_IF_ERROR(client.run_query(
+        configuration, configuration.primary,
+        fmt::format("{} WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {})",
+                    make_create_unreserved_slot_statement(source.slot_name),
+                    quote_literal(source.slot_name))));
+  }
   return client.wait_until(kStreamingTimeout, [&]() -> Status {
     ASSIGN_OR_RETURN(
         const PqResult result,

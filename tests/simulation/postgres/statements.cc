@@ -29,6 +29,7 @@ constexpr std::string_view kEmptyStatements[] = {"WITH file_settings",
                                                  "FROM pg_replication_slots, pg_settings",
                                                  "wal_status = 'lost'",
                                                  "synchronized_standby_slots",
+                                                 "'sync_replication_slots'",
                                                  "AND NOT active AND restart_lsn"};
 
 }  // namespace
