@@ -170,8 +170,17 @@ class MemberChooser {
                       name, reachable_lsn, end_lsn_);
   }
 
+  /// Returns true if `replica` answers, would lose nothing, and is not known to be unelectable.
+  bool is_lossless_candidate(const std::string& replica) const {
+    const DatabaseStatus* status = snapshot_.find_database(replica);
+    const ReplicaReadiness* readiness = find_readiness(replica);
+    return status && status->promotion_loss.empty() && get_usable_end(base_, *status) &&
+           (!readiness || readiness->problem.empty());
+  }
+
   /// Waits for a silent replica that may lose nothing, unless that has failed with the primary's
-  /// machine or could not take over anyway.
+  /// machine or could not take over anyway. A cluster manager does not use rank_choice, so it must
+  /// also elect again if a replica that answers loses nothing.
   Status check_promotion_loss(const DatabaseStatus& status) const {
     if (status.promotion_loss.empty()) return {};
     const StreamStatus* witness = snapshot_.find_witness(base_.witness.name);
@@ -179,8 +188,10 @@ class MemberChooser {
       const auto is_broken = [&](const SlotStatus& entry) {
         return entry.slot.replica == other.name && entry.slot.state == SlotState::kBroken;
       };
-      if (snapshot_.find_database(other.name) || get_priority(base_, other.name) == 0 ||
-          are_colocated(other.address, base_.primary.address) ||
+      const bool is_awaited = snapshot_.find_database(other.name)
+                                  ? has_external_leader(base_) && is_lossless_candidate(other.name)
+                                  : !are_colocated(other.address, base_.primary.address);
+      if (!is_awaited || get_priority(base_, other.name) == 0 ||
           (witness && std::ranges::any_of(witness->slots, is_broken))) {
         continue;
       }

@@ -60,6 +60,22 @@ TEST_F(MemberChoiceTest, ReplicaThatWouldLoseASlotWaitsOnlyForASilentOne) {
   EXPECT_EQ(describe_choice(), "west host-west-0");
 }
 
+TEST_F(MemberChoiceTest, ClusterManagerCannotElectAReplicaThatLosesASlotWhichAnotherKeeps) {
+  base_.settings[kLeaderKeySetting] = "/service/ledger/leader";
+  request_ = {.cause = Cause::kPromote, .assignments = {{"west"}}, .may_place = true};
+  get_database("west").promotion_loss = "it lacks a slot";
+  EXPECT_THAT(choose(), has_error(ErrorCode::kUnavailable, "it lacks a slot; wait for east"));
+  get_database("east").promotion_loss = "it lacks a slot";
+  EXPECT_EQ(describe_choice(), "west host-west-0");
+  get_database("east").promotion_loss = "";
+  get_database("east").unusable_reason = "it needs a rewind";
+  EXPECT_EQ(describe_choice(), "west host-west-0");
+  get_database("east").unusable_reason = "";
+  (*snapshot_.witnesses.at("host-home-0"))->readiness.emplace().replicas = {
+      {"east", "it has the tag nofailover"}};
+  EXPECT_EQ(describe_choice(), "west host-west-0");
+}
+
 TEST_F(MemberChoiceTest, PromotesTheMostAdvancedReplicaWithAWitnessInItsZone) {
   EXPECT_EQ(describe_choice(), "west host-west-0");
 }

@@ -7,8 +7,10 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/units.h"
+#include "controller/database_driver.h"
 #include "io/local_files.h"
 #include "postgres_control/local_wal.h"
+#include "postgres_control/patroni_slots.h"
 #include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
@@ -25,6 +27,7 @@ constexpr std::string_view kLostSlotFormat = R"(
 SELECT format('its promotion would lose the failover slot %s; %s', name, CASE
     WHEN current_setting('wal_level') <> 'logical' THEN 'set wal_level = logical and restart it'
     WHEN NOT current_setting('hot_standby_feedback')::bool THEN 'set hot_standby_feedback = on'
+    WHEN {} THEN {}
     WHEN NOT current_setting('sync_replication_slots')::bool THEN 'set sync_replication_slots = on'
     WHEN current_setting('primary_conninfo') !~ 'dbname' THEN 'add dbname to primary_conninfo'
     ELSE {} END)
@@ -97,6 +100,24 @@ Status copy_snapshot(ClusterClient& client, const Configuration& active, const s
   return make_error(ErrorCode::kConflict, "slot {} has advanced, and {} is gone", name, path);
 }
 
+/// Decoding needs these files to read a catalog that was rewritten after restart_lsn, and a standby
+/// without the slot has deleted them. Call this before reading a slot, which then needs no file
+/// that the primary removes meanwhile. Replay completes a file that is still growing.
+Status copy_rewrite_mappings(ClusterClient& client, const Configuration& active,
+                             const DataDirectory& directory) {
+  ASSIGN_OR_RETURN(const PqResult names, client.run_query(active, active.primary,
+                                                          "SELECT name FROM pg_ls_logicalmapdir() "
+                                                          "WHERE name ~ '^map-[-_0-9A-Fa-f]+$'"));
+  for (const PqResult::Row& row : names.rows) {
+    const std::string path = "pg_logical/mappings/" + *row.at(0);
+    const Result<std::string> bytes = read_primary_file(client, active, path);
+    if (!bytes && bytes.error().code == ErrorCode::kNotFound) continue;
+    RETURN_IF_ERROR(bytes);
+    RETURN_IF_ERROR(write_file(directory.get_path() / path, *bytes));
+  }
+  return {};
+}
+
 Status copy_slot(ClusterClient& client, const Configuration& active,
                  const ClusterMetadata& metadata, const DataDirectory& directory,
                  const std::string& name) {
@@ -116,7 +137,7 @@ Status copy_slot(ClusterClient& client, const Configuration& active,
   }
   RETURN_IF_ERROR(fetch_primary_segments(client, active, metadata, restart_lsn, commit_lsn,
                                          directory.get_path() / "pg_wal"));
-  file.is_synchronized = true;
+  file.is_synchronized = !has_external_leader(active);
   file.checksum = file.compute_own_checksum();
   // The server deletes a directory with this suffix when it starts.
   const filesystem::path slot_directory = directory.get_path() / "pg_replslot" / name;
@@ -130,15 +151,35 @@ Status copy_slot(ClusterClient& client, const Configuration& active,
 }
 
 /// With other settings the server would not start, or the copies would retain WAL forever.
-Result<bool> can_synchronize_slots(const DataDirectory& directory, size_t slot_count) {
+/// Without `uses_worker`, controllers advance them instead of PostgreSQL's slot synchronization.
+Result<bool> can_synchronize_slots(const DataDirectory& directory, size_t slot_count,
+                                   bool uses_worker) {
   for (const auto& [setting, required_value] : {std::pair{"sync_replication_slots", "on"},
                                                 {"hot_standby_feedback", "on"},
                                                 {"wal_level", "logical"}}) {
+    if (!uses_worker && std::string_view(setting) == "sync_replication_slots") continue;
     ASSIGN_OR_RETURN(const std::string value, directory.read_setting(setting));
     if (value != required_value) return false;
   }
   ASSIGN_OR_RETURN(const std::string limit, directory.read_setting("max_replication_slots"));
   return slot_count <= parse_unsigned("max_replication_slots", limit).value_or(0);
+}
+
+Status mark_failover_slots(const DataDirectory& directory, bool is_synchronized) {
+  for (const std::string& name : directory.list_slots()) {
+    const filesystem::path path = directory.get_path() / "pg_replslot" / name / "state";
+    Result<SlotFile> file = parse_slot_file(path, read_file(path).value_or(""));
+    if (!file || !file->is_failover || file->is_synchronized == is_synchronized) continue;
+    if (is_synchronized) {
+      ASSIGN_OR_RETURN(const bool can_synchronize,
+                       can_synchronize_slots(directory, 1, /*uses_worker=*/true));
+      if (!can_synchronize) return {};
+    }
+    file->is_synchronized = is_synchronized;
+    file->checksum = file->compute_own_checksum();
+    RETURN_IF_ERROR(write_file(path, file->get_bytes()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -147,9 +188,10 @@ std::string_view get_usable_slot_query() {
   return kUsableSlotQuery;
 }
 
-std::string make_lost_slot_query(const std::string& names) {
-  return fmt::format(kLostSlotFormat, quote_literal(kSlotCopyFix), quote_literal(names),
-                     kUsableSlotQuery);
+std::string make_lost_slot_query(const Configuration& configuration, const std::string& names) {
+  return fmt::format(kLostSlotFormat, has_external_leader(configuration),
+                     quote_literal(kPatroniCopyFix), quote_literal(kSlotCopyFix),
+                     quote_literal(names), kUsableSlotQuery);
 }
 
 // A subscription has a slot for each table while it copies that.
@@ -168,29 +210,27 @@ Statements plan_slot_worker_restart(const NodeState& state) {
 }
 
 Status convert_failover_slots(const DataDirectory& directory) {
-  for (const std::string& name : directory.list_slots()) {
-    const filesystem::path path = directory.get_path() / "pg_replslot" / name / "state";
-    Result<SlotFile> file = parse_slot_file(path, read_file(path).value_or(""));
-    if (!file || !file->is_failover || file->is_synchronized) continue;
-    ASSIGN_OR_RETURN(const bool can_synchronize, can_synchronize_slots(directory, 1));
-    if (!can_synchronize) return {};
-    file->is_synchronized = true;
-    file->checksum = file->compute_own_checksum();
-    RETURN_IF_ERROR(write_file(path, file->get_bytes()));
-  }
-  return {};
+  return mark_failover_slots(directory, /*is_synchronized=*/true);
 }
 
 Status copy_failover_slots(ClusterClient& client, const Configuration& active,
                            const ClusterMetadata& metadata, const DataDirectory& directory) {
+  const bool uses_worker = !has_external_leader(active);
+  if (!uses_worker) RETURN_IF_ERROR(mark_failover_slots(directory, /*is_synchronized=*/false));
   ASSIGN_OR_RETURN(const PqResult slots,
                    client.run_query(active, active.primary, std::string(kUsableSlotQuery)));
-  if (slots.rows.empty()) return {};
-  ASSIGN_OR_RETURN(const bool can_synchronize, can_synchronize_slots(directory, slots.rows.size()));
+  std::vector<std::string> names;
+  for (const PqResult::Row& row : slots.rows) {
+    const std::string& name = *row.at(0);
+    if (!directory.has_file("pg_replslot/" + name) || directory.is_demoted()) names.push_back(name);
+  }
+  if (names.empty()) return {};
+  ASSIGN_OR_RETURN(const bool can_synchronize,
+                   can_synchronize_slots(directory, slots.rows.size(), uses_worker));
+  if (!can_synchronize) return {};
+  RETURN_IF_ERROR(copy_rewrite_mappings(client, active, directory));
   Status first_failure;
-  for (size_t row_index = 0; can_synchronize && row_index < slots.rows.size(); ++row_index) {
-    const std::string name = slots.get_text(row_index, 0);
-    if (directory.has_file("pg_replslot/" + name) && !directory.is_demoted()) continue;
+  for (const std::string& name : names) {
     const Status status = copy_slot(client, active, metadata, directory, name);
     if (first_failure) first_failure = status;
   }

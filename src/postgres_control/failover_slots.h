@@ -18,7 +18,7 @@ std::string_view get_usable_slot_query();
 
 /// Returns a query for a standby, with a row for each of `names` that its promotion would lose.
 /// `names` has the form of kFailoverSlotsSetting.
-std::string make_lost_slot_query(const std::string& names);
+std::string make_lost_slot_query(const Configuration& configuration, const std::string& names);
 
 /// Returns a query for the primary's confirmed positions of those of `names` that are worth the
 /// restart of a standby. It gives null if there are none.
@@ -31,7 +31,8 @@ Statements plan_slot_worker_restart(const NodeState& state);
 /// pg_rewind and a base backup leave a node without slots, and PostgreSQL discards a new copy at a
 /// promotion until the slot's consumer has advanced. So this gives the stopped node a usable copy
 /// of each slot that it lacks, if its configuration synchronizes them. The node's data must be
-/// older than the call. A failure leaves only complete copies.
+/// older than the call. A failure leaves only complete copies. Under Patroni, no slot of the node
+/// stays marked as synchronized, so that update_slot_copies can change it.
 Status copy_failover_slots(ClusterClient& client, const Configuration& active,
                            const ClusterMetadata& metadata, const DataDirectory& directory);
 

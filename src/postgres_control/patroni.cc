@@ -73,7 +73,7 @@ std::vector<std::string> check_dynamic_configuration(const std::string& text) {
   }
   for (const std::string& name : list_permanent_logical_slots(text)) {
     add_problem(fmt::format("no longer copy the permanent slot {} to the standbys, so keep it "
-                            "across failovers as postgresql-module.md describes",
+                            "across failovers as patroni.md describes",
                             name),
                 {kIgnoreAllSlots, fmt::format("slots.{}=null", name)});
   }

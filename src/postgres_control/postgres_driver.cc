@@ -52,7 +52,7 @@ class PostgresDriver final : public DatabaseDriver {
       if (state.has_archive) archive_keeper_.add_archiving_stream(configuration.stream);
       if (state.is_in_recovery && node.name != configuration.primary.name &&
           !state.failover_slots.empty()) {
-        return session.run_query(make_lost_slot_query(state.failover_slots),
+        return session.run_query(make_lost_slot_query(configuration, state.failover_slots),
                                  [=, &session](const PqResult& result) mutable {
                                    if (!result.rows.empty())
                                      status.promotion_loss = result.get_text(0, 0);

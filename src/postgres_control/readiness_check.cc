@@ -5,8 +5,10 @@
 #include "base/units.h"
 #include "controller/database_driver.h"
 #include "postgres/naming.h"
+#include "postgres_control/attachment.h"
 #include "postgres_control/failover_slots.h"
 #include "postgres_control/patroni.h"
+#include "postgres_control/patroni_slots.h"
 #include "postgres_control/readiness_queries.h"
 #include "postgres_control/server_program.h"
 #include "postgres_control/setting_checks.h"
@@ -31,6 +33,10 @@ constexpr std::string_view kReplayQuery = R"(
 SELECT pg_last_wal_replay_lsn(), coalesce(pg_last_wal_receive_lsn(), '0/0'),
   EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
     AND (starts_with(wait_event, 'RecoveryConflict') OR wait_event_type IN ('Lock', 'BufferPin'))))";
+
+constexpr std::string_view kMissingSlotFormat = R"(
+SELECT format('after its promotion, logical decoding would wait for the slot %s, which it lacks; '
+  'create that, or replace it by {} in synchronized_standby_slots', name) FROM ({}) AS missing)";
 
 constexpr std::string_view kPatroniSessionQuery =
     "SELECT pid FROM pg_stat_activity WHERE starts_with(application_name, 'Patroni')";
@@ -106,9 +112,13 @@ void ReadinessCheck::handle_state(const NodeState& state) {
     NodeSettings settings = parse_node_settings(rows);
     std::ranges::move(list_setting_problems(configuration_, settings),
                       std::back_inserter(findings_.problems));
-    if (settings.contains("sync_replication_slots")) refresh_failover_slots();
+    const bool is_logical = settings["wal_level"] == "logical";
+    if (settings.contains("sync_replication_slots")) {
+      refresh_failover_slots(/*should_update_copies=*/is_logical &&
+                             has_external_leader(configuration_));
+    }
     // A silent primary must not delay the failover of a cluster that has no logical slots.
-    if (settings["wal_level"] != "logical") slot_list_deadline_ = {};
+    if (!is_logical) slot_list_deadline_ = {};
     run_next_step();
   });
 }
@@ -186,9 +196,14 @@ void ReadinessCheck::check_patroni() {
   read_patroni_cluster(registry_, configuration_, session_->guard(on_read));
 }
 
-void ReadinessCheck::refresh_failover_slots() {
+void ReadinessCheck::refresh_failover_slots(bool should_update_copies) {
   slot_list_deadline_ = loop_.get_time() + kConnectTimeout;
   const auto end_wait = [this](const auto&) { slot_list_deadline_ = {}; };
+  const Callback<void> on_listed = [=, this](const Status& status) {
+    if (!should_update_copies) return end_wait(status);
+    update_slot_copies(sessions_, configuration_, node_, deadline_ - loop_.get_time(),
+                       [=] { end_wait(status); });
+  };
   NodeSession& session =
       sessions_.open_session(make_admin_options(configuration_, configuration_.primary.address),
                              deadline_ - loop_.get_time(), end_wait);
@@ -198,7 +213,7 @@ void ReadinessCheck::refresh_failover_slots() {
                       names.reserve(list.rows.size());
                       for (const PqResult::Row& row : list.rows) names.push_back(*row.at(0));
                       failover_slots_ = fmt::format("{}", fmt::join(names, ","));
-                      session.finish<void>(end_wait, {});
+                      session.finish(on_listed, {});
                     });
 }
 
@@ -217,7 +232,12 @@ void ReadinessCheck::check_failover_slots() {
     has_external_leader(configuration_) ? check_patroni() : wait_for_replay();
   };
   if (names.empty()) return check_rest();
-  session_->run_query(make_lost_slot_query(names), [this, check_rest](const PqResult& result) {
+  // An agent expects kSlotCopyFix at the end of the problems.
+  std::string query =
+      fmt::format(kMissingSlotFormat, kConfirmedSlotName, make_missing_slot_query()) +
+      " UNION ALL " + make_lost_slot_query(configuration_, names);
+  if (has_external_leader(configuration_)) query += " UNION ALL " + make_stale_copy_query();
+  session_->run_query(query, [this, check_rest](const PqResult& result) {
     for (const PqResult::Row& row : result.rows) findings_.problems.push_back(*row.at(0));
     check_rest();
   });

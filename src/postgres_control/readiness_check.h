@@ -36,7 +36,7 @@ class ReadinessCheck {
   void plan_login(const NodeState& state, const NodeRecord& host);
   void run_next_step();
   void check_patroni();
-  void refresh_failover_slots();
+  void refresh_failover_slots(bool should_update_copies);
   void check_failover_slots();
   void wait_for_replay();
   void add_problem(std::string problem);

@@ -9,6 +9,7 @@ import pytest
 
 from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
 from postgres_lab import retry_sql
+from postgres_rejoin import run_rejoin
 from standalone_postgres import POSTGRES_DIRECTORY, query_value
 
 CREATE_SLOT = "SELECT pg_create_logical_replication_slot('consumer', 'test_decoding'{})"
@@ -65,10 +66,10 @@ def test_standby_synchronizes_failover_slots_through_the_witness(stream):
     check_failover(stream, standby)
 
 
-def start_slot_lab(start_postgres, *lab_flags):
-    """Returns a lab whose primary has a failover slot, which only EAST_NODE synchronizes."""
+def start_logical_lab(start_postgres, *lab_flags):
+    """Returns a lab whose primary has a failover slot, which no standby synchronizes."""
     flags = " ".join(f"--{name}={value}" for name, value in SLOT_SETTINGS.items())
-    lab, workload = start_postgres("--agents", f"--database-flags={flags}", *lab_flags)
+    lab, workload = start_postgres(f"--database-flags={flags}", *lab_flags)
     workload.stop_threads()
     for name in lab.list_database_nodes():
         # A rejoin reads the configuration files.
@@ -76,6 +77,12 @@ def start_slot_lab(start_postgres, *lab_flags):
             lab.alter_system(name, *setting)
     lab.commit_on_primary("CREATE TABLE payment (id int)")
     lab.query(HOME_NODE, CREATE_SLOT.format(", failover => true"))
+    return lab
+
+
+def start_slot_lab(start_postgres, *lab_flags):
+    """Returns a lab whose primary has a failover slot, which only EAST_NODE synchronizes."""
+    lab = start_logical_lab(start_postgres, "--agents", *lab_flags)
     lab.alter_system(HOME_NODE, "sync_replication_slots", "on")
     enable_synchronization(lab, EAST_NODE)
     return lab
@@ -162,6 +169,52 @@ def test_agent_copies_a_new_slot_whose_consumer_is_idle(start_postgres):
 
 
 @needs_slot_synchronization
+def test_copied_slot_decodes_changes_before_a_catalog_rewrite(start_postgres):
+    lab = start_logical_lab(start_postgres, "--replicas=1")
+    for statement in (
+        "BEGIN; ALTER TABLE payment ADD amount int; INSERT INTO payment VALUES (1, 100); COMMIT",
+        "VACUUM FULL",
+        "CHECKPOINT",
+    ):
+        lab.commit_on_primary(statement)
+    lsn = lab.commit_marker(HOME_NODE)
+    wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the checkpoint")
+    lab.query(EAST_NODE, "CHECKPOINT")
+    assert not lab.query(EAST_NODE, "SELECT name FROM pg_ls_logicalmapdir()")
+    lab.alter_system(EAST_NODE, "sync_replication_slots", "on")
+    lab.kill_nodes(EAST_NODE)
+    assert "already a standby" in run_rejoin(lab, EAST_NODE)
+    lab.start_nodes(EAST_NODE)
+    lab.expected_dead_nodes.add(HOME_NODE)
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
+    retry_sql(lambda: not lab.query(EAST_NODE, "SELECT pg_is_in_recovery()")[0], "it is promoted")
+    changes = lab.query(EAST_NODE, "SELECT data FROM pg_logical_slot_get_changes("
+                        "'consumer', NULL, NULL) WHERE data ~ 'payment'")
+    assert changes == ["table public.payment: INSERT: id[integer]:1 amount[integer]:100"]
+
+
+@needs_slot_synchronization
+def test_standby_that_lists_a_missing_synchronized_slot_is_reported(start_postgres):
+    lab = start_slot_lab(start_postgres, "--replicas=1")
+    lab.alter_system(EAST_NODE, "synchronized_standby_slots", "absent")
+    problem = "would wait for the slot absent"
+    wait_until(lambda: problem in lab.run_walwitness("status"), "status names the slot")
+    lab.alter_system(EAST_NODE, "synchronized_standby_slots", "walwitness_confirmed")
+    wait_until(lambda: get_replica(lab, EAST_NODE)["is_promotable"], "the advice has helped")
+
+
+@needs_slot_synchronization
+def test_copy_advances_after_the_stream_is_deleted(start_postgres):
+    lab = start_slot_lab(start_postgres, "--replicas=1")
+    lab.run_walwitness("stream", "delete", STREAM)
+    lab.query(HOME_NODE, "INSERT INTO payment VALUES (1) RETURNING id")
+    assert lab.query(HOME_NODE, COUNT_INSERTS + " AND data ~ 'payment'") == [1]
+    statement = "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = 'consumer'"
+    position = lab.query(HOME_NODE, statement)
+    wait_until(lambda: lab.query(EAST_NODE, statement) == position, "the copy is current")
+
+
+@needs_slot_synchronization
 def test_slot_of_a_stopped_consumer_follows_promotions_of_rejoined_nodes(start_postgres):
     lab = start_slot_lab(start_postgres)
     enable_synchronization(lab, WEST_NODE)
@@ -201,7 +254,7 @@ def test_copied_slot_follows_a_failover(stream):
     primary, standby = stream.primary, stream.add_standby()
     primary.admin.execute(CREATE_SLOT.format(""))
     standby.stop_server(signal.SIGINT)
-    for path in ("pg_replslot/consumer", "pg_logical/snapshots"):
+    for path in ("pg_replslot/consumer", "pg_logical/snapshots", "pg_logical/mappings"):
         target = (standby.data_directory / path).parent
         subprocess.run(["cp", "-a", primary.data_directory / path, target], check=True)
     standby.start_server()
