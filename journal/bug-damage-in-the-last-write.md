@@ -18,21 +18,39 @@ The cost: a write that a power loss tore in the middle also makes the export exi
 **An export from a lagging mirror** was already fixed: the command names the other witness.
 `test_export_of_lagging_witness_does_not_look_complete` passes.
 
+**`--trust-disk` with a corrupt last write.** After a reboot, a start dropped such a batch as torn, and `--trust-disk` reported no
+loss, although the primary's disk still had the commit. If the batch has its header and entries, and no
+watermark shows that it was unacknowledged, the logs in it and in the batches behind it now have an *uncertain end*. The manifest
+keeps that until the owner's metadata does, and the next synchronization clears it. Such a log proves the end of the stream only
+once the other member has answered. Until then the promotion waits, or needs `--allow-data-loss`. This
+holds for log hosts and for `walkv` primaries.
+
+| Option | Why not |
+|---|---|
+| Count the log as short | A zone's power loss can tear the last write of both members, and would then need the override |
+| Refuse also if the other member has answered without its log | Tried. The simulator found a zone's power loss that destroyed the primary's disk and tore the witness's write, and the stream then waited for nothing: no other copy can exist |
+| Count every incomplete batch | Most power losses under load leave one, so `--trust-disk` would rarely work when it is needed |
+| Replay the batch with its damaged payloads as gaps | A torn write would leave gaps in logs that are prefixes today, after a single fault |
+
+The cost: one more field each in the manifest, both kinds of metadata and `SealResponse`. If a power loss tears the middle of a write
+and the other member is lost too, the promotion needs `--allow-data-loss` or that member's replacement, although it loses nothing.
+The simulator's operator replaces the machine after exactly this refusal.
+
 ## Open
 
 Until the next batch or the next manifest record, at most a second later, only the watermark on tmpfs knows that a batch was
-acknowledged.
+acknowledged. A reboot erases it.
 
-- If such a batch is erased, the files equal those of a crash before it, so no reader of the directory can notice. After a crash
-  of the process the watermark could show it, but the offline commands do not know the runtime directory.
-- If it is corrupt after a power loss, a start drops it as torn, for every stream in it, and `--trust-disk` reports no loss.
-  Counting each torn write as a loss would need `--allow-data-loss` after a power loss of a whole zone. Replaying the intact
-  entries of such a batch would save the neighbors' commits, but changes recovery after every power loss, for a case that needs
-  a power loss, damage within that second, and the loss of the primary.
+- **No fix is possible for a batch whose start or end is lost.** Take two runs. In one, the power fails during the write, so its first
+  or last sector keeps the old bytes, and nothing is acknowledged. In the other the write completes, is acknowledged, the power
+  fails, and that sector then loses its content. The disks are equal, so any rule either reports a loss after an ordinary power loss,
+  or misses this one. Only a second write before each acknowledgement separates them, which doubles the latency of every commit.
+- If the other member's copy of the write is destroyed too, the commit is lost in any case, but no command reports that.
+- `--allow-data-loss` drops the whole batch, also the intact entries in it.
 - If a corrupt batch of that second held a stream's truncation, history or configuration, the witness keeps nothing of the new
   term and says so; see [a lost truncation](recovery.md#a-lost-truncation). Nothing else on the disk shows which branch the
   later bytes belong to.
 
-A manifest record per batch would close all three, and double the writes of the commit path.
-
-**Tests.** `tests/integration/test_damaged_last_write.py`, of which two are expected to fail, and `LostTruncationTest`.
+**Tests.** `tests/integration/test_damaged_last_write.py`, of which `test_export_reports_an_erased_last_write` is expected to fail,
+`RecoveryTest.RemembersTheLogsOfADamagedLastWriteUntilThatIsAcknowledged`,
+`SealRulesTest.LogWithAnUncertainEndCountsOnlyOnceTheOtherMemberAnswers` and `LostTruncationTest`.

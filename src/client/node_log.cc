@@ -55,7 +55,7 @@ Result<std::unique_ptr<NodeLog>> NodeLog::open(EventLoop& loop, const DatabaseNo
   log->store_.emplace(*log->journal_log_, kCacheBytes + options.writer.max_uncommitted_bytes,
                       std::move(observer));
   RETURN_IF_ERROR(log->load_metadata(options));
-  if (Journal& journal = *log->journal_; journal.was_recovered_short()) {
+  if (Journal& journal = *log->journal_; may_have_recovered_short(journal)) {
     log->store_->flush([&journal](const Status& status) {
       if (status) acknowledge_short_recovery(journal);
     });
@@ -72,6 +72,7 @@ Status NodeLog::load_metadata(const DatabaseNodeOptions& options) {
   }
   ASSIGN_OR_RETURN(metadata_, decode_metadata(store_->get_metadata(), options));
   if (journal_->was_recovered_short()) set_metadata(&NodeMetadata::is_log_intact, false);
+  if (is_log_end_uncertain(*journal_, kLogId)) set_metadata(&NodeMetadata::is_end_uncertain, true);
   truncate_to_durable_record(*store_);
   return {};
 }
@@ -99,6 +100,11 @@ Lsn NodeLog::adopt_history(const History& history) {
   metadata_.promised_term = std::max(metadata_.promised_term, get_active_term());
   put_metadata();
   return divergence_lsn;
+}
+
+void NodeLog::mark_log_intact() {
+  set_metadata(&NodeMetadata::is_log_intact, true);
+  set_metadata(&NodeMetadata::is_end_uncertain, false);
 }
 
 void NodeLog::put_metadata() {

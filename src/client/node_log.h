@@ -26,8 +26,10 @@ struct NodeMetadata {
   /// Every history since this term has kept what the node had applied. So a checkpoint of this or a
   /// later term is valid even when `history` has been pruned beyond it.
   Term unbroken_term;
+  /// See SealResponse::is_end_uncertain. Lasts until the log is brought up to date.
+  bool is_end_uncertain = false;
   WALWITNESS_FIELDS(version, stream, system_id, promised_term, history, is_log_intact,
-                    is_resync_requested, unbroken_term)
+                    is_resync_requested, unbroken_term, is_end_uncertain)
 };
 
 /// A database node's write-ahead log and metadata, in a private journal.
@@ -53,6 +55,8 @@ class NodeLog {
   void set_metadata(Field NodeMetadata::* field, const Field& value) {
     if (std::exchange(metadata_.*field, value) != value) put_metadata();
   }
+  /// Records that the log has been brought up to date.
+  void mark_log_intact();
   /// Writes the metadata, whether it has changed or not.
   void put_metadata();
 

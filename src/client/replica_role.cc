@@ -81,7 +81,7 @@ void ReplicaRole::handle_progress() {
 
 void ReplicaRole::start_receiver() {
   const auto on_connected = [this](Lsn witness_flush_lsn) {
-    context_.log.set_metadata(&NodeMetadata::is_log_intact, true);
+    context_.log.mark_log_intact();
     if (!read_floor_lsn_) read_floor_lsn_ = witness_flush_lsn;
     context_.loop.defer(lifetime_.guard(handlers_.on_read_floor));
   };

@@ -163,7 +163,8 @@ void RequestServer::answer_seal(const Seal& request, Lsn readable_lsn,
                        .commit_lsn = get_commit_lsn(),
                        .slots = roles_.get_storage().get_slots(),
                        .tail_start_lsn = has_tail ? tail_start_lsn : Lsn{},
-                       .tail_end_lsn = has_tail ? positions.record_end_lsn : Lsn{}});
+                       .tail_end_lsn = has_tail ? positions.record_end_lsn : Lsn{},
+                       .is_end_uncertain = log_.get_metadata().is_end_uncertain});
   });
 }
 

@@ -205,7 +205,7 @@ void RoleCoordinator::start_synchronization(Synchronize request) {
     synchronization_.reset();
     if (is_complete && is_claimed) {
       replica_.clear_resync_reason();
-      context_.log.set_metadata(&NodeMetadata::is_log_intact, true);
+      context_.log.mark_log_intact();
     }
     reconcile();
   };

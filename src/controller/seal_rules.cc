@@ -55,6 +55,7 @@ std::string describe_member(const Member& member, const SealResponses& responses
     return member.name + (error ? " is unreachable (" + error->message + ")" : " did not answer");
   }
   std::string_view state = response->incarnation == member.incarnation ? "" : " restarted and";
+  if (response->is_end_uncertain) state = " restarted, dropped a torn or damaged last write, and";
   if (!response->is_log_intact) state = " lost its log, or the end of it, and";
   const DatabaseStatus* status = snapshot.find_database(member.name);
   const bool has_reason = status && !response->is_log_intact && !status->unusable_reason.empty();
@@ -157,6 +158,9 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
     for (const Member& member : copy) {
       const SealResponse* response = find_response(member, responses);
       is_intact &= response && response->is_log_intact;
+      // A silent member can have the dropped write. Once all have answered, nobody else has it.
+      is_intact = is_intact && (!response->is_end_uncertain || have_all_answered ||
+                                has_current_log(member, responses));
       is_current &= has_current_log(member, responses);
       if (response) flush_lsn = std::max(flush_lsn, response->flush_lsn);
     }

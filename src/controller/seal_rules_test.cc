@@ -59,6 +59,21 @@ TEST_F(SealRulesTest, RefusalNamesTheFailedDeviceOfAWitness) {
               has_error(ErrorCode::kUnavailable, "(write error), but may have its log"));
 }
 
+TEST_F(SealRulesTest, LogWithAnUncertainEndCountsOnlyOnceTheOtherMemberAnswers) {
+  probe_replicas();
+  SealResponse uncertain = make_seal_response(500, kRestarted);
+  uncertain.is_end_uncertain = true;
+  for (const auto& [name, other] : {std::pair{"home", "host-home-0"}, {"host-home-0", "home"}}) {
+    responses_ = {{name, uncertain}};
+    EXPECT_THAT(decide({.trust_disk = true}), has_error(ErrorCode::kUnavailable, "last write"));
+    EXPECT_EQ(decide({.allow_data_loss = true}).value().end_lsn, Lsn{500});
+    responses_[other] = {.incarnation = kRestarted, .is_log_intact = false};
+    EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+    responses_[other] = uncertain;
+    EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+  }
+}
+
 TEST_F(SealRulesTest, RestartedMemberAloneNeedsTrustDisk) {
   for (const std::string name : {"home", "host-home-0"}) {
     responses_ = {{name, make_seal_response(500, kRestarted)}};

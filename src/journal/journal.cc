@@ -1,5 +1,7 @@
 #include "journal/journal.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/logging.h"
 #include "journal/batch_applier.h"
@@ -37,6 +39,7 @@ class SegmentJournal final : public Journal, private JournalPort {
         incarnation_(context_.catalog.journal.incarnation),
         was_recovered_short_(recovered.is_short),
         short_log_ids_(recovered.short_log_ids),
+        uncertain_log_ids_(context_.catalog.journal.uncertain_log_ids),
         logs_(*this, lanes_, context_.catalog, recovered.damaged_ranges),
         budget_(loop, options),
         checkpointer_(context_, pool_, manifest),
@@ -91,11 +94,14 @@ class SegmentJournal final : public Journal, private JournalPort {
     return !short_log_ids_ || short_log_ids_->contains(log_id);
   }
 
+  const std::vector<LogId>& get_uncertain_log_ids() const { return uncertain_log_ids_; }
+
   /// The checkpoint that clears the flag also covers the owner's records of the loss.
   void acknowledge_short_recovery() {
     applier_.wait_for_batch(lanes_->sequencer.get_last_sequence(), [this] {
       if (context_.has_failed()) return;
       context_.catalog.journal.is_recovered_short = false;
+      context_.catalog.journal.uncertain_log_ids.clear();
       checkpointer_.force_checkpoint();
     });
   }
@@ -200,6 +206,7 @@ class SegmentJournal final : public Journal, private JournalPort {
   const Incarnation incarnation_;
   const bool was_recovered_short_;
   const std::optional<std::set<LogId>> short_log_ids_;
+  const std::vector<LogId> uncertain_log_ids_;
   LogTable logs_;
   IoBudget budget_;
   IndexCache index_cache_{context_};
@@ -282,6 +289,17 @@ Result<std::unique_ptr<Journal>> open_journal(EventLoop& loop, const JournalOpti
 
 bool was_log_recovered_short(const Journal& journal, LogId log_id) {
   return dynamic_cast<const journal::SegmentJournal&>(journal).was_log_recovered_short(log_id);
+}
+
+bool is_log_end_uncertain(const Journal& journal, LogId log_id) {
+  const auto& log_ids =
+      dynamic_cast<const journal::SegmentJournal&>(journal).get_uncertain_log_ids();
+  return std::ranges::count(log_ids, log_id) > 0;
+}
+
+bool may_have_recovered_short(const Journal& journal) {
+  return journal.was_recovered_short() ||
+         !dynamic_cast<const journal::SegmentJournal&>(journal).get_uncertain_log_ids().empty();
 }
 
 void acknowledge_short_recovery(Journal& journal) {

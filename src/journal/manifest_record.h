@@ -36,8 +36,11 @@ struct JournalRecord {
   std::vector<SegmentId> active_segment_ids;
   /// The size of both manifest files when the record was written. They never shrink.
   uint64_t manifest_bytes = 0;
+  /// The logs of a dropped last write that may have been acknowledged. Ends with
+  /// is_recovered_short.
+  std::vector<LogId> uncertain_log_ids;
   WALWITNESS_FIELDS(segment_bytes, capacity_bytes, incarnation, batch_sequence, is_recovered_short,
-                    active_segment_ids, manifest_bytes)
+                    active_segment_ids, manifest_bytes, uncertain_log_ids)
 };
 
 struct LogMetadata {

@@ -207,13 +207,16 @@ class Recovery {
   /// One of version 2 was acknowledged by itself.
   void replay_batches() {
     uint64_t& applied_sequence = catalog_.journal.batch_sequence;
+    // A batch that has its first and last bytes can be damaged instead of torn.
+    bool may_be_acknowledged = false;
     for (const auto& [segment_id, batch] : batches_) {
       const uint64_t sequence = batch.header.sequence;
       const bool lacks_dependency = batch.header.version == 1 &&
                                     sequence != std::max(applied_sequence, durable_sequence_) + 1;
       if (!was_durable(sequence) && (!batch.is_intact() || lacks_dependency)) {
         result_.has_torn_write = true;
-        result_.may_have_corrupt_end |= batch.has_intact_entries && !batch.is_intact();
+        may_be_acknowledged |= batch.has_intact_entries && !batch.is_intact();
+        if (may_be_acknowledged && !is_watermark_applicable()) record_uncertain_logs(batch);
         continue;
       }
       if (!batch.is_intact()) {
@@ -229,6 +232,15 @@ class Recovery {
       applied_sequence = sequence;
     }
     record_lost_batches(applied_sequence, UINT64_MAX);
+    result_.may_have_corrupt_end = !catalog_.journal.uncertain_log_ids.empty();
+  }
+
+  void record_uncertain_logs(const ScannedBatch& batch) {
+    std::vector<LogId>& log_ids = catalog_.journal.uncertain_log_ids;
+    for (const ScannedEntry& scanned : batch.entries) {
+      const LogId log_id = scanned.entry.log_id;
+      if (std::ranges::count(log_ids, log_id) == 0) log_ids.push_back(log_id);
+    }
   }
 
   /// Reports the durable batches after `applied_sequence`, up to `last_sequence`.

@@ -236,6 +236,29 @@ TEST_F(RecoveryTest, RemembersAShortRecoveryUntilItIsAcknowledged) {
   EXPECT_FALSE(journal->was_recovered_short());
 }
 
+TEST_F(RecoveryTest, RemembersTheLogsOfADamagedLastWriteUntilThatIsAcknowledged) {
+  start();
+  append_durably(2, 1000);
+  append_durably(1, 1000);
+  lose_power();
+  const auto [path, offset] = locate_byte(1, Lsn{500});
+  DiskImage image = get_disk().copy_image();
+  image.files[path].write(offset, "damage");
+  image.files[path].sync();
+  get_disk().restore_image(image);
+  start();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    EXPECT_TRUE(is_log_end_uncertain(*journal, LogId{1}));
+    EXPECT_FALSE(is_log_end_uncertain(*journal, LogId{2}));
+    EXPECT_FALSE(journal->was_recovered_short());
+    restart();
+  }
+  acknowledge_short_recovery(*journal);
+  world.run_for(100ms);
+  restart();
+  EXPECT_FALSE(may_have_recovered_short(*journal));
+}
+
 TEST_F(RecoveryTest, ReportsAFlippedBitInAnOldPayloadAndKeepsTheRest) {
   start();
   append_alternately();

@@ -281,9 +281,12 @@ struct SealResponse {
   /// but another node can copy it, up to any further damage. Empty if the two are equal.
   Lsn tail_start_lsn;
   Lsn tail_end_lsn;
+  /// The node's recovery has dropped a last write that was either torn, or acknowledged and
+  /// damaged.
+  bool is_end_uncertain = false;
   WALWITNESS_FIELDS(incarnation, is_log_intact, start_lsn, flush_lsn, commit_lsn, slots,
                     adapter_metadata, is_primary_asynchronous, archive, uncompared_witnesses,
-                    uncompared_replicas, tail_start_lsn, tail_end_lsn)
+                    uncompared_replicas, tail_start_lsn, tail_end_lsn, is_end_uncertain)
 };
 
 /// On receipt the node stops acknowledging and confirming terms below `term`. It truncates against

@@ -36,7 +36,7 @@ bool OfflineStream::is_short() const {
 
 std::string OfflineStream::describe_uncertain_end() const {
   if (journal_->get_summary().is_short) return "the journal has lost durable writes";
-  if (journal_->get_summary().may_have_corrupt_end) {
+  if (journal_->get_summary().may_have_corrupt_end || metadata_.is_end_uncertain) {
     return "the journal's last write has a wrong checksum, from a power loss or from damage";
   }
   if (is_short()) return "the witness has lost the end of its log";

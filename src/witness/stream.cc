@@ -1,5 +1,7 @@
 #include "witness/stream.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/logging.h"
 #include "journal/short_recovery.h"
@@ -43,6 +45,11 @@ Stream::Stream(ShardContext& shard, Device& device, StreamId stream_id,
       was_log_recovered_short(*device.journal, make_log_id(stream_id, *metadata_.runs.head))) {
     metadata_.is_log_complete = false;
   }
+  const auto is_uncertain = [&](RunId run_id) {
+    return is_log_end_uncertain(*device.journal, make_log_id(stream_id, run_id));
+  };
+  metadata_.is_end_uncertain |=
+      is_uncertain(kMetadataRunId) || std::ranges::any_of(recovered_runs, is_uncertain);
   if (!metadata_.is_log_complete) {
     metadata_.is_synchronized = false;
     metadata_.pending.reset();

@@ -165,7 +165,7 @@ void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
         [&shard, key, term = promised_terms[stream.name]] { shard.start_stream(key, term); });
   }
   for (size_t index = 0; index < devices_.size(); ++index) {
-    if (devices_[index].journal->was_recovered_short()) save_short_recovery(index);
+    if (may_have_recovered_short(*devices_[index].journal)) save_short_recovery(index);
   }
 }
 

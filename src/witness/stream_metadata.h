@@ -80,13 +80,15 @@ struct StreamMetadata {
   bool has_final_slots = false;
   /// The witness that stored the log. Empty if it was saved by release 0.2.0 or earlier.
   std::string witness_name;
+  /// See SealResponse::is_end_uncertain. Lasts until the next synchronization.
+  bool is_end_uncertain = false;
 
   /// Returns true if a later revision of the current term may list this witness.
   bool is_joining() const { return pending && pending->term == configuration.term; }
   WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
                     is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
                     adapter_metadata, runs, prepared_removals, is_primary_asynchronous, archive,
-                    has_final_slots, witness_name)
+                    has_final_slots, witness_name, is_end_uncertain)
 };
 
 /// Fails with kUnsupportedVersion or kCorruption.

@@ -82,7 +82,8 @@ Result<SealResponse> Stream::make_seal_response(const Seal& request, Lsn record_
                       .slots = metadata_.slot_table.slots,
                       .adapter_metadata = metadata_.adapter_metadata,
                       .is_primary_asynchronous = is_primary_asynchronous(),
-                      .archive = metadata_.archive};
+                      .archive = metadata_.archive,
+                      .is_end_uncertain = metadata_.is_end_uncertain};
 }
 
 void Stream::synchronize(Synchronize request, Callback<SynchronizeResponse> reply) {

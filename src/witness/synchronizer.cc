@@ -85,6 +85,7 @@ void Synchronizer::copy_next_gap() {
 
 void Synchronizer::save_result() {
   context_.metadata.is_log_complete = true;
+  context_.metadata.is_end_uncertain = false;
   context_.metadata.pending = {request_.term, request_.end_lsn, request_.slots,
                                request_.adapter_metadata, request_.archive};
   context_.store.save(lifetime_.guard([this](const Status& status) { finish(status); }));

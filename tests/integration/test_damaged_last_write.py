@@ -1,7 +1,7 @@
 """A log host crashes directly after a write, which is then damaged."""
 
 import pytest
-from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, CommandError
+from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, CommandError, wait_until
 from test_damaged_copies import LAB_FLAGS
 from test_disks import flip_bit
 from test_offline_tools import export_stream
@@ -41,7 +41,11 @@ def test_export_reports_a_last_write_with_a_wrong_checksum(start_lab, tmp_path):
         export_stream(directory, tmp_path / "damaged")
 
 
-@pytest.mark.xfail(reason="the files equal those of a crash before the write", strict=True)
+@pytest.mark.xfail(
+    reason="the files equal those of a crash before the write",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
 def test_export_reports_an_erased_last_write(start_lab, tmp_path):
     lab = start_lab(*LAB_FLAGS)
     path, offset = crash_after_last_write(lab)
@@ -51,7 +55,6 @@ def test_export_reports_an_erased_last_write(start_lab, tmp_path):
         export_stream(lab.get_data_directory(LOG_HOST), tmp_path / "export")
 
 
-@pytest.mark.xfail(reason="after a reboot, the write passes for a torn one", strict=True)
 def test_trust_disk_refuses_a_damaged_last_write(start_lab):
     lab = start_lab(*LAB_FLAGS)
     crash_after_last_write(lab)
@@ -60,6 +63,20 @@ def test_trust_disk_refuses_a_damaged_last_write(start_lab):
     lab.wait_for_stream("the log host answers", lambda entry: entry["flush_lsn"] is not None)
     with pytest.raises(CommandError, match="allow-data-loss"):
         lab.run_walwitness("promote", STREAM, "--trust-disk")
+
+
+def test_damaged_last_write_needs_no_override_once_the_primary_returns(start_lab):
+    lab = start_lab(*LAB_FLAGS)
+    crash_after_last_write(lab)
+    flip_bit(lab, LOG_HOST, VALUE)
+    lab.start_nodes(LOG_HOST, EAST_NODE, HOME_NODE)
+    client = lab.create_client(HOME_NODE)
+    assert wait_until(lambda: client.get("key"), "the primary serves") == VALUE
+
+    # The new term has ended the doubt about the log host's copy.
+    lab.kill_nodes(HOME_NODE)
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
+    assert lab.create_client(EAST_NODE).get("key") == VALUE
 
 
 def test_damaged_last_record_leaves_another_stream_intact(start_lab):
