@@ -13,3 +13,7 @@ exited with `wrong_system_id`. No record was lost.
 
 **Cost.** None. After a crash, recovery still writes the last batches again before the check, with the same bytes. A directory
 of an earlier stream of the same name is opened before it is refused, because only the registry shows that.
+
+**Still open:** that case, which changes the manifests and closes segments, but no record. Checking first would make each start
+wait for etcd, while `registry recover` needs nodes that answer although the registry has lost their stream.
+`test_directory_of_a_stream_of_the_same_name_is_left_unchanged` is expected to fail.
