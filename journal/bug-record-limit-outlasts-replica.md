@@ -13,7 +13,7 @@ lowered one, and kept it.
 
 **Tests.** `PeerMonitorTest.LimitOfAFullFileSystemEndsWithTheAnswersOfItsNode` and `LoweredLimitEndsAlthoughThePrimaryHasSeenNoOther`.
 
-**Cost.** One optional field in `DatabaseStatus`. A record that is written while a replica is down can make that replica resync.
+**Cost.** One optional field in `DatabaseStatus`. A record that is written while a replica is down can take the space of its checkpoint.
 
 **Still open.** While the replica answers and its state exceeds half of its log's capacity, its full file system refuses large records
 instead of delaying them. The node cannot know whether another file will be deleted. If it assumes so and is wrong, the record

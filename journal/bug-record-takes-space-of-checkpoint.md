@@ -12,10 +12,13 @@ An incomplete record was even given that space. Once complete, only a checkpoint
 the capacity less two checkpoints, so a file system that something else fills still delays writes instead of refusing them. Only
 the part of a record above half of the usable space takes reserved space, which happens if the primary did not know the limit.
 
-A primary that has not reached a replica does not know its limit. So the replica resyncs past a record above half of its usable space,
-instead of storing it. That is 8/7 of its limit, which leaves a margin for a limit that has fallen since the primary applied it.
+A replica's threshold for a resync still follows its capacity. Using half of its current usable space was tried and undone. It kept the
+space of an unreached replica's checkpoint, but an independent model-run test of that change lost commits: two large records within the
+primary's limit made a connected replica resync, the witness released their log, and the primary then failed. A replica that only
+cannot write a checkpoint still has every commit, and can take over.
 
-**Tests.** `NodeSpaceTest.RecordLeavesSpaceForTheCheckpointOfThePrimary`, `...OfAReplica` and `...OfAnUnreachedReplica`.
+**Tests.** `NodeSpaceTest.RecordLeavesSpaceForTheCheckpointOfThePrimary` and `...OfAReplica`.
 
 **Cost.** On a tight file system the limit is lower (25 MiB in the case above), and falls further between a large write and its
-checkpoint. A replica on such a file system can resync where the record would just have fitted.
+checkpoint. A replica that its primary has never reached can still receive a record that leaves no space for its checkpoint.
+`NodeSpaceTest.RecordLeavesSpaceForTheCheckpointOfAnUnreachedReplica` is expected to fail.

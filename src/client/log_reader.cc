@@ -33,8 +33,7 @@ class NativeLogReader final : public LogReader {
         LogReceiver::Handlers{
             .on_connected = [this](Lsn lsn) { defer_handler(handlers_.on_connected, lsn); },
             .on_slots = [this](const auto& slots) { defer_handler(handlers_.on_slots, slots); },
-            .on_stopped = [this](const Error& error) { stop(error); }},
-        [] { return kMaxRecordBytes; });
+            .on_stopped = [this](const Error& error) { stop(error); }});
   }
 
   Lsn get_applied_lsn() const override {

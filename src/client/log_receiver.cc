@@ -7,15 +7,12 @@ namespace walwitness {
 namespace {
 
 constexpr Duration kProgressInterval = std::chrono::milliseconds(10);
-/// Bounds what a record adds to a single payload.
-constexpr uint64_t kMaxHeaderBytes = kKiB;
 
 }  // namespace
 
 LogReceiver::LogReceiver(EventLoop& loop, const Configuration& configuration,
                          const std::string& replica_name, Incarnation incarnation, LogStore& log,
-                         LogApplier& applier, Handlers handlers,
-                         std::function<uint64_t()> get_max_record_bytes)
+                         LogApplier& applier, Handlers handlers, uint64_t max_record_bytes)
     : open_request_{configuration.stream,
                     configuration.system_id,
                     configuration.term,
@@ -28,7 +25,7 @@ LogReceiver::LogReceiver(EventLoop& loop, const Configuration& configuration,
       log_(log),
       applier_(applier),
       handlers_(std::move(handlers)),
-      get_max_record_bytes_(std::move(get_max_record_bytes)),
+      max_record_bytes_(max_record_bytes),
       progress_timer_(loop.create_timer([this] { send_progress(); })),
       session_(loop, fmt::format("stream {}: replica {}", configuration.stream, replica_name),
                configuration.witness.address,
@@ -101,14 +98,13 @@ Status LogReceiver::receive_log(const Frame& frame) {
                       begin_lsn, begin_lsn + frame.payload.size(), message.commit_lsn);
   }
   ASSIGN_OR_RETURN(const Lsn record_end_lsn, scanner_->scan(frame.payload.view()));
-  // The primary refuses such a record, unless this node did not answer when it was written.
+  // The primary refuses such a record, unless it has not reached this node since its own start.
   if (const uint64_t partial_bytes = write_lsn + frame.payload.size() - record_end_lsn;
-      partial_bytes >
-      std::max<uint64_t>(get_max_record_bytes_(), kMaxBlockBytes) + kMaxHeaderBytes) {
+      partial_bytes > max_record_bytes_ + kMaxBlockBytes) {
     return make_error(
         ErrorCode::kResyncRequired,
-        "the record at lsn={} exceeds the {} bytes that the local log's usable space permits",
-        record_end_lsn, get_max_record_bytes_());
+        "the record at lsn={} exceeds the {} bytes that the local log's capacity permits",
+        record_end_lsn, max_record_bytes_);
   }
   log_.append(frame.payload, {.record_end_lsn = record_end_lsn, .commit_lsn = record_end_lsn});
   update_flow_control();

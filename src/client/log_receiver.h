@@ -23,11 +23,10 @@ class LogReceiver {
   };
 
   /// `log` is a prefix of configuration.history. `log` and `applier` must outlive the receiver.
-  /// For `incarnation`, see OpenReader. A record far above the result of `get_max_record_bytes`
-  /// requires a resync.
+  /// For `incarnation`, see OpenReader. A record far above `max_record_bytes` requires a resync.
   LogReceiver(EventLoop& loop, const Configuration& configuration, const std::string& replica_name,
               Incarnation incarnation, LogStore& log, LogApplier& applier, Handlers handlers,
-              std::function<uint64_t()> get_max_record_bytes);
+              uint64_t max_record_bytes = kMaxRecordBytes);
 
   /// Must be called when the log's durable position or the applied position has advanced.
   void handle_progress();
@@ -51,7 +50,7 @@ class LogReceiver {
   LogStore& log_;
   LogApplier& applier_;
   Handlers handlers_;
-  const std::function<uint64_t()> get_max_record_bytes_;
+  const uint64_t max_record_bytes_;
   std::unique_ptr<RecordScanner> scanner_;
   Lsn reported_lsn_;
   Lsn reported_replay_lsn_;

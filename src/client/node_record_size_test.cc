@@ -78,6 +78,7 @@ TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfAReplica) {
   expect_record_limit(second_);
 }
 
+/// Expected to fail: a replica accepts any record that fits in the capacity of its log.
 TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfAnUnreachedReplica) {
   third_.machine.get_disk().options.capacity_bytes = 20 * kMiB;
   commit_slowly(80);
@@ -92,7 +93,10 @@ TEST_F(NodeSpaceTest, RecordLeavesSpaceForTheCheckpointOfAnUnreachedReplica) {
   ASSERT_TRUE(third_.start());
   wait_for_convergence();
   world_.run_for(30s);
-  EXPECT_EQ(get_status(third_).disk_problem, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(third_).disk_problem, ""),
+                          "cannot write a checkpoint: no_space");
+  // A resync would make the witness release log that only the primary has besides.
+  EXPECT_EQ(third_.clear_count, 0);
 }
 
 /// Expected to fail: the replica cannot tell that the space which it lacks will return.

@@ -85,13 +85,6 @@ void ReplicaRole::start_receiver() {
     if (!read_floor_lsn_) read_floor_lsn_ = witness_flush_lsn;
     context_.loop.defer(lifetime_.guard(handlers_.on_read_floor));
   };
-  // The limit can have fallen since the primary applied it. A record of up to half of the usable
-  // space still leaves that of the checkpoint.
-  const auto get_max_record_bytes = [this] {
-    return std::min(
-        context_.log.get_max_record_bytes(/*state_bytes=*/0),
-        context_.log.get_max_record_bytes(context_.state.estimate_state_bytes()) / 7 * 8);
-  };
   receiver_.emplace(context_.loop, *context_.membership.configuration, context_.options.name,
                     context_.membership.get_incarnation(), context_.log.get_store(),
                     context_.state.get_applier(),
@@ -99,14 +92,12 @@ void ReplicaRole::start_receiver() {
                         .on_connected = on_connected,
                         .on_slots = handlers_.on_slots,
                         .on_stopped = std::bind_front(&ReplicaRole::handle_receiver_stop, this)},
-                    get_max_record_bytes);
+                    context_.log.get_max_record_bytes(/*state_bytes=*/0));
 }
 
 void ReplicaRole::handle_receiver_stop(const Error& error) {
   receiver_.reset();
   if (error.code == ErrorCode::kResyncRequired || error.code == ErrorCode::kHistoryDiverged) {
-    // An incomplete record would take space that the snapshot needs.
-    truncate_to_durable_record(context_.log.get_store());
     witness_refusal_ = fmt::format("its session with the witness ended with {}", error);
   } else {
     log_info("node {}: the witness refuses term={}: {}", context_.options.name,
