@@ -17,8 +17,6 @@ constexpr int kKeepaliveIntervalMs = 200;
 /// the end of the log, a time and whether it requests a reply.
 constexpr size_t kLsnOffset = 1;
 constexpr size_t kWalHeaderBytes = 25;
-/// How long a client may take to read the end of its stream.
-constexpr int kMaxCloseDelayMs = 5000;
 
 const PQcommMethods* next_methods = nullptr;
 PQcommMethods methods;
@@ -80,8 +78,39 @@ void send_keepalive(bool is_reply_requested) {
   pfree(message.data);
 }
 
+/// Discards the client's messages until its CopyDone, which a client with a backlog sends late.
+/// Like the server, gives up after `wal_sender_timeout` of silence.
+void wait_for_copy_done() {
+  StringInfoData message;
+  initStringInfo(&message);
+  TimestampTz receive_time = GetCurrentTimestamp();
+  bool has_copy_done = false;
+  while (next_methods->flush_if_writable() == 0 &&
+         (!has_copy_done || next_methods->is_send_pending())) {
+    unsigned char type = 0;
+    pq_startmsgread();
+    const int status = pq_getbyte_if_available(&type);
+    if (status == EOF || (status == 1 && pq_getmessage(&message, PQ_SMALL_MESSAGE_LIMIT) != 0)) {
+      return;
+    }
+    if (status == 1) {
+      has_copy_done |= type != 'd';
+      receive_time = GetCurrentTimestamp();
+      continue;
+    }
+    pq_endmsgread();
+    if (is_server_stopping() ||
+        (wal_sender_timeout > 0 &&
+         TimestampDifferenceExceeds(receive_time, GetCurrentTimestamp(), wal_sender_timeout))) {
+      return;
+    }
+    WaitLatch(MyLatch, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kKeepaliveIntervalMs, PG_WAIT_EXTENSION);
+    CHECK_FOR_INTERRUPTS();
+  }
+}
+
 /// Ends the command as a success, since an error would disable a subscription that has
-/// `disable_on_error`. An exit with unread input would reset the connection before that arrives.
+/// `disable_on_error`. So would a closed connection.
 void end_stream() {
   ereport(LOG_SERVER_ONLY,
           errmsg("ending replication to \"%s\" because witness %s has not confirmed that this "
@@ -91,11 +120,7 @@ void end_stream() {
   next_methods->putmessage_noblock('c', nullptr, 0);
   next_methods->putmessage_noblock('C', kCommandTag, sizeof(kCommandTag));
   next_methods->putmessage_noblock('Z', "I", 1);
-  const TimestampTz start_time = GetCurrentTimestamp();
-  while (next_methods->flush_if_writable() == 0 && pq_check_connection() &&
-         !TimestampDifferenceExceeds(start_time, GetCurrentTimestamp(), kMaxCloseDelayMs)) {
-    wait_for_witness_progress();
-  }
+  wait_for_copy_done();
   whereToSendOutput = DestNone;
   proc_exit(0);
 }
@@ -108,7 +133,8 @@ void check_term() {
   if (MyWalSnd->sentPtr == decoded_record_lsn) return;
   const TimestampTz now = GetCurrentTimestamp();
   if (!TimestampDifferenceExceeds(term_request_time, now, settings.confirmation_timeout_ms)) return;
-  if (!has_term_response(term_request)) end_stream();
+  // The witness has no session during a shutdown, which delivers all log to the clients.
+  if (!has_term_response(term_request) && !is_server_stopping()) end_stream();
   term_request = send_term_request();
   term_request.marker_lsn = GetXLogInsertRecPtr() + 1;
   term_request_time = now;
