@@ -18,7 +18,8 @@ transaction. An identity column calls `nextval_internal` directly (`ExecEvalNext
 - A primary sends no data while its newest ID is more than 8,192 above the last that the witness is known to have. So it need not know
   which replies show an ID. Each confirmed commit raises that value, and otherwise a record with the newest ID does: replay advances
   `nextXid` past the ID of every record. `XLogInsert` takes only the caller's ID, so the module assembles these records for `XLogInsertRecord`.
-- Writes wait at half that distance. Otherwise a batch with many subtransactions would stop all reads of a throttled stream.
+- Writes wait at half that distance. Otherwise a batch with many subtransactions would stop all reads of a throttled stream. An independent
+  model-run test found that the first version missed `COPY` and DDL. A session that takes IDs in any other way now waits from three quarters on.
 - A transaction's own ID still waits for the witness, so the documented use of `pg_xact_status()` does not depend on the successor's module.
 - `pg_xact_status()` waits for the log, because a transaction without WAL commits without the witness.
 - Before a commit without WAL, the module looks for a logged sequence that a written table owns and the transaction has locked. The
@@ -40,7 +41,8 @@ server whose lock table had overflowed (`test_module_adds_no_shared_object`).
 
 **What remains.** With only `session_preload_libraries`, autovacuum lacks the module, and no hook runs at the end of recovery. It can take an ID
 if no controller, witness or client runs a statement between the promotion and its first write. An expected failure shows that. A status query must answer
-before the witness has confirmed a start, and can then show the ID of an administrative session or of autovacuum.
+before the witness has confirmed a start, and can then show the ID of an administrative session or of autovacuum. If administrative sessions take over 8,192 IDs without
+the witness, `SHOW` and the errors that are never held can show one too.
 
 **Tests.** `test_postgres_skipped_ids.py` and `test_postgres_reused_values.py`.
 

@@ -229,7 +229,9 @@ void start_executor(QueryDesc* query, int flags) {
                     returns_no_rows && has_written_log() && uses_only_plain_relations(statement));
   }
   if (is_enforced()) track_system_columns(statement);
-  if (is_enforced() && !CommandIsReadOnly(query->plannedstmt)) limit_unconfirmed_ids();
+  if (is_enforced() && is_data_plan(statement)) {
+    limit_unconfirmed_ids(/*is_write=*/!CommandIsReadOnly(query->plannedstmt));
+  }
   start_with_decoding_limit(next_executor_start, query, flags);
 }
 
@@ -326,6 +328,9 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
                                !IsSubTransaction() && is_enforced();
   if (is_second_phase || !is_control_statement(statement->utilityStmt)) {
     admit_statement(/*accesses_user_data=*/true);
+    if (is_enforced()) {
+      limit_unconfirmed_ids(/*is_write=*/GetCommandLogLevel(statement->utilityStmt) <= LOGSTMT_MOD);
+    }
   } else {
     confirm_output();
     // EXECUTE can parse and plan its statement again.

@@ -11,6 +11,8 @@ namespace {
 
 /// Writes wait well before replies do, so that reads continue while the stream is throttled.
 constexpr uint64 kMaxUnconfirmedWriteCount = kSkippedIdCount / 2;
+/// Only IDs that no recognized write has taken reach this count, such as those of `lo_create`.
+constexpr uint64 kMaxUnconfirmedReadCount = kSkippedIdCount * 3 / 4;
 /// The columns of system views with the IDs of running transactions.
 constexpr const char* kIdColumns[] = {"backend_xid", "backend_xmin", "transactionid"};
 
@@ -23,6 +25,14 @@ bool has_holdable_cursor = false;
 uint64 max_subtransaction_id = 0;
 /// Of the last plan that started.
 bool has_system_view = false;
+/// Whether the session has had an ID past `kMaxUnconfirmedReadCount`, so that all its statements
+/// count as writes.
+bool has_taken_excess_id = false;
+
+void track_excess_id() {
+  has_taken_excess_id |= TransactionIdIsValid(GetCurrentTransactionIdIfAny()) &&
+                         count_unconfirmed_ids() >= kMaxUnconfirmedReadCount;
+}
 
 bool has_unconfirmed_own_id() {
   const uint64 top_id = GetTopFullTransactionIdIfAny().value;
@@ -105,6 +115,7 @@ void track_system_columns(const PlannedStmt* plan) {
 }
 
 void track_subtransaction(SubXactEvent event) {
+  track_excess_id();
   // The server does not tell the ID of a parent that is a subtransaction.
   const bool hides_parent_id = event == SUBXACT_EVENT_START_SUB &&
                                GetCurrentTransactionNestLevel() > 2 &&
@@ -138,9 +149,12 @@ void confirm_status_row() {
   }
 }
 
-void limit_unconfirmed_ids() {
-  if (TransactionIdIsValid(GetCurrentTransactionIdIfAny()) ||
-      count_unconfirmed_ids() < kMaxUnconfirmedWriteCount) {
+void limit_unconfirmed_ids(bool is_write) {
+  if (!(is_write || has_taken_excess_id) || TransactionIdIsValid(GetCurrentTransactionIdIfAny())) {
+    return;
+  }
+  if (count_unconfirmed_ids() < kMaxUnconfirmedWriteCount) {
+    has_taken_excess_id = false;
     return;
   }
   const FullTransactionId id = log_newest_id();
@@ -170,6 +184,7 @@ void log_shown_ids() {
 }
 
 void reset_reply_log() {
+  track_excess_id();
   can_show_own_id = false;
   can_show_other_id = false;
   can_show_commit_state = false;

@@ -27,10 +27,11 @@ void confirm_reply_log();
 /// `confirm_reply_log` if the row can show an ID beyond those that a successor skips.
 void confirm_status_row();
 
-/// Call before a write, which waits if half as many IDs are unconfirmed as a successor skips. Like
+/// Call before a statement that accesses data. A write waits if half as many IDs are unconfirmed as
+/// a successor skips, and so does a session that has taken IDs far beyond that in another way. Like
 /// a commit, it has no timeout while the witness throttles the stream, but it raises the errors of
 /// `require_confirmed_lsn` if the witness does not confirm the term either.
-void limit_unconfirmed_ids();
+void limit_unconfirmed_ids(bool is_write);
 
 /// Call before a commit, which then covers the IDs that the transaction has shown or stored.
 /// Raises the errors of `confirm_reply_log`.

@@ -27,9 +27,9 @@ def start_stream(stream, preload_setting="shared_preload_libraries", **settings)
     return stream
 
 
-def format_aborted_writes(write_count):
+def format_aborted_writes(write_count, statement=INSERT):
     return f"""DO $$ BEGIN FOR write_index IN 1..{write_count} LOOP
-          BEGIN {INSERT}; RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN END;
+          BEGIN {statement}; RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN END;
         END LOOP; END $$"""
 
 
@@ -118,12 +118,17 @@ def test_no_reply_shows_an_id_that_a_successor_would_not_skip(postgres_stream):
     assert query_value(stream.primary.connect(), "SELECT count(*) FROM payment") == 1
 
 
-def test_writes_without_the_witness_fail_before_reads_would(postgres_stream):
+@pytest.mark.parametrize(
+    "statement",
+    [INSERT, "COMMENT ON TABLE payment IS 'a'", "PERFORM lo_create(0)"],
+    ids=["insert", "utility", "function"],
+)
+def test_writes_without_the_witness_fail_before_reads_would(postgres_stream, statement):
     stream = start_stream(postgres_stream)
-    client = stream.primary.connect(options=WITHOUT_WITNESS)
+    writer, client = (stream.primary.connect(options=WITHOUT_WITNESS) for _ in range(2))
     with pause_witness(stream):
         with pytest.raises(errors.CannotConnectNow, match="has not confirmed LSN"):
-            client.execute(format_aborted_writes(2 * SKIPPED_ID_COUNT))
+            writer.execute(format_aborted_writes(2 * SKIPPED_ID_COUNT, statement))
         assert query_value(client, "SELECT count(*) FROM payment") == 1
 
 
