@@ -1,24 +1,25 @@
-# A subscriber stayed connected to a deposed primary
+# A subscriber stays connected to a deposed primary
 
 **Found by** an independent model-run review of the module, and then reproduced with a subscription that listed both nodes.
 
-**Symptom.** After a failover that left the old primary running, the subscriber never connected to the successor, and received no more changes.
+**Symptom.** After a failover that leaves the old primary running, the subscriber never connects to the successor, and receives no more changes.
 
-**Cause.** A held WAL sender sends keepalives. So does an idle one, which the review had missed: the module checked the term only at the login.
+**Cause.** A held WAL sender sends keepalives. So does an idle one: the module checks the term only at the login.
 
-**Fix.** A WAL sender that the module covers requests a confirmation of the term once per `confirmation_timeout`, and ends its stream if the previous request has none.
-It sends CopyDone, CommandComplete and ReadyForQuery, because an error or a closed socket disables a subscription with `disable_on_error`. It does so only
-between decoded records: from version 17, a table synchronization commits its open transaction at the end of its stream (`finish_sync_worker`).
+**Tried and undone** (afe9a8a, fb53f08). The sender checked the term once per `confirmation_timeout`, and ended its stream between two records with CopyDone,
+since an error disables a subscription with `disable_on_error`. The subscriber then found the successor. But a sender cannot tell a failover from an
+outage of the witness, so healthy primaries ended their streams too, and an independent model-run test found four faults:
 
-An independent model-run test of the first version found two faults. It closed the connection after 5 s, which disabled a subscription with a backlog; the sender
-now waits for the client's CopyDone, or for `wal_sender_timeout` of silence. And it ended the streams during a long shutdown, in which the witness has no session.
+- Closing the connection after 5 s disabled a subscription with a backlog. Waiting for the client's CopyDone fixed that.
+- A long shutdown, in which the witness has no session, cut off subscribers. Skipping the check fixed that.
+- A table synchronization expects two CommandComplete messages, and failed.
+- Once, on version 18, the apply worker restarted during a table's initial synchronization, and the subscriber silently skipped 430 rows.
+
+The last is worse than a stalled subscriber, so the change was undone.
 
 | Alternative | Why it was not built |
 |---|---|
 | Stop the keepalives | An idle sender's are the server's own, and the subscriber's timeout is an error |
 | Limit the duration of a hold | A throttled stream holds senders too, and an idle sender is not held |
-| Write a marker record, as a statement does | A WAL sender still runs after the shutdown checkpoint |
 
-**Tests.** `test_postgres_consumer_routing.py`.
-
-**Cost.** Replication clients must reconnect after the witness was away for 10 to 20 s. So must those of an idle primary on which the witness has no session.
+**Open.** Stop the deposed primary, or disable and enable the subscription. `test_connected_subscriber_leaves_a_deposed_primary` is an expected failure.

@@ -20,9 +20,8 @@ Only the chosen designs were built. The others were rejected from the server's s
 
 - Keepalives are held too. A consumer stores their position and would resume the new primary's log there.
   Lowering the position instead would keep `WalSndDone` from ever finishing a shutdown.
-- A hold ends in no error, which would disable a subscription with `disable_on_error`; but see
-  [bug-subscriber-stays-on-deposed-primary.md](bug-subscriber-stays-on-deposed-primary.md). The module
-  sends keepalives itself, and reads `postmaster.pid` to notice a shutdown: `got_STOPPING` is static.
+- A hold has no timeout, because an error would disable a subscription with `disable_on_error`. The module
+  therefore sends keepalives itself, and reads `postmaster.pid` to notice a shutdown: `got_STOPPING` is static.
 - A physical message is split at the confirmed position. Held whole, it would keep a new standby up to
   128 kB short of the position that `add-standby` waits for.
 - A WAL receiver cannot be told from `pg_basebackup` before its first reply, so the exemptions go by

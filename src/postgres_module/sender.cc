@@ -6,7 +6,6 @@
 #include "postgres_module/roles.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shutdown.h"
-#include "postgres_module/term.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -22,13 +21,6 @@ const PQcommMethods* next_methods = nullptr;
 PQcommMethods methods;
 /// The position in the last keepalive that the server sent. A consumer may resume there.
 XLogRecPtr keepalive_lsn = InvalidXLogRecPtr;
-/// Whether the process is in COPY BOTH mode.
-bool is_streaming = false;
-/// The start of the last record whose decoded changes were sent.
-XLogRecPtr decoded_record_lsn = InvalidXLogRecPtr;
-/// The last check of the term, or index 0, and its time or that of the stream's start.
-TermRequest term_request;
-TimestampTz term_request_time = 0;
 
 XLogRecPtr read_lsn(const char* body) {
   uint64 lsn = 0;
@@ -78,71 +70,9 @@ void send_keepalive(bool is_reply_requested) {
   pfree(message.data);
 }
 
-/// Discards the client's messages until its CopyDone, which a client with a backlog sends late.
-/// Like the server, gives up after `wal_sender_timeout` of silence.
-void wait_for_copy_done() {
-  StringInfoData message;
-  initStringInfo(&message);
-  TimestampTz receive_time = GetCurrentTimestamp();
-  bool has_copy_done = false;
-  while (next_methods->flush_if_writable() == 0 &&
-         (!has_copy_done || next_methods->is_send_pending())) {
-    unsigned char type = 0;
-    pq_startmsgread();
-    const int status = pq_getbyte_if_available(&type);
-    if (status == EOF || (status == 1 && pq_getmessage(&message, PQ_SMALL_MESSAGE_LIMIT) != 0)) {
-      return;
-    }
-    if (status == 1) {
-      has_copy_done |= type != 'd';
-      receive_time = GetCurrentTimestamp();
-      continue;
-    }
-    pq_endmsgread();
-    if (is_server_stopping() ||
-        (wal_sender_timeout > 0 &&
-         TimestampDifferenceExceeds(receive_time, GetCurrentTimestamp(), wal_sender_timeout))) {
-      return;
-    }
-    WaitLatch(MyLatch, WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, kKeepaliveIntervalMs, PG_WAIT_EXTENSION);
-    CHECK_FOR_INTERRUPTS();
-  }
-}
-
-/// Ends the command as a success, since an error would disable a subscription that has
-/// `disable_on_error`. So would a closed connection.
-void end_stream() {
-  ereport(LOG_SERVER_ONLY,
-          errmsg("ending replication to \"%s\" because witness %s has not confirmed that this "
-                 "server is still the primary within walwitness.confirmation_timeout (%d ms)",
-                 application_name, SyncRepStandbyNames, settings.confirmation_timeout_ms));
-  constexpr char kCommandTag[] = "START_REPLICATION";
-  next_methods->putmessage_noblock('c', nullptr, 0);
-  next_methods->putmessage_noblock('C', kCommandTag, sizeof(kCommandTag));
-  next_methods->putmessage_noblock('Z', "I", 1);
-  wait_for_copy_done();
-  whereToSendOutput = DestNone;
-  proc_exit(0);
-}
-
-/// Keepalives would keep the client of a deposed primary from looking for the successor. This
-/// writes no marker record, which a shutdown forbids, but accepts the flush of any later record.
-void check_term() {
-  if (!is_streaming || !is_sender_held() || RecoveryInProgress()) return;
-  // At the end of its stream, a table synchronization would commit a part of a transaction.
-  if (MyWalSnd->sentPtr == decoded_record_lsn) return;
-  const TimestampTz now = GetCurrentTimestamp();
-  if (!TimestampDifferenceExceeds(term_request_time, now, settings.confirmation_timeout_ms)) return;
-  // The witness has no session during a shutdown, which delivers all log to the clients.
-  if (!has_term_response(term_request) && !is_server_stopping()) end_stream();
-  term_request = send_term_request();
-  term_request.marker_lsn = GetXLogInsertRecPtr() + 1;
-  term_request_time = now;
-}
-
-/// Returns once `can_send(lsn)`. Ends the process if the client disconnects or the server shuts
-/// down, and through `check_term`.
-void wait_for_witness(XLogRecPtr lsn) {
+/// Returns once `can_send(lsn)`, with no timeout. Ends the process if the client
+/// disconnects or the server shuts down.
+void wait_for_witness(XLogRecPtr lsn, bool is_streaming) {
   if (can_send(lsn)) return;
   TimestampTz check_time = GetCurrentTimestamp();
   // The server reads no reply meanwhile, and one is enough to reset wal_sender_timeout afterwards.
@@ -159,7 +89,6 @@ void wait_for_witness(XLogRecPtr lsn) {
       whereToSendOutput = DestNone;
       proc_exit(0);
     }
-    check_term();
     if (is_streaming && !next_methods->is_send_pending()) {
       send_keepalive(is_reply_requested);
       is_reply_requested = false;
@@ -176,7 +105,7 @@ void send_physical_wal(const char* body, size_t body_bytes) {
   StringInfoData part;
   initStringInfo(&part);
   for (const char* data = body + kWalHeaderBytes; begin_lsn < end_lsn;) {
-    wait_for_witness(begin_lsn + 1);
+    wait_for_witness(begin_lsn + 1, /*is_streaming=*/true);
     const XLogRecPtr part_end_lsn = can_send(end_lsn) ? end_lsn : Min(get_confirmed_lsn(), end_lsn);
     if (part_end_lsn <= begin_lsn) continue;
     resetStringInfo(&part);
@@ -193,17 +122,14 @@ void send_physical_wal(const char* body, size_t body_bytes) {
 }
 
 void put_stream_message(char type, const char* body, size_t body_bytes) {
-  // CopyDone ends the streaming.
-  if (type == 'c') is_streaming = false;
   if (type == 'd' && is_sender_held()) {
     if (body[0] == 'k') {
-      wait_for_witness(read_lsn(body));
+      wait_for_witness(read_lsn(body), /*is_streaming=*/true);
       keepalive_lsn = read_lsn(body);
     } else if (has_logical_slot()) {
       // A change has its own LSN, not that of its commit. The record being decoded begins at
       // `sentPtr`, and the witness confirms only whole records.
-      wait_for_witness(MyWalSnd->sentPtr + 1);
-      decoded_record_lsn = MyWalSnd->sentPtr;
+      wait_for_witness(MyWalSnd->sentPtr + 1, /*is_streaming=*/true);
     } else {
       return send_physical_wal(body, body_bytes);
     }
@@ -225,17 +151,11 @@ void refuse_reserved_name() {
 
 int put_message(char type, const char* body, size_t body_bytes) {
   // CopyBothResponse starts the streaming.
-  if (type == 'W') {
-    refuse_reserved_name();
-    term_request = {};
-    term_request_time = GetCurrentTimestamp();
-  }
-  // CommandComplete or ErrorResponse follows it.
-  if (type == 'W' || type == 'C' || type == 'E') is_streaming = type == 'W';
+  if (type == 'W') refuse_reserved_name();
   // Only CREATE_REPLICATION_SLOT describes a result while it has a logical slot. The snapshot has
   // every commit below the slot's first position.
   if (type == 'T' && has_logical_slot()) {
-    wait_for_witness(MyReplicationSlot->data.confirmed_flush);
+    wait_for_witness(MyReplicationSlot->data.confirmed_flush, /*is_streaming=*/false);
   }
   return next_methods->putmessage(type, body, body_bytes);
 }
@@ -246,7 +166,6 @@ int flush_stream() {
       is_configured_witness(application_name)) {
     publish_confirmed_lsn(MyWalSnd->flush);
   }
-  check_term();
   return next_methods->flush_if_writable();
 }
 

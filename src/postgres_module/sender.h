@@ -1,7 +1,6 @@
 /// Keeps a primary's WAL senders from sending log that the witness has not confirmed: physical WAL,
-/// decoded changes, the positions in keepalives, and the snapshot of a new logical slot. Ends
-/// their streams if no witness confirms the term. A WAL sender has the module only through
-/// `shared_preload_libraries`.
+/// decoded changes, the positions in keepalives, and the snapshot of a new logical slot. A WAL
+/// sender has the module only through `shared_preload_libraries`.
 #pragma once
 
 namespace walwitness::postgres_module {
