@@ -232,6 +232,10 @@ def test_slot_of_a_stopped_consumer_follows_promotions_of_rejoined_nodes(start_p
                         "'consumer', NULL, NULL) WHERE data ~ 'payment'")
     expected_changes = [f"table public.payment: INSERT: id[integer]:{index}" for index in range(5)]
     assert changes == expected_changes
+    lab.wait_for_stream(
+        "the agents have started the former primaries",
+        lambda entry: all(replica["is_connected"] for replica in entry["replicas"]),
+    )
 
 
 @needs_slot_synchronization
