@@ -11,7 +11,7 @@ rewound the former primary from it, which removed the tablespace there too.
 it is never promoted; an unready one would be, as the last candidate. A rejoin replaces nothing while the primary lacks one.
 
 If the standby replays a change of that tablespace first, PostgreSQL creates the directories again (`TablespaceCreateDbspace`). So each
-tablespace of a standby has a marker with a unique name, which a record in `pg_replslot` repeats. Files without the marker make the
+tablespace has a marker with a unique name, which a record in `pg_replslot` repeats. Files without the marker make the
 standby unusable. The readiness check then invalidates the record, because the volume lacks those changes when it is mounted again.
 
 | Rejected | Fault |
@@ -19,16 +19,21 @@ standby unusable. The readiness check then invalidates the record, because the v
 | A check before the start | systemd starts the server without walwitness |
 | The directory's inode or birth time | A tablespace that the operator has copied to a new volume would count as lost |
 | A comparison with `pg_class` | It needs a session in every database, and replay creates a changed table's file too |
-| A marker file | `DROP TABLESPACE` fails on it, but removes an empty directory. A failed one does so too, so a primary drops its records |
+| A marker file | `DROP TABLESPACE` fails on it, but removes an empty directory. A failed one does so too, so a probe gives the term's primary a new marker |
 
 A rejoin also removed the control file of a standby without its volume before it began the base backup. If the primary was lost during
 that copy, mounting the volume no longer helped. The data now stays valid until the copy is complete.
 
-**Limits.** A tablespace has no marker until the first readiness check after its creation. If the operator mounts the volume again before
-any readiness check or rejoin has seen the wrong directory, nothing records the changes that went there. PostgreSQL replays those again, unless a
-restartpoint has passed them.
+An independent model-run test of the first version found two faults. Primaries had no marker, so one that had run crash recovery without the volume
+was rewound and later promoted with 29 of 5,001 rows. Such a primary now gets no new term, and its rejoin takes a base backup. And a standby keeps the link
+of a dropped tablespace that has an orphaned file, but not the marker, which stopped every failover. Only tablespaces that exist count now.
+
+**Still open.** A tablespace has no marker until the first probe or readiness check after its creation. And if the volume is mounted before one of
+those or a rejoin has seen the wrong directory, nothing records the changes that went there. A mount one second after the start lost updates in three of
+three runs. PostgreSQL replays them again only after a restart, and only if no restartpoint has passed them. Only code that runs at the server's start could
+close this, and neither the agent nor `shared_preload_libraries` is required. `test_tablespace_that_is_mounted_again_unobserved_has_every_table` is expected to fail.
 
 **Test.** `test_postgres_missing_tablespace.py`.
 
 **Cost.** A failover waits for the volume, or for an empty directory from the operator, even if the tablespace held only temporary
-files: a standby cannot tell that without reading every database. Each query of a standby's state lists its tablespaces' top directories.
+files: a standby cannot tell that without reading every database. Each query of a node's state lists its tablespaces' top directories.

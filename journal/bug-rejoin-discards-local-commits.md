@@ -16,5 +16,5 @@ the discarded WAL instead was rejected: it is of no use without the data that th
 
 **Test.** `test_postgres_rejoin_without_module.py`.
 
-**Cost.** Without the module, most failovers and switchovers under load leave such a commit, and so can an automatic `ANALYZE`. The former primary then
-needs `--discard-lost-commits`, and with two nodes commits wait for that. A demotion leaves none. Streams with the module are not affected.
+**Cost.** Without the module, most failovers under load leave such a commit, and so can an automatic `ANALYZE`. The former primary then
+needs `--discard-lost-commits`, and with two nodes commits wait for that. Streams with the module are not affected.

@@ -196,12 +196,18 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
 Status check_comparisons(const Configuration& base, const SealResponses& responses) {
   const SealResponse* primary = find_response(base.primary, responses);
   if (!primary) return {};
-  const auto witness = std::ranges::find_if(
-      primary->uncompared_witnesses, [&](const auto& name) { return responses.contains(name); });
-  if (witness == primary->uncompared_witnesses.end()) return {};
+  std::vector<std::string> names = primary->uncompared_witnesses;
+  // A sealed replica has promised the term, so nothing would verify its log later.
+  std::ranges::copy_if(primary->uncompared_replicas, std::back_inserter(names),
+                       [&](const auto& name) {
+                         return responses.contains(name) && responses.at(name).is_log_intact;
+                       });
+  const auto node =
+      std::ranges::find_if(names, [&](const auto& name) { return responses.contains(name); });
+  if (node == names.end()) return {};
   return make_error(ErrorCode::kUnavailable,
                     "primary {} has restarted, and its log could not be compared with that of {}",
-                    base.primary.name, *witness);
+                    base.primary.name, *node);
 }
 
 /// A damaged log without bytes has positions that stand for no log.

@@ -51,6 +51,14 @@ TEST_F(SealRulesTest, RestartedPrimaryMustHaveBeenComparedWithEachSealedWitness)
   EXPECT_THAT(decide({.trust_disk = true}), has_error(ErrorCode::kUnavailable, "be compared"));
 }
 
+TEST_F(SealRulesTest, RestartedPrimaryMustHaveBeenComparedWithEachSealedReplica) {
+  seal_primary(make_seal_response(600, kRestarted));
+  responses_["home"].uncompared_replicas = {"east"};
+  EXPECT_EQ(decide({.allow_data_loss = true}).value().end_lsn, Lsn{600});
+  responses_["east"] = make_seal_response(500, kRestarted);
+  EXPECT_THAT(decide({.allow_data_loss = true}), has_error(ErrorCode::kUnavailable, "be compared"));
+}
+
 TEST_F(SealRulesTest, RefusalNamesTheFailedDeviceOfAWitness) {
   snapshot_.witnesses[base_.witness.name] = StreamStatus{.role = WitnessRole::kStale,
                                                          .incarnation = base_.witness.incarnation,

@@ -14,7 +14,6 @@
 #include "postgres_control/segment_fill.h"
 #include "postgres_control/standby_comparison.h"
 #include "postgres_control/statements.h"
-#include "postgres_control/tablespace_marker.h"
 #include "postgres_control/timeline_plan.h"
 #include "postgres_control/wal_sample.h"
 #include "postgres_control/witness_plans.h"
@@ -510,10 +509,8 @@ class ConfigurationChange final : public Operation<Configuration, void> {
   }
 
   void reset_standby_settings() {
-    Statements statements =
-        has_external_leader(request_) ? Statements{} : plan_standby_reset(state_);
-    if (state_.has_tablespaces) statements.push_back(make_remove_tablespace_records_statement());
-    run_statements(statements, [this] { clear_log_marker(); });
+    run_statements(has_external_leader(request_) ? Statements{} : plan_standby_reset(state_),
+                   [this] { clear_log_marker(); });
   }
 
   void clear_log_marker() {

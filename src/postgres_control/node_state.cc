@@ -8,6 +8,7 @@
 #include "controller/database_driver.h"
 #include "postgres/module_protocol.h"
 #include "postgres/naming.h"
+#include "postgres_control/data_losses.h"
 #include "postgres_control/demotion_plans.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_reservation.h"
@@ -20,7 +21,8 @@ constexpr uint64_t kEmptyRecordBytes = 24;
 
 // Columns are evaluated in order. The position precedes the listing of pg_wal, so that a standby
 // which is switching timelines never appears to have passed the end of the old one. A promotion
-// creates its first segment before the history file.
+// creates its first segment before the history file. A standby keeps the link of a dropped
+// tablespace that has an orphaned file. A scan of pg_tablespace would wait for that catalog's lock.
 constexpr std::string_view kStateQuery = R"(
 WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby,
     EXISTS (SELECT FROM pg_stat_wal_receiver WHERE conninfo !~ 'walwitness_handover')
@@ -39,6 +41,15 @@ WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby,
       ELSE left(pg_walfile_name(pg_current_wal_flush_lsn()), 8) END AS own FROM node),
   startup AS (SELECT wait_event_type, wait_event FROM pg_stat_activity
     WHERE backend_type = 'startup'),
+  pg_tblspc_links AS MATERIALIZED (SELECT oid, directory, marker,
+      (SELECT bool_or(entry IS NOT DISTINCT FROM marker)
+       FROM pg_ls_dir(directory, true, false) AS entry) AS is_marked
+    FROM pg_ls_dir('pg_tblspc') AS oid,
+      pg_read_file('pg_replslot/walwitness.tablespace_' || oid, 0, 100, true) AS marker,
+      LATERAL (SELECT 'pg_tblspc/' || oid || '/' || max(name) AS directory
+        FROM pg_ls_dir('pg_tblspc/' || oid, true, false) AS name WHERE starts_with(name,
+          'PG_' || current_setting('server_version_num')::int / 10000 || '_')) AS versions
+    WHERE oid ~ '^[0-9]+$'),
   newest AS (SELECT max(name) AS name FROM files WHERE name ~ '^[0-9A-F]{8}[.]history$')
 SELECT is_standby,
   CASE WHEN is_standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END,
@@ -77,14 +88,10 @@ SELECT is_standby,
     FROM file_values WHERE name = 'walwitness_standby.unverified_log' ORDER BY seqno DESC LIMIT 1)),
   (SELECT setting FROM file_values WHERE name = 'walwitness_node.failover_slots'
      ORDER BY seqno DESC LIMIT 1),
-  (SELECT min(oid) FROM pg_ls_dir('pg_tblspc') AS oid WHERE is_standby AND oid ~ '^[0-9]+$'
-     AND NOT EXISTS (SELECT FROM pg_ls_dir('pg_tblspc/' || oid, true, false) AS name,
-         pg_read_file('pg_replslot/walwitness.tablespace_' || oid, 0, 100, true) AS marker
-       WHERE CASE WHEN starts_with(name,
-           'PG_' || current_setting('server_version_num')::int / 10000 || '_')
-         THEN (SELECT bool_or(entry = marker) IS NOT FALSE
-           FROM pg_ls_dir('pg_tblspc/' || oid || '/' || name, true, false) AS entry) END)),
-  EXISTS (SELECT FROM pg_ls_dir('pg_tblspc'))
+  (SELECT min(oid) FROM pg_tblspc_links
+   WHERE CASE WHEN (is_standby AND directory IS NULL) OR (marker IS NOT NULL AND NOT is_marked)
+     THEN pg_describe_object('pg_tablespace'::regclass, oid::oid, 0) IS NOT NULL END),
+  EXISTS (SELECT FROM pg_tblspc_links WHERE directory IS NOT NULL AND is_marked IS NOT TRUE)
 FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
@@ -123,12 +130,6 @@ Status parse_slots(const std::string& text, NodeState& state) {
   return {};
 }
 
-std::optional<Lsn> find_lsn_setting(const Configuration& configuration, const std::string& name) {
-  const auto setting = configuration.settings.find(name);
-  if (setting == configuration.settings.end()) return std::nullopt;
-  return Lsn{parse_unsigned(name, setting->second).value_or(kMaxLsn.value)};
-}
-
 /// Returns true for a former primary that replays a timeline which began after its last term, so
 /// that its own WAL is part of that timeline's history.
 bool has_followed_successor(const Configuration& configuration, const NodeState& state) {
@@ -147,6 +148,15 @@ bool has_followed_successor(const Configuration& configuration, const NodeState&
          (reserved_timeline != 0 && timeline.timeline >= reserved_timeline);
 }
 
+std::string describe_missing_tablespace(const NodeState& state) {
+  return fmt::format(
+      "pg_tblspc/{0} lacks data, because the server has run without its volume; stop the server "
+      "and mount that, then run 'walwitness postgres rejoin' on its machine. To continue without "
+      "that data, delete pg_replslot/walwitness.tablespace_{0}, and create the directory "
+      "PG_VERSION_CATALOGVERSION in the tablespace",
+      state.missing_tablespace);
+}
+
 std::string describe_unusable_state(const Configuration& configuration, const std::string& name,
                                     const NodeState& state) {
   if (name == configuration.primary.name) {
@@ -155,6 +165,7 @@ std::string describe_unusable_state(const Configuration& configuration, const st
         return "it has restarted from an old disk, and a standby or a witness has log that it "
                "lacks; to keep it anyway, stop that node and reset primary_slot_name";
       }
+      if (!state.missing_tablespace.empty()) return describe_missing_tablespace(state);
       const Member* replica = find_replica_by_slot_name(configuration, state.primary_slot_name);
       if (replica && state.is_in_recovery) {
         return fmt::format("its address leads to standby {}, or to a copy of that", replica->name);
@@ -184,14 +195,7 @@ std::string describe_unusable_state(const Configuration& configuration, const st
         "it missed a promotion that dropped commits, and is still replaying its local WAL{}",
         state.has_apply_delay ? "; reset recovery_min_apply_delay" : "");
   }
-  if (!state.missing_tablespace.empty()) {
-    return fmt::format(
-        "pg_tblspc/{0} lacks data, because the server has run without its volume; stop the server "
-        "and mount that, then run 'walwitness postgres rejoin' on its machine. To continue without "
-        "that data, delete pg_replslot/walwitness.tablespace_{0}, and create the directory "
-        "PG_VERSION_CATALOGVERSION in the tablespace",
-        state.missing_tablespace);
-  }
+  if (!state.missing_tablespace.empty()) return describe_missing_tablespace(state);
   if (state.is_shutting_down) return "it is shutting down; start it again";
   if (state.is_attached()) return "";
   return "its synchronous_standby_names names no witness; run 'walwitness postgres attach' again";
@@ -268,7 +272,7 @@ Result<NodeState> parse_state(const PqResult& result) {
   state.has_unverified_log = take_column() == "t";
   state.failover_slots = take_column();
   state.missing_tablespace = take_column();
-  state.has_tablespaces = take_column() == "t";
+  state.has_unmarked_tablespace = take_column() == "t";
   return state;
 }
 
@@ -300,15 +304,6 @@ bool has_replayed(const NodeState& state, Lsn record_end_lsn) {
           state.flush_lsn >= record_end_lsn);
 }
 
-Lsn get_data_loss_lsn(const Configuration& configuration) {
-  return find_lsn_setting(configuration, kDataLossSetting).value_or(Lsn{});
-}
-
-Lsn get_previous_data_loss_lsn(const Configuration& configuration) {
-  return find_lsn_setting(configuration, kPreviousDataLossSetting)
-      .value_or(get_data_loss_lsn(configuration));
-}
-
 Lsn find_dropped_log_start(const Configuration& configuration, Term promised_term,
                            Lsn timeline_begin_lsn) {
   const Lsn loss_lsn = get_data_loss_lsn(configuration);
@@ -316,7 +311,8 @@ Lsn find_dropped_log_start(const Configuration& configuration, Term promised_ter
   const auto missed = std::ranges::upper_bound(history, promised_term, {}, &Timeline::term);
   const bool has_missed_loss =
       missed != history.end() && missed->start_lsn <= loss_lsn && timeline_begin_lsn < loss_lsn;
-  return has_missed_loss ? missed->start_lsn : kMaxLsn;
+  return std::min(has_missed_loss ? missed->start_lsn : kMaxLsn,
+                  find_replaced_log_start(configuration, promised_term));
 }
 
 bool may_hold_dropped_log(const Configuration& configuration, const NodeState& state) {
@@ -328,7 +324,8 @@ bool may_hold_dropped_log(const Configuration& configuration, const NodeState& s
 Lsn find_kept_log_end(const Configuration& configuration, const NodeState& state) {
   const Lsn start_lsn = find_dropped_log_start(configuration, state.promised_term, Lsn{});
   const bool may_have_missed_several = start_lsn <= get_previous_data_loss_lsn(configuration);
-  return may_have_missed_several ? start_lsn : get_data_loss_lsn(configuration);
+  return std::min(may_have_missed_several ? start_lsn : get_data_loss_lsn(configuration),
+                  find_replaced_log_start(configuration, state.promised_term));
 }
 
 bool may_replay_dropped_log(const Configuration& configuration, const NodeState& state) {

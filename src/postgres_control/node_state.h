@@ -11,9 +11,6 @@ namespace walwitness::postgres {
 
 /// The primary_slot_name of a primary whose log a standby's has contradicted.
 inline constexpr std::string_view kOldDiskSlotName = "walwitness_old_disk";
-/// The value that kDataLossSetting had before its last change, or 0.
-inline constexpr char kPreviousDataLossSetting[] = "previous_data_loss_lsn";
-
 /// What one query reports about a database node.
 struct NodeState {
   /// Has only the history file of its own timeline: the newest one of which a standby has WAL.
@@ -74,10 +71,10 @@ struct NodeState {
   bool has_unverified_log = false;
   /// kFailoverSlotsSetting in the configuration files.
   std::string failover_slots;
-  /// The OID of a standby's tablespace that has no directory, or files without its marker. See
+  /// The OID of a tablespace that has files without its marker, or on a standby, no directory. See
   /// tablespace_marker.h.
   std::string missing_tablespace;
-  bool has_tablespaces = false;
+  bool has_unmarked_tablespace = false;
 
   /// True if commits on this node wait for a witness, or would after a promotion.
   bool is_attached() const { return required_term != Term{}; }
@@ -95,11 +92,7 @@ bool has_passed_replay_timeline(const NodeState& state);
 /// Returns true if the node has applied every change below `record_end_lsn`, and a promotion would
 /// keep the log up to there.
 bool has_replayed(const NodeState& state, Lsn record_end_lsn);
-/// Returns the end of the log at the last promotion that may have lost commits, or 0.
-Lsn get_data_loss_lsn(const Configuration& configuration);
-/// The same for the promotion before that. Equals the above if the record does not tell.
-Lsn get_previous_data_loss_lsn(const Configuration& configuration);
-/// Returns the position above which a standby's log can be one that such a promotion has dropped,
+/// Returns the position above which a standby's log can be one that a promotion has dropped,
 /// or kMaxLsn. `timeline_begin_lsn` is the start of the standby's timeline.
 Lsn find_dropped_log_start(const Configuration& configuration, Term promised_term,
                            Lsn timeline_begin_lsn);

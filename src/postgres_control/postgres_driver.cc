@@ -8,6 +8,7 @@
 #include "postgres_control/postgres_rules.h"
 #include "postgres_control/readiness_check.h"
 #include "postgres_control/statements.h"
+#include "postgres_control/tablespace_marker.h"
 #include "postgres_control/witness_plans.h"
 #include "registry/schema.h"
 
@@ -49,6 +50,10 @@ class PostgresDriver final : public DatabaseDriver {
       DatabaseStatus status = make_database_status(configuration, node.name, state);
       status.newest_timeline = state.newest_metadata.timeline;
       status.has_archive = state.has_archive;
+      if (state.has_unmarked_tablespace && configuration.term != Term{} &&
+          check_system_id(configuration, state)) {
+        mark_tablespaces(configuration, node, timeout);
+      }
       if (state.has_archive) archive_keeper_.add_archiving_stream(configuration.stream);
       if (state.is_in_recovery && node.name != configuration.primary.name &&
           !state.failover_slots.empty()) {
@@ -140,6 +145,14 @@ class PostgresDriver final : public DatabaseDriver {
         sessions_.open_session(make_admin_options(configuration, node.address), timeout,
                                [on_done](Error error) { on_done(make_error(std::move(error))); });
     return {session, sessions_, registry_, witnesses_, node, timeout};
+  }
+
+  /// Uses its own session, because a failure must not fail a probe. The next probe repeats it.
+  void mark_tablespaces(const Configuration& configuration, const Member& node, Duration timeout) {
+    const Callback<void> on_done = [](const Status&) {};
+    NodeSession& session = open_session(configuration, node, timeout, on_done).session;
+    session.run_statements({make_tablespace_marker_statement(configuration)},
+                           [on_done, &session] { session.finish(on_done, Status{}); });
   }
 
   /// The reply time comes from the witness's clock, so only a change of it means anything.

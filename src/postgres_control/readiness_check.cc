@@ -10,7 +10,6 @@
 #include "postgres_control/patroni.h"
 #include "postgres_control/patroni_slots.h"
 #include "postgres_control/readiness_queries.h"
-#include "postgres_control/server_program.h"
 #include "postgres_control/setting_checks.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/tablespace_marker.h"
@@ -132,7 +131,7 @@ void ReadinessCheck::plan_steps(const NodeState& state) {
              make_slot_query()},
             {"run a shell command", "check the server's process and file limits",
              make_file_query(state.metadata.segment_bytes)}};
-  if (configuration_.term != Term{} && state.has_tablespaces) plan_tablespace_markers();
+  if (configuration_.term != Term{} && state.has_unmarked_tablespace) plan_tablespace_markers();
   // A cluster manager chooses the credentials of its standbys when it repoints them.
   if (!state.is_in_recovery || has_external_leader(configuration_)) return;
   for (const NodeRecord& host : hosts_) plan_login(state, host);
@@ -140,7 +139,7 @@ void ReadinessCheck::plan_steps(const NodeState& state) {
 
 void ReadinessCheck::plan_tablespace_markers() {
   steps_.push_back({"mark its tablespaces", "check their directories, pg_replslot and the disks",
-                    make_program_statement(get_tablespace_marker_script(), {})});
+                    make_tablespace_marker_statement(configuration_)});
 }
 
 void ReadinessCheck::plan_login(const NodeState& state, const NodeRecord& host) {

@@ -12,6 +12,7 @@
 #include "postgres/rewind_protocol.h"
 #include "postgres/session_options.h"
 #include "postgres_control/copy_monitor.h"
+#include "postgres_control/data_losses.h"
 #include "postgres_control/directory_checks.h"
 #include "postgres_control/failover_slots.h"
 #include "postgres_control/local_wal.h"
@@ -116,7 +117,7 @@ class Rejoin {
     RETURN_IF_ERROR(check_directory());
     RETURN_IF_ERROR(restore_data());
     RETURN_IF_ERROR(configure_standby());
-    RETURN_IF_ERROR(update_tablespace_markers(directory_));
+    RETURN_IF_ERROR(update_tablespace_markers(directory_, tablespaces_));
     if (is_demoted()) RETURN_IF_ERROR(convert_failover_slots(directory_));
     copy_slots();
     RETURN_IF_ERROR(files_.finish_rejoin());
@@ -235,12 +236,11 @@ class Rejoin {
         (is_later_primary && fork_lsn > loss_lsn)) {
       return {};
     }
-    return make_error(
-        ErrorCode::kDataLoss,
-        "{} may hold the only copy of commits after {}, where 'promote "
-        "--allow-data-loss' or '--trust-disk' ended the log; save what you need, then "
-        "pass --discard-lost-commits",
-        directory_.get_path().string(), format_lsn(std::min(loss_lsn, fork_lsn)));
+    return make_error(ErrorCode::kDataLoss,
+                      "{} may hold the only copy of commits, which 'promote "
+                      "--allow-data-loss' or '--trust-disk' can have dropped when it ended the log "
+                      "at {}; save what you need, then pass --discard-lost-commits",
+                      directory_.get_path().string(), format_lsn(loss_lsn));
   }
 
   /// Returns false if the node left the stream's history on a timeline that lost no commit.
@@ -333,7 +333,7 @@ class Rejoin {
 
   Status check_tablespaces() const {
     RETURN_IF_ERROR(files_.check_tablespaces(tablespaces_));
-    return update_tablespace_markers(directory_);
+    return update_tablespace_markers(directory_, tablespaces_);
   }
 
   Status restore_data() {

@@ -1,11 +1,20 @@
 """A server that starts without the volume of a tablespace."""
 
+import shutil
+
+import psycopg
 import pytest
 
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, CommandError, wait_until
 from postgres_lab import PostgresLab, retry_sql
-from postgres_rejoin import run_rejoin
-from test_postgres_rejoin_files import ROW_COUNT, count_accounts, hash_files, link_directories
+from postgres_rejoin import run_rejoin, wrap_programs
+from test_postgres_rejoin_files import (
+    KILL_REJOIN,
+    ROW_COUNT,
+    count_accounts,
+    hash_files,
+    link_directories,
+)
 
 
 @pytest.fixture
@@ -71,3 +80,103 @@ def test_standby_that_replayed_into_a_missing_tablespace_is_not_promoted(lab, se
     lab.expected_dead_nodes.add(HOME_NODE)
     with pytest.raises(CommandError, match="pg_tblspc"):
         lab.run_walwitness("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=5s")
+
+
+def list_records(lab, name):
+    paths = lab.get_data_directory(name).glob("pg_replslot/walwitness.tablespace_*")
+    return [path for path in paths if len(path.suffixes) == 1]
+
+
+def test_volume_that_missed_replayed_changes_is_copied_again(lab, server_directory):
+    # The readiness check marks a tablespace that no rejoin has.
+    (record,) = list_records(lab, EAST_NODE)
+    record.unlink()
+    wait_until(record.exists, "the tablespace is marked")
+    lab.stop_nodes(EAST_NODE)
+    mount_tablespace = unmount_tablespace(server_directory / "a=b")
+    lab.commit_on_primary("CREATE TABLE payment TABLESPACE fast AS SELECT 1; CHECKPOINT")
+    lab.start_nodes(EAST_NODE)
+    wait_until(lambda: record.read_text() == "invalid", "a readiness check finds the files")
+    lab.stop_nodes(EAST_NODE)
+    shutil.rmtree(*(server_directory / "a=b").glob("PG_*"))
+    mount_tablespace()
+
+    assert "without the volume" in run_rejoin(lab, EAST_NODE)
+    lab.start_nodes(EAST_NODE)
+    lab.kill_nodes(HOME_NODE)
+    assert count_accounts(lab, lab.wait_for_new_primary(HOME_NODE)) == ROW_COUNT
+    assert lab.query(EAST_NODE, "TABLE payment") == [1]
+    # As a DROP TABLESPACE that fails can.
+    marker = record.read_text()
+    next((server_directory / "a=b").glob(f"PG_*/{marker}")).rmdir()
+    wait_until(lambda: record.read_text() not in (marker, "invalid"), "the primary has a marker")
+    for statement in ("DROP TABLE account, payment", "DROP TABLESPACE fast"):
+        lab.query(EAST_NODE, statement)
+
+
+def test_interrupted_rejoin_keeps_a_standby_whose_volume_is_unmounted(lab, server_directory):
+    lab.stop_nodes(EAST_NODE)
+    mount_tablespace = unmount_tablespace(server_directory / "a=b")
+    programs = wrap_programs(server_directory / "bin", pg_basebackup=KILL_REJOIN)
+    with pytest.raises(CommandError, match="exit_status=-9"):
+        run_rejoin(lab, EAST_NODE, bin_directory=programs)
+    assert (lab.get_data_directory(EAST_NODE) / "global/pg_control").exists()
+    lab.kill_nodes(HOME_NODE)
+    mount_tablespace()
+    lab.start_nodes(EAST_NODE)
+    assert count_accounts(lab, lab.wait_for_new_primary(HOME_NODE)) == ROW_COUNT
+
+
+def test_primary_that_has_recovered_without_its_volume_is_replaced(lab, server_directory):
+    wait_until(lambda: list_records(lab, HOME_NODE), "the primary's tablespace is marked")
+    lab.query(HOME_NODE, "CHECKPOINT")
+    lab.commit_on_primary("INSERT INTO account VALUES (0)")
+    with lab.pause_nodes(*CONTROLLERS):
+        lab.kill_nodes(HOME_NODE)
+        unmount_tablespace(server_directory / "own")
+        lab.run_lab("start", HOME_NODE)
+        assert count_accounts(lab, HOME_NODE) < ROW_COUNT
+    assert count_accounts(lab, lab.wait_for_new_primary(HOME_NODE)) == ROW_COUNT + 1
+    lab.wait_until_stopped(HOME_NODE)
+    assert "without the volume" in run_rejoin(lab, HOME_NODE)
+    lab.start_nodes(HOME_NODE)
+    assert count_accounts(lab, HOME_NODE) == ROW_COUNT + 1
+
+
+def test_dropped_tablespace_with_an_orphaned_file_blocks_no_failover(lab, server_directory):
+    (database_directory,) = (server_directory / "a=b").glob("PG_*/[0-9]*")
+    (database_directory / "99999").touch()
+    (marker,) = database_directory.parent.glob("pgsql_tmp.walwitness_*")
+    for statement in ("DROP TABLE account", "DROP TABLESPACE fast"):
+        lab.commit_on_primary(statement)
+    lsn = lab.commit_marker(HOME_NODE)
+    wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has dropped the tablespace")
+    assert not marker.exists() and database_directory.exists()
+    lab.kill_nodes(HOME_NODE)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+
+
+@pytest.mark.xfail(
+    reason="no code of walwitness sees the server without its volume",
+    raises=pytest.fail.Exception,
+    strict=True,
+)
+def test_tablespace_that_is_mounted_again_unobserved_has_every_table(lab, server_directory):
+    lab.stop_nodes(EAST_NODE)
+    mount_tablespace = unmount_tablespace(server_directory / "a=b")
+    lab.commit_on_primary("CREATE TABLE payment TABLESPACE fast AS SELECT 1")
+    lab.query(HOME_NODE, "CHECKPOINT")
+    lsn = lab.commit_marker(HOME_NODE)
+    with lab.pause_nodes(*CONTROLLERS):
+        lab.run_lab("start", EAST_NODE)
+        retry_sql(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the checkpoint")
+        lab.stop_nodes(EAST_NODE)
+        shutil.rmtree(*(server_directory / "a=b").glob("PG_*"))
+        mount_tablespace()
+    lab.start_nodes(EAST_NODE)
+    lab.kill_nodes(HOME_NODE)
+    lab.wait_for_new_primary(HOME_NODE)
+    try:
+        assert lab.query(EAST_NODE, "TABLE payment") == [1]
+    except psycopg.errors.UndefinedFile as error:
+        pytest.fail(str(error))
