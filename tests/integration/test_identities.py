@@ -1,8 +1,10 @@
 """Certificates in the wrong place, and what one tenant can do to another through etcd."""
 
+import contextlib
 import itertools
 import json
 import os
+import shutil
 import signal
 import socket
 import ssl
@@ -13,6 +15,7 @@ from pathlib import Path
 import psycopg2
 import pytest
 import redis
+from etcd_backup import run_as_operator
 from lab import (
     EAST_NODE,
     ETCD_MEMBERS,
@@ -141,32 +144,66 @@ def test_insecure_flag_does_not_open_the_postgres_port(start_lab):
         psycopg2.connect(f"host=127.0.0.1 port={port} user=a replication=true sslmode=disable")
 
 
-def can_read_in_nested_transaction(user):
-    read = {"request_range": {"key": encode_base64(STREAM_KEY)}}
-    response = user.send_request("kv/txn", {"success": [{"request_txn": {"success": [read]}}]})
-    return "kvs" in json.dumps(response)
+def test_tenant_cannot_use_a_nested_transaction(start_lab):
+    lab = start_lab("--tls", "--no-auto-failover")
+    operator_files = lab.tls_files
+    record = run_as_operator(lab, "get", STREAM_KEY)
+    tenant = log_in_as_tenant(lab)
+    key = {"key": encode_base64(STREAM_KEY)}
+    for operation in (
+        {"request_range": key},
+        {"request_put": key | {"value": encode_base64("{}")}},
+        {"request_delete_range": key},
+    ):
+        for branch in ("success", "failure"):
+            response = tenant.send_request(
+                "kv/txn", {branch: [{"request_txn": {"success": [operation]}}]}
+            )
+            assert "too many operations" in response.get("message", ""), response
+
+    lab.tls_files = operator_files
+    assert run_as_operator(lab, "get", STREAM_KEY) == record
 
 
-def test_status_reports_an_etcd_that_ignores_permissions(start_lab):
+@pytest.mark.parametrize("is_limited", [True, False], ids=["packaged_etcd", "default_etcd"])
+def test_status_reports_an_etcd_that_ignores_permissions(
+    start_lab, monkeypatch, tmp_path, is_limited
+):
+    if not is_limited:
+        # Of two values of a flag, etcd uses the last one.
+        wrapper = tmp_path / "etcd"
+        wrapper.write_text(f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" --max-txn-ops=128\n')
+        wrapper.chmod(0o755)
+        monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
     lab = start_lab("--tls")
-    is_unsafe = can_read_in_nested_transaction(log_in_as_tenant(lab))
     command = [PROGRAM_DIRECTORY / "walwitness", "status", f"--etcd={lab.etcd_url}"]
     command += [f"--tls-{name}={path}" for name, path in lab.tls_files.items()]
+    tenant = log_in_as_tenant(lab)
+    read = {"request_range": {"key": encode_base64(STREAM_KEY)}}
+    responses = {
+        "nested transaction": tenant.send_request(
+            "kv/txn", {"success": [{"request_txn": {"success": [read]}}]}
+        ),
+        "for an alarm": tenant.send_request(
+            "maintenance/alarm", {"action": "DEACTIVATE", "alarm": "NOSPACE"}
+        ),
+    }
+    expected = {finding for finding, response in responses.items() if "header" in response}
 
     def is_reported():
-        return b"nested transaction" in subprocess.run(command, capture_output=True).stderr
+        output = subprocess.run(command, capture_output=True, text=True).stderr
+        return {finding for finding in responses if finding in output} == expected
 
-    wait_until(lambda: is_reported() == is_unsafe, f"status reports is_unsafe={is_unsafe}")
-
-
-@pytest.mark.xfail(reason="etcd 3.4.23 checks no permission in a nested transaction", strict=False)
-def test_tenant_cannot_read_another_stream_in_a_nested_transaction(start_lab):
-    assert not can_read_in_nested_transaction(log_in_as_tenant(start_lab("--tls")))
+    wait_until(is_reported, f"status reports {expected}")
 
 
-@pytest.mark.xfail(reason="a tenant can raise etcd's alarm, which stops failovers", strict=False)
+@pytest.mark.xfail(reason="etcd 3.4.23 lets any client raise an alarm", raises=AssertionError)
 def test_tenant_cannot_stop_a_promotion_with_an_alarm(start_lab):
     lab = start_lab("--tls", "--no-auto-failover")
+    operator_files = lab.tls_files
     alarm = {"action": "ACTIVATE", "alarm": "NOSPACE"}
     log_in_as_tenant(lab).send_request("maintenance/alarm", alarm)
-    lab.run_walwitness("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=5s")
+    lab.tls_files = operator_files
+    with contextlib.suppress(CommandError):
+        lab.run_walwitness("promote", STREAM, "--to", EAST_NODE, "--retry-timeout=5s")
+    assert lab.get_stream()["primary"] == EAST_NODE

@@ -26,18 +26,7 @@ def execute_transaction(connection):
 
 
 @pytest.mark.parametrize(
-    "progress_line",
-    [
-        "claimed term",
-        pytest.param(
-            "sealed term",
-            marks=pytest.mark.xfail(
-                reason="a primary reports to the new witness only once it has applied the term",
-                strict=False,
-            ),
-        ),
-    ],
-    ids=["before_seal", "before_activation"],
+    "progress_line", ["claimed term", "sealed term"], ids=["before_seal", "before_activation"]
 )
 def test_move_in_a_new_term_deposes_no_busy_primary(start_lab, progress_line):
     lab = start_lab()

@@ -21,6 +21,7 @@ from lab import (
 
 SECOND_HOST, DRAINED_HOST = "host-east-0", "host-west-0"
 DRAIN_KEY = f"/walwitness/drain/{SECOND_HOST}"
+NODE_KEY = f"/walwitness/nodes/{SECOND_HOST}"
 DRAIN_RECORD = json.dumps({"host": SECOND_HOST, "version": 1})
 
 
@@ -33,7 +34,31 @@ def wait_for_process_ids(lab, min_count=1):
     )
 
 
-def restore_with_tied_votes(start_lab, changes_token, lists_second_host=True):
+class SecondPrimaryError(AssertionError):
+    pass
+
+
+def read_marks(lab, host):
+    paths = sorted(lab.get_data_directory(host).glob("registry-marks-*"))
+    return b"".join(path.read_bytes() for path in paths)
+
+
+def save_snapshot_without_second_host(lab, is_known_to_log_host):
+    """Stops LOG_HOST either after or before it has seen SECOND_HOST register."""
+    with lab.pause_nodes(*CONTROLLERS):
+        lab.kill_nodes(SECOND_HOST)
+        if is_known_to_log_host:
+            lab.kill_nodes(LOG_HOST)
+        marks = read_marks(lab, LOG_HOST)
+        wait_until(lambda: run_as_operator(lab, "del", NODE_KEY), "the node record is deleted")
+        if not is_known_to_log_host:
+            wait_until(lambda: read_marks(lab, LOG_HOST) != marks, "the log host has stored that")
+        save_snapshot(lab)
+        lab.kill_nodes(LOG_HOST, EAST_NODE, DRAINED_HOST)
+        lab.start_nodes(SECOND_HOST)
+
+
+def restore_with_tied_votes(start_lab, changes_token, host_state="listed"):
     """Returns a lab in which only the members of term 1 run. They lack the key "lost"."""
     lab = start_lab("--log-hosts=1", "--replicas=1")
     wait_for_cluster_id(lab)
@@ -41,14 +66,13 @@ def restore_with_tied_votes(start_lab, changes_token, lists_second_host=True):
     lab.set_on_primary("first", "value")
     lab.wait_for_replicas()
     wait_for_process_ids(lab)
-    if lists_second_host:
-        save_snapshot(lab)
+    vote = f"voter/{SECOND_HOST}".encode()
+    wait_until(lambda: vote in read_marks(lab, LOG_HOST), "the log host has stored the voters")
+    if host_state in ("unlisted", "unknown"):
+        save_snapshot_without_second_host(lab, is_known_to_log_host=host_state == "unlisted")
     else:
-        lab.kill_nodes(SECOND_HOST)
-        assert run_as_operator(lab, "del", f"/walwitness/nodes/{SECOND_HOST}").strip() == "1"
         save_snapshot(lab)
-        lab.start_nodes(SECOND_HOST)
-    lab.kill_nodes(LOG_HOST, EAST_NODE, DRAINED_HOST)
+        lab.kill_nodes(LOG_HOST, EAST_NODE, DRAINED_HOST)
     lab.set_on_primary("lost", "value")
 
     lab.kill_nodes(*CONTROLLERS)
@@ -65,7 +89,8 @@ def assert_no_second_primary(lab):
     deadline = time.monotonic() + 10
     while time.monotonic() < deadline:
         with contextlib.suppress(redis.RedisError):
-            assert not lab.create_client(EAST_NODE, timeout_seconds=1).set("second", "value")
+            if lab.create_client(EAST_NODE, timeout_seconds=1).set("second", "value"):
+                raise SecondPrimaryError(EAST_NODE)
         time.sleep(0.2)
 
 
@@ -88,12 +113,18 @@ def test_restore_yields_no_second_primary(start_lab, changes_token):
     assert client.mget("lost", "later") == [b"value", b"value"]
 
 
-@pytest.mark.xfail(reason="no remaining voter has seen the lost term", strict=False)
-@pytest.mark.parametrize("host_state", ["drained", "wiped", "unlisted"])
+UNKNOWN_HOST_MARK = pytest.mark.xfail(
+    reason="no answering node has seen the host that stored the lost term",
+    raises=SecondPrimaryError,
+    strict=False,
+)
+
+
+@pytest.mark.parametrize(
+    "host_state", ["drained", "wiped", "unlisted", pytest.param("unknown", marks=UNKNOWN_HOST_MARK)]
+)
 def test_restore_is_noticed_without_the_host_of_the_lost_term(start_lab, host_state):
-    lab = restore_with_tied_votes(
-        start_lab, changes_token=False, lists_second_host=host_state != "unlisted"
-    )
+    lab = restore_with_tied_votes(start_lab, changes_token=False, host_state=host_state)
     if host_state == "drained":
         wait_until(lambda: run_as_operator(lab, "put", DRAIN_KEY, DRAIN_RECORD), "the drain")
     elif host_state == "wiped":
@@ -103,6 +134,7 @@ def test_restore_is_noticed_without_the_host_of_the_lost_term(start_lab, host_st
         lab.start_nodes(SECOND_HOST)
 
     assert_no_second_primary(lab)
+    wait_until(lambda: "may have been restored" in lab.run_walwitness("status"), "the report")
 
 
 def test_recovery_discards_no_commits_of_two_primaries(start_lab):

@@ -139,8 +139,10 @@ def test_revocation_ends_new_connections_to_postgres_and_etcd(attached_site):
     script = read_documented_script("security.md", "certificates revoke")
     site.run_admin(script.replace("database:ledger:ledger-machine2", "operator:old"))
     # etcd has the configuration of release 0.2.0.
-    site.run_script("machine1", "sed -i /CRL_FILE/d /etc/default/etcd; systemctl restart etcd")
+    downgrade = "sed -i '/CRL_FILE/d; /MAX_TXN_OPS/d' /etc/default/etcd; systemctl restart etcd"
+    site.run_script("machine1", downgrade)
     site.set_up_hosts()
+    assert site.run_script("machine1", "grep -c ^ETCD_MAX_TXN_OPS=1 /etc/default/etcd") == "1\n"
     site.set_up_node("db1")
     wait_until(lambda: site.can_reach_etcd("site/operator+admin"), "etcd has restarted")
     wait_until(lambda: not site.can_log_in(stem), "PostgreSQL has loaded the list")
