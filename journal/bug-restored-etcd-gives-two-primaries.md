@@ -60,6 +60,13 @@ the streams that have neither in the key `cluster`. One stream with a dead prima
 **Cost.** If etcd restarts as a whole, and both a log host and a stream's primary stay down, that stream needs `promote --trust-disk`. A drain does not end that wait, and
 a log host of 0.2.0 counts as down. Each poll of an attempt also reads etcd's metrics, concurrently. Each log host stores one more mark per log host.
 
+**Open, with a fix left to try.** An independent model-run test restored etcd to before an `add-standby`, whose node had become the lost term's primary, and drained that
+term's log hosts. The old primary and all listed replicas then confirmed the record. Dropping that kind of evidence would make every stream whose witness dies during an outage of etcd
+wait for an operator. Accepting it only together with a majority of the remembered voters should close the case, and was not built. `test_postgres_restore_without_standby.py` is expected to fail.
+
+**Also open.** In the simulator, a controller's first write of the key `cluster` timed out, and landed after a restore to before that key existed. Its `cluster_id` differed from that of the
+repeated write, so every log host refused the registry. It needs a snapshot from a cluster's first second, and loses nothing.
+
 **What remains** cannot be fixed while a failure during an outage of etcd is repaired. Let host A and a replica be cut off, and let host B register only then and
 store term 2. Now restore etcd to before B, and let only A and the replica return. Their disks and messages, and etcd's, are those of a run in which etcd was
 merely down and the primary died. The same holds if B returns with a disk from before term 2. The case `unknown` of
