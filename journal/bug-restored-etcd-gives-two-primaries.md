@@ -64,6 +64,10 @@ a log host of 0.2.0 counts as down. Each poll of an attempt also reads etcd's me
 term's log hosts. The old primary and all listed replicas then confirmed the record. Dropping that kind of evidence would make every stream whose witness dies during an outage of etcd
 wait for an operator. Accepting it only together with a majority of the remembered voters should close the case, and was not built. `test_postgres_restore_without_standby.py` is expected to fail.
 
+**Open, and caused by this fix.** Controllers that reach etcd through a load balancer, against the manual, list only the member behind it. If that member, a primary and a log host fail
+together, the next member passes for a restart, and the stream waits for `--trust-disk` although it showed as protected. Reading the metrics at the URLs of etcd's member list should fix that, and was
+not built. The loss was the worse bug, so the fix stays. `test_single_etcd_url.py` is expected to fail.
+
 **Also open.** In the simulator, a controller's first write of the key `cluster` timed out, and landed after a restore to before that key existed. Its `cluster_id` differed from that of the
 repeated write, so every log host refused the registry. It needs a snapshot from a cluster's first second, and loses nothing.
 
