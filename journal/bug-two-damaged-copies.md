@@ -63,6 +63,16 @@ A failed copy could lose intact log in two ways, also at damage that no node had
 A seal that timed out during a long replay also omitted the log between the replay and the damage. It now reports that log too.
 `test_promotion_combines_a_snapshot_with_the_log_between_damaged_ranges` shows the main case.
 
+**Still open: the log behind a witness's damage**, found by an independent model-run test of that fix. With commit 300 damaged on the witness and
+450 on the primary, the override keeps about 430 of 600, because only database nodes report the log behind damage. A witness
+that reported the log behind its last gap kept 600 commits in one run and 421 in the next. The cause was not found, so that change was left out.
+
+**Still open: a damaged candidate's own log.** With the primary damaged at 300 and 590 and the witness at 450, `--to` that primary keeps
+about 425, although the override without `--to` keeps all. The candidate copies nothing, so no failed copy shows how far its log can be
+repaired. Counting its log behind the damage would, wherever no other node has commit 590, end in a fallback to the 300 commits before
+the first damage. A fix needs a repair of uncommitted log before the activation.
+`test_promotion_keeps_the_log_behind_the_damage_of_both_members` shows both cases, and is expected to fail.
+
 **Tests.** `tests/integration/test_two_damaged_copies.py`, `test_allow_data_loss_keeps_the_log_before_an_unreadable_sector`,
 `NodeRecoveryTest.SealCombinesTwoDamagedLogs` and `ClaimOfLogBehindTheDamageDiscardsNothing`, and `LogApplierTest`.
 `PrimaryWithCorruptLogIsUnusableUntilItFollows` now stops the replicas first, since the primary would repair itself from them.

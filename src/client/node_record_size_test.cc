@@ -40,6 +40,21 @@ TEST_F(NodeRecordSizeTest, ReplicaResyncsPastARecordAboveItsLimit) {
   EXPECT_GT(third_.clear_count, 0);
 }
 
+/// Expected to fail: a resync moves the slot to commit_lsn before a snapshot exists.
+TEST_F(NodeRecordSizeTest, SlotKeepsARecordAboveTheLimitUntilTheReplicaHasASnapshot) {
+  second_.crash();
+  third_.crash();
+  ASSERT_TRUE(first_.start());
+  promote(first_);
+  const Lsn flush_lsn = get_slot(third_).flush_lsn;
+  commit_records(1, kRecordBytes);
+  world_.run_for(1s);
+  first_.crash();
+  ASSERT_TRUE(third_.start());
+  world_.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_slot(third_).flush_lsn, flush_lsn), "flush_lsn");
+}
+
 /// Every record adds to the state. The file system of one node holds little more than two
 /// checkpoints.
 class NodeSpaceTest : public NodeTest {

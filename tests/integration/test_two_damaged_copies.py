@@ -1,10 +1,12 @@
 """Two copies of the log are damaged at different positions, so each commit has an intact copy."""
 
+import random
 import time
 
 import pytest
 
-from lab import EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE, run_program, wait_until
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE
+from lab import run_program, wait_until
 from test_damaged_copies import LAB_FLAGS, VALUES
 from test_disks import flip_bit
 
@@ -110,3 +112,39 @@ def test_promotion_keeps_pipelined_commits_before_the_damage_of_the_primary(star
 
     lab.retry_walwitness("promote", STREAM, "--allow-data-loss", *flags)
     assert lab.create_client(lab.get_stream()["primary"]).exists(*VALUES) >= 140
+
+
+def count_commits_after_damage_to_both_members(start_lab, primary_indexes, witness_index):
+    """Damages commits that were in flight together, and promotes the primary again."""
+    lab = start_lab("--replicas=1", "--region-rtt=4ms", "--zone-rtt=20ms")
+    lab.kill_nodes(EAST_NODE)
+    generator = random.Random(1)
+    values = {f"key-{index}": generator.randbytes(3000) + b"a" * 3000 for index in range(600)}
+    pipeline = lab.create_client(HOME_NODE).pipeline(transaction=False)
+    for key, value in values.items():
+        pipeline.set(key, value)
+    assert all(pipeline.execute())
+    flush_lsn = lab.get_info(HOME_NODE)["flush_lsn"].to_bytes(8, "little")
+    manifest_path = lab.get_data_directory(HOME_NODE) / "log/manifest-0"
+    wait_until(lambda: flush_lsn in manifest_path.read_bytes(), "the journal has a checkpoint")
+    lab.stop_nodes(*CONTROLLERS)
+    lab.kill_nodes(HOME_NODE, LOG_HOST)
+    for index in primary_indexes:
+        flip_bit(lab, HOME_NODE, values[f"key-{index}"][1000:1016])
+    flip_bit(lab, LOG_HOST, values[f"key-{witness_index}"][1000:1016])
+    lab.start_nodes(HOME_NODE, LOG_HOST, EAST_NODE, *CONTROLLERS)
+
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss", "--to", HOME_NODE)
+    client = lab.create_client(HOME_NODE)
+    return wait_until(lambda: client.exists(*values), "the primary serves")
+
+
+@pytest.mark.xfail(
+    reason="the log behind a witness's or the candidate's damage is not counted",
+    raises=pytest.fail.Exception,
+    strict=False,
+)
+@pytest.mark.parametrize("indexes", [([450], 300), ([300, 590], 450)], ids=["witness", "candidate"])
+def test_promotion_keeps_the_log_behind_the_damage_of_both_members(start_lab, indexes):
+    if (count := count_commits_after_damage_to_both_members(start_lab, *indexes)) < 600:
+        pytest.fail(f"only {count} commits are left")
