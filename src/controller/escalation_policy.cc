@@ -26,12 +26,14 @@ std::optional<ReconfigurationRequest> EscalationPolicy::review_attempt(const Att
                                                                        const StreamRecord& record) {
   if (attempt.attempt_id != 0) result_.attempt_id = attempt.attempt_id;
   if (is_restoring_) {
+    // The restoration has no override, so its error would advise the one that has just failed.
+    const bool has_cause = !attempt.status && !request_.policy.is_forced();
     result_.configuration.error().message +=
         attempt.status ? fmt::format("; the previous members serve in term {}", record.active.term)
                        : fmt::format(
                              "; the stream stays fenced until a controller or another "
-                             "command reconfigures it: {}",
-                             attempt.status.error().message);
+                             "command reconfigures it{}",
+                             has_cause ? ": " + attempt.status.error().message : "");
     return std::nullopt;
   }
   if (attempt.status) {

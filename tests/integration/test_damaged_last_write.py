@@ -61,8 +61,9 @@ def test_trust_disk_refuses_a_damaged_last_write(start_lab):
     flip_bit(lab, LOG_HOST, VALUE)
     lab.start_nodes(LOG_HOST, EAST_NODE)
     lab.wait_for_stream("the log host answers", lambda entry: entry["flush_lsn"] is not None)
-    with pytest.raises(CommandError, match="allow-data-loss"):
+    with pytest.raises(CommandError, match="allow-data-loss") as refusal:
         lab.run_walwitness("promote", STREAM, "--trust-disk")
+    assert "with promote --trust-disk" not in str(refusal.value)
 
 
 def test_damaged_last_write_needs_no_override_once_the_primary_returns(start_lab):
