@@ -132,10 +132,14 @@ bool has_current_report(const Configuration& base, const SealResponses& response
 /// restarted members can be old, and then only the replicas can show that.
 const Member* find_silent_replica(const Configuration& base, const SealResponses& responses,
                                   const StatusSnapshot& snapshot) {
-  const std::vector<std::string>& uncompared = responses.at(base.primary.name).uncompared_replicas;
+  const SealResponse& primary = responses.at(base.primary.name);
   const auto replica = std::ranges::find_if(base.replicas, [&](const Member& node) {
-    return (!snapshot.find_database(node.name) || std::ranges::count(uncompared, node.name) > 0) &&
-           !has_current_report(base, responses, snapshot, node);
+    const DatabaseStatus* status = snapshot.find_database(node.name);
+    // No comparison is possible while a standby replays, so no term is claimed to try one.
+    const bool is_silent =
+        !status || std::ranges::count(primary.uncompared_replicas, node.name) > 0 ||
+        (primary.is_log_intact && status->is_in_recovery && status->is_replaying);
+    return is_silent && !has_current_report(base, responses, snapshot, node);
   });
   return replica == base.replicas.end() ? nullptr : &*replica;
 }
@@ -376,14 +380,6 @@ SealResponses predict_seal_responses(const Configuration& base, const StatusSnap
   SealResponses responses;
   for (const auto& [name, status] : snapshot.databases) {
     if (status) responses[name] = predict_database_response(base, *status);
-  }
-  for (const Member& replica : base.replicas) {
-    const auto primary = responses.find(base.primary.name);
-    const DatabaseStatus* status = snapshot.find_database(replica.name);
-    if (primary != responses.end() && primary->second.is_log_intact && status &&
-        status->is_in_recovery && status->is_replaying) {
-      primary->second.uncompared_replicas.push_back(replica.name);
-    }
   }
   for (const Member& witness : list_witnesses(base)) {
     const auto answer = snapshot.witnesses.find(witness.name);

@@ -150,6 +150,16 @@ TEST_F(SealRulesTest, PredictsTheWaitForAStandbyThatIsReplaying) {
               has_error(ErrorCode::kUnavailable, "wait for replica west"));
 }
 
+TEST_F(SealRulesTest, ReplayingStandbyDoesNotBlockAPrimaryThatHasNotRestarted) {
+  DatabaseStatus primary = make_database_status("home", 500);
+  primary.incarnation = kConfigured;
+  snapshot_.databases.emplace("home", primary);
+  probe_replicas();
+  snapshot_.databases.at("west")->is_in_recovery = true;
+  snapshot_.databases.at("west")->is_replaying = true;
+  EXPECT_EQ(predict_log_end(base_, snapshot_, {}).value_or(SealOutcome{}).end_lsn, Lsn{500});
+}
+
 TEST_F(SealRulesTest, DamagedMemberIsNotCurrentEvenWithTrustDisk) {
   seal_witness({.incarnation = kConfigured, .is_log_intact = false, .flush_lsn = Lsn{500}});
   EXPECT_THAT(decide({.trust_disk = true}),
