@@ -16,3 +16,8 @@ listed. If the primary has failover slots, the readiness check reports a standby
 `test_standby_that_lists_a_missing_synchronized_slot_is_reported`.
 
 **Cost.** A name that was listed ahead of its slot's creation is replaced, which the command prints.
+
+**Early releases.** An independent model-run test of this fix found that PostgreSQL 17.5 refuses to list a slot that does not exist, so `attach`
+now failed for such a standby. It reports that instead (`test_synchronized_slots_of_a_standby_do_not_prevent_attach`, on 17.5). The primary's
+setting could never be replaced there, because the witness creates `walwitness_confirmed` only once it is listed. That is open, and no fix was tried;
+the two other tests are expected to fail on such a release.

@@ -296,7 +296,15 @@ Status Attachment::replace_missing_slots(const Member& node) {
                                        "SELECT FROM pg_replication_slots WHERE slot_name = " +
                                            quote_literal(slot)));
     if (!primary_slots.rows.empty()) continue;
-    RETURN_IF_ERROR(replace_synchronized_slot(client_, active_, node, slot, kConfirmedSlotName));
+    const Status status =
+        replace_synchronized_slot(client_, active_, node, slot, kConfirmedSlotName);
+    if (!status && node.name != active_.primary.name) {
+      // Some releases list only existing slots. The standby's readiness check keeps reporting it.
+      client_.report_progress(fmt::format("cannot replace {} in synchronized_standby_slots: {}",
+                                          slot, status.error().message));
+      return {};
+    }
+    RETURN_IF_ERROR(status);
     // A reload is asynchronous, so the step repeats until the node shows the result.
     return make_error(ErrorCode::kTimeout, "{} still has {} in synchronized_standby_slots",
                       node.name, slot);

@@ -435,10 +435,20 @@ def test_standby_without_the_witness_name_is_not_promoted(cluster):
     cluster.wait_for_standby()
 
 
-def test_attach_and_detach_keep_failover_slots_decoding(cluster):
-    primary = cluster.primary
-    if int(primary.get_setting("server_version_num")) < 170000:
+def require_synchronized_slots(request, server):
+    if int(server.get_setting("server_version_num")) < 170000:
         pytest.skip("synchronized_standby_slots needs PostgreSQL 17")
+    try:
+        server.admin.execute("ALTER SYSTEM SET synchronized_standby_slots = 'absent'")
+    except psycopg.errors.InvalidParameterValue:
+        reason = "this release lists no slot that does not exist yet"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=(CommandError, psycopg.Error)))
+    server.admin.execute("ALTER SYSTEM RESET synchronized_standby_slots")
+
+
+def test_attach_and_detach_keep_failover_slots_decoding(request, cluster):
+    primary = cluster.primary
+    require_synchronized_slots(request, primary)
     primary.alter_system("wal_level", "logical")
     primary.alter_system("synchronized_standby_slots", "standby")
     primary.stop_server(signal.SIGINT)
@@ -460,10 +470,22 @@ def test_attach_and_detach_keep_failover_slots_decoding(cluster):
     assert count_decoded_rows() == 1
 
 
-def test_attach_replaces_the_synchronized_slots_of_a_standby(cluster):
-    primary, standby = cluster.primary, cluster.standby
-    if int(primary.get_setting("server_version_num")) < 170000:
+def test_synchronized_slots_of_a_standby_do_not_prevent_attach(cluster):
+    standby = cluster.standby
+    if int(standby.get_setting("server_version_num")) < 170000:
         pytest.skip("synchronized_standby_slots needs PostgreSQL 17")
+    with (standby.data_directory / "postgresql.conf").open("a") as file:
+        file.write("synchronized_standby_slots = 'standby'\n")
+    standby.stop_server(signal.SIGINT)
+    standby.start_server()
+    cluster.attach()
+    cluster.wait_for_standby()
+    assert standby.get_setting("primary_slot_name") != "standby"
+
+
+def test_attach_replaces_the_synchronized_slots_of_a_standby(request, cluster):
+    primary, standby = cluster.primary, cluster.standby
+    require_synchronized_slots(request, primary)
     primary.admin.execute("SELECT pg_create_physical_replication_slot('external', true)")
     standby.alter_system("synchronized_standby_slots", "standby, db_1, external")
     cluster.attach()
