@@ -60,16 +60,16 @@ the streams that have neither in the key `cluster`. One stream with a dead prima
 **Cost.** If etcd restarts as a whole, and both a log host and a stream's primary stay down, that stream needs `promote --trust-disk`. A drain does not end that wait, and
 a log host of 0.2.0 counts as down. Each poll of an attempt also reads etcd's metrics, concurrently. Each log host stores one more mark per log host.
 
-**Open, with a fix left to try.** An independent model-run test restored etcd to before an `add-standby`, whose node had become the lost term's primary, and drained that
-term's log hosts. The old primary and all listed replicas then confirmed the record. Dropping that kind of evidence would make every stream whose witness dies during an outage of etcd
-wait for an operator. Accepting it only together with a majority of the remembered voters should close the case, and was not built. `test_postgres_restore_without_standby.py` is expected to fail.
+**Two gaps in this fix**, found by an independent model-run test of it.
 
-**Open, and caused by this fix.** Controllers that reach etcd through a load balancer, against the manual, list only the member behind it. If that member, a primary and a log host fail
-together, the next member passes for a restart, and the stream waits for `--trust-disk` although it showed as protected. Reading the metrics at the URLs of etcd's member list should fix that, and was
-not built. The loss was the worse bug, so the fix stays. `test_single_etcd_url.py` is expected to fail.
+- etcd was restored to before an `add-standby`, whose node had become the lost term's primary, and that term's log hosts were drained. The old primary and all listed replicas then
+  confirmed the record. Replicas now replace the witnesses only together with a majority of the remembered voters. So with two zones, a stream whose witness dies during a restart
+  of all of etcd needs `--trust-disk`, where a drain sufficed. See `test_postgres_restore_without_standby.py`.
+- Controllers behind a load balancer listed only one member, whose loss then passed for a restart, so one machine's failure was not repaired. With fewer URLs than members, they now also
+  read the metrics at the advertised client URLs. If those are unreachable, the gap remains, and `status` does not show it. See `test_single_etcd_url.py`.
 
-**Also open.** In the simulator, a controller's first write of the key `cluster` timed out, and landed after a restore to before that key existed. Its `cluster_id` differed from that of the
-repeated write, so every log host refused the registry. It needs a snapshot from a cluster's first second, and loses nothing.
+In the simulator, a controller's first write of the key `cluster` timed out, and landed after a restore to before that key existed. Its `cluster_id` differed from that of the repeated
+write, so every log host refused the registry. A controller now repeats its proposal. Two controllers can still differ, with a snapshot from a cluster's first second.
 
 **What remains** cannot be fixed while a failure during an outage of etcd is repaired. Let host A and a replica be cut off, and let host B register only then and
 store term 2. Now restore etcd to before B, and let only A and the replica return. Their disks and messages, and etcd's, are those of a run in which etcd was

@@ -17,7 +17,8 @@ void ClusterRecordWriter::review_record() {
   ClusterRecord record = stored;
   if (record.store_id == 0) record.store_id = context_.registry.get_store_id();
   if (record.cluster_id == 0 && can_assign_cluster_id()) {
-    record.cluster_id = context_.loop.generate_random() | 1;
+    if (proposed_cluster_id_ == 0) proposed_cluster_id_ = context_.loop.generate_random() | 1;
+    record.cluster_id = proposed_cluster_id_;
   }
   if (record == stored) return;
   next_write_time_ = context_.loop.get_time() + kRetryDelay;

@@ -20,6 +20,8 @@ class ClusterRecordWriter {
   ControlContext context_;
   const ClusterState& cluster_;
   TimePoint next_write_time_;
+  /// Every write proposes the same one, since one that has timed out can land after a restore.
+  uint64_t proposed_cluster_id_ = 0;
 };
 
 }  // namespace walwitness

@@ -52,12 +52,8 @@ void ContinuityMonitor::review_processes(const std::vector<uint64_t>& process_id
     if (std::ranges::count(ids, id) == 0) ids.push_back(id);
   }
   ids.erase(ids.begin(), ids.end() - std::min(ids.size(), kMaxProcessIdCount));
-  if (!is_continuous_) return list_marks();
-  if (!is_leader_ || record_.unconfirmed_streams.empty()) return write_record();
-  const bool is_voter_down = std::ranges::any_of(cluster_.list_voters(), [&](const Voter& voter) {
-    return !voter.is_draining && cluster_.is_unusable(voter.name);
-  });
-  is_voter_down ? probe_streams() : list_marks();
+  if (is_continuous_ && (!is_leader_ || record_.unconfirmed_streams.empty())) return write_record();
+  list_marks();
 }
 
 void ContinuityMonitor::list_marks() {
@@ -98,12 +94,19 @@ void ContinuityMonitor::compare_marks(const std::vector<RegistryEntry>& entries)
            (current->second && supersedes(known, *current->second));
   };
   std::set<std::string> hosts;
+  std::set<std::string> intact_hosts;
   for (const auto& [host, listing] : listings_) {
     if (std::ranges::any_of(listing.marks, shows_rollback)) return schedule_review();
     hosts.insert(host);
+    if (listing.voters) intact_hosts.insert(host);
   }
+  const std::vector<Voter> former_voters = list_former_voters();
+  const auto is_missing = [&](const Voter& voter) {
+    return !voter.is_draining && !intact_hosts.contains(voter.name);
+  };
+  has_former_majority_ = count_votes(former_voters, intact_hosts) == VoteShare::kMajority;
   std::vector<std::string>& streams = record_.unconfirmed_streams;
-  if (have_all_voters_answered()) {
+  if (!hosts.empty() && std::ranges::none_of(former_voters, is_missing)) {
     streams.clear();
   } else if (!is_continuous_) {
     has_enough_votes_ = holds_majority(cluster_.list_voters(), hosts);
@@ -116,18 +119,18 @@ void ContinuityMonitor::compare_marks(const std::vector<RegistryEntry>& entries)
   probe_streams();
 }
 
-/// A voter is one of the registry, or one that an answering host remembers.
-bool ContinuityMonitor::have_all_voters_answered() const {
-  const auto has_answered = [this](const std::string& host) {
-    return listings_.contains(host) && listings_.at(host).voters;
-  };
-  for (const Voter& voter : cluster_.list_voters()) {
-    if (!voter.is_draining && !has_answered(voter.name)) return false;
+std::vector<Voter> ContinuityMonitor::list_former_voters() const {
+  std::set<std::string> names;
+  for (const auto& [host, listing] : listings_) {
+    if (listing.voters) names.insert(listing.voters->begin(), listing.voters->end());
   }
-  return !listings_.empty() && std::ranges::all_of(listings_, [&](const auto& entry) {
-    const std::optional<std::vector<std::string>>& voters = entry.second.voters;
-    return !voters || std::ranges::all_of(*voters, has_answered);
-  });
+  std::vector<Voter> voters = cluster_.list_voters();
+  for (Voter& voter : voters) {
+    if (names.erase(voter.name) > 0) voter.is_draining = false;
+  }
+  // The zone of an unregistered host is unknown, so it gets a whole vote.
+  for (const std::string& name : names) voters.push_back({.name = name, .zone = "/" + name});
+  return voters;
 }
 
 void ContinuityMonitor::probe_streams() {
@@ -154,7 +157,7 @@ void ContinuityMonitor::start_probes() {
 void ContinuityMonitor::review_probe(const StreamRecord& record) {
   const std::string& name = record.active.stream;
   const StatusCollector& probe = *probes_.at(name);
-  if (check_later_terms_visible(record.active, probe.get_snapshot()) &&
+  if (check_later_terms_visible(record.active, probe.get_snapshot(), has_former_majority_) &&
       check_record_current(record, probe.get_snapshot())) {
     std::erase(record_.unconfirmed_streams, name);
     confirmed_streams_.insert(name);

@@ -21,7 +21,8 @@ class ContinuityMonitor {
   void review_processes(const std::vector<uint64_t>& process_ids);
   void list_marks();
   void compare_marks(const std::vector<RegistryEntry>& entries);
-  bool have_all_voters_answered() const;
+  /// Of the registry, and those that an answering host remembers.
+  std::vector<Voter> list_former_voters() const;
   void probe_streams();
   void start_probes();
   void review_probe(const StreamRecord& record);
@@ -36,6 +37,8 @@ class ContinuityMonitor {
   ClusterRecord record_;
   bool is_continuous_ = true;
   bool has_enough_votes_ = true;
+  /// The hosts that have answered with their marks hold most of the votes of list_former_voters.
+  bool has_former_majority_ = false;
   /// Streams whose nodes have answered while the votes did not suffice, and the store's processes
   /// at the last review.
   std::set<std::string> confirmed_streams_;

@@ -216,6 +216,15 @@ TEST_F(RollbackTest, StreamThatServesAfterARestartFailsOverWithoutAVoter) {
   EXPECT_NE(get_active().primary.name, "s0-home");
 }
 
+TEST_F(RollbackTest, WitnessThatFailsDuringARestartIsReplacedIfMostVotersAnswer) {
+  start_leader();
+  world_.run_for(3s);
+  stop_machines({"host-home-0"});
+  registry_.restart_processes();
+  expect_convergence();
+  EXPECT_NE(get_active().witness.name, "host-home-0");
+}
+
 TEST_F(RollbackTest, UnconfirmedStreamIsPromotedWithTrustDisk) {
   start_leader();
   world_.run_for(3s);

@@ -69,7 +69,8 @@ Status check_record_current(const StreamRecord& record, const StatusSnapshot& sn
   return {};
 }
 
-Status check_later_terms_visible(const Configuration& active, const StatusSnapshot& snapshot) {
+Status check_later_terms_visible(const Configuration& active, const StatusSnapshot& snapshot,
+                                 bool may_use_replicas) {
   const auto has_database = [&](const Member& node) {
     const DatabaseStatus* status = snapshot.find_database(node.name);
     return status && get_usable_end(active, *status);
@@ -78,8 +79,9 @@ Status check_later_terms_visible(const Configuration& active, const StatusSnapsh
     const StreamStatus* status = snapshot.find_witness(witness.name);
     return status && status->incarnation != Incarnation{};
   };
-  if (has_database(active.primary) && (std::ranges::all_of(list_witnesses(active), has_stream) ||
-                                       std::ranges::all_of(active.replicas, has_database))) {
+  if (has_database(active.primary) &&
+      (std::ranges::all_of(list_witnesses(active), has_stream) ||
+       (may_use_replicas && std::ranges::all_of(active.replicas, has_database)))) {
     return {};
   }
   return make_error(ErrorCode::kUnavailable, "{}", describe_unconfirmed_record(active));

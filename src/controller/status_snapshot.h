@@ -40,9 +40,11 @@ bool is_serving(const Configuration& configuration, const StatusSnapshot& snapsh
 Status check_record_current(const StreamRecord& record, const StatusSnapshot& snapshot);
 
 /// Succeeds if the nodes that answered would show every later term, even one that the registry and
-/// all other log hosts have lost. Such a term has sealed a member, and has a database node as its
-/// primary. See check_record_current.
-Status check_later_terms_visible(const Configuration& active, const StatusSnapshot& snapshot);
+/// all other log hosts have lost: such a term has sealed a member. With `may_use_replicas`, they
+/// can replace the witnesses, which misses a term whose primary was added later. See
+/// check_record_current.
+Status check_later_terms_visible(const Configuration& active, const StatusSnapshot& snapshot,
+                                 bool may_use_replicas = false);
 std::string describe_unconfirmed_record(const Configuration& active);
 
 /// Returns the end of the node's log that agrees with the configuration, or why that log cannot

@@ -215,6 +215,18 @@ HttpClient::RequestId Client::send_to_member(size_t member_index, const Request&
   return http_.start_request(make_http_request(member_index, request), {.on_done = on_response});
 }
 
+void Client::send_to_url(const std::string& url, const Request& request,
+                         Callback<Response> on_done) {
+  HttpRequest http_request = make_http_request(member_index_, request);
+  http_request.url = url + std::string(request.path);
+  http_request.token.clear();
+  auto on_response = [on_done = std::move(on_done),
+                      decode = request.decode](const HttpResponse& response) {
+    on_done(response.error ? make_error(*response.error) : decode(response.body));
+  };
+  http_.start_request(std::move(http_request), {.on_done = std::move(on_response)});
+}
+
 HttpClient::RequestId Client::open_stream(size_t member_index, const Request& request,
                                           Callback<Response> on_response) {
   HttpRequest http_request = make_http_request(member_index, request);

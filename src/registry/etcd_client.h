@@ -28,6 +28,8 @@ class Client {
   /// Makes a single attempt.
   HttpClient::RequestId send_to_member(size_t member_index, const Request& request,
                                        Callback<Response> on_done);
+  /// Makes a single attempt without a login. `url` need not be a configured one.
+  void send_to_url(const std::string& url, const Request& request, Callback<Response> on_done);
   /// Invokes `on_response` for each streamed message, and with an error when the stream ends.
   HttpClient::RequestId open_stream(size_t member_index, const Request& request,
                                     Callback<Response> on_response);

@@ -89,6 +89,7 @@ Response decode_fields(const Json& object) {
     for (const char* name : {"peerURLs", "clientURLs"}) {
       std::ranges::copy(member.value(name, std::vector<std::string>()), std::back_inserter(urls));
     }
+    response.client_urls.merge(member.value("clientURLs", std::set<std::string>()));
   }
   for (const Json& event : object.value("events", Json::array())) {
     RegistryEntry& entry = response.entries.emplace_back(decode_entry(event.at("kv")));

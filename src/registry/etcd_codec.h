@@ -86,6 +86,8 @@ struct Response {
   std::set<uint64_t> connected_member_ids;
   /// For encode_member_listing: the peer and client URLs of each voting member, by its ID.
   std::map<uint64_t, std::vector<std::string>> member_urls;
+  /// The client URLs among them.
+  std::set<std::string> client_urls;
   /// The keys of the range, or the events of a watch, in which a deleted key has revision 0.
   std::vector<RegistryEntry> entries;
   /// For a watch: the revision of each entry's event.

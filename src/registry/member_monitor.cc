@@ -15,7 +15,7 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 
 MemberMonitor::MemberMonitor(EventLoop& loop, Client& client)
     : client_(client),
-      endpoints_(client.get_urls().size()),
+      urls_(client.get_urls().begin(), client.get_urls().end()),
       listing_timer_(loop.create_timer([this] { list_members(); })) {}
 
 void MemberMonitor::list_members() {
@@ -24,13 +24,15 @@ void MemberMonitor::list_members() {
     listing_timer_->start(response || is_denied ? kListingInterval : kRetryDelay);
     if (!response) return log_debug("cannot list the members of etcd: {}", response.error());
     member_urls_ = std::move(response->member_urls);
+    urls_ = {client_.get_urls().begin(), client_.get_urls().end()};
+    if (urls_.size() < member_urls_.size()) urls_.merge(response->client_urls);
   });
 }
 
 std::vector<RegistryMember> MemberMonitor::get_members() const {
   std::optional<std::set<uint64_t>> connected_ids;
-  for (const Endpoint& endpoint : endpoints_) {
-    if (!endpoint.connected_member_ids) continue;
+  for (const auto& [url, endpoint] : endpoints_) {
+    if (!urls_.contains(url) || !endpoint.connected_member_ids) continue;
     if (!connected_ids) connected_ids.emplace();
     connected_ids->merge(std::set(*endpoint.connected_member_ids));
   }
@@ -45,23 +47,23 @@ std::vector<RegistryMember> MemberMonitor::get_members() const {
 
 void MemberMonitor::list_process_ids(const std::vector<uint64_t>& expected_ids,
                                      const IdHandler& on_done) {
-  const auto query = std::make_shared<Query>(Query{expected_ids, on_done, endpoints_.size()});
-  for (size_t index = 0; index < endpoints_.size(); ++index) {
-    endpoints_[index].waiting_queries.push_back(query);
-    request_process_id(index);
+  const auto query = std::make_shared<Query>(Query{expected_ids, on_done, urls_.size()});
+  for (const std::string& url : urls_) {
+    endpoints_[url].waiting_queries.push_back(query);
+    request_process_id(url);
   }
 }
 
-void MemberMonitor::request_process_id(size_t member_index) {
-  Endpoint& endpoint = endpoints_[member_index];
+void MemberMonitor::request_process_id(const std::string& url) {
+  Endpoint& endpoint = endpoints_[url];
   if (endpoint.waiting_queries.empty() || std::exchange(endpoint.is_requesting, true)) return;
   auto on_metrics =
-      [this, member_index, &endpoint, token = lifetime_.get_token(),
+      [this, url, &endpoint, token = lifetime_.get_token(),
        queries = std::exchange(endpoint.waiting_queries, {})](const Result<Response>& metrics) {
         endpoint.is_requesting = false;
         endpoint.connected_member_ids.reset();
         if (metrics) endpoint.connected_member_ids = metrics->connected_member_ids;
-        request_process_id(member_index);
+        request_process_id(url);
         const uint64_t process_id = metrics ? metrics->process_id : 0;
         for (const std::shared_ptr<Query>& query : queries) {
           // A handler may destroy the registry.
@@ -74,7 +76,7 @@ void MemberMonitor::request_process_id(size_t member_index) {
           }
         }
       };
-  client_.send_to_member(member_index, encode_metrics_query(), std::move(on_metrics));
+  client_.send_to_url(url, encode_metrics_query(), std::move(on_metrics));
 }
 
 std::string get_url_address(std::string_view url) {

@@ -34,11 +34,13 @@ class MemberMonitor {
   };
 
   void list_members();
-  void request_process_id(size_t member_index);
+  void request_process_id(const std::string& url);
 
   Client& client_;
-  /// By member_index.
-  std::vector<Endpoint> endpoints_;
+  /// The configured URLs. If the members are more, as behind a load balancer, also their own.
+  std::set<std::string> urls_;
+  /// By URL.
+  std::map<std::string, Endpoint> endpoints_;
   std::map<uint64_t, std::vector<std::string>> member_urls_;
   std::unique_ptr<Timer> listing_timer_;
   Lifetime lifetime_;

@@ -3,7 +3,6 @@
 import json
 import time
 
-import pytest
 from etcd_backup import restore_snapshot, run_as_operator, save_snapshot, wait_for_cluster_id
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, wait_until
 from postgres_lab import PostgresLab, retry_sql
@@ -13,11 +12,6 @@ STOPPED_HOST = "host-west-0"
 LOST_TERM_HOSTS = (LOG_HOST, "host-east-0")
 
 
-@pytest.mark.xfail(
-    reason="the restored record does not list the node that knows the lost term",
-    raises=SecondPrimaryError,
-    strict=False,
-)
 def test_drains_after_the_restore_start_no_term(start_lab):
     lab = start_lab("--log-hosts=1", "--replicas=1", "--region-rtt=0ms", lab_type=PostgresLab)
     wait_for_cluster_id(lab)
