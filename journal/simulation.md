@@ -258,6 +258,9 @@ The primary refuses a witness whose log is shorter than its acknowledgements, so
 fault to lose data. The checks `stale_witness_serves` and `forgotten_acknowledgement` now catch the
 witness itself.
 
+`witness_history_truncation` took 3,000 to 4,000 default seeds, and after later changes of the schedules passed about 8,000. It now has a mode of
+its own, with one zone, one witness and slow disks.
+
 ## The third run
 
 On 5a7b7d5, 3 of 609,000 seeds failed. One was the product: a replica finished its resync between its

@@ -90,6 +90,7 @@ def find_failure(
     command += ["--postgres"] * name.startswith("postgres_")
     command += ["--separate-markers"] * name.endswith("_empty_record")
     command += ["--short-history"] * name.endswith("_history")
+    command += ["--reuse-hosts"] * (name == "witness_history_truncation")
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     failures = re.findall(r"^seed (\d+) failed: (.*)$", result.stdout, re.MULTILINE)
     if result.returncode != 0 and not failures:

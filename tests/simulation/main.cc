@@ -51,11 +51,13 @@ Status run_seed_range(ProgramOptions options) {
   fmt::print("{} seeds, {} failed, {:.3f} CPU seconds per seed\n", result.seed_count,
              result.failures.size(), result.cpu_seconds / static_cast<double>(result.seed_count));
   if (result.failures.empty()) return {};
-  return make_error(ErrorCode::kDataLoss, "replay the first failure with --seed {} --trace{}{}{}{}",
+  return make_error(ErrorCode::kDataLoss,
+                    "replay the first failure with --seed {} --trace{}{}{}{}{}",
                     result.failures.begin()->first, options.uses_postgres ? " --postgres" : "",
                     options.simulation.uses_two_witnesses ? " --two-witnesses" : "",
                     options.simulation.has_separate_markers ? " --separate-markers" : "",
-                    options.simulation.has_short_history ? " --short-history" : "");
+                    options.simulation.has_short_history ? " --short-history" : "",
+                    options.simulation.reuses_hosts ? " --reuse-hosts" : "");
 }
 
 void add_options(CLI::App& program) {
@@ -88,6 +90,11 @@ void add_options(CLI::App& program) {
       .add_flag("--short-history", options->simulation.has_short_history,
                 "Prunes the history to two terms, and injects many faults into one stream")
       ->excludes("--postgres");
+  program
+      .add_flag("--reuse-hosts", options->simulation.reuses_hosts,
+                "Moves one stream with slow disks between the few log hosts of one zone")
+      ->excludes("--postgres")
+      ->excludes("--two-witnesses");
   program.add_flag("--coverage", options->prints_coverage,
                    "Prints how often each fault, error and log statement occurred");
   set_action(program, [options, seed] {

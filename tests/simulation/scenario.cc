@@ -68,7 +68,8 @@ ControllerOptions draw_controller_options(Random& random) {
 
 }  // namespace
 
-Scenario draw_scenario(Random& random, bool uses_two_witnesses, bool has_short_history) {
+Scenario draw_scenario(Random& random, bool uses_two_witnesses, bool has_short_history,
+                       bool reuses_hosts) {
   Scenario scenario;
   scenario.zone_count = random.draw_between(1, 3);
   scenario.host_count = random.draw_element({1, 1, 2});
@@ -99,6 +100,18 @@ Scenario draw_scenario(Random& random, bool uses_two_witnesses, bool has_short_h
   scenario.fault_interval = random.draw_element({200ms, 600ms, 1500ms});
   scenario.triggered_fault_probability = random.draw_element({0.0, 0.03, 0.15});
   scenario.edit_fault_probability = random.draw_element({0.0, 0.15, 0.5});
+  if (reuses_hosts) {
+    scenario.zone_count = 1;
+    scenario.host_count = 1;
+    scenario.stream_count = 1;
+    scenario.two_witness_probability = 0;
+    scenario.disk_latency = {100us, 15ms};
+    scenario.request_interval = 10ms;
+    scenario.witness.stream.retired_grace_period = 30s;
+    scenario.controller.failure_timeout = 400ms;
+    scenario.fault_interval = 600ms;
+    scenario.fault_phase_duration = 20s;
+  }
   if (!has_short_history) return scenario;
   scenario.controller.reconfiguration.history_limits = {2, 2};
   scenario.controller.failure_timeout = 400ms;

@@ -47,7 +47,9 @@ struct Scenario {
 };
 
 /// With `has_short_history`, nodes often return after every term that they know has been pruned.
-Scenario draw_scenario(Random& random, bool uses_two_witnesses, bool has_short_history);
+/// With `reuses_hosts`, a stream often returns to a log host that still has its abandoned log.
+Scenario draw_scenario(Random& random, bool uses_two_witnesses, bool has_short_history,
+                       bool reuses_hosts);
 
 /// Returns a stream's retention cap. 0 leaves it to the host.
 uint64_t draw_retention_cap(Random& random);

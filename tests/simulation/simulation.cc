@@ -259,8 +259,8 @@ class Simulation {
   World world_;
   Random& random_ = world_.get_random();
   Report report_;
-  const Scenario scenario_ =
-      draw_scenario(random_, options_.uses_two_witnesses, options_.has_short_history);
+  const Scenario scenario_ = draw_scenario(random_, options_.uses_two_witnesses,
+                                           options_.has_short_history, options_.reuses_hosts);
   Cluster cluster_{world_, report_, scenario_};
   Process& client_process_ = cluster_.get_client_machine().start_process();
   std::vector<Workload*> workloads_;

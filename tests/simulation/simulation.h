@@ -12,6 +12,7 @@ struct SimulationOptions {
   /// Makes a PostgreSQL primary flush each empty record apart from the row before it.
   bool has_separate_markers = false;
   bool has_short_history = false;
+  bool reuses_hosts = false;
 };
 
 /// Runs the whole system under the workload and faults that `seed` determines, and checks it.
