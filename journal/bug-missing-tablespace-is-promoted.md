@@ -37,3 +37,7 @@ close this, and neither the agent nor `shared_preload_libraries` is required. `t
 
 **Cost.** A failover waits for the volume, or for an empty directory from the operator, even if the tablespace held only temporary
 files: a standby cannot tell that without reading every database. Each query of a node's state lists its tablespaces' top directories.
+
+**Also open.** An independent model-run test of the primary's markers found that a backend's crash keeps the incarnation. If the volume has disappeared
+under the running primary, the directory that its recovery creates gets a new marker, and the primary answers without those rows. No fix was tried.
+`test_primary_whose_backend_crashes_without_its_volume_has_every_row` is expected to fail.

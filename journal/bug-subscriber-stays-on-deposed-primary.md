@@ -23,3 +23,5 @@ The last is worse than a stalled subscriber, so the change was undone.
 | Limit the duration of a hold | A throttled stream holds senders too, and an idle sender is not held |
 
 **Open.** Stop the deposed primary, or disable and enable the subscription. `test_connected_subscriber_leaves_a_deposed_primary` is an expected failure.
+
+**Cost.** None, since the fix is undone.

@@ -10,6 +10,7 @@
 #include "postgres_control/attachment.h"
 #include "postgres_control/commands.h"
 #include "postgres_control/patroni.h"
+#include "postgres_control/patroni_slots.h"
 #include "postgres_control/statements.h"
 #include "protocol/asynchronous_primary.h"
 
@@ -93,6 +94,14 @@ Status detach_standby(ClusterClient& client, const ClusterState& cluster,
         return statements;
       }));
   RETURN_IF_ERROR(release_commits(client, configuration, standby));
+  if (has_external_leader(configuration)) {
+    ASSIGN_OR_RETURN(const PqResult copies,
+                     client.run_query(configuration, standby, std::string(kDropCopiesQuery)));
+    for (const PqResult::Row& row : copies.rows) {
+      client.report_progress(
+          fmt::format("dropped {}'s copy of the failover slot {}", standby.name, *row.at(0)));
+    }
+  }
   if (!was_attached) return {};
   if (!source.slot_name.empty()) {
     RETURN_IF_ERROR(client.run_query(

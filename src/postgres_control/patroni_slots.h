@@ -10,6 +10,12 @@ namespace walwitness::postgres {
 inline constexpr std::string_view kPatroniCopyFix =
     "stop its Patroni, rejoin it, and start Patroni";
 
+/// Drops a standby's copies, and returns their names. Without a controller that advances them, they
+/// would retain WAL and stop the primary's vacuum. Releases before 17 lack the two columns.
+inline constexpr std::string_view kDropCopiesQuery = R"(
+SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots AS slot
+WHERE pg_is_in_recovery() AND to_jsonb(slot) @> '{"failover": true, "synced": false}')";
+
 /// Advances each of `standby`'s failover slots to the primary's position. Drops one that is
 /// invalidated, or that the primary no longer has. Calls `on_done` after a failure too.
 void update_slot_copies(SessionPool& sessions, const Configuration& configuration,

@@ -1,6 +1,8 @@
 """A server that starts without the volume of a tablespace."""
 
+import os
 import shutil
+import signal
 
 import psycopg
 import pytest
@@ -180,3 +182,21 @@ def test_tablespace_that_is_mounted_again_unobserved_has_every_table(lab, server
         assert lab.query(EAST_NODE, "TABLE payment") == [1]
     except psycopg.errors.UndefinedFile as error:
         pytest.fail(str(error))
+
+
+@pytest.mark.xfail(reason="the postmaster keeps its incarnation", raises=pytest.fail.Exception)
+def test_primary_whose_backend_crashes_without_its_volume_has_every_row(lab, server_directory):
+    wait_until(lambda: list_records(lab, HOME_NODE), "the primary's tablespace is marked")
+    lab.query(HOME_NODE, "CHECKPOINT")
+    lab.commit_on_primary("INSERT INTO account VALUES (0)")
+    lab.expected_dead_nodes.add(HOME_NODE)
+    statement = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+    (pid,) = lab.query(HOME_NODE, statement)
+    # A recovery that outlasts the failure timeout would cause a failover.
+    with lab.pause_nodes(*CONTROLLERS):
+        unmount_tablespace(server_directory / "own")
+        os.kill(pid, signal.SIGKILL)
+        retry_sql(lambda: lab.query(HOME_NODE, statement) not in ([], [pid]), "it has recovered")
+    lab.commit_on_primary("SELECT")
+    if (row_count := count_accounts(lab, lab.get_stream()["primary"])) != ROW_COUNT + 1:
+        pytest.fail(f"row_count={row_count}")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab import LOG_HOST, wait_until
+from lab import LOG_HOST, STREAM, wait_until
 from patroni_cluster import DYNAMIC_CONFIGURATION, PatroniCluster
 from postgres_lab import retry_sql
 from test_postgres_slot_failover import (
@@ -107,3 +107,25 @@ def test_copy_that_postgresql_has_made_advances_after_a_rejoin(cluster):
     wait_for_problem(cluster, f"consumer does not advance under Patroni; {ADVICE}")
     apply_advice(cluster, "db2")
     check_copy_advances(cluster, "db1", "db2")
+
+
+def test_deletion_of_the_stream_drops_the_copies(cluster):
+    apply_advice(cluster, "db3")
+    assert cluster.query("db3", POSITION)
+    cluster.run_walwitness("stream", "delete", STREAM)
+    assert cluster.query("db1", POSITION) and not cluster.query("db3", POSITION)
+
+
+@pytest.mark.xfail(reason="Patroni stops the leader before the hook runs", raises=TimeoutError)
+def test_switchover_to_a_standby_without_a_copy_does_not_wait_for_the_hook(cluster):
+    apply_advice(cluster, "db3")
+    check_copy_advances(cluster, "db1", "db3")
+    term = cluster.get_stream()["term"]
+    command = ("switchover", "--master=db1", "--candidate=db2", "--force")
+    wait_until(
+        lambda: cluster.get_leader() != "db1" or "Success" in cluster.run_patronictl(*command),
+        "Patroni switches over",
+    )
+    entry = cluster.wait_for_stream("a new term begins", lambda entry: entry["term"] > term)
+    if entry["primary"] != "db2":
+        raise TimeoutError("commits waited until the hook of db2 had timed out")
