@@ -34,7 +34,7 @@ holds for log hosts and for `walkv` primaries.
 
 The cost: one more field each in the manifest, both kinds of metadata and `SealResponse`. If a power loss tears the middle of a write
 and the other member is lost too, the promotion needs `--allow-data-loss` or that member's replacement, although it loses nothing.
-The simulator's operator replaces the machine after exactly this refusal.
+The simulator makes no exception for this refusal, so a seed that meets it fails with `no_failover`.
 
 ## Open
 

@@ -85,16 +85,9 @@ void OperatorConsole::recreate_stream(Stream& stream) {
 
 void OperatorConsole::promote(PromoteRequest request) {
   Operator& commands = start_command();
-  const auto on_done =
-      create_callback<Configuration>(fmt::format("promote {} {}{}", request.stream, request.primary,
-                                                 request.trust_disk ? " --trust-disk" : ""));
-  commands.promote(request, [this, request, on_done](Result<Configuration> result) {
-    if (request.trust_disk && !result &&
-        result.error().message.find("torn or damaged last write") != std::string::npos) {
-      uncertain_stream_names_.insert(request.stream);
-    }
-    on_done(std::move(result));
-  });
+  commands.promote(request, create_callback<Configuration>(
+                                fmt::format("promote {} {}{}", request.stream, request.primary,
+                                            request.trust_disk ? " --trust-disk" : "")));
 }
 
 void OperatorConsole::move_stream(const Stream& stream, const Node& host) {

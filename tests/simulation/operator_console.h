@@ -17,10 +17,6 @@ class OperatorConsole {
   void recreate_stream(Stream& stream);
 
   void promote(PromoteRequest request);
-  /// Returns true if --trust-disk was refused because the disk has dropped a torn last write.
-  bool has_refused_uncertain_end(const Stream& stream) const {
-    return uncertain_stream_names_.contains(stream.name);
-  }
   void move_stream(const Stream& stream, const Node& host);
   /// Repeats the command until it succeeds.
   void recover_registry(Task on_recovered);
@@ -59,7 +55,6 @@ class OperatorConsole {
   std::vector<Process*> processes_;
   /// The latest `stream create` command, by stream name.
   std::map<std::string, Process*> creation_processes_;
-  std::set<std::string> uncertain_stream_names_;
   /// Of the latest rollback.
   std::optional<RollbackVotes> rollback_votes_;
 };

@@ -121,8 +121,6 @@ class Simulation {
 
   /// Returns false if the stream depends on the lost machine by design.
   bool can_fail_over(const Stream& stream) {
-    // Only the lost machine could show that the other member's last write was torn, not damaged.
-    if (console_.has_refused_uncertain_end(stream)) return false;
     const Node* lost_node = damage_.get_lost_node();
     if (lost_node->type == NodeType::kWitness) return scenario_.controller.is_auto_failover_enabled;
     return lost_node->stream != &stream || (stream.record.active.replicas.size() > 1 &&
