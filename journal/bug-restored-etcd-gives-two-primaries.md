@@ -93,3 +93,7 @@ The others now also run where exactly half of the votes hold the lost claim.
 **Cost.** One new key. After a restore with a new token nothing is reconfigured until `registry recover`, even if the snapshot was current.
 After a restart of all of etcd, a cluster with half of its votes down is not reconfigured until a host returns or is drained. Each
 controller reads every member's metrics once per second, and a poll that ends in a tie takes one more request.
+
+**An advertised URL of another cluster.** An independent model-run test of the fix for a single URL found that any etcd at a member's advertised URL
+was listed, so its process hid a restore, and a second primary began. Such a URL now counts only if its metrics name a member of this cluster
+(`test_other_cluster_at_an_advertised_url_is_not_listed`). A member without a connected peer names none, so it counts only at a configured URL.

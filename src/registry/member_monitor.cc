@@ -54,6 +54,14 @@ void MemberMonitor::list_process_ids(const std::vector<uint64_t>& expected_ids,
   }
 }
 
+/// An advertised URL such as localhost:2379 can lead to another cluster, whose process would
+/// outlive a restore of this one.
+bool MemberMonitor::is_from_member(const std::string& url, const Response& metrics) const {
+  return std::ranges::count(client_.get_urls(), url) > 0 ||
+         std::ranges::any_of(metrics.connected_member_ids,
+                             [this](uint64_t id) { return member_urls_.contains(id); });
+}
+
 void MemberMonitor::request_process_id(const std::string& url) {
   Endpoint& endpoint = endpoints_[url];
   if (endpoint.waiting_queries.empty() || std::exchange(endpoint.is_requesting, true)) return;
@@ -62,9 +70,10 @@ void MemberMonitor::request_process_id(const std::string& url) {
        queries = std::exchange(endpoint.waiting_queries, {})](const Result<Response>& metrics) {
         endpoint.is_requesting = false;
         endpoint.connected_member_ids.reset();
-        if (metrics) endpoint.connected_member_ids = metrics->connected_member_ids;
+        const bool is_valid = metrics && is_from_member(url, *metrics);
+        if (is_valid) endpoint.connected_member_ids = metrics->connected_member_ids;
         request_process_id(url);
-        const uint64_t process_id = metrics ? metrics->process_id : 0;
+        const uint64_t process_id = is_valid ? metrics->process_id : 0;
         for (const std::shared_ptr<Query>& query : queries) {
           // A handler may destroy the registry.
           if (token.expired()) return;

@@ -34,6 +34,7 @@ class MemberMonitor {
   };
 
   void list_members();
+  bool is_from_member(const std::string& url, const Response& metrics) const;
   void request_process_id(const std::string& url);
 
   Client& client_;
