@@ -27,5 +27,5 @@ standby with `wal_level = logical` runs two more statements. If Patroni elects t
 the hook's `--retry-timeout` longer. As without Patroni, a standby without a copy waits for a silent one.
 
 **Finds of an independent model-run test of this fix.** `stream delete` left the copies, which then stopped the primary's vacuum; it now drops them
-(`test_deletion_of_the_stream_drops_the_copies`). A switchover to a standby without a copy stopped commits for 34 s, because Patroni stops the leader before
+(`test_deletion_of_the_stream_drops_the_copies`), but only if the primary answers: a further test found that the first version dropped the last copy. A switchover to a standby without a copy stopped commits for 34 s, because Patroni stops the leader before
 the hook runs; that is open, with an expected failure. If the only standby with a copy has a broken hook, a failover waits, because any other would lose the slot.

@@ -94,14 +94,6 @@ Status detach_standby(ClusterClient& client, const ClusterState& cluster,
         return statements;
       }));
   RETURN_IF_ERROR(release_commits(client, configuration, standby));
-  if (has_external_leader(configuration)) {
-    ASSIGN_OR_RETURN(const PqResult copies,
-                     client.run_query(configuration, standby, std::string(kDropCopiesQuery)));
-    for (const PqResult::Row& row : copies.rows) {
-      client.report_progress(
-          fmt::format("dropped {}'s copy of the failover slot {}", standby.name, *row.at(0)));
-    }
-  }
   if (!was_attached) return {};
   if (!source.slot_name.empty()) {
     RETURN_IF_ERROR(client.run_query(
@@ -124,6 +116,17 @@ Status detach_standby(ClusterClient& client, const ClusterState& cluster,
   });
 }
 
+Status drop_slot_copies(ClusterClient& client, const Configuration& configuration,
+                        const Member& standby) {
+  ASSIGN_OR_RETURN(const PqResult copies,
+                   client.run_query(configuration, standby, std::string(kDropCopiesQuery)));
+  for (const PqResult::Row& row : copies.rows) {
+    client.report_progress(
+        fmt::format("dropped {}'s copy of the failover slot {}", standby.name, *row.at(0)));
+  }
+  return {};
+}
+
 Status detach_nodes(ClusterClient& client, const ClusterState& cluster,
                     const Configuration& configuration, bool force) {
   std::vector<std::string> failures;
@@ -137,6 +140,10 @@ Status detach_nodes(ClusterClient& client, const ClusterState& cluster,
   }
   for (const Member& standby : configuration.replicas) {
     record_failure(detach_standby(client, cluster, configuration, standby));
+    // If the primary does not answer, a copy can be all that remains of a slot.
+    if (released && has_external_leader(configuration)) {
+      record_failure(drop_slot_copies(client, configuration, standby));
+    }
   }
   for (const Member& node : list_database_nodes(configuration)) {
     record_failure(replace_synchronized_slot(client, configuration, node, kConfirmedSlotName, ""));

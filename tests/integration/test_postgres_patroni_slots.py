@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab import LOG_HOST, STREAM, wait_until
+from lab import CONTROLLERS, LOG_HOST, STREAM, CommandError, wait_until
 from patroni_cluster import DYNAMIC_CONFIGURATION, PatroniCluster
 from postgres_lab import retry_sql
 from test_postgres_slot_failover import (
@@ -114,6 +114,15 @@ def test_deletion_of_the_stream_drops_the_copies(cluster):
     assert cluster.query("db3", POSITION)
     cluster.run_walwitness("stream", "delete", STREAM)
     assert cluster.query("db1", POSITION) and not cluster.query("db3", POSITION)
+
+
+def test_deletion_without_the_primary_keeps_the_last_copy(cluster):
+    apply_advice(cluster, "db3")
+    cluster.kill_nodes(*CONTROLLERS)
+    cluster.members["db1"].crash_machine()
+    with pytest.raises(CommandError, match="is deleted, but"):
+        cluster.run_walwitness("stream", "delete", STREAM, "--force")
+    assert cluster.query("db3", POSITION)
 
 
 @pytest.mark.xfail(reason="Patroni stops the leader before the hook runs", raises=TimeoutError)
