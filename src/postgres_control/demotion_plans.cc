@@ -101,9 +101,13 @@ Result<Statements> plan_demotion(const Configuration& configuration, const std::
   for (const std::string& slot : list_primary_slots(state)) {
     statements.push_back(make_drop_slot_statement(slot));
   }
-  statements.push_back(fmt::format(
-      "COPY (SELECT pid FROM pg_stat_replication WHERE application_name <> {}) TO PROGRAM {}",
-      quote_literal(kHandoverApplicationName), quote_literal(kShutdownProgram)));
+  // A controller that waits for the node's lock would get it before the postmaster ends that
+  // session, and would mark the node as a deposed primary.
+  statements.push_back(
+      fmt::format("COPY (SELECT pid FROM pg_stat_replication WHERE application_name <> {} "
+                  "UNION SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() "
+                  "AND application_name = current_setting('application_name')) TO PROGRAM {}",
+                  quote_literal(kHandoverApplicationName), quote_literal(kShutdownProgram)));
   return statements;
 }
 

@@ -589,7 +589,9 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     };
     if (is_in_handover(state_) || !state_.has_own_receiver) return on_unconfirmed();
     // Replay can lag, and then end_lsn omits received records.
-    verify_log_end(state_.flush_lsn, [this] { clear_log_marker(); }, on_unconfirmed);
+    verify_log_end(
+        state_.flush_lsn, [this] { clear_log_marker(); },
+        [this] { reject_unless_needed(kDroppedLogCause); }, on_unconfirmed);
   }
 
   /// Calls `on_verified` only if the node's log is a prefix of the stream's.
@@ -604,7 +606,8 @@ class ConfigurationChange final : public Operation<Configuration, void> {
     }
     if (!may_hold_dropped_log(request_, state_)) return on_verified();
     const Task compare_end = [=, this] {
-      verify_log_end(state_.end_lsn, on_verified, [this] { reject_standby(kDroppedLogCause); });
+      const Task reject = [this] { reject_standby(kDroppedLogCause); };
+      verify_log_end(state_.end_lsn, on_verified, reject, reject);
     };
     state_.end_lsn > find_kept_log_end(request_, state_) ? verify_resume_position(compare_end)
                                                          : compare_end();
@@ -648,11 +651,13 @@ class ConfigurationChange final : public Operation<Configuration, void> {
                                        session_.guard(keep_alive(on_status)));
   }
 
-  /// Rejects the node if its last bytes below `end_lsn` differ from the witness's.
-  void verify_log_end(Lsn end_lsn, const Task& on_verified, const Task& on_beyond_end) {
-    const Callback<bool> on_compared = [this, on_verified](const Result<bool>& is_equal) {
+  /// Compares the node's last bytes below `end_lsn` with the witness's.
+  void verify_log_end(Lsn end_lsn, const Task& on_verified, const Task& on_different,
+                      const Task& on_beyond_end) {
+    const Callback<bool> on_compared = [this, on_verified,
+                                        on_different](const Result<bool>& is_equal) {
       if (!is_equal.has_value()) return session_.fail(is_equal.error());
-      *is_equal ? on_verified() : reject_standby(kDroppedLogCause);
+      *is_equal ? on_verified() : on_different();
     };
     auto on_status = [=, this](const Result<HostStatus>& host) {
       if (!host) return session_.fail(host.error());

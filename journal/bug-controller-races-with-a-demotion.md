@@ -1,0 +1,15 @@
+# A controller undid a demotion, in two races
+
+CI found each once.
+
+**A read-only primary.** `promote` demoted a primary while a controller of release 0.1.0 waited for the node's lock. The postmaster took 17 ms to end the
+sessions. In that time the controller took the node for a deposed primary, and set `default_transaction_read_only`, which its later promotion kept. The
+demotion now ends the other control sessions before it releases the lock. `test_upgrade_of_postgres_loses_nothing` showed it.
+
+**A stopped last copy.** A demoted primary with log past the fork started while its successor was dead. A controller compared its log with the witness's
+before the node's timeline showed the divergence, and stopped it, so `promote --allow-data-loss` could not reach it. That comparison now also leaves the node
+running until the stream has a primary. `test_demoted_primary_whose_last_log_was_missed_is_promoted_with_an_override` showed it.
+
+Neither race has a test that forces it.
+
+**Cost.** None.
