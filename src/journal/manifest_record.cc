@@ -51,6 +51,7 @@ bool is_valid(const LogRecord& log) {
 
 uint64_t estimate_encoded_bytes(const ManifestRecord& record) {
   uint64_t size = kFixedFieldBytes + record.journal.active_segment_ids.size() * sizeof(SegmentId) +
+                  record.journal.uncertain_log_ids.size() * sizeof(LogId) +
                   record.segments.size() * sizeof(SegmentRecord);
   for (const LogRecord& log : record.logs) {
     size += kFixedFieldBytes + log.extents.size() * sizeof(Extent);
