@@ -28,6 +28,21 @@ class ManifestTest : public testing::Test {
   std::shared_ptr<Manifest> manifest_;
 };
 
+TEST(ManifestRecordTest, EstimateBoundsTheEncodedSizeOfEveryList) {
+  constexpr size_t kElementCount = 100;
+  std::vector<ManifestRecord> records(5);
+  records[0].journal.active_segment_ids.resize(kElementCount);
+  records[1].journal.uncertain_log_ids.resize(kElementCount);
+  records[2].segments.resize(kElementCount);
+  records[3].logs.resize(kElementCount, {.metadata = LogMetadata{"value", "partial value"}});
+  records[4].logs.emplace_back().extents.resize(kElementCount);
+  for (const ManifestRecord& record : records) {
+    std::string encoded;
+    encode_manifest_record(record, encoded);
+    EXPECT_LE(encoded.size(), estimate_encoded_bytes(record));
+  }
+}
+
 TEST_F(ManifestTest, RecordThatReplacesADamagedOneDoesNotReviveItsSuccessors) {
   ASSERT_TRUE(file_system_.create_directories("/data"));
   load_records();
