@@ -17,10 +17,7 @@ space of an unreached replica's checkpoint, but an independent model-run test of
 primary's limit made a connected replica resync, the witness released their log, and the primary then failed. A replica that only
 cannot write a checkpoint still has every commit, and can take over.
 
-**Still open:** the same loss for a record above the *capacity* of the last replica's log, which a primary that has not reached it can
-write. Waiting for a substitute would stop that stream for good. Keeping the slot's position until a snapshot exists would change the
-cap's accounting for every resync, and was not tried.
-`NodeRecordSizeTest.SlotKeepsARecordAboveTheLimitUntilTheReplicaHasASnapshot` is expected to fail.
+The witness now [keeps that log during a resync](bug-resync-releases-second-copy.md).
 
 **Tests.** `NodeSpaceTest.RecordLeavesSpaceForTheCheckpointOfThePrimary` and `...OfAReplica`.
 

@@ -40,7 +40,6 @@ TEST_F(NodeRecordSizeTest, ReplicaResyncsPastARecordAboveItsLimit) {
   EXPECT_GT(third_.clear_count, 0);
 }
 
-/// Expected to fail: a resync moves the slot to commit_lsn before a snapshot exists.
 TEST_F(NodeRecordSizeTest, SlotKeepsARecordAboveTheLimitUntilTheReplicaHasASnapshot) {
   second_.crash();
   third_.crash();
@@ -52,7 +51,13 @@ TEST_F(NodeRecordSizeTest, SlotKeepsARecordAboveTheLimitUntilTheReplicaHasASnaps
   first_.crash();
   ASSERT_TRUE(third_.start());
   world_.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_slot(third_).flush_lsn, flush_lsn), "flush_lsn");
+  EXPECT_EQ(get_slot(third_).state, SlotState::kResyncing);
+  EXPECT_EQ(get_slot(third_).flush_lsn, flush_lsn);
+
+  third_.options.log_capacity_bytes = first_.options.log_capacity_bytes;
+  ASSERT_TRUE(third_.start());
+  promote(third_);
+  wait_for_records(third_);
 }
 
 /// Every record adds to the state. The file system of one node holds little more than two

@@ -1,5 +1,7 @@
 #include "witness/slot_requests.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 
 namespace walwitness {
@@ -163,17 +165,23 @@ void SlotRequests::begin_resync(const BeginResync& request, Callback<BeginResync
                    "stream {}: promised_term={} is not active yet, so no slot can change",
                    context_.get_name(), context_.metadata.promised_term));
   }
-  if (const Status status = request.requires_substitute ? check_dispensable(*slot) : Status();
-      !status) {
-    return on_done(make_error(status.error()));
+  const Status dispensability = check_dispensable(*slot);
+  if (request.requires_substitute && !dispensability) {
+    return on_done(make_error(dispensability.error()));
   }
   if (LogCursor* reader = forwarder_.find_reader(replica)) {
     reader->close({ErrorCode::kUnavailable, "a resync of the replica began"});
   }
-  slot_table_.begin_resync(*slot, context_.get_commit_lsn());
-  log_info("stream {}: slot {} is resyncing from pinned_lsn={}", context_.get_name(), replica,
-           slot->flush_lsn);
-  context_.store.save([pinned_lsn = slot->flush_lsn, on_done](const Status& saved) {
+  const Lsn pinned_lsn = context_.get_commit_lsn();
+  const Lsn previous_lsn = slot->flush_lsn;
+  slot_table_.begin_resync(*slot, pinned_lsn);
+  // Without a substitute, the replica's old state and the log from its slot are the second copy of
+  // the database until it has a snapshot. Only a native reader moves its slot when it connects.
+  if (!dispensability && context_.metadata.configuration.database == DatabaseKind::kNative)
+    slot->flush_lsn = std::min(previous_lsn, pinned_lsn);
+  log_info("stream {}: slot {} at flush_lsn={} is resyncing from pinned_lsn={}",
+           context_.get_name(), replica, slot->flush_lsn, pinned_lsn);
+  context_.store.save([pinned_lsn, on_done](const Status& saved) {
     if (!saved) return on_done(make_error(saved.error()));
     on_done(BeginResyncResponse{pinned_lsn});
   });
