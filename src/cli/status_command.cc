@@ -45,16 +45,19 @@ Status run_status(StatusOptions options) {
   ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
   options.commands.reconfiguration.driver_factories = get_driver_factories(*registry);
   const auto commands = create_operator(runtime->get_loop(), *registry, options.commands);
-  // It needs one round trip and the status several, so the command does not wait for it.
   std::optional<etcd::PermissionProbe> probe;
   if (runtime->get_tls_context() && !options.runtime.is_insecure) {
     probe.emplace(runtime->get_loop(), options.runtime.etcd_urls, options.runtime.tls,
+                  options.commands.status_timeout,
                   [](const std::string& message) { fmt::print(stderr, "{}\n", message); });
   }
   std::unique_ptr<Timer> timer;
   const auto on_status = [&](const Result<ClusterStatus>& status) {
     const Status printed = status ? print_status(*status, options) : make_error(status.error());
-    if (!options.is_watching || (status && !printed)) return runtime->stop(printed);
+    if (!options.is_watching || (status && !printed)) {
+      const Task stop = [&runtime, printed] { runtime->stop(printed); };
+      return probe ? probe->wait_until_done(stop) : stop();
+    }
     if (!status) fmt::print(stderr, "{}\n", status.error());
     timer->start(options.interval);
   };

@@ -3,13 +3,17 @@
 #include <utility>
 
 #include "io/base64.h"
-#include "registry/etcd_codec.h"
 #include "registry/schema.h"
 
 namespace walwitness::etcd {
+namespace {
+
+constexpr long kHttpOk = 200;
+
+}  // namespace
 
 PermissionProbe::PermissionProbe(EventLoop& loop, const std::vector<std::string>& urls,
-                                 const TlsFiles& tls,
+                                 const TlsFiles& tls, Duration timeout,
                                  std::function<void(const std::string& message)> on_unsafe)
     : on_unsafe_(std::move(on_unsafe)), http_(loop, tls) {
   struct Probe {
@@ -31,14 +35,24 @@ PermissionProbe::PermissionProbe(EventLoop& loop, const std::vector<std::string>
   for (const std::string& url : urls) {
     for (const Probe& probe : probes) {
       const auto on_done = [this, url, probe](const HttpResponse& response) {
-        if (response.error || !decode_response(response.body)) return;
-        if (!reported_paths_.insert(probe.path).second) return;
-        on_unsafe_(fmt::format("etcd at {} checks no permission {}", url, probe.finding));
+        // The response to an alarm request has no header.
+        if (response.status == kHttpOk && reported_paths_.insert(probe.path).second) {
+          on_unsafe_(fmt::format("etcd at {} checks no permission {}", url, probe.finding));
+        }
+        if (--pending_count_ == 0 && on_done_) std::exchange(on_done_, nullptr)();
       };
-      http_.start_request({url.substr(0, url.find_last_not_of('/') + 1) + probe.path, probe.body},
+      ++pending_count_;
+      http_.start_request({.url = url.substr(0, url.find_last_not_of('/') + 1) + probe.path,
+                           .body = probe.body,
+                           .timeout = timeout},
                           {.on_done = on_done});
     }
   }
+}
+
+void PermissionProbe::wait_until_done(Task on_done) {
+  if (pending_count_ == 0) return on_done();
+  on_done_ = std::move(on_done);
 }
 
 }  // namespace walwitness::etcd

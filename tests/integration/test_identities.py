@@ -188,13 +188,10 @@ def test_status_reports_an_etcd_that_ignores_permissions(
             "maintenance/alarm", {"action": "DEACTIVATE", "alarm": "NOSPACE"}
         ),
     }
-    expected = {finding for finding, response in responses.items() if "header" in response}
-
-    def is_reported():
-        output = subprocess.run(command, capture_output=True, text=True).stderr
-        return {finding for finding in responses if finding in output} == expected
-
-    wait_until(is_reported, f"status reports {expected}")
+    expected = {finding for finding, response in responses.items() if "error" not in response}
+    for _ in range(10):
+        output = subprocess.run([*command, "--timeout=30s"], capture_output=True, text=True).stderr
+        assert {finding for finding in responses if finding in output} == expected
 
 
 @pytest.mark.xfail(reason="etcd 3.4.23 lets any client raise an alarm", raises=AssertionError)
