@@ -130,6 +130,7 @@ Each was replayed on the commit where it failed. `directed_fault_test.cc` has a 
 | 107009 | bfd5da7 | The model stopped replaying when its receiver ended, also inside a page that it had read. It never passed an empty record at the end of a timeline |
 | 203111 | A draft | [`promote` never ended](bug-promote-waits-for-restarted-candidate.md), so the simulated operator ran no other command |
 | 204411 | A draft | The faults took a diverged standby for a current one, and erased the only usable database |
+| 306047 | 7ffba72 | [The model returned null for an empty read at the end of a WAL file](bug-model-empty-wal-sample.md) |
 
 ## Mutations
 

@@ -3,6 +3,7 @@
 #include "postgres/module_protocol.h"
 #include "postgres_control/conninfo.h"
 #include "postgres_control/demotion_plans.h"
+#include "postgres_control/statements.h"
 #include "protocol/asynchronous_primary.h"
 #include "tests/simulation/postgres/deployment.h"
 
@@ -34,7 +35,8 @@ class DirectedFaultTest : public testing::TestWithParam<uint64_t> {
   void write_rows() {
     for (const PostgresNode* node : deployment_.list_nodes(kDatabase)) {
       Server* server = node->find_server();
-      if (server && !server->recovery && !node->process->is_paused()) server->commit_row(100);
+      if (is_writing_ && server && !server->recovery && !node->process->is_paused())
+        server->commit_row(100);
     }
     world_.schedule(5ms, [this] { write_rows(); });
   }
@@ -63,6 +65,7 @@ class DirectedFaultTest : public testing::TestWithParam<uint64_t> {
   const Configuration& active_ = deployment_.record.active;
   PostgresNode& primary_ = *deployment_.find_node("db-0");
   PostgresNode& candidate_ = *deployment_.find_node("db-1");
+  bool is_writing_ = true;
 };
 
 TEST_P(DirectedFaultTest, PrimaryIsReplacedOnceTheAsynchronousMarkIsRemoved) {
@@ -170,6 +173,40 @@ TEST_P(DirectedFaultTest, PromoteEndsIfItsCandidateRestartsDuringADemotion) {
   ASSERT_NE(postgres::find_demoted_node(active_), nullptr);
   candidate_.machine.lose_power();
   EXPECT_TRUE(world_.run_until([&] { return deployment_.promotion_count == 0; }, 60s));
+}
+
+/// The witness stores no log, so the sample of the comparison is empty and at the end of a file.
+TEST_P(DirectedFaultTest, PrimaryThatRestartsAtASegmentBoundaryIsNotMarkedAsAnOldDisk) {
+  attach_stream();
+  wait_for_mirror();
+  is_writing_ = false;
+  primary_.server->insert_record({WalRecord::Kind::kSwitch});
+  world_.run_for(2s);
+  erase_node(primary_);
+  for (const Member& witness : list_witnesses(active_))
+    erase_node(*deployment_.find_node(witness.name));
+  // Prevents the next witness's backfill.
+  for (const PostgresNode* host : deployment_.list_nodes(kWitness)) {
+    for (const PostgresNode* node : deployment_.list_nodes(kDatabase))
+      world_.get_fabric().partition(host->machine, node->machine);
+  }
+  world_.run_for(2s);
+  deployment_.allows_data_loss = true;
+  deployment_.promote({kPostgresStream, candidate_.get_name(), false, /*allow_data_loss=*/true});
+  ASSERT_TRUE(world_.run_until([&] { return !candidate_.files->is_standby; }));
+  const Term term = active_.term;
+  const Lsn start_lsn = active_.history.back().start_lsn;
+  ASSERT_EQ(start_lsn, get_segment_lsn(start_lsn));
+  candidate_.process->crash();
+
+  const auto is_marked = [&] {
+    return candidate_.files->settings["primary_slot_name"] == postgres::kOldDiskSlotName;
+  };
+  ASSERT_TRUE(world_.run_until([&] { return is_marked() || active_.term > term; }, 30s));
+  ASSERT_FALSE(is_marked());
+  world_.get_fabric().heal_all();
+  is_writing_ = true;
+  expect_commit();
 }
 
 INSTANTIATE_TEST_SUITE_P(Topologies, DirectedFaultTest, testing::Range<uint64_t>(1, 9));

@@ -206,10 +206,12 @@ void Session::read_wal_sample(const std::string& statement) {
   const size_t separator = statement.find(',');
   const size_t offset = std::stoul(statement.substr(separator + 1));
   const size_t size = std::stoul(statement.substr(statement.find(',', separator + 1) + 1));
-  const auto bytes = wal.read_bytes(timeline, segment_lsn + offset, size);
+  // An empty sample can start at the end of the file, which is an LSN of the next segment.
+  const auto bytes = wal.read_bytes(timeline, segment_lsn, offset + size);
   if (!bytes) return finish_statement(Rows{{std::nullopt}});
   std::string text;
-  for (const char byte : *bytes) text += fmt::format("{:02x}", static_cast<uint8_t>(byte));
+  for (const char byte : bytes->substr(offset))
+    text += fmt::format("{:02x}", static_cast<uint8_t>(byte));
   if (contains_text(statement, "sha256(")) return finish_statement(Rows{{text}});
   finish_statement(Rows{{text == values[1] ? "t" : "f"}});
 }
