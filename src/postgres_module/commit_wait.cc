@@ -66,7 +66,7 @@ bool is_shutdown_requested() {
 
 /// An error would claim that the transaction aborted, so the client gets a warning and then EOF.
 void end_session_without_reply(XLogRecPtr lsn) {
-  discard_output();
+  abandon_output();
   ereport(WARNING, errcode(ERRCODE_TRANSACTION_RESOLUTION_UNKNOWN),
           errmsg("terminating connection because the witness has not confirmed LSN %X/%X",
                  static_cast<uint32>(lsn >> 32), static_cast<uint32>(lsn)),

@@ -6,6 +6,7 @@
 #include "postgres_module/replay.h"
 #include "postgres_module/reply_log.h"
 #include "postgres_module/settings.h"
+#include "postgres_module/shutdown.h"
 #include "postgres_module/term.h"
 
 namespace walwitness::postgres_module {
@@ -50,9 +51,24 @@ bool has_delayed_error = false;
 bool is_data_output = false;
 /// From CopyInResponse until the end of that statement.
 bool is_reading_copy_input = false;
+/// Whether the server's send buffer has a CommandComplete that precedes its transaction's commit.
+bool has_early_completion = false;
+/// Whether a shutdown or a commit's timeout is ending the session.
+bool is_session_ending = false;
 
 bool can_hold_output() {
   return MyBackendType == B_BACKEND && MessageContext != nullptr && is_session_covered();
+}
+
+/// Some drivers take CommandComplete for the commit. The session's last message would flush it, and
+/// no module can empty the server's buffer.
+bool must_suppress_output() {
+  return is_session_ending && has_early_completion;
+}
+
+int send_message(char type, const char* body, size_t body_bytes) {
+  has_early_completion |= type == 'C' && IsTransactionOrTransactionBlock() && can_hold_output();
+  return must_suppress_output() ? 0 : next_methods->putmessage(type, body, body_bytes);
 }
 
 bool needs_confirmation() {
@@ -92,9 +108,7 @@ void send_buffer(bool is_confirmed) {
   bool is_dropping = false;
   visit_messages(buffer_bytes, [&](char type, const char* body, size_t body_bytes) {
     is_dropping |= !is_confirmed && strchr(kEmptyMessageTypes, type) == nullptr;
-    if (!is_dropping || (type == 'E' && has_delayed_error)) {
-      next_methods->putmessage(type, body, body_bytes);
-    }
+    if (!is_dropping || (type == 'E' && has_delayed_error)) send_message(type, body, body_bytes);
   });
   has_delayed_error = false;
 }
@@ -117,6 +131,19 @@ bool has_completion_after_body() {
 const char* get_error_field(const char* body, char code) {
   while (*body != '\0' && *body != code) body += strlen(body) + 1;
   return *body == '\0' ? body : body + 1;
+}
+
+bool is_shutdown_message(char type, const char* body) {
+  if (type == 'N') return strcmp(get_error_field(body, PG_DIAG_SOURCE_FUNCTION), "quickdie") == 0;
+  return type == 'E' &&
+         strcmp(get_error_field(body, PG_DIAG_SEVERITY_NONLOCALIZED), "FATAL") == 0 &&
+         is_server_stopping();
+}
+
+/// Ends a hold that will never be confirmed, and drops its messages.
+void discard_output() {
+  send_buffer(/*is_confirmed=*/!is_holding);
+  release_output();
 }
 
 /// Connection exceptions (class 08), invalid transaction states (25), insufficient resources (53),
@@ -213,6 +240,7 @@ void track_copy_input(char type) {
 }
 
 int put_message(char type, const char* body, size_t body_bytes) {
+  is_session_ending |= is_shutdown_message(type, body);
   track_copy_input(type);
   // A commit can give up its wait while this session listens, runs a statement or waits for a lock.
   if (type == 'A') wait_for_notifying_commit();
@@ -236,12 +264,14 @@ int put_message(char type, const char* body, size_t body_bytes) {
     return 0;
   }
   send_buffer(/*is_confirmed=*/true);
-  return next_methods->putmessage(type, body, body_bytes);
+  return send_message(type, body, body_bytes);
 }
 
 int flush_messages() {
   if (can_raise_error()) confirm_output();
   if (!is_holding) send_buffer(/*is_confirmed=*/true);
+  if (must_suppress_output()) return 0;
+  has_early_completion = false;
   return next_methods->flush();
 }
 
@@ -290,9 +320,9 @@ void release_output() {
   is_hold_for_log = false;
 }
 
-void discard_output() {
-  send_buffer(/*is_confirmed=*/!is_holding);
-  release_output();
+void abandon_output() {
+  is_session_ending = true;
+  discard_output();
 }
 
 bool end_copy_input() {

@@ -22,8 +22,9 @@ bool is_output_held_for_log();
 /// Ends a hold. Requires that the caller has confirmed all that it needs.
 void release_output();
 
-/// Ends a hold that will never be confirmed, and drops its messages.
-void discard_output();
+/// Call before the last message of a session whose commit is unconfirmed. Drops the held messages,
+/// and sends nothing more if the client would get a CommandComplete of that transaction.
+void abandon_output();
 
 /// Call after a top-level utility statement. Returns whether it has read COPY data from the client.
 bool end_copy_input();
