@@ -1,5 +1,7 @@
 #include "postgres_module/subscription.h"
 
+#include <utility>
+
 #include "postgres_module/commit_wait.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/settings.h"
@@ -14,6 +16,13 @@ constexpr int kMessageTypeOffset = 25;
 
 const WalReceiverFunctionsType* next_functions = nullptr;
 WalReceiverFunctionsType functions;
+bool is_exit_callback_registered = false;
+
+/// Since PostgreSQL 16 an abort advances the origin too, so the next worker would skip the
+/// transaction that the module has refused. A parallel apply worker of 18.0 permits that.
+void reset_origin_lsn(int /*exit_code*/, Datum /*argument*/) {
+  replorigin_session_origin_lsn = InvalidXLogRecPtr;
+}
 
 /// A deposed primary skips changes to rows that only its successor has, and writes no WAL for them.
 /// The exit leaves the publisher's slot to the successor; an error could disable the subscription.
@@ -76,6 +85,8 @@ int receive_message(WalReceiverConn* connection, char** body, pgsocket* socket) 
 
 void protect_subscription_worker() {
   if (MyBackendType != B_BG_WORKER) return;
+  // Callbacks run in reverse order, so this precedes the server's abort of the open transaction.
+  if (!std::exchange(is_exit_callback_registered, true)) before_shmem_exit(reset_origin_lsn, 0);
   if (IsLogicalWorker() && next_functions == nullptr && WalReceiverFunctions != nullptr) {
     next_functions = WalReceiverFunctions;
     functions = *next_functions;

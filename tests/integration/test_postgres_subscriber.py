@@ -6,7 +6,7 @@ import time
 import pytest
 
 from lab import wait_until
-from module_server import WITNESS, run_module_server
+from module_server import NAMES, WITNESS, run_module_server
 from standalone_postgres import StandalonePostgres, query_value
 
 # Longer than wal_receiver_status_interval.
@@ -87,3 +87,32 @@ def test_restart_does_not_report_an_unconfirmed_commit(publisher, server):
     server.start_receiver(WITNESS)
     wait_until(lambda: is_reported(publisher, lsn), "the subscription reports the commit")
     assert server.count_visible_rows() == 2
+
+
+def test_refused_commit_of_a_parallel_worker_is_applied_again(publisher, server):
+    if server.admin.info.server_version < 160000:
+        pytest.skip("parallel apply workers need PostgreSQL 16")
+    row_count = 5000
+    publisher.alter_system("logical_decoding_work_mem", "64kB")
+    server.admin.execute("ALTER SUBSCRIPTION copy DISABLE")
+    wait_until(lambda: not query_value(server.admin, WORKER_PID), "the worker exits")
+    server.admin.execute("ALTER SUBSCRIPTION copy SET (streaming = parallel)")
+    server.admin.execute("ALTER SUBSCRIPTION copy ENABLE")
+    waiting_pid = """SELECT max(pid) FROM pg_stat_activity
+        WHERE backend_type ~ 'parallel' AND wait_event = 'relation'"""
+    with server.connect_client() as blocker:
+        blocker.execute("BEGIN; LOCK payment IN SHARE MODE")
+        publisher.admin.execute("INSERT INTO payment SELECT generate_series(2, %s)", [row_count])
+        pid = wait_until(lambda: query_value(server.admin, waiting_pid), "a parallel worker waits")
+        leader_pid = query_value(server.admin, "SELECT max(leader_pid) FROM pg_stat_subscription")
+        server.wait_for_event(leader_pid, "applytransaction")
+        server.alter_system(NAMES, "")
+        blocker.execute("ROLLBACK")
+    has_exited = "SELECT count(*) = 0 FROM pg_stat_activity WHERE pid = %s"
+    wait_until(lambda: query_value(server.admin, has_exited, pid), "the module refuses the commit")
+
+    server.alter_system(NAMES, WITNESS)
+
+    lsn = run_and_get_lsn(publisher, "INSERT INTO payment VALUES (0)")
+    wait_until(lambda: is_reported(publisher, lsn), "the subscription reports a later commit")
+    assert server.count_visible_rows() == row_count + 1

@@ -1,0 +1,12 @@
+# A parallel apply worker skipped a refused transaction
+
+An independent model-run test of the connectors subscribed a primary with `streaming = parallel` on PostgreSQL 18.0. If the module refused the worker's
+commit, or the worker was terminated while it waited for a standby, all 5,000 rows of that transaction were skipped. 18.6 lost none.
+
+**Cause.** The worker sets the origin's position before it commits, and since 16 an abort also advances the origin to it. The parallel worker of 18.0 does not
+reset the position first. PostgreSQL alone rarely fails at that point, but the module does.
+
+**Fix.** Every background worker clears the position when it exits, before the server aborts its transaction.
+`test_refused_commit_of_a_parallel_worker_is_applied_again` fails without that on 18.0. It is skipped on 15.
+
+**Cost.** None.
