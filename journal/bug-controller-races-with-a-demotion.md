@@ -10,6 +10,6 @@ demotion now ends the other control sessions before it releases the lock. `test_
 before the node's timeline showed the divergence, and stopped it, so `promote --allow-data-loss` could not reach it. That comparison now also leaves the node
 running until the stream has a primary. `test_demoted_primary_whose_last_log_was_missed_is_promoted_with_an_override` showed it.
 
-Neither race has a test that forces it.
+`test_postgres_demotion_races.py` forces both races.
 
 **Cost.** None.
