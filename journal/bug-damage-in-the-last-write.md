@@ -34,7 +34,10 @@ holds for log hosts and for `walkv` primaries.
 
 The cost: one more field each in the manifest, both kinds of metadata and `SealResponse`. If a power loss tears the middle of a write
 and the other member is lost too, the promotion needs `--allow-data-loss` or that member's replacement, although it loses nothing.
-The simulator makes no exception for this refusal, so a seed that meets it fails with `no_failover`.
+Seeds 304840 and 307992 on 7ffba72 met this refusal and failed with `no_failover`, because the simulated operator only repeated `--trust-disk`.
+It now adds `--allow-data-loss` if `--trust-disk` had no effect, a member's seal has reported an uncertain end, and the simulated disk confirms
+that this member has a torn write. The stream must then commit without the lost machine and keep every commit. An earlier version waived the
+failover on the refusal's text alone, which would have hidden a false refusal.
 
 ## Open
 

@@ -100,6 +100,10 @@ double Disk::draw_survival_probability(PowerLossMode mode) {
   return mode == PowerLossMode::kKeepAll ? 1 : 0;
 }
 
+void Disk::sync_partially(Inode& inode, PowerLossMode mode) {
+  if (inode.sync_partially(random_, draw_survival_probability(mode))) ++counters.torn_write_count;
+}
+
 void Disk::lose_power(PowerLossMode mode) {
   for (const auto& [write_id, write] : std::exchange(pending_writes_, {})) {
     if (mode == PowerLossMode::kRandom && random_.draw_bool(0.2)) continue;
@@ -119,7 +123,7 @@ void Disk::lose_power(PowerLossMode mode) {
   }
   names_ = durable_names_;
   for (const auto& [path, inode] : names_) {
-    inode->sync_partially(random_, draw_survival_probability(mode));
+    sync_partially(*inode, mode);
     inode->drop_cache();
   }
 }
@@ -157,7 +161,7 @@ Status Disk::write(Inode& inode, uint64_t offset, std::string_view data, bool is
   Status status = inject_error(options.write_error_probability);
   inode.write(offset, data);
   if (!status) {
-    inode.sync_partially(random_, draw_survival_probability(PowerLossMode::kRandom));
+    sync_partially(inode, PowerLossMode::kRandom);
     if (is_direct) inode.drop_cache();
     return status;
   }
@@ -198,7 +202,7 @@ Status Disk::sync(Inode& inode) {
     inode.sync();
     ++counters.sync_count;
   } else {
-    inode.sync_partially(random_, draw_survival_probability(PowerLossMode::kRandom));
+    sync_partially(inode, PowerLossMode::kRandom);
   }
   return status;
 }

@@ -50,6 +50,8 @@ struct DiskCounters {
   uint64_t written_bytes = 0;
   uint64_t sync_count = 0;
   uint64_t injected_error_count = 0;
+  /// The power losses and I/O errors that left a part of a file's unsynced sectors.
+  uint64_t torn_write_count = 0;
   uint64_t no_space_count = 0;
   uint64_t peak_used_bytes = 0;
 };
@@ -143,6 +145,7 @@ class Disk {
   Status inject_error(double probability);
   Status reserve_space(const Inode& inode, uint64_t size);
   double draw_survival_probability(PowerLossMode mode);
+  void sync_partially(Inode& inode, PowerLossMode mode);
 
   Random& random_;
   Names names_;

@@ -65,6 +65,16 @@ TEST_F(DiskTest, PowerLossTearsWriteInFlightAtSectors) {
     sectors.insert(content.substr(offset, kSectorBytes));
   }
   EXPECT_EQ(sectors, (std::set{std::string(kSectorBytes, 0), std::string(kSectorBytes, 'x')}));
+  EXPECT_EQ(disk.counters.torn_write_count, 1);
+}
+
+TEST_F(DiskTest, WriteThatIsKeptOrDroppedWholeIsNotCountedAsTorn) {
+  ASSERT_TRUE(create_durable_file("/a")->write(0, std::string(64 * kKiB, 'x')));
+  machine.lose_power(PowerLossMode::kKeepAll);
+  disk.find_inode("/a")->write(0, std::string(64 * kKiB, 'y'));
+  machine.lose_power(PowerLossMode::kDropAll);
+  EXPECT_EQ(disk.read_file("/a"), std::string(64 * kKiB, 'x'));
+  EXPECT_EQ(disk.counters.torn_write_count, 0);
 }
 
 TEST_F(DiskTest, MutationTriggerInterruptsBlockingJob) {

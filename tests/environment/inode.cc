@@ -76,7 +76,9 @@ void Inode::sync_range(uint64_t offset, uint64_t size) {
   durable_.size = std::max(durable_.size, offset + size);
 }
 
-void Inode::sync_partially(Random& random, double probability) {
+bool Inode::sync_partially(Random& random, double probability) {
+  bool has_kept_sector = false;
+  bool has_dropped_sector = false;
   if (cached_.size != durable_.size && random.draw_bool(probability)) durable_.size = cached_.size;
   for (const auto& [index, versions] : dirty_pages_) {
     auto page = std::make_shared<Page>(durable_.get_page(index));
@@ -89,9 +91,12 @@ void Inode::sync_partially(Random& random, double probability) {
         std::memcpy(page->data() + offset, (version ? *version : kZeroPage).data() + offset, size);
       }
     }
+    has_kept_sector |= *page != durable_.get_page(index);
+    has_dropped_sector |= *page != cached_.get_page(index);
     durable_.set_page(index, *page == kZeroPage ? nullptr : std::move(page));
   }
   dirty_pages_.clear();
+  return has_kept_sector && has_dropped_sector;
 }
 
 void Inode::drop_cache() {

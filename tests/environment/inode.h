@@ -35,8 +35,9 @@ class Inode {
   void sync();
   void sync_range(uint64_t offset, uint64_t size);
   /// Writes each dirty sector back with `probability`, in any of its unsynced versions, and marks
-  /// every page clean, as Linux does after a failed fsync.
-  void sync_partially(Random& random, double probability);
+  /// every page clean, as Linux does after a failed fsync. Returns true if the medium then has
+  /// some changed sectors and lacks others.
+  bool sync_partially(Random& random, double probability);
   /// Replaces the page cache with the content of the medium.
   void drop_cache();
 

@@ -115,6 +115,9 @@ void Cluster::supervise_nodes() {
 }
 
 void Cluster::start_node(Node& node) {
+  const uint64_t torn_write_count = node.machine.get_disk().counters.torn_write_count;
+  if (std::exchange(node.torn_write_count, torn_write_count) != torn_write_count)
+    node.torn_write_start_time = world_.get_time();
   report_.add_trace("start {}", node.get_name());
   node.process = &node.machine.start_process();
   node.program = &node.process->own(std::make_unique<Program>());

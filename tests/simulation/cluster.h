@@ -44,6 +44,11 @@ struct Node {
   TimePoint restart_time;
   /// The last time at which the node may have lost durable data. TimePoint::max() during damage.
   TimePoint damage_time;
+  /// The disk's torn_write_count at the last start, and the last start at which it had grown.
+  uint64_t torn_write_count = 0;
+  std::optional<TimePoint> torn_write_start_time;
+  /// The last time at which the node sent a SealResponse with is_end_uncertain.
+  std::optional<TimePoint> uncertain_seal_time;
 };
 
 /// One database, from its creation to its deletion. A re-created name is another Stream.

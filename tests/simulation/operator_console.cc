@@ -86,8 +86,9 @@ void OperatorConsole::recreate_stream(Stream& stream) {
 void OperatorConsole::promote(PromoteRequest request) {
   Operator& commands = start_command();
   commands.promote(request, create_callback<Configuration>(
-                                fmt::format("promote {} {}{}", request.stream, request.primary,
-                                            request.trust_disk ? " --trust-disk" : "")));
+                                fmt::format("promote {} {}{}{}", request.stream, request.primary,
+                                            request.trust_disk ? " --trust-disk" : "",
+                                            request.allow_data_loss ? " --allow-data-loss" : "")));
 }
 
 void OperatorConsole::move_stream(const Stream& stream, const Node& host) {

@@ -201,6 +201,20 @@ class Simulation {
            std::ranges::any_of(list_witnesses(stream.record.active), has_new_incarnation);
   }
 
+  /// Returns true if --trust-disk has had no effect, and a member that really has a torn write has
+  /// reported an uncertain end since. Only the lost machine could show that it was no commit.
+  bool needs_data_loss_override(const Stream& stream) {
+    const TimePoint claim_time = oracle_.get_claim_time(stream);
+    const auto trust_time = trust_disk_times_.find(&stream);
+    if (trust_time == trust_disk_times_.end() || trust_time->second < claim_time) return false;
+    std::vector<Node*> members = cluster_.list_witness_hosts(stream);
+    members.push_back(cluster_.find_node(stream.record.active.primary.name));
+    return std::ranges::any_of(members, [&](const Node* node) {
+      return node->torn_write_start_time >= claim_time &&
+             node->uncertain_seal_time >= trust_time->second;
+    });
+  }
+
   /// Acts only in the cases in which a controller waits by design.
   void assist_stream(const Stream& stream) {
     if (!stream.is_active()) return;
@@ -215,8 +229,10 @@ class Simulation {
                                : !has_restarted(primary)) {
         return;
       }
-      console_.promote(
-          {stream.name, lost_node == primary ? "" : primary->get_name(), /*trust_disk=*/true});
+      // The override waives no check: every commit must still survive.
+      console_.promote({stream.name, lost_node == primary ? "" : primary->get_name(),
+                        /*trust_disk=*/true, /*allow_data_loss=*/needs_data_loss_override(stream)});
+      trust_disk_times_[&stream] = world_.get_time();
     } else if (lost_node && find_member(stream.record.active.replicas, lost_node->get_name()) &&
                can_both_disks_be_old(stream)) {
       console_.promote({stream.name, primary->get_name(), /*trust_disk=*/true});
@@ -263,6 +279,8 @@ class Simulation {
   Process& client_process_ = cluster_.get_client_machine().start_process();
   std::vector<Workload*> workloads_;
   std::map<std::string, size_t> promotion_counts_;
+  /// The last `promote --trust-disk` for a lost member of each stream.
+  std::map<const Stream*, TimePoint> trust_disk_times_;
   OperatorConsole console_{cluster_, std::bind_front(&Simulation::add_workload, this)};
   DamageInjector damage_{cluster_, console_};
   FaultInjector faults_{cluster_, console_, damage_};

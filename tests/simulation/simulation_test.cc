@@ -32,6 +32,11 @@ TEST(SimulationTest, TracingDoesNotChangeTheRun) {
   EXPECT_EQ(traced.trace_hash, run_simulation(1).trace_hash);
 }
 
+/// In this run, a mirror's machine was lost and a power loss tore the primary's last write.
+TEST(SimulationTest, OverrideAfterATornWriteLosesNoCommit) {
+  EXPECT_EQ(run_simulation(304840).violation, "");
+}
+
 TEST(BatchTest, ReportsViolationCrashAndHangAndContinues) {
   const BatchResult result =
       run_batch({.last_seed = 5, .job_count = 2, .cpu_limit_seconds = 1}, [](uint64_t seed) {

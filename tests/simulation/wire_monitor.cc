@@ -113,6 +113,10 @@ void WireMonitor::observe_response(Session& session, MessageType request_type, c
                                     response.progress.flush_lsn);
     oracle_.observe_writer_start(*session.stream, session.get_writer(), response.write_lsn);
   }
+  if (frame.type == MessageType::kResponse && request_type == MessageType::kSeal &&
+      decode_body<SealResponse>(frame).is_end_uncertain) {
+    session.server->uncertain_seal_time = cluster_.get_world().get_time();
+  }
   if (frame.type == MessageType::kResponse && request_type == MessageType::kOpenReader) {
     oracle_.observe_reader_start(*session.stream, session.term, *session.server);
   }
