@@ -28,16 +28,48 @@ An independent model-run test of the first version found two faults. Primaries h
 was rewound and later promoted with 29 of 5,001 rows. Such a primary now gets no new term, and its rejoin takes a base backup. And a standby keeps the link
 of a dropped tablespace that has an orphaned file, but not the marker, which stopped every failover. Only tablespaces that exist count now.
 
-**Still open.** A tablespace has no marker until the first probe or readiness check after its creation. And if the volume is mounted before one of
-those or a rejoin has seen the wrong directory, nothing records the changes that went there. A mount one second after the start lost updates in three of
-three runs. PostgreSQL replays them again only after a restart, and only if no restartpoint has passed them. Only code that runs at the server's start could
-close this, and neither the agent nor `shared_preload_libraries` is required. `test_tablespace_that_is_mounted_again_unobserved_has_every_table` is expected to fail.
-
 **Test.** `test_postgres_missing_tablespace.py`.
 
 **Cost.** A failover waits for the volume, or for an empty directory from the operator, even if the tablespace held only temporary
 files: a standby cannot tell that without reading every database. Each query of a node's state lists its tablespaces' top directories.
 
-**Also open.** An independent model-run test of the primary's markers found that a backend's crash keeps the incarnation. If the volume has disappeared
-under the running primary, the directory that its recovery creates gets a new marker, and the primary answers without those rows. No fix was tried.
-`test_primary_whose_backend_crashes_without_its_volume_has_every_row` is expected to fail.
+## Replay that no controller sees
+
+**Found by** independent model-run tests of the markers.
+
+**Symptom.** A volume that was mounted one second after the start lost updates in three of three runs. And if the volume had disappeared under a
+running primary, the recovery after a backend's crash created the directory again. The primary kept its term and answered without those rows.
+
+**Cause.** Only controllers and rejoins looked at the markers. A backend's crash keeps the incarnation, so the controller took the missing marker for
+the effect of a failed `DROP TABLESPACE`, and created a new one.
+
+**Fix** (`postgres_module/tablespaces.cc`).
+
+- With `shared_preload_libraries`, the module wraps the redo routines in `RmgrTable`, which the startup process inherits. Before a record that can create a
+  tablespace's directory, it stops the server if the link exists and the directory does not. That needs no marker, and covers a start, a crash and a
+  running standby. PostgreSQL does the same if the link dangles. The first record also checks the markers, since an earlier replay can have left a directory.
+- With either setting, a primary's first statement after a start, a crash or a promotion invalidates the record of a tablespace that has files without
+  its marker. That precedes the controller's statement, which now keeps an invalid record. The primary refuses statements with 58030, so the witness's
+  disk probe reports a stall, and the controller's probe then finds it unusable.
+
+| Rejected | Fault |
+|---|---|
+| Refuse every start without the directory | A tablespace of temporary files on an ephemeral disk is empty after each reboot |
+| Error 57P03 | Built. The witness stayed connected, so no controller suspected the primary, and none replaced it |
+| `attach` sets `restart_after_crash = off` | Every backend's crash would cost a failover |
+| `attach` sets `shared_preload_libraries` | `postgresql.auto.conf` would hide later edits of that list, also Patroni's, and a missing file would prevent the start |
+| Link `pg_tblspc/OID` to `LOCATION/PG_VERSION_CATALOGVERSION/..`, which dangles without the volume | Not built. It needs no module, but base backups and `pg_tablespace_location` copy the link's text |
+| A link with a numeric name in `base`, on which `ResetUnloggedRelations` fails while it dangles | Not built. After `DROP TABLESPACE`, no crash recovery would succeed until a controller has removed it |
+
+**Test.** `test_postgres_tablespace_replay.py`, and `test_postgres_missing_tablespace.py`. Its cases that need a replay without the volume now use
+`session_preload_libraries`.
+
+**Cost.** Replay calls `stat` once per block reference outside the default tablespaces; we did not measure that. A standby without its volume stops at the first
+change, and no longer answers for other tables. A crash between a failed `DROP TABLESPACE` and the next probe costs a failover and a base backup, as a restart did.
+After a crash between the removal of a dropped tablespace's directory and that of its link, the operator may have to create the directory.
+
+**Still open.** With only `session_preload_libraries`, no code of the module runs in the startup process. Changes are then lost unnoticed if the volume is mounted
+again before a controller, a rejoin or a primary's first statement has seen the wrong directory, or if the tablespace has no marker yet.
+`test_tablespace_that_is_mounted_again_unobserved_has_every_table` is expected to fail. With `--no-module`, a backend's crash stays unnoticed too. With
+`shared_preload_libraries`, the same holds for a running server if an earlier replay has left a directory below the mount point, or if the
+volume disappears between the check and the record's replay.

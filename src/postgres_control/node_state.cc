@@ -50,6 +50,9 @@ WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby,
         FROM pg_ls_dir('pg_tblspc/' || oid, true, false) AS name WHERE starts_with(name,
           'PG_' || current_setting('server_version_num')::int / 10000 || '_')) AS versions
     WHERE oid ~ '^[0-9]+$'),
+  missing_tablespaces AS (SELECT oid, marker FROM pg_tblspc_links, node
+    WHERE CASE WHEN (is_standby AND directory IS NULL) OR (marker IS NOT NULL AND NOT is_marked)
+      THEN pg_describe_object('pg_tablespace'::regclass, oid::oid, 0) IS NOT NULL END),
   newest AS (SELECT max(name) AS name FROM files WHERE name ~ '^[0-9A-F]{8}[.]history$')
 SELECT is_standby,
   CASE WHEN is_standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END,
@@ -88,10 +91,10 @@ SELECT is_standby,
     FROM file_values WHERE name = 'walwitness_standby.unverified_log' ORDER BY seqno DESC LIMIT 1)),
   (SELECT setting FROM file_values WHERE name = 'walwitness_node.failover_slots'
      ORDER BY seqno DESC LIMIT 1),
-  (SELECT min(oid) FROM pg_tblspc_links
-   WHERE CASE WHEN (is_standby AND directory IS NULL) OR (marker IS NOT NULL AND NOT is_marked)
-     THEN pg_describe_object('pg_tablespace'::regclass, oid::oid, 0) IS NOT NULL END),
-  EXISTS (SELECT FROM pg_tblspc_links WHERE directory IS NOT NULL AND is_marked IS NOT TRUE)
+  (SELECT min(oid) FROM missing_tablespaces),
+  EXISTS (SELECT FROM missing_tablespaces WHERE marker = 'invalid'),
+  EXISTS (SELECT FROM pg_tblspc_links WHERE directory IS NOT NULL AND is_marked IS NOT TRUE
+    AND (marker = 'invalid' AND NOT is_marked) IS NOT TRUE)
 FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
@@ -171,6 +174,8 @@ std::string describe_unusable_state(const Configuration& configuration, const st
         return fmt::format("its address leads to standby {}, or to a copy of that", replica->name);
       }
     }
+    // The recovery after a backend's crash keeps the incarnation.
+    if (state.has_invalid_tablespace) return describe_missing_tablespace(state);
     // A term that has stored no log has no bytes that could show this.
     const bool predates_term = state.incarnation != configuration.primary.incarnation &&
                                state.is_attached() && state.promised_term < configuration.term;
@@ -272,6 +277,7 @@ Result<NodeState> parse_state(const PqResult& result) {
   state.has_unverified_log = take_column() == "t";
   state.failover_slots = take_column();
   state.missing_tablespace = take_column();
+  state.has_invalid_tablespace = take_column() == "t";
   state.has_unmarked_tablespace = take_column() == "t";
   return state;
 }

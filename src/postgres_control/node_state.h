@@ -74,6 +74,8 @@ struct NodeState {
   /// The OID of a tablespace that has files without its marker, or on a standby, no directory. See
   /// tablespace_marker.h.
   std::string missing_tablespace;
+  /// The record of such a tablespace is invalid.
+  bool has_invalid_tablespace = false;
   bool has_unmarked_tablespace = false;
 
   /// True if commits on this node wait for a witness, or would after a promotion.

@@ -16,8 +16,9 @@ for directory in pg_tblspc/*/PG_"$version"_*; do
   record=pg_replslot/walwitness.tablespace_${oid%/*}
   marker=$(cat "$record" 2>/dev/null)
   [ -n "$marker" ] && [ -d "$directory/$marker" ] && continue
-  if [ "$is_primary" != t ] && [ -n "$marker" ] && [ -n "$(ls "$directory")" ]; then
-    [ "$marker" = invalid ] && continue
+  files=$(ls "$directory")
+  [ "$marker" = invalid ] && [ -n "$files" ] && continue
+  if [ "$is_primary" != t ] && [ -n "$marker" ] && [ -n "$files" ]; then
     marker=invalid
   else
     marker=pgsql_tmp.walwitness_$(date +%s%N)

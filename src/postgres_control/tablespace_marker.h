@@ -14,7 +14,8 @@ namespace walwitness::postgres {
 /// Returns a statement that gives each tablespace of a node a marker. If a tablespace has files
 /// without its marker, it invalidates the record, because the original directory lacks the changes
 /// in those files. The term's primary gets a new marker instead: it had one when the term began,
-/// and a DROP TABLESPACE that fails can remove it.
+/// and a DROP TABLESPACE that fails can remove it. After a crash, the module has invalidated the
+/// record before this statement runs.
 std::string make_tablespace_marker_statement(const Configuration& configuration);
 
 /// Does the same on a stopped node. Fails with kCorruption if the record of a tablespace in

@@ -22,6 +22,7 @@
 #include "postgres_module/shared_memory.h"
 #include "postgres_module/status_query.h"
 #include "postgres_module/subscription.h"
+#include "postgres_module/tablespaces.h"
 #include "postgres_module/term.h"
 #include "postgres_module/term_exchange.h"
 
@@ -159,6 +160,7 @@ bool is_exempt_statement(bool accesses_user_data) {
 void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   deliver_deferred_cancel();
   skip_unlogged_ids();
+  check_tablespaces();
   load_standby_settings();
   if (!has_caught_up() && is_session_covered() && !is_exempt_statement(accesses_user_data)) {
     refuse_during_replay();
@@ -167,6 +169,7 @@ void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   has_accessed_user_data |= accesses_user_data;
   set_data_output(has_accessed_user_data);
   if (is_exempt_statement(accesses_user_data)) return confirm_output();
+  require_complete_tablespaces();
   require_protection();
   if (must_confirm_reads()) require_current_term(is_silent_write);
   has_silent_write = is_silent_write && settings.confirm_reads;
@@ -218,6 +221,7 @@ void start_executor(QueryDesc* query, int flags) {
   if (is_deferred || is_overlapped) {
     deliver_deferred_cancel();
     skip_unlogged_ids();
+    require_complete_tablespaces();
     require_protection();
     if (!is_deferred) start_confirmation();
     has_accessed_user_data = true;
@@ -367,6 +371,7 @@ void install_hooks() {
   install_commit_hook();
   install_output_hooks();
   install_identity_hook();
+  install_redo_hooks();
   next_post_parse_analyze = post_parse_analyze_hook;
   post_parse_analyze_hook = handle_parsed_query;
   next_planner = planner_hook ? planner_hook : standard_planner;

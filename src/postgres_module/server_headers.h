@@ -33,6 +33,8 @@ extern "C" {
 #include <catalog/pg_proc_d.h>
 #include <catalog/pg_subscription_rel.h>
 #include <catalog/pg_tablespace_d.h>
+#include <catalog/storage_xlog.h>
+#include <commands/dbcommands_xlog.h>
 #include <executor/executor.h>
 #include <fmgr.h>
 #include <libpq/pqformat.h>
@@ -73,6 +75,7 @@ extern "C" {
 #include <utils/pg_lsn.h>
 #include <utils/pidfile.h>
 #include <utils/rel.h>
+#include <utils/relmapper.h>
 #include <utils/resowner.h>
 #include <utils/snapmgr.h>
 #include <utils/syscache.h>

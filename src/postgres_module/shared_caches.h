@@ -12,6 +12,8 @@ struct SharedCaches {
   pg_atomic_uint64 confirmed_id;
   /// The witness's role, as the last process that committed has read it from the catalogs.
   pg_atomic_uint32 witness_role;
+  /// 1 once the primary has found no tablespace with files but without its marker.
+  pg_atomic_uint32 has_complete_tablespaces;
   /// The newest ID after `skip_unlogged_ids`, or 0 until that has run on the primary.
   pg_atomic_uint64 start_id;
 };

@@ -16,12 +16,24 @@ from test_postgres_rejoin_files import (
     count_accounts,
     hash_files,
     link_directories,
+    prepare_session_preload,
 )
+
+SESSION_PRELOAD, SHARED_PRELOAD = "session_preload_libraries", "shared_preload_libraries"
+with_session_preload = pytest.mark.parametrize("preload_setting", [SESSION_PRELOAD])
 
 
 @pytest.fixture
-def lab(server_directory, start_lab):
-    lab = start_lab("--replicas=1", lab_type=PostgresLab)
+def preload_setting():
+    return SHARED_PRELOAD
+
+
+@pytest.fixture
+def lab(server_directory, start_lab, preload_setting):
+    flags = ["--replicas=1"]
+    if preload_setting == SESSION_PRELOAD:
+        flags.append(prepare_session_preload(server_directory))
+    lab = start_lab(*flags, lab_type=PostgresLab)
     link_directories(lab, server_directory)
     lab.start_nodes(EAST_NODE)
     lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"])
@@ -33,6 +45,13 @@ def unmount_tablespace(location):
     (directory,) = location.glob("PG_*")
     hidden_directory = directory.rename(location.parent / "unmounted")
     return lambda: hidden_directory.rename(directory)
+
+
+def crash_backend(lab, name):
+    statement = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+    (pid,) = lab.query(name, statement)
+    os.kill(pid, signal.SIGKILL)
+    retry_sql(lambda: lab.query(name, statement) not in ([], [pid]), "it has recovered")
 
 
 def test_standby_is_promoted_only_with_its_tablespace(lab, server_directory):
@@ -49,6 +68,22 @@ def test_standby_is_promoted_only_with_its_tablespace(lab, server_directory):
 
     mount_tablespace()
     assert count_accounts(lab, lab.wait_for_new_primary(HOME_NODE)) == ROW_COUNT
+
+
+def test_standby_that_stopped_without_its_volume_is_promoted_with_every_table(
+    lab, server_directory
+):
+    lab.stop_nodes(EAST_NODE)
+    mount_tablespace = unmount_tablespace(server_directory / "a=b")
+    with lab.pause_nodes(*CONTROLLERS):
+        lab.start_nodes(EAST_NODE)
+        lab.query(HOME_NODE, "CREATE TABLE payment TABLESPACE fast AS SELECT 1", options="")
+        lab.wait_until_stopped(EAST_NODE)
+        mount_tablespace()
+    lab.start_nodes(EAST_NODE)
+    lab.kill_nodes(HOME_NODE)
+    assert count_accounts(lab, lab.wait_for_new_primary(HOME_NODE)) == ROW_COUNT
+    assert lab.query(EAST_NODE, "TABLE payment") == [1]
 
 
 def test_empty_directory_makes_a_standby_promotable_again(lab, server_directory):
@@ -72,6 +107,7 @@ def test_rejoin_keeps_a_tablespace_that_the_primary_lacks(lab, server_directory)
     assert expected_hashes and hash_files(server_directory / "own") == expected_hashes
 
 
+@with_session_preload
 def test_standby_that_replayed_into_a_missing_tablespace_is_not_promoted(lab, server_directory):
     lab.stop_nodes(EAST_NODE)
     unmount_tablespace(server_directory / "a=b")
@@ -89,6 +125,7 @@ def list_records(lab, name):
     return [path for path in paths if len(path.suffixes) == 1]
 
 
+@with_session_preload
 def test_volume_that_missed_replayed_changes_is_copied_again(lab, server_directory):
     # The readiness check marks a tablespace that no rejoin has.
     (record,) = list_records(lab, EAST_NODE)
@@ -129,6 +166,7 @@ def test_interrupted_rejoin_keeps_a_standby_whose_volume_is_unmounted(lab, serve
     assert count_accounts(lab, lab.wait_for_new_primary(HOME_NODE)) == ROW_COUNT
 
 
+@with_session_preload
 def test_primary_that_has_recovered_without_its_volume_is_replaced(lab, server_directory):
     wait_until(lambda: list_records(lab, HOME_NODE), "the primary's tablespace is marked")
     lab.query(HOME_NODE, "CHECKPOINT")
@@ -145,6 +183,18 @@ def test_primary_that_has_recovered_without_its_volume_is_replaced(lab, server_d
     assert count_accounts(lab, HOME_NODE) == ROW_COUNT + 1
 
 
+@with_session_preload
+def test_primary_gets_a_new_marker_after_an_earlier_backend_crash(lab, server_directory):
+    (record,) = wait_until(lambda: list_records(lab, HOME_NODE), "the tablespace is marked")
+    with lab.pause_nodes(*CONTROLLERS):
+        crash_backend(lab, HOME_NODE)
+        lab.commit_on_primary("INSERT INTO account VALUES (0)")
+    # As a DROP TABLESPACE that fails can.
+    marker = record.read_text()
+    next((server_directory / "own").glob(f"PG_*/{marker}")).rmdir()
+    wait_until(lambda: record.read_text() not in (marker, "invalid"), "the primary has a marker")
+
+
 def test_dropped_tablespace_with_an_orphaned_file_blocks_no_failover(lab, server_directory):
     (database_directory,) = (server_directory / "a=b").glob("PG_*/[0-9]*")
     (database_directory / "99999").touch()
@@ -159,10 +209,11 @@ def test_dropped_tablespace_with_an_orphaned_file_blocks_no_failover(lab, server
 
 
 @pytest.mark.xfail(
-    reason="no code of walwitness sees the server without its volume",
+    reason="the startup process loads only shared_preload_libraries",
     raises=pytest.fail.Exception,
     strict=True,
 )
+@with_session_preload
 def test_tablespace_that_is_mounted_again_unobserved_has_every_table(lab, server_directory):
     lab.stop_nodes(EAST_NODE)
     mount_tablespace = unmount_tablespace(server_directory / "a=b")
@@ -184,19 +235,16 @@ def test_tablespace_that_is_mounted_again_unobserved_has_every_table(lab, server
         pytest.fail(str(error))
 
 
-@pytest.mark.xfail(reason="the postmaster keeps its incarnation", raises=pytest.fail.Exception)
+@with_session_preload
 def test_primary_whose_backend_crashes_without_its_volume_has_every_row(lab, server_directory):
     wait_until(lambda: list_records(lab, HOME_NODE), "the primary's tablespace is marked")
     lab.query(HOME_NODE, "CHECKPOINT")
     lab.commit_on_primary("INSERT INTO account VALUES (0)")
     lab.expected_dead_nodes.add(HOME_NODE)
-    statement = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
-    (pid,) = lab.query(HOME_NODE, statement)
     # A recovery that outlasts the failure timeout would cause a failover.
     with lab.pause_nodes(*CONTROLLERS):
         unmount_tablespace(server_directory / "own")
-        os.kill(pid, signal.SIGKILL)
-        retry_sql(lambda: lab.query(HOME_NODE, statement) not in ([], [pid]), "it has recovered")
-    lab.commit_on_primary("SELECT")
-    if (row_count := count_accounts(lab, lab.get_stream()["primary"])) != ROW_COUNT + 1:
-        pytest.fail(f"row_count={row_count}")
+        crash_backend(lab, HOME_NODE)
+        with pytest.raises(psycopg.errors.IoError, match="without its volume"):
+            lab.query(HOME_NODE, "SELECT count(*) FROM account", options="")
+    assert count_accounts(lab, lab.wait_for_new_primary(HOME_NODE)) == ROW_COUNT + 1

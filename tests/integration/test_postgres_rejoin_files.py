@@ -8,7 +8,7 @@ from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_unti
 from postgres_lab import retry_sql
 from postgres_rejoin import PROGRAM_NAMES, run_as_server_user, run_rejoin, wrap_programs
 from postgres_stream import choose_address
-from standalone_postgres import POSTGRES_DIRECTORY
+from standalone_postgres import MODULE_PATH, POSTGRES_DIRECTORY
 from walwitness_lab.postgres_programs import give_to_server_user
 
 KILL_REJOIN = "kill -KILL $PPID"
@@ -56,6 +56,15 @@ def test_local_files_are_kept_and_those_of_the_primary_are_not_copied(
     assert lab.count_base_backups() == int(method in ("interrupted_rewind", "base_backup"))
 
 
+def prepare_session_preload(server_directory):
+    """Returns a lab's flag with which `attach` sets session_preload_libraries. With
+    shared_preload_libraries, a server replays nothing into a tablespace without a directory."""
+    shutil.copy(MODULE_PATH, server_directory)
+    give_to_server_user(server_directory, is_recursive=True)
+    library_path = f"$libdir:{server_directory}"
+    return f"--database-flags=--shared_preload_libraries= --dynamic_library_path={library_path}"
+
+
 def link_directories(lab, server_directory):
     """Gives each of two nodes a tablespace of its own, with the table `account`, and the standby a
     linked pg_wal. Returns the standby's directories."""
@@ -71,7 +80,9 @@ def link_directories(lab, server_directory):
     give_to_server_user(server_directory, is_recursive=True)
     lab.commit_on_primary(f"CREATE TABLESPACE fast LOCATION '{primary_tablespace}'")
     rows = f"SELECT generate_series(1, {ROW_COUNT})"
-    lab.commit_on_primary(f"CREATE TABLE account TABLESPACE fast AS {rows}")
+    # Autovacuum would change the tablespace while a test has unmounted it.
+    options = "WITH (autovacuum_enabled = off)"
+    lab.commit_on_primary(f"CREATE TABLE account {options} TABLESPACE fast AS {rows}")
     (oid,) = lab.query(HOME_NODE, "SELECT oid FROM pg_tablespace WHERE spcname = 'fast'")
     with pytest.raises(CommandError, match="holds data that .* does not link"):
         run_rejoin(lab, EAST_NODE, "--base-backup")
@@ -129,7 +140,7 @@ def test_base_backup_that_is_killed_after_each_program_leaves_no_partial_standby
 def test_emptied_tablespace_keeps_the_server_from_a_promotion_until_a_copy_is_complete(
     start_postgres, server_directory
 ):
-    lab, workload = start_postgres("--replicas=1")
+    lab, workload = start_postgres("--replicas=1", prepare_session_preload(server_directory))
     _, tablespace, _ = link_directories(lab, server_directory)
     shutil.rmtree(next(tablespace.iterdir()))
     programs = wrap_programs(server_directory / "bin", pg_basebackup=KILL_REJOIN)
