@@ -44,6 +44,21 @@ if no controller, witness or client runs a statement between the promotion and i
 before the witness has confirmed a start, and can then show the ID of an administrative session or of autovacuum. If administrative sessions take over 8,192 IDs without
 the witness, `SHOW` and the errors that are never held can show one too.
 
+**Why no module can prevent that.** In the source of PostgreSQL 15 and 18:
+
+- Only `InitPostgres` calls `process_session_preload_libraries`, and only if its caller asks for that. The autovacuum launcher and its workers do not.
+  The postmaster and the startup process load only `shared_preload_libraries`. After a crash, no process with the module's code is left.
+- The postmaster starts the launcher as soon as recovery has ended (`PM_RUN`), whether or not a session exists. A worker takes an ID when it drops an orphaned
+  temporary table, analyzes a table or truncates one. `GetNewTransactionId` has no hook.
+- `autovacuum = off` is no barrier: against a wraparound, the launcher starts a worker anyway (`start_autovac_launcher`).
+- `recovery_end_command` runs before the server accepts writes, so it can log no ID, and it does not run after a crash.
+- The former primary cannot reserve the IDs either. Replay continues directly after the last logged ID, which is where the unlogged ones begin. It
+  would have to log each ID before any reply can show it, which is the first alternative above.
+
+Hiding the effect would need a replicated list of the IDs that were taken before each skip, and a replacement for `pg_xact_status()`. We did not build that.
+The interval is narrow: the first worker normally starts after `autovacuum_naptime` divided by the number of databases, and after a crash, which discards the
+statistics, `do_start_worker` skips each database that no session has used, unless it is near a wraparound.
+
 **Tests.** `test_postgres_skipped_ids.py` and `test_postgres_reused_values.py`.
 
 **Cost.** 8,192 IDs, about 40 kB of WAL and one flush per promotion or crash. One flush and round trip per 4,096 IDs that no commit covers. While
