@@ -7,8 +7,21 @@
 namespace walwitness::simulation {
 namespace {
 
-/// Returns the logs of a witness's journal that hold the stream's log, the one that ends it first.
-std::vector<LogId> list_runs(EventLoop& loop, Journal& journal, const std::string& stream_name) {
+/// The first of `runs` ends the log.
+DurableLog read_runs(EventLoop& loop, Journal& journal, const std::vector<LogId>& runs) {
+  DurableLog log;
+  for (const LogId log_id : runs) {
+    const LogPositions positions = journal.open_log(loop, log_id)->get_positions();
+    log.ranges.emplace(positions.start_lsn, positions.flush_lsn);
+    if (log_id == runs.front()) log.end_lsn = positions.record_end_lsn;
+  }
+  return log;
+}
+
+/// A stream that has returned to a device has several copies in its journal. A witness would use
+/// the one with the highest rank.
+DurableLog read_witness_log(EventLoop& loop, Journal& journal, const std::string& stream_name) {
+  std::map<CopyRank, DurableLog> copies;
   for (const LogId log_id : journal.list_recovered_logs()) {
     if (get_run_id(log_id) != kMetadataRunId) continue;
     const Result<StreamMetadata> metadata =
@@ -19,9 +32,10 @@ std::vector<LogId> list_runs(EventLoop& loop, Journal& journal, const std::strin
     for (const RunId run_id : metadata->runs.archives) {
       runs.push_back(make_log_id(get_stream_id(log_id), run_id));
     }
-    return runs;
+    const DurableLog log = read_runs(loop, journal, runs);
+    copies.emplace(CopyRank(*metadata, log.end_lsn), log);
   }
-  return {};
+  return copies.empty() ? DurableLog{} : copies.rbegin()->second;
 }
 
 }  // namespace
@@ -48,13 +62,8 @@ DurableLog recover_durable_log(const Scenario& scenario, const Node& node,
     const Result<std::unique_ptr<Journal>> opened = open_journal(loop, options);
     if (!opened || (*opened)->list_recovered_logs().empty()) continue;
     Journal& journal = **opened;
-    const std::vector<LogId> runs = is_witness ? list_runs(loop, journal, stream_name)
-                                               : std::vector{journal.list_recovered_logs().front()};
-    for (const LogId log_id : runs) {
-      const LogPositions positions = journal.open_log(loop, log_id)->get_positions();
-      log.ranges.emplace(positions.start_lsn, positions.flush_lsn);
-      if (log_id == runs.front()) log.end_lsn = std::max(log.end_lsn, positions.record_end_lsn);
-    }
+    log.merge(is_witness ? read_witness_log(loop, journal, stream_name)
+                         : read_runs(loop, journal, {journal.list_recovered_logs().front()}));
   }
   return log;
 }
