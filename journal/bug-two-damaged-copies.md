@@ -63,20 +63,29 @@ A failed copy could lose intact log in two ways, also at damage that no node had
 A seal that timed out during a long replay also omitted the log between the replay and the damage. It now reports that log too.
 `test_promotion_combines_a_snapshot_with_the_log_between_damaged_ranges` shows the main case.
 
-**Still open: the log behind a witness's damage**, found by an independent model-run test of that fix. With commit 300 damaged on the witness and
-450 on the primary, the override keeps about 430 of 600, because only database nodes report the log behind damage. A witness
-that reported the log behind its last gap kept 600 commits in one run and 421 in the next. The cause was not found, so that change was left out.
+**Damage in both members above their stored `commit_lsn`**, found by an independent model-run test of that fix. With commit 300 damaged on
+the witness and 450 on the primary, the override kept about 430 of 600. With the primary damaged at 300 and 590 and the witness at 450, `--to`
+that primary kept about 425. Each node's seal ended at its first damage, and the repair handles only log that is known to be committed.
 
-**Still open: a damaged candidate's own log.** With the primary damaged at 300 and 590 and the witness at 450, `--to` that primary keeps
-about 425, although the override without `--to` keeps all. The candidate copies nothing, so no failed copy shows how far its log can be
-repaired. Counting its log behind the damage would, wherever no other node has commit 590, end in a fallback to the 300 commits before
-the first damage. A fix needs a repair of uncommitted log before the activation.
-`test_promotion_keeps_the_log_behind_the_damage_of_both_members` shows both cases, and is expected to fail.
+- The seal of a database node now scans past its damage with the bytes of other members, and reports the last record that it reaches.
+  It stores nothing: the next witness copies that log before the activation, and the replay then repairs itself from it.
+- A witness reports the log behind its first gap, as a database node does. Two damaged witnesses without a primary kept 428, and now keep 600.
+
+Counting a damaged candidate's own log without that scan was rejected: wherever no node has commit 590, the attempt would fall back to the
+300 commits before the first damage. An earlier try of the witness's report had kept 600 commits in one run and 421 in the next. The same
+variation appeared again, and its cause was the test: it ran the override while the log host was still recovering its journal.
+
+**A dropped last write beside a damaged witness**, found while testing that change. A restarted primary had dropped its damaged last write
+as torn. Its end counted as the log's because the witness had answered, although the witness had those commits behind its own damage.
+A promotion *without* an override kept 323 of 600. An uncertain end now proves nothing while another node has later log behind its damage.
+That promotion is refused, and the override keeps all 600.
 
 **Tests.** `tests/integration/test_two_damaged_copies.py`, `test_allow_data_loss_keeps_the_log_before_an_unreadable_sector`,
+`SealRulesTest.LogWithAnUncertainEndDoesNotCountBelowTheLogBehindTheOthersDamage`,
 `NodeRecoveryTest.SealCombinesTwoDamagedLogs` and `ClaimOfLogBehindTheDamageDiscardsNothing`, and `LogApplierTest`.
 `PrimaryWithCorruptLogIsUnusableUntilItFollows` now stops the replicas first, since the primary would repair itself from them.
 
-**Cost.** `SealResponse` has two more optional fields. The `Seal` of a damaged node takes up to 1.5 s. Each round copies up to 1 MiB from every member,
+**Cost.** `SealResponse` has two more optional fields. The `Seal` of a damaged node takes up to 2.2 s, and does not count bytes that arrive later. A write that
+was really torn needs the override if the other member is damaged too. Each round copies up to 1 MiB from every member,
 so a lost segment is repaired at about 1 MiB per connection set-up. A primary that finds damage in the replay of its own term
 needs a restart before the override can use it. An override that meets further damage takes one more term.

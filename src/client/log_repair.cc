@@ -1,11 +1,13 @@
 #include "client/log_repair.h"
 
 #include "base/logging.h"
+#include "replication/record_format.h"
 
 namespace walwitness {
 namespace {
 
 constexpr uint64_t kRoundBytes = kMiB;
+constexpr uint64_t kScanPartBytes = 256 * kKiB;
 constexpr Duration kRoundInterval = std::chrono::seconds(2);
 /// Above the time that a LogSource takes to detect a silent node, and below the timeout of a Seal.
 constexpr Duration kWaitTimeout = std::chrono::milliseconds(1500);
@@ -39,33 +41,43 @@ void LogRepair::start_round() {
   fetches_.clear();
   round_timer_->cancel();
   const LogApplier& applier = context_.state.get_applier();
+  const ReadLog range = make_request(applier.get_missing_lsn(), applier.get_limit_lsn());
+  start_fetches(fetches_, range, [this](LogQueue data, const std::string& source_name) {
+    data.get_size() > 0 ? resume_replay(std::move(data), source_name) : end_round();
+  });
+  if (is_exhausted_ && context_.state.is_record_error_transient()) reread_local_log(range);
+}
+
+ReadLog LogRepair::make_request(Lsn begin_lsn, Lsn limit_lsn) const {
   const NodeMetadata& metadata = context_.log.get_metadata();
-  const Lsn begin_lsn = applier.get_missing_lsn();
-  const ReadLog range{metadata.stream, metadata.system_id, metadata.history, begin_lsn,
-                      std::min(begin_lsn + kRoundBytes, applier.get_limit_lsn())};
+  return {metadata.stream, metadata.system_id, metadata.history, begin_lsn,
+          std::min(begin_lsn + kRoundBytes, limit_lsn)};
+}
+
+void LogRepair::start_fetches(std::list<Fetch>& fetches, const ReadLog& range,
+                              const FetchHandler& on_data) {
   const Configuration& configuration = *context_.membership.configuration;
   for (const std::vector<Member>& members :
        {list_witnesses(configuration), configuration.previous_witnesses,
         std::vector{configuration.primary}, configuration.replicas}) {
     for (const Member& member : members) {
-      if (member.name != context_.options.name) start_fetch(member, range);
+      if (member.name != context_.options.name) start_fetch(fetches, member, range, on_data);
     }
   }
-  if (is_exhausted_ && context_.state.is_record_error_transient()) reread_local_log(range);
 }
 
-void LogRepair::start_fetch(const Member& source, const ReadLog& range) {
-  const auto fetch = fetches_.emplace(fetches_.end());
+void LogRepair::start_fetch(std::list<Fetch>& fetches, const Member& source, const ReadLog& range,
+                            const FetchHandler& on_data) {
+  const auto fetch = fetches.emplace(fetches.end());
   fetch->memory = create_memory_log_store(context_.loop);
   fetch->store.emplace(*fetch->memory, kRoundBytes, LogStore::Handlers{}).reset(range.begin_lsn);
   std::vector<std::unique_ptr<LogSource>> sources;
   sources.push_back(create_native_source(context_.loop, source));
   // A failed copy keeps the bytes before the first one that the source lacks.
-  const auto on_done = [this, fetch, name = source.name](const Status&) {
+  const auto on_done = [&fetches, fetch, on_data, name = source.name](const Status&) {
     LogQueue data = fetch->store->get_cache();
-    fetches_.erase(fetch);
-    if (data.get_size() > 0) return resume_replay(std::move(data), name);
-    if (fetches_.empty()) end_round();
+    fetches.erase(fetch);
+    if (data.get_size() > 0 || fetches.empty()) on_data(std::move(data), name);
   };
   fetch->fetcher.emplace(context_.loop, *fetch->store, range, false, std::move(sources), on_done);
 }
@@ -116,6 +128,65 @@ void LogRepair::review_waiters() {
     return wait_timer_->start(kWaitPollInterval);
   }
   for (const Task& waiter : std::exchange(waiters_, {})) waiter();
+}
+
+void LogRepair::find_repairable_end(TimePoint fetch_deadline,
+                                    std::function<void(Lsn end_lsn)> on_done) {
+  const Lsn applied_lsn = context_.state.get_applied_lsn();
+  const auto scan = scans_.insert(scans_.end(), {.scanner = create_native_scanner(applied_lsn),
+                                                 .next_lsn = applied_lsn,
+                                                 .record_end_lsn = applied_lsn,
+                                                 .on_done = std::move(on_done),
+                                                 .fetch_deadline = fetch_deadline});
+  scan->fetch_timer = context_.loop.create_timer([this, scan] { finish_scan(scan); });
+  scan_local_log(scan);
+}
+
+void LogRepair::scan_local_log(ScanIterator scan) {
+  context_.log.get_store().read(scan->next_lsn, kScanPartBytes,
+                                [this, scan](const Result<Bytes>& data) {
+                                  data ? continue_scan(scan, {*data}) : scan_fetched_log(scan);
+                                });
+}
+
+void LogRepair::scan_fetched_log(ScanIterator scan) {
+  Lsn end_lsn = context_.log.get_positions().record_end_lsn;
+  if (const Lsn damage_end_lsn = context_.state.find_damage_end(scan->next_lsn);
+      damage_end_lsn > scan->next_lsn) {
+    end_lsn = std::min(end_lsn, damage_end_lsn);
+  }
+  const TimePoint now = context_.loop.get_time();
+  if (end_lsn <= scan->next_lsn || now >= scan->fetch_deadline ||
+      !context_.membership.configuration) {
+    return finish_scan(scan);
+  }
+  scan->fetch_timer->start(scan->fetch_deadline - now);
+  start_fetches(scan->fetches, make_request(scan->next_lsn, end_lsn),
+                [this, scan](LogQueue data, const std::string&) {
+                  if (data.get_size() == 0) return finish_scan(scan);
+                  scan->fetch_timer->cancel();
+                  scan->fetches.clear();
+                  std::vector<Bytes> parts;
+                  data.collect_slices(data.get_start_lsn(), data.get_end_lsn(), parts);
+                  continue_scan(scan, parts);
+                });
+}
+
+void LogRepair::continue_scan(ScanIterator scan, const std::vector<Bytes>& parts) {
+  for (const Bytes& part : parts) {
+    const Result<Lsn> record_end_lsn = scan->scanner->scan(part.view());
+    if (!record_end_lsn) return finish_scan(scan);
+    scan->record_end_lsn = *record_end_lsn;
+    scan->next_lsn += part.size();
+  }
+  scan_local_log(scan);
+}
+
+void LogRepair::finish_scan(ScanIterator scan) {
+  const Lsn end_lsn = scan->record_end_lsn;
+  const auto on_done = std::move(scan->on_done);
+  scans_.erase(scan);
+  on_done(end_lsn);
 }
 
 }  // namespace walwitness

@@ -23,6 +23,9 @@ class LogRepair {
   /// Asks the sources again, and invokes `on_done` once the replay has passed the known damage or
   /// cannot, or after a timeout. Without damage, it does so before it returns.
   void wait_for_outcome(Task on_done);
+  /// Passes `on_done` the end of the last record that the replay could reach with this repair, if
+  /// the whole log were committed. Applies nothing. Asks other members until `fetch_deadline`.
+  void find_repairable_end(TimePoint fetch_deadline, std::function<void(Lsn end_lsn)> on_done);
 
  private:
   /// The copy from one source. The sources are asked concurrently, so a silent one delays no other.
@@ -32,12 +35,34 @@ class LogRepair {
     std::optional<LogFetcher> fetcher;
   };
 
+  /// Receives the bytes from one source, or none once every source has failed.
+  using FetchHandler = std::function<void(LogQueue data, const std::string& source_name)>;
+  /// One call of find_repairable_end.
+  struct Scan {
+    std::unique_ptr<RecordScanner> scanner;
+    /// The scanner has consumed the log up to here, and has returned `record_end_lsn`.
+    Lsn next_lsn;
+    Lsn record_end_lsn;
+    std::function<void(Lsn end_lsn)> on_done;
+    TimePoint fetch_deadline;
+    std::unique_ptr<Timer> fetch_timer;
+    std::list<Fetch> fetches;
+  };
+  using ScanIterator = std::list<Scan>::iterator;
+
   void start_round();
-  void start_fetch(const Member& source, const ReadLog& range);
+  ReadLog make_request(Lsn begin_lsn, Lsn limit_lsn) const;
+  void start_fetches(std::list<Fetch>& fetches, const ReadLog& range, const FetchHandler& on_data);
+  void start_fetch(std::list<Fetch>& fetches, const Member& source, const ReadLog& range,
+                   const FetchHandler& on_data);
   void reread_local_log(const ReadLog& range);
   void end_round();
   void resume_replay(LogQueue data, std::string source_name);
   void review_waiters();
+  void scan_local_log(ScanIterator scan);
+  void scan_fetched_log(ScanIterator scan);
+  void continue_scan(ScanIterator scan, const std::vector<Bytes>& parts);
+  void finish_scan(ScanIterator scan);
 
   const NodeContext context_;
   const Task on_exhausted_;
@@ -48,6 +73,7 @@ class LogRepair {
   std::optional<Lsn> resumed_lsn_;
   /// Those that have not failed in this round.
   std::list<Fetch> fetches_;
+  std::list<Scan> scans_;
   std::vector<Task> waiters_;
   TimePoint wait_deadline_;
   std::unique_ptr<Timer> round_timer_;

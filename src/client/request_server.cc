@@ -5,18 +5,8 @@
 namespace walwitness {
 namespace {
 
-constexpr uint64_t kScanPartBytes = 256 * kKiB;
-
-/// Passes `on_done` the end of the last complete record before the first byte that `log` cannot
-/// read. `scanner` has consumed the log up to `lsn`, and has returned `record_end_lsn`.
-void scan_readable_records(LogStore& log, const std::shared_ptr<RecordScanner>& scanner, Lsn lsn,
-                           Lsn record_end_lsn, const std::function<void(Lsn)>& on_done) {
-  log.read(lsn, kScanPartBytes, [=, &log](const Result<Bytes>& data) {
-    const Result<Lsn> end_lsn = data ? scanner->scan(data->view()) : make_error(data.error());
-    if (!end_lsn) return on_done(record_end_lsn);
-    scan_readable_records(log, scanner, lsn + data->size(), *end_lsn, on_done);
-  });
-}
+/// Below the timeout of a Seal: without the answer, the next term would ignore this node's log.
+constexpr Duration kSealFetchTimeout = std::chrono::milliseconds(2200);
 
 }  // namespace
 
@@ -30,7 +20,8 @@ void RequestServer::add_request_handler() {
 }
 
 RequestServer::RequestServer(NodeContext context, RoleCoordinator& roles)
-    : options_(context.options),
+    : loop_(context.loop),
+      options_(context.options),
       log_(context.log),
       state_(context.state),
       membership_(context.membership),
@@ -130,12 +121,13 @@ Status RequestServer::handle_request(const Identity& peer, Seal request,
   roles_.adopt_configuration(request.base);
   roles_.reconcile();
   // The next term can end where this node's readable log does, so the answer awaits the repair.
-  roles_.get_repair().wait_for_outcome([this, request, reply] {
+  const TimePoint fetch_deadline = loop_.get_time() + kSealFetchTimeout;
+  roles_.get_repair().wait_for_outcome([this, request, reply, fetch_deadline] {
     const Lsn applied_lsn = state_.get_applied_lsn();
     if (!state_.has_damage_above_commit()) return answer_seal(request, applied_lsn, reply);
-    // The stored commit_lsn lags, so acknowledged records can lie between it and the damage.
-    scan_readable_records(
-        log_.get_store(), create_native_scanner(applied_lsn), applied_lsn, applied_lsn,
+    // The stored commit_lsn lags, so acknowledged records can lie before and behind the damage.
+    roles_.get_repair().find_repairable_end(
+        fetch_deadline,
         [this, request, reply](Lsn readable_lsn) { answer_seal(request, readable_lsn, reply); });
   });
   return {};

@@ -44,6 +44,7 @@ class RequestServer {
   Status handle_request(const Identity& peer, ReadSnapshot request,
                         Callback<ReadSnapshotResponse> reply);
 
+  EventLoop& loop_;
   const DatabaseNodeOptions& options_;
   NodeLog& log_;
   AppliedState& state_;

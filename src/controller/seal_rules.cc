@@ -144,6 +144,12 @@ const Member* find_silent_replica(const Configuration& base, const SealResponses
   return replica == base.replicas.end() ? nullptr : &*replica;
 }
 
+/// Returns true if a sealed node holds log above `lsn` behind its damage.
+bool has_tail_above(const SealResponses& responses, Lsn lsn) {
+  return std::ranges::any_of(responses,
+                             [&](const auto& entry) { return entry.second.tail_end_lsn > lsn; });
+}
+
 /// Succeeds if no record can have been committed beyond the members' logs. Each commit is on the
 /// primary, and on at least one of the listed witnesses.
 Status check_completeness(const Configuration& base, const SealResponses& responses,
@@ -162,9 +168,10 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
     for (const Member& member : copy) {
       const SealResponse* response = find_response(member, responses);
       is_intact &= response && response->is_log_intact;
-      // A silent member can have the dropped write. Once all have answered, nobody else has it.
-      is_intact = is_intact && (!response->is_end_uncertain || have_all_answered ||
-                                has_current_log(member, responses));
+      // A silent member can have the dropped write, and so can a damaged one behind its damage.
+      is_intact =
+          is_intact && (!response->is_end_uncertain || has_current_log(member, responses) ||
+                        (have_all_answered && !has_tail_above(responses, response->flush_lsn)));
       is_current &= has_current_log(member, responses);
       if (response) flush_lsn = std::max(flush_lsn, response->flush_lsn);
     }

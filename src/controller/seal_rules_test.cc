@@ -82,6 +82,22 @@ TEST_F(SealRulesTest, LogWithAnUncertainEndCountsOnlyOnceTheOtherMemberAnswers) 
   }
 }
 
+TEST_F(SealRulesTest, LogWithAnUncertainEndDoesNotCountBelowTheLogBehindTheOthersDamage) {
+  probe_replicas();
+  for (const auto& [name, other] : {std::pair{"home", "host-home-0"}, {"host-home-0", "home"}}) {
+    responses_ = {{name, make_seal_response(500, kRestarted)},
+                  {other, make_seal_response(300, kRestarted)}};
+    responses_[name].is_end_uncertain = true;
+    responses_[other].is_log_intact = false;
+    responses_[other].tail_start_lsn = Lsn{400};
+    responses_[other].tail_end_lsn = Lsn{500};
+    EXPECT_EQ(decide().value().end_lsn, Lsn{500});
+    responses_[other].tail_end_lsn = Lsn{600};
+    EXPECT_THAT(decide(), has_error(ErrorCode::kDataLoss, "last write"));
+    EXPECT_EQ(decide({.allow_data_loss = true}, {"east"}).value().end_lsn, Lsn{600});
+  }
+}
+
 TEST_F(SealRulesTest, RestartedMemberAloneNeedsTrustDisk) {
   for (const std::string name : {"home", "host-home-0"}) {
     responses_ = {{name, make_seal_response(500, kRestarted)}};

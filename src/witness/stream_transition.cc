@@ -73,6 +73,9 @@ Result<SealResponse> Stream::make_seal_response(const Seal& request, Lsn record_
     record_end_lsn = commit_lsn;
   }
   const bool is_readable = is_log_end_readable(request.base);
+  // Only a native node can combine the log behind the gap with that of other sources.
+  const std::optional<LsnRange> gap = log_.find_gap({record_end_lsn, log_.get_end_lsn()});
+  const bool has_tail = !is_readable && gap && request.base.database == DatabaseKind::kNative;
   return SealResponse{.incarnation = identity_.incarnation,
                       .is_log_intact = metadata_.is_log_complete && log_.find_head() &&
                                        is_readable && log_.get_end_lsn() >= metadata_.commit_lsn,
@@ -83,6 +86,8 @@ Result<SealResponse> Stream::make_seal_response(const Seal& request, Lsn record_
                       .adapter_metadata = metadata_.adapter_metadata,
                       .is_primary_asynchronous = is_primary_asynchronous(),
                       .archive = metadata_.archive,
+                      .tail_start_lsn = has_tail ? gap->end_lsn : Lsn{},
+                      .tail_end_lsn = has_tail ? log_.get_end_lsn() : Lsn{},
                       .is_end_uncertain = metadata_.is_end_uncertain};
 }
 

@@ -136,6 +136,19 @@ class Lab:
         self.run_lab("start", *names)
         self.expected_dead_nodes.difference_update(names)
 
+    def recover_nodes(self, *names):
+        """Starts the nodes, and waits for their recovery, during which an override ignores them."""
+
+        def count_starts(name):
+            return len(re.findall("is listening on|listens on", self.read_log(name)))
+
+        start_counts = {name: count_starts(name) for name in names}
+        self.start_nodes(*names)
+        wait_until(
+            lambda: all(count_starts(name) > count for name, count in start_counts.items()),
+            f"{names} have recovered",
+        )
+
     @contextlib.contextmanager
     def pause_nodes(self, *names):
         self.run_lab("pause", *names)

@@ -17,7 +17,7 @@ def test_allow_data_loss_keeps_pipelined_commits_before_the_damage(start_lab):
     assert all(pipeline.execute())
     lab.kill_nodes(LOG_HOST, HOME_NODE)
     flip_bit(lab, LOG_HOST, VALUES["key-199"][:24])
-    lab.start_nodes(LOG_HOST, EAST_NODE)
+    lab.recover_nodes(LOG_HOST, EAST_NODE)
 
     lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
     values = lab.create_client(EAST_NODE).mget(list(VALUES))

@@ -170,7 +170,7 @@ def test_flipped_bit_in_the_only_copy_refuses_promotion(start_lab, damaged_index
     lab.kill_nodes(HOME_NODE, wipe=True)
     lab.kill_nodes(LOG_HOST)
     flip_bit(lab, LOG_HOST, b"<value %d>" % damaged_index * 20)
-    lab.start_nodes(LOG_HOST, EAST_NODE, WEST_NODE)
+    lab.recover_nodes(LOG_HOST, EAST_NODE, WEST_NODE)
 
     with pytest.raises(CommandError):
         lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)

@@ -6,11 +6,12 @@ import time
 import pytest
 
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE
-from lab import run_program, wait_until
+from lab import list_witnesses, run_program, wait_until
 from test_damaged_copies import LAB_FLAGS, VALUES
 from test_disks import flip_bit
 
 OBSERVATION_SECONDS = 5
+PIPELINE_FLAGS = ("--replicas=1", "--region-rtt=4ms", "--zone-rtt=20ms")
 
 
 def test_promotion_keeps_each_commit_that_has_an_intact_copy(start_lab):
@@ -27,7 +28,7 @@ def test_promotion_keeps_each_commit_that_has_an_intact_copy(start_lab):
     # One checksum covers fewer than 60 of these commits, so the damaged ranges are disjoint.
     flip_bit(lab, EAST_NODE, VALUES["key-10"][:24])
     flip_bit(lab, HOME_NODE, VALUES["key-150"][:24])
-    lab.start_nodes(EAST_NODE, HOME_NODE)
+    lab.recover_nodes(EAST_NODE, HOME_NODE)
 
     lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
     client = lab.create_client(lab.get_stream()["primary"])
@@ -78,7 +79,7 @@ def promote_with_snapshot_and_damaged_log(start_lab, damaged_keys):
     lab.kill_nodes(LOG_HOST, wipe=True)
     for key in damaged_keys:
         flip_bit(lab, HOME_NODE, VALUES[key][:24])
-    lab.start_nodes(LOG_HOST, EAST_NODE, HOME_NODE)
+    lab.recover_nodes(LOG_HOST, EAST_NODE, HOME_NODE)
 
     lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
     return lab.create_client(lab.get_stream()["primary"])
@@ -108,15 +109,14 @@ def test_promotion_keeps_pipelined_commits_before_the_damage_of_the_primary(star
     lab.stop_nodes(HOME_NODE)
     lab.kill_nodes(LOG_HOST, wipe=True)
     flip_bit(lab, HOME_NODE, VALUES["key-199"][:24])
-    lab.start_nodes(LOG_HOST, EAST_NODE, HOME_NODE)
+    lab.recover_nodes(LOG_HOST, EAST_NODE, HOME_NODE)
 
     lab.retry_walwitness("promote", STREAM, "--allow-data-loss", *flags)
     assert lab.create_client(lab.get_stream()["primary"]).exists(*VALUES) >= 140
 
 
-def count_commits_after_damage_to_both_members(start_lab, primary_indexes, witness_index):
-    """Damages commits that were in flight together, and promotes the primary again."""
-    lab = start_lab("--replicas=1", "--region-rtt=4ms", "--zone-rtt=20ms")
+def commit_pipelined_values(lab):
+    """The commits are in flight together, so the members' stored commit_lsn is below them."""
     lab.kill_nodes(EAST_NODE)
     generator = random.Random(1)
     values = {f"key-{index}": generator.randbytes(3000) + b"a" * 3000 for index in range(600)}
@@ -124,6 +124,13 @@ def count_commits_after_damage_to_both_members(start_lab, primary_indexes, witne
     for key, value in values.items():
         pipeline.set(key, value)
     assert all(pipeline.execute())
+    return values
+
+
+def count_commits_after_damage_to_both_members(start_lab, primary_indexes, witness_index):
+    """Damages commits that were in flight together, and promotes the primary again."""
+    lab = start_lab(*PIPELINE_FLAGS)
+    values = commit_pipelined_values(lab)
     flush_lsn = lab.get_info(HOME_NODE)["flush_lsn"].to_bytes(8, "little")
     manifest_path = lab.get_data_directory(HOME_NODE) / "log/manifest-0"
     wait_until(lambda: flush_lsn in manifest_path.read_bytes(), "the journal has a checkpoint")
@@ -132,19 +139,34 @@ def count_commits_after_damage_to_both_members(start_lab, primary_indexes, witne
     for index in primary_indexes:
         flip_bit(lab, HOME_NODE, values[f"key-{index}"][1000:1016])
     flip_bit(lab, LOG_HOST, values[f"key-{witness_index}"][1000:1016])
-    lab.start_nodes(HOME_NODE, LOG_HOST, EAST_NODE, *CONTROLLERS)
+    lab.recover_nodes(HOME_NODE, LOG_HOST, EAST_NODE)
+    lab.start_nodes(*CONTROLLERS)
 
     lab.retry_walwitness("promote", STREAM, "--allow-data-loss", "--to", HOME_NODE)
     client = lab.create_client(HOME_NODE)
     return wait_until(lambda: client.exists(*values), "the primary serves")
 
 
-@pytest.mark.xfail(
-    reason="the log behind a witness's or the candidate's damage is not counted",
-    raises=pytest.fail.Exception,
-    strict=False,
-)
 @pytest.mark.parametrize("indexes", [([450], 300), ([300, 590], 450)], ids=["witness", "candidate"])
 def test_promotion_keeps_the_log_behind_the_damage_of_both_members(start_lab, indexes):
-    if (count := count_commits_after_damage_to_both_members(start_lab, *indexes)) < 600:
-        pytest.fail(f"only {count} commits are left")
+    assert count_commits_after_damage_to_both_members(start_lab, *indexes) == 600
+
+
+def test_promotion_keeps_the_log_behind_the_damage_of_two_witnesses(start_lab):
+    lab = start_lab(*PIPELINE_FLAGS, "--witnesses=2", "--no-auto-failover")
+    lab.wait_for_witnesses(2)
+    log_hosts = list_witnesses(lab.get_stream())
+    values = commit_pipelined_values(lab)
+    flush_lsn = lab.get_info(HOME_NODE)["flush_lsn"]
+    lab.wait_for_stream(
+        "both witnesses have the log",
+        lambda entry: [witness["flush_lsn"] for witness in entry["witnesses"]] == [flush_lsn] * 2,
+    )
+    lab.kill_nodes(HOME_NODE, *log_hosts)
+    for log_host, key in zip(log_hosts, ("key-300", "key-450")):
+        flip_bit(lab, log_host, values[key][1000:1016])
+    lab.recover_nodes(*log_hosts, EAST_NODE)
+
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    client = lab.create_client(EAST_NODE)
+    assert wait_until(lambda: client.exists(*values), "the primary serves") == len(values)
