@@ -169,10 +169,16 @@ Result<SystemId> DataDirectory::read_system_id() const {
   return SystemId{value};
 }
 
-Result<std::string> DataDirectory::read_setting(const std::string& name) const {
+Result<std::string> DataDirectory::read_setting(const std::string& name,
+                                                bool reads_auto_file) const {
   // The configuration file can name another data directory, with another postgresql.auto.conf.
-  std::vector<std::string> arguments = {
-      "-C", name, "-D", path_, "--data_directory=" + path_.string(), "--log_min_messages=fatal"};
+  const std::string auto_file_directory = reads_auto_file ? path_ : path_ / "global";
+  std::vector<std::string> arguments = {"-C",
+                                        name,
+                                        "-D",
+                                        path_,
+                                        "--data_directory=" + auto_file_directory,
+                                        "--log_min_messages=fatal"};
   const char* local_file = has_file("postgresql.conf") ? "postgresql.conf" : "postgresql.auto.conf";
   arguments.push_back("--config-file=" +
                       (config_file_.empty() ? (path_ / local_file).string() : config_file_));

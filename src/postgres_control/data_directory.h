@@ -52,8 +52,9 @@ class DataDirectory {
   Result<SystemId> read_system_id() const;
   /// Returns true if a switchover has shut the server down as a primary, to start as a standby.
   bool is_demoted() const;
-  /// Returns the value that the configuration files give to a setting.
-  Result<std::string> read_setting(const std::string& name) const;
+  /// Returns the value that the configuration files give to a setting. Without `reads_auto_file`,
+  /// it ignores postgresql.auto.conf in the data directory.
+  Result<std::string> read_setting(const std::string& name, bool reads_auto_file = true) const;
 
   /// Does nothing if no server runs. Ends an archive_command that stalls a demotion's shutdown.
   Status stop_server() const;

@@ -10,6 +10,7 @@
 #include "postgres_control/demotion_plans.h"
 #include "postgres_control/failover_slots.h"
 #include "postgres_control/patroni.h"
+#include "postgres_control/patroni_login.h"
 #include "postgres_control/postgres_driver.h"
 #include "postgres_control/segment_fill.h"
 #include "postgres_control/standby_comparison.h"
@@ -154,8 +155,24 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
   void repoint_to_witness(const Configuration& configuration, const Member& witness,
                           const Task& on_done) {
     read_witness_address(witness, [=, this](const std::string& address) {
-      repoint(configuration, context_.node.name,
-              make_witness_source(configuration, address, context_.node.name), on_done);
+      const WalSource source = make_witness_source(configuration, address, context_.node.name);
+      has_external_leader(configuration)
+          ? repoint_with_patroni_login(configuration, source, on_done)
+          : repoint(configuration, context_.node.name, source, on_done);
+    });
+  }
+  void repoint_with_patroni_login(const Configuration& configuration, const WalSource& source,
+                                  const Task& on_done) {
+    run_query(std::string(get_patroni_conninfo_query()), [=, this](const PqResult& result) {
+      const std::string& name = context_.node.name;
+      const std::optional<PatroniLogin> login = parse_patroni_login(result.get_text(0, 0));
+      if (!login) return repoint(configuration, name, source, on_done);
+      const Result<Statements> changes =
+          plan_repoint(configuration, name, apply_patroni_login(source, *login), state_);
+      if (!changes) return session_.fail(changes.error());
+      Statements statements = changes->empty() ? Statements{} : plan_password_copy(*login);
+      std::ranges::copy(*changes, std::back_inserter(statements));
+      run_statements(statements, on_done);
     });
   }
   void finish(Result<Response> result) { session_.finish(on_done_, std::move(result)); }

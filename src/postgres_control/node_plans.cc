@@ -169,6 +169,7 @@ Result<std::map<std::string, std::string>> make_standby_settings(
   parameters["application_name"] = name;
   // Patroni's password file matches only the server that Patroni chose.
   if (has_external_leader(configuration)) parameters.erase("passfile");
+  if (!source.password_file.empty()) parameters["passfile"] = source.password_file;
   return std::map<std::string, std::string>{{"primary_conninfo", format_conninfo(parameters)},
                                             {"primary_slot_name", source.slot_name}};
 }
@@ -178,7 +179,9 @@ Result<Statements> plan_repoint(const Configuration& configuration, const std::s
   ASSIGN_OR_RETURN(const auto settings,
                    make_standby_settings(configuration, name, source, state.primary_conninfo));
   Statements statements;
-  if (has_external_leader(configuration) &&
+  const bool lacks_password =
+      !source.password_file.empty() && !parse_conninfo(state.primary_conninfo).contains("passfile");
+  if (has_external_leader(configuration) && !lacks_password &&
       has_same_server(settings.at("primary_conninfo"), state.primary_conninfo)) {
     return statements;
   }

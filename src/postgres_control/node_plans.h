@@ -18,6 +18,8 @@ struct WalSource {
   std::string user;
   /// Empty to stream without a slot.
   std::string slot_name;
+  /// Replaces the standby's passfile, unless it is empty.
+  std::string password_file{};
 };
 
 WalSource make_witness_source(const Configuration& configuration, const std::string& client_address,

@@ -17,6 +17,7 @@
 #include "postgres_control/failover_slots.h"
 #include "postgres_control/local_wal.h"
 #include "postgres_control/lock_file.h"
+#include "postgres_control/patroni_login.h"
 #include "postgres_control/rejoin_files.h"
 #include "postgres_control/standby_file.h"
 #include "postgres_control/statements.h"
@@ -699,8 +700,12 @@ class Rejoin {
     ASSIGN_OR_RETURN(const std::string old_content, read_file(path));
     ASSIGN_OR_RETURN(const std::string address, client_.read_witness_address(active_));
     ASSIGN_OR_RETURN(const std::string conninfo, directory_.read_setting("primary_conninfo"));
+    WalSource source = make_witness_source(active_, address, request_.node);
+    if (has_external_leader(active_)) {
+      ASSIGN_OR_RETURN(source, adopt_patroni_login(directory_, source));
+    }
     ASSIGN_OR_RETURN(const std::string content,
-                     make_standby_file(active_, request_.node, address, old_content, conninfo));
+                     make_standby_file(active_, request_.node, source, old_content, conninfo));
     RETURN_IF_ERROR(write_file(path, content));
     return write_file(directory_.get_path() / "standby.signal", "");
   }

@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "postgres/module_protocol.h"
 #include "postgres/naming.h"
-#include "postgres_control/node_plans.h"
 #include "postgres_control/statements.h"
 
 namespace walwitness::postgres {
@@ -25,8 +24,7 @@ constexpr std::string_view kOwnedSettings[] = {"default_transaction_read_only",
 }  // namespace
 
 Result<std::string> make_standby_file(const Configuration& configuration, const std::string& node,
-                                      const std::string& witness_address,
-                                      const std::string& old_content,
+                                      const WalSource& source, const std::string& old_content,
                                       const std::string& old_conninfo) {
   std::string content;
   std::istringstream lines(old_content);
@@ -34,7 +32,6 @@ Result<std::string> make_standby_file(const Configuration& configuration, const 
     const std::string name = line.substr(0, line.find_first_of(" ="));
     if (std::ranges::count(kOwnedSettings, name) == 0) content += line + "\n";
   }
-  const WalSource source = make_witness_source(configuration, witness_address, node);
   ASSIGN_OR_RETURN(auto settings, make_standby_settings(configuration, node, source, old_conninfo));
   // Slot synchronization needs a database, and a former primary may have had no primary_conninfo.
   ConnectionParameters parameters = parse_conninfo(settings["primary_conninfo"]);

@@ -76,7 +76,10 @@ class PatroniNode:
                 # A log host without a users file selects the stream by the user's name.
                 "authentication": {
                     "superuser": {"username": "postgres"},
-                    "replication": {"username": STREAM, "password": PASSWORD},
+                    "replication": {
+                        "username": self.cluster.replication_user,
+                        "password": PASSWORD,
+                    },
                 },
                 "pg_hba": [f"host {kind} all 127.0.0.0/8 trust" for kind in ("all", "replication")],
                 "parameters": {
@@ -119,6 +122,7 @@ class PatroniCluster(PostgresLab):
     """Queries and the workload go to the Patroni nodes in `members`."""
 
     hook_command = f"postgres pre-promote {STREAM}"
+    replication_user = STREAM
 
     def start_cluster(self, *flags):
         # Not under pytest's directory, which another account cannot enter.
@@ -158,7 +162,7 @@ class PatroniCluster(PostgresLab):
             wait_until(lambda: gateway.send_request(f"auth/{path}", request), f"etcd runs {path}")
         self.etcd_login = {"protocol": "https", "username": "patroni", "password": PASSWORD}
         (self.directory / "certificates/postgres-users").write_text(
-            f"{STREAM} {STREAM} {PASSWORD}\n"
+            f"{self.replication_user} {STREAM} {PASSWORD}\n"
         )
 
     def get_etcd_login(self, node):
@@ -189,7 +193,7 @@ class PatroniCluster(PostgresLab):
             member.write_configuration(has_hook)
             member.start_patroni()
             if name == NODE_NAMES[0]:
-                statement = f"SELECT 1 FROM pg_roles WHERE rolname = '{STREAM}'"
+                statement = f"SELECT 1 FROM pg_roles WHERE rolname = '{self.replication_user}'"
                 retry_sql(lambda: self.query(name, statement), f"{name} is initialized")
                 self.wait_for_leader(name)
         statement = "SELECT 1 FROM pg_stat_replication WHERE application_name LIKE 'db_'"
@@ -226,7 +230,12 @@ class PatroniCluster(PostgresLab):
         flags += [f"--bin-directory={POSTGRES_DIRECTORY}", *self.get_registry_flags(name)]
         command = [self.node_directory / "walwitness", "postgres", "rejoin", STREAM, name, *flags]
         result = subprocess.run(
-            command, capture_output=True, text=True, cwd="/", **SERVER_USER_ARGUMENTS
+            command,
+            capture_output=True,
+            text=True,
+            cwd="/",
+            env=os.environ | {"HOME": "/nonexistent"},
+            **SERVER_USER_ARGUMENTS,
         )
         if result.returncode != 0:
             raise CommandError(result.stderr)
