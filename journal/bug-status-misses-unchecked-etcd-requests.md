@@ -9,7 +9,7 @@ the same header. `status` also exited without waiting for the probe, and the tes
 **Fix.** The probe judges the HTTP status, and `status` waits for it up to `--timeout`. `test_status_reports_an_etcd_that_ignores_permissions`
 requires the report in each of ten runs.
 
-The same test found that `walwitness-setup host` kept `ETCD_MAX_TXN_OPS=128` after the documented downgrade, because it added only missing settings. It
-now replaces their values too. `test_revocation_ends_new_connections_to_postgres_and_etcd` shows it.
+The same test found that `walwitness-setup host` kept `ETCD_MAX_TXN_OPS=128` after the documented downgrade, because it adds only missing settings.
+Replacing the value was undone: a renewal of certificates then reset a deliberate limit. The upgrade steps now say to remove it, and `status` reports it.
 
 **Cost.** With certificates, `status` takes `--timeout`, 1 s by default, while an etcd member is silent. On etcd 3.4.23, every run prints a line on standard error.

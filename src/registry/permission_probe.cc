@@ -1,5 +1,6 @@
 #include "registry/permission_probe.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "io/base64.h"
@@ -9,6 +10,8 @@ namespace walwitness::etcd {
 namespace {
 
 constexpr long kHttpOk = 200;
+/// A request with a timeout of 0 has none.
+constexpr Duration kMinTimeout = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -44,7 +47,7 @@ PermissionProbe::PermissionProbe(EventLoop& loop, const std::vector<std::string>
       ++pending_count_;
       http_.start_request({.url = url.substr(0, url.find_last_not_of('/') + 1) + probe.path,
                            .body = probe.body,
-                           .timeout = timeout},
+                           .timeout = std::max(timeout, kMinTimeout)},
                           {.on_done = on_done});
     }
   }

@@ -141,12 +141,8 @@ def test_revocation_ends_new_connections_to_postgres_and_etcd(attached_site):
     # etcd has the configuration of release 0.2.0.
     downgrade = "sed -i '/CRL_FILE/d; /MAX_TXN_OPS/d' /etc/default/etcd; systemctl restart etcd"
     site.run_script("machine1", downgrade)
-    # The documented downgrade raises the limit.
-    site.run_script("machine2", "sed -i '/MAX_TXN_OPS=/s/1$/128/' /etc/default/etcd")
     site.set_up_hosts()
-    for machine in ("machine1", "machine2"):
-        limit = site.run_script(machine, "grep ^ETCD_MAX_TXN_OPS /etc/default/etcd")
-        assert limit == "ETCD_MAX_TXN_OPS=1\n"
+    assert site.run_script("machine1", "grep -c ^ETCD_MAX_TXN_OPS=1 /etc/default/etcd") == "1\n"
     site.set_up_node("db1")
     wait_until(lambda: site.can_reach_etcd("site/operator+admin"), "etcd has restarted")
     wait_until(lambda: not site.can_log_in(stem), "PostgreSQL has loaded the list")
