@@ -6,7 +6,8 @@ commit, or the worker was terminated while it waited for a standby, all 5,000 ro
 **Cause.** The worker sets the origin's position before it commits, and since 16 an abort also advances the origin to it. The parallel worker of 18.0 does not
 reset the position first. PostgreSQL alone rarely fails at that point, but the module does.
 
-**Fix.** Every background worker clears the position when it exits, before the server aborts its transaction.
-`test_refused_commit_of_a_parallel_worker_is_applied_again` fails without that on 18.0. It is skipped on 15.
+**Fix.** The position is cleared while the module checks a commit. For a refusal in a deferred trigger, which runs earlier, a worker also clears it when it exits.
+The exit alone was not enough: an independent model-run test of it lost the same rows on 18.6 once a trigger had created a temporary table, whose
+callback aborts the transaction first. `test_refused_commit_of_a_parallel_worker_is_applied_again` has such a trigger. It is skipped on 15.
 
 **Cost.** None.

@@ -1,6 +1,8 @@
 /// A preload module that keeps PostgreSQL from acknowledging, or acting on, a commit that the
 /// witness has not confirmed. This file holds the server hooks. See docs/postgresql-module.md.
 
+#include <utility>
+
 #include "postgres_module/assigned_ids.h"
 #include "postgres_module/barrier_expiry.h"
 #include "postgres_module/commit_wait.h"
@@ -108,8 +110,14 @@ void handle_pre_commit(bool is_prepare) {
 void handle_transaction_event(XactEvent event, void* /*argument*/) {
   switch (event) {
     case XACT_EVENT_PRE_COMMIT:
-    case XACT_EVENT_PRE_PREPARE:
-      return handle_pre_commit(event == XACT_EVENT_PRE_PREPARE);
+    case XACT_EVENT_PRE_PREPARE: {
+      set_commit_output(true);
+      // Since PostgreSQL 16, an abort would advance the origin past the refused transaction.
+      const XLogRecPtr origin_lsn = std::exchange(replorigin_session_origin_lsn, InvalidXLogRecPtr);
+      handle_pre_commit(event == XACT_EVENT_PRE_PREPARE);
+      replorigin_session_origin_lsn = origin_lsn;
+      return;
+    }
     case XACT_EVENT_COMMIT:
       if (is_commit_protected()) confirm_protected_commit(XactLastCommitEnd);
       if (is_commit_protected() && is_lsn_confirmed(XactLastCommitEnd)) {
@@ -130,6 +138,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   end_protected_commit();
   end_catalog_commit();
   has_accessed_user_data = false;
+  set_commit_output(false);
   set_data_output(false);
   has_deferred_write = false;
   has_overlapped_statement = false;

@@ -53,21 +53,25 @@ bool is_data_output = false;
 bool is_reading_copy_input = false;
 /// Whether the server's send buffer has a CommandComplete that precedes its transaction's commit.
 bool has_early_completion = false;
-/// Whether a shutdown or a commit's timeout is ending the session.
+/// Whether it has a DataRow.
+bool has_unsent_row = false;
+bool is_committing = false;
+/// Whether a shutdown, or any cause during a commit, is ending the session.
 bool is_session_ending = false;
 
 bool can_hold_output() {
   return MyBackendType == B_BACKEND && MessageContext != nullptr && is_session_covered();
 }
 
-/// Some drivers take CommandComplete for the commit. The session's last message would flush it, and
-/// no module can empty the server's buffer.
+/// Some drivers take CommandComplete or a row for the commit. The session's last message would
+/// flush those, and no module can empty the server's buffer.
 bool must_suppress_output() {
-  return is_session_ending && has_early_completion;
+  return is_session_ending && (has_early_completion || (is_committing && has_unsent_row));
 }
 
 int send_message(char type, const char* body, size_t body_bytes) {
   has_early_completion |= type == 'C' && IsTransactionOrTransactionBlock() && can_hold_output();
+  has_unsent_row |= type == 'D';
   return must_suppress_output() ? 0 : next_methods->putmessage(type, body, body_bytes);
 }
 
@@ -133,11 +137,11 @@ const char* get_error_field(const char* body, char code) {
   return *body == '\0' ? body : body + 1;
 }
 
-bool is_shutdown_message(char type, const char* body) {
+bool is_ending_message(char type, const char* body) {
   if (type == 'N') return strcmp(get_error_field(body, PG_DIAG_SOURCE_FUNCTION), "quickdie") == 0;
   return type == 'E' &&
          strcmp(get_error_field(body, PG_DIAG_SEVERITY_NONLOCALIZED), "FATAL") == 0 &&
-         is_server_stopping();
+         (is_committing || is_server_stopping());
 }
 
 /// Ends a hold that will never be confirmed, and drops its messages.
@@ -240,7 +244,7 @@ void track_copy_input(char type) {
 }
 
 int put_message(char type, const char* body, size_t body_bytes) {
-  is_session_ending |= is_shutdown_message(type, body);
+  is_session_ending |= is_ending_message(type, body);
   track_copy_input(type);
   // A commit can give up its wait while this session listens, runs a statement or waits for a lock.
   if (type == 'A') wait_for_notifying_commit();
@@ -272,6 +276,7 @@ int flush_messages() {
   if (!is_holding) send_buffer(/*is_confirmed=*/true);
   if (must_suppress_output()) return 0;
   has_early_completion = false;
+  has_unsent_row = false;
   return next_methods->flush();
 }
 
@@ -327,6 +332,10 @@ void abandon_output() {
 
 bool end_copy_input() {
   return std::exchange(is_reading_copy_input, false);
+}
+
+void set_commit_output(bool is_in_commit) {
+  is_committing = is_in_commit && can_hold_output();
 }
 
 void set_data_output(bool shows_data) {

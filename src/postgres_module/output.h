@@ -23,11 +23,14 @@ bool is_output_held_for_log();
 void release_output();
 
 /// Call before the last message of a session whose commit is unconfirmed. Drops the held messages,
-/// and sends nothing more if the client would get a CommandComplete of that transaction.
+/// and sends nothing more if the client would get a row or a CommandComplete of that transaction.
 void abandon_output();
 
 /// Call after a top-level utility statement. Returns whether it has read COPY data from the client.
 bool end_copy_input();
+
+/// While `is_in_commit`, a fatal error has the effect of `abandon_output` on unsent replies.
+void set_commit_output(bool is_in_commit);
 
 /// While `shows_data`, a reply starts a hold if a commit that the witness lacks can be visible, or
 /// if it `depends_on_log`. Requires that recovery has ended.

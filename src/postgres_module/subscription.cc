@@ -18,8 +18,8 @@ const WalReceiverFunctionsType* next_functions = nullptr;
 WalReceiverFunctionsType functions;
 bool is_exit_callback_registered = false;
 
-/// Since PostgreSQL 16 an abort advances the origin too, so the next worker would skip the
-/// transaction that the module has refused. A parallel apply worker of 18.0 permits that.
+/// The module can refuse a deferred trigger's statement after the worker has set this position. On
+/// PostgreSQL 18.0, the abort of a parallel apply worker would then advance its origin.
 void reset_origin_lsn(int /*exit_code*/, Datum /*argument*/) {
   replorigin_session_origin_lsn = InvalidXLogRecPtr;
 }

@@ -13,6 +13,13 @@ from standalone_postgres import StandalonePostgres, query_value
 OBSERVATION_SECONDS = 1.5
 WORKER_PID = "SELECT max(pid) FROM pg_stat_subscription"
 PREPARED_COUNT = "SELECT count(*) FROM pg_prepared_xacts"
+# The exit of a process that has had a temporary table aborts its transaction early.
+TEMPORARY_TABLE_TRIGGER = """
+    CREATE FUNCTION create_table() RETURNS trigger LANGUAGE plpgsql AS
+      'BEGIN CREATE TEMPORARY TABLE scratch (); RETURN NULL; END';
+    CREATE TRIGGER create_table AFTER INSERT ON payment FOR EACH ROW WHEN (NEW.id = -1)
+      EXECUTE FUNCTION create_table();
+    ALTER TABLE payment ENABLE ALWAYS TRIGGER create_table"""
 
 
 @pytest.fixture
@@ -96,8 +103,11 @@ def test_refused_commit_of_a_parallel_worker_is_applied_again(publisher, server)
     publisher.alter_system("logical_decoding_work_mem", "64kB")
     server.admin.execute("ALTER SUBSCRIPTION copy DISABLE")
     wait_until(lambda: not query_value(server.admin, WORKER_PID), "the worker exits")
-    server.admin.execute("ALTER SUBSCRIPTION copy SET (streaming = parallel)")
+    server.admin.execute(TEMPORARY_TABLE_TRIGGER)
+    server.admin.execute("ALTER SUBSCRIPTION copy SET (streaming = parallel, run_as_owner = true)")
     server.admin.execute("ALTER SUBSCRIPTION copy ENABLE")
+    publisher.admin.execute("INSERT INTO payment SELECT generate_series(%s, -1)", [-row_count])
+    wait_until(lambda: server.count_visible_rows() > row_count, "a parallel worker commits")
     waiting_pid = """SELECT max(pid) FROM pg_stat_activity
         WHERE backend_type ~ 'parallel' AND wait_event = 'relation'"""
     with server.connect_client() as blocker:
@@ -115,4 +125,4 @@ def test_refused_commit_of_a_parallel_worker_is_applied_again(publisher, server)
 
     lsn = run_and_get_lsn(publisher, "INSERT INTO payment VALUES (0)")
     wait_until(lambda: is_reported(publisher, lsn), "the subscription reports a later commit")
-    assert server.count_visible_rows() == row_count + 1
+    assert server.count_visible_rows() == 2 * row_count + 1
