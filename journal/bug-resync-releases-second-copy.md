@@ -10,8 +10,8 @@ and the primary then released the log that the old state lacked.
 
 **Fix.** `BeginResync` moves a native slot only if the slot could also be removed: it is broken, another replica is usable, or the
 stream has `--no-require-replica`. Otherwise the slot keeps its position until the replica connects with its snapshot. The snapshot must
-still be at or above `commit_lsn`. The rule is in the witness, so it covers every cause of a resync, each retry, replicas of older
-releases, and two replicas that resync together: the second one has no substitute.
+still be at or above `commit_lsn`. The rule is in the witness, so it covers every cause of a resync, each retry, and two replicas
+that resync together: the second one has no substitute. A resyncing replica of 0.2.0 keeps its log too, but `promote` refuses it.
 
 A replica whose log cannot hold the record cannot be promoted. `status` names the record and the capacity, and a promotion succeeds
 after a restart with a larger `--log-capacity`.
