@@ -20,6 +20,9 @@ Existing clusters need no new login. Patroni restores its own settings when it n
 - Patroni's login for a handover: the module sends unconfirmed log only to the witness's role, so a handover keeps the documented
   login between nodes.
 
+An independent model-run test of this fix found that `pg_rewind` copied the file to a former leader, with that cluster's group access. It skips the prefix
+`pgsql_tmp` only in subdirectories, so the file is now in `global/`.
+
 **Cost.** A copy of the replication password stays in the data directory, with mode 0600. Under Patroni, each request to
 synchronize a candidate that lacks log runs one more query. A node whose files have no Patroni login still uses the stream's
 name. Readiness still does not try Patroni's login on each log host.

@@ -11,8 +11,8 @@
 namespace walwitness::postgres {
 namespace {
 
-/// In the data directory. Base backups skip files with the prefix pgsql_tmp.
-constexpr char kPasswordCopyFile[] = "pgsql_tmp.walwitness_passfile";
+/// Base backups skip files with the prefix pgsql_tmp, and pg_rewind does so in subdirectories.
+constexpr char kPasswordCopyFile[] = "global/pgsql_tmp.walwitness_passfile";
 
 /// Runs in the data directory, with the variables `file` and `user`. Patroni's lines are
 /// HOST:PORT:*:USER:PASSWORD. printf is a builtin, so the password is on no command line.

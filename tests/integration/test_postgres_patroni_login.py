@@ -61,7 +61,7 @@ def test_rejoined_standby_streams_before_its_patroni_starts(cluster, workload):
 
     [conninfo] = cluster.query("db3", "SHOW primary_conninfo")
     assert f"user={cluster.replication_user}" in conninfo
-    path = cluster.members["db3"].data_directory / "pgsql_tmp.walwitness_passfile"
+    path = cluster.members["db3"].data_directory / "global/pgsql_tmp.walwitness_passfile"
     assert stat.S_IMODE(path.stat().st_mode) == 0o600
     cluster.members["db3"].start_patroni()
     cluster.wait_for_standbys()
