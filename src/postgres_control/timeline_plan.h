@@ -4,14 +4,17 @@
 
 namespace walwitness::postgres {
 
-/// The recovery_end_command of a promotion that skips IDs. The server can adopt a skipped ID as its
-/// recovery target, and then lists it as an empty ancestor in the new history file. A WAL sender
-/// cannot pass that fork (WalSndSegmentOpen), so this removes the line before any process reads it.
+/// The recovery_end_command of a promotion that skips IDs. The server lists its recovery target as
+/// the parent in the new history file, even if that is a skipped ID or a timeline that the replay
+/// has not reached. A WAL sender cannot pass such a fork (WalSndSegmentOpen). So before any process
+/// reads the file, this ends it with the first timeline that reaches the fork.
 inline constexpr std::string_view kRecoveryEndCommand =
-    "cd pg_wal && file=$(ls *.history | tail -n 1) && "
-    "if tail -n 3 $file | cut -sf 2 | uniq -d | grep -q .; then "
-    "head -n -2 $file > xlogtemp.walwitness && sync xlogtemp.walwitness && "
-    "mv xlogtemp.walwitness $file && sync .; fi";
+    "cd pg_wal && file=$(ls *.history | tail -n 1) && temporary=xlogtemp.walwitness && if awk '"
+    R"(function key(lsn) { split(lsn, h, "/"); return length(h[1]) h[1] ":" length(h[2]) h[2] } )"
+    "NR == FNR { if (NF > 1) fork = $2; next } "
+    "NF > 1 && key($2) >= key(fork) { sub($2, fork); print; exit } 1"
+    "' $file $file > $temporary && ! cmp -s $temporary $file; "
+    "then sync $temporary && mv $temporary $file && sync .; else rm -f $temporary; fi";
 
 /// Makes the promotion of a standby take the timeline ID that `configuration` has reserved.
 /// PostgreSQL takes the first ID without a history file in pg_wal, so each ID to skip gets one:

@@ -170,8 +170,9 @@ void Recovery::begin_promotion() {
                   target_.timeline > 1 ? wal_.history_files.at(target_.timeline) + "\n" : "",
                   target_.timeline, postgres::format_lsn(position.lsn));
   if (settings_["recovery_end_command"] == postgres::kRecoveryEndCommand &&
-      postgres::find_timeline(target_, target_.timeline)->begin_lsn == position.lsn) {
-    wal_.history_files[position.timeline] = wal_.history_files.at(target_.timeline);
+      postgres::find_timeline(target_, target_.timeline)->begin_lsn >= position.lsn) {
+    wal_.history_files[position.timeline] =
+        postgres::make_skipped_history_file(target_, position.lsn);
   }
   wal_.write_record(position, {WalRecord::Kind::kEndOfRecovery, position.timeline, 48});
   server_.oracle.check_promotion(server_.get_name(), position.timeline, position.last_row);
