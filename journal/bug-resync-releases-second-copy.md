@@ -21,7 +21,8 @@ after a restart with a larger `--log-capacity`.
 - Refusing the resync without a substitute would stop the stream for good.
 - Keeping the position in every resync would count the old lag against the resync's cap, and protects nothing beside a usable replica.
 - A PostgreSQL slot advances only after its standby has opened, and `rejoin` moves it so that a witness at its cap accepts the end of
-  the copy. A kept position would deadlock there, so those slots still move.
+  the copy. A kept position would deadlock there, so those slots still move, but
+  [not under the last standby's base backup](bug-rejoin-releases-second-copy.md).
 
 **Tests.** `tests/integration/test_resync_of_last_replica.py` and
 `NodeRecordSizeTest.SlotKeepsARecordAboveTheLimitUntilTheReplicaHasASnapshot`. The forced resync was also run once each with a restart of the

@@ -398,9 +398,9 @@ class Rejoin {
   }
 
   /// A copy holds the primary's newest log. Until the witness has that too, a failover can drop
-  /// commits that the node would show.
-  Status confirm_copied_log() {
-    const Status status = wait_for_end_record();
+  /// commits that the node would show. `is_backup` means that the copy opens without more log.
+  Status confirm_copied_log(bool is_backup) {
+    const Status status = wait_for_end_record(is_backup);
     if (status) return {};
     return make_error(status.error().code,
                       "the copy holds log that the witness has not confirmed, so run this command "
@@ -408,14 +408,14 @@ class Rejoin {
                       status.error().message);
   }
 
-  Status wait_for_end_record() {
+  Status wait_for_end_record(bool is_backup) {
     const Member source = active_.primary;
     ASSIGN_OR_RETURN(const PqResult result,
                      client_.run_query(active_, source, make_end_record_query(request_.node)));
     ASSIGN_OR_RETURN(const Lsn end_lsn, parse_lsn(result.get_text(0, 0)));
     RETURN_IF_ERROR(client_.wait_until(request_.timeout, [&]() -> Status {
       RETURN_IF_ERROR(read_membership());
-      return active_.primary.name == source.name ? check_witness_log(end_lsn) : Status{};
+      return active_.primary.name == source.name ? check_witness_log(end_lsn, is_backup) : Status{};
     }));
     ASSIGN_OR_RETURN(const NodeState state, client_.read_state(active_, active_.primary));
     if (active_.primary.name == source.name && state.incarnation == primary_.incarnation) return {};
@@ -423,7 +423,14 @@ class Rejoin {
                       source.name);
   }
 
-  Status check_witness_log(Lsn end_lsn) {
+  /// Returns true if the old data and the log that `slot` retains can be the only second copy of
+  /// the database, so that `slot` must not move before the new copy is installed.
+  bool is_last_second_copy(const Slot& slot) {
+    return slot.state == SlotState::kActive && !directory_.is_empty() && !is_incomplete() &&
+           !has_other_standby();
+  }
+
+  Status check_witness_log(Lsn end_lsn, bool is_backup) {
     ASSIGN_OR_RETURN(const StreamStatus witness, client_.get_stream_status(active_));
     if (witness.commit_lsn >= end_lsn) return {};
     // At its cap the witness takes no log, and the copy needs none of what this slot retains.
@@ -440,6 +447,13 @@ class Rejoin {
     if (!witness.throttle_reason.empty() &&
         (is_record_blocked ||
          slot.slot.flush_lsn + witness.effective_cap_bytes / 2 < witness.commit_lsn)) {
+      // The slot advances once the installed copy runs. Until the witness has its log, the module
+      // refuses reads, and without another replica no failover can drop that log.
+      const bool may_be_ahead = is_module_required(active_) || active_.replicas.size() == 1;
+      if (is_backup && may_be_ahead && is_last_second_copy(slot.slot)) {
+        report_progress("the stream waits at its cap until this standby runs");
+        return {};
+      }
       RETURN_IF_ERROR(begin_resync());
     }
     return make_error(ErrorCode::kTimeout, "its log ends at {}, below {}. {}",
@@ -548,7 +562,7 @@ class Rejoin {
     RETURN_IF_ERROR(fetch_replay_log(target, fork_lsn));
     remove_orphaned_status_files(wal_directory);
     RETURN_IF_ERROR(target.sync_files());
-    RETURN_IF_ERROR(confirm_copied_log());
+    RETURN_IF_ERROR(confirm_copied_log(/*is_backup=*/false));
     return complete_rewound_log(target);
   }
 
@@ -605,7 +619,7 @@ class Rejoin {
     }
     RETURN_IF_ERROR(should_restore ? restore_backup(copy) : copy_base_backup(copy));
     RETURN_IF_ERROR(copy.sync_files());
-    RETURN_IF_ERROR(confirm_copied_log());
+    RETURN_IF_ERROR(confirm_copied_log(/*is_backup=*/true));
     return install_copy();
   }
 

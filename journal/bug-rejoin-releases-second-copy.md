@@ -1,0 +1,34 @@
+# A rejoin at the cap released the log of the last standby before its new copy was installed
+
+**Found by** an independent model-run review of `rejoin`, and then reproduced.
+
+**Symptom.** The only standby was stopped, the stream waited at its cap, and `rejoin --base-backup` ran. The primary was lost after the
+backup had ended and before the witness had its last record. The rejoin failed, the old data asked for WAL that the witness had removed, and
+no node was promoted. Every commit since the standby's stop existed only in `DIR.rejoin/backup`, which nothing named. With the primary lost
+before the slot moved, the old data was promoted with all commits.
+
+**Cause.** A copy was installed only after the witness had confirmed its log. At its cap the witness takes no log, so the rejoin moved the
+node's slot first. Until the confirmation, neither the old data nor the copy could take over.
+
+**Fix.** If the slot is `active`, the old data is unchanged and no other standby streams, the rejoin installs the backup unconfirmed and leaves
+the slot. That standby is [ahead of its witness](bug-standby-ahead-of-witness.md): it refuses reads, its slot advances once it runs, and it
+can be promoted. The primary must still have flushed the end record without a restart. Without the module, nothing refuses reads, so this
+applies only if the stream has no other replica whose promotion could drop the copy's log.
+
+**Rejected.**
+
+- Installing the copy only after a failed confirmation leaves the gap if the rejoin is killed.
+- Refusing the backup would block the repair of a last standby whose old data is damaged.
+- A rewound copy can need log from the witness before it opens, so its slot still moves. Its old data has left the stream's history, and
+  could not use the released log.
+
+**Tests.** `test_postgres_rejoin_at_cap.py`. Run once each: a rejoin that starts the server, the return of the former primary, the promotion of
+another standby below the copy's end (the copy showed no dropped commit, and rejoined), and `--no-module` with and without the primary's loss.
+
+**Cost.** The stream stays at its cap until the standby runs. If the copy is promoted before the witness has caught up, the log has a gap, and
+commits wait until another node has rejoined with a base backup.
+
+**Open.** The slot still moves first after `--no-module` on a stream with several standbys of which none streams, and if the slot is not
+`active`. If the primary is then lost and no other standby returns, do not empty `DIR.rejoin`. With the server stopped, copy the node's
+configuration files and `standby.signal` into `DIR.rejoin/backup`, put that directory in place of `DIR`, and start the server. A controller
+promotes it. This was run once, with the module and without tablespaces.
