@@ -78,7 +78,8 @@ variation appeared again, and its cause was the test: it ran the override while 
 **A dropped last write beside a damaged witness**, found while testing that change. A restarted primary had dropped its damaged last write
 as torn. Its end counted as the log's because the witness had answered, although the witness had those commits behind its own damage.
 A promotion *without* an override kept 323 of 600. An uncertain end now proves nothing while another node has later log behind its damage.
-That promotion is refused, and the override keeps all 600.
+That promotion is refused, and the override keeps all 600. This needs log hosts and controllers of this release.
+An independent model-run test of that rule found that it also stopped a stream whose second witness had every commit. It now compares with the longest log of any member.
 
 **Tests.** `tests/integration/test_two_damaged_copies.py`, `test_allow_data_loss_keeps_the_log_before_an_unreadable_sector`,
 `SealRulesTest.LogWithAnUncertainEndDoesNotCountBelowTheLogBehindTheOthersDamage`,

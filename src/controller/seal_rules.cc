@@ -144,8 +144,20 @@ const Member* find_silent_replica(const Configuration& base, const SealResponses
   return replica == base.replicas.end() ? nullptr : &*replica;
 }
 
-/// Returns true if a sealed node holds log above `lsn` behind its damage.
-bool has_tail_above(const SealResponses& responses, Lsn lsn) {
+/// A damaged log without bytes has positions that stand for no log.
+Lsn get_held_end(const SealResponse& response) {
+  const bool holds_log = response.is_log_intact || response.flush_lsn > response.start_lsn;
+  return holds_log ? response.flush_lsn : Lsn{};
+}
+
+/// Returns true if a sealed node holds log behind its damage, above the end of every member's log.
+bool has_tail_above_members(const Configuration& base, const SealResponses& responses) {
+  Lsn lsn;
+  for (const auto& [name, response] : responses) {
+    if (name == base.primary.name || find_witness(base, name)) {
+      lsn = std::max(lsn, get_held_end(response));
+    }
+  }
   return std::ranges::any_of(responses,
                              [&](const auto& entry) { return entry.second.tail_end_lsn > lsn; });
 }
@@ -169,9 +181,8 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
       const SealResponse* response = find_response(member, responses);
       is_intact &= response && response->is_log_intact;
       // A silent member can have the dropped write, and so can a damaged one behind its damage.
-      is_intact =
-          is_intact && (!response->is_end_uncertain || has_current_log(member, responses) ||
-                        (have_all_answered && !has_tail_above(responses, response->flush_lsn)));
+      is_intact = is_intact && (!response->is_end_uncertain || has_current_log(member, responses) ||
+                                (have_all_answered && !has_tail_above_members(base, responses)));
       is_current &= has_current_log(member, responses);
       if (response) flush_lsn = std::max(flush_lsn, response->flush_lsn);
     }
@@ -219,12 +230,6 @@ Status check_comparisons(const Configuration& base, const SealResponses& respons
   return make_error(ErrorCode::kUnavailable,
                     "primary {} has restarted, and its log could not be compared with that of {}",
                     base.primary.name, *node);
-}
-
-/// A damaged log without bytes has positions that stand for no log.
-Lsn get_held_end(const SealResponse& response) {
-  const bool holds_log = response.is_log_intact || response.flush_lsn > response.start_lsn;
-  return holds_log ? response.flush_lsn : Lsn{};
 }
 
 /// Returns true if the next term may start at `witness_lsn`, the highest flush_lsn of the intact

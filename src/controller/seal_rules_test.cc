@@ -288,6 +288,20 @@ class MirroredSealRulesTest : public SealRulesTest,
   MirroredSealRulesTest() { base_.mirrors = {{"mirror", "mirror:1", kConfigured, 1, GetParam()}}; }
 };
 
+TEST_P(MirroredSealRulesTest, UncertainEndCountsIfAnIntactWitnessCoversTheLogBehindTheDamage) {
+  probe_replicas();
+  seal_primary(make_seal_response(500, kRestarted));
+  responses_["home"].is_end_uncertain = true;
+  seal_witness(make_seal_response(600));
+  responses_["mirror"] = make_seal_response(300, kRestarted);
+  responses_["mirror"].is_log_intact = false;
+  responses_["mirror"].tail_start_lsn = Lsn{400};
+  responses_["mirror"].tail_end_lsn = Lsn{600};
+  EXPECT_EQ(decide().value().end_lsn, Lsn{600});
+  responses_["mirror"].tail_end_lsn = Lsn{700};
+  EXPECT_EQ(decide().has_value(), GetParam() == WitnessState::kJoining);
+}
+
 TEST_P(MirroredSealRulesTest, WithoutThePrimaryEveryWitnessMustBeCurrent) {
   seal_witness(make_seal_response(500));
   EXPECT_THAT(decide({.trust_disk = true}), has_error(ErrorCode::kUnavailable, "mirror did not"));
