@@ -35,6 +35,7 @@ extern "C" {
 #include <catalog/pg_tablespace_d.h>
 #include <catalog/storage_xlog.h>
 #include <commands/dbcommands_xlog.h>
+#include <commands/tablespace.h>
 #include <executor/executor.h>
 #include <fmgr.h>
 #include <libpq/pqformat.h>

@@ -79,10 +79,9 @@ List* invalidate_unmarked_tablespaces() {
 /// Returns InvalidOid once a call has found no incomplete tablespace.
 Oid find_incomplete_tablespace() {
   pg_atomic_uint32* is_complete = &get_shared_caches().has_complete_tablespaces;
-  if (pg_atomic_read_u32(is_complete) != 0 || settings.enforce != kOn || RecoveryInProgress()) {
-    return InvalidOid;
-  }
-  const List* tablespaces = invalidate_unmarked_tablespaces();
+  if (pg_atomic_read_u32(is_complete) != 0 || RecoveryInProgress()) return InvalidOid;
+  // No controller renews the markers of a detached server, so a later attach must not judge them.
+  const List* tablespaces = settings.enforce == kOn ? invalidate_unmarked_tablespaces() : NIL;
   for (int index = 0; index < list_length(tablespaces); ++index) {
     // A standby keeps the link of a dropped tablespace that has an orphaned file.
     const Oid tablespace = list_nth_oid(tablespaces, index);
@@ -123,7 +122,7 @@ const Data& get_record_data(const XLogReaderState* record) {
   return *reinterpret_cast<const Data*>(XLogRecGetData(record));
 }
 
-/// Covers each redo routine that reaches TablespaceCreateDbspace or recovery_create_dbdir.
+/// Covers each redo routine that can create a tablespace's directory.
 void require_directories(const XLogReaderState* record) {
   for (int index = 0; index <= XLogRecMaxBlockId(record); ++index) {
     const DecodedBkpBlock& block = *XLogRecGetBlock(record, index);
@@ -141,6 +140,9 @@ void require_directories(const XLogReaderState* record) {
     require_directory(data.tablespace_id);
   } else if (manager == RM_DBASE_ID && type == XLOG_DBASE_CREATE_WAL_LOG) {
     require_directory(get_record_data<xl_dbase_create_wal_log_rec>(record).tablespace_id);
+  } else if (manager == RM_TBLSPC_ID && type == XLOG_TBLSPC_CREATE) {
+    // The link exists only if this record is replayed again.
+    require_directory(get_record_data<xl_tblspc_create_rec>(record).ts_id);
   } else if (manager == RM_RELMAP_ID) {
     require_directory(get_record_data<xl_relmap_update>(record).tsid);
   }
@@ -179,7 +181,10 @@ void require_complete_tablespaces() {
   ereport(
       ERROR, errcode(ERRCODE_IO_ERROR),
       errmsg("pg_tblspc/%u lacks data, because the server has run without its volume", tablespace),
-      errhint("Check the stream with \"walwitness status\"."));
+      errhint(
+          "Check the stream with \"walwitness status\". If the volume was never missing, delete "
+          "%s%u.",
+          kRecordPrefix, tablespace));
 }
 
 }  // namespace walwitness::postgres_module

@@ -1,13 +1,14 @@
 """The module lets no replay into a tablespace without its volume pass unnoticed."""
 
 import os
+import re
 import shutil
 import signal
 
 import pytest
 from psycopg import errors
 
-from lab import TIMEOUT_SECONDS
+from lab import TIMEOUT_SECONDS, wait_until
 from module_server import PRELOAD_SETTINGS
 from standalone_postgres import query_value
 from walwitness_lab.postgres_programs import give_to_server_user
@@ -161,3 +162,82 @@ def test_primary_refuses_statements_after_a_recovery_into_another_directory(
         client.execute(COUNT)
     volume.record.unlink()
     assert query_value(client, COUNT) >= ROW_COUNT
+
+
+@pytest.mark.parametrize("preload_setting", PRELOAD_SETTINGS)
+def test_marker_that_a_detached_server_has_lost_does_not_refuse_statements(
+    postgres_stream, preload_setting
+):
+    primary = start_stream(postgres_stream, preload_setting)
+    primary.alter_system("walwitness.enforce", "detached")
+    primary.stop_server(signal.SIGINT)
+    (Volume(primary).directory / MARKER).rmdir()
+    primary.start_server()
+    primary.alter_system("walwitness.enforce", "on")
+    postgres_stream.renew_term()
+    assert query_value(primary.connect(), COUNT) == ROW_COUNT
+
+
+def create_location(stream):
+    stream.create_primary(autovacuum="off", wal_keep_size="64MB")
+    stream.attach_with_module("shared_preload_libraries")
+    location = stream.primary.directory / "location"
+    location.mkdir()
+    give_to_server_user(location, is_recursive=False)
+    return location
+
+
+def test_repeated_replay_of_a_creation_needs_the_volume(postgres_stream):
+    location = create_location(postgres_stream)
+    primary = postgres_stream.primary
+    primary.connect().execute(f"CREATE TABLESPACE fast LOCATION '{location}'")
+    primary.crash_server()
+    volume = Volume(primary)
+    volume.unmount()
+    primary.postmaster = primary.start_program("postgres", "-D", primary.data_directory)
+    wait_for_refused_replay(primary, volume)
+
+
+@pytest.mark.xfail(reason="the replayed DROP removes the new marker", raises=errors.IoError)
+def test_primary_recovers_a_tablespace_at_the_location_of_a_dropped_one(postgres_stream):
+    location = create_location(postgres_stream)
+    primary = postgres_stream.primary
+    client = primary.connect()
+    client.execute(f"CREATE TABLESPACE dropped LOCATION '{location}'")
+    client.execute("DROP TABLESPACE dropped")
+    client.execute(f"CREATE TABLESPACE fast LOCATION '{location}'")
+    client.execute("CREATE TABLE account TABLESPACE fast AS SELECT 1")
+    primary.crash_server()
+    Volume(primary)
+    primary.start_server()
+    postgres_stream.renew_term()
+    assert query_value(primary.connect(), COUNT) == 1
+
+
+class ReplayRefused(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="the empty location passes for a missing volume", raises=ReplayRefused)
+def test_backup_that_lists_a_dropped_tablespace_recovers(postgres_stream):
+    location = create_location(postgres_stream)
+    primary = postgres_stream.primary
+    client = primary.connect()
+    client.execute(f"CREATE TABLESPACE fast LOCATION '{location}'")
+    client.execute("SELECT pg_backup_start('backup', fast => true)")
+    client.execute("CREATE TABLE account TABLESPACE fast AS SELECT 1; DROP TABLE account")
+    client.execute("DROP TABLESPACE fast")
+    files = client.execute("SELECT labelfile, spcmapfile FROM pg_backup_stop(false)").fetchone()
+    primary.stop_server(signal.SIGQUIT)
+    for name, content in zip(("backup_label", "tablespace_map"), files):
+        (primary.data_directory / name).write_text(content)
+        give_to_server_user(primary.data_directory / name, is_recursive=False)
+
+    log_offset = len(primary.log_path.read_text())
+    primary.postmaster = primary.start_program("postgres", "-D", primary.data_directory)
+    pattern = re.compile("ready to accept connections|cannot replay a change")
+    outcome = wait_until(
+        lambda: pattern.search(primary.log_path.read_text(), log_offset), "the recovery ends"
+    )
+    if "cannot" in outcome[0]:
+        raise ReplayRefused
