@@ -57,6 +57,9 @@ def test_replica_takes_over_from_saved_files(start_lab, tmp_path, name):
         shutil.move(tmp_path / node, lab.get_data_directory(node))
 
     lab.start_nodes(*servers - {HOME_NODE, WEST_NODE})
+    if "store_id" in manifest["registry"].get("/walwitness/cluster", ""):
+        # These records name the etcd cluster that wrote them, so this is a restore into another.
+        lab.retry_walwitness("registry", "recover", "--ignore", HOME_NODE, "--ignore", WEST_NODE)
     lab.wait_for_stream("the replica is promoted", lambda entry: entry["primary"] == EAST_NODE)
     lab.start_nodes(WEST_NODE)
     lab.set_on_primary("new", "value")
