@@ -28,3 +28,7 @@ synchronize a candidate that lacks log runs one more query. A node whose files h
 name. Readiness still does not try Patroni's login on each log host.
 
 **Tests.** `test_postgres_patroni_login.py`.
+
+**Open.** An independent model-run test of this fix found that Patroni 3.0.2 keeps a rotated password's old value in `pgpass` after a reload,
+so walwitness copies that: `rejoin` fails, and a failover to the mirror's log took 35 s instead of 3 s.
+`test_rejoin_uses_the_rotated_password` is expected to fail; in one run, `patronictl restart` of the standby rewrote the file and `rejoin` succeeded.

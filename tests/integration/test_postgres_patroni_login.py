@@ -1,12 +1,14 @@
 """walwitness repoints Patroni's standbys with the only login that docs/patroni.md gives them."""
 
+import contextlib
+import signal
 import stat
 
 import pytest
 
 from etcd_gateway import EtcdGateway, encode_base64
-from lab import CONTROLLERS, LOG_HOST, TIMEOUT_SECONDS, wait_until
-from patroni_cluster import CLUSTER_PATH, PatroniCluster
+from lab import CONTROLLERS, LOG_HOST, STREAM, TIMEOUT_SECONDS, CommandError, wait_until
+from patroni_cluster import CLUSTER_PATH, PASSWORD, PatroniCluster
 from postgres_lab import PostgresWorkload
 
 
@@ -66,3 +68,46 @@ def test_rejoined_standby_streams_before_its_patroni_starts(cluster, workload):
     cluster.members["db3"].start_patroni()
     cluster.wait_for_standbys()
     workload.verify_nodes()
+
+
+class StalePasswordError(Exception):
+    pass
+
+
+def rotate_password(cluster, monkeypatch, password):
+    """Returns once each Patroni has reloaded its configuration."""
+    cluster.query("db1", f"ALTER ROLE {cluster.replication_user} PASSWORD '{password}'", "")
+    users_path = cluster.directory / "certificates/postgres-users"
+    users_path.write_text(f"{cluster.replication_user} {STREAM} {password}\n")
+    monkeypatch.setattr("patroni_cluster.PASSWORD", password)
+    offsets = {member: len(member.log_path.read_text()) for member in cluster.members.values()}
+    for member in offsets:
+        member.write_configuration()
+        member.process.send_signal(signal.SIGHUP)
+
+    def has_reloaded(member):
+        offset = offsets[member]
+        _, _, later_log = member.log_path.read_text()[offset:].partition("configuration")
+        # Patroni logs this at the end of each cycle.
+        return later_log.count("no action") >= 2
+
+    wait_until(lambda: all(map(has_reloaded, offsets)), "each Patroni has reloaded")
+
+
+@pytest.mark.xfail(
+    reason="a reload of Patroni does not rewrite its pgpass file", raises=StalePasswordError
+)
+def test_rejoin_uses_the_rotated_password(cluster, monkeypatch):
+    rotate_password(cluster, monkeypatch, "rotated-secret")
+    cluster.members["db3"].crash_machine()
+    path = cluster.members["db3"].data_directory / "global/pgsql_tmp.walwitness_passfile"
+
+    def read_copy_after_rejoin():
+        with contextlib.suppress(CommandError):
+            cluster.rejoin_member("db3", "--timeout=3s")
+        return path.exists() and path.read_text()
+
+    content = wait_until(read_copy_after_rejoin, "a rejoin has copied the password")
+    if PASSWORD in content:
+        raise StalePasswordError(f"{path} has the password from before the rotation")
+    assert "rotated-secret" in content
