@@ -32,3 +32,6 @@ commits wait until another node has rejoined with a base backup.
 `active`. If the primary is then lost and no other standby returns, do not empty `DIR.rejoin`. With the server stopped, copy the node's
 configuration files and `standby.signal` into `DIR.rejoin/backup`, put that directory in place of `DIR`, and start the server. A controller
 promotes it. This was run once, with the module and without tablespaces.
+
+`test_resyncing_standby_takes_over_after_its_rejoin_has_failed` reproduces the `resyncing` case and is expected to fail; without the failed
+rejoin, the same standby was promoted with every commit. The `--no-module` case was only read in the code.

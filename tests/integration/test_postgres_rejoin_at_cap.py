@@ -2,11 +2,23 @@
 
 import contextlib
 
-from lab import EAST_NODE, HOME_NODE, CommandError, get_replica_states, wait_until
+import pytest
+
+from lab import EAST_NODE, HOME_NODE, WEST_NODE, CommandError, get_replica_states, wait_until
 from postgres_lab import PostgresLab, retry_sql
 from postgres_rejoin import run_rejoin, wrap_programs
 
 PADDING = "pg_logical_emit_message(true, 'test', repeat('x', 1048576))"
+
+
+class LogRemovedError(Exception):
+    pass
+
+
+def write_past_cap(lab):
+    statement = f"SET synchronous_commit = local; SELECT {PADDING} FROM generate_series(1, 64)"
+    lab.query(HOME_NODE, statement)
+    lab.wait_for_stream("commits are throttled", lambda entry: entry["throttle_reason"])
 
 
 def fill_cap(start_lab):
@@ -15,9 +27,7 @@ def fill_cap(start_lab):
     lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"])
     lab.stop_nodes(EAST_NODE)
     lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
-    statement = f"SET synchronous_commit = local; SELECT {PADDING} FROM generate_series(1, 64)"
-    lab.query(HOME_NODE, statement)
-    lab.wait_for_stream("commits are throttled", lambda entry: entry["throttle_reason"])
+    write_past_cap(lab)
     return lab
 
 
@@ -47,3 +57,40 @@ def test_copy_that_is_ahead_of_the_witness_lets_commits_resume(start_lab):
         lambda: lab.query(EAST_NODE, "TABLE payment", options="") == [1, 2],
         "the standby has both rows",
     )
+
+
+@pytest.mark.xfail(reason="a rejoin moves a resyncing slot first", raises=LogRemovedError)
+def test_resyncing_standby_takes_over_after_its_rejoin_has_failed(start_lab):
+    lab = start_lab("--replicas=2", "--stream-cap=32MiB", lab_type=PostgresLab)
+    lab.wait_for_stream(
+        "both slots are active", lambda entry: set(get_replica_states(entry).values()) == {"active"}
+    )
+    lab.stop_nodes(EAST_NODE)
+    lab.write_log(40)
+    lab.wait_for_stream(
+        "the slot is broken", lambda entry: get_replica_states(entry)[EAST_NODE] == "broken"
+    )
+    # The data is valid again, and the slot is resyncing until the server starts.
+    run_rejoin(lab, EAST_NODE)
+    lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
+    # The other slot must not retain the segment that follows the backup.
+    lab.write_log(24)
+    lsn = lab.commit_marker(HOME_NODE)
+    retry_sql(lambda: lab.has_replayed(WEST_NODE, lsn), "the other standby is current")
+    lab.kill_nodes(WEST_NODE, wipe=True)
+    write_past_cap(lab)
+    assert get_replica_states(lab.get_stream())[EAST_NODE] == "resyncing"
+
+    with contextlib.suppress(CommandError):
+        run_rejoin(lab, EAST_NODE, "--base-backup", "--timeout=3s")
+    lab.kill_nodes(HOME_NODE, wipe=True)
+    lab.start_nodes(EAST_NODE)
+
+    def is_promoted():
+        if "has already been removed" in lab.read_log(EAST_NODE):
+            raise LogRemovedError(f"the witness has removed WAL that {EAST_NODE} needs")
+        return lab.get_stream()["primary"] == EAST_NODE
+
+    wait_until(is_promoted, f"{EAST_NODE} is promoted")
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    assert lab.query(EAST_NODE, "TABLE payment") == [1]
