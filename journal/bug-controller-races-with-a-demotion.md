@@ -10,6 +10,7 @@ demotion now ends the other control sessions before it releases the lock. `test_
 before the node's timeline showed the divergence, and stopped it, so `promote --allow-data-loss` could not reach it. That comparison now also leaves the node
 running until the stream has a primary. `test_demoted_primary_whose_last_log_was_missed_is_promoted_with_an_override` showed it.
 
-`test_postgres_demotion_races.py` forces both races.
+`test_postgres_demotion_races.py` forces both races. It showed once that a session which was still starting escaped the first fix, so the demotion also keeps
+the lock until the postmaster has signaled its session, for up to 2 s.
 
 **Cost.** None.

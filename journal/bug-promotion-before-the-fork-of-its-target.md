@@ -11,4 +11,7 @@ The promotion's `recovery_end_command` removed only a parent of exactly no lengt
 **Fix.** That command now ends the file with the first timeline that reaches the fork, which covers both cases. The simulator's model of the command
 follows it. `test_postgres_unreached_timeline.py` shows it.
 
+**Still open.** An independent model-run test of this fix killed the startup process while the command ran. The restart does not repeat the command, so the invalid
+file stays. No fix was tried, and no test shows it.
+
 **Cost.** A promotion runs `awk` and `cmp`.

@@ -17,9 +17,12 @@ namespace {
 const std::string kDemotedSetting = "demoted_primary";
 
 // A WAL sender delays the shutdown until its client has confirmed all log, and a logical one is
-// sent no unconfirmed log. The postmaster also signals the process group of this shell.
+// sent no unconfirmed log. The postmaster also signals the process group of this shell. The session
+// keeps the node's lock until then, for up to 2 s: an older controller that got it would mark the
+// node as a deposed primary.
 constexpr std::string_view kShutdownProgram =
-    R"sh(trap '' INT TERM; pids=$(cat); kill -INT "$(head -n 1 postmaster.pid)"; kill $pids; :)sh";
+    R"sh(trap '' INT; trap 'is_ended=1' TERM; pids=$(cat); kill -INT "$(head -n 1 postmaster.pid)"; )sh"
+    R"sh(kill $pids; for _ in $(seq 200); do [ "$is_ended" ] && break; sleep 0.01; done; :)sh";
 
 std::string format_demoted_node(const std::string& name, Incarnation incarnation) {
   return fmt::format("{}:{}", name, incarnation.value);
@@ -101,8 +104,7 @@ Result<Statements> plan_demotion(const Configuration& configuration, const std::
   for (const std::string& slot : list_primary_slots(state)) {
     statements.push_back(make_drop_slot_statement(slot));
   }
-  // A controller that waits for the node's lock would get it before the postmaster ends that
-  // session, and would mark the node as a deposed primary.
+  // The postmaster can end this session before one that waits for the node's lock.
   statements.push_back(
       fmt::format("COPY (SELECT pid FROM pg_stat_replication WHERE application_name <> {} "
                   "UNION SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() "
