@@ -10,7 +10,7 @@ reset the position first. PostgreSQL alone rarely fails at that point, but the m
 The exit alone was not enough: an independent model-run test of it lost the same rows on 18.6 once a trigger had created a temporary table, whose
 callback aborts the transaction first. `test_refused_commit_of_a_parallel_worker_is_applied_again` has such a trigger. It is skipped on 15.
 
-**Limit.** With a temporary table, an error in a deferred trigger still skips the transaction, as it does in PostgreSQL 18.6 without the module. No test covers the
-clearing at the exit.
+**Limit.** With a temporary table, an error in a deferred trigger still skips the transaction, as it does in PostgreSQL 18.6 without the module. That case of the test
+is expected to fail.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ The promotion's `recovery_end_command` removed only a parent of exactly no lengt
 follows it. `test_postgres_unreached_timeline.py` shows it.
 
 **Still open.** An independent model-run test of this fix killed the startup process while the command ran. The restart does not repeat the command, so the invalid
-file stays. No fix was tried, and no test shows it.
+file stays. No fix was tried. `test_standby_that_crashes_in_that_promotion_serves` is expected to fail.
 
 **Cost.** A promotion runs `awk` and `cmp`.

@@ -20,6 +20,14 @@ TEMPORARY_TABLE_TRIGGER = """
     CREATE TRIGGER create_table AFTER INSERT ON payment FOR EACH ROW WHEN (NEW.id = -1)
       EXECUTE FUNCTION create_table();
     ALTER TABLE payment ENABLE ALWAYS TRIGGER create_table"""
+DEFERRED_TRIGGER = """
+    CREATE TABLE audit (id int);
+    CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS
+      'BEGIN INSERT INTO public.audit VALUES (NEW.id); RETURN NULL; END';
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON payment INITIALLY DEFERRED FOR EACH ROW
+      EXECUTE FUNCTION audit();
+    ALTER TABLE payment ENABLE ALWAYS TRIGGER audit"""
+ABORTS_EARLY = pytest.mark.xfail(reason="that abort advances the origin", raises=AssertionError)
 
 
 @pytest.fixture
@@ -96,14 +104,24 @@ def test_restart_does_not_report_an_unconfirmed_commit(publisher, server):
     assert server.count_visible_rows() == 2
 
 
-def test_refused_commit_of_a_parallel_worker_is_applied_again(publisher, server):
+@pytest.mark.parametrize(
+    "triggers",
+    [
+        pytest.param(TEMPORARY_TABLE_TRIGGER, id="temporary_table"),
+        pytest.param(DEFERRED_TRIGGER, id="deferred"),
+        pytest.param(
+            f"{TEMPORARY_TABLE_TRIGGER}; {DEFERRED_TRIGGER}", id="both", marks=ABORTS_EARLY
+        ),
+    ],
+)
+def test_refused_commit_of_a_parallel_worker_is_applied_again(publisher, server, triggers):
     if server.admin.info.server_version < 160000:
         pytest.skip("parallel apply workers need PostgreSQL 16")
     row_count = 5000
     publisher.alter_system("logical_decoding_work_mem", "64kB")
     server.admin.execute("ALTER SUBSCRIPTION copy DISABLE")
     wait_until(lambda: not query_value(server.admin, WORKER_PID), "the worker exits")
-    server.admin.execute(TEMPORARY_TABLE_TRIGGER)
+    server.admin.execute(triggers)
     server.admin.execute("ALTER SUBSCRIPTION copy SET (streaming = parallel, run_as_owner = true)")
     server.admin.execute("ALTER SUBSCRIPTION copy ENABLE")
     publisher.admin.execute("INSERT INTO payment SELECT generate_series(%s, -1)", [-row_count])

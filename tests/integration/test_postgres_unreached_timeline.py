@@ -1,14 +1,18 @@
 """An override promotes a standby that knows a later timeline, but lacks the log before its fork."""
 
+import contextlib
+import os
 import shutil
 
-from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE
+import pytest
+
+from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError
 from postgres_lab import PostgresLab, retry_sql
 from postgres_rejoin import run_rejoin
 from walwitness_lab.postgres_programs import give_to_server_user
 
 
-def test_standby_behind_the_fork_of_its_target_serves(start_lab):
+def start_lab_with_lagging_survivor(start_lab):
     lab = start_lab("--no-auto-failover", lab_type=PostgresLab)
     lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
     retry_sql(lambda: lab.query(WEST_NODE, "TABLE payment"), "the standby has the first row")
@@ -27,6 +31,11 @@ def test_standby_behind_the_fork_of_its_target_serves(start_lab):
     lab.kill_nodes(EAST_NODE, old_log_host, lab.get_stream()["log_host"], wipe=True)
     lab.run_lab("start", WEST_NODE)
     retry_sql(lambda: lab.query(WEST_NODE, "SELECT pg_is_in_recovery()"), "the standby answers")
+    return lab
+
+
+def test_standby_behind_the_fork_of_its_target_serves(start_lab):
+    lab = start_lab_with_lagging_survivor(start_lab)
 
     lab.run_walwitness("promote", STREAM, "--to", WEST_NODE, "--allow-data-loss")
 
@@ -37,3 +46,25 @@ def test_standby_behind_the_fork_of_its_target_serves(start_lab):
         lambda: lab.query(EAST_NODE, "SELECT id FROM payment ORDER BY id", options="") == [1, 4],
         "the new standby has the primary's rows",
     )
+
+
+@pytest.mark.xfail(reason="a restart does not correct the history file", raises=CommandError)
+def test_standby_that_crashes_in_that_promotion_serves(start_lab, server_directory, monkeypatch):
+    # The wrapper kills its shell's parent, which is the startup process.
+    wrapper_path = server_directory / "awk"
+    wrapper_path.write_text(
+        '#!/bin/sh\ncase "$*" in *.history)\n'
+        '  kill -KILL $(cut -d " " -f 4 /proc/$PPID/stat); exit 1\n'
+        f'esac\nexec {shutil.which("awk")} "$@"\n'
+    )
+    wrapper_path.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{server_directory}:{os.environ['PATH']}")
+    lab = start_lab_with_lagging_survivor(start_lab)
+    lab.expected_dead_nodes.add(WEST_NODE)
+    command = ("promote", STREAM, "--to", WEST_NODE, "--allow-data-loss")
+    with contextlib.suppress(CommandError):
+        lab.run_walwitness(*command, "--retry-timeout=3s")
+    lab.wait_until_stopped(WEST_NODE)
+    lab.run_lab("start", WEST_NODE)
+
+    lab.run_walwitness(*command, "--retry-timeout=10s")
