@@ -35,3 +35,7 @@ promotes it. This was run once, with the module and without tablespaces.
 
 `test_resyncing_standby_takes_over_after_its_rejoin_has_failed` reproduces the `resyncing` case and is expected to fail; without the failed
 rejoin, the same standby was promoted with every commit. The `--no-module` case was only read in the code.
+
+**A hang that this fix adds**, found by an independent model-run test of it. A backup that is taken during a transaction with over 64 subtransactions admits no login until
+it has replayed later log, and its slot advances only after a login. If the backlog exceeds the host cap, commits wait until a second rejoin. The fix stays, because
+the fault that it closes leaves no node with the commits. `test_copy_that_admits_no_login_lets_commits_resume` is expected to fail.

@@ -1,6 +1,7 @@
 """Loses the primary while its last standby rejoins a stream that waits at its cap."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -94,3 +95,32 @@ def test_resyncing_standby_takes_over_after_its_rejoin_has_failed(start_lab):
     wait_until(is_promoted, f"{EAST_NODE} is promoted")
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     assert lab.query(EAST_NODE, "TABLE payment") == [1]
+
+
+class StreamStalledError(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="the slot advances only after a login", raises=StreamStalledError)
+def test_copy_that_admits_no_login_lets_commits_resume(start_lab):
+    lab = start_lab("--replicas=1", "--capacity=256MiB", lab_type=PostgresLab)
+    lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"])
+    lab.commit_on_primary("CREATE TABLE batch (id int)")
+    lab.stop_nodes(EAST_NODE)
+    with contextlib.closing(lab.connect(HOME_NODE)) as connection:
+        connection.execute("BEGIN; " + "SAVEPOINT s; INSERT INTO batch VALUES (1); " * 70)
+        row_count = (lab.get_stream()["replicas"][0]["headroom_bytes"] >> 20) + 64
+        rows = f"SELECT {PADDING} FROM generate_series(1, {row_count})"
+        lab.query(HOME_NODE, f"SET synchronous_commit = local; {rows}")
+        lab.wait_for_stream("commits are throttled", lambda entry: entry["throttle_reason"])
+        run_rejoin(lab, EAST_NODE, "--base-backup")
+    lab.expected_dead_nodes.add(EAST_NODE)
+    lab.run_lab("start", EAST_NODE)
+    lab.query(HOME_NODE, "CHECKPOINT")
+
+    (end_lsn,) = lab.query(HOME_NODE, "SELECT pg_current_wal_flush_lsn() - '0/0'")
+    deadline = time.monotonic() + 15
+    while lab.get_stream()["commit_lsn"] < end_lsn:
+        if time.monotonic() > deadline:
+            raise StreamStalledError
+        time.sleep(0.2)
