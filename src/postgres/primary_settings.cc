@@ -29,6 +29,8 @@ Status check_major_version(std::string_view version) {
                     kMinMajorVersion, kMaxMajorVersion);
 }
 
+// pg_stat_replication joins an earlier snapshot of the sessions. On PostgreSQL 18, a WAL sender
+// that was authenticating then has no usesysid, and does not show its application_name yet.
 std::string get_settings_query() {
   constexpr std::string_view kFormat = R"(
     SELECT current_setting('server_version_num'), current_setting('synchronous_standby_names'),
@@ -51,7 +53,8 @@ std::string get_settings_query() {
       (SELECT left(string_agg(DISTINCT name, ', '), 200) FROM (
          SELECT format('slot %I', slot_name) FROM pg_replication_slots WHERE slot_type = 'logical'
          UNION ALL SELECT format('replication client %L', application_name) FROM pg_stat_replication
-           WHERE NOT starts_with(application_name, '{}') AND application_name <> '{}') AS consumer(name)
+           WHERE usesysid IS NOT NULL AND NOT starts_with(application_name, '{}')
+             AND application_name <> '{}') AS consumer(name)
        WHERE current_setting('walwitness.covers_replication', true) IS DISTINCT FROM 'on'),
       current_setting('walwitness.uncovered_processes', true))";
   return fmt::format(kFormat, kCommitOverrideQuery, kIncarnationExpression, kNamePrefix,

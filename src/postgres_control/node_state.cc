@@ -23,6 +23,7 @@ constexpr uint64_t kEmptyRecordBytes = 24;
 // which is switching timelines never appears to have passed the end of the old one. A promotion
 // creates its first segment before the history file. A standby keeps the link of a dropped
 // tablespace that has an orphaned file. A scan of pg_tablespace would wait for that catalog's lock.
+// A WAL sender without a usesysid is starting, and does not show its application_name yet.
 constexpr std::string_view kStateQuery = R"(
 WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby,
     EXISTS (SELECT FROM pg_stat_wal_receiver WHERE conninfo !~ 'walwitness_handover')
@@ -83,7 +84,7 @@ SELECT is_standby,
   (SELECT wait_event_type FROM startup), (SELECT wait_event FROM startup),
   current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots),
   current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication
-    WHERE NOT starts_with(application_name, 'walwitness_')),
+    WHERE usesysid IS NOT NULL AND NOT starts_with(application_name, 'walwitness_')),
   strpos(pg_read_file('postmaster.pid'), E'\nstopping') > 0,
   lower(current_setting('walwitness.enforce', true)) IN ('detached', 'allow_data_loss'),
   current_setting('archive_mode') <> 'off', has_own_receiver,

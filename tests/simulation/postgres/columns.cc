@@ -148,8 +148,8 @@ const std::vector<std::pair<std::string_view, Column>> kColumns = {
     {"pg_db_role_setting", make_constant("0")},
     {"'walwitness.enforce'", make_constant("on")},
     {"'walwitness.version'", make_constant("t")},
-    {"IS NOT NULL", make_constant("t")},
     {"AS consumer", make_constant(std::nullopt)},
+    {"IS NOT NULL", make_constant("t")},
     {"is_standby", make_column([](Server& server) { return format_bool(!!server.recovery); })},
     {"current_setting(", get_setting},
 };
