@@ -21,6 +21,8 @@ from standalone_postgres import StandalonePostgres, query_value
 
 SEGMENT_BYTES = 1 << 20
 PAGE_BYTES = 8192
+# Omits the witness's probes, which log in for replication every 2 s and stream nothing.
+WAL_SENDERS = "pg_stat_replication WHERE (usename, state) <> ('walwitness', 'startup')"
 NODE_SETTINGS = {
     "shared_buffers": "16MB",
     "wal_keep_size": "256MB",

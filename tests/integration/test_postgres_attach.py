@@ -11,6 +11,7 @@ import pytest
 
 from lab import LOG_HOST, PROGRAM_DIRECTORY, CommandError, wait_until
 from postgres_lab import PostgresLab, retry_sql
+from postgres_stream import WAL_SENDERS
 from standalone_postgres import (
     POSTGRES_DIRECTORY,
     SERVER_USER_ARGUMENTS,
@@ -153,7 +154,7 @@ def test_attach_and_detach_fail_no_transaction(cluster, synchronous_names):
     writer.connection.close()
     cluster.lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"], STREAM)
     assert query_value(primary.admin, SLOT_QUERY) == ["walwitness_1", "walwitness_retention"]
-    senders = primary.admin.execute("SELECT application_name, sync_state FROM pg_stat_replication")
+    senders = primary.admin.execute(f"SELECT application_name, sync_state FROM {WAL_SENDERS}")
     assert senders.fetchall() == [("walwitness_1", "sync")]
     cluster.wait_for_standby()
     assert "is protected" in cluster.attach(), "a second run changes nothing"

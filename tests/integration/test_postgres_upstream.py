@@ -8,7 +8,7 @@ import native_protocol as native
 import psycopg
 import pytest
 from lab import TIMEOUT_SECONDS, wait_until
-from postgres_stream import SEGMENT_BYTES, format_lsn, get_segment_start, parse_lsn
+from postgres_stream import SEGMENT_BYTES, WAL_SENDERS, format_lsn, get_segment_start, parse_lsn
 
 
 def start_commit(node):
@@ -44,8 +44,7 @@ def test_commits_wait_for_the_witness(postgres_stream):
     stream.commit_rows(10)
     stream.wait_until_protected()
     row = stream.primary.admin.execute(
-        "SELECT application_name, sync_state, write_lsn = flush_lsn, replay_lsn"
-        " FROM pg_stat_replication"
+        f"SELECT application_name, sync_state, write_lsn = flush_lsn, replay_lsn FROM {WAL_SENDERS}"
     ).fetchall()
     assert row == [("walwitness_1", "sync", True, None)]
 
