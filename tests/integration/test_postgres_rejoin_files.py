@@ -7,7 +7,7 @@ import pytest
 from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
 from postgres_lab import retry_sql
 from postgres_rejoin import PROGRAM_NAMES, run_as_server_user, run_rejoin, wrap_programs
-from postgres_stream import choose_address
+from postgres_stream import choose_address, choose_host
 from standalone_postgres import MODULE_PATH, POSTGRES_DIRECTORY
 from walwitness_lab.postgres_programs import give_to_server_user
 
@@ -204,12 +204,12 @@ def test_complete_copy_is_installed_although_the_primary_is_lost(start_postgres,
 def test_directory_of_a_cloned_cluster_is_refused(start_postgres, server_directory):
     lab, workload = start_postgres()
     directory = server_directory / "clone"
-    port = choose_address("127.0.0.1")[1]
+    host, port = choose_address(choose_host())
     source = f"--dbname={lab.get_conninfo(HOME_NODE)}"
     flags = ("--no-sync", "--checkpoint=fast", "-D", directory)
     run_as_server_user(POSTGRES_DIRECTORY / "pg_basebackup", source, *flags)
     with (directory / "postgresql.auto.conf").open("a") as file:
-        file.write(f"walwitness.enforce = detached\nport = {port}\n")
+        file.write(f"walwitness.enforce = detached\nlisten_addresses = '{host}'\nport = {port}\n")
         file.write("synchronous_standby_names = ''\n")
     pg_ctl = (POSTGRES_DIRECTORY / "pg_ctl", "-D", directory)
     lab.run_walwitness("promote", STREAM, "--to", EAST_NODE)
@@ -225,7 +225,7 @@ def test_directory_of_a_cloned_cluster_is_refused(start_postgres, server_directo
         assert_refused(HOME_NODE, "walwitness.enforce = detached")
         assert_refused(WEST_NODE, "does not run in", "--discard-lost-commits")
         assert_refused(HOME_NODE, "does not answer at", "--discard-lost-commits")
-        primary_flag = f"--primary=staging-1=127.0.0.1:{port}@home"
+        primary_flag = f"--primary=staging-1={host}:{port}@home"
         lab.run_walwitness("postgres", "attach", "staging", primary_flag, "--no-require-replica")
     finally:
         run_as_server_user(*pg_ctl, "stop", "--mode=immediate")
