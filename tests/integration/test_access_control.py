@@ -285,6 +285,8 @@ def test_files_are_private_and_secrets_are_not_logged_or_registered(start_lab):
     texts += map(lab.read_log, lab.nodes)
     assert [secret for secret in secrets if any(secret in text for text in texts)] == []
 
+    # A running node renames and deletes files.
+    lab.kill_nodes(LOG_HOST, HOME_NODE, EAST_NODE)
     paths = key_paths + list(Path(lab.nodes[LOG_HOST]["runtime_directory"]).iterdir())
     for name in (LOG_HOST, HOME_NODE, EAST_NODE):
         paths += lab.get_data_directory(name).rglob("*")

@@ -54,7 +54,7 @@ def test_incomplete_frames_hold_bounded_memory(start_lab, connect):
     for _ in range(250):
         connect(host["peer_address"], header + bytes(4 * MIB - 1))
     lab.set_on_primary("key", "value")
-    assert "this one holds the most" in lab.read_log(LOG_HOST)
+    wait_until(lambda: "this one holds the most" in lab.read_log(LOG_HOST), "the cause is logged")
     assert read_peak_rss_bytes(host) - initial_bytes < 600 * MIB
 
 

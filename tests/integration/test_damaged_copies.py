@@ -92,7 +92,7 @@ def test_restarted_primary_repairs_its_last_commit(start_lab):
     lab = restart_with_damaged_last_commit(start_lab, HOME_NODE)
     client = lab.create_client(HOME_NODE)
     assert wait_until(lambda: client.mget(list(VALUES)), "it serves") == list(VALUES.values())
-    assert "the replay continues" in lab.read_log(HOME_NODE)
+    wait_until(lambda: "the replay continues" in lab.read_log(HOME_NODE), "the repair is logged")
 
 
 def test_primary_that_restarts_with_its_witness_serves_after_its_repair(start_lab):

@@ -18,7 +18,7 @@ from fixture_archive import (
     call_etcd,
     read_served_log,
 )
-from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, WEST_NODE, run_program
+from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, LOG_HOST, WEST_NODE, run_program, wait_until
 from postgres_lab import PostgresLab, retry_sql
 from workload import read_contents
 
@@ -58,6 +58,8 @@ def test_replica_takes_over_from_saved_files(start_lab, tmp_path, name):
 
     lab.start_nodes(*servers - {HOME_NODE, WEST_NODE})
     if "store_id" in manifest["registry"].get("/walwitness/cluster", ""):
+        # The recovery deletes the shutdown record, without which the log host distrusts its disk.
+        wait_until(lambda: lab.read_log(LOG_HOST).count("is listening") == 2, "it has started")
         # These records name the etcd cluster that wrote them, so this is a restore into another.
         lab.retry_walwitness("registry", "recover", "--ignore", HOME_NODE, "--ignore", WEST_NODE)
     lab.wait_for_stream("the replica is promoted", lambda entry: entry["primary"] == EAST_NODE)

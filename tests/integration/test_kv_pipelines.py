@@ -7,7 +7,7 @@ import socket
 import threading
 
 import pytest
-from lab import HOME_NODE, TIMEOUT_SECONDS
+from lab import HOME_NODE, TIMEOUT_SECONDS, wait_until
 
 LAB_FLAGS = ("--replicas=1", "--region-rtt=0ms", "--no-auto-failover")
 
@@ -21,7 +21,7 @@ def test_client_that_reads_no_reply_is_disconnected(start_lab):
     lab.set_on_primary("key", bytes(1000))
     with connect_to_primary(lab) as connection, pytest.raises(ConnectionError):
         connection.sendall(b"GET key\r\n" * 10_000_000)
-    assert "the client reads none" in lab.read_log(HOME_NODE)
+    wait_until(lambda: "the client reads none" in lab.read_log(HOME_NODE), "the cause is logged")
 
 
 def test_time_behind_own_reads_does_not_count_against_the_timeout(start_lab):

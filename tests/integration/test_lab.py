@@ -37,7 +37,7 @@ while data := connection.recv(65536):
 
 
 def is_alive(pid):
-    with contextlib.suppress(FileNotFoundError):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         return ") Z " not in Path(f"/proc/{pid}/stat").read_text()
     return False
 

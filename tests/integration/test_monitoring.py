@@ -119,6 +119,10 @@ def test_metrics_follow_commits_lag_and_failover(start_lab):
     lsn = lab.get_info(HOME_NODE)["applied_lsn"]
     lsn_series = 'walwitness_stream_commit_lsn{stream="stream-0"}'
     wait_until(lambda: lab.read_metrics(LOG_HOST)[lsn_series] == lsn, "commit_lsn is reported")
+    lab.wait_for_stream(
+        "the log host has noticed both disconnections",
+        lambda entry: not any(replica["is_connected"] for replica in entry["replicas"]),
+    )
 
     metrics = lab.read_metrics(LOG_HOST)
     count_series = "walwitness_commit_latency_seconds_count"

@@ -19,12 +19,16 @@ def test_client_memory_below_the_minimum_is_refused(tmp_path):
 
 def test_wildcard_listener_is_published_with_the_host_of_the_node(start_lab, tmp_path):
     lab = start_lab("--replicas=1")
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
+    # A port that is free on 127.0.0.1 can be in use on another loopback address.
+    port_reservation = socket.socket()
+    port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    port_reservation.bind(("0.0.0.0", 0))
+    port = port_reservation.getsockname()[1]
     flags = (f"--data-directory={tmp_path}", f"--etcd={lab.etcd_url}", "--log-capacity=64MiB")
     flags += (f"--listen=0.0.0.0:{port}", "--insecure")
+    command = [PROGRAM_DIRECTORY / "walkv", *WALKV_FLAGS, *flags]
     query = ["etcdctl", f"--endpoints={lab.etcd_url}", "get", "/walwitness/nodes/node"]
-    with subprocess.Popen([PROGRAM_DIRECTORY / "walkv", *WALKV_FLAGS, *flags]) as server:
+    with port_reservation, subprocess.Popen(command) as server:
         try:
             record = wait_until(lambda: subprocess.check_output(query), "the node registers")
         finally:
