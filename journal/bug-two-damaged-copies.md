@@ -78,10 +78,22 @@ variation appeared again, and its cause was the test: it ran the override while 
 **A dropped last write beside a damaged witness**, found while testing that change. A restarted primary had dropped its damaged last write
 as torn. Its end counted as the log's because the witness had answered, although the witness had those commits behind its own damage.
 A promotion *without* an override kept 323 of 600. An uncertain end now proves nothing while another node has later log behind its damage.
-That promotion is refused, and the override keeps all 600. This needs log hosts and controllers of this release.
+That promotion is refused, and the override keeps all 600.
 An independent model-run test of that rule found that it also stopped a stream whose second witness had every commit. It now compares with the longest log of any member.
 
-**Tests.** `tests/integration/test_two_damaged_copies.py`, `test_allow_data_loss_keeps_the_log_before_an_unreadable_sector`,
+**The same during an upgrade**, found by an independent model-run test of that rule. With a 0.2.0 log host, the controllers still kept 322 of 600
+without an override, because that host's seal reports nothing behind its damage. Its status does report the end of its log, and a controller
+seals no member whose probe has failed. The rule now also uses that end for a witness that is not intact. For a current witness the two values
+are equal. If the seal truncates the log, the older status can cost one more attempt. The status lacks the start of the later log,
+so the override keeps it only once the log host is upgraded.
+
+Two mixed cases stay open, and end with the upgrade. A 0.2.0 controller ignores `is_end_uncertain`, and a 0.2.0 member that drops its last write
+does not set it. A current member could only stop that controller by reporting its log as lost. A seal does not name the controller's
+release, so every power loss that tears a write on both members would then need `--allow-data-loss`.
+
+**Tests.** `tests/integration/test_damage_during_upgrade.py`, whose case with old controllers is expected to fail,
+`SealRulesTest.StatusOfAnOlderWitnessShowsTheLogBehindItsDamage`,
+`tests/integration/test_two_damaged_copies.py`, `test_allow_data_loss_keeps_the_log_before_an_unreadable_sector`,
 `SealRulesTest.LogWithAnUncertainEndDoesNotCountBelowTheLogBehindTheOthersDamage`,
 `NodeRecoveryTest.SealCombinesTwoDamagedLogs` and `ClaimOfLogBehindTheDamageDiscardsNothing`, and `LogApplierTest`.
 `PrimaryWithCorruptLogIsUnusableUntilItFollows` now stops the replicas first, since the primary would repair itself from them.
