@@ -194,6 +194,15 @@ def test_status_reports_an_etcd_that_ignores_permissions(
         assert {finding for finding in responses if finding in output} == expected
 
 
+def test_status_with_a_timeout_of_zero_ends_beside_a_silent_etcd_member(tmp_path):
+    command = [PROGRAM_DIRECTORY / "walwitness", "status", "--timeout=0s"]
+    command += create_tls_flags(tmp_path, "operator:admin")
+    with socket.create_server(("127.0.0.1", 0)) as member:
+        command.append(f"--etcd=https://127.0.0.1:{member.getsockname()[1]}")
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 1 and "etcd" in result.stderr, result.stderr
+
+
 @pytest.mark.xfail(reason="etcd 3.4.23 lets any client raise an alarm", raises=AssertionError)
 def test_tenant_cannot_stop_a_promotion_with_an_alarm(start_lab):
     lab = start_lab("--tls", "--no-auto-failover")
