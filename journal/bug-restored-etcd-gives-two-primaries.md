@@ -69,7 +69,13 @@ a log host of 0.2.0 counts as down. Each poll of an attempt also reads etcd's me
   read the metrics at the advertised client URLs. If those are unreachable, the gap remains, and `status` does not show it. See `test_single_etcd_url.py`.
 
 In the simulator, a controller's first write of the key `cluster` timed out, and landed after a restore to before that key existed. Its `cluster_id` differed from that of the repeated
-write, so every log host refused the registry. A controller now repeats its proposal. Two controllers can still differ, with a snapshot from a cluster's first second.
+write, so every log host refused the registry. A controller now repeats its proposal.
+
+Two controllers still propose different IDs. Each write compares the key's revision and value, so without a restore only one lands. With a snapshot
+from before the ID was assigned, a former leader's write that is still in flight at the restore can store the other one. That needs a request that is
+delayed for the whole time between the assignment and the restore. The log hosts then ignore etcd, commits continue, and `registry recover` refuses
+and names both IDs. It succeeds once the key `cluster` is deleted. `ClusterRecordWriterTest` shows both cases in the simulated environment. An ID derived from
+the registry's content would be the same for both leaders, but also for a cluster that was set up from a copy, which the ID must tell apart.
 
 **What remains** cannot be fixed while a failure during an outage of etcd is repaired. Let host A and a replica be cut off, and let host B register only then and
 store term 2. Now restore etcd to before B, and let only A and the replica return. Their disks and messages, and etcd's, are those of a run in which etcd was
