@@ -69,12 +69,9 @@ change, and no longer answers for other tables. A crash between a failed `DROP T
 After a crash between the removal of a dropped tablespace's directory and that of its link, the operator may have to create the directory.
 
 An independent model-run test of this fix found four faults. Two are fixed: a repeated replay of `CREATE TABLESPACE` created the directory below the mount point,
-and that standby was promoted with 226 of 1,100 rows; and `attach` judged markers that a detached server had lost. Two remain, and are expected failures in
-`test_postgres_tablespace_replay.py`. The fix stays, because the fault that it closes loses data and these do not:
-
-- A replayed `DROP TABLESPACE` removes the marker, or the empty directory, of a later tablespace at the same location. The healthy server then refuses statements or does not start.
-  Comparing inode numbers instead was rejected, since an emptied volume can reuse them.
-- A tar backup lists a tablespace that was dropped while it ran, and its recovery stops at the empty location.
+and that standby was promoted with 226 of 1,100 rows; and `attach` judged markers that a detached server had lost. A third is fixed below. One remains, and is an expected failure in
+`test_postgres_tablespace_replay.py`: a tar backup lists a tablespace that was dropped while it ran, and its recovery stops at the empty location. The check stays,
+because the fault that it closes loses data and this one does not.
 
 **Still open.** With only `session_preload_libraries`, no code of the module runs in the startup process. Changes are then lost unnoticed if the volume is mounted
 again before a controller, a rejoin or a primary's first statement has seen the wrong directory, or if the tablespace has no marker yet.

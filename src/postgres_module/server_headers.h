@@ -36,6 +36,7 @@ extern "C" {
 #include <catalog/storage_xlog.h>
 #include <commands/dbcommands_xlog.h>
 #include <commands/tablespace.h>
+#include <common/controldata_utils.h>
 #include <executor/executor.h>
 #include <fmgr.h>
 #include <libpq/pqformat.h>

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <initializer_list>
+
 #include "postgres_module/settings.h"
 #include "postgres_module/shared_caches.h"
 
@@ -28,6 +30,18 @@ Path make_tablespace_path(Oid tablespace, const char* entry = "") {
   return path;
 }
 
+Path make_link_path(Oid tablespace) {
+  Path path;
+  snprintf(path.text, sizeof(path.text), "%s/%u", kLinkDirectory, tablespace);
+  return path;
+}
+
+Path make_record_path(Oid tablespace) {
+  Path path;
+  snprintf(path.text, sizeof(path.text), "%s%u", kRecordPrefix, tablespace);
+  return path;
+}
+
 bool is_missing(const Path& path) {
   struct stat status;
   return stat(path.text, &status) != 0 && errno == ENOENT;
@@ -46,8 +60,7 @@ void write_invalid_record(const Path& record) {
 
 /// Returns whether the tablespace has files without its marker, and invalidates its record if so.
 bool invalidate_if_unmarked(Oid tablespace) {
-  Path record;
-  snprintf(record.text, sizeof(record.text), "%s%u", kRecordPrefix, tablespace);
+  const Path record = make_record_path(tablespace);
   const int file = OpenTransientFile(record.text, O_RDONLY);
   if (file < 0 && errno == ENOENT) return false;
   char marker[NAMEDATALEN] = {};
@@ -96,16 +109,61 @@ void require_directory(Oid tablespace) {
   const Path directory = make_tablespace_path(tablespace);
   if (!is_missing(directory)) return;
   // A tablespace that a later record drops can have lost its link already.
-  Path link;
-  snprintf(link.text, sizeof(link.text), "%s/%u", kLinkDirectory, tablespace);
   struct stat status;
-  if (lstat(link.text, &status) != 0 || !S_ISLNK(status.st_mode)) return;
+  if (lstat(make_link_path(tablespace).text, &status) != 0 || !S_ISLNK(status.st_mode)) return;
   ereport(FATAL, errcode(ERRCODE_UNDEFINED_FILE),
           errmsg("cannot replay a change of tablespace %u, because \"%s\" does not exist",
                  tablespace, directory.text),
           errhint("Mount the tablespace's volume, and start the server again. To continue without "
                   "its data, create that directory and delete %s%u.",
                   kRecordPrefix, tablespace));
+}
+
+/// Returns a tablespace with a higher OID than `tablespace` whose link resolves to `location`, or
+/// InvalidOid. Its link precedes its creation in a repeated replay and in a base backup.
+Oid find_successor(Oid tablespace, const char* location) {
+  struct stat expected;
+  if (stat(location, &expected) != 0) return InvalidOid;
+  Oid successor = InvalidOid;
+  DIR* links = AllocateDir(kLinkDirectory);
+  while (const dirent* link = ReadDir(links, kLinkDirectory)) {
+    const Oid candidate = atooid(link->d_name);
+    struct stat status;
+    if (candidate > tablespace && stat(make_link_path(candidate).text, &status) == 0 &&
+        status.st_dev == expected.st_dev && status.st_ino == expected.st_ino) {
+      successor = candidate;
+    }
+  }
+  FreeDir(links);
+  return successor;
+}
+
+/// True if this process has started its replay before the end of a base backup.
+bool has_started_in_backup = false;
+
+bool is_recovering_backup() {
+  bool has_valid_checksum = false;
+  ControlFileData* control_file = get_controlfile(DataDir, &has_valid_checksum);
+  const bool is_recovering = !XLogRecPtrIsInvalid(control_file->backupStartPoint);
+  pfree(control_file);
+  return is_recovering;
+}
+
+/// The redo routine creates the directory, for this tablespace and for its successor.
+void check_tablespace_creation(const xl_tblspc_create_rec& creation) {
+  for (const Oid tablespace : {creation.ts_id, find_successor(creation.ts_id, creation.ts_path)}) {
+    // A base backup has the link of a tablespace that was created while it ran, but no directory.
+    if (has_started_in_backup && is_missing(make_record_path(tablespace))) continue;
+    require_directory(tablespace);
+  }
+}
+
+/// Removes the link of a dropped tablespace that has a successor. The redo routine would follow it,
+/// and remove the successor's marker and its directory.
+void unlink_if_location_is_reused(Oid tablespace) {
+  const Path link = make_link_path(tablespace);
+  if (!OidIsValid(find_successor(tablespace, link.text)) || unlink(link.text) == 0) return;
+  ereport(FATAL, errcode_for_file_access(), errmsg("could not remove \"%s\": %m", link.text));
 }
 
 template <typename Data>
@@ -122,8 +180,8 @@ const Data& get_record_data(const XLogReaderState* record) {
   return *reinterpret_cast<const Data*>(XLogRecGetData(record));
 }
 
-/// Covers each redo routine that can create a tablespace's directory.
-void require_directories(const XLogReaderState* record) {
+/// Covers each redo routine that can create or remove a tablespace's directory.
+void prepare_redo(const XLogReaderState* record) {
   for (int index = 0; index <= XLogRecMaxBlockId(record); ++index) {
     const DecodedBkpBlock& block = *XLogRecGetBlock(record, index);
     if (block.in_use) require_directory(get_tablespace(block));
@@ -141,8 +199,9 @@ void require_directories(const XLogReaderState* record) {
   } else if (manager == RM_DBASE_ID && type == XLOG_DBASE_CREATE_WAL_LOG) {
     require_directory(get_record_data<xl_dbase_create_wal_log_rec>(record).tablespace_id);
   } else if (manager == RM_TBLSPC_ID && type == XLOG_TBLSPC_CREATE) {
-    // The link exists only if this record is replayed again.
-    require_directory(get_record_data<xl_tblspc_create_rec>(record).ts_id);
+    check_tablespace_creation(get_record_data<xl_tblspc_create_rec>(record));
+  } else if (manager == RM_TBLSPC_ID && type == XLOG_TBLSPC_DROP) {
+    unlink_if_location_is_reused(get_record_data<xl_tblspc_drop_rec>(record).ts_id);
   } else if (manager == RM_RELMAP_ID) {
     require_directory(get_record_data<xl_relmap_update>(record).tsid);
   }
@@ -152,11 +211,14 @@ decltype(RmgrData::rm_redo) next_redo[RM_N_BUILTIN_IDS];
 
 void redo_record(XLogReaderState* record) {
   if (settings.enforce == kOn) {
-    // An earlier replay can have left a directory under the mount point.
-    static bool has_checked_markers = false;
-    if (!has_checked_markers) list_free(invalidate_unmarked_tablespaces());
-    has_checked_markers = true;
-    require_directories(record);
+    static bool is_first_record = true;
+    if (is_first_record) {
+      // An earlier replay can have left a directory under the mount point.
+      list_free(invalidate_unmarked_tablespaces());
+      has_started_in_backup = is_recovering_backup();
+      is_first_record = false;
+    }
+    prepare_redo(record);
   }
   next_redo[XLogRecGetRmid(record)](record);
 }

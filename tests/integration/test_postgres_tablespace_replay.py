@@ -198,20 +198,75 @@ def test_repeated_replay_of_a_creation_needs_the_volume(postgres_stream):
     wait_for_refused_replay(primary, volume)
 
 
-@pytest.mark.xfail(reason="the replayed DROP removes the new marker", raises=errors.IoError)
-def test_primary_recovers_a_tablespace_at_the_location_of_a_dropped_one(postgres_stream):
-    location = create_location(postgres_stream)
-    primary = postgres_stream.primary
-    client = primary.connect()
+def reuse_location(stream):
+    """Returns the primary, whose only tablespace has the location of a dropped one."""
+    location = create_location(stream)
+    client = stream.primary.connect()
     client.execute(f"CREATE TABLESPACE dropped LOCATION '{location}'")
     client.execute("DROP TABLESPACE dropped")
     client.execute(f"CREATE TABLESPACE fast LOCATION '{location}'")
-    client.execute("CREATE TABLE account TABLESPACE fast AS SELECT 1")
+    return stream.primary
+
+
+def test_primary_recovers_a_tablespace_at_the_location_of_a_dropped_one(postgres_stream):
+    primary = reuse_location(postgres_stream)
+    primary.connect().execute("CREATE TABLE account TABLESPACE fast AS SELECT 1")
     primary.crash_server()
     Volume(primary)
     primary.start_server()
     postgres_stream.renew_term()
     assert query_value(primary.connect(), COUNT) == 1
+
+
+def test_replay_keeps_an_empty_tablespace_at_the_location_of_a_dropped_one(postgres_stream):
+    primary = reuse_location(postgres_stream)
+    primary.crash_server()
+    primary.start_server()
+    postgres_stream.renew_term()
+    primary.connect().execute("CREATE TABLE account TABLESPACE fast AS SELECT 1")
+    assert len(list((primary.data_directory / "pg_tblspc").iterdir())) == 1
+
+
+def test_replay_at_the_location_of_a_dropped_tablespace_needs_the_volume(postgres_stream):
+    primary = reuse_location(postgres_stream)
+    primary.crash_server()
+    volume = Volume(primary)
+    volume.unmount()
+    volume.record.unlink()
+    primary.postmaster = primary.start_program("postgres", "-D", primary.data_directory)
+    wait_for_refused_replay(primary, volume)
+
+
+def stop_as_backup(node, client):
+    """Ends the backup of `client`, and turns the data directory of `node` into that backup."""
+    files = client.execute("SELECT labelfile, spcmapfile FROM pg_backup_stop(false)").fetchone()
+    node.stop_server(signal.SIGQUIT)
+    for name, content in zip(("backup_label", "tablespace_map"), files):
+        (node.data_directory / name).write_text(content)
+        give_to_server_user(node.data_directory / name, is_recursive=False)
+
+
+@pytest.mark.parametrize("has_record", [False, True])
+def test_creation_during_a_backup_needs_the_volume_only_with_a_record(postgres_stream, has_record):
+    location = create_location(postgres_stream)
+    primary = postgres_stream.primary
+    client = primary.connect()
+    client.execute("SELECT pg_backup_start('backup', fast => true)")
+    client.execute(f"CREATE TABLESPACE fast LOCATION '{location}'")
+    client.execute("CREATE TABLE account TABLESPACE fast AS SELECT 1")
+    stop_as_backup(primary, client)
+    volume = Volume(primary)
+    volume.unmount()
+    if has_record:
+        # As after a rewind, which also writes a backup_label.
+        primary.postmaster = primary.start_program("postgres", "-D", primary.data_directory)
+        wait_for_refused_replay(primary, volume)
+    else:
+        # A plain-format backup has only the link.
+        volume.record.unlink()
+        primary.start_server()
+        postgres_stream.renew_term()
+        assert query_value(primary.connect(), COUNT) == 1
 
 
 class ReplayRefused(Exception):
@@ -227,11 +282,7 @@ def test_backup_that_lists_a_dropped_tablespace_recovers(postgres_stream):
     client.execute("SELECT pg_backup_start('backup', fast => true)")
     client.execute("CREATE TABLE account TABLESPACE fast AS SELECT 1; DROP TABLE account")
     client.execute("DROP TABLESPACE fast")
-    files = client.execute("SELECT labelfile, spcmapfile FROM pg_backup_stop(false)").fetchone()
-    primary.stop_server(signal.SIGQUIT)
-    for name, content in zip(("backup_label", "tablespace_map"), files):
-        (primary.data_directory / name).write_text(content)
-        give_to_server_user(primary.data_directory / name, is_recursive=False)
+    stop_as_backup(primary, client)
 
     log_offset = len(primary.log_path.read_text())
     primary.postmaster = primary.start_program("postgres", "-D", primary.data_directory)
