@@ -28,6 +28,9 @@ struct RegistryWrite {
   /// Replaces expected_revision: the key must have this value. A store that was restored from a
   /// snapshot reuses revisions.
   std::optional<std::string> expected_value;
+  /// If set, expected_revision and expected_value apply to this key instead. A write has only one
+  /// comparison, because etcd runs with max-txn-ops=1.
+  std::optional<std::string> compared_key;
 };
 
 struct RegistryHealth {

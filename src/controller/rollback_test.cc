@@ -277,6 +277,27 @@ TEST_F(TiedVotesTest, DrainOfTheLostHostEndsTheWaitAfterARestart) {
   expect_convergence();
 }
 
+TEST_F(RollbackTest, CheckThatOverlapsARecoveryWritesNoReport) {
+  const std::string host = "host-west-0";
+  registry_.options.latency = {5ms, 5ms};
+  for (Duration delay{}; delay < 200ms; delay += 10ms) {
+    image_ = registry_.copy_image();
+    ASSERT_TRUE(run_command<void>(&Operator::recover_registry, std::set<std::string>{}));
+    world_.run_for(1s);
+    registry_.restore_image(*image_);
+    world_.run_for(delay);
+    processes_.at(host)->pause();
+    ASSERT_TRUE(run_command<void>(&Operator::recover_registry, std::set{host}));
+
+    registry_.on_change = [&](const RegistryEntry& entry) {
+      EXPECT_EQ(decode_rollback_reason(entry), "") << "delay=" << delay / 1ms << "ms";
+    };
+    processes_.at(host)->resume();
+    world_.run_for(2s);
+    registry_.on_change = nullptr;
+  }
+}
+
 TEST_F(RollbackTest, RestartedHostWithdrawsAReportThatOutlastedTheRecovery) {
   stop_machines({"host-west-0"});
   ASSERT_TRUE(registry_.write({kShutdownKeyPrefix + "host-west-0",

@@ -159,13 +159,14 @@ Request encode_write(const RegistryWrite& write) {
   }
   Json body;
   body["success"].push_back(std::move(operation));
+  const std::string compared_key = encode_base64(write.compared_key.value_or(write.key));
   if (write.expected_value) {
-    body["compare"].push_back({{"key", key},
+    body["compare"].push_back({{"key", compared_key},
                                {"target", "VALUE"},
                                {"result", "EQUAL"},
                                {"value", encode_base64(*write.expected_value)}});
   } else if (write.expected_revision) {
-    body["compare"].push_back({{"key", key},
+    body["compare"].push_back({{"key", compared_key},
                                {"target", "MOD"},
                                {"result", "EQUAL"},
                                {"mod_revision", std::to_string(*write.expected_revision)}});

@@ -35,9 +35,9 @@ class EtcdRegistry final : public Registry {
   void write(RegistryWrite request, Callback<int64_t> on_done) override {
     Request transaction = encode_write(request);
     // Such a write changes the value at most once, however often it is sent.
-    transaction.may_hedge =
-        request.value && (request.expected_value || request.expected_revision.value_or(0) != 0);
-    auto on_response = [key = std::move(request.key),
+    transaction.may_hedge = request.value && !request.compared_key &&
+                            (request.expected_value || request.expected_revision.value_or(0) != 0);
+    auto on_response = [key = request.compared_key.value_or(request.key),
                         on_done = std::move(on_done)](const Result<Response>& response) {
       if (!response) return on_done(make_error(response.error()));
       if (response->has_succeeded) return on_done(response->revision);

@@ -103,6 +103,20 @@ TEST_F(EtcdTest, ComparesRevisionsAndStoresBinaryValues) {
   }
 }
 
+TEST_F(EtcdTest, ComparesTheRevisionOfAnotherKey) {
+  start_cluster(1);
+  const auto write_if_unchanged = [&](int64_t revision) {
+    return write_key(
+        *registry_,
+        {.key = "key", .value = "value", .expected_revision = revision, .compared_key = "other"});
+  };
+  EXPECT_TRUE(write_if_unchanged(0));
+  const int64_t revision = write_key({"other", "value"});
+  EXPECT_EQ(get_error_code(write_if_unchanged(0)), ErrorCode::kConflict);
+  EXPECT_EQ(write_if_unchanged(revision), revision + 1);
+  EXPECT_EQ(get_value(read_keys(*registry_, "key")).at(0).revision, revision + 1);
+}
+
 TEST_F(EtcdTest, ReusesConnectionsForConcurrentWritesAndReadsAllPages) {
   start_cluster(1);
   FaultyProxy proxy(*loop_, cluster_->get_urls()[0]);

@@ -70,10 +70,12 @@ void RollbackDetector::review_marks() {
   if (may_have_report_) withdraw_report();
 }
 
-/// A recovery that has begun deletes every report, and replaces the records.
+/// A recovery that has begun deletes every report, and replaces the records. One that begins during
+/// the check makes the write of its report fail.
 void RollbackDetector::check_unless_recovering(Task check) {
   is_reviewing_ = true;
   read_key(kRecoveryKey, [this, check = std::move(check)](const RegistryEntry& entry) {
+    recovery_revision_ = entry.revision;
     decode_rollback_reason(entry).empty() ? check() : finish_review(kRepeatDelay);
   });
 }
@@ -112,7 +114,10 @@ void RollbackDetector::report_rollback(const std::string& reason) {
   read_key(kShutdownKeyPrefix + host_, [this, reason](const RegistryEntry& entry) {
     if (!decode_rollback_reason(entry).empty()) return finish_review(kRepeatDelay);
     registry_.write(
-        {entry.key, encode_record(ShutdownRecord{.rollback_reason = reason}), entry.revision},
+        {.key = entry.key,
+         .value = encode_record(ShutdownRecord{.rollback_reason = reason}),
+         .expected_revision = recovery_revision_,
+         .compared_key = kRecoveryKey},
         lifetime_.guard([this](const Result<int64_t>&) { finish_review(kRepeatDelay); }));
   });
 }

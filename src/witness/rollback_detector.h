@@ -36,6 +36,8 @@ class RollbackDetector {
   const std::string host_;
   /// The marks of the records as they were last seen, which can lag behind the registry.
   std::map<std::string, RegistryMark> observed_marks_;
+  /// Of kRecoveryKey, as read before the running check.
+  int64_t recovery_revision_ = 0;
   bool is_enabled_ = true;
   bool is_cluster_id_missing_ = false;
   bool is_reviewing_ = false;

@@ -41,20 +41,23 @@ std::vector<RegistryEntry> RegistryServer::list_changes(const std::string& key,
 }
 
 Result<int64_t> RegistryServer::write(const RegistryWrite& request) {
-  const std::vector<RegistryEntry> existing = read(request.key, Registry::Match::kKey);
+  const std::string compared_key = request.compared_key.value_or(request.key);
+  const std::vector<RegistryEntry> existing = read(compared_key, Registry::Match::kKey);
   const int64_t key_revision = existing.empty() ? 0 : existing.front().revision;
   if (!request.expected_value && request.expected_revision.value_or(key_revision) != key_revision) {
     return make_error(ErrorCode::kConflict, "key {} has revision={}, expected_revision={}",
-                      request.key, key_revision, *request.expected_revision);
+                      compared_key, key_revision, *request.expected_revision);
   }
   if (request.expected_value &&
       (existing.empty() || existing.front().value != *request.expected_value)) {
-    return make_error(ErrorCode::kConflict, "key {} does not have expected_value", request.key);
+    return make_error(ErrorCode::kConflict, "key {} does not have expected_value", compared_key);
   }
   if (request.lease_id != 0 && !leases_.contains(request.lease_id)) {
     return make_error(ErrorCode::kNotFound, "lease_id={} expired", request.lease_id);
   }
-  if (request.value || !existing.empty()) change_key(request.key, request.value, request.lease_id);
+  if (request.value || !read(request.key, Registry::Match::kKey).empty()) {
+    change_key(request.key, request.value, request.lease_id);
+  }
   return revision_;
 }
 

@@ -1,5 +1,6 @@
 """A PostgreSQL cluster is detached, and attached again as a stream of another name."""
 
+import json
 import signal
 
 from etcd_backup import restore_snapshot, save_snapshot
@@ -48,4 +49,6 @@ def test_recovery_does_not_revive_the_deleted_stream(cluster):  # noqa: F811
     restore_snapshot(lab)
     lab.retry_walwitness("registry", "recover")
 
-    assert STREAM not in lab.run_walwitness("status")
+    status = json.loads(lab.run_walwitness("status", "--json"))
+    assert [entry["name"] for entry in status["streams"]] == [NEW_STREAM]
+    assert status["registry_rollback"] is None
