@@ -11,6 +11,7 @@ before the node's timeline showed the divergence, and stopped it, so `promote --
 running until the stream has a primary. `test_demoted_primary_whose_last_log_was_missed_is_promoted_with_an_override` showed it.
 
 `test_postgres_demotion_races.py` forces both races. It showed once that a session which was still starting escaped the first fix, so the demotion also keeps
-the lock until the postmaster has signaled its session, for up to 2 s.
+the lock until the postmaster has signaled its session, for up to 2 s. The test blocks the demotion's last statement: on a busy machine, the request's
+timeout ended a demotion that it had blocked in an earlier one.
 
 **Cost.** None.

@@ -34,12 +34,14 @@ def pause_process(pid):
 def test_controller_that_waits_for_the_lock_does_not_mark_a_demoted_primary(
     start_previous_lab, server_directory, monkeypatch  # noqa: F811
 ):
-    # The demotion runs `sync` with the node's lock, before it signals the postmaster.
-    marker_path, wrapper_path = server_directory / "blocked", server_directory / "sync"
+    # The demotion's last statement runs `head` with the node's lock, before it signals the
+    # postmaster. A delay in an earlier statement would let the request's timeout end the demotion.
+    marker_path, wrapper_path = server_directory / "blocked", server_directory / "head"
     wrapper_path.write_text(
-        f"#!/bin/sh\nif [ -e standby.signal ] && mkdir {server_directory}/once; then\n"
-        f"  touch {marker_path}; while [ -e {marker_path} ]; do sleep 0.01; done\nfi\n"
-        f'exec {shutil.which("sync")} "$@"\n'
+        f'#!/bin/sh\ncase "$PWD $*" in */{HOME_NODE}\\ *postmaster.pid)\n'
+        f"  if [ -e standby.signal ] && mkdir {server_directory}/once; then\n"
+        f"    touch {marker_path}; while [ -e {marker_path} ]; do sleep 0.01; done\n  fi\nesac\n"
+        f'exec {shutil.which("head")} "$@"\n'
     )
     wrapper_path.chmod(0o755)
     monkeypatch.setenv("PATH", f"{server_directory}:{os.environ['PATH']}")
