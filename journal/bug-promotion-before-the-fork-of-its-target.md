@@ -11,7 +11,7 @@ The promotion's `recovery_end_command` removed only a parent of exactly no lengt
 **Fix.** That command now ends the file with the first timeline that reaches the fork, which covers both cases. The simulator's model of the command
 follows it. `test_postgres_unreached_timeline.py` shows it.
 
-**Still open.** An independent model-run test of this fix killed the startup process while the command ran. The restart does not repeat the command, so the invalid
-file stays. No fix was tried. `test_standby_that_crashes_in_that_promotion_serves` is expected to fail.
+**A crash.** An independent model-run test of this fix killed the startup process while the command ran. The restart does not repeat the command, so that
+file stays. The parser [now accepts it](bug-recovered-copy-cannot-be-attached.md); see `test_standby_that_crashes_in_that_promotion_serves`.
 
 **Cost.** A promotion runs `awk` and `cmp`.

@@ -185,16 +185,20 @@ Result<std::vector<TimelineEnd>> parse_timeline_history(TimelineId timeline,
     if (first_word.empty() || first_word.starts_with('#')) continue;
     const Result<TimelineId> ancestor = parse_timeline_id(first_word);
     const Result<Lsn> end_lsn = parse_lsn(take_word(line));
-    const TimelineEnd previous = ancestors.empty() ? TimelineEnd{} : ancestors.back();
-    if (!ancestor || !end_lsn || *ancestor <= previous.timeline || *ancestor >= timeline ||
-        *end_lsn < previous.end_lsn || *end_lsn == kMaxLsn) {
+    const TimelineId previous = ancestors.empty() ? 0 : ancestors.back().timeline;
+    if (!ancestor || !end_lsn || *ancestor <= previous || *ancestor >= timeline ||
+        *end_lsn == kMaxLsn) {
       return make_error(ErrorCode::kProtocolError,
-                        "line {} of {} must name a timeline between {} and {} and an LSN of at "
-                        "least {}",
-                        line_number, get_history_file_name(timeline), previous.timeline, timeline,
-                        format_lsn(previous.end_lsn));
+                        "line {} of {} must name a timeline between {} and {} and an LSN",
+                        line_number, get_history_file_name(timeline), previous, timeline);
     }
     ancestors.push_back({*ancestor, *end_lsn});
+  }
+  // PostgreSQL lists its recovery target as the parent even if the recovery ended before that
+  // timeline began. Every ancestor then ends at the fork at the latest.
+  Lsn fork_lsn = kMaxLsn;
+  for (auto ancestor = ancestors.rbegin(); ancestor != ancestors.rend(); ++ancestor) {
+    fork_lsn = ancestor->end_lsn = std::min(ancestor->end_lsn, fork_lsn);
   }
   return ancestors;
 }

@@ -38,9 +38,16 @@ TEST(ClusterMetadataTest, ParsesAndFormatsPositionsAndNames) {
 TEST(ClusterMetadataTest, HistoryIgnoresCommentsAndRequiresOrder) {
   EXPECT_THAT(get_value(parse_timeline_history(5, "# note\n1\t0/10\tfirst\r\n\n  3 0/10")),
               testing::ElementsAre(TimelineEnd{1, Lsn{16}}, TimelineEnd{3, Lsn{16}}));
-  for (const char* text : {"1\n", "2\t0/1\n1\t0/2", "1\t0/2\n2\t0/1", "5\t0/1", "x\t0/1"}) {
+  for (const char* text : {"1\n", "2\t0/1\n1\t0/2", "5\t0/1", "x\t0/1"}) {
     EXPECT_EQ(get_error_code(parse_timeline_history(5, text)), ErrorCode::kProtocolError) << text;
   }
+}
+
+TEST(ClusterMetadataTest, AncestorsThatARecoveryDidNotReachAreEmpty) {
+  EXPECT_THAT(get_value(parse_timeline_history(6, "1 0/10\n2 0/40\n3 0/50\n4 0/20\n5 0/60")),
+              testing::ElementsAre(TimelineEnd{1, Lsn{0x10}}, TimelineEnd{2, Lsn{0x20}},
+                                   TimelineEnd{3, Lsn{0x20}}, TimelineEnd{4, Lsn{0x20}},
+                                   TimelineEnd{5, Lsn{0x60}}));
 }
 
 TEST(ClusterMetadataTest, SevenHundredPromotionsFitTheAdapterMetadata) {

@@ -4,8 +4,6 @@ import contextlib
 import os
 import shutil
 
-import pytest
-
 from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError
 from postgres_lab import PostgresLab, retry_sql
 from postgres_rejoin import run_rejoin
@@ -34,11 +32,7 @@ def start_lab_with_lagging_survivor(start_lab):
     return lab
 
 
-def test_standby_behind_the_fork_of_its_target_serves(start_lab):
-    lab = start_lab_with_lagging_survivor(start_lab)
-
-    lab.run_walwitness("promote", STREAM, "--to", WEST_NODE, "--allow-data-loss")
-
+def verify_new_standby(lab):
     lab.commit_on_primary("INSERT INTO payment VALUES (4)")
     run_rejoin(lab, EAST_NODE)
     lab.start_nodes(EAST_NODE)
@@ -48,7 +42,14 @@ def test_standby_behind_the_fork_of_its_target_serves(start_lab):
     )
 
 
-@pytest.mark.xfail(reason="a restart does not correct the history file", raises=CommandError)
+def test_standby_behind_the_fork_of_its_target_serves(start_lab):
+    lab = start_lab_with_lagging_survivor(start_lab)
+
+    lab.run_walwitness("promote", STREAM, "--to", WEST_NODE, "--allow-data-loss")
+
+    verify_new_standby(lab)
+
+
 def test_standby_that_crashes_in_that_promotion_serves(start_lab, server_directory, monkeypatch):
     # The wrapper kills its shell's parent, which is the startup process.
     wrapper_path = server_directory / "awk"
@@ -68,3 +69,5 @@ def test_standby_that_crashes_in_that_promotion_serves(start_lab, server_directo
     lab.run_lab("start", WEST_NODE)
 
     lab.run_walwitness(*command, "--retry-timeout=10s")
+
+    verify_new_standby(lab)

@@ -1,0 +1,16 @@
+# A copy that was recovered to a point before the last promotion could not be attached
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** After a point-in-time recovery with the default `recovery_target_timeline`, `attach` failed with `protocol_error` for the history file
+that PostgreSQL had written. Each later timeline copied those lines.
+
+**Cause.** PostgreSQL lists its recovery target as the parent even if the recovery ends before that timeline begins, so the positions in the file
+fall. The parser refused that.
+
+**Fix.** The parser reads the file as PostgreSQL does: each ancestor ends at the later forks at the latest, so one that was never reached is empty.
+
+**Tests.** `test_postgres_replacement.py::test_copy_from_before_the_last_promotion_is_attached_and_fails_over` and
+`ClusterMetadataTest.AncestorsThatARecoveryDidNotReachAreEmpty`, which replaces the case that expected the refusal.
+
+**Cost.** Release 0.2.0 cannot serve such a cluster, so it cannot be downgraded.
