@@ -24,7 +24,8 @@ Status check_inherited_files(ClusterClient& client, const Configuration& configu
                    client.run_query(configuration, configuration.primary,
                                     std::string(get_archive_listing_query())));
   const std::string file =
-      plan_archiving(state, parse_archive_listing(result), archive, 0).unarchived_file;
+      plan_archiving(state, parse_archive_listing(result), archive, 0, /*has_promoted=*/true)
+          .unarchived_file;
   if (file.empty()) return {};
   return make_error(ErrorCode::kUnavailable, "{} has not archived {}", configuration.primary.name,
                     file);

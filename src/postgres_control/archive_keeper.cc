@@ -8,6 +8,7 @@
 #include "postgres_control/server_program.h"
 #include "postgres_control/statements.h"
 #include "postgres_control/timeline_plan.h"
+#include "postgres_control/timeline_reservation.h"
 #include "protocol/archive_messages.h"
 
 namespace walwitness::postgres {
@@ -107,7 +108,8 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
   void handle_listing(const PqResult& rows) {
     const ArchiveListing listing = parse_archive_listing(rows);
     restore_command_ = listing.restore_command;
-    plan_ = plan_archiving(state_, listing, archive_, kMaxQueuedBytes);
+    plan_ = plan_archiving(state_, listing, archive_, kMaxQueuedBytes,
+                           get_reserved_timeline(configuration_) != 0);
     // The primary can archive log that it has not sent, and that a promotion then drops.
     plan_.report.truncate(get_segment_start(commit_lsn_, state_.metadata.segment_bytes));
     review_missing_segment(listing);
@@ -296,11 +298,13 @@ void ArchiveKeeper::read_state(const Configuration& configuration, Duration time
       make_admin_options(configuration, configuration.primary.address), timeout,
       [on_done](Error error) { on_done(make_error(std::move(error))); });
   const ArchiveState recorded{.archived_lsn = get_recorded_archived_lsn(configuration)};
+  const bool has_promoted = get_reserved_timeline(configuration) != 0;
   auto on_state = [=, &session](const NodeState& state) {
     if (state.is_in_recovery) return session.finish(on_done, ArchiveState{});
     session.run_query(std::string(get_archive_listing_query()), [=, &session](const auto& rows) {
-      session.finish(on_done,
-                     plan_archiving(state, parse_archive_listing(rows), recorded, 0).report);
+      session.finish(
+          on_done,
+          plan_archiving(state, parse_archive_listing(rows), recorded, 0, has_promoted).report);
     });
   };
   session.run_query("SHOW archive_mode", [=, &session](const PqResult& result) {

@@ -46,11 +46,12 @@ std::string format_marker_name(const std::string& file, TimelineId timeline, con
 class ArchivePlanner {
  public:
   ArchivePlanner(const NodeState& primary, const ArchiveListing& listing,
-                 const ArchiveState& archive)
+                 const ArchiveState& archive, bool has_promoted)
       : primary_(primary),
         metadata_(primary.metadata),
         listing_(listing),
         archive_(archive),
+        has_promoted_(has_promoted),
         own_prefix_(fmt::format("{:08X}", metadata_.timeline)),
         fork_lsn_(get_fork_segment_start(metadata_)) {}
 
@@ -284,8 +285,11 @@ class ArchivePlanner {
       const size_t max_queued_count = get_skipped_file_limit(lsn);
       for (; id > ancestor.timeline; --id) {
         const std::string name = get_history_file_name(id);
-        const bool is_archived = std::ranges::count(archive_.archived_timelines, id) > 0;
         const bool is_skipped = is_skipped_timeline(metadata_, id);
+        // A recovery before the attach has skipped this ID because the archive has its file.
+        const bool is_foreign = is_skipped && !has_promoted_ && !listing_.wal_files.contains(name);
+        const bool is_archived =
+            is_foreign || std::ranges::count(archive_.archived_timelines, id) > 0;
         const bool is_held = is_skipped && !is_archived && !markers_.contains(name) &&
                              (queued_count >= max_queued_count ||
                               (has_pending_successor && !is_skipped_timeline(metadata_, id - 1)));
@@ -457,6 +461,7 @@ class ArchivePlanner {
   const ClusterMetadata& metadata_;
   const ArchiveListing& listing_;
   const ArchiveState& archive_;
+  const bool has_promoted_;
   /// Begins the name of each file of the primary's timeline.
   const std::string own_prefix_;
   const Lsn fork_lsn_;
@@ -517,8 +522,9 @@ std::vector<std::string> plan_archive_reads(const ArchivePlan& plan, TimelineId 
 }
 
 ArchivePlan plan_archiving(const NodeState& primary, const ArchiveListing& listing,
-                           const ArchiveState& archive, uint64_t max_queued_bytes) {
-  return ArchivePlanner(primary, listing, archive).make_plan(max_queued_bytes);
+                           const ArchiveState& archive, uint64_t max_queued_bytes,
+                           bool has_promoted) {
+  return ArchivePlanner(primary, listing, archive, has_promoted).make_plan(max_queued_bytes);
 }
 
 std::string make_queue_command(const std::string& file, TimelineId timeline) {

@@ -37,9 +37,11 @@ struct ArchivePlan {
 };
 
 /// `primary` must be read before `listing`. The inherited segments that wait for the archiver grow
-/// by copies only up to `max_queued_bytes`.
+/// by copies only up to `max_queued_bytes`. `has_promoted` is false until the stream has reserved a
+/// timeline.
 ArchivePlan plan_archiving(const NodeState& primary, const ArchiveListing& listing,
-                           const ArchiveState& archive, uint64_t max_queued_bytes);
+                           const ArchiveState& archive, uint64_t max_queued_bytes,
+                           bool has_promoted);
 
 /// Returns shell commands for the data directory that read the archive with `restore_command`. They
 /// mark each of plan.refused_files that it holds as archived, and record its timelines above

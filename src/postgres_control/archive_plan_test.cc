@@ -42,7 +42,8 @@ class ArchivePlanTest : public testing::Test {
 
   /// Makes a plan, and applies its commands to the listing.
   ArchivePlan run_round(uint64_t max_queued_bytes = kGiB) {
-    const ArchivePlan plan = plan_archiving(primary_, listing_, archive_, max_queued_bytes);
+    const ArchivePlan plan =
+        plan_archiving(primary_, listing_, archive_, max_queued_bytes, /*has_promoted=*/true);
     std::istringstream script(fmt::format("{}", fmt::join(plan.commands, ";")));
     for (std::string command; std::getline(script, command, ';');) {
       std::string program;
@@ -94,7 +95,7 @@ TEST_F(ArchivePlanTest, AdvancesOnlyOverFilesThatThisPrimaryArchived) {
 TEST_F(ArchivePlanTest, ArchivesTheHistoryFileOfASkippedTimeline) {
   archive_.archived_lsn = get_lsn(5);
   archive_.archived_timelines.clear();
-  EXPECT_THAT(plan_archiving(primary_, listing_, archive_, kGiB).commands,
+  EXPECT_THAT(plan_archiving(primary_, listing_, archive_, kGiB, /*has_promoted=*/true).commands,
               Contains(HasSubstr("../00000002.history")));
   listing_.wal_files.insert("00000002.history");
   EXPECT_EQ(run_round().report.archived_lsn, get_lsn(5));

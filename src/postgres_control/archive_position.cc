@@ -17,9 +17,9 @@ void pass_on_archive_position(const OperationContext& context, const Configurati
     return on_done();
   }
   context.session.run_query(std::string(get_archive_listing_query()), [=](const PqResult& rows) {
-    ArchiveState report =
-        plan_archiving(former_primary, parse_archive_listing(rows), {.archived_lsn = sealed_lsn}, 0)
-            .report;
+    ArchiveState report = plan_archiving(former_primary, parse_archive_listing(rows),
+                                         {.archived_lsn = sealed_lsn}, 0, /*has_promoted=*/true)
+                              .report;
     report.truncate(get_segment_start(configuration.history.back().start_lsn,
                                       former_primary.metadata.segment_bytes));
     const Lsn lsn = report.archived_lsn.value_or(Lsn{});

@@ -1,0 +1,179 @@
+"""A recovered base backup replaces its stream, as docs/maintenance.md describes."""
+
+import shutil
+import signal
+
+import pytest
+
+from lab import CommandError, wait_until
+from standalone_postgres import query_value
+from test_offline_tools import export_stream
+from test_postgres_attach import STREAM, cluster  # noqa: F401
+from walwitness_lab.postgres_programs import give_to_server_user
+
+RECOVERY_TARGET = {"recovery_target_name": "target", "recovery_target_action": "promote"}
+
+
+class Backup:
+    """Attaches the cluster with a WAL archive, and takes a base backup."""
+
+    def __init__(self, cluster):  # noqa: F811
+        self.cluster = cluster
+        root = cluster.primary.directory
+        self.directory, self.archive = root / "backup", root / "archive"
+        self.outage_path = root / "outage"
+        self.archive.mkdir()
+        give_to_server_user(self.archive, is_recursive=False)
+        copy = f"cp %p {root}/$$ && mv {root}/$$ {self.archive}/%f"
+        for server in (cluster.primary, cluster.standby):
+            server.alter_system("archive_command", f"test ! -e {self.outage_path} && {copy}")
+            server.alter_system("archive_mode", "on")
+            server.alter_system("wal_keep_size", "64MB")
+            server.stop_server(signal.SIGINT)
+            server.start_server()
+        cluster.wait_for_standby()
+        cluster.attach()
+        self.copy_primary(self.directory)
+
+    def copy_primary(self, directory, *flags):
+        primary = self.cluster.primary
+        source = f"--dbname=host=127.0.0.1 port={primary.port}"
+        primary.run_program("pg_basebackup", source, "--checkpoint=fast", *flags, "-D", directory)
+
+    def wait_for_segment(self, name):
+        wait_until((self.archive / name).exists, f"{name} is archived")
+
+    def recover_primary(self, **settings):
+        primary = self.cluster.primary
+        shutil.rmtree(primary.data_directory)
+        shutil.copytree(self.directory, primary.data_directory)
+        settings |= {
+            "walwitness.enforce": "detached",
+            "synchronous_standby_names": "",
+            "restore_command": f"cp {self.archive}/%f %p",
+        }
+        with (primary.data_directory / "postgresql.auto.conf").open("a") as file:
+            file.writelines(f"{name} = '{value}'\n" for name, value in settings.items())
+        (primary.data_directory / "recovery.signal").touch()
+        give_to_server_user(primary.data_directory, is_recursive=True)
+        primary.start_server()
+        wait_until(
+            lambda: not query_value(primary.admin, "SELECT pg_is_in_recovery()"), "recovery ends"
+        )
+        for name in settings.keys() - {"walwitness.enforce", "synchronous_standby_names"}:
+            primary.admin.execute(f"ALTER SYSTEM RESET {name}")
+        primary.stop_server(signal.SIGINT)
+        primary.start_server()
+
+    def attach_replacement(self):
+        standby = self.cluster.standby
+        shutil.rmtree(standby.data_directory)
+        self.copy_primary(standby.data_directory, "--write-recovery-conf")
+        standby.listen_on_port()
+        self.cluster.wait_for_standby()
+        assert "is protected" in self.cluster.attach()
+
+
+@pytest.fixture
+def backup(cluster):  # noqa: F811
+    return Backup(cluster)
+
+
+def write_segment(server):
+    """Commits a row, and returns the name of its segment, which is then complete."""
+    server.connect("postgres").execute("INSERT INTO ledger DEFAULT VALUES")
+    return query_value(server.admin, "SELECT pg_walfile_name(pg_switch_wal())")
+
+
+def delete_lost_stream(lab):
+    with pytest.raises(CommandError, match="is deleted, but not every node is detached"):
+        lab.run_walwitness("stream", "delete", STREAM, "--force")
+
+
+def wait_for_primary(lab, server):
+    lab.wait_for_stream(
+        f"{server.name} serves",
+        lambda entry: (entry["primary"], entry["state"]) == (server.name, "serving"),
+        STREAM,
+    )
+
+
+def abandon_promoted_timeline(backup):
+    """Creates the restore point of RECOVERY_TARGET, fails over, and deletes the stream."""
+    lab, primary, standby = backup.cluster.lab, backup.cluster.primary, backup.cluster.standby
+    primary.admin.execute("SELECT pg_create_restore_point('target')")
+    backup.wait_for_segment(write_segment(primary))
+    primary.stop_server(signal.SIGQUIT)
+    wait_for_primary(lab, standby)
+    backup.wait_for_segment(write_segment(standby))
+    standby.stop_server(signal.SIGQUIT)
+    delete_lost_stream(lab)
+
+
+def test_copy_from_before_the_last_promotion_is_attached_and_fails_over(backup):
+    lab, primary, standby = backup.cluster.lab, backup.cluster.primary, backup.cluster.standby
+    row_count = primary.count_rows()
+    abandon_promoted_timeline(backup)
+    backup.recover_primary(**RECOVERY_TARGET)
+    assert primary.count_rows() == row_count
+
+    backup.attach_replacement()
+
+    write_segment(primary)
+    row_count = primary.count_rows()
+    primary.stop_server(signal.SIGQUIT)
+    wait_for_primary(lab, standby)
+    backup.wait_for_segment(write_segment(standby))
+    assert standby.count_rows() == row_count + 1
+    backup.recover_primary(archive_mode="off")
+    assert primary.count_rows() == row_count + 1
+
+
+def test_archive_stays_whole_after_a_recovery_through_an_export(backup, tmp_path):
+    lab, primary, standby = backup.cluster.lab, backup.cluster.primary, backup.cluster.standby
+    backup.wait_for_segment(write_segment(primary))
+    backup.outage_path.touch()
+    for _ in range(3):
+        write_segment(primary)
+    primary.connect("postgres").execute("INSERT INTO ledger DEFAULT VALUES")
+    row_count = primary.count_rows()
+    log_host = lab.get_stream(STREAM)["log_host"]
+    for server in (standby, primary):
+        server.stop_server(signal.SIGQUIT)
+    backup.outage_path.unlink()
+    lab.stop_nodes(log_host)
+    export_stream(lab.get_data_directory(log_host), tmp_path / "export", stream=STREAM)
+    lab.start_nodes(log_host)
+    delete_lost_stream(lab)
+
+    for path in (tmp_path / "export").glob("0*"):
+        if not (backup.archive / path.name).exists():
+            shutil.copy(path, backup.archive)
+    give_to_server_user(backup.archive, is_recursive=True)
+    backup.recover_primary()
+    assert primary.count_rows() == row_count
+    backup.attach_replacement()
+
+    backup.wait_for_segment(write_segment(primary))
+    row_count = primary.count_rows()
+    for server in (standby, primary):
+        server.stop_server(signal.SIGQUIT)
+    backup.recover_primary(archive_mode="off")
+    assert primary.count_rows() == row_count
+
+
+def test_attach_overwrites_no_history_file_of_an_abandoned_timeline(backup):
+    lab, primary = backup.cluster.lab, backup.cluster.primary
+    abandon_promoted_timeline(backup)
+    contents = {path: path.read_text() for path in backup.archive.glob("*.history")}
+    backup.recover_primary(**RECOVERY_TARGET, recovery_target_timeline="current")
+
+    backup.attach_replacement()
+
+    write_segment(primary)
+    end_lsn = query_value(primary.admin, "SELECT pg_current_wal_lsn() - '0/0'")
+    write_segment(primary)
+    lab.wait_for_stream(
+        "the archive is complete", lambda entry: (entry["archived_lsn"] or 0) >= end_lsn, STREAM
+    )
+    assert len(contents) == 8 and {path: path.read_text() for path in contents} == contents
