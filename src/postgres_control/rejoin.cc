@@ -426,8 +426,17 @@ class Rejoin {
   /// Returns true if the old data and the log that `slot` retains can be the only second copy of
   /// the database, so that `slot` must not move before the new copy is installed.
   bool is_last_second_copy(const Slot& slot) {
-    return slot.state == SlotState::kActive && !directory_.is_empty() && !is_incomplete() &&
+    if (slot.state == SlotState::kBroken || directory_.is_empty() || is_incomplete()) return false;
+    return (slot.state == SlotState::kActive || !has_gap_below(slot.flush_lsn)) &&
            !has_other_standby();
+  }
+
+  /// Returns true if the old data's WAL is known to end below the segment of `slot_lsn`, from whose
+  /// start the witness retains the log.
+  bool has_gap_below(Lsn slot_lsn) const {
+    const Result<ControlData> data = directory_.read_control_data();
+    const Lsn retained_lsn = get_segment_start(slot_lsn, primary_.metadata.segment_bytes);
+    return data && !has_log_up_to(*data, retained_lsn).value_or(true);
   }
 
   Status check_witness_log(Lsn end_lsn, bool is_backup) {
@@ -447,10 +456,16 @@ class Rejoin {
     if (!witness.throttle_reason.empty() &&
         (is_record_blocked ||
          slot.slot.flush_lsn + witness.effective_cap_bytes / 2 < witness.commit_lsn)) {
-      // The slot advances once the installed copy runs. Until the witness has its log, the module
-      // refuses reads, and without another replica no failover can drop that log.
-      const bool may_be_ahead = is_module_required(active_) || active_.replicas.size() == 1;
-      if (is_backup && may_be_ahead && is_last_second_copy(slot.slot)) {
+      if (is_backup && is_last_second_copy(slot.slot)) {
+        // The slot advances once the installed copy runs. Until the witness has its log, the module
+        // refuses reads, and without another replica no failover can drop that log.
+        if (!is_module_required(active_) && active_.replicas.size() > 1) {
+          return make_error(ErrorCode::kUnavailable,
+                            "the stream waits at its cap, and the old data can be its only second "
+                            "copy. First start a standby, remove the other standbys, or if the "
+                            "old data is damaged, empty {}",
+                            directory_.get_path().string());
+        }
         report_progress("the stream waits at its cap until this standby runs");
         return {};
       }
@@ -513,14 +528,17 @@ class Rejoin {
   Status check_log_continues(const ControlData& data) {
     ASSIGN_OR_RETURN(const SlotStatus own, client_.get_slot_status(active_, request_.node));
     const Lsn slot_lsn = own.slot.flush_lsn;
-    // A demoted primary has no min_recovery_lsn, and its checkpoint has removed older segments.
-    const Lsn replayed_lsn = std::max(data.min_recovery_lsn, data.checkpoint_lsn);
-    if (own.slot.state == SlotState::kActive || replayed_lsn >= slot_lsn) return {};
-    ASSIGN_OR_RETURN(const bool has_wal,
-                     has_wal_up_to(directory_.get_path() / "pg_wal", primary_.metadata, slot_lsn));
-    if (has_wal) return {};
+    if (own.slot.state == SlotState::kActive) return {};
+    ASSIGN_OR_RETURN(const bool has_log, has_log_up_to(data, slot_lsn));
+    if (has_log) return {};
     return make_error(ErrorCode::kLogNotRetained, "its slot keeps no log below {}",
                       format_lsn(slot_lsn));
+  }
+
+  Result<bool> has_log_up_to(const ControlData& data, Lsn lsn) const {
+    // A demoted primary has no min_recovery_lsn, and its checkpoint has removed older segments.
+    if (std::max(data.min_recovery_lsn, data.checkpoint_lsn) >= lsn) return true;
+    return has_wal_up_to(directory_.get_path() / "pg_wal", primary_.metadata, lsn);
   }
 
   /// With a broken slot, only a rewind can supply the missing WAL, and only from the primary.

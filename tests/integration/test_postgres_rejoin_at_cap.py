@@ -5,7 +5,15 @@ import time
 
 import pytest
 
-from lab import EAST_NODE, HOME_NODE, WEST_NODE, CommandError, get_replica_states, wait_until
+from lab import (
+    EAST_NODE,
+    HOME_NODE,
+    STREAM,
+    WEST_NODE,
+    CommandError,
+    get_replica_states,
+    wait_until,
+)
 from postgres_lab import PostgresLab, retry_sql
 from postgres_rejoin import run_rejoin, wrap_programs
 
@@ -36,7 +44,7 @@ def test_commit_survives_the_loss_of_the_primary_before_the_copy_is_confirmed(
     start_lab, server_directory
 ):
     lab = fill_cap(start_lab)
-    senders = "SELECT pid FROM pg_stat_replication WHERE application_name ~ '^walwitness'"
+    senders = "SELECT pid FROM pg_stat_replication WHERE application_name ~ '^walwitness_[0-9]'"
     (sender_pid,) = wait_until(lambda: lab.query(HOME_NODE, senders), "the witness is connected")
     # initdb syncs the complete copy. From then on, the witness receives no more log.
     programs = wrap_programs(server_directory, initdb=f"kill -STOP {sender_pid}")
@@ -60,7 +68,6 @@ def test_copy_that_is_ahead_of_the_witness_lets_commits_resume(start_lab):
     )
 
 
-@pytest.mark.xfail(reason="a rejoin moves a resyncing slot first", raises=LogRemovedError)
 def test_resyncing_standby_takes_over_after_its_rejoin_has_failed(start_lab):
     lab = start_lab("--replicas=2", "--stream-cap=32MiB", lab_type=PostgresLab)
     lab.wait_for_stream(
@@ -93,6 +100,31 @@ def test_resyncing_standby_takes_over_after_its_rejoin_has_failed(start_lab):
         return lab.get_stream()["primary"] == EAST_NODE
 
     wait_until(is_promoted, f"{EAST_NODE} is promoted")
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    assert lab.query(EAST_NODE, "TABLE payment") == [1]
+
+
+def test_rejoin_without_the_module_keeps_the_log_of_the_old_data(start_lab):
+    lab = start_lab("--replicas=2", lab_type=PostgresLab)
+    lab.retry_walwitness("stream", "delete", STREAM)
+    flags = [
+        f"--{'primary' if name == HOME_NODE else 'standby'}="
+        f"{name}=127.0.0.1:{lab.get_port(name)}@{lab.nodes[name]['region']}"
+        for name in lab.list_database_nodes()
+    ]
+    lab.retry_walwitness("postgres", "attach", STREAM, *flags, "--no-module", "--cap=32MiB")
+    lab.wait_for_stream(
+        "both slots are active", lambda entry: set(get_replica_states(entry).values()) == {"active"}
+    )
+    lab.stop_nodes(EAST_NODE, WEST_NODE)
+    lab.commit_on_primary("CREATE TABLE payment AS SELECT 1 AS id")
+    write_past_cap(lab)
+
+    with pytest.raises(CommandError, match="the old data can be its only second copy"):
+        run_rejoin(lab, EAST_NODE, "--base-backup", "--timeout=10s")
+    assert get_replica_states(lab.get_stream())[EAST_NODE] == "active"
+    lab.kill_nodes(HOME_NODE, WEST_NODE, wipe=True)
+    lab.start_nodes(EAST_NODE)
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     assert lab.query(EAST_NODE, "TABLE payment") == [1]
 
