@@ -131,11 +131,14 @@ Status copy_slot(ClusterClient& client, const Configuration& active,
     if (commit_lsn >= Lsn{file.confirmed_flush_lsn}) return {};
     return make_error(ErrorCode::kTimeout, "slot {} is ahead of the witness", name);
   }));
-  if (commit_lsn - restart_lsn > kMaxSlotLagBytes) {
+  // A base backup can start above the witness's log, and its node streams none of the WAL between.
+  ASSIGN_OR_RETURN(const ControlData data, directory.read_control_data());
+  const Lsn end_lsn = std::max(commit_lsn, data.checkpoint_lsn);
+  if (end_lsn - restart_lsn > kMaxSlotLagBytes) {
     return make_error(ErrorCode::kNoSpace, "slot {} needs more than {} of WAL", name,
                       format_size(kMaxSlotLagBytes));
   }
-  RETURN_IF_ERROR(fetch_primary_segments(client, active, metadata, restart_lsn, commit_lsn,
+  RETURN_IF_ERROR(fetch_primary_segments(client, active, metadata, restart_lsn, end_lsn,
                                          directory.get_path() / "pg_wal"));
   file.is_synchronized = !has_external_leader(active);
   file.checksum = file.compute_own_checksum();
