@@ -10,7 +10,7 @@ before the slot moved, the old data was promoted with all commits.
 **Cause.** A copy was installed only after the witness had confirmed its log. At its cap the witness takes no log, so the rejoin moved the
 node's slot first. Until the confirmation, neither the old data nor the copy could take over.
 
-**Fix.** If the old data is unchanged, can continue from its slot, and no other standby streams, the rejoin installs the backup unconfirmed and
+**Fix.** If the old data is unchanged, its slot is not `broken`, and no other standby streams, the rejoin installs the backup unconfirmed and
 leaves the slot. That standby is [ahead of its witness](bug-standby-ahead-of-witness.md): it refuses reads, its slot advances once it runs, and it
 can be promoted. The primary must still have flushed the end record without a restart. Without the module, nothing refuses reads, so this
 applies only if the stream has no other replica whose promotion could drop the copy's log.
@@ -31,12 +31,14 @@ commits wait until another node has rejoined with a base backup.
 **The same fault in two more cases.** The first fix left a `resyncing` slot, and `--no-module` with several standbys, on the old path.
 
 - A slot is `resyncing` from a rejoin until the server starts, and after some reconfigurations, while the data is valid. Such data now counts as a second copy,
-  unless its WAL is known to end below the segment of the slot. That exception keeps the slot moving under the backup of a standby that was `broken`.
+  unless this rejoin has already moved the slot, as for a `broken` standby. Comparing the data's WAL with the slot was tried and dropped: a backup ends with
+  a segment switch, which that comparison can take for a gap.
 - Without the module and with another replica, neither order is safe: an unconfirmed copy would show commits that the other standby's promotion drops. The rejoin
   now leaves the slot and the old data, and fails at its timeout. The cost is an operator's step, also with an agent: start a standby, remove the others,
   or empty a damaged directory.
 
 `test_resyncing_standby_takes_over_after_its_rejoin_has_failed` and `test_rejoin_without_the_module_keeps_the_log_of_the_old_data` show them.
+The first no longer searches the standby's log for "has already been removed": the promoted copy logs that too, when the witness asks for its gap.
 The hang below now also applies to a `resyncing` standby with valid data.
 
 **A hang that this fix adds**, found by an independent model-run test of it. A backup that is taken during a transaction with over 64 subtransactions admits no login until

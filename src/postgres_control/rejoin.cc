@@ -394,6 +394,7 @@ class Rejoin {
   Status begin_resync() {
     RETURN_IF_ERROR(client_.call_witness(
         active_, BeginResync{active_.stream, active_.system_id, active_.term, request_.node}));
+    has_moved_slot_ = true;
     return {};
   }
 
@@ -426,17 +427,8 @@ class Rejoin {
   /// Returns true if the old data and the log that `slot` retains can be the only second copy of
   /// the database, so that `slot` must not move before the new copy is installed.
   bool is_last_second_copy(const Slot& slot) {
-    if (slot.state == SlotState::kBroken || directory_.is_empty() || is_incomplete()) return false;
-    return (slot.state == SlotState::kActive || !has_gap_below(slot.flush_lsn)) &&
-           !has_other_standby();
-  }
-
-  /// Returns true if the old data's WAL is known to end below the segment of `slot_lsn`, from whose
-  /// start the witness retains the log.
-  bool has_gap_below(Lsn slot_lsn) const {
-    const Result<ControlData> data = directory_.read_control_data();
-    const Lsn retained_lsn = get_segment_start(slot_lsn, primary_.metadata.segment_bytes);
-    return data && !has_log_up_to(*data, retained_lsn).value_or(true);
+    return slot.state != SlotState::kBroken && !has_moved_slot_ && !directory_.is_empty() &&
+           !is_incomplete() && !has_other_standby();
   }
 
   Status check_witness_log(Lsn end_lsn, bool is_backup) {
@@ -528,17 +520,14 @@ class Rejoin {
   Status check_log_continues(const ControlData& data) {
     ASSIGN_OR_RETURN(const SlotStatus own, client_.get_slot_status(active_, request_.node));
     const Lsn slot_lsn = own.slot.flush_lsn;
-    if (own.slot.state == SlotState::kActive) return {};
-    ASSIGN_OR_RETURN(const bool has_log, has_log_up_to(data, slot_lsn));
-    if (has_log) return {};
+    // A demoted primary has no min_recovery_lsn, and its checkpoint has removed older segments.
+    const Lsn replayed_lsn = std::max(data.min_recovery_lsn, data.checkpoint_lsn);
+    if (own.slot.state == SlotState::kActive || replayed_lsn >= slot_lsn) return {};
+    ASSIGN_OR_RETURN(const bool has_wal,
+                     has_wal_up_to(directory_.get_path() / "pg_wal", primary_.metadata, slot_lsn));
+    if (has_wal) return {};
     return make_error(ErrorCode::kLogNotRetained, "its slot keeps no log below {}",
                       format_lsn(slot_lsn));
-  }
-
-  Result<bool> has_log_up_to(const ControlData& data, Lsn lsn) const {
-    // A demoted primary has no min_recovery_lsn, and its checkpoint has removed older segments.
-    if (std::max(data.min_recovery_lsn, data.checkpoint_lsn) >= lsn) return true;
-    return has_wal_up_to(directory_.get_path() / "pg_wal", primary_.metadata, lsn);
   }
 
   /// With a broken slot, only a rewind can supply the missing WAL, and only from the primary.
@@ -773,6 +762,8 @@ class Rejoin {
   /// The witness's commit_lsn, and when check_witness_log first saw it.
   Lsn stall_lsn_;
   TimePoint stall_time_;
+  /// Set by begin_resync. The slot then no longer retains the log that the old data needs.
+  bool has_moved_slot_ = false;
 };
 
 }  // namespace

@@ -16,12 +16,13 @@ from lab import (
 )
 from postgres_lab import PostgresLab, retry_sql
 from postgres_rejoin import run_rejoin, wrap_programs
+from test_postgres_slot_failover import (
+    enable_synchronization,
+    needs_slot_synchronization,
+    start_logical_lab,
+)
 
 PADDING = "pg_logical_emit_message(true, 'test', repeat('x', 1048576))"
-
-
-class LogRemovedError(Exception):
-    pass
 
 
 def write_past_cap(lab):
@@ -93,13 +94,6 @@ def test_resyncing_standby_takes_over_after_its_rejoin_has_failed(start_lab):
         run_rejoin(lab, EAST_NODE, "--base-backup", "--timeout=3s")
     lab.kill_nodes(HOME_NODE, wipe=True)
     lab.start_nodes(EAST_NODE)
-
-    def is_promoted():
-        if "has already been removed" in lab.read_log(EAST_NODE):
-            raise LogRemovedError(f"the witness has removed WAL that {EAST_NODE} needs")
-        return lab.get_stream()["primary"] == EAST_NODE
-
-    wait_until(is_promoted, f"{EAST_NODE} is promoted")
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     assert lab.query(EAST_NODE, "TABLE payment") == [1]
 
@@ -127,6 +121,23 @@ def test_rejoin_without_the_module_keeps_the_log_of_the_old_data(start_lab):
     lab.start_nodes(EAST_NODE)
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
     assert lab.query(EAST_NODE, "TABLE payment") == [1]
+
+
+@needs_slot_synchronization
+def test_slot_that_is_copied_at_the_cap_decodes_after_a_failover(start_postgres):
+    lab = start_logical_lab(start_postgres, "--replicas=1", "--stream-cap=32MiB")
+    enable_synchronization(lab, EAST_NODE)
+    lab.stop_nodes(EAST_NODE)
+    write_past_cap(lab)
+    assert "until this standby runs" in run_rejoin(lab, EAST_NODE, "--base-backup")
+    lab.start_nodes(EAST_NODE)
+    lab.commit_on_primary("INSERT INTO payment VALUES (1)")
+    lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])
+    lab.kill_nodes(HOME_NODE, wipe=True)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    changes = "SELECT data FROM pg_logical_slot_peek_changes('consumer', NULL, NULL)"
+    rows = lab.query(EAST_NODE, f"{changes} WHERE starts_with(data, 'table')")
+    assert rows[-1:] == ["table public.payment: INSERT: id[integer]:1"]
 
 
 class StreamStalledError(Exception):
