@@ -4,7 +4,6 @@
 
 | Test | Race | Shown by | Fix |
 |---|---|---|---|
-| `test_replica_takes_over_from_saved_files` | `registry recover` deleted the shutdown record before the log host had read it, so nothing was promoted | Pausing the started nodes for up to 1.5 s: 3 of 3 runs failed | Waits for the host's start |
 | `test_client_that_reads_no_reply_is_disconnected`, `test_restarted_primary_repairs_its_last_commit` | A background thread writes the expected log line | Delaying that thread by 0.7 s | Wait for the line |
 | `test_incomplete_frames_hold_bounded_memory` | The same | Reading only | Waits for the line |
 | `test_metrics_follow_commits_lag_and_failover` | The log host learns of a replica's death through the proxy | Pausing the proxy | Waits for both disconnections |

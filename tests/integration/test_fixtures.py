@@ -3,6 +3,7 @@
 A failure means that a format changed incompatibly. See fixture_archive.py.
 """
 
+import base64
 import json
 import shutil
 
@@ -18,12 +19,26 @@ from fixture_archive import (
     call_etcd,
     read_served_log,
 )
-from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, LOG_HOST, WEST_NODE, run_program, wait_until
+from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, WEST_NODE, run_program, wait_until
 from postgres_lab import PostgresLab, retry_sql
 from workload import read_contents
 
+CLUSTER_KEY = "/walwitness/cluster"
+STORE_FIELDS = ("store_id", "process_ids")
+
+
+def read_store_identity(lab):
+    """Returns the fields that name the lab's etcd cluster, or None until they are written."""
+    entries = call_etcd(lab, "kv/range", {"key": CLUSTER_KEY}).get("kvs")
+    record = json.loads(base64.b64decode(entries[0]["value"])) if entries else {}
+    identity = {name: record.get(name) for name in STORE_FIELDS}
+    return identity if all(identity.values()) else None
+
 
 def restore_registry(lab, manifest):
+    """Writes the saved records as if the lab's etcd cluster had stored them."""
+    store_identity = read_store_identity(lab)
+    has_store_identity = "store_id" in manifest["registry"].get(CLUSTER_KEY, "")
     call_etcd(lab, "kv/deleterange", ALL_KEYS)
     new_addresses = {
         json.dumps(address): json.dumps(lab.nodes[name]["peer_address"])
@@ -35,7 +50,22 @@ def restore_registry(lab, manifest):
             continue  # It names the etcd cluster that wrote the fixture.
         for old_address, new_address in new_addresses.items():
             value = value.replace(old_address, new_address)
+        if has_store_identity and key == CLUSTER_KEY:
+            value = json.dumps(json.loads(value) | store_identity)
+        if has_store_identity and key.startswith("/walwitness/streams/"):
+            # New addresses are an edit. These log hosts have stored the saved revision's hash.
+            record = json.loads(value)
+            record["active"]["revision"] += 1
+            value = json.dumps(record)
         call_etcd(lab, "kv/put", {"key": key, "value": value})
+
+
+def stop_servers(lab):
+    """Stops and wipes every node but etcd's, and returns their names."""
+    wait_until(lambda: read_store_identity(lab), "the cluster record names the etcd cluster")
+    servers = lab.nodes.keys() - ETCD_MEMBERS
+    lab.kill_nodes(*servers, wipe=True)
+    return servers
 
 
 def test_this_version_has_a_fixture():
@@ -50,18 +80,12 @@ def test_replica_takes_over_from_saved_files(start_lab, tmp_path, name):
     manifest = json.loads((tmp_path / "manifest.json").read_text())
     run_program("walwitness", "journal", "verify", tmp_path / SAVED_NODES[0])
     lab = start_lab(*LAB_FLAGS)
-    servers = lab.nodes.keys() - ETCD_MEMBERS
-    lab.kill_nodes(*servers, wipe=True)
+    servers = stop_servers(lab)
     restore_registry(lab, manifest)
     for node in SAVED_NODES:
         shutil.move(tmp_path / node, lab.get_data_directory(node))
 
     lab.start_nodes(*servers - {HOME_NODE, WEST_NODE})
-    if "store_id" in manifest["registry"].get("/walwitness/cluster", ""):
-        # The recovery deletes the shutdown record, without which the log host distrusts its disk.
-        wait_until(lambda: lab.read_log(LOG_HOST).count("is listening") == 2, "it has started")
-        # These records name the etcd cluster that wrote them, so this is a restore into another.
-        lab.retry_walwitness("registry", "recover", "--ignore", HOME_NODE, "--ignore", WEST_NODE)
     lab.wait_for_stream("the replica is promoted", lambda entry: entry["primary"] == EAST_NODE)
     lab.start_nodes(WEST_NODE)
     lab.set_on_primary("new", "value")
@@ -80,7 +104,7 @@ def test_log_host_serves_saved_postgres_log(start_lab, tmp_path, name):
     manifest = json.loads((tmp_path / "manifest.json").read_text())
     run_program("walwitness", "journal", "verify", tmp_path / POSTGRES_LOG_HOST)
     lab = start_lab(*POSTGRES_LAB_FLAGS, lab_type=PostgresLab)
-    lab.kill_nodes(*lab.nodes.keys() - ETCD_MEMBERS, wipe=True)
+    stop_servers(lab)
     restore_registry(lab, manifest)
     shutil.move(tmp_path / POSTGRES_LOG_HOST, lab.get_data_directory(POSTGRES_LOG_HOST))
     # The other log hosts confirm that the saved shutdown record has not been used.
