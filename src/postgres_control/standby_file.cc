@@ -20,6 +20,10 @@ constexpr std::string_view kOwnedSettings[] = {"default_transaction_read_only",
                                                "walwitness.enforce",
                                                kStreamSetting,
                                                kWitnessRoleSetting};
+/// As ALTER SYSTEM writes them. Each can override an unsafe value in postgresql.conf.
+constexpr std::string_view kSafeLines[] = {"default_transaction_read_only = 'off'",
+                                           "recovery_target_timeline = 'latest'",
+                                           "restore_command = ''", "walwitness.enforce = 'on'"};
 
 }  // namespace
 
@@ -30,7 +34,9 @@ Result<std::string> make_standby_file(const Configuration& configuration, const 
   std::istringstream lines(old_content);
   for (std::string line; std::getline(lines, line);) {
     const std::string name = line.substr(0, line.find_first_of(" ="));
-    if (std::ranges::count(kOwnedSettings, name) == 0) content += line + "\n";
+    if (std::ranges::count(kOwnedSettings, name) == 0 || std::ranges::count(kSafeLines, line) > 0) {
+      content += line + "\n";
+    }
   }
   ASSIGN_OR_RETURN(auto settings, make_standby_settings(configuration, node, source, old_conninfo));
   // Slot synchronization needs a database, and a former primary may have had no primary_conninfo.

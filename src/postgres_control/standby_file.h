@@ -11,7 +11,8 @@ namespace walwitness::postgres {
 inline constexpr std::string_view kStreamSetting = "walwitness_node.stream";
 
 /// Returns the postgresql.auto.conf with which `node` streams from `source`. It keeps the
-/// lines of `old_content` that set nothing which walwitness owns.
+/// lines of `old_content` that set nothing which walwitness owns, or set the value that it
+/// requires.
 Result<std::string> make_standby_file(const Configuration& configuration, const std::string& node,
                                       const WalSource& source, const std::string& old_content,
                                       const std::string& old_conninfo);
