@@ -296,6 +296,8 @@ class ArchivePlanner {
         if (is_held) {
           plan_.has_inherited_files = true;
           planned_files_.insert(name);
+          // An earlier term can have queued it. If it failed, the archiver would try no higher ID.
+          if (ready_files_.contains(name)) plan_.commands.push_back("rm -f " + name + ".ready");
         } else if (is_archived || plan_inherited_file(name)) {
           plan_.report.archived_timelines.push_back(id);
           continue;

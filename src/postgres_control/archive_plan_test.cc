@@ -145,6 +145,17 @@ TEST_F(ArchivePlanTest, QueuesTheFirstSkippedTimelineAfterAllHigherOnes) {
   EXPECT_TRUE(is_ready("00000002.history"));
 }
 
+TEST_F(ArchivePlanTest, HeldTimelineLeavesTheQueueOfAnEarlierTerm) {
+  primary_.metadata.timeline = 4;
+  primary_.metadata.history_files = {{4, "1\t0/5000100\n"}};
+  archive_.archived_timelines.clear();
+  for (TimelineId id = 2; id <= 4; ++id) listing_.wal_files.insert(get_history_file_name(id));
+  listing_.status_files.insert({"00000002.history.ready", "00000004.history.ready"});
+  run_round();
+  EXPECT_TRUE(is_ready("00000003.history"));
+  EXPECT_FALSE(is_ready("00000002.history"));
+}
+
 TEST_F(ArchivePlanTest, KeepsItsBarrierUntilEachInheritedFileIsArchivedOrRefused) {
   const std::string barrier = get_archive_barrier_name(3);
   listing_.status_files.insert({barrier, get_archive_barrier_name(2)});
