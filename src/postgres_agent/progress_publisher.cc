@@ -6,21 +6,28 @@ namespace walwitness::postgres {
 namespace {
 
 constexpr Duration kWriteInterval = std::chrono::seconds(1);
+/// A restore of etcd brings back an older text.
+constexpr Duration kCheckInterval = std::chrono::seconds(10);
 /// Stays below kMaxNodeRecordBytes even if JSON escapes every byte.
 constexpr size_t kMaxProgressBytes = 500;
 
 }  // namespace
 
 void ProgressPublisher::publish_progress(const std::string& text) {
-  if (published_text_ == text || client_.get_loop().get_time() < next_write_time_) return;
-  published_text_.reset();
-  if (write_progress(text)) published_text_ = text;
-  next_write_time_ = client_.get_loop().get_time() + kWriteInterval;
+  const bool is_published = published_text_ == text;
+  const Duration interval = is_published ? kCheckInterval : kWriteInterval;
+  if (write_time_ && client_.get_loop().get_time() < *write_time_ + interval) return;
+  if (write_progress(text.substr(0, kMaxProgressBytes))) {
+    published_text_ = text;
+  } else if (!is_published) {
+    published_text_.reset();
+  }
+  write_time_ = client_.get_loop().get_time();
 }
 
 Status ProgressPublisher::write_progress(const std::string& text) {
   return client_.edit_node_record(node_, [&](NodeRecord& record) {
-    return std::exchange(record.agent_progress, text.substr(0, kMaxProgressBytes)) != text;
+    return std::exchange(record.agent_progress, text) != text;
   });
 }
 

@@ -19,7 +19,7 @@ class ProgressPublisher {
   ClusterClient& client_;
   const std::string node_;
   std::optional<std::string> published_text_;
-  TimePoint next_write_time_;
+  std::optional<TimePoint> write_time_;
 };
 
 }  // namespace walwitness::postgres

@@ -1,6 +1,7 @@
 """Labs with an agent beside each node. No test repairs a node itself."""
 
 import http.client
+import json
 import os
 import shlex
 import signal
@@ -8,9 +9,10 @@ import subprocess
 
 import pytest
 
+from etcd_backup import run_as_operator
 from lab import EAST_NODE, ETCD_MEMBERS, HOME_NODE, STREAM, WEST_NODE
 from lab import CommandError, wait_until
-from postgres_lab import retry_sql
+from postgres_lab import PostgresLab, retry_sql
 from postgres_rejoin import run_as_server_user, run_rejoin
 from standalone_postgres import POSTGRES_DIRECTORY, SERVER_USER_ARGUMENTS
 from walwitness_lab.postgres_programs import give_to_server_user
@@ -319,3 +321,16 @@ def test_wiped_node_is_restored_with_pgbackrest(start_postgres, server_directory
     assert lab.count_base_backups() == 0
     assert lab.query(WEST_NODE, "SHOW restore_command") == [""]
     workload.verify_nodes()
+
+
+def test_agent_replaces_the_progress_that_a_restore_of_etcd_brings_back(start_lab):
+    lab = start_lab("--agents", "--replicas=1", lab_type=PostgresLab)
+    wait_for_roles(lab)
+    key = f"/walwitness/nodes/{EAST_NODE}"
+    record = json.loads(run_as_operator(lab, "get", key, "--print-value-only"))
+
+    run_as_operator(lab, "put", key, json.dumps(record | {"agent_progress": "an old repair"}))
+
+    lab.wait_for_stream(
+        "the report has ended", lambda entry: entry["is_known"] and not entry["agent_progress"]
+    )
