@@ -26,3 +26,17 @@ tablespace without its directory. And the repeated replay of `DROP TABLESPACE` r
 
 **Cost.** If a backup's recovery is interrupted and continues without the volume, the repeated creation of an unmarked tablespace goes unchecked. With only
 `session_preload_libraries`, or after an OID wraparound between the two tablespaces, the replayed `DROP` still removes the later one's marker.
+
+## Attach
+
+**Symptom.** After `stream delete` and a `DROP TABLESPACE` that failed, a new `attach` made the primary refuse every statement, if the module's settings had been
+reset meanwhile. After a manual switchover, the former primary was an unusable standby.
+
+**Cause.** The failed `DROP` removed a marker, which no controller replaces on a detached server, and `stream delete` had left its record.
+
+**Fix.** `stream delete` deletes each record whose marker exists. It keeps the others, so a node that already lacks its volume or data stays unusable.
+
+**Test.** `test_postgres_tablespace_detach.py`.
+
+**Cost.** An attach no longer notices that a node has replayed without its volume while it was detached, like the first attach of any cluster. A marker that is lost
+within the 10 s before `stream delete` still needs the repair that the message names.
