@@ -8,6 +8,16 @@ namespace {
 
 constexpr Duration kUpdateInterval = std::chrono::seconds(2);
 constexpr Duration kUpdateTimeout = std::chrono::seconds(10);
+/// Replaces a catalog_xmin of 0 while a standby that has not reported may have a failover slot.
+constexpr uint64_t kUnknownXmin = UINT64_MAX;
+
+/// If the node has a failover slot, returns a transaction ID, with its epoch, that is at most the
+/// catalog_xmin of each copy that the former primary has retained catalog rows for.
+constexpr std::string_view kLowerBoundQuery = R"(
+SELECT max(next_xid - ((next_xid - datfrozenxid::text::bigint) & 4294967295))
+FROM pg_database, CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) AS next_xid
+WHERE EXISTS (SELECT FROM pg_replication_slots AS slot
+              WHERE to_jsonb(slot) @> '{"failover": true, "temporary": false}'))";
 
 }  // namespace
 
@@ -20,7 +30,11 @@ FeedbackSlot::FeedbackSlot(ClusterView& cluster, PqOptions sql_options,
 void FeedbackSlot::handle_tick(TimePoint now, const Feedback& feedback) {
   const bool is_complete = cluster_.has_complete_feedback();
   is_unused_ = is_complete && feedback.catalog_xmin == 0;
-  if (cluster_.is_mirror() || feedback.catalog_xmin == 0) {
+  const std::optional<FailoverSlots>& slots = cluster_.get_failover_slots();
+  const bool is_unknown =
+      feedback.catalog_xmin == 0 && !is_complete && slots && !slots->rows.empty();
+  const uint64_t catalog_xmin = is_unknown ? kUnknownXmin : feedback.catalog_xmin;
+  if (cluster_.is_mirror() || catalog_xmin == 0) {
     catalog_xmin_ = 0;
     return finish_update({});
   }
@@ -29,10 +43,10 @@ void FeedbackSlot::handle_tick(TimePoint now, const Feedback& feedback) {
     return finish_update(
         make_error(ErrorCode::kTimeout, "no answer within {}", format_duration(kUpdateTimeout)));
   }
-  const bool is_urgent = catalog_xmin_ == 0 || feedback.catalog_xmin < catalog_xmin_;
+  const bool is_urgent = catalog_xmin_ == 0 || catalog_xmin < catalog_xmin_;
   if (!is_urgent && now - update_time_ < kUpdateInterval) return;
   update_time_ = now;
-  catalog_xmin_ = feedback.catalog_xmin;
+  catalog_xmin_ = catalog_xmin;
   is_complete_ = is_complete;
   read_slot();
 }
@@ -44,12 +58,19 @@ void FeedbackSlot::read_slot() {
       R"(SELECT pg_create_physical_replication_slot('{0}', false) FROM pg_replication_slots
            WHERE slot_name = '{1}'
              AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{0}');
-         SELECT catalog_xmin FROM pg_replication_slots WHERE slot_name = '{0}')",
-      kFeedbackSlotName, cluster_.get_own_name());
+         SELECT catalog_xmin, CASE WHEN catalog_xmin IS NULL THEN ({2}) END
+           FROM pg_replication_slots WHERE slot_name = '{0}')",
+      kFeedbackSlotName, cluster_.get_own_name(), kLowerBoundQuery);
   connection_ = std::make_unique<PqConnection>(cluster_.get_stream().get_loop(), sql_options_);
   connection_->execute(query, [this](const Result<PqResult>& result) {
     if (!result) return finish_update(make_error(result.error()));
     const Result<uint64_t> stored_xmin = parse_unsigned("catalog_xmin", result->get_text(0, 0));
+    if (!stored_xmin && !is_complete_) {
+      // A promoted node lacks the former primary's value, which a silent standby may still need.
+      const Result<uint64_t> lower_bound = parse_unsigned("datfrozenxid", result->get_text(0, 1));
+      catalog_xmin_ = std::min(catalog_xmin_, lower_bound.value_or(kUnknownXmin));
+    }
+    if (catalog_xmin_ == kUnknownXmin) return finish_update({});
     if (!stored_xmin) return write_slot(/*is_lower=*/false);
     // The view shows no epoch. A standby that has not reported may still need the stored value.
     const auto distance = static_cast<int32_t>(catalog_xmin_ - *stored_xmin);
