@@ -14,6 +14,14 @@ namespace {
 /// A copy that is slower than the stream's writes would never catch up.
 constexpr int kMaxPrecopyRoundCount = 8;
 
+/// Returns true if a counted witness has the connection of the primary.
+bool is_primary_connected(const Configuration& base, const StatusSnapshot& snapshot) {
+  return std::ranges::any_of(list_counted_witnesses(base), [&](const Member& witness) {
+    const StreamStatus* status = snapshot.find_witness(witness.name);
+    return status && status->is_primary_connected;
+  });
+}
+
 }  // namespace
 
 Attempt::Attempt(const ReconfigurationOptions& options, const DatabaseRules& rules,
@@ -105,7 +113,13 @@ bool Attempt::can_choose_early() const {
   const bool is_primary_expected = request_.cause == Cause::kLinkFailed ||
                                    request_.cause == Cause::kNotServing ||
                                    request_.cause == Cause::kPrimaryRestarted;
-  if (is_primary_expected && !snapshot_.databases.contains(base_.primary.name)) return false;
+  // Without the primary's answer, a switchover would omit its checks and the demotion. A promotion
+  // without a named node is a failover, whose primary can have just lost its power.
+  const bool is_switchover = request_.cause == Cause::kPromote && !request_.may_promote &&
+                             is_primary_connected(base_, snapshot_);
+  if ((is_primary_expected || is_switchover) && !snapshot_.databases.contains(base_.primary.name)) {
+    return false;
+  }
   const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
   return choice && !choice->is_placement_temporary;
 }

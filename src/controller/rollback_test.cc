@@ -24,6 +24,8 @@ class RollbackTest : public ClusterTest {
   void promote_unnoticed() {
     stop_machines({"s0-home"});
     ASSERT_TRUE(promote({"s0", "s0-east"}));
+    // As the command's exit does, this ends its pending notification of s0-home.
+    start_operator();
     expect_convergence();
   }
   /// Copies the registry just after the next claim.

@@ -109,6 +109,16 @@ TEST_F(OperationsTest, SwitchoverPausesCommitsBrieflyAndKeepsEveryNode) {
   EXPECT_EQ(promote({"s0", "s0-east"}).value().term, active.term);
 }
 
+TEST_F(OperationsTest, SwitchoverWaitsForAPrimaryThatAnswersLast) {
+  create_streams();
+  simulation::Process& process = *get_node("home").process;
+  process.pause();
+  world_.schedule(600ms, [&] { process.resume(); });
+  run_after_claim([&] { EXPECT_FALSE(process.is_paused()); });
+  ASSERT_TRUE(promote({"s0", "s0-east"}));
+  expect_convergence();
+}
+
 TEST_F(OperationsTest, MoveCopiesForLaggingReplicasBeforeItsClaim) {
   operator_options_.reconfiguration.max_blocking_copy_bytes = 64 * kKiB;
   start_operator();

@@ -1,0 +1,17 @@
+# A switchover took a slow primary for a failed one
+
+Found when an integration test of the demotion ran while its processes were stopped at random for up to 350 ms.
+
+**How it showed.** `promote --to` of a healthy two-node stream stopped the former primary with SIGQUIT and did not demote it, so that node could not take over
+before a rewind. The command also skipped its copy before the claim and its checks of the candidate and of the archive. No commit was lost.
+
+**Cause.** An attempt waits for every answer only once it knows that the stream serves, which needs the answers of the primary and of a witness. Until then, it
+chose its members 100 ms after the other answers allowed a choice, as a failover does.
+
+**Fix.** `promote --to` waits for the primary's answer while a witness has its connection, up to the probe's timeout of 1 s.
+
+**Not changed.** `promote` without `--to` still waits only 100 ms. It is the manual failover, and a witness cannot tell at once that a primary has lost its power.
+
+**Cost.** `promote --to` takes up to 0.9 s longer if the primary is silent and a witness still has its connection.
+
+**Test.** `OperationsTest.SwitchoverWaitsForAPrimaryThatAnswersLast`.
