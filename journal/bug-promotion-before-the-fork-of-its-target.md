@@ -8,7 +8,7 @@ A lagging standby had the history file of a new timeline, but not the log up to 
 **Cause.** PostgreSQL lists its recovery target as the new timeline's parent, also if the replay has not reached it. The parent then ends before it begins.
 The promotion's `recovery_end_command` removed only a parent of exactly no length.
 
-**Fix.** That command now ends the file with the first timeline that reaches the fork, which covers both cases. The simulator's model of the command
+**Fix.** That command now ends the file with the timeline that contains the fork, which covers both cases. The simulator's model of the command
 follows it. `test_postgres_unreached_timeline.py` shows it.
 
 **A crash.** An independent model-run test of this fix killed the startup process while the command ran. The restart does not repeat the command, so that

@@ -10,6 +10,9 @@ fall. The parser refused that.
 
 **Fix.** The parser reads the file as PostgreSQL does: each ancestor ends at the later forks at the latest, so one that was never reached is empty.
 
+An independent model-run test of that fix found that such a cluster could not fail over below the abandoned fork. A promotion's `recovery_end_command` ended
+the history at the first line that reached the new fork, which was the abandoned one. It now searches from the end.
+
 **Tests.** `test_postgres_replacement.py::test_copy_from_before_the_last_promotion_is_attached_and_fails_over` and
 `ClusterMetadataTest.AncestorsThatARecoveryDidNotReachAreEmpty`, which replaces the case that expected the refusal.
 

@@ -7,12 +7,13 @@ namespace walwitness::postgres {
 /// The recovery_end_command of a promotion that skips IDs. The server lists its recovery target as
 /// the parent in the new history file, even if that is a skipped ID or a timeline that the replay
 /// has not reached. A WAL sender cannot pass such a fork (WalSndSegmentOpen). So before any process
-/// reads the file, this ends it with the first timeline that reaches the fork.
+/// reads the file, this ends it with the timeline that follows the last line below the fork.
 inline constexpr std::string_view kRecoveryEndCommand =
     "cd pg_wal && file=$(ls *.history | tail -n 1) && temporary=xlogtemp.walwitness && if awk '"
     R"(function key(lsn) { split(lsn, h, "/"); return length(h[1]) h[1] ":" length(h[2]) h[2] } )"
-    "NR == FNR { if (NF > 1) fork = $2; next } "
-    "NF > 1 && key($2) >= key(fork) { sub($2, fork); print; exit } 1"
+    "NR == FNR { if (NF > 1) { ends[++last] = key($2); fork = $2 } next } "
+    "FNR == 1 { while (last > 1 && ends[last - 1] >= key(fork)) last-- } "
+    "NF > 1 && ++line == last { sub($2, fork); print; exit } 1"
     "' $file $file > $temporary && ! cmp -s $temporary $file; "
     "then sync $temporary && mv $temporary $file && sync .; else rm -f $temporary; fi";
 

@@ -98,11 +98,12 @@ def wait_for_primary(lab, server):
     )
 
 
-def abandon_promoted_timeline(backup):
+def abandon_promoted_timeline(backup, segment_count=1):
     """Creates the restore point of RECOVERY_TARGET, fails over, and deletes the stream."""
     lab, primary, standby = backup.cluster.lab, backup.cluster.primary, backup.cluster.standby
     primary.admin.execute("SELECT pg_create_restore_point('target')")
-    backup.wait_for_segment(write_segment(primary))
+    for _ in range(segment_count):
+        backup.wait_for_segment(write_segment(primary))
     primary.stop_server(signal.SIGQUIT)
     wait_for_primary(lab, standby)
     backup.wait_for_segment(write_segment(standby))
@@ -110,10 +111,11 @@ def abandon_promoted_timeline(backup):
     delete_lost_stream(lab)
 
 
-def test_copy_from_before_the_last_promotion_is_attached_and_fails_over(backup):
+@pytest.mark.parametrize("segment_count", [1, 12], ids=["above_old_fork", "below_old_fork"])
+def test_copy_from_before_the_last_promotion_is_attached_and_fails_over(backup, segment_count):
     lab, primary, standby = backup.cluster.lab, backup.cluster.primary, backup.cluster.standby
     row_count = primary.count_rows()
-    abandon_promoted_timeline(backup)
+    abandon_promoted_timeline(backup, segment_count)
     backup.recover_primary(**RECOVERY_TARGET)
     assert primary.count_rows() == row_count
 
