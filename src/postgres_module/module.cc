@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "postgres_module/assigned_ids.h"
-#include "postgres_module/backup_end.h"
 #include "postgres_module/barrier_expiry.h"
 #include "postgres_module/commit_wait.h"
 #include "postgres_module/confirmation.h"
@@ -254,9 +253,7 @@ template <typename... Arguments>
 void run_executor(QueryDesc* query, Arguments... arguments) {
   set_error_exemption(is_exempt_statement(is_data_plan(query->plannedstmt)));
   install_rewind_filter(query);
-  const bool was_in_backup = get_backup_status() == SESSION_BACKUP_RUNNING;
   next_executor_run(query, arguments...);
-  if (was_in_backup && get_backup_status() != SESSION_BACKUP_RUNNING) confirm_backup_end();
   // statement_timeout still applies here.
   if (has_overlapped_statement) confirm_output();
   // This takes no further round trip, and spares the transaction's later writes theirs.

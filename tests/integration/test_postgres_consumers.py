@@ -229,8 +229,6 @@ def test_standby_in_a_handover_sends_no_log_until_it_is_verified(stream, kind):
 @with_shared_preload
 def test_held_senders_block_no_base_backup_and_no_shutdown(stream):
     primary = stream.primary
-    # The backup would otherwise fail at its end, which no witness confirms.
-    primary.alter_system("walwitness.confirm_reads", "off")
     primary.admin.execute(CREATE_SLOT)
     consumer = Consumer(primary)
     stream.witness.stop_process()

@@ -132,20 +132,19 @@ def test_commit_in_removed_wal_waits_for_a_resync(start_lab, variant):
     )
 
 
-def run_base_backup(lab, name, *flags, options=""):
+def run_base_backup(lab, name, *flags):
     directory = lab.get_data_directory(name)
-    source = f"--dbname={lab.get_conninfo(HOME_NODE)} options='{options}'"
-    flags += (source, "--checkpoint=fast", "--no-sync")
+    flags += (f"--dbname={lab.get_conninfo(HOME_NODE)}", "--checkpoint=fast", "--no-sync")
     subprocess.run([POSTGRES_DIRECTORY / "pg_basebackup", *flags, "-D", directory], check=True)
     directory.chmod(0o700)
 
 
-def copy_primary(lab, name, options=""):
+def copy_primary(lab, name):
     """Replaces the standby's data with a base backup that streams from the witness."""
     directory = lab.get_data_directory(name)
     settings = (directory / "postgresql.auto.conf").read_text()
     lab.kill_nodes(name, wipe=True)
-    run_base_backup(lab, name, options=options)
+    run_base_backup(lab, name)
     (directory / "postgresql.auto.conf").write_text(settings)
     (directory / "standby.signal").touch()
     lab.start_nodes(name)
@@ -158,7 +157,7 @@ def test_waiting_commit_in_a_base_backup_blocks_no_promotion(start_lab):
     with start_waiting_commit(lab):
         # A standby's snapshot includes a transaction only once a later one has ended.
         lab.query(HOME_NODE, LOCAL_COMMIT + "INSERT INTO payment VALUES (2)")
-        copy_primary(lab, WEST_NODE, "-c walwitness.confirm_reads=off")
+        copy_primary(lab, WEST_NODE)
         lab.kill_nodes(HOME_NODE, wipe=True)
     lab.expected_dead_nodes.add(WEST_NODE)
     lab.run_walwitness("promote", STREAM, f"--to={EAST_NODE}")
