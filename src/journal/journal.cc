@@ -176,6 +176,16 @@ class SegmentJournal final : public Journal, private JournalPort {
     zero_filler_.run_maintenance();
   }
 
+  /// A log host with current replicas reads nothing else before a failover needs its log. A journal
+  /// with fails_on_stall belongs to a database node, which serves from memory.
+  void start_read_check_if_due() {
+    if (context_.options.fails_on_stall || context_.has_failed()) return;
+    const uint64_t ticks_per_check =
+        std::max(context_.options.stall_timeout, kTickInterval) / kTickInterval;
+    if (tick_count_ % ticks_per_check != 0 || std::exchange(is_read_check_running_, true)) return;
+    context_.check_device([this](const Status&) { is_read_check_running_ = false; });
+  }
+
   void handle_tick() {
     context_.detect_stall(kTickInterval);
     context_.detect_hung_read(kTickInterval);
@@ -189,6 +199,7 @@ class SegmentJournal final : public Journal, private JournalPort {
     if (++tick_count_ % kTicksPerProbe == 0 || pool_.is_limited_by_file_system()) {
       pool_.request_probe();
     }
+    start_read_check_if_due();
     const TimePoint expiry_time = context_.loop.get_time() - kCacheTimeout;
     index_cache_.expire(expiry_time);
     block_cache_.expire(expiry_time);
@@ -221,6 +232,7 @@ class SegmentJournal final : public Journal, private JournalPort {
   Scrubber scrubber_{context_, index_cache_, block_cache_, logs_};
   uint64_t tick_count_ = 0;
   uint64_t reviewed_sequence_ = 0;
+  bool is_read_check_running_ = false;
   std::unique_ptr<Timer> tick_timer_;
 };
 

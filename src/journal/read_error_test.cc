@@ -143,6 +143,30 @@ TEST_F(ReadErrorTest, DoesNotStartOnADeviceThatReadsNothing) {
   EXPECT_TRUE(has_error(try_start(), ErrorCode::kIoError));
 }
 
+TEST_F(ReadErrorTest, FailsWithoutAReaderIfTheDeviceReadsNothing) {
+  options.scrub_bytes_per_second = 0;
+  start();
+  append_durably(1, 1000);
+  get_disk().options.read_error_probability = 1;
+  world.run_for(6s);
+  append(1, 1000);
+  EXPECT_TRUE(has_error(flush(1), ErrorCode::kIoError));
+}
+
+TEST_F(ReadErrorTest, ReadCheckToleratesAnUnreadableSectorInEitherManifest) {
+  start();
+  append_durably(1, 1000);
+  for (size_t copy_index = 0; copy_index < Manifest::kCopyCount; ++copy_index) {
+    world.run_for(2s);
+    make_unreadable({Manifest::get_path(options.directory, copy_index), 0});
+    world.run_for(30s);
+    EXPECT_FALSE(journal->get_failure());
+    EXPECT_TRUE(journal->check_read_progress());
+    append_durably(1, 1000);
+    make_all_readable();
+  }
+}
+
 TEST_F(ReadErrorTest, CompactionKeepsUnreadableBytes) {
   options.scrub_bytes_per_second = 0;
   start();

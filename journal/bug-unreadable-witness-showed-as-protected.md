@@ -1,0 +1,25 @@
+# A stream showed as protected while its witness's device could read nothing
+
+**Found by** an independent model-run test of the core.
+
+**Symptom.** Every `preadv` of a log host failed or hung, and its writes succeeded. `status` showed the stream as protected. After the
+primary's loss there was no failover, because the candidate needed the last record from that device.
+
+**Cause.** A host with current replicas never read its device: it forwards from memory, and the scrub had no closed segment with live
+bytes. Both a failed device and a [hung read](bug-hung-reads-are-not-detected.md) were detected only after a read.
+
+**Fix.** Once per `stall_timeout` (5 s by default), a log host's journal runs the check that already followed a failed read: it reads the first block of a manifest copy,
+and of the other if that fails. If neither is readable, the device has failed. If the read hangs, the existing report moves the streams.
+One unreadable sector changes nothing. Database nodes do not run the check, since it would end a primary that serves from memory.
+
+**Rejected.** Serving a sealed stream from memory helps only while the tail covers the candidate's gap, and leaves `status` wrong.
+
+**Cost.** One read of 4 KiB per device every 5 s. A device whose reads all fail briefly at that moment stays failed until its host restarts,
+and its streams wait if there is no other host or device. If the checked sector itself hangs, the streams move.
+
+**Limits.** The stream shows as protected for up to 5 s after reads begin to fail, and for about 20 s by default after they begin to hang. The check
+does not find a bad sector in the log. The simulator sets a `stall_timeout` that omits the check: 1,000 seeds each with and without `--postgres` passed
+with it, but it changes every run, and one mutation is detected by only about one seed in 10,000.
+
+**Tests.** `test_stream_with_current_replicas_leaves_an_unreadable_device` in `tests/integration/test_hung_reads.py`, and
+`FailsWithoutAReaderIfTheDeviceReadsNothing` and `ReadCheckToleratesAnUnreadableSectorInEitherManifest` in `src/journal/read_error_test.cc`.
