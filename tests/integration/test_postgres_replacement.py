@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from lab import CommandError, wait_until
+from lab import CONTROLLERS, CommandError, wait_until
 from standalone_postgres import query_value
 from test_offline_tools import export_stream
 from test_postgres_attach import STREAM, cluster  # noqa: F401
@@ -43,35 +43,51 @@ class Backup:
     def wait_for_segment(self, name):
         wait_until((self.archive / name).exists, f"{name} is archived")
 
-    def recover_primary(self, **settings):
+    def archive_export(self, log_host, output_directory):
+        """Adds the segments that only `log_host` has to the archive."""
+        lab = self.cluster.lab
+        lab.stop_nodes(log_host)
+        export_stream(lab.get_data_directory(log_host), output_directory, stream=STREAM)
+        lab.start_nodes(log_host)
+        for path in output_directory.glob("0*"):
+            if not (self.archive / path.name).exists():
+                shutil.copy(path, self.archive)
+        give_to_server_user(self.archive, is_recursive=True)
+
+    def start_recovery(self, settings):
         primary = self.cluster.primary
         shutil.rmtree(primary.data_directory)
         shutil.copytree(self.directory, primary.data_directory)
-        settings |= {
-            "walwitness.enforce": "detached",
-            "synchronous_standby_names": "",
-            "restore_command": f"cp {self.archive}/%f %p",
-        }
+        settings = settings | {"walwitness.enforce": "detached", "synchronous_standby_names": ""}
         with (primary.data_directory / "postgresql.auto.conf").open("a") as file:
             file.writelines(f"{name} = '{value}'\n" for name, value in settings.items())
         (primary.data_directory / "recovery.signal").touch()
         give_to_server_user(primary.data_directory, is_recursive=True)
         primary.start_server()
+
+    def finish_recovery(self, settings):
+        primary = self.cluster.primary
         wait_until(
             lambda: not query_value(primary.admin, "SELECT pg_is_in_recovery()"), "recovery ends"
         )
-        for name in settings.keys() - {"walwitness.enforce", "synchronous_standby_names"}:
+        for name in settings:
             primary.admin.execute(f"ALTER SYSTEM RESET {name}")
+
+    def recover_primary(self, **settings):
+        primary = self.cluster.primary
+        settings["restore_command"] = f"cp {self.archive}/%f %p"
+        self.start_recovery(settings)
+        self.finish_recovery(settings)
         primary.stop_server(signal.SIGINT)
         primary.start_server()
 
-    def attach_replacement(self):
+    def attach_replacement(self, *flags):
         standby = self.cluster.standby
         shutil.rmtree(standby.data_directory)
         self.copy_primary(standby.data_directory, "--write-recovery-conf")
         standby.listen_on_port()
         self.cluster.wait_for_standby()
-        assert "is protected" in self.cluster.attach()
+        assert "is protected" in self.cluster.attach(*flags)
 
 
 @pytest.fixture
@@ -143,15 +159,9 @@ def test_archive_stays_whole_after_a_recovery_through_an_export(backup, tmp_path
     for server in (standby, primary):
         server.stop_server(signal.SIGQUIT)
     backup.outage_path.unlink()
-    lab.stop_nodes(log_host)
-    export_stream(lab.get_data_directory(log_host), tmp_path / "export", stream=STREAM)
-    lab.start_nodes(log_host)
+    backup.archive_export(log_host, tmp_path / "export")
     delete_lost_stream(lab)
 
-    for path in (tmp_path / "export").glob("0*"):
-        if not (backup.archive / path.name).exists():
-            shutil.copy(path, backup.archive)
-    give_to_server_user(backup.archive, is_recursive=True)
     backup.recover_primary()
     assert primary.count_rows() == row_count
     backup.attach_replacement()
@@ -179,3 +189,40 @@ def test_attach_overwrites_no_history_file_of_an_abandoned_timeline(backup):
         "the archive is complete", lambda entry: (entry["archived_lsn"] or 0) >= end_lsn, STREAM
     )
     assert len(contents) == 8 and {path: path.read_text() for path in contents} == contents
+
+
+class AttachError(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    reason="the term that starts on the recovering copy has no slot for its witness",
+    raises=AttachError,
+    strict=False,
+)
+def test_backup_recovered_without_stream_delete_is_attached(backup, tmp_path):
+    lab, primary, standby = backup.cluster.lab, backup.cluster.primary, backup.cluster.standby
+    backup.wait_for_segment(write_segment(primary))
+    entry = lab.get_stream(STREAM)
+    marker_path, resume_path = primary.directory / "has_segment", primary.directory / "resume"
+    # After the first segment, only the end of the recovery asks for a history file.
+    pause = f"while test -e {marker_path} -a ! -e {resume_path}; do sleep 0.05; done"
+    prologue = f"case %f in *.history) {pause};; *) touch {marker_path};; esac"
+    settings = {"restore_command": f"{prologue}; cp {backup.archive}/%f %p"}
+    try:
+        with lab.pause_nodes(*CONTROLLERS):
+            for server in (standby, primary):
+                server.stop_server(signal.SIGQUIT)
+            backup.archive_export(entry["log_host"], tmp_path / "export")
+            backup.start_recovery(settings)
+        lab.wait_for_stream("a term starts", lambda later: later["term"] > entry["term"], STREAM)
+    finally:
+        resume_path.touch()
+    backup.finish_recovery(settings)
+    primary.admin.execute("SELECT pg_reload_conf()")
+    wait_until(lambda: not primary.get_setting("restore_command"), "the reload is complete")
+
+    try:
+        backup.attach_replacement("--timeout=5s")
+    except CommandError as error:
+        raise AttachError from error
