@@ -9,7 +9,8 @@ showed no archive problem. The same base backup then recovered 10 of 82 rows fro
 archive. A new stream knows nothing of WAL that its primary removed before `attach`.
 
 **Fix.** The procedure now stores the export's files in the archive first, and recovers only from there. No program changed, so `status` still cannot
-see a gap from before `attach`.
+see a gap from before `attach`. An independent model-run test of the new steps copied the files as root, so the server could not read them. The
+manual now names the permission, and has the recovery's end checked.
 
 **Test.** `test_postgres_replacement.py::test_archive_stays_whole_after_a_recovery_through_an_export`.
 

@@ -10,7 +10,8 @@ chose its members 100 ms after the other answers allowed a choice, as a failover
 
 **Fix.** `promote --to` waits for the primary's answer while a witness has its connection, up to the probe's timeout of 1 s.
 
-**Not changed.** `promote` without `--to` still waits only 100 ms. It is the manual failover, and a witness cannot tell at once that a primary has lost its power.
+**Open.** `promote` without `--to` still waits only 100 ms. It is the manual failover, and a witness cannot tell at once that a primary has lost its power.
+With the same wait there, `PromotionKeepsCommitsThatOnlyTheWitnessHolds` failed. `test_switchover_demotes_a_primary_that_answers_late` is expected to fail for it.
 
 **Cost.** `promote --to` takes up to 0.9 s longer if the primary is silent and a witness still has its connection.
 

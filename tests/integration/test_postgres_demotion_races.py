@@ -1,4 +1,4 @@
-"""Forces the two races of journal/bug-controller-races-with-a-demotion.md."""
+"""Forces races of a demotion; see journal/bug-controller-races-with-a-demotion.md."""
 
 import contextlib
 import os
@@ -115,3 +115,15 @@ def test_last_copy_keeps_running_before_its_timeline_shows_the_fork(start_postgr
     lab.commit_on_primary("INSERT INTO ledger VALUES (-1)")
     expected_rows = {row for row, name in workload.acknowledged_rows.items() if name == HOME_NODE}
     assert set(lab.query(HOME_NODE, "SELECT id FROM ledger", options="")) >= expected_rows
+
+
+@pytest.mark.xfail(reason="without --to, promote waits 100 ms", raises=AssertionError)
+def test_switchover_demotes_a_primary_that_answers_late(start_lab):
+    lab = start_lab("--replicas=1", "--no-auto-failover", lab_type=PostgresLab)
+    lab.expected_dead_nodes.add(HOME_NODE)
+    lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])
+    with futures.ThreadPoolExecutor(1) as executor, pause_process(lab.nodes[HOME_NODE]["pid"]):
+        executor.submit(lab.run_walwitness, "promote", STREAM)
+        time.sleep(0.7)
+    lab.wait_until_stopped(HOME_NODE)
+    assert "fast shutdown" in lab.read_log(HOME_NODE)
