@@ -18,8 +18,7 @@ One unreadable sector changes nothing. Database nodes do not run the check, sinc
 and its streams wait if there is no other host or device. If the checked sector itself hangs, the streams move.
 
 **Limits.** The stream shows as protected for up to 5 s after reads begin to fail, and for about 20 s by default after they begin to hang. The check
-does not find a bad sector in the log. The simulator sets a `stall_timeout` that omits the check: 1,000 seeds each with and without `--postgres` passed
-with it, but it changes every run, and one mutation is detected by only about one seed in 10,000.
+does not find a bad sector in the log.
 
 **Tests.** `test_stream_with_current_replicas_leaves_an_unreadable_device` in `tests/integration/test_hung_reads.py`, and
 `FailsWithoutAReaderIfTheDeviceReadsNothing` and `ReadCheckToleratesAnUnreadableSectorInEitherManifest` in `src/journal/read_error_test.cc`.

@@ -17,8 +17,6 @@ WitnessOptions draw_witness_options(Random& random) {
   journal.spare_bytes = journal.segment_bytes * random.draw_between(1, 3);
   journal.max_batch_bytes = random.draw_element({8 * kKiB, 16 * kKiB, 2 * kMiB});
   journal.scrub_bytes_per_second = random.draw_element({uint64_t{0}, 64 * kKiB, 256 * kKiB});
-  // No simulated disk hangs. This also omits the periodic read check, which unit tests cover.
-  journal.stall_timeout = 1h;
 
   StreamOptions& stream = options.stream;
   stream.min_window_bytes = random.draw_element({kKiB, 8 * kKiB});
