@@ -34,9 +34,7 @@ reset meanwhile. After a manual switchover, the former primary was an unusable s
 
 **Cause.** The failed `DROP` removed a marker, which no controller replaces on a detached server, and `stream delete` had left its record.
 
-**Fix.** `stream delete` deletes each record whose marker exists. It keeps the others, so a node that already lacks its volume or data stays unusable.
+**Tried, and undone.** `stream delete` deleted each record whose marker existed. An independent model-run test of that change restarted a detached standby
+without its volume. The next attach accepted it, and a failover promoted it without that tablespace's tables. With the record, the attach refuses it.
 
-**Test.** `test_postgres_tablespace_detach.py`.
-
-**Cost.** An attach no longer notices that a node has replayed without its volume while it was detached, like the first attach of any cluster. A marker that is lost
-within the 10 s before `stream delete` still needs the repair that the message names.
+**Open.** The message names the repair. `test_nodes_that_lose_their_markers_while_detached_are_attached_again` is expected to fail.

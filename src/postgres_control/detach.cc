@@ -12,7 +12,6 @@
 #include "postgres_control/patroni.h"
 #include "postgres_control/patroni_slots.h"
 #include "postgres_control/statements.h"
-#include "postgres_control/tablespace_marker.h"
 #include "protocol/asynchronous_primary.h"
 
 namespace walwitness::postgres {
@@ -149,10 +148,7 @@ Status detach_nodes(ClusterClient& client, const ClusterState& cluster,
   for (const Member& node : list_database_nodes(configuration)) {
     record_failure(replace_synchronized_slot(client, configuration, node, kConfirmedSlotName, ""));
     record_failure(client.change_node(configuration, node, [](const NodeState& state) {
-      Statements statements;
-      if (state.has_archive) statements.push_back(make_remove_barriers_statement());
-      statements.push_back(make_remove_tablespace_records_statement());
-      return statements;
+      return state.has_archive ? Statements{make_remove_barriers_statement()} : Statements{};
     }));
   }
   // Last, because the slots keep the WAL that the standbys have not received.

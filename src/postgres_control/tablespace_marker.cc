@@ -28,14 +28,6 @@ for directory in pg_tblspc/*/PG_"$version"_*; do
     sync pg_replslot || exit
 done)sh";
 
-constexpr std::string_view kRecordRemovalScript = R"sh(
-for directory in pg_tblspc/*/PG_*; do
-  oid=${directory#*/}
-  record=pg_replslot/walwitness.tablespace_${oid%/*}
-  marker=$(cat "$record" 2>/dev/null) && [ -d "$directory/$marker" ] || continue
-  rm -f "$record" && sync pg_replslot || exit
-done)sh";
-
 }  // namespace
 
 std::string make_tablespace_marker_statement(const Configuration& configuration) {
@@ -44,10 +36,6 @@ std::string make_tablespace_marker_statement(const Configuration& configuration)
       "(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint = {}) TO PROGRAM {}",
       configuration.primary.incarnation.value,
       quote_literal(fmt::format("read -r is_primary{}", kMarkerScript)));
-}
-
-std::string make_remove_tablespace_records_statement() {
-  return "COPY (SELECT WHERE false) TO PROGRAM " + quote_literal(kRecordRemovalScript);
 }
 
 Status update_tablespace_markers(const DataDirectory& directory, const TablespaceLayout& layout) {

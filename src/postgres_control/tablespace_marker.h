@@ -22,8 +22,4 @@ std::string make_tablespace_marker_statement(const Configuration& configuration)
 /// `layout` is invalid.
 Status update_tablespace_markers(const DataDirectory& directory, const TablespaceLayout& layout);
 
-/// Returns a statement that deletes each record whose marker exists. No controller replaces a
-/// marker that a detached server loses, so a later attach would take that for a missing volume.
-std::string make_remove_tablespace_records_statement();
-
 }  // namespace walwitness::postgres
