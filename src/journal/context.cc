@@ -73,7 +73,7 @@ void Context::detect_stall(Duration interval) {
 void Context::detect_hung_read(Duration interval) {
   for (Duration& duration : read_durations_) duration += interval;
   const Duration timeout = kReadTimeoutFactor * std::max(options.stall_timeout, interval);
-  Status progress;
+  Status progress = read_check_status_;
   if (!read_durations_.empty() && read_durations_.front() > timeout) {
     progress = make_error(ErrorCode::kUnavailable, "a read of {} has not completed within {}",
                           options.directory, format_duration(timeout));
@@ -89,17 +89,32 @@ Task Context::track_read() {
   return [this, entry] { read_durations_.erase(entry); };
 }
 
-void Context::check_device(Callback<void> on_done) {
+void Context::read_manifest(Callback<void> on_done) {
   run_blocking<void>(
       false,
       [weak_manifest = std::weak_ptr(directory_lock_)] {
         const auto manifest = weak_manifest.lock();
         return manifest ? manifest->check_device() : Status();
       },
-      [this, on_done = std::move(on_done)](const Status& status) {
-        if (!status) fail(status.error());
-        on_done(status);
-      });
+      std::move(on_done));
+}
+
+void Context::check_device(Callback<void> on_done) {
+  read_manifest([this, on_done = std::move(on_done)](const Status& status) {
+    if (!status) fail(status.error());
+    on_done(status);
+  });
+}
+
+void Context::start_read_check() {
+  if (std::exchange(is_read_check_running_, true)) return;
+  read_manifest([this](const Status& status) {
+    is_read_check_running_ = false;
+    read_check_status_ = {};
+    if (status) return;
+    read_check_status_ = make_error(ErrorCode::kUnavailable, "a read of {} has failed: {}",
+                                    options.directory, status.error().message);
+  });
 }
 
 void Context::write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written) {

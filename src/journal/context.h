@@ -76,6 +76,9 @@ class Context {
   /// Follows a failed read. Fails the journal if the device reads nothing, rather than lacking a
   /// few sectors. `on_done` receives that error.
   void check_device(Callback<void> on_done);
+  /// Until a later check passes, a device that reads nothing is reported like one whose reads hang.
+  /// The error can be transient, so this does not fail the journal.
+  void start_read_check();
   /// Writes to a segment. Runs `on_written` unless this or an earlier operation failed the journal.
   void write_segment(SegmentId segment_id, uint64_t offset, Bytes blocks, Task on_written);
 
@@ -101,6 +104,8 @@ class Context {
     stall_duration_ = {};
   }
 
+  void read_manifest(Callback<void> on_done);
+
   std::shared_ptr<const Manifest> directory_lock_;
   size_t running_write_count_ = 0;
   /// A write was running at the last detect_stall, and none has completed since.
@@ -111,6 +116,8 @@ class Context {
   Duration lane_stall_duration_{};
   /// For how long detect_hung_read has seen each running read, the oldest first.
   std::list<Duration> read_durations_;
+  Status read_check_status_;
+  bool is_read_check_running_ = false;
   bool is_opening_ = true;
   bool is_maintenance_scheduled_ = false;
   bool has_failed_ = false;

@@ -182,8 +182,7 @@ class SegmentJournal final : public Journal, private JournalPort {
     if (context_.options.fails_on_stall || context_.has_failed()) return;
     const uint64_t ticks_per_check =
         std::max(context_.options.stall_timeout, kTickInterval) / kTickInterval;
-    if (tick_count_ % ticks_per_check != 0 || std::exchange(is_read_check_running_, true)) return;
-    context_.check_device([this](const Status&) { is_read_check_running_ = false; });
+    if (tick_count_ % ticks_per_check == 0) context_.start_read_check();
   }
 
   void handle_tick() {
@@ -232,7 +231,6 @@ class SegmentJournal final : public Journal, private JournalPort {
   Scrubber scrubber_{context_, index_cache_, block_cache_, logs_};
   uint64_t tick_count_ = 0;
   uint64_t reviewed_sequence_ = 0;
-  bool is_read_check_running_ = false;
   std::unique_ptr<Timer> tick_timer_;
 };
 

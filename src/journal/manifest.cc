@@ -144,7 +144,10 @@ bool Manifest::may_hide_records() const {
 }
 
 Status Manifest::check_device() const {
-  return check_readable(*files_[0]) ? Status() : check_readable(*files_[1]);
+  const size_t copy_index = *checked_copy_;
+  if (check_readable(*files_[copy_index])) return {};
+  *checked_copy_ = 1 - copy_index;
+  return check_readable(*files_[1 - copy_index]);
 }
 
 std::optional<size_t> Manifest::find_stale_copy() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 
 #include "journal/manifest_record.h"
 
@@ -84,6 +85,8 @@ class Manifest {
   std::array<uint64_t, kCopyCount> file_sizes_{};
   std::array<ManifestPosition, kCopyCount> positions_;
   std::array<bool, kCopyCount> is_unreadable_{};
+  /// The copy that check_device reads first. A bad sector can take many seconds to fail.
+  std::unique_ptr<std::atomic<size_t>> checked_copy_ = std::make_unique<std::atomic<size_t>>(0);
   uint64_t written_bytes_ = 0;
 };
 

@@ -143,14 +143,17 @@ TEST_F(ReadErrorTest, DoesNotStartOnADeviceThatReadsNothing) {
   EXPECT_TRUE(has_error(try_start(), ErrorCode::kIoError));
 }
 
-TEST_F(ReadErrorTest, FailsWithoutAReaderIfTheDeviceReadsNothing) {
+TEST_F(ReadErrorTest, ReportsWithoutAReaderWhileTheDeviceReadsNothing) {
   options.scrub_bytes_per_second = 0;
   start();
   append_durably(1, 1000);
   get_disk().options.read_error_probability = 1;
-  world.run_for(6s);
-  append(1, 1000);
-  EXPECT_TRUE(has_error(flush(1), ErrorCode::kIoError));
+  world.run_for(7s);
+  EXPECT_TRUE(has_error(journal->check_read_progress(), ErrorCode::kUnavailable));
+  get_disk().options.read_error_probability = 0;
+  world.run_for(7s);
+  EXPECT_TRUE(journal->check_read_progress());
+  append_durably(1, 1000);
 }
 
 TEST_F(ReadErrorTest, ReadCheckToleratesAnUnreadableSectorInEitherManifest) {
