@@ -10,9 +10,12 @@ chose its members 100 ms after the other answers allowed a choice, as a failover
 
 **Fix.** `promote --to` waits for the primary's answer while a witness has its connection, up to the probe's timeout of 1 s.
 
+An independent model-run test of that fix delayed the witness instead. The command omitted its check of the archive, and left a gap there. Once the primary has
+answered, `promote` now also waits for the witness (`SwitchoverWaitsForAWitnessThatAnswersLast`).
+
 **Open.** `promote` without `--to` still waits only 100 ms. It is the manual failover, and a witness cannot tell at once that a primary has lost its power.
 With the same wait there, `PromotionKeepsCommitsThatOnlyTheWitnessHolds` failed. `test_switchover_demotes_a_primary_that_answers_late` is expected to fail for it.
 
-**Cost.** `promote --to` takes up to 0.9 s longer if the primary is silent and a witness still has its connection.
+**Cost.** `promote --to` takes up to 0.9 s longer if the primary is silent and a witness still has its connection, and so does any `promote` if only the witness is silent.
 
 **Test.** `OperationsTest.SwitchoverWaitsForAPrimaryThatAnswersLast`.

@@ -120,6 +120,11 @@ bool Attempt::can_choose_early() const {
   if ((is_primary_expected || is_switchover) && !snapshot_.databases.contains(base_.primary.name)) {
     return false;
   }
+  // The check of the archive's backlog also needs a witness's answer.
+  if (request_.cause == Cause::kPromote && snapshot_.find_database(base_.primary.name) &&
+      !snapshot_.witnesses.contains(base_.witness.name)) {
+    return false;
+  }
   const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
   return choice && !choice->is_placement_temporary;
 }

@@ -119,6 +119,16 @@ TEST_F(OperationsTest, SwitchoverWaitsForAPrimaryThatAnswersLast) {
   expect_convergence();
 }
 
+TEST_F(OperationsTest, SwitchoverWaitsForAWitnessThatAnswersLast) {
+  create_streams();
+  simulation::Process& process = *processes_.at(get_active().witness.name);
+  process.pause();
+  world_.schedule(600ms, [&] { process.resume(); });
+  ASSERT_TRUE(promote({"s0", "s0-east"}));
+  EXPECT_THAT(get_record().activation_summary, testing::HasSubstr("precopy="));
+  expect_convergence();
+}
+
 TEST_F(OperationsTest, MoveCopiesForLaggingReplicasBeforeItsClaim) {
   operator_options_.reconfiguration.max_blocking_copy_bytes = 64 * kKiB;
   start_operator();
