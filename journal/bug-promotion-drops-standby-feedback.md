@@ -13,6 +13,9 @@ it had received, so nothing retained the catalog rows of a silent standby.
 stores the newest `datfrozenxid`. No vacuum has passed the former primary's value, so that is a lower bound. As before, the slot
 advances or is dropped once every active standby has reported. Readiness and the choice of a primary are unchanged.
 
+An independent model-run test of that fix revoked `SELECT` on `pg_database`, and every update failed. The lower bound now has a query of its own, whose
+failure withholds no reported value (`test_feedback_slot_needs_no_right_to_read_pg_database`).
+
 **Rejected.** Counting a copy as lost while the primary has not retained its rows: the returning standby's feedback lowers the
 primary's slots again, so they do not show what was removed. Comparing the copy with the original slot instead would make every
 lagging standby unpromotable, and a failover would then wait for any silent one.
@@ -20,7 +23,8 @@ lagging standby unpromotable, and a failover would then wait for any silent one.
 **Test.** `test_promoted_node_retains_catalog_rows_until_every_standby_reports`.
 
 **Cost.** Only with a failover slot. While an active standby, such as the former primary after a switchover, has been down since the
-promotion, vacuum removes no catalog rows. That ends when it returns, is removed, or its slot breaks. If the stored ID is older than
+promotion, vacuum removes no catalog rows. A witness's restart does the same while no standby has a copy. That ends only when the standby returns, is
+removed, or its slot breaks, and `status` does not show it. If the stored ID is older than
 `autovacuum_freeze_max_age`, autovacuum meanwhile repeats on the catalogs.
 
 **Remaining.** Between the end of recovery and the witness's first update, only the promoted node's own copy retains rows. If that

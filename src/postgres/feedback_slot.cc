@@ -58,24 +58,33 @@ void FeedbackSlot::read_slot() {
       R"(SELECT pg_create_physical_replication_slot('{0}', false) FROM pg_replication_slots
            WHERE slot_name = '{1}'
              AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{0}');
-         SELECT catalog_xmin, CASE WHEN catalog_xmin IS NULL THEN ({2}) END
-           FROM pg_replication_slots WHERE slot_name = '{0}')",
-      kFeedbackSlotName, cluster_.get_own_name(), kLowerBoundQuery);
+         SELECT catalog_xmin FROM pg_replication_slots WHERE slot_name = '{0}')",
+      kFeedbackSlotName, cluster_.get_own_name());
   connection_ = std::make_unique<PqConnection>(cluster_.get_stream().get_loop(), sql_options_);
   connection_->execute(query, [this](const Result<PqResult>& result) {
     if (!result) return finish_update(make_error(result.error()));
     const Result<uint64_t> stored_xmin = parse_unsigned("catalog_xmin", result->get_text(0, 0));
-    if (!stored_xmin && !is_complete_) {
-      // A promoted node lacks the former primary's value, which a silent standby may still need.
-      const Result<uint64_t> lower_bound = parse_unsigned("datfrozenxid", result->get_text(0, 1));
-      catalog_xmin_ = std::min(catalog_xmin_, lower_bound.value_or(kUnknownXmin));
-    }
+    if (!stored_xmin && !is_complete_) return read_lower_bound();
     if (catalog_xmin_ == kUnknownXmin) return finish_update({});
     if (!stored_xmin) return write_slot(/*is_lower=*/false);
     // The view shows no epoch. A standby that has not reported may still need the stored value.
     const auto distance = static_cast<int32_t>(catalog_xmin_ - *stored_xmin);
     if (distance == 0 || (distance > 0 && !is_complete_)) return finish_update({});
     write_slot(distance < 0);
+  });
+}
+
+/// A promoted node lacks the former primary's value, which a silent standby may still need. The
+/// witness's role may lack the right to read pg_database, which must not withhold a known value.
+void FeedbackSlot::read_lower_bound() {
+  connection_ = std::make_unique<PqConnection>(cluster_.get_stream().get_loop(), sql_options_);
+  connection_->execute(std::string(kLowerBoundQuery), [this](const Result<PqResult>& result) {
+    if (result) {
+      const Result<uint64_t> lower_bound = parse_unsigned("datfrozenxid", result->get_text(0, 0));
+      catalog_xmin_ = std::min(catalog_xmin_, lower_bound.value_or(kUnknownXmin));
+    }
+    if (catalog_xmin_ != kUnknownXmin) return write_slot(/*is_lower=*/false);
+    finish_update(result ? Status{} : make_error(result.error()));
   });
 }
 

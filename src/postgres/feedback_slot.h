@@ -21,6 +21,7 @@ class FeedbackSlot {
 
  private:
   void read_slot();
+  void read_lower_bound();
   void write_slot(bool is_lower);
   void finish_update(const Status& status);
 

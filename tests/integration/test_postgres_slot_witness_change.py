@@ -156,3 +156,12 @@ def test_feedback_slot_follows_the_standbys_slots(start_postgres):
     wait_until(has_horizon_advanced, "the slot follows the standby's")
     lab.query(EAST_NODE, "SELECT pg_drop_replication_slot('consumer')")
     wait_until(lambda: not lab.query(HOME_NODE, horizon_query), "the unused slot is dropped")
+
+
+def test_feedback_slot_needs_no_right_to_read_pg_database(start_postgres):
+    lab, _ = start_postgres("--database-flags=--wal_level=logical --hot_standby_feedback=on")
+    lab.commit_on_primary("REVOKE SELECT ON pg_database FROM PUBLIC")
+    lab.query(HOME_NODE, CREATE_SLOT.format(""))
+    copy_slot_to_standby(lab)
+    horizon_query = SLOT_QUERY.format("catalog_xmin::text::bigint", "walwitness_feedback")
+    wait_until(lambda: any(lab.query(HOME_NODE, horizon_query)), "the standby's value is stored")
