@@ -44,3 +44,8 @@ The hang below now also applies to a `resyncing` standby with valid data.
 **A hang that this fix adds**, found by an independent model-run test of it. A backup that is taken during a transaction with over 64 subtransactions admits no login until
 it has replayed later log, and its slot advances only after a login. If the backlog exceeds the host cap, commits wait until a second rejoin. The fix stays, because
 the fault that it closes leaves no node with the commits. `test_copy_that_admits_no_login_lets_commits_resume` is expected to fail.
+
+**Two more hangs that it adds**, found by an independent model-run test of rejoins. The slot of the installed copy advances only if the witness accepts a standby that is ahead of it.
+A 0.2.0 log host does not. Nor does a restarted one while clients use all of `max_connections`, because it reads the primary's position over SQL; a
+controller then promoted the copy after 9 s, except under Patroni or without automatic failover. Release 0.2.0 resumed commits in both cases. No fix was tried.
+`test_copy_lets_commits_resume_on_an_older_log_host` and `test_copy_lets_commits_resume_while_the_witness_gets_no_session` are expected to fail.

@@ -6,8 +6,10 @@ import time
 import pytest
 
 from lab import (
+    CONTROLLERS,
     EAST_NODE,
     HOME_NODE,
+    LOG_HOST,
     STREAM,
     WEST_NODE,
     CommandError,
@@ -21,6 +23,7 @@ from test_postgres_slot_failover import (
     needs_slot_synchronization,
     start_logical_lab,
 )
+from test_upgrade import prefix, start_previous_lab  # noqa: F401
 
 PADDING = "pg_logical_emit_message(true, 'test', repeat('x', 1048576))"
 
@@ -144,6 +147,18 @@ class StreamStalledError(Exception):
     pass
 
 
+def get_flush_lsn(lab):
+    return lab.query(HOME_NODE, "SELECT pg_current_wal_flush_lsn() - '0/0'")[0]
+
+
+def wait_for_commit_lsn(lab, end_lsn):
+    deadline = time.monotonic() + 15
+    while lab.get_stream()["commit_lsn"] < end_lsn:
+        if time.monotonic() > deadline:
+            raise StreamStalledError
+        time.sleep(0.2)
+
+
 @pytest.mark.xfail(reason="the slot advances only after a login", raises=StreamStalledError)
 def test_copy_that_admits_no_login_lets_commits_resume(start_lab):
     lab = start_lab("--replicas=1", "--capacity=256MiB", lab_type=PostgresLab)
@@ -161,9 +176,41 @@ def test_copy_that_admits_no_login_lets_commits_resume(start_lab):
     lab.run_lab("start", EAST_NODE)
     lab.query(HOME_NODE, "CHECKPOINT")
 
-    (end_lsn,) = lab.query(HOME_NODE, "SELECT pg_current_wal_flush_lsn() - '0/0'")
-    deadline = time.monotonic() + 15
-    while lab.get_stream()["commit_lsn"] < end_lsn:
-        if time.monotonic() > deadline:
-            raise StreamStalledError
-        time.sleep(0.2)
+    wait_for_commit_lsn(lab, get_flush_lsn(lab))
+
+
+@pytest.mark.xfail(reason="the slot of a copy that is ahead stays", raises=StreamStalledError)
+@pytest.mark.parametrize("release", ["0.2.0"])
+def test_copy_lets_commits_resume_on_an_older_log_host(start_previous_lab):  # noqa: F811
+    lab = start_previous_lab(PostgresLab, "--replicas=1", "--stream-cap=32MiB")
+    lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"])
+    lab.stop_nodes(EAST_NODE)
+    write_past_cap(lab)
+    run_rejoin(lab, EAST_NODE, "--base-backup")
+    lab.expected_dead_nodes.add(EAST_NODE)
+    lab.run_lab("start", EAST_NODE)
+
+    wait_for_commit_lsn(lab, get_flush_lsn(lab))
+
+
+@pytest.mark.xfail(
+    reason="the witness cannot read the primary's position",
+    raises=(StreamStalledError, CommandError),
+)
+def test_copy_lets_commits_resume_while_the_witness_gets_no_session(start_lab):
+    flags = ("--replicas=1", "--stream-cap=32MiB", "--no-auto-failover")
+    lab = start_lab(*flags, lab_type=PostgresLab)
+    lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"])
+    # Like a full max_connections, this refuses SQL sessions with 53300, but no WAL sender.
+    lab.commit_on_primary("ALTER ROLE walwitness CONNECTION LIMIT 0")
+    lab.stop_nodes(EAST_NODE)
+    write_past_cap(lab)
+    with lab.pause_nodes(*CONTROLLERS):
+        lab.kill_nodes(LOG_HOST)
+        lab.start_nodes(LOG_HOST)
+    lab.wait_for_stream("commits are throttled", lambda entry: entry["throttle_reason"])
+    run_rejoin(lab, EAST_NODE, "--base-backup", "--timeout=15s")
+    lab.expected_dead_nodes.add(EAST_NODE)
+    lab.run_lab("start", EAST_NODE)
+
+    wait_for_commit_lsn(lab, get_flush_lsn(lab))
