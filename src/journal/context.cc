@@ -73,7 +73,9 @@ void Context::detect_stall(Duration interval) {
 void Context::detect_hung_read(Duration interval) {
   for (Duration& duration : read_durations_) duration += interval;
   const Duration timeout = kReadTimeoutFactor * std::max(options.stall_timeout, interval);
-  Status progress = read_check_status_;
+  // A move reads the device, which a transient error would then fail.
+  read_failure_duration_ = read_check_status_ ? Duration{} : read_failure_duration_ + interval;
+  Status progress = read_failure_duration_ > timeout ? read_check_status_ : Status();
   if (!read_durations_.empty() && read_durations_.front() > timeout) {
     progress = make_error(ErrorCode::kUnavailable, "a read of {} has not completed within {}",
                           options.directory, format_duration(timeout));

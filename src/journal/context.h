@@ -76,7 +76,7 @@ class Context {
   /// Follows a failed read. Fails the journal if the device reads nothing, rather than lacking a
   /// few sectors. `on_done` receives that error.
   void check_device(Callback<void> on_done);
-  /// Until a later check passes, a device that reads nothing is reported like one whose reads hang.
+  /// A device that reads nothing is reported like one whose reads hang, after the same timeout.
   /// The error can be transient, so this does not fail the journal.
   void start_read_check();
   /// Writes to a segment. Runs `on_written` unless this or an earlier operation failed the journal.
@@ -117,6 +117,7 @@ class Context {
   /// For how long detect_hung_read has seen each running read, the oldest first.
   std::list<Duration> read_durations_;
   Status read_check_status_;
+  Duration read_failure_duration_{};
   bool is_read_check_running_ = false;
   bool is_opening_ = true;
   bool is_maintenance_scheduled_ = false;

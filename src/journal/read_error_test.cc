@@ -148,7 +148,9 @@ TEST_F(ReadErrorTest, ReportsWithoutAReaderWhileTheDeviceReadsNothing) {
   start();
   append_durably(1, 1000);
   get_disk().options.read_error_probability = 1;
-  world.run_for(7s);
+  world.run_for(14s);
+  EXPECT_TRUE(journal->check_read_progress()) << "the error may still be transient";
+  world.run_for(8s);
   EXPECT_TRUE(has_error(journal->check_read_progress(), ErrorCode::kUnavailable));
   get_disk().options.read_error_probability = 0;
   world.run_for(7s);
