@@ -12,3 +12,6 @@
 | `is_alive` in `test_lab.py` | Reading `/proc/PID/stat` fails with `ESRCH` once the process is reaped | Reading only | Counts that as dead |
 
 **Cost.** None. No expected value has changed.
+
+`test_deposed_leader_that_refuses_the_controllers_steps_down` failed once in CI. The woken primary had overwritten the leader key, and the test read the real
+primary's rows during the restart that [this costs](../docs/patroni.md#elections). It now waits until a former standby holds the key again.

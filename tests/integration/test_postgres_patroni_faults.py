@@ -246,5 +246,7 @@ def test_deposed_leader_that_refuses_the_controllers_steps_down(start_patroni):
         workload.wait_for_commits()
 
     wait_until(lambda: "Demoting self" in cluster.read_log("db1"), "Patroni demotes db1")
+    # If db1 has overwritten the leader key, Patroni restarts the real primary meanwhile.
+    cluster.wait_for_primary(cluster.wait_for_leader(*STANDBYS))
     workload.wait_for_commits()
     workload.verify_nodes(absent_nodes={"db1"})
