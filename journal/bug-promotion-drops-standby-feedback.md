@@ -30,5 +30,5 @@ removed, or its slot breaks, and `status` does not show it. If the stored ID is 
 **Remaining.** Between the end of recovery and the witness's first update, only the promoted node's own copy retains rows. If that
 copy is newer than the stopped standby's, a vacuum or page pruning in that interval still invalidates the latter, and `status` shows
 that only after the replay. `test_vacuum_at_the_promotion_keeps_catalog_rows` is expected to fail. Closing the interval needs a
-replication connection to the candidate before each promotion, which was not built. Manual copies on 15 and 16 are not covered,
+replication connection to the candidate before each promotion, which was not built. Without the right to read `pg_database`, the interval lasts until a standby reports. Manual copies on 15 and 16 are not covered,
 because the primary cannot tell that a slot has any.

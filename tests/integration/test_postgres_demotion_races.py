@@ -10,7 +10,7 @@ from concurrent import futures
 import psycopg
 import pytest
 
-from lab import CONTROLLERS, EAST_NODE, HOME_NODE, STREAM, run_program, wait_until
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, run_program, wait_until
 from postgres_lab import ADMINISTRATIVE, PostgresLab, retry_sql
 from postgres_rejoin import run_rejoin
 from test_upgrade import prefix, start_previous_lab  # noqa: F401
@@ -117,13 +117,21 @@ def test_last_copy_keeps_running_before_its_timeline_shows_the_fork(start_postgr
     assert set(lab.query(HOME_NODE, "SELECT id FROM ledger", options="")) >= expected_rows
 
 
-@pytest.mark.xfail(reason="without --to, promote waits 100 ms", raises=AssertionError)
-def test_switchover_demotes_a_primary_that_answers_late(start_lab):
+@pytest.mark.xfail(reason="promote takes that member for failed", raises=AssertionError)
+@pytest.mark.parametrize(
+    ("late_node", "delay_seconds", "flags"),
+    [(HOME_NODE, 0.7, ()), (LOG_HOST, 2, ("--to", EAST_NODE))],
+    ids=["primary", "witness"],
+)
+def test_switchover_demotes_although_a_member_answers_late(
+    start_lab, late_node, delay_seconds, flags
+):
     lab = start_lab("--replicas=1", "--no-auto-failover", lab_type=PostgresLab)
     lab.expected_dead_nodes.add(HOME_NODE)
     lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])
-    with futures.ThreadPoolExecutor(1) as executor, pause_process(lab.nodes[HOME_NODE]["pid"]):
-        executor.submit(lab.run_walwitness, "promote", STREAM)
-        time.sleep(0.7)
+    with lab.pause_nodes(*CONTROLLERS), futures.ThreadPoolExecutor(1) as executor:
+        with pause_process(lab.nodes[late_node]["pid"]):
+            executor.submit(lab.run_walwitness, "promote", STREAM, *flags)
+            time.sleep(delay_seconds)
     lab.wait_until_stopped(HOME_NODE)
     assert "fast shutdown" in lab.read_log(HOME_NODE)
