@@ -16,7 +16,7 @@ answered, `promote` now also waits for the witness (`SwitchoverWaitsForAWitnessT
 **Open.** `promote` without `--to` still waits only 100 ms. It is the manual failover, and a witness cannot tell at once that a primary has lost its power.
 With the same wait there, `PromotionKeepsCommitsThatOnlyTheWitnessHolds` failed. A witness that answers after the probe's 1 s
 also counts as failed, and the archive's check is omitted. No fix was tried for that: a promotion must work beside a dead witness.
-`test_switchover_demotes_although_a_member_answers_late` is expected to fail for both.
+`test_switchover_is_checked_although_a_member_answers_late` is expected to fail for both.
 
 **Cost.** `promote --to` takes up to 0.9 s longer if the primary is silent and a witness still has its connection, and so does any `promote` if only the witness is silent.
 

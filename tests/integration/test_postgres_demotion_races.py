@@ -123,7 +123,7 @@ def test_last_copy_keeps_running_before_its_timeline_shows_the_fork(start_postgr
     [(HOME_NODE, 0.7, ()), (LOG_HOST, 2, ("--to", EAST_NODE))],
     ids=["primary", "witness"],
 )
-def test_switchover_demotes_although_a_member_answers_late(
+def test_switchover_is_checked_although_a_member_answers_late(
     start_lab, late_node, delay_seconds, flags
 ):
     lab = start_lab("--replicas=1", "--no-auto-failover", lab_type=PostgresLab)
@@ -134,4 +134,5 @@ def test_switchover_demotes_although_a_member_answers_late(
             executor.submit(lab.run_walwitness, "promote", STREAM, *flags)
             time.sleep(delay_seconds)
     lab.wait_until_stopped(HOME_NODE)
-    assert "fast shutdown" in lab.read_log(HOME_NODE)
+    # Only a switchover has this step, and the checks before it.
+    assert "precopy=" in lab.get_stream()["activation_summary"]
