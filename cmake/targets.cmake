@@ -2,16 +2,25 @@
 add_custom_target(programs)
 add_custom_target(fuzzers)
 
-# Defines the targets of the component in the current directory:
+# Defines the targets of the component in the current directory. Its files include those of every
+# subdirectory that has no CMakeLists.txt.
 #   walwitness_NAME  a static library of every *.cc file not listed below, linked to DEPENDS
 #   PROGRAM          an executable of main.cc, if PROGRAM is given
 #   NAME_test        a GoogleTest executable of every *_test.cc, also linked to TEST_DEPENDS
 #   STEM_fuzz        a libFuzzer executable per STEM_fuzz.cc, also linked to TEST_DEPENDS
 function(add_component name)
   cmake_parse_arguments(PARSE_ARGV 1 component "" "PROGRAM" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB fuzz_sources CONFIGURE_DEPENDS *_fuzz.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc */*.cc)
+  file(GLOB nested_component_files */CMakeLists.txt)
+  foreach(nested_component_file IN LISTS nested_component_files)
+    cmake_path(GET nested_component_file PARENT_PATH nested_directory)
+    file(GLOB nested_sources ${nested_directory}/*.cc)
+    list(REMOVE_ITEM sources ${nested_sources})
+  endforeach()
+  set(test_sources ${sources})
+  set(fuzz_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  list(FILTER fuzz_sources INCLUDE REGEX "_fuzz\\.cc$")
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzz|/main)\\.cc$")
 
   set(library walwitness_${name})

@@ -14,7 +14,7 @@ partial copy on another device adopts newer revisions.
 That restart also needed `--trust-disk`, because the watermarks of a clean shutdown were matched to directories by
 position. The `shutdown` record now has an optional list of `data_directories`.
 
-**Tests.** `SecondCopyTest` and `ResumesAfterACleanShutdownWithOtherDirectoriesInFront` in `src/witness/data_directory_test.cc`.
+**Tests.** `SecondCopyTest` and `ResumesAfterACleanShutdownWithOtherDirectoriesInFront` in `src/witness/host/data_directory_test.cc`.
 
 **The ignored copy was never deleted**, as an independent model-run test of the move between devices found. It lowered the other
 streams' caps, even after `stream delete`. Its log is now deleted once the stream is deleted, or the copy in use serves a primary

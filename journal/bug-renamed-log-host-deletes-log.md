@@ -14,6 +14,6 @@ incarnation nor the watermark. Metadata of earlier releases has no name; there `
 be one of the configuration's witnesses. A name in the manifest was considered, but it would also refuse a drained host's
 empty journal.
 
-**Tests.** `DataDirectoryTest` in `src/witness/data_directory_test.cc`.
+**Tests.** `DataDirectoryTest` in `src/witness/host/data_directory_test.cc`.
 
 **Cost.** One optional field, which earlier releases ignore. A host cannot be renamed until its retired log is deleted.

@@ -1,4 +1,4 @@
-/* Claim, seal, synchronize and activate, as in src/controller/attempt.cc and seal_rules.cc. */
+/* Claim, seal, synchronize and activate, as in src/controller/reconfiguration/attempt.cc and seal_rules.cc. */
 
 #include "state.pml"
 #include "nodes.pml"

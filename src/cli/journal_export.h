@@ -1,6 +1,6 @@
 #pragma once
 
-#include "witness/offline_stream.h"
+#include "witness/storage/offline_stream.h"
 
 namespace walwitness {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "postgres_control/rejoin.h"
+#include "postgres_control/rejoin/rejoin.h"
 #include "program/command_line.h"
 
 namespace walwitness {

@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "operator/status_format.h"
-#include "postgres_control/cluster_client.h"
+#include "postgres_control/commands/cluster_client.h"
 #include "postgres_control/postgres_driver.h"
 
 namespace walwitness {

@@ -3,8 +3,8 @@
 #include "cli/node_options.h"
 #include "cli/operator_runner.h"
 #include "postgres/naming.h"
-#include "postgres_control/commands.h"
-#include "postgres_control/patroni.h"
+#include "postgres_control/commands/commands.h"
+#include "postgres_control/patroni/patroni.h"
 #include "protocol/archive_messages.h"
 
 namespace walwitness {

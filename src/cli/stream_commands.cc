@@ -1,6 +1,6 @@
 #include "cli/commands.h"
 #include "cli/operator_runner.h"
-#include "postgres_control/commands.h"
+#include "postgres_control/commands/commands.h"
 
 namespace walwitness {
 namespace {

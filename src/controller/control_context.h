@@ -1,7 +1,7 @@
 #pragma once
 
-#include "controller/node_client.h"
-#include "controller/reconfiguration_options.h"
+#include "controller/database/node_client.h"
+#include "controller/reconfiguration/reconfiguration_options.h"
 #include "walwitness/registry.h"
 
 namespace walwitness {

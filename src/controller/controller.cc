@@ -2,13 +2,13 @@
 
 #include "base/logging.h"
 #include "base/units.h"
-#include "controller/cluster_record_writer.h"
-#include "controller/continuity_monitor.h"
-#include "controller/host_monitor.h"
-#include "controller/leader_election.h"
-#include "controller/leader_monitor.h"
-#include "controller/readiness_monitor.h"
-#include "controller/stream_supervisor.h"
+#include "controller/detection/host_monitor.h"
+#include "controller/detection/stream_supervisor.h"
+#include "controller/leadership/cluster_record_writer.h"
+#include "controller/leadership/continuity_monitor.h"
+#include "controller/leadership/leader_election.h"
+#include "controller/leadership/leader_monitor.h"
+#include "controller/readiness/readiness_monitor.h"
 
 namespace walwitness {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/histogram.h"
-#include "controller/reconfiguration_options.h"
+#include "controller/reconfiguration/reconfiguration_options.h"
 #include "registry/mark_rules.h"
 
 namespace walwitness {

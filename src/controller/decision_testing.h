@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/cluster_state.h"
-#include "controller/status_snapshot.h"
+#include "controller/reconfiguration/status_snapshot.h"
 
 /// Inputs for the tests of the decisions that perform no I/O.
 namespace walwitness {

@@ -4,10 +4,10 @@
 #include "controller/concurrency_limit.h"
 #include "controller/control_context.h"
 #include "controller/controller.h"
-#include "controller/disk_monitor.h"
-#include "controller/failure_detector.h"
-#include "controller/load_balancer.h"
-#include "controller/witness_monitor.h"
+#include "controller/detection/disk_monitor.h"
+#include "controller/detection/failure_detector.h"
+#include "controller/detection/witness_monitor.h"
+#include "controller/placement/load_balancer.h"
 
 namespace walwitness {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "controller/seal_rules.h"
-#include "controller/witness_rules.h"
+#include "controller/maintenance/witness_rules.h"
+#include "controller/reconfiguration/seal_rules.h"
 #include "protocol/asynchronous_primary.h"
 #include "protocol/failover_policy.h"
 #include "protocol/protection.h"

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "controller/cluster_state.h"
-#include "controller/status_snapshot.h"
+#include "controller/reconfiguration/status_snapshot.h"
 
 /// What the status command shows.
 namespace walwitness {

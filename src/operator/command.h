@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/reconfiguration.h"
+#include "controller/reconfiguration/reconfiguration.h"
 #include "operator/operations.h"
 
 namespace walwitness {

@@ -1,5 +1,5 @@
 #include "base/check.h"
-#include "controller/placement.h"
+#include "controller/placement/placement.h"
 #include "operator/commands.h"
 
 namespace walwitness {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/reconfiguration_options.h"
+#include "controller/reconfiguration/reconfiguration_options.h"
 #include "operator/cluster_status.h"
 #include "walwitness/registry.h"
 

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "controller/status_snapshot.h"
-#include "controller/witness_rules.h"
+#include "controller/maintenance/witness_rules.h"
+#include "controller/reconfiguration/status_snapshot.h"
 
 namespace walwitness {
 

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "controller/status_snapshot.h"
+#include "controller/reconfiguration/status_snapshot.h"
 #include "operator/commands.h"
 #include "operator/record_recovery.h"
 

@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "controller/status_snapshot.h"
+#include "controller/reconfiguration/status_snapshot.h"
 #include "protocol/rpc_server.h"
 
 namespace walwitness {

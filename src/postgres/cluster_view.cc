@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "postgres/module_protocol.h"
 #include "postgres/naming.h"
-#include "witness/slot_table.h"
+#include "witness/retention/slot_table.h"
 
 namespace walwitness::postgres {
 

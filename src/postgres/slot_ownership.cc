@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "postgres/error_cause.h"
 #include "postgres/node_identity.h"
-#include "witness/slot_table.h"
+#include "witness/retention/slot_table.h"
 
 namespace walwitness::postgres {
 namespace {

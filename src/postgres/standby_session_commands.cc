@@ -4,7 +4,7 @@
 #include "postgres/naming.h"
 #include "postgres/slot_synchronization.h"
 #include "postgres/standby_session.h"
-#include "witness/slot_table.h"
+#include "witness/retention/slot_table.h"
 
 namespace walwitness::postgres {
 namespace {

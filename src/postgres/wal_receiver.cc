@@ -5,7 +5,7 @@
 #include "base/units.h"
 #include "postgres/module_protocol.h"
 #include "postgres/primary_settings.h"
-#include "witness/slot_table.h"
+#include "witness/retention/slot_table.h"
 
 namespace walwitness::postgres {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "postgres/naming.h"
 #include "postgres/stored_log_reader.h"
-#include "witness/slot_table.h"
+#include "witness/retention/slot_table.h"
 
 namespace walwitness::postgres {
 namespace {

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "controller/status_snapshot.h"
+#include "controller/reconfiguration/status_snapshot.h"
 #include "io/local_files.h"
 #include "postgres/module_protocol.h"
-#include "postgres_control/local_wal.h"
-#include "postgres_control/statements.h"
+#include "postgres_control/node/statements.h"
+#include "postgres_control/rejoin/local_wal.h"
 #include "protocol/failover_policy.h"
 
 namespace walwitness::postgres {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "postgres_control/cluster_client.h"
-#include "postgres_control/data_directory.h"
-#include "postgres_control/lock_file.h"
+#include "postgres_control/commands/cluster_client.h"
+#include "postgres_control/rejoin/data_directory.h"
+#include "postgres_control/rejoin/lock_file.h"
 
 namespace walwitness::postgres {
 

@@ -5,9 +5,9 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/local_files.h"
-#include "postgres_control/local_wal.h"
-#include "postgres_control/rejoin.h"
-#include "postgres_control/timeline_reservation.h"
+#include "postgres_control/promotion/timeline_reservation.h"
+#include "postgres_control/rejoin/local_wal.h"
+#include "postgres_control/rejoin/rejoin.h"
 
 namespace walwitness::postgres {
 namespace {

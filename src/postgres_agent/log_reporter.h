@@ -1,7 +1,7 @@
 #pragma once
 
-#include "postgres_control/cluster_client.h"
-#include "postgres_control/data_directory.h"
+#include "postgres_control/commands/cluster_client.h"
+#include "postgres_control/rejoin/data_directory.h"
 
 namespace walwitness::postgres {
 

@@ -3,9 +3,9 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/local_files.h"
-#include "postgres_control/archive_barrier.h"
-#include "postgres_control/failover_slots.h"
-#include "postgres_control/statements.h"
+#include "postgres_control/archive/archive_barrier.h"
+#include "postgres_control/node/statements.h"
+#include "postgres_control/readiness/failover_slots.h"
 #include "protocol/protection.h"
 
 namespace walwitness::postgres {

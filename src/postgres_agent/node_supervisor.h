@@ -7,8 +7,8 @@
 #include "postgres_agent/log_reporter.h"
 #include "postgres_agent/progress_publisher.h"
 #include "postgres_agent/repair_policy.h"
-#include "postgres_control/lock_file.h"
-#include "postgres_control/rejoin.h"
+#include "postgres_control/rejoin/lock_file.h"
+#include "postgres_control/rejoin/rejoin.h"
 
 namespace walwitness::postgres {
 

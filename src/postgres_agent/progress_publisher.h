@@ -1,6 +1,6 @@
 #pragma once
 
-#include "postgres_control/cluster_client.h"
+#include "postgres_control/commands/cluster_client.h"
 
 namespace walwitness::postgres {
 

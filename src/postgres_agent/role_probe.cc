@@ -2,7 +2,7 @@
 
 #include "postgres/primary_settings.h"
 #include "postgres/session_options.h"
-#include "postgres_control/lock_file.h"
+#include "postgres_control/rejoin/lock_file.h"
 
 namespace walwitness::postgres {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/database_driver.h"
+#include "controller/database/database_driver.h"
 #include "walwitness/registry.h"
 
 namespace walwitness::postgres {

@@ -1,11 +1,11 @@
 #include "postgres_control/postgres_rules.h"
 
-#include "controller/archive_handover.h"
-#include "controller/database_driver.h"
-#include "controller/handover.h"
-#include "postgres_control/data_losses.h"
-#include "postgres_control/demotion_plans.h"
-#include "postgres_control/timeline_reservation.h"
+#include "controller/database/database_driver.h"
+#include "controller/reconfiguration/archive_handover.h"
+#include "controller/reconfiguration/handover.h"
+#include "postgres_control/promotion/data_losses.h"
+#include "postgres_control/promotion/demotion_plans.h"
+#include "postgres_control/promotion/timeline_reservation.h"
 #include "protocol/asynchronous_primary.h"
 
 namespace walwitness::postgres {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/database_rules.h"
+#include "controller/database/database_rules.h"
 
 namespace walwitness::postgres {
 

@@ -1,5 +1,5 @@
-/// Removes a primary's archive barrier (postgres_control/archive_barrier.h) that no controller is
-/// going to remove. The primary would otherwise keep all of its WAL.
+/// Removes a primary's archive barrier (postgres_control/archive/archive_barrier.h) that no
+/// controller is going to remove. The primary would otherwise keep all of its WAL.
 #pragma once
 
 namespace walwitness::postgres_module {

@@ -1,6 +1,6 @@
 /// Replay creates a tablespace's directories again if its volume is not mounted
 /// (TablespaceCreateDbspace), and the volume then lacks those changes. The markers and records that
-/// identify the original directory are described in postgres_control/tablespace_marker.h.
+/// identify the original directory are described in postgres_control/readiness/tablespace_marker.h.
 #pragma once
 
 namespace walwitness::postgres_module {

@@ -8,7 +8,7 @@
 #include "protocol/status_messages.h"
 #include "replication/log_source.h"
 #include "replication/record_scanner.h"
-#include "witness/stream_options.h"
+#include "witness/stream/stream_options.h"
 
 /// The interface between a database's replication protocol and the witness's streams. The witness
 /// does fencing, storage, slots, retention and backfill; an adapter owns connections and formats.

@@ -7,12 +7,12 @@
 #include "base/logging.h"
 #include "protocol/readiness_responder.h"
 #include "registry/node_registration.h"
-#include "witness/disk_tester.h"
-#include "witness/native_adapter.h"
-#include "witness/readiness_store.h"
-#include "witness/registry_follower.h"
-#include "witness/stream_directory.h"
-#include "witness/watermark_keeper.h"
+#include "witness/host/disk_tester.h"
+#include "witness/host/readiness_store.h"
+#include "witness/host/registry_follower.h"
+#include "witness/host/stream_directory.h"
+#include "witness/host/watermark_keeper.h"
+#include "witness/native/native_adapter.h"
 
 namespace walwitness {
 namespace {

@@ -8,7 +8,7 @@
 #include "protocol/status_messages.h"
 #include "registry/schema.h"
 #include "walwitness/registry.h"
-#include "witness/stream_options.h"
+#include "witness/stream/stream_options.h"
 
 namespace walwitness {
 

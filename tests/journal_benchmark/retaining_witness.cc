@@ -6,7 +6,7 @@
 #include "journal/recovery.h"
 #include "protocol/rpc_client.h"
 #include "replication/record_format.h"
-#include "witness/stream_metadata.h"
+#include "witness/storage/stream_metadata.h"
 
 namespace walwitness::journal {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "witness/stream_metadata.h"
+#include "witness/storage/stream_metadata.h"
 
 namespace walwitness::simulation {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "journal/simulated_journal_testing.h"
-#include "witness/stream_metadata.h"
+#include "witness/storage/stream_metadata.h"
 
 namespace walwitness::simulation {
 namespace {

@@ -1,7 +1,7 @@
 #include "tests/simulation/postgres/agent.h"
 
-#include "postgres_control/statements.h"
-#include "postgres_control/timeline_reservation.h"
+#include "postgres_control/node/statements.h"
+#include "postgres_control/promotion/timeline_reservation.h"
 #include "tests/simulation/postgres/recovery.h"
 
 namespace walwitness::simulation {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/controller.h"
-#include "controller/node_client.h"
+#include "controller/database/node_client.h"
 #include "operator/operations.h"
 #include "tests/simulation/postgres/server.h"
 #include "witness/witness.h"

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "postgres/module_protocol.h"
-#include "postgres_control/conninfo.h"
-#include "postgres_control/demotion_plans.h"
-#include "postgres_control/statements.h"
+#include "postgres_control/node/conninfo.h"
+#include "postgres_control/node/statements.h"
+#include "postgres_control/promotion/demotion_plans.h"
 #include "protocol/asynchronous_primary.h"
 #include "tests/simulation/postgres/deployment.h"
 

@@ -1,6 +1,6 @@
 #include "tests/simulation/postgres/faults.h"
 
-#include "postgres_control/statements.h"
+#include "postgres_control/node/statements.h"
 
 #include "tests/simulation/postgres/session.h"
 

@@ -4,7 +4,7 @@
 #include "postgres/pq_connection.h"
 
 #include "postgres/error_cause.h"
-#include "postgres_control/statements.h"
+#include "postgres_control/node/statements.h"
 #include "tests/simulation/postgres/message_buffer.h"
 
 namespace walwitness::postgres {

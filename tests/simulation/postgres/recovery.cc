@@ -2,8 +2,8 @@
 
 #include "postgres/copy_messages.h"
 #include "postgres/module_protocol.h"
-#include "postgres_control/conninfo.h"
-#include "postgres_control/timeline_plan.h"
+#include "postgres_control/node/conninfo.h"
+#include "postgres_control/promotion/timeline_plan.h"
 
 namespace walwitness::simulation {
 namespace {

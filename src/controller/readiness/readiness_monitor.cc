@@ -1,0 +1,378 @@
+#include "controller/readiness/readiness_monitor.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "controller/maintenance/witness_rules.h"
+#include "controller/placement/placement.h"
+#include "controller/readiness/machine_loss.h"
+#include "protocol/colocation.h"
+#include "protocol/failover_policy.h"
+#include "protocol/protection.h"
+
+namespace walwitness {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kTickInterval = milliseconds(100);
+/// Checks of all replicas are spread over at least this many ticks, since each costs handshakes.
+constexpr size_t kSpreadTickCount = 35;
+constexpr size_t kMinStartCount = 8;
+constexpr Duration kMinRetryDelay = milliseconds(200);
+/// A ready replica that fails a check sooner than this gets a second one within the same timeout.
+constexpr Duration kMaxRepeatedDuration = milliseconds(1500);
+constexpr Duration kRefusalValidity = seconds(60);
+constexpr Duration kRegistryCheckInterval = seconds(4);
+/// The status of all of a host's streams must fit in one frame.
+constexpr size_t kMaxProblemBytes = kKiB;
+
+}  // namespace
+
+ReadinessMonitor::ReadinessMonitor(const ControlContext& context, const ClusterState& cluster,
+                                   const ControllerOptions& options)
+    : context_(context),
+      cluster_(cluster),
+      options_(options),
+      check_nodes_(context.loop, context.options.driver_factories),
+      host_checks_(context.loop, cluster, kCheckInterval, kCheckTimeout,
+                   std::bind_front(&ReadinessMonitor::handle_host_failure, this)),
+      // Becoming the leader took a write.
+      registry_due_time_(get_time() + kRegistryCheckInterval),
+      tick_timer_(context.loop.create_timer([this] { handle_tick(); })) {
+  for (const auto& [stream, stored] : cluster.get_streams()) follow_record(stream);
+  tick_timer_->start({});
+}
+
+void ReadinessMonitor::Replica::expedite_check() {
+  if (is_ready()) return;
+  due_time = {};
+  retry_delay = {};
+}
+
+void ReadinessMonitor::follow_record(const std::string& stream) {
+  const StoredStream* stored = cluster_.find_stream(stream);
+  if (!stored || stored->record.active.term == Term{} ||
+      !context_.nodes.has_driver(stored->record.active.database)) {
+    streams_.erase(stream);
+    return;
+  }
+  const Configuration& active = stored->record.active;
+  outdated_hosts_.insert(active.witness.name);
+  Stream& state = streams_[stream];
+  if (!stored->record.pending) {
+    state.claim_time.reset();
+  } else if (!state.claim_time) {
+    state.claim_time = get_time();
+  }
+  std::erase_if(state.stale_witnesses,
+                [&](const auto& name) { return !find_witness(active, name); });
+  if (std::exchange(state.term, active.term) != active.term) state.replicas.clear();
+  std::erase_if(state.replicas,
+                [&](const auto& entry) { return !find_member(active.replicas, entry.first); });
+  for (const Member& replica : active.replicas) state.replicas[replica.name].expedite_check();
+}
+
+void ReadinessMonitor::record_host_status(const HostStatus& status) {
+  for (const StreamStatus& report : status.streams) {
+    const auto stream = streams_.find(report.stream);
+    const StoredStream* stored = cluster_.find_stream(report.stream);
+    if (stream == streams_.end() || !stored) continue;
+    const Configuration& active = stored->record.active;
+    const Member* witness = find_witness(active, status.name);
+    if (!witness) continue;
+    std::set<std::string>& stale_witnesses = stream->second.stale_witnesses;
+    if (report.role != WitnessRole::kStale && report.incarnation == witness->incarnation) {
+      stale_witnesses.erase(status.name);
+    } else if (stale_witnesses.insert(status.name).second) {
+      outdated_hosts_.insert(active.witness.name);
+    }
+    std::set<std::string>& flagging_witnesses = stream->second.flagging_witnesses;
+    if (report.is_primary_asynchronous ? flagging_witnesses.insert(status.name).second
+                                       : flagging_witnesses.erase(status.name) > 0) {
+      outdated_hosts_.insert(active.witness.name);
+    }
+    if (witness != &active.witness || report.role != WitnessRole::kServing) continue;
+    for (const SlotStatus& slot : report.slots) {
+      const auto entry = stream->second.replicas.find(slot.slot.replica);
+      if (entry == stream->second.replicas.end()) continue;
+      Replica& replica = entry->second;
+      const bool was_connected = std::exchange(replica.is_connected, slot.is_connected);
+      if (slot.is_connected && !was_connected) replica.expedite_check();
+    }
+  }
+}
+
+void ReadinessMonitor::handle_tick() {
+  tick_timer_->start(kTickInterval);
+  host_checks_.handle_tick();
+  start_due_checks();
+  if (get_time() >= registry_due_time_) check_registry();
+  if (get_time() >= report_due_time_) {
+    report_due_time_ = get_time() + ReportReadiness::kInterval;
+    for (const auto& [host, state] : cluster_.get_hosts()) outdated_hosts_.insert(host);
+  }
+  if (outdated_hosts_.empty()) return;
+  const std::string problem = describe_common_problem();
+  for (const std::string& host : std::exchange(outdated_hosts_, {})) send_report(host, problem);
+}
+
+void ReadinessMonitor::handle_host_failure(const std::string& host) {
+  report_due_time_ = {};
+  for (auto& [stream, state] : streams_) {
+    for (auto& [name, replica] : state.replicas) {
+      if (replica.is_ready() && replica.finding->log_host == host) replica.due_time = {};
+    }
+  }
+}
+
+void ReadinessMonitor::start_due_checks() {
+  std::vector<std::tuple<TimePoint, std::string_view, std::string_view>> due_checks;
+  size_t replica_count = 0;
+  const TimePoint now = get_time();
+  for (const auto& [stream, state] : streams_) {
+    replica_count += state.replicas.size();
+    for (const auto& [name, replica] : state.replicas) {
+      if (replica.check || replica.due_time > now) continue;
+      // A check would compete with the reconfiguration, whose term voids its result.
+      const StoredStream* stored = cluster_.find_stream(stream);
+      if (stored && !stored->record.pending)
+        due_checks.emplace_back(replica.due_time, stream, name);
+    }
+  }
+  std::ranges::sort(due_checks);
+  due_checks.resize(
+      std::min(due_checks.size(), std::max(kMinStartCount, replica_count / kSpreadTickCount)));
+  for (const auto& [due_time, stream, name] : due_checks) {
+    Run run{std::string(stream), std::string(name), now};
+    Replica& replica = streams_.at(run.stream).replicas.at(run.replica);
+    replica.due_time = now + kCheckInterval;
+    run.host =
+        choose_failover_host(cluster_.find_stream(run.stream)->record.active, run.replica, replica);
+    start_check(run);
+  }
+}
+
+Result<std::string> ReadinessMonitor::choose_failover_host(const Configuration& active,
+                                                           const std::string& name,
+                                                           Replica& replica) const {
+  PlacementRequest request{active.stream, cluster_.get_zone(name), active.witness.name,
+                           list_colocated_hosts(cluster_, name)};
+  request.excluded_hosts.merge(list_colocated_hosts(cluster_, active.primary.name));
+  std::erase_if(replica.refusals, [&](const auto& entry) { return entry.second <= get_time(); });
+  for (const auto& [host, retry_time] : replica.refusals) request.avoided_hosts.insert(host);
+  for (const auto& [host, problem] : host_checks_.get_problems())
+    request.avoided_hosts.insert(host);
+  // After a refusal, the host that the replica already uses is the most likely to work.
+  if (!replica.refusals.empty()) {
+    request.checked_host = replica.is_ready() ? replica.finding->log_host : active.witness.name;
+  }
+  request.is_load_coarse = true;
+  Result<std::string> host = choose_host(cluster_, request);
+  // Once every host has failed, each is tried again in the same order.
+  if (host && request.avoided_hosts.contains(*host)) replica.refusals.clear();
+  return host;
+}
+
+void ReadinessMonitor::start_check(const Run& run) {
+  Replica& replica = streams_.at(run.stream).replicas.at(run.replica);
+  replica.check.reset();
+  // The cluster state can be ahead of the last follow_record.
+  const StoredStream* stored = cluster_.find_stream(run.stream);
+  if (!stored) return;
+  Configuration active = stored->record.active;
+  cluster_.refresh_addresses(active);
+  const Member* node = find_member(active.replicas, run.replica);
+  if (!node) return;
+  replica.check = std::make_unique<CandidateCheck>(
+      ControlContext{context_.loop, context_.registry, check_nodes_, context_.options}, cluster_,
+      active, *node, run.host.value_or(""), run.start_time + kCheckTimeout - get_time(),
+      [this, run](const CandidateReadiness& result) { finish_check(run, result); });
+}
+
+void ReadinessMonitor::finish_check(Run run, const CandidateReadiness& result) {
+  Replica& replica = streams_.at(run.stream).replicas.at(run.replica);
+  if (replica.is_ready() && !result.is_ready() && !std::exchange(run.is_repeated, true) &&
+      get_time() - run.start_time < kMaxRepeatedDuration) {
+    return start_check(run);
+  }
+  replica.check.reset();
+  ReplicaReadiness finding{run.replica, result.node_problem, "", result.replay_lsn};
+  if (finding.problem.empty() && !run.host) {
+    finding.problem =
+        fmt::format("{}; a failover needs a log host on another machine than {} and the primary",
+                    run.host.error().message, run.replica);
+  } else if (finding.problem.empty() && host_checks_.get_problems().contains(*run.host)) {
+    finding.problem = fmt::format("log host {}: {}; repair it, or start another one", *run.host,
+                                  host_checks_.get_problems().at(*run.host));
+  } else if (finding.problem.empty() && !result.host_problem.empty()) {
+    replica.refusals[*run.host] = get_time() + kRefusalValidity;
+    finding.problem = result.host_problem;
+    // The host that passed the last check is checked again at once, and counts until then.
+    if (replica.is_ready() && replica.finding->log_host != *run.host &&
+        check_host(cluster_, replica.finding->log_host, run.stream)) {
+      replica.due_time = {};
+      return;
+    }
+  }
+  if (finding.problem.empty()) {
+    finding.log_host = *run.host;
+    replica.retry_delay = {};
+  } else {
+    replica.retry_delay = std::clamp(2 * replica.retry_delay, kMinRetryDelay, kCheckInterval);
+    replica.due_time = std::min(replica.due_time, run.start_time + replica.retry_delay);
+  }
+  store_finding(run.stream, replica, std::move(finding));
+}
+
+void ReadinessMonitor::store_finding(const std::string& stream, Replica& replica,
+                                     ReplicaReadiness finding) {
+  finding.problem.resize(std::min(finding.problem.size(), kMaxProblemBytes));
+  const bool is_ready = finding.problem.empty();
+  if (!replica.finding || replica.is_ready() != is_ready) {
+    if (const StoredStream* stored = cluster_.find_stream(stream)) {
+      outdated_hosts_.insert(stored->record.active.witness.name);
+    }
+    if (!is_ready) {
+      log_info("stream {}: {} is not promotable: {}", stream, finding.name, finding.problem);
+    } else if (replica.finding) {
+      log_info("stream {}: {} is promotable", stream, finding.name);
+    }
+  }
+  replica.finding = std::move(finding);
+}
+
+void ReadinessMonitor::check_registry() {
+  registry_due_time_ = TimePoint::max();
+  auto on_written = [this](const Result<int64_t>& revision) {
+    registry_due_time_ = get_time() + (revision ? kRegistryCheckInterval : seconds(1));
+    registry_problem_ =
+        revision ? ""
+                 : fmt::format(
+                       "controller {} cannot write to etcd: {}; check etcd's quorum, its "
+                       "alarms and the controller's grant",
+                       options_.name, revision.error().message.substr(0, kMaxProblemBytes));
+  };
+  context_.registry.write({.key = kWriteCheckKey, .value = options_.name},
+                          lifetime_.guard(on_written));
+}
+
+std::string ReadinessMonitor::describe_common_problem() const {
+  if (const std::string reason = cluster_.get_rollback_reason(); !reason.empty()) {
+    return describe_rollback(reason);
+  }
+  if (context_.registry.get_health().is_full) return std::string(kRegistryFullMessage);
+  return registry_problem_.empty() ? describe_vote_problem({}) : registry_problem_;
+}
+
+std::string ReadinessMonitor::describe_stream_problem(const StreamRecord& record,
+                                                      const std::string& host) const {
+  const Configuration& active = record.active;
+  const std::optional<TimePoint>& claim_time = streams_.at(active.stream).claim_time;
+  if (record.pending && claim_time && get_time() - *claim_time >= kCheckInterval) {
+    return fmt::format(
+        "the reconfiguration to primary {} and log host {} is unfinished, and a failover may have "
+        "to wait for them; see the controller's log",
+        record.pending->primary, record.pending->witness);
+  }
+  if (std::string problem = describe_witness_problem(active, host); !problem.empty())
+    return problem;
+  if (std::ranges::binary_search(cluster_.get_cluster_record().unconfirmed_streams,
+                                 active.stream)) {
+    return describe_unconfirmed_record(active);
+  }
+  if (const std::string witness = find_colocated_witness(cluster_, active); !witness.empty()) {
+    return fmt::format(
+        "log host {} shares a machine with the primary or another witness; move the stream",
+        witness);
+  }
+  const NodeRecord* primary = cluster_.find_node(active.primary.name);
+  if (std::string problem =
+          describe_control_loss(cluster_, context_.registry.get_members(),
+                                primary ? primary->address : active.primary.address);
+      !problem.empty()) {
+    return problem;
+  }
+  const std::set<std::string> lost_hosts = list_colocated_hosts(cluster_, active.primary.name);
+  return lost_hosts.empty() ? "" : describe_vote_problem(lost_hosts);
+}
+
+std::string ReadinessMonitor::describe_vote_problem(const std::set<std::string>& lost_hosts) const {
+  std::set<std::string> usable_hosts;
+  std::string host_problems;
+  const std::vector<Voter> voters = cluster_.list_voters();
+  for (const Voter& voter : voters) {
+    const std::string problem = lost_hosts.contains(voter.name)
+                                    ? "it would be lost with the primary's machine"
+                                    : host_checks_.describe_problem(voter.name);
+    if (problem.empty()) {
+      usable_hosts.insert(voter.name);
+    } else {
+      host_problems += fmt::format("; {}: {}", voter.name, problem);
+    }
+  }
+  if (count_votes(voters, usable_hosts) != VoteShare::kMinority) {
+    if (!cluster_.has_store_restarted() || holds_majority(voters, usable_hosts)) return "";
+    return fmt::format("{}; repair the others, or drain those that are lost{}",
+                       kStoreRestartMessage, host_problems.substr(0, kMaxProblemBytes));
+  }
+  return "the usable log hosts hold less than half of the votes that a new term needs; repair the "
+         "others, or drain those that are lost" +
+         host_problems.substr(0, kMaxProblemBytes);
+}
+
+std::string ReadinessMonitor::describe_witness_problem(const Configuration& active,
+                                                       const std::string& host) const {
+  for (const Member& witness : list_witnesses(active)) {
+    const HostState& state = cluster_.get_hosts().at(witness.name);
+    if (witness.name == host) continue;
+    if (state.health == HostState::Health::kUnusable) {
+      return describe_lost_witness(witness.name, state.failure.substr(0, kMaxProblemBytes));
+    }
+    if (streams_.at(active.stream).stale_witnesses.contains(witness.name)) {
+      return describe_lost_witness(witness.name, "it has restarted, or its device has failed");
+    }
+    if (streams_.at(active.stream).flagging_witnesses.contains(witness.name)) {
+      return fmt::format("log host {} has not yet found the primary synchronous", witness.name);
+    }
+  }
+  return "";
+}
+
+void ReadinessMonitor::send_report(const std::string& host, const std::string& problem) {
+  const auto host_state = cluster_.get_hosts().find(host);
+  if (host_state == cluster_.get_hosts().end() || !host_state->second.node) return;
+  ReportReadiness report;
+  for (const std::string& stream : host_state->second.streams) {
+    const auto state = streams_.find(stream);
+    const StoredStream* stored = cluster_.find_stream(stream);
+    if (state == streams_.end() || !stored) continue;
+    Configuration active = stored->record.active;
+    cluster_.refresh_addresses(active);
+    StreamReadiness readiness{
+        stream, state->second.term,
+        problem.empty() ? describe_stream_problem(stored->record, host) : problem};
+    readiness.is_auto_failover_enabled =
+        options_.is_auto_failover_enabled && is_auto_failover_enabled(active);
+    bool has_ready_replica = false;
+    for (const auto& [name, replica] : state->second.replicas) {
+      if (!replica.finding) continue;
+      ReplicaReadiness& finding = readiness.replicas.emplace_back(*replica.finding);
+      finding.needs_operator = get_priority(active, name) == 0;
+      const Member* member = find_member(active.replicas, name);
+      finding.is_colocated = member && are_colocated(member->address, active.primary.address);
+      has_ready_replica |= replica.is_ready();
+    }
+    const bool is_decided = has_ready_replica || !readiness.problem.empty() ||
+                            readiness.replicas.size() == state->second.replicas.size();
+    if (is_decided) report.streams.push_back(std::move(readiness));
+  }
+  limit_problem_texts(report);
+  context_.nodes.call({host, host_state->second.node->address}, report, ReportReadiness::kValidity,
+                      [host](const Result<EmptyResponse>& response) {
+                        if (!response) log_debug("cannot report to {}: {}", host, response.error());
+                      });
+}
+
+}  // namespace walwitness

@@ -1,0 +1,349 @@
+#include "postgres_control/commands/attachment.h"
+
+#include "base/check.h"
+#include "postgres/naming.h"
+#include "postgres/primary_settings.h"
+#include "postgres_control/node/standby_file.h"
+#include "postgres_control/node/statements.h"
+#include "postgres_control/node/witness_plans.h"
+#include "postgres_control/patroni/patroni.h"
+#include "postgres_control/readiness/node_checks.h"
+#include "protocol/asynchronous_primary.h"
+
+namespace walwitness::postgres {
+namespace {
+
+/// PostgreSQL's default of 5 s would delay a standby after each refused connection.
+constexpr std::string_view kRetryInterval = "200ms";
+
+constexpr std::string_view kListedSlotQuery = R"(SELECT name
+  FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots', true)), '[ ,"]+')
+    AS name WHERE name <> '')";
+
+/// The value of a list setting cannot be assigned as one literal.
+std::string make_preload_statement(const PqResult& libraries, const std::string& module) {
+  std::string values;
+  for (size_t row_index = 0; row_index < libraries.rows.size(); ++row_index) {
+    const std::string library = libraries.get_text(row_index, 0);
+    if (library != module) values += quote_literal(library) + ", ";
+  }
+  return "ALTER SYSTEM SET session_preload_libraries = " + values + quote_literal(module);
+}
+
+}  // namespace
+
+Status check_replay(ClusterClient& client, const Configuration& configuration,
+                    const Member& standby, Lsn lsn) {
+  ASSIGN_OR_RETURN(const NodeState state, client.read_state(configuration, standby));
+  if (state.end_lsn >= lsn) return {};
+  return make_error(ErrorCode::kTimeout, "{} must stream from the primary until {}, and is at {}",
+                    standby.name, format_lsn(lsn), format_lsn(state.end_lsn));
+}
+
+std::string make_missing_slot_query() {
+  return fmt::format(
+      "{} AND name <> '{}' AND name NOT IN (SELECT slot_name FROM pg_replication_slots)",
+      kListedSlotQuery, kConfirmedSlotName);
+}
+
+Status replace_synchronized_slot(ClusterClient& client, const Configuration& configuration,
+                                 const Member& node, std::string_view slot,
+                                 std::string_view replacement) {
+  constexpr std::string_view kQuery = R"(
+    SELECT string_agg(DISTINCT CASE WHEN name = {0} THEN nullif({1}, '') ELSE name END, ', ')
+    FROM ({2}) AS listed HAVING bool_or(name = {0}))";
+  ASSIGN_OR_RETURN(const PqResult names,
+                   client.run_query(configuration, node,
+                                    fmt::format(kQuery, quote_literal(slot),
+                                                quote_literal(replacement), kListedSlotQuery)));
+  if (names.rows.empty()) return {};
+  client.report_progress(fmt::format("setting synchronized_standby_slots of {} to '{}'", node.name,
+                                     names.get_text(0, 0)));
+  return client.change_node(configuration, node, [&](const NodeState&) {
+    return Statements{make_set_statement("synchronized_standby_slots", names.get_text(0, 0)),
+                      std::string(kReloadStatement)};
+  });
+}
+
+Status Attachment::protect_commits(const std::vector<Member>& standbys, bool require_replica) {
+  RETURN_IF_ERROR(retry_step(&Attachment::check_witness_streaming));
+  RETURN_IF_ERROR(widen_synchronous_standbys());
+  for (const Member& standby : standbys) RETURN_IF_ERROR(move_standby(standby));
+  if (require_replica) {
+    RETURN_IF_ERROR(client_.wait_until(options_.timeout, [&] {
+      return client_.edit_configuration(stream_, [](Configuration& active) {
+        return !std::exchange(active.require_replica, true);
+      });
+    }));
+  }
+  RETURN_IF_ERROR(retry_step(&Attachment::require_witness));
+  client_.report_progress("a probe commit waited for log host " + active_.witness.name);
+  return {};
+}
+
+Status Attachment::move_standby(const Member& standby) {
+  client_.report_progress("repointing " + standby.name + " to the witness");
+  return retry_step(&Attachment::repoint_standby, standby);
+}
+
+Status Attachment::finish_nodes(const std::vector<Member>& nodes) {
+  for (const Member& node : nodes) {
+    RETURN_IF_ERROR(retry_step(&Attachment::finish_node, node));
+  }
+  for (const std::string& slot : former_slots_) RETURN_IF_ERROR(drop_former_slot(slot));
+  for (const Member& node : nodes) {
+    RETURN_IF_ERROR(retry_step(&Attachment::replace_missing_slots, node));
+  }
+  return {};
+}
+
+Status Attachment::permit_promotions() {
+  return retry_step(&Attachment::remove_asynchronous_mark);
+}
+
+Status Attachment::wait_for_protection() {
+  return retry_step(&Attachment::check_protection);
+}
+
+Status Attachment::wait_for_mirrors() {
+  return retry_step(&Attachment::check_witness_count);
+}
+
+void Attachment::restore_settings() {
+  for (const auto& [name, statements] : restorations_) {
+    const Status status = client_.change_node(active_, statements.first,
+                                              [&](const NodeState&) { return statements.second; });
+    if (!status) client_.report_progress("cannot restore " + status.error().message);
+  }
+}
+
+/// Runs `step` against the stream's current configuration until it succeeds.
+template <typename Step, typename... Arguments>
+Status Attachment::retry_step(Step step, const Arguments&... arguments) {
+  return client_.wait_until(options_.timeout, [&]() -> Status {
+    ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream(stream_));
+    active_ = record.active;
+    return (this->*step)(arguments...);
+  });
+}
+
+void Attachment::remember_settings(const Member& node,
+                                   const std::map<std::string, std::string>& settings) {
+  Statements statements;
+  for (const auto& [name, value] : settings) {
+    statements.push_back(make_set_statement(name, value));
+  }
+  statements.emplace_back(kReloadStatement);
+  restorations_.try_emplace(node.name, node, std::move(statements));
+}
+
+Status Attachment::check_witness_streaming() {
+  const std::string name = get_witness_name(active_.term, active_.witness.added_revision);
+  ASSIGN_OR_RETURN(const PqResult result,
+                   client_.run_query(active_, active_.primary,
+                                     "SELECT FROM pg_stat_replication WHERE state = 'streaming' "
+                                     "AND application_name = " +
+                                         quote_literal(name)));
+  if (!result.rows.empty()) return {};
+  return make_error(ErrorCode::kTimeout,
+                    "log host {} has not caught up with {}; its log has the cause. pg_hba.conf "
+                    "must admit role {} from it, for replication and for database {}",
+                    active_.witness.name, active_.primary.name,
+                    get_setting(active_, kReplicationUserSetting),
+                    get_setting(active_, kDatabaseSetting));
+}
+
+/// Synchronous standbys are about to leave the primary, so the witness may stand in for them.
+Status Attachment::widen_synchronous_standbys() {
+  ASSIGN_OR_RETURN(const PqResult result,
+                   client_.run_query(active_, active_.primary, "SHOW synchronous_standby_names"));
+  const std::string names = result.get_text(0, 0);
+  return client_.change_node(active_, active_.primary, [&](const NodeState& state) -> Statements {
+    if (state.promised_term != Term{}) return {};
+    remember_settings(active_.primary, {{"synchronous_standby_names", names}});
+    if (names.empty()) return {};
+    return {make_set_statement("synchronous_standby_names", "*"), std::string(kReloadStatement)};
+  });
+}
+
+Status Attachment::repoint_standby(const Member& standby) {
+  ASSIGN_OR_RETURN(const SlotStatus slot, client_.get_slot_status(active_, standby.name));
+  if (has_external_leader(active_)) former_slots_.insert(get_slot_name(standby.name));
+  if (slot.is_connected && slot.slot.state == SlotState::kActive) return {};
+  ASSIGN_OR_RETURN(const std::string address, client_.read_witness_address(active_));
+  if (has_external_leader(active_)) return publish_witness(standby, address, slot.slot.flush_lsn);
+  const WalSource source = make_witness_source(active_, address, standby.name);
+  auto plan_change = [&](const NodeState& state) -> Result<Statements> {
+    const bool is_first_change = !restorations_.contains(standby.name);
+    if (is_first_change && state.primary_slot_name != source.slot_name &&
+        state.end_lsn < slot.slot.flush_lsn) {
+      return make_error(ErrorCode::kTimeout,
+                        "it has replayed up to {}, and must stream from the primary until {}",
+                        format_lsn(state.end_lsn), format_lsn(slot.slot.flush_lsn));
+    }
+    if (is_first_change) former_slots_.insert(state.primary_slot_name);
+    remember_settings(standby, {{"primary_conninfo", state.primary_conninfo},
+                                {"primary_slot_name", state.primary_slot_name}});
+    ASSIGN_OR_RETURN(Statements statements, plan_repoint(active_, standby.name, source, state));
+    if (statements.empty()) return statements;
+    statements.insert(statements.begin(),
+                      make_set_statement("wal_retrieve_retry_interval", kRetryInterval));
+    return statements;
+  };
+  RETURN_IF_ERROR(client_.change_node(active_, standby, plan_change));
+  return make_error(ErrorCode::kTimeout,
+                    "{} does not stream from {} as user {}; its server log has the cause",
+                    standby.name, address, source.user);
+}
+
+/// Patroni repoints all standbys at once, so each must have reached the witness's log.
+Status Attachment::publish_witness(const Member& standby, const std::string& address,
+                                   Lsn start_lsn) {
+  const bool is_first_attachment = restorations_.contains(active_.primary.name);
+  if (is_first_attachment) {
+    for (const Member& node : active_.replicas) {
+      RETURN_IF_ERROR(check_replay(client_, active_, node, start_lsn));
+    }
+  }
+  RETURN_IF_ERROR(client_.wait_for_result<void>([&](auto on_done) {
+    publish_witness_member(client_.get_registry(), active_, address, std::move(on_done));
+  }));
+  return make_error(ErrorCode::kTimeout,
+                    "{} does not stream from {}; it needs the Patroni tag 'replicatefrom: {}', and "
+                    "the log host must map Patroni's replication user to stream {}",
+                    standby.name, address, kWitnessMemberName, stream_);
+}
+
+Status Attachment::require_witness() {
+  RETURN_IF_ERROR(check_witness_streaming());
+  RETURN_IF_ERROR(client_.change_node(
+      active_, active_.primary, [&](const NodeState& state) -> Result<Statements> {
+        RETURN_IF_ERROR(check_claim(active_, active_.term, state));
+        if (state.required_term == active_.term || has_superseding_witnesses(active_, state))
+          return Statements{};
+        return plan_witness_list(active_, state);
+      }));
+  return probe_commit(client_, active_);
+}
+
+Status Attachment::finish_node(const Member& node) {
+  ASSIGN_OR_RETURN(const PqResult libraries,
+                   client_.run_query(active_, node,
+                                     R"(SELECT btrim(entry[1], ' "') FROM regexp_matches(
+        current_setting('session_preload_libraries'), '("[^"]*"|[^, ][^,]*)', 'g') AS entry)"));
+  ASSIGN_OR_RETURN(const PqResult module,
+                   client_.run_query(active_, node,
+                                     R"(SELECT current_setting('shared_preload_libraries') ~
+        '(^|[ ,"/])walwitness([.]so)?($|[ ,"])',
+        EXISTS (SELECT FROM pg_file_settings WHERE name = 'walwitness.enforce'))"));
+  const bool is_preloaded = module.get_text(0, 0) == "t";
+  if (!is_preloaded && !options_.module.empty()) {
+    client_.report_progress(fmt::format(
+        "{} loads the module in new sessions; reconnect the clients that are connected now",
+        node.name));
+  }
+  return client_.change_node(active_, node, [&](const NodeState& state) -> Result<Statements> {
+    RETURN_IF_ERROR(check_claim(active_, active_.term, state));
+    Statements statements = plan_promise(active_.term, state);
+    statements.push_back(make_set_statement("wal_retrieve_retry_interval", kRetryInterval));
+    // Before PostgreSQL 17, ALTER SYSTEM accepts only a name that the session knows.
+    statements.push_back(fmt::format("SELECT set_config('{}', '', true)", kStreamSetting));
+    statements.push_back(make_set_statement(kStreamSetting, active_.stream));
+    statements.push_back(fmt::format("SELECT set_config('{}', '', true)", kWitnessRoleSetting));
+    statements.push_back(
+        make_set_statement(kWitnessRoleSetting, get_setting(active_, kReplicationUserSetting)));
+    if (!is_preloaded && !options_.module.empty()) {
+      statements.push_back("LOAD " + quote_literal(options_.module));
+      statements.push_back(make_preload_statement(libraries, options_.module));
+    }
+    if (module.get_text(0, 1) == "t" && (is_preloaded || !options_.module.empty())) {
+      statements.push_back(make_set_statement("walwitness.enforce", "on"));
+    }
+    statements.emplace_back(kReloadStatement);
+    return statements;
+  });
+}
+
+/// The slot through which a standby streamed from another node would keep WAL forever.
+Status Attachment::drop_former_slot(const std::string& slot) {
+  if (slot.empty()) return {};
+  const auto drop_slot = [&](const Member& node) -> Result<PqResult> {
+    RETURN_IF_ERROR(replace_synchronized_slot(client_, active_, node, slot, kConfirmedSlotName));
+    return client_.run_query(active_, node,
+                             "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots "
+                             "WHERE NOT active AND slot_type = 'physical' AND slot_name = " +
+                                 quote_literal(slot));
+  };
+  for (const Member& node : list_database_nodes(active_)) {
+    const Result<PqResult> result = drop_slot(node);
+    // A standby that is down does not hinder the addition of another.
+    if (!result && node.name == active_.primary.name) return make_error(result.error());
+    if (!result || result->rows.empty()) continue;
+    client_.report_progress(fmt::format("dropped the unused slot {} of {}", slot, node.name));
+  }
+  return {};
+}
+
+/// A standby can list the slot through which the primary would stream from it. A slot that the
+/// primary has belongs to a client outside the stream, and stays in the list.
+Status Attachment::replace_missing_slots(const Member& node) {
+  ASSIGN_OR_RETURN(const PqResult names,
+                   client_.run_query(active_, node, make_missing_slot_query()));
+  for (const PqResult::Row& row : names.rows) {
+    const std::string& slot = *row.at(0);
+    ASSIGN_OR_RETURN(const PqResult primary_slots,
+                     client_.run_query(active_, active_.primary,
+                                       "SELECT FROM pg_replication_slots WHERE slot_name = " +
+                                           quote_literal(slot)));
+    if (!primary_slots.rows.empty()) continue;
+    const Status status =
+        replace_synchronized_slot(client_, active_, node, slot, kConfirmedSlotName);
+    if (!status && node.name != active_.primary.name) {
+      // Some releases list only existing slots. The standby's readiness check keeps reporting it.
+      client_.report_progress(fmt::format("cannot replace {} in synchronized_standby_slots: {}",
+                                          slot, status.error().message));
+      return {};
+    }
+    RETURN_IF_ERROR(status);
+    // A reload is asynchronous, so the step repeats until the node shows the result.
+    return make_error(ErrorCode::kTimeout, "{} still has {} in synchronized_standby_slots",
+                      node.name, slot);
+  }
+  return {};
+}
+
+Status Attachment::remove_asynchronous_mark() {
+  ASSIGN_OR_RETURN(const StreamStatus status, client_.get_stream_status(active_));
+  if (!has_confirmed_synchronous(active_, status)) {
+    return make_error(ErrorCode::kUnavailable, "stream {} is attached, but {}; {}", stream_,
+                      describe_asynchronous_primary(active_), status.unprotected_reason);
+  }
+  return client_.edit_configuration(stream_, [&](Configuration& active) -> Result<bool> {
+    if (!is_marked_asynchronous(active)) return false;
+    if (is_newer(active, active_)) {
+      return make_error(ErrorCode::kConflict, "stream {} has changed to term={} revision={}",
+                        stream_, active.term, active.revision);
+    }
+    return active.settings.erase(kAsynchronousSetting) > 0;
+  });
+}
+
+Status Attachment::check_witness_count() {
+  const size_t count = list_counted_witnesses(active_).size();
+  if (count >= active_.witness_count) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "stream {} is attached, but has {} of witness_count={} witnesses; 'walwitness "
+                    "status' shows the cause",
+                    stream_, count, active_.witness_count);
+}
+
+Status Attachment::check_protection() {
+  ASSIGN_OR_RETURN(const StreamStatus status, client_.get_stream_status(active_));
+  if (status.unprotected_reason.empty()) return {};
+  // No retry helps, since the fix is a restart.
+  if (status.unprotected_reason.ends_with(kSharedPreloadFix)) return {};
+  return make_error(ErrorCode::kUnavailable, "stream {} is attached but not protected: {}", stream_,
+                    status.unprotected_reason);
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,128 @@
+#include "postgres_control/promotion/demotion_plans.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "controller/database/database_driver.h"
+#include "postgres/module_protocol.h"
+#include "postgres/naming.h"
+#include "postgres_control/node/statements.h"
+#include "protocol/colocation.h"
+#include "protocol/failover_policy.h"
+
+namespace walwitness::postgres {
+namespace {
+
+/// A key of Configuration::settings: "NAME:INCARNATION" of the primary that is demoted.
+const std::string kDemotedSetting = "demoted_primary";
+
+// A WAL sender delays the shutdown until its client has confirmed all log, and a logical one is
+// sent no unconfirmed log. The postmaster also signals the process group of this shell. The session
+// keeps the node's lock until then, for up to 2 s: an older controller that got it would mark the
+// node as a deposed primary.
+constexpr std::string_view kShutdownProgram =
+    R"sh(trap '' INT; trap 'is_ended=1' TERM; pids=$(cat); kill -INT "$(head -n 1 postmaster.pid)"; )sh"
+    R"sh(kill $pids; for _ in $(seq 200); do [ "$is_ended" ] && break; sleep 0.01; done; :)sh";
+
+std::string format_demoted_node(const std::string& name, Incarnation incarnation) {
+  return fmt::format("{}:{}", name, incarnation.value);
+}
+
+/// Returns true unless the primary is being replaced because of a fault, after which it may be
+/// unable to send its log.
+bool is_primary_healthy(const SealedLog& log) {
+  const DatabaseStatus* primary = log.snapshot.find_database(log.base.primary.name);
+  const StreamStatus* witness = log.snapshot.find_witness(log.base.witness.name);
+  const bool is_suspected = witness && witness->role == WitnessRole::kServing &&
+                            (!witness->is_primary_connected || witness->is_primary_stalled);
+  return primary && primary->incarnation == log.base.primary.incarnation &&
+         primary->unusable_reason.empty() && primary->disk_problem.empty() && !is_suspected;
+}
+
+/// Returns true if a replica of both configurations would take over from next.primary.
+bool has_other_candidate(const Configuration& next, const SealedLog& log) {
+  const StreamStatus* witness = log.snapshot.find_witness(log.base.witness.name);
+  return std::ranges::any_of(log.base.replicas, [&](const Member& replica) {
+    const DatabaseStatus* status = log.snapshot.find_database(replica.name);
+    const auto is_inactive = [&](const SlotStatus& entry) {
+      return entry.slot.replica == replica.name && entry.slot.state != SlotState::kActive;
+    };
+    return replica.name != next.primary.name && status && get_usable_end(log.base, *status) &&
+           get_priority(next, replica.name) > 0 &&
+           !are_colocated(replica.address, next.primary.address) &&
+           !(witness && std::ranges::any_of(witness->slots, is_inactive));
+  });
+}
+
+}  // namespace
+
+void choose_demotion(Configuration& next, const SealedLog& log) {
+  const Member& primary = log.base.primary;
+  // A term that keeps its primary can precede that node's promotion.
+  if (next.primary.name == primary.name) return;
+  next.settings.erase(kDemotedSetting);
+  if (has_external_leader(next) || !log.outcome.data_loss.empty() || !is_primary_healthy(log) ||
+      has_other_candidate(next, log)) {
+    return;
+  }
+  next.settings[kDemotedSetting] = format_demoted_node(primary.name, primary.incarnation);
+}
+
+const Member* find_demoted_node(const Configuration& configuration) {
+  const auto setting = configuration.settings.find(kDemotedSetting);
+  if (setting == configuration.settings.end()) return nullptr;
+  return find_member(configuration.replicas, setting->second.substr(0, setting->second.rfind(':')));
+}
+
+bool is_awaiting_demotion(const Configuration& configuration, const std::string& node,
+                          const NodeState& state) {
+  const auto setting = configuration.settings.find(kDemotedSetting);
+  return setting != configuration.settings.end() && !state.is_in_recovery &&
+         state.metadata.system_id == configuration.system_id &&
+         setting->second == format_demoted_node(node, state.incarnation);
+}
+
+Result<Statements> plan_demotion(const Configuration& configuration, const std::string& node,
+                                 const WalSource& source, NodeState state) {
+  // Slot synchronization needs a database, and the node may have had no primary_conninfo.
+  ConnectionParameters parameters = parse_conninfo(state.primary_conninfo);
+  parameters.try_emplace("dbname", get_setting(configuration, kDatabaseSetting));
+  state.primary_conninfo = format_conninfo(parameters);
+  ASSIGN_OR_RETURN(Statements statements, plan_repoint(configuration, node, source, state));
+  const auto append = [&](const Statements& more) {
+    statements.insert(statements.end(), more.begin(), more.end());
+  };
+  append(plan_promise(configuration.term, state));
+  // If the shutdown is not clean, the node can have log that its successor lacks.
+  append(plan_log_marker(/*has_unverified_log=*/true));
+  statements.emplace_back("COPY (SELECT WHERE false) TO PROGRAM 'touch standby.signal && sync .'");
+  // The shutdown checkpoint must remove no WAL that the successor or a rewind still needs.
+  const std::string newest_slot = find_newest_slot(state);
+  if (!state.slots.contains(std::string(kRetentionSlotName)) && state.free_slot_count > 0) {
+    statements.push_back(make_create_slot_statement(kRetentionSlotName, newest_slot));
+  }
+  for (const std::string& slot : list_primary_slots(state)) {
+    statements.push_back(make_drop_slot_statement(slot));
+  }
+  // The postmaster can end this session before one that waits for the node's lock.
+  statements.push_back(
+      fmt::format("COPY (SELECT pid FROM pg_stat_replication WHERE application_name <> {} "
+                  "UNION SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() "
+                  "AND application_name = current_setting('application_name')) TO PROGRAM {}",
+                  quote_literal(kHandoverApplicationName), quote_literal(kShutdownProgram)));
+  return statements;
+}
+
+// Such a slot retains WAL forever, and keeps slot synchronization from creating one of its name.
+// Only PostgreSQL 17 and later have the column `synced`.
+Statements plan_client_slot_removal(const NodeState& state) {
+  if (!state.has_unverified_log || !state.slots.contains(std::string(kRetentionSlotName)))
+    return {};
+  return {
+      fmt::format(R"(SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots AS slot
+      WHERE NOT starts_with(slot_name, {}) AND NOT active
+        AND to_jsonb(slot)->>'synced' IS DISTINCT FROM 'true')",
+                  quote_literal(kNamePrefix))};
+}
+
+}  // namespace walwitness::postgres

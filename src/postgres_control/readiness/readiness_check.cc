@@ -1,0 +1,282 @@
+#include "postgres_control/readiness/readiness_check.h"
+
+#include <fmt/ranges.h>
+
+#include "base/units.h"
+#include "controller/database/database_driver.h"
+#include "postgres/naming.h"
+#include "postgres_control/commands/attachment.h"
+#include "postgres_control/node/statements.h"
+#include "postgres_control/patroni/patroni.h"
+#include "postgres_control/patroni/patroni_slots.h"
+#include "postgres_control/promotion/timeline_plan.h"
+#include "postgres_control/readiness/failover_slots.h"
+#include "postgres_control/readiness/readiness_queries.h"
+#include "postgres_control/readiness/setting_checks.h"
+#include "postgres_control/readiness/tablespace_marker.h"
+
+namespace walwitness::postgres {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// As long as a failover's first probe of the node.
+constexpr Duration kConnectTimeout = std::chrono::seconds(1);
+/// The share of a failover's time that replay may take.
+constexpr Duration kReplayTimeout = std::chrono::seconds(2);
+constexpr Duration kPollInterval = milliseconds(50);
+/// A promotion ends the readers that block replay, and this much then replays in time.
+constexpr uint64_t kMaxBlockedBytes = 32 * kMiB;
+
+constexpr std::string_view kReplayQuery = R"(
+SELECT pg_last_wal_replay_lsn(), coalesce(pg_last_wal_receive_lsn(), '0/0'),
+  EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+    AND (starts_with(wait_event, 'RecoveryConflict') OR wait_event_type IN ('Lock', 'BufferPin'))))";
+
+constexpr std::string_view kMissingSlotFormat = R"(
+SELECT format('after its promotion, logical decoding would wait for the slot %s, which it lacks; '
+  'create that, or replace it by {} in synchronized_standby_slots', name) FROM ({}) AS missing)";
+
+constexpr std::string_view kPatroniSessionQuery =
+    "SELECT pid FROM pg_stat_activity WHERE starts_with(application_name, 'Patroni')";
+
+std::vector<std::string> list_setting_problems(const Configuration& configuration,
+                                               const NodeSettings& settings) {
+  std::vector<std::string> problems = check_settings(settings).problems;
+  if (!settings.contains("walwitness.version") &&
+      get_setting(configuration, kRequireModuleSetting) != "off") {
+    problems.emplace_back(
+        "it does not load the walwitness module; run 'walwitness postgres attach' again");
+  }
+  if (const auto entry = settings.find("recovery_end_command");
+      entry != settings.end() && !entry->second.empty() && entry->second != kRecoveryEndCommand) {
+    problems.emplace_back("recovery_end_command is set, and a promotion waits for it; reset it");
+  }
+  return problems;
+}
+
+}  // namespace
+
+ReadinessCheck::ReadinessCheck(EventLoop& loop, Registry& registry, Configuration configuration,
+                               Member node, std::vector<NodeRecord> hosts, Duration timeout,
+                               Callback<NodeReadiness> on_done)
+    : loop_(loop),
+      registry_(registry),
+      configuration_(std::move(configuration)),
+      node_(std::move(node)),
+      hosts_(std::move(hosts)),
+      deadline_(loop.get_time() + timeout),
+      on_done_(std::move(on_done)),
+      sessions_(loop) {
+  NodeSession& session = open_session();
+  session.lock_and_read_state([this, &session](const NodeState& state) {
+    // A failover must not wait for the lock, so the steps use a new session on the same connection.
+    session.finish<NodeState>([this](const Result<NodeState>& result) { handle_state(*result); },
+                              state);
+  });
+}
+
+NodeSession& ReadinessCheck::open_session() {
+  PqOptions options = make_admin_options(configuration_, node_.address);
+  options.connect_timeout = kConnectTimeout;
+  return sessions_.open_session(std::move(options), deadline_ - loop_.get_time(),
+                                [this](const Error& error) { handle_failure(error); });
+}
+
+void ReadinessCheck::handle_state(const NodeState& state) {
+  findings_.replay_lsn = state.replay_lsn;
+  const bool is_attached = configuration_.term != Term{};
+  if (is_attached) {
+    const Status identity = check_system_id(configuration_, state);
+    const std::string reason =
+        identity ? make_database_status(configuration_, node_.name, state).unusable_reason
+                 : identity.error().message + "; correct its address, or rejoin it";
+    if (!reason.empty()) {
+      findings_.problems.push_back(reason);
+      if (!identity || state.missing_tablespace.empty()) {
+        return std::exchange(on_done_, {})(std::move(findings_));
+      }
+      plan_tablespace_markers();
+      session_ = &open_session();
+      return run_next_step();
+    }
+  }
+  if (is_attached && state.is_in_recovery) standby_state_ = state;
+  replay_deadline_ = loop_.get_time() + kReplayTimeout;
+  plan_steps(state);
+  session_ = &open_session();
+  // The witness reports the primary's settings, and they do not hinder a change of witness.
+  if (!is_attached || !state.is_in_recovery) return run_next_step();
+  session_->run_query(get_node_settings_query(), [this](const PqResult& rows) {
+    NodeSettings settings = parse_node_settings(rows);
+    std::ranges::move(list_setting_problems(configuration_, settings),
+                      std::back_inserter(findings_.problems));
+    const bool is_logical = settings["wal_level"] == "logical";
+    if (settings.contains("sync_replication_slots")) {
+      refresh_failover_slots(/*should_update_copies=*/is_logical &&
+                             has_external_leader(configuration_));
+    }
+    // A silent primary must not delay the failover of a cluster that has no logical slots.
+    if (!is_logical) slot_list_deadline_ = {};
+    run_next_step();
+  });
+}
+
+void ReadinessCheck::plan_steps(const NodeState& state) {
+  steps_ = {{"read its settings", "check its configuration files and its load",
+             make_inspection_query(configuration_)},
+            {"write its configuration", "check postgresql.auto.conf, its directory and the disk",
+             make_configuration_write_query()},
+            {"create a replication slot", "check max_replication_slots, pg_replslot and the disk",
+             make_slot_query()},
+            {"run a shell command", "check the server's process and file limits",
+             make_file_query(state.metadata.segment_bytes)}};
+  if (configuration_.term != Term{} && state.has_unmarked_tablespace) plan_tablespace_markers();
+  // A cluster manager chooses the credentials of its standbys when it repoints them.
+  if (!state.is_in_recovery || has_external_leader(configuration_)) return;
+  for (const NodeRecord& host : hosts_) plan_login(state, host);
+}
+
+void ReadinessCheck::plan_tablespace_markers() {
+  steps_.push_back({"mark its tablespaces", "check their directories, pg_replslot and the disks",
+                    make_tablespace_marker_statement(configuration_)});
+}
+
+void ReadinessCheck::plan_login(const NodeState& state, const NodeRecord& host) {
+  if (host.client_address.empty()) {
+    findings_.host_problems[host.name] =
+        fmt::format("log host {} accepts no standbys; start it with --postgres-listen", host.name);
+    return;
+  }
+  const WalSource source = make_witness_source(configuration_, host.client_address, node_.name);
+  const auto settings =
+      make_standby_settings(configuration_, node_.name, source, state.primary_conninfo);
+  if (!settings) {
+    findings_.host_problems[host.name] = settings.error().message;
+    return;
+  }
+  const bool has_stream = configuration_.term != Term{} && host.name == configuration_.witness.name;
+  steps_.push_back({fmt::format("log in to log host {} as {}", host.name, source.user),
+                    "check the host's --postgres-users, and the standby's password file and root "
+                    "certificate",
+                    make_login_query(parse_conninfo(settings->at("primary_conninfo")),
+                                     has_stream ? "" : configuration_.stream),
+                    host.name});
+}
+
+void ReadinessCheck::run_next_step() {
+  session_->run_query(steps_.front().query, [this](const PqResult& result) {
+    for (size_t row_index = 0; row_index < result.rows.size(); ++row_index) {
+      const std::string text = result.get_text(row_index, 0);
+      steps_.front().host.empty() ? findings_.problems.push_back(text) : add_problem(text);
+    }
+    steps_.pop_front();
+    if (!steps_.empty()) return run_next_step();
+    if (!standby_state_) return session_->finish(on_done_, findings_);
+    steps_.push_back({"report its slots and its replay", "check its load"});
+    check_failover_slots();
+  });
+}
+
+/// A member's key outlasts its Patroni by `ttl`, whereas its session ends at once.
+void ReadinessCheck::check_patroni() {
+  const auto add_and_continue = [this](std::string problem) {
+    if (!problem.empty()) findings_.problems.push_back(std::move(problem));
+    wait_for_replay();
+  };
+  auto on_read = [=, this](const Result<PatroniCluster>& cluster) {
+    if (!cluster) return add_and_continue(cluster.error().message);
+    if (cluster->leader == node_.name) return add_and_continue("");
+    session_->run_query(std::string(kPatroniSessionQuery), [=, this](const PqResult& sessions) {
+      add_and_continue(sessions.rows.empty() ? "its Patroni has no session on it; start Patroni"
+                                             : describe_election_problem(*cluster, node_.name));
+    });
+  };
+  read_patroni_cluster(registry_, configuration_, session_->guard(on_read));
+}
+
+void ReadinessCheck::refresh_failover_slots(bool should_update_copies) {
+  slot_list_deadline_ = loop_.get_time() + kConnectTimeout;
+  const auto end_wait = [this](const auto&) { slot_list_deadline_ = {}; };
+  const Callback<void> on_listed = [=, this](const Status& status) {
+    if (!should_update_copies) return end_wait(status);
+    update_slot_copies(sessions_, configuration_, node_, deadline_ - loop_.get_time(),
+                       [=] { end_wait(status); });
+  };
+  NodeSession& session =
+      sessions_.open_session(make_admin_options(configuration_, configuration_.primary.address),
+                             deadline_ - loop_.get_time(), end_wait);
+  session.run_query(std::string(get_usable_slot_query()),
+                    [=, this, &session](const PqResult& list) {
+                      std::vector<std::string> names;
+                      names.reserve(list.rows.size());
+                      for (const PqResult::Row& row : list.rows) names.push_back(*row.at(0));
+                      failover_slots_ = fmt::format("{}", fmt::join(names, ","));
+                      session.finish(on_listed, {});
+                    });
+}
+
+void ReadinessCheck::check_failover_slots() {
+  if (loop_.get_time() < slot_list_deadline_) {
+    return session_->run_after(kPollInterval, [this] { check_failover_slots(); });
+  }
+  std::string& names = standby_state_->failover_slots;
+  if (failover_slots_ && *failover_slots_ != names) {
+    names = *failover_slots_;
+    return session_->run_statements({make_set_statement(kFailoverSlotsSetting, names)},
+                                    [this] { check_failover_slots(); });
+  }
+  const auto check_rest = [this] {
+    if (!findings_.problems.empty()) return session_->finish(on_done_, findings_);
+    has_external_leader(configuration_) ? check_patroni() : wait_for_replay();
+  };
+  if (names.empty()) return check_rest();
+  // An agent expects kSlotCopyFix at the end of the problems.
+  std::string query =
+      fmt::format(kMissingSlotFormat, kConfirmedSlotName, make_missing_slot_query()) +
+      " UNION ALL " + make_lost_slot_query(configuration_, names);
+  if (has_external_leader(configuration_)) query += " UNION ALL " + make_stale_copy_query();
+  session_->run_query(query, [this, check_rest](const PqResult& result) {
+    for (const PqResult::Row& row : result.rows) findings_.problems.push_back(*row.at(0));
+    check_rest();
+  });
+}
+
+/// Polls, because a statement that waited would hold a snapshot, which can itself block replay.
+void ReadinessCheck::wait_for_replay() {
+  session_->run_query(std::string(kReplayQuery), [this](const PqResult& result) {
+    findings_.replay_lsn = parse_lsn(result.get_text(0, 0)).value_or(Lsn{});
+    const uint64_t lag_bytes =
+        parse_lsn(result.get_text(0, 1)).value_or(Lsn{}) - findings_.replay_lsn;
+    const bool is_blocked_by_reader = result.get_text(0, 2) == "t";
+    standby_state_->replay_lsn = findings_.replay_lsn;
+    if (!has_replayed(*standby_state_, standby_state_->end_lsn) &&
+        (!is_blocked_by_reader || lag_bytes > kMaxBlockedBytes)) {
+      if (loop_.get_time() < replay_deadline_) {
+        return session_->run_after(kPollInterval, [this] { wait_for_replay(); });
+      }
+      findings_.problems.push_back(
+          fmt::format("its replay is {} and more than {} behind the log that it has received; {}",
+                      format_size(lag_bytes), format_duration(kReplayTimeout),
+                      is_blocked_by_reader ? "end the queries that conflict with recovery"
+                                           : "check its startup process, its disk and its load"));
+    }
+    session_->finish(on_done_, findings_);
+  });
+}
+
+/// Records that the running step has failed with `problem`.
+void ReadinessCheck::add_problem(std::string problem) {
+  const Step& step = steps_.front();
+  problem = fmt::format("it cannot {}: {}; {}", step.action, problem, step.fix);
+  if (step.host.empty()) return findings_.problems.push_back(std::move(problem));
+  findings_.host_problems[step.host] = std::move(problem);
+}
+
+void ReadinessCheck::handle_failure(const Error& error) {
+  if (steps_.empty()) return std::exchange(on_done_, {})(make_error(error));
+  add_problem(error.message);
+  std::exchange(on_done_, {})(std::move(findings_));
+}
+
+}  // namespace walwitness::postgres

@@ -1,0 +1,78 @@
+#include "witness/forwarding/log_forwarder.h"
+
+#include <algorithm>
+
+namespace walwitness {
+
+LogForwarder::LogForwarder(StreamContext context, Handlers handlers)
+    : context_(context),
+      handlers_(std::move(handlers)),
+      tail_(context.log.get_end_lsn()),
+      forward_timer_(context.shard.loop.create_timer(handlers_.on_timeout)) {}
+
+LogForwarder::~LogForwarder() {
+  for (LogCursor* reader : readers_) reader->detach();
+}
+
+std::unique_ptr<StreamReader> LogForwarder::add_reader(const ReaderRequest& request) {
+  auto reader = std::make_unique<LogCursor>(*this, context_, request);
+  readers_.push_back(reader.get());
+  handlers_.on_progress();
+  return reader;
+}
+
+LogCursor* LogForwarder::find_reader(const std::string& replica) const {
+  const auto reader = std::ranges::find(readers_, replica, &LogCursor::get_replica);
+  return reader == readers_.end() ? nullptr : *reader;
+}
+
+void LogForwarder::close_readers(const Error& error) {
+  while (!readers_.empty()) readers_.front()->close(error);
+}
+
+void LogForwarder::close_readers_without_slot() {
+  for (auto entry = readers_.begin(); entry != readers_.end();) {
+    LogCursor& reader = **entry++;
+    if (reader.get_replica().empty()) continue;
+    const Slot* slot = find_slot(context_.store.get_durable_slots(), reader.get_replica());
+    if (!slot) {
+      reader.close({ErrorCode::kNotFound, fmt::format("stream {}: replica {} was removed",
+                                                      context_.get_name(), reader.get_replica())});
+    } else if (const Slot* current = context_.metadata.slot_table.find_slot(slot->replica);
+               slot->state == SlotState::kBroken && current &&
+               current->state == SlotState::kBroken) {
+      reader.close(make_broken_slot_error(context_.get_name(), *slot));
+    }
+  }
+}
+
+void LogForwarder::update(const StreamLimits& limits) {
+  notify_readers(limits);
+  trim_tail(limits);
+}
+
+void LogForwarder::notify_readers(const StreamLimits& limits) {
+  const StreamOptions& options = context_.shard.options;
+  const Lsn commit_lsn = context_.get_commit_lsn();
+  // The tail must still hold the delayed bytes.
+  const uint64_t max_delayed_bytes = std::min(options.forward_bytes, limits.window_bytes / 2);
+  if (forward_timer_->is_started() && commit_lsn < forwarded_lsn_ + max_delayed_bytes) return;
+  if (std::exchange(forwarded_lsn_, commit_lsn) != commit_lsn && !readers_.empty() &&
+      options.forward_interval > Duration::zero()) {
+    forward_timer_->start(options.forward_interval);
+  }
+  for (auto reader = readers_.begin(); reader != readers_.end();) (*reader++)->notify_if_readable();
+}
+
+void LogForwarder::trim_tail(const StreamLimits& limits) {
+  const uint64_t end_offset = tail_.get_end_lsn().value;
+  const Lsn min_lsn{end_offset - std::min(end_offset, limits.tail_bytes)};
+  Lsn start_lsn = std::max(context_.get_commit_lsn(), min_lsn);
+  for (const LogCursor* reader : readers_) {
+    // A reader below min_lsn reads from disk, so the tail keeps nothing for it.
+    if (reader->get_next_lsn() >= min_lsn) start_lsn = std::min(start_lsn, reader->get_next_lsn());
+  }
+  tail_.release(start_lsn);
+}
+
+}  // namespace walwitness

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "witness/stream/stream_options.h"
+
+/// How the streams of a device share its space without coordination. Performs no I/O. See
+/// docs/retention.md.
+namespace walwitness {
+
+struct DeviceUsage {
+  uint64_t usable_bytes = 0;
+  /// Includes retired_bytes.
+  uint64_t live_bytes = 0;
+  /// Log of retired streams, which is deleted before it limits any other stream.
+  uint64_t retired_bytes = 0;
+  /// Streams that serve a term on this device, and on all devices.
+  size_t stream_count = 0;
+  size_t host_stream_count = 0;
+};
+
+struct StreamLimits {
+  /// The lag at which a slot breaks, or its stream waits.
+  uint64_t cap_bytes = 0;
+  /// The same for a replica that is resyncing, or catching up after a resync.
+  uint64_t resync_cap_bytes = 0;
+  /// Log that the stream may store, given what the other streams store now.
+  uint64_t host_cap_bytes = 0;
+  /// A lag up to this never breaks a slot for lack of space.
+  uint64_t guaranteed_bytes = 0;
+  /// Log that the writer may send beyond the durable bytes.
+  uint64_t window_bytes = 0;
+  /// Recent log that stays in memory for connected replicas.
+  uint64_t tail_bytes = 0;
+  /// Slot progress after which the slots are saved and log is released.
+  uint64_t save_bytes = 0;
+};
+
+/// Returns the log that a stream which stores `stored_bytes` now may store in total.
+uint64_t compute_host_cap(const DeviceUsage& device, uint64_t stored_bytes);
+
+/// `configured_cap_bytes` is Configuration::retention_cap_bytes.
+StreamLimits compute_stream_limits(const StreamOptions& options, const DeviceUsage& device,
+                                   uint64_t stored_bytes, uint64_t configured_cap_bytes);
+
+/// Returns true if a record may continue past its stream's cap without filling the device.
+bool has_space_past_cap(const DeviceUsage& device);
+
+/// Returns true if a retired stream must delete its log now. Unlisted streams go first.
+bool should_evict_retired_stream(const DeviceUsage& device, bool is_listed);
+
+}  // namespace walwitness

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "witness/stream/stream_context.h"
+
+namespace walwitness {
+
+/// Fetches committed log that slots need and the witness lacks: log from before the witness took
+/// over the stream, skipped log and damaged ranges. Fills one gap at a time.
+class Backfill {
+ public:
+  struct Handlers {
+    /// Returns the positions from which the slots need the log, most urgent first.
+    std::function<std::vector<Lsn>()> list_needed_lsns;
+    /// The byte at `lsn` cannot be obtained, so no slot may need it any longer.
+    std::function<void(Lsn lsn, const Error& error)> on_unavailable;
+    /// Returns false if a fetch that keeps failing should no longer wait for this replica.
+    std::function<bool(const std::string& replica)> is_awaited;
+  };
+
+  Backfill(StreamContext context, Handlers handlers)
+      : context_(context), handlers_(std::move(handlers)) {}
+
+  /// Starts, redirects or stops the fetch, according to the current gaps and space.
+  void update();
+  /// Must be called before the log is used for another fetch.
+  void stop();
+  /// Returns the failure of the last fetch, unless the gap has shrunk since.
+  const std::optional<Error>& get_last_error() const { return last_error_; }
+  /// Returns true if fetches have failed at one position for longer than a reconnection takes.
+  bool is_stalled() const;
+
+ private:
+  void start_fetch(LsnRange gap);
+  std::vector<std::unique_ptr<LogSource>> create_sources() const;
+  void finish_fetch(LsnRange gap, const Status& status);
+
+  StreamContext context_;
+  Handlers handlers_;
+  bool is_fetching_ = false;
+  TimePoint retry_time_;
+  std::optional<Error> last_error_;
+  /// The position at which fetches have been failing, and since when.
+  Lsn failure_lsn_;
+  TimePoint first_failure_time_;
+};
+
+}  // namespace walwitness
