@@ -20,10 +20,16 @@ COMMAND_TIMEOUT = "10m"
 INFINITE_MICROSECONDS = 1e308
 
 # Each command runs in bash, in the checkout. $DIR is an empty directory on the disk under test.
+# $WAL is the file of the workload $WAL_WORKLOAD, which all runs share.
 WITNESS = "walwitness-bench witness --json --directory $DIR --window 2s"
 # From 150,000 commits/s, such a run writes more than the journal's capacity.
 LOAD = f"{WITNESS} --duration 20s --witness-flags='--capacity 4GiB'"
-POSTGRES_LOAD = f"scripts/generate-pgbench-wal.sh $DIR/wal && {LOAD} --postgres-wal $DIR/wal"
+GENERATE_WAL = "(test -s $WAL || scripts/generate-pgbench-wal.sh $WAL 48000 $WAL_WORKLOAD)"
+POSTGRES_LOAD = f"{GENERATE_WAL} && {LOAD} --postgres-wal $WAL"
+# What users run: PostgreSQL's protocol with TLS.
+HOST = f"{POSTGRES_LOAD} --tls"
+QUIET_STREAMS = "--idle-streams 10 --idle-rate 200"
+TWO_WITNESSES = f"{LOAD} --tls --rate 400000 --witnesses 2 --fault-at 2s --fault-for 2s"
 PROBE = "walwitness-bench probe --json --directory $DIR --window 2s"
 RUN = "walwitness-bench run --json --directory $DIR"
 POSTGRES = "tools/postgres_bench/single_primary.py --directory $DIR"
@@ -51,6 +57,17 @@ CASES = {
     "ledger": f"{LOAD} --rate 1600000 {LEDGER}",
     "pg": f"{POSTGRES_LOAD} --rate 1000000",
     "pg-tls": f"{POSTGRES_LOAD} --rate 1000000 --tls",
+    "host-peak": f"{HOST} --rate 1600000",
+    "host-native": f"{LOAD} --tls --rate 1600000 {LEDGER}",
+    "host-skew": f"{HOST} --rate 800000 --stream-skew 1.0",
+    "host-streams": f"{HOST} --rate 400000 --streams 400",
+    "host-control": f"{HOST} --rate 400000 {QUIET_STREAMS}",
+    "host-bulk": f"{HOST} --rate 400000 {QUIET_STREAMS} --bulk-streams 2",
+    "host-bursts": f"{HOST} --rate 800000 {QUIET_STREAMS} --arrival bursty",
+    "host-overload": f"{HOST} --rate 3200000 {QUIET_STREAMS}",
+    "host-light": f"{HOST} --rate 100000",
+    "host-kill": f"{TWO_WITNESSES} --fault kill",
+    "host-freeze": f"{TWO_WITNESSES} --fault freeze",
     "idle": f"{WITNESS} --duration 10s --streams 1000 --rate 1",
     "uneven-skew": f"{LOAD} --rate 800000 --stream-skew 1.0",
     "uneven-bursts": f"{LOAD} --rate 800000 --arrival bursty",
@@ -130,6 +147,11 @@ def collect_latency_figures(report: dict[str, Any]) -> Figures:
 def collect_figures(report: dict[str, Any], errors: str) -> Figures:
     figures = collect_latency_figures(report)
     figures["cpu"] = report["witness_cpu_cores"]
+    figures["rss"] = report["witness_rss_mb"]
+    figures["bench"] = report["bench_cpu_cores"]
+    figures["late"] = find_highest_latency([report], "send_delay_p99_us")
+    if "both witnesses on one device" in report["labels"]:
+        figures["gap"] = find_highest_latency([report], "longest_commit_gap_us")
     if "trials" in report:
         figures["k"] = report["headline_commits_per_s"] / 1000
     if "acknowledged_writes" in report:
@@ -145,7 +167,6 @@ def collect_figures(report: dict[str, Any], errors: str) -> Figures:
             "live": report.get("first_break_live_ratio"),
             "written": report["disk_bytes_per_log_byte"],
             "read": report.get("catch_up_loaded_mb_per_s"),
-            "rss": report["witness_rss_mb"],
         }
     figures["steal"] = max(trial["cpu_steal_percent"] for trial in report.get("trials", [report]))
     return figures
@@ -235,9 +256,26 @@ def parse_arguments() -> argparse.Namespace:
                         help="a built checkout, by default this one; several alternate")
     parser.add_argument("--flag", action="append", default=[], metavar="NAME=VALUE",
                         help="replaces or adds a flag of every case, as in --flag duration=5s")
+    parser.add_argument("--wal", choices=["tpcb", "ledger"], default="tpcb",
+                        help="the workload whose WAL the synthetic PostgreSQL primaries repeat")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--list", action="store_true", help="only print the commands")
     return parser.parse_args()
+
+
+def run_rounds(
+    commands: dict[str, str], checkouts: list[Path], directory: Path, round_count: int
+) -> int:
+    """Prints each run, and returns the exit status."""
+    exit_status = 0
+    for _ in range(round_count):
+        for name, command in commands.items():
+            for checkout in checkouts:
+                line, is_valid = run_case(command, checkout, directory)
+                prefix = f"{checkout.name}: " if len(checkouts) > 1 else ""
+                print(f"{prefix}{name} {line}", flush=True)
+                exit_status |= not is_valid
+    return exit_status
 
 
 def main() -> int:
@@ -247,15 +285,9 @@ def main() -> int:
         print("\n".join(f"{name}: {command}" for name, command in commands.items()))
         return 0
     checkouts = [path.resolve() for path in arguments.checkout or [Path(__file__).parent / ".."]]
-    exit_status = 0
-    for _ in range(arguments.rounds):
-        for name, command in commands.items():
-            for checkout in checkouts:
-                line, is_valid = run_case(command, checkout, arguments.directory)
-                prefix = f"{checkout.name}: " if len(checkouts) > 1 else ""
-                print(f"{prefix}{name} {line}", flush=True)
-                exit_status |= not is_valid
-    return exit_status
+    with tempfile.TemporaryDirectory(prefix="walwitness-") as wal_directory:
+        os.environ.update(WAL=f"{wal_directory}/wal", WAL_WORKLOAD=arguments.wal)
+        return run_rounds(commands, checkouts, arguments.directory, arguments.rounds)
 
 
 if __name__ == "__main__":

@@ -56,10 +56,11 @@ void LoadGenerator::send_due() {
       deadline = now + kRetryInterval;
       break;
     } else if (deadline > blocked_time_) {
-      meter_.record_send_delay(deadline, now);
+      meter_.record_send_delay(std::min(now, std::max(deadline, deferred_time_)), now);
     }
     schedule_next_arrival();
   }
+  if (now < deferred_time_) return;
   if (deadline == TimePoint::max() || (timer_->is_started() && deadline == timer_deadline_)) return;
   timer_deadline_ = deadline;
   timer_->start(deadline - loop_.get_time());

@@ -24,6 +24,8 @@ class LoadGenerator {
   }
   /// Sends the commits that are due. Call it whenever the sender may have become able to send.
   void send_due();
+  /// Saves the wake-ups for arrivals before `time`, at which the caller must call send_due.
+  void defer_arrivals(TimePoint time) { deferred_time_ = time; }
   /// Returns true once the schedule has ended and every commit has an outcome.
   bool is_finished() const;
   /// Fails the commits that were not sent, and finishes the meter.
@@ -46,6 +48,7 @@ class LoadGenerator {
   TimePoint blocked_time_;
   std::unique_ptr<Timer> timer_;
   TimePoint timer_deadline_;
+  TimePoint deferred_time_;
 };
 
 }  // namespace walwitness::bench

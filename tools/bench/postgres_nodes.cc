@@ -17,24 +17,33 @@ constexpr uint64_t kRetainedBytes = 128 * kKiB;
 constexpr uint64_t kVerificationBytes = 16 * kKiB;
 constexpr Duration kReconnectInterval = std::chrono::milliseconds(20);
 
+Result<std::unique_ptr<PostgresServer>> create_server(EventLoop& loop,
+                                                      const SyntheticStream& stream,
+                                                      const PostgresNodeOptions& options,
+                                                      PostgresServer::Handlers handlers) {
+  EventLoop& login_loop = *options.login_loops[stream.load.seed % options.login_loops.size()];
+  return PostgresServer::create(loop, login_loop, stream.configuration.system_id, options.tls,
+                                std::move(handlers));
+}
+
 class PostgresPrimary final : public PacedPrimary {
  public:
   PostgresPrimary(EventLoop& loop, SyntheticStream& stream, const WalSample& sample)
       : PacedPrimary(loop, stream, kDefaultSendInterval),
         generator_(sample, stream.configuration.system_id) {}
 
-  Result<std::string> start_listening(const std::shared_ptr<TlsContext>& tls) {
+  Result<std::string> start_listening(const PostgresNodeOptions& options) {
     const auto on_start = [this](Lsn start_lsn) {
       if (start_lsn < wal_.get_start_lsn() || start_lsn > wal_.get_end_lsn()) return false;
       sent_lsn_ = start_lsn;
       return true;
     };
-    ASSIGN_OR_RETURN(
-        server_, PostgresServer::create(get_loop(), get_stream().configuration.system_id, tls,
-                                        {.get_flush_lsn = [this] { return wal_.get_end_lsn(); },
-                                         .on_start = on_start,
-                                         .on_streaming = [this] { send_messages(); },
-                                         .on_status = [this](Lsn lsn) { handle_status(lsn); }}));
+    ASSIGN_OR_RETURN(server_,
+                     create_server(get_loop(), get_stream(), options,
+                                   {.get_flush_lsn = [this] { return wal_.get_end_lsn(); },
+                                    .on_start = on_start,
+                                    .on_streaming = [this] { send_messages(); },
+                                    .on_status = [this](Lsn lsn) { handle_status(lsn); }}));
     return server_->get_address();
   }
 
@@ -96,9 +105,8 @@ class PostgresStandby final : public SyntheticReplica {
 
   /// The log host advances a slot only as far as the node at the replica's address confirms.
   Result<std::string> start_listening() {
-    ASSIGN_OR_RETURN(server_, PostgresServer::create(
-                                  get_loop(), get_stream().configuration.system_id, options_.tls,
-                                  {.get_flush_lsn = [this] { return get_flush_lsn(); }}));
+    ASSIGN_OR_RETURN(server_, create_server(get_loop(), get_stream(), options_,
+                                            {.get_flush_lsn = [this] { return get_flush_lsn(); }}));
     return server_->get_address();
   }
 
@@ -192,7 +200,7 @@ Result<std::unique_ptr<SyntheticPrimary>> create_postgres_primary(
   configuration.database = DatabaseKind::kPostgres;
   configuration.settings = {{std::string(postgres::kRequireModuleSetting.key), "off"}};
   configuration.primary.incarnation = PostgresServer::kIncarnation;
-  ASSIGN_OR_RETURN(configuration.primary.address, primary->start_listening(options.tls));
+  ASSIGN_OR_RETURN(configuration.primary.address, primary->start_listening(options));
   return primary;
 }
 

@@ -16,6 +16,8 @@ struct PostgresNodeOptions {
   TlsFiles tls_files;
   /// HOST:PORT at which standbys reach the log host.
   std::string standby_address;
+  /// They accept the log host's logins, and carry no load.
+  std::vector<EventLoop*> login_loops;
 };
 
 /// A commit is the next records of the sample, with as many bytes on average as the stream's

@@ -1,7 +1,6 @@
 #include "tools/bench/postgres_server.h"
 
 #include "base/check.h"
-#include "io/tls.h"
 #include "postgres/naming.h"
 #include "postgres/primary_settings.h"
 #include "postgres/replication_command.h"
@@ -31,23 +30,25 @@ std::string get_setting_value(const std::string& name) {
 
 }  // namespace
 
-Result<std::unique_ptr<PostgresServer>> PostgresServer::create(EventLoop& loop, SystemId system_id,
-                                                               std::shared_ptr<TlsContext> tls,
-                                                               Handlers handlers) {
-  auto server =
-      std::make_unique<PostgresServer>(loop, system_id, std::move(tls), std::move(handlers));
-  const auto on_accept = [&self = *server](std::unique_ptr<Connection> connection) {
-    self.set_handlers(self.sessions_.emplace_back(Session{std::move(connection)}));
-  };
-  ASSIGN_OR_RETURN(server->listener_, loop.get_plain_network().listen("127.0.0.1:0", on_accept));
+Result<std::unique_ptr<PostgresServer>> PostgresServer::create(
+    EventLoop& loop, EventLoop& login_loop, SystemId system_id,
+    const std::shared_ptr<TlsContext>& tls, Handlers handlers) {
+  auto server = std::make_unique<PostgresServer>(system_id, std::move(handlers));
+  const auto on_client =
+      server->lifetime_.guard([&self = *server](std::unique_ptr<Connection> connection) {
+        self.start_session(std::move(connection));
+      });
+  server->listener_.emplace(std::array{&login_loop}, 1, [&](EventLoop&, size_t) {
+    return std::make_unique<PostgresListener>(login_loop, tls, loop, on_client);
+  });
+  ASSIGN_OR_RETURN(server->address_,
+                   server->listener_->call(0, std::mem_fn(&PostgresListener::start_listening)));
   return server;
 }
 
-PostgresServer::PostgresServer(EventLoop& loop, SystemId system_id, std::shared_ptr<TlsContext> tls,
-                               Handlers handlers)
-    : loop_(loop), system_id_(system_id), tls_(std::move(tls)), handlers_(std::move(handlers)) {}
-
-void PostgresServer::set_handlers(Session& session) {
+void PostgresServer::start_session(std::unique_ptr<Connection> connection) {
+  Session& session = sessions_.emplace_back(Session{std::move(connection)});
+  session.connection->send_copy(encode_greeting());
   const auto on_data = [this, &session](const Bytes& data) {
     session.input.add_input(data.view());
     if (!process_input(session)) close_session(session);
@@ -64,30 +65,10 @@ void PostgresServer::close_session(Session& session) {
 
 Status PostgresServer::process_input(Session& session) {
   while (true) {
-    ASSIGN_OR_RETURN(
-        const std::optional<postgres::ClientMessage> message,
-        session.has_started ? session.input.take_message() : session.input.take_startup_packet());
+    ASSIGN_OR_RETURN(const auto message, session.input.take_message());
     if (!message) return {};
-    RETURN_IF_ERROR(session.has_started ? handle_message(session, *message)
-                                        : handle_startup_packet(session, message->body));
+    RETURN_IF_ERROR(handle_message(session, *message));
   }
-}
-
-Status PostgresServer::handle_startup_packet(Session& session, std::string_view body) {
-  using Kind = postgres::StartupPacket::Kind;
-  ASSIGN_OR_RETURN(const postgres::StartupPacket packet, postgres::parse_startup_packet(body));
-  if (packet.kind == Kind::kStartup) {
-    session.has_started = true;
-    session.connection->send_copy(encode_greeting());
-  } else if (packet.kind == Kind::kTlsRequest && tls_) {
-    session.connection->send_copy("S");
-    session.connection = start_tls(loop_, std::move(session.connection), *tls_,
-                                   {.require_client_certificate = false});
-    set_handlers(session);
-  } else {
-    session.connection->send_copy("N");
-  }
-  return {};
 }
 
 Status PostgresServer::handle_message(Session& session, const postgres::ClientMessage& message) {

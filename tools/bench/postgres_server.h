@@ -3,8 +3,9 @@
 #include <list>
 
 #include "postgres/copy_messages.h"
-#include "postgres/wire.h"
-#include "walwitness/event_loop.h"
+#include "tools/bench/harness.h"
+#include "tools/bench/postgres_listener.h"
+#include "walwitness/lifetime.h"
 
 namespace walwitness::bench {
 
@@ -24,14 +25,15 @@ class PostgresServer {
     std::function<void(Lsn flush_lsn)> on_status;
   };
 
-  /// Offers TLS unless `tls` is null.
-  static Result<std::unique_ptr<PostgresServer>> create(EventLoop& loop, SystemId system_id,
-                                                        std::shared_ptr<TlsContext> tls,
+  /// Offers TLS unless `tls` is null. Handshakes run on `login_loop`, which must not be `loop`.
+  static Result<std::unique_ptr<PostgresServer>> create(EventLoop& loop, EventLoop& login_loop,
+                                                        SystemId system_id,
+                                                        const std::shared_ptr<TlsContext>& tls,
                                                         Handlers handlers);
-  PostgresServer(EventLoop& loop, SystemId system_id, std::shared_ptr<TlsContext> tls,
-                 Handlers handlers);
+  PostgresServer(SystemId system_id, Handlers handlers)
+      : system_id_(system_id), handlers_(std::move(handlers)) {}
 
-  std::string get_address() const { return listener_->get_address(); }
+  const std::string& get_address() const { return address_; }
   /// Sends one message to the session that last started replication, if it is still open.
   void send_wal(Lsn begin_lsn, std::vector<Bytes> parts);
 
@@ -39,25 +41,23 @@ class PostgresServer {
   struct Session {
     std::unique_ptr<Connection> connection;
     postgres::MessageSplitter input;
-    bool has_started = false;
   };
 
-  void set_handlers(Session& session);
+  void start_session(std::unique_ptr<Connection> connection);
   void close_session(Session& session);
   Status process_input(Session& session);
-  Status handle_startup_packet(Session& session, std::string_view body);
   Status handle_message(Session& session, const postgres::ClientMessage& message);
   void run_query(Session& session, std::string_view text);
   void start_replication(Session& session, Lsn start_lsn);
   std::string encode_settings_row() const;
 
-  EventLoop& loop_;
   const SystemId system_id_;
-  const std::shared_ptr<TlsContext> tls_;
   const Handlers handlers_;
   std::list<Session> sessions_;
   Session* streaming_session_ = nullptr;
-  std::unique_ptr<Listener> listener_;
+  std::optional<LoopObjects<PostgresListener>> listener_;
+  std::string address_;
+  Lifetime lifetime_;
 };
 
 }  // namespace walwitness::bench

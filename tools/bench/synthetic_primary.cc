@@ -57,18 +57,30 @@ PacedPrimary::PacedPrimary(EventLoop& loop, SyntheticStream& stream, Duration se
     : SyntheticPrimary(loop, stream),
       send_interval_(send_interval),
       payloads_(*stream.payloads, stream.load.seed),
-      send_timer_(loop.create_timer([this] { flush_log(); })) {}
+      send_timer_(loop.create_timer([this] { handle_send_timer(); })) {}
 
 std::optional<SyntheticPrimary::AppendedCommit> PacedPrimary::append_commit() {
   const uint64_t committed_bytes = get_stream().committed_bytes.load(std::memory_order_relaxed);
   if (appended_bytes_ - committed_bytes > kMaxUnacknowledgedBytes) return std::nullopt;
   const uint64_t begin_offset =
       std::exchange(appended_bytes_, extend_log(payloads_.take_payload().size()));
-  if (!send_timer_->is_started()) {
-    const Duration delay = next_send_time_ - get_loop().get_time();
-    committed_bytes<sent_bytes_ && delay> Duration{} ? send_timer_->start(delay) : flush_log();
+  const AppendedCommit commit{appended_bytes_, appended_bytes_ - begin_offset};
+  if (is_send_scheduled_) return commit;
+  const Duration delay = next_send_time_ - get_loop().get_time();
+  if (committed_bytes >= sent_bytes_ || delay <= Duration{}) {
+    flush_log();
+    return commit;
   }
-  return AppendedCommit{appended_bytes_, appended_bytes_ - begin_offset};
+  is_send_scheduled_ = true;
+  send_timer_->start(delay);
+  if (LoadGenerator* generator = find_generator()) generator->defer_arrivals(next_send_time_);
+  return commit;
+}
+
+void PacedPrimary::handle_send_timer() {
+  if (LoadGenerator* generator = find_generator()) generator->send_due();
+  is_send_scheduled_ = false;
+  flush_log();
 }
 
 void PacedPrimary::flush_log() {

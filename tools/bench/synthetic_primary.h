@@ -39,6 +39,8 @@ class SyntheticPrimary {
   /// Completes the commits that end at or before `end_offset`.
   void acknowledge_commits(uint64_t end_offset);
   void record_error(const Error& error) { error_ = error; }
+  /// Returns nullptr before start_load.
+  LoadGenerator* find_generator() { return generator_ ? &*generator_ : nullptr; }
   EventLoop& get_loop() const { return loop_; }
   SyntheticStream& get_stream() const { return stream_; }
 
@@ -76,12 +78,14 @@ class PacedPrimary : public SyntheticPrimary {
 
  private:
   std::optional<AppendedCommit> append_commit() final;
+  void handle_send_timer();
   void flush_log();
 
   const Duration send_interval_;
   PayloadSequence payloads_;
   std::unique_ptr<Timer> send_timer_;
   TimePoint next_send_time_;
+  bool is_send_scheduled_ = false;
   uint64_t appended_bytes_ = 0;
   uint64_t sent_bytes_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "tools/bench/wal_generator.h"
 
 #include <cstring>
+#include <span>
 
 #include "base/check.h"
 #include "base/checksum.h"
@@ -64,6 +65,7 @@ Result<WalSample> parse_wal_sample(std::string_view content) {
   }
   if (offset == 0) return make_error(ErrorCode::kInvalidArgument, "it has no complete WAL record");
   records.resize(offset);
+  sample.record_offsets.push_back(offset);
   return sample;
 }
 
@@ -77,25 +79,52 @@ Result<WalSample> load_wal_sample(const std::string& path) {
 WalGenerator::WalGenerator(const WalSample& sample, SystemId system_id)
     : sample_(sample),
       system_id_(system_id),
-      record_offset_(sample.record_offsets[system_id.value % sample.record_offsets.size()]) {}
+      record_index_(system_id.value % sample.get_record_count()) {}
 
 void WalGenerator::generate_records(Lsn end_lsn, std::string& output) {
   do {
-    write_record(output);
+    if (end_lsn_.value % kPageBytes == 0) write_page_header(0, output);
+    if (!write_whole_records(end_lsn, output)) write_split_record(output);
+    if (record_index_ == sample_.get_record_count()) record_index_ = 0;
   } while (end_lsn_ < end_lsn);
 }
 
-void WalGenerator::write_record(std::string& output) {
-  if (end_lsn_.value % kPageBytes == 0) write_page_header(0, output);
-  auto header = load_unaligned<WalRecordHeader>(&sample_.records[record_offset_]);
-  header.previous_record_lsn = std::exchange(previous_record_lsn_, end_lsn_);
-  header.checksum = postgres::finish_checksum(view_as_bytes(header).data(), header.checksum);
-  const size_t aligned_bytes = postgres::align_record_size(header.record_bytes);
-  const std::string_view body(&sample_.records[record_offset_ + sizeof header],
-                              aligned_bytes - sizeof header);
-  record_offset_ += aligned_bytes;
-  if (record_offset_ == sample_.records.size()) record_offset_ = 0;
+void WalGenerator::link_record(char* header, Lsn record_lsn) {
+  char* checksum_field = header + offsetof(WalRecordHeader, checksum);
+  std::memcpy(header + offsetof(WalRecordHeader, previous_record_lsn), &previous_record_lsn_,
+              sizeof(Lsn));
+  const uint32_t checksum =
+      postgres::finish_checksum(header, load_unaligned<uint32_t>(checksum_field));
+  std::memcpy(checksum_field, &checksum, sizeof checksum);
+  previous_record_lsn_ = record_lsn;
+}
 
+bool WalGenerator::write_whole_records(Lsn end_lsn, std::string& output) {
+  const std::span offsets = std::span(sample_.record_offsets).subspan(record_index_);
+  const uint64_t page_end_offset = offsets[0] + kPageBytes - end_lsn_.value % kPageBytes;
+  const uint64_t target_offset = offsets[0] + (std::max(end_lsn, end_lsn_ + 1) - end_lsn_);
+  size_t record_count = 0;
+  while (record_count + 1 < offsets.size() && offsets[record_count] < target_offset &&
+         offsets[record_count + 1] <= page_end_offset) {
+    ++record_count;
+  }
+  const size_t byte_count = offsets[record_count] - offsets[0];
+  output.append(sample_.records, offsets[0], byte_count);
+  char* records = output.data() + output.size() - byte_count;
+  for (const uint32_t offset : offsets.first(record_count)) {
+    link_record(records + (offset - offsets[0]), end_lsn_ + (offset - offsets[0]));
+  }
+  record_index_ += record_count;
+  end_lsn_ += byte_count;
+  return record_count > 0;
+}
+
+void WalGenerator::write_split_record(std::string& output) {
+  const char* record = &sample_.records[sample_.record_offsets[record_index_++]];
+  auto header = load_unaligned<WalRecordHeader>(record);
+  link_record(reinterpret_cast<char*>(&header), end_lsn_);
+  const std::string_view body(record + sizeof header,
+                              postgres::align_record_size(header.record_bytes) - sizeof header);
   size_t written_bytes = 0;
   for (std::string_view rest : {view_as_bytes(header), body}) {
     while (!rest.empty()) {

@@ -11,9 +11,11 @@ namespace walwitness::bench {
 struct WalSample {
   /// Each record is aligned, and the checksum in its header covers only its body.
   std::string records;
-  /// Where each record starts in `records`. Not empty.
+  /// Where each record starts in `records`, followed by the end of the last one.
   std::vector<uint32_t> record_offsets;
   uint16_t page_magic = 0;
+
+  size_t get_record_count() const { return record_offsets.size() - 1; }
 };
 
 /// Takes the records of concatenated segment files, up to a segment switch or the end of the WAL.
@@ -37,12 +39,17 @@ class WalGenerator {
   void generate_records(Lsn end_lsn, std::string& output);
 
  private:
-  void write_record(std::string& output);
+  /// Copies the next records that fit into the current page, until the WAL reaches `end_lsn`.
+  /// Returns false if the first one does not fit.
+  bool write_whole_records(Lsn end_lsn, std::string& output);
+  void write_split_record(std::string& output);
+  /// Sets the link and the checksum of the record that starts at `record_lsn`.
+  void link_record(char* header, Lsn record_lsn);
   void write_page_header(uint32_t remaining_bytes, std::string& output);
 
   const WalSample& sample_;
   const SystemId system_id_;
-  size_t record_offset_;
+  size_t record_index_;
   Lsn end_lsn_ = kBeginLsn;
   Lsn previous_record_lsn_;
 };

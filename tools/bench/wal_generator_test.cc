@@ -18,7 +18,7 @@ std::string build_sample_file() {
 
 TEST(WalGeneratorTest, RepeatsSampleAsValidWalAcrossSegments) {
   const WalSample sample = parse_wal_sample(build_sample_file()).value();
-  EXPECT_EQ(sample.record_offsets.size(), 6U);
+  EXPECT_EQ(sample.get_record_count(), 6U);
   WalGenerator generator(sample, SystemId{5});
   postgres::WalScanner scanner({SystemId{5}, WalGenerator::kSegmentBytes, WalGenerator::kPageBytes},
                                WalGenerator::kBeginLsn);

@@ -14,6 +14,9 @@
 namespace walwitness::bench {
 namespace {
 
+/// Enough for 1,000 streams to log in within a log host's connect timeout.
+constexpr size_t kLoginThreadCount = 4;
+
 struct WitnessOptions : LoadOptions {
   RuntimeOptions runtime;
   LogHostOptions host;
@@ -176,6 +179,11 @@ Status run_witness(WitnessOptions& options) {
   const std::string prefix = benchmark.stream_prefix;
   const auto coordinate = [&](Harness& harness) -> Status {
     benchmark.labels = list_labels(options);
+    if (benchmark.postgres) {
+      std::vector<EventLoop*>& loops = harness.worker_loops;
+      benchmark.postgres->login_loops.assign(loops.end() - kLoginThreadCount, loops.end());
+      loops.resize(loops.size() - kLoginThreadCount);
+    }
     const auto run_trial = [&](double rate) -> Result<Json> {
       std::vector<std::unique_ptr<LogHost>> hosts(options.witness_count);
       ASSIGN_OR_RETURN(hosts[0], LogHost::open(harness.control_loop, options.host));
@@ -191,7 +199,9 @@ Status run_witness(WitnessOptions& options) {
     ASSIGN_OR_RETURN(const Json report, search_rate(options.search, options.group.rate, run_trial));
     return print_report(report, options.is_json);
   };
-  return run_harness(options.runtime, benchmark.primary_thread_count + replica_thread_count,
+  const size_t login_thread_count = benchmark.postgres ? kLoginThreadCount : 0;
+  return run_harness(options.runtime,
+                     benchmark.primary_thread_count + replica_thread_count + login_thread_count,
                      coordinate);
 }
 
