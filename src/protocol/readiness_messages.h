@@ -5,8 +5,17 @@
 #include "protocol/messages.h"
 
 /// Messages that establish whether a failover would work. Each problem is a text that names a cause
-/// and its fix. See docs/wire-format.md.
+/// and its fix, for people only: it can be truncated. See docs/wire-format.md.
 namespace walwitness {
+
+/// A restart that a database node needs, to load a setting on which a promise depends.
+struct PendingRestart {
+  /// Empty if the node needs no restart.
+  std::string reason;
+  /// The check has found problems, and the restart would end all of them.
+  bool resolves_problems = false;
+  WALWITNESS_FIELDS(reason, resolves_problems)
+};
 
 struct NodeReadiness {
   /// Why the node could not take its role in a new term.
@@ -15,7 +24,10 @@ struct NodeReadiness {
   std::map<std::string, std::string> host_problems;
   /// What a database node has applied.
   Lsn replay_lsn;
-  WALWITNESS_FIELDS(problems, host_problems, replay_lsn)
+  /// One of the problems is that a copy of a failover slot is not usable yet, which a rejoin ends.
+  bool needs_slot_copies = false;
+  PendingRestart restart;
+  WALWITNESS_FIELDS(problems, host_problems, replay_lsn, needs_slot_copies, restart)
 };
 
 /// Makes a log host or a native database node try, over fresh connections, what it would do in a
@@ -50,7 +62,11 @@ struct ReplicaReadiness {
   bool needs_operator = false;
   /// It runs on the primary's machine.
   bool is_colocated = false;
-  WALWITNESS_FIELDS(name, problem, log_host, replay_lsn, needs_operator, is_colocated)
+  /// These two repeat its NodeReadiness.
+  bool needs_slot_copies = false;
+  PendingRestart restart;
+  WALWITNESS_FIELDS(name, problem, log_host, replay_lsn, needs_operator, is_colocated,
+                    needs_slot_copies, restart)
 };
 
 /// The leading controller's findings for one term of a stream.

@@ -70,12 +70,15 @@ struct StreamStatus {
   bool is_primary_replaying = false;
   /// A read of the stream's device hangs. The witness still acknowledges and can be sealed.
   bool has_hung_reads = false;
+  /// Its resolves_problems refers to the problems of the primary's settings.
+  PendingRestart primary_restart;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
                     unprotected_reason, host_cap_bytes, has_prepared_removal,
                     is_primary_asynchronous, is_primary_stalled, archive, readiness, slot_revision,
-                    is_mirror, acknowledge_delay, is_primary_replaying, has_hung_reads)
+                    is_mirror, acknowledge_delay, is_primary_replaying, has_hung_reads,
+                    primary_restart)
 };
 
 struct HostStatus {

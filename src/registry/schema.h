@@ -77,8 +77,11 @@ struct StreamRecord {
   std::vector<PendingConfiguration> superseded_claims;
   /// Random, if a change of witnesses has consumed claimed_term. Otherwise 0.
   uint64_t claim_id = 0;
+  /// The PendingConfiguration::cause of the active term. Empty if release 0.3.0 wrote the record.
+  std::string activation_cause;
   WALWITNESS_FIELDS(active, claimed_term, pending, is_deleted, creation_revision,
-                    is_placement_temporary, activation_summary, superseded_claims, claim_id)
+                    is_placement_temporary, activation_summary, superseded_claims, claim_id,
+                    activation_cause)
 };
 
 enum class NodeKind : uint8_t { kWitness, kDatabase };

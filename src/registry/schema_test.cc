@@ -23,7 +23,8 @@ StreamRecord make_stream_record() {
                      .require_replica = false,
                      .settings = {{"key", "\"quoted\"\n"}}},
           .claimed_term = Term{4},
-          .pending = PendingConfiguration{"east", "witness", "cause", 9}};
+          .pending = PendingConfiguration{"east", "witness", "cause", 9},
+          .activation_cause = "move"};
 }
 
 template <typename Record>

@@ -8,6 +8,17 @@
 namespace walwitness {
 namespace {
 
+TEST(ReadinessTest, TypedFindingsSurviveTheEncodingOfAStatus) {
+  StreamStatus status{.readiness = StreamReadiness{}, .primary_restart = {"primary", true}};
+  status.readiness->replicas = {{.needs_slot_copies = true, .restart = {"replica", true}}};
+  const Result<StreamStatus> decoded = decode_struct<StreamStatus>(encode_struct(status));
+
+  ASSERT_TRUE(decoded);
+  EXPECT_TRUE(decoded->primary_restart.resolves_problems);
+  EXPECT_TRUE(decoded->readiness->replicas.at(0).needs_slot_copies);
+  EXPECT_EQ(decoded->readiness->replicas.at(0).restart.reason, "replica");
+}
+
 TEST(ReadinessTest, StatusOfManyFailedReplicasFitsInOneFrame) {
   const std::string name(kMaxNameBytes, 'n');
   StreamReadiness stream{name};
