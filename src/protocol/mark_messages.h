@@ -35,7 +35,9 @@ struct CheckMarkResponse {
   std::optional<RegistryMark> conflict;
   /// The name of the host that answers. Empty before release 0.3.0.
   std::string host;
-  WALWITNESS_FIELDS(conflict, host)
+  /// How many of CheckMark::further_marks the host has read. Release 0.3.0 reads none.
+  uint64_t further_mark_count = 0;
+  WALWITNESS_FIELDS(conflict, host, further_mark_count)
 };
 
 /// Compares `mark` with the host's own.
@@ -45,7 +47,9 @@ struct CheckMark {
   RegistryMark mark;
   /// If true, a response without a conflict means that `mark` is durable on the host.
   bool should_store = false;
-  WALWITNESS_FIELDS(mark, should_store)
+  /// Are treated like `mark`. After a conflict with any of them, the host stores none.
+  std::vector<RegistryMark> further_marks;
+  WALWITNESS_FIELDS(mark, should_store, further_marks)
 };
 
 struct ListMarksResponse {

@@ -27,7 +27,10 @@ struct NodeReadiness {
   /// One of the problems is that a copy of a failover slot is not usable yet, which a rejoin ends.
   bool needs_slot_copies = false;
   PendingRestart restart;
-  WALWITNESS_FIELDS(problems, host_problems, replay_lsn, needs_slot_copies, restart)
+  /// Changes with the state that decides whether logins to and from the node succeed, so that they
+  /// need not be repeated until then. A log host sets it if CheckReadiness::primary has no name.
+  uint64_t fingerprint = 0;
+  WALWITNESS_FIELDS(problems, host_problems, replay_lsn, needs_slot_copies, restart, fingerprint)
 };
 
 /// Makes a log host or a native database node try, over fresh connections, what it would do in a
