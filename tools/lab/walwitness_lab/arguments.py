@@ -66,7 +66,7 @@ def add_up_arguments(parser: ArgumentParser) -> None:
     )
     add("--no-auto-failover", action="store_true", help="leave failover to the operator")
     add("--agents", action="store_true", help="keep each PostgreSQL node running with an agent")
-    add("--tls", action="store_true", help="require mutual TLS on every client and node port")
+    add("--tls", action="store_true", help="use mutual TLS on every link, also PostgreSQL's")
     for role in ("database", "replica", "witness"):
         text = f"keep {role} data in a temporary subdirectory of DIR, such as /dev/shm"
         add(f"--{role}-directory", type=parse_directory, metavar="DIR", help=text)

@@ -1,5 +1,6 @@
 """Runs unmodified PostgreSQL as the lab's database."""
 
+import filecmp
 import json
 import shlex
 import shutil
@@ -14,7 +15,7 @@ from .etcd import get_client_urls
 from .model import LIBRARY_DIRECTORY, NODE_HOST, PROGRAM_DIRECTORY, LabError, Node
 from .processes import REDIRECT_LIBRARY, Command
 from .product import get_placement_flags, run_operator_command
-from .tls import get_identity, get_tls_files
+from .tls import get_identity, get_libpq_environment, get_tls_files
 from .waiting import POLL_INTERVAL_SECONDS, wait_until_ready
 
 MODULE_NAME = "walwitness.so"
@@ -28,6 +29,7 @@ SETTINGS = {
     "dynamic_shared_memory_type": "mmap",
     "log_line_prefix": "%m [%p] %a ",
 }
+TLS_SETTINGS = {"ca": "ssl_ca_file", "certificate": "ssl_cert_file", "key": "ssl_key_file"}
 INITDB_FLAGS = ("--no-sync", "--auth=trust", "--username=postgres", "--locale=C", "--encoding=UTF8")
 
 
@@ -106,7 +108,11 @@ class PostgresDatabase(Database):
 
     def _build_server_command(self, node: Node) -> Command:
         directory = node.data_directory
-        flags = [flag.replace("{node}", node.name) for flag in self.lab.options.database_flags]
+        # Base backups and rewinds copy the configuration files, so the node's paths are flags.
+        tls_files = self._copy_tls_files(node)
+        flags = ["--ssl=on"] if tls_files else []
+        flags += (f"--{TLS_SETTINGS[name]}={path}" for name, path in tls_files.items())
+        flags += (flag.replace("{node}", node.name) for flag in self.lab.options.database_flags)
         support_directory = self._get_support_directory()
         return Command(
             [self._get_program("postgres"), "-D", directory, f"--port={node.client_port}"]
@@ -115,6 +121,7 @@ class PostgresDatabase(Database):
                 "LD_LIBRARY_PATH": str(support_directory),
                 "PGPASSFILE": str(support_directory / "pgpass"),
                 "HOME": "/nonexistent",
+                **get_libpq_environment(tls_files),
             },
             user=programs.get_server_user(),
         )
@@ -130,7 +137,9 @@ class PostgresDatabase(Database):
         flags += [f"--standby={describe_node(replica)}" for replica in replicas]
         flags += get_placement_flags(self.lab, replicas, host)
         if self.lab.options.tls:
-            flags.append("--sslmode=prefer")  # The lab's servers have no certificates.
+            # The lab's processes have PGSSLROOTCERT, with which this mode verifies the server's
+            # certificate. Unlike verify-full, it also admits a user's command without that file.
+            flags.append("--sslmode=require")
         run_operator_command(self.lab, "postgres", "attach", str(primary.stream), *flags)
 
     def add_replica(self, node: Node) -> None:
@@ -146,22 +155,30 @@ class PostgresDatabase(Database):
     def rejoin_node(self, node: Node, *flags: str) -> None:
         arguments = ["postgres", "rejoin", str(node.stream), node.name, "--no-start", *flags]
         arguments += self._get_node_flags(node)
+        environment = get_libpq_environment(self._copy_tls_files(node))
         # The server's user may be unable to reach the program by its absolute path.
-        programs.run_as_server_user(self.lab, ["./walwitness", *arguments], PROGRAM_DIRECTORY)
+        command = ["./walwitness", *arguments]
+        programs.run_as_server_user(self.lab, command, PROGRAM_DIRECTORY, environment)
 
     def _get_node_flags(self, node: Node) -> list[str]:
-        """Also copies the node's TLS files to where the server's user can read them."""
-        flags = [
+        return [
             f"--etcd={get_client_urls(self.lab, node.region)}",
             f"--data-directory={node.data_directory}",
             f"--bin-directory={self.lab.options.postgres_bin}",
+            *(f"--tls-{name}={path}" for name, path in self._copy_tls_files(node).items()),
         ]
+
+    def _copy_tls_files(self, node: Node) -> dict[str, str]:
+        """Returns copies of the node's TLS files that the server's user can read."""
+        copy_paths = {}
         for name, path in get_tls_files(self.lab, get_identity(node)).items():
             copy_path = self._get_support_directory() / f"{node.name}.{name}"
-            shutil.copy(path, copy_path)
-            programs.give_to_server_user(copy_path, is_recursive=False)
-            flags.append(f"--tls-{name}={copy_path}")
-        return flags
+            # A running server or agent may be reading the copy.
+            if not copy_path.exists() or not filecmp.cmp(path, copy_path, shallow=False):
+                shutil.copy(path, copy_path)
+                programs.give_to_server_user(copy_path, is_recursive=False)
+            copy_paths[name] = str(copy_path)
+        return copy_paths
 
     def _get_support_directory(self) -> Path:
         first_node = self.lab.select_nodes("postgres")[0]

@@ -7,7 +7,7 @@ import shutil
 import stat
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from .model import Lab, LabError
@@ -51,12 +51,17 @@ def give_to_server_user(directory: Path, is_recursive: bool) -> None:
             os.chown(path, user.pw_uid, user.pw_gid, follow_symlinks=False)
 
 
-def run_as_server_user(lab: Lab, arguments: Sequence[str], directory: Path = Path("/")) -> str:
+def run_as_server_user(
+    lab: Lab,
+    arguments: Sequence[str],
+    directory: Path = Path("/"),
+    environment: Mapping[str, str] | None = None,
+) -> str:
     """Returns the standard output."""
     try:
         result = subprocess.run(
             arguments,
-            env=get_base_environment() | {"HOME": "/nonexistent"},
+            env=get_base_environment() | {"HOME": "/nonexistent", **(environment or {})},
             cwd=directory,
             stdin=subprocess.DEVNULL,
             capture_output=True,

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from .etcd import get_client_urls
 from .model import NODE_HOST, PROGRAM_DIRECTORY, PROXY_HOST, Lab, LabError, Node
 from .processes import Command, get_base_environment
-from .tls import get_identity, get_tls_files
+from .tls import get_identity, get_libpq_environment, get_tls_files
 
 MIB = 1 << 20
 WALWITNESS = str(PROGRAM_DIRECTORY / "walwitness")
@@ -30,6 +30,10 @@ def build_server_flags(
     ] + [argument.replace("{node}", node.name) for argument in overrides]
 
 
+def get_server_environment(lab: Lab, node: Node) -> dict[str, str]:
+    return get_libpq_environment(get_tls_files(lab, get_identity(node)))
+
+
 def build_witness_command(lab: Lab, node: Node) -> Command:
     defaults = {
         "listen": node.peer_address,
@@ -45,7 +49,7 @@ def build_witness_command(lab: Lab, node: Node) -> Command:
         if lab.options.tls:
             defaults["postgres-users"] = lab.postgres_users_path
     flags = build_server_flags(lab, node, defaults, lab.options.witness_flags)
-    return Command([WALWITNESS, "serve", *flags])
+    return Command([WALWITNESS, "serve", *flags], get_server_environment(lab, node))
 
 
 def build_controller_command(lab: Lab, node: Node) -> Command:
@@ -53,7 +57,7 @@ def build_controller_command(lab: Lab, node: Node) -> Command:
     flags = build_server_flags(lab, node, defaults, lab.options.controller_flags)
     if lab.options.no_auto_failover:
         flags.append("--no-auto-failover")
-    return Command([WALWITNESS, "controller", *flags])
+    return Command([WALWITNESS, "controller", *flags], get_server_environment(lab, node))
 
 
 def create_certificates(lab: Lab, identities: Sequence[str]) -> None:

@@ -3,10 +3,12 @@
 import hashlib
 import ssl
 import subprocess
+from collections.abc import Mapping
 
 from .model import Lab, Node
 
 OPERATOR_IDENTITY = "operator:lab"
+LIBPQ_VARIABLES = {"ca": "PGSSLROOTCERT", "certificate": "PGSSLCERT", "key": "PGSSLKEY"}
 
 
 def get_identity(node: Node) -> str:
@@ -22,6 +24,11 @@ def get_tls_files(lab: Lab, identity: str = OPERATOR_IDENTITY) -> dict[str, str]
     stem = lab.certificate_directory / identity.replace(":", "+")
     authority = lab.certificate_directory / "ca.crt"
     return {"ca": str(authority), "certificate": f"{stem}.crt", "key": f"{stem}.key"}
+
+
+def get_libpq_environment(files: Mapping[str, str]) -> dict[str, str]:
+    """Makes libpq verify servers with `files["ca"]`, and present the certificate in `files`."""
+    return {LIBPQ_VARIABLES[name]: path for name, path in files.items()}
 
 
 def derive_etcd_password(lab: Lab) -> str:
