@@ -14,8 +14,6 @@ namespace walwitness::proxy {
 
 Acceptor::Acceptor(const LinkTable& table, size_t worker_count) : table_(table) {
   for (size_t index = 0; index < worker_count; ++index) workers_.emplace_back(table);
-  identification_thread_ = std::jthread(
-      [this](const std::stop_token& stop_token) { identify_etcd_connections(stop_token); });
 }
 
 void Acceptor::serve_listeners(const std::vector<int>& listeners) {
@@ -49,34 +47,12 @@ void Acceptor::accept_connection(int listener) {
   if (port == table_.gateway_port) {
     route.target.socket = dial_healthy_member(table_);
     if (route.target.socket.is_open()) start_route(std::move(route));
-  } else if (source_node < kNodeCapacity) {
-    route.source.node = source_node;
-    start_route(std::move(route));
-  } else {
-    const std::scoped_lock lock(mutex_);
-    unidentified_routes_.push_back(std::move(route));
-    has_unidentified_route_.notify_one();
+    return;
   }
-}
-
-void Acceptor::identify_etcd_connections(const std::stop_token& stop_token) {
-  while (true) {
-    std::unique_lock lock(mutex_);
-    if (!has_unidentified_route_.wait(lock, stop_token,
-                                      [this] { return !unidentified_routes_.empty(); })) {
-      return;
-    }
-    std::deque<Route> routes = std::exchange(unidentified_routes_, {});
-    lock.unlock();
-    // One read serves all waiting connections. With a read for each, a busy machine identifies them
-    // more slowly than etcd times out and dials again, and the queue never drains.
-    const std::string socket_table = read_socket_table();
-    for (Route& route : routes) {
-      route.source.node = find_dialing_member(table_, socket_table, route.source.socket);
-      // A connection from an unknown source is closed, since it could bypass a partition.
-      if (route.source.node != kNoNode) start_route(std::move(route));
-    }
-  }
+  route.source.node =
+      source_node < kNodeCapacity ? source_node : find_dialing_member(table_, route.source.socket);
+  // A connection from an unknown source is closed, since it could bypass a partition.
+  if (route.source.node != kNoNode) start_route(std::move(route));
 }
 
 void Acceptor::start_route(Route route) {
@@ -84,7 +60,6 @@ void Acceptor::start_route(Route route) {
     const LinkProfile profile = get_link_profile(&table_, sender, receiver);
     return &shapers_.try_emplace({sender, receiver}, profile).first->second;
   };
-  const std::scoped_lock lock(mutex_);
   route.source.shaper = get_shaper(route.source.node, route.target.node);
   route.target.shaper = get_shaper(route.target.node, route.source.node);
   workers_[route_count_++ % workers_.size()].add_route(std::move(route));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <map>
 
@@ -18,18 +17,12 @@ class Acceptor {
 
  private:
   void accept_connection(int listener);
-  /// Runs on its own thread, because find_dialing_member blocks.
-  void identify_etcd_connections(const std::stop_token& stop_token);
   void start_route(Route route);
 
   const LinkTable& table_;
-  std::mutex mutex_;  // Guards shapers_, route_count_ and unidentified_routes_.
   std::map<std::pair<uint16_t, uint16_t>, LinkShaper> shapers_;
   size_t route_count_ = 0;
-  std::deque<Route> unidentified_routes_;
-  std::condition_variable_any has_unidentified_route_;
   std::deque<Worker> workers_;
-  std::jthread identification_thread_;
 };
 
 }  // namespace walwitness::proxy

@@ -1,32 +1,48 @@
 #include "tools/proxy/etcd_members.h"
 
 #include <fmt/core.h>
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
-#include <sstream>
 #include <string>
 
 namespace walwitness::proxy {
 namespace {
 
-std::string format_proc_address(const sockaddr_in& address) {
-  return fmt::format("{:08X}:{:04X}", address.sin_addr.s_addr, ntohs(address.sin_port));
-}
-
 /// Returns the target of the /proc/PID/fd link of the socket at the other end, or an empty string.
-std::string find_peer_socket_name(const std::string& socket_table, const Descriptor& socket) {
-  // Counted from the local address.
-  constexpr int kInodeFieldIndex = 8;
-  const std::string addresses = fmt::format("{} {}", format_proc_address(get_peer_address(socket)),
-                                            format_proc_address(get_local_address(socket)));
-  const size_t offset = socket_table.find(addresses);
-  if (offset == std::string::npos) return {};
-  std::istringstream fields(socket_table.substr(offset, socket_table.find('\n', offset) - offset));
-  std::string field;
-  for (int index = 0; index <= kInodeFieldIndex; ++index) fields >> field;
-  return fmt::format("socket:[{}]", field);
+/// Looks up one connection, because a read of /proc/net/tcp visits every socket of the machine.
+std::string find_peer_socket_name(const Descriptor& socket) {
+  const sockaddr_in source = get_peer_address(socket);
+  const sockaddr_in target = get_local_address(socket);
+  const struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } request{.header = {.nlmsg_len = sizeof(request),
+                       .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+                       .nlmsg_flags = NLM_F_REQUEST},
+            .body = {.sdiag_family = AF_INET,
+                     .sdiag_protocol = IPPROTO_TCP,
+                     .id = {.idiag_sport = source.sin_port,
+                            .idiag_dport = target.sin_port,
+                            .idiag_src = {source.sin_addr.s_addr},
+                            .idiag_dst = {target.sin_addr.s_addr},
+                            .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  struct {
+    nlmsghdr header;
+    inet_diag_msg body;
+  } response{};
+  const Descriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM, NETLINK_SOCK_DIAG));
+  if (send(netlink.get(), &request, sizeof(request), 0) < 0 ||
+      recv(netlink.get(), &response, sizeof(response), 0) < 0 ||
+      response.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
+    return {};
+  }
+  return fmt::format("socket:[{}]", response.body.idiag_inode);
 }
 
 bool has_open_socket(int pid, const std::string& socket_name) {
@@ -51,13 +67,8 @@ bool is_process_running(int pid) {
 
 }  // namespace
 
-std::string read_socket_table() {
-  return (std::ostringstream() << std::ifstream("/proc/net/tcp").rdbuf()).str();
-}
-
-uint16_t find_dialing_member(const LinkTable& table, const std::string& socket_table,
-                             const Descriptor& socket) {
-  const std::string socket_name = find_peer_socket_name(socket_table, socket);
+uint16_t find_dialing_member(const LinkTable& table, const Descriptor& socket) {
+  const std::string socket_name = find_peer_socket_name(socket);
   if (socket_name.empty()) return kNoNode;
   for (const EtcdMember& member : table.etcd_members) {
     if (has_open_socket(member.pid, socket_name)) return member.node;

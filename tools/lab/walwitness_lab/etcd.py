@@ -16,6 +16,8 @@ from .tls import (
 )
 from .waiting import wait_until_ready
 
+STREAMS_PER_THREAD = 10
+
 
 def get_client_url(lab: Lab, member: Node) -> str:
     return f"{lab.url_scheme}://{member.client_address}"
@@ -65,7 +67,9 @@ def build_etcd_command(lab: Lab, member: Node, is_joining: bool) -> Command:
         flags["peer-cert-allowed-cn"] = get_identity(member)
         flags["bcrypt-cost"] = 4
         flags["max-txn-ops"] = 1
-    return Command(["etcd", *(f"--{name}={value}" for name, value in flags.items())])
+    # With a thread for each core, the Go runtime's wake-ups cost more than a small lab's requests.
+    environment = {"GOMAXPROCS": str(1 + lab.options.streams // STREAMS_PER_THREAD)}
+    return Command(["etcd", *(f"--{name}={value}" for name, value in flags.items())], environment)
 
 
 def send_request(lab: Lab, member: Node, path: str, body: dict[str, Any]) -> Any:
