@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(walwitness VERSION 0.3.0 LANGUAGES C CXX)
+project(walwitness VERSION 0.4.0 LANGUAGES C CXX)
 
 option(WALWITNESS_TESTS "Build the tests" ON)
 option(WALWITNESS_FUZZ "Build the libFuzzer targets (requires clang)" OFF)

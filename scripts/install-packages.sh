@@ -9,7 +9,7 @@ declare -A group_packages=(
     libgmock-dev libjemalloc-dev postgresql-server-dev-15 etcd-server openssl dpkg-dev file"
   [test]="etcd-client postgresql-15 redis-tools python3-redis python3-pytest python3-pytest-xdist
     python3-pytest-timeout python3-psycopg spin prometheus git patroni python3-etcd haproxy
-    pgbouncer pgbackrest iproute2 python3-idna liburing-dev" # liburing builds the previous release.
+    pgbouncer pgbackrest iproute2 python3-idna"
   [postgres]="postgresql-15 python3-psycopg"
   [benchmark]="fio postgresql-15 python3-psycopg redis-tools"
   [lint]="clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev flake8 mypy shellcheck"

@@ -1,10 +1,8 @@
-"""Downgrades one log host and then the controllers to release 0.1.0."""
+"""Downgrades one log host and then the controllers to the previous release."""
 
 import os
-import shutil
 import time
 
-from etcd_backup import run_as_operator
 from lab import (
     CONTROLLERS,
     PROGRAM_DIRECTORY,
@@ -14,21 +12,9 @@ from lab import (
     run_program,
     wait_until,
 )
-from test_upgrade import (  # noqa: F401
-    PACKAGE_FILES,
-    RELEASE_DIRECTORIES,
-    prefix,
-    release,
-    start_previous_lab,
-)
+from test_upgrade import PREVIOUS_RELEASE, install_release, prefix, start_previous_lab  # noqa: F401
 
 FAILOVER_TIMEOUT_SECONDS = 15
-
-
-def install_release(source_directory, prefix):  # noqa: F811
-    for file_name in PACKAGE_FILES:
-        shutil.copy(source_directory / file_name, prefix / "new-file")
-        (prefix / "new-file").replace(prefix / file_name)
 
 
 class DowngradeLab(Lab):
@@ -39,7 +25,7 @@ class DowngradeLab(Lab):
         return run_program("walwitness", *arguments, env=environment)
 
     def downgrade_log_host(self):
-        """Release 0.1.0 refuses a later journal, so the host is drained and emptied."""
+        """The previous release need not open a later journal, so the host is emptied."""
         host = self.get_stream()["log_host"]
         self.retry_walwitness("drain", host)
         self.kill_nodes(host, wipe=True)
@@ -56,11 +42,9 @@ def test_downgraded_controllers_fail_over_after_a_drain(prefix, start_previous_l
     install_release(PROGRAM_DIRECTORY.parent, prefix)
     lab = start_previous_lab(DowngradeLab)
     lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])
-    lab.retry_walwitness("move", STREAM, "--to", SPARE_HOST, "--new-term")
-    install_release(RELEASE_DIRECTORIES["0.1.0"], prefix)
+    lab.retry_walwitness("move", STREAM, "--to", SPARE_HOST)
+    install_release(PREVIOUS_RELEASE, prefix)
     lab.downgrade_log_host()
-    key = f"/walwitness/streams/{STREAM}"
-    wait_until(lambda: '"version":1' in run_as_operator(lab, "get", key), "0.1.0 reads the record")
     lab.downgrade_controllers()
     lab.set_on_primary("key", "value")
     lab.wait_for_replicas()

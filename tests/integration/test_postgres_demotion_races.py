@@ -13,7 +13,6 @@ import pytest
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, run_program, wait_until
 from postgres_lab import ADMINISTRATIVE, PostgresLab, retry_sql
 from postgres_rejoin import run_rejoin
-from test_upgrade import prefix, start_previous_lab  # noqa: F401
 
 LOCK_WAITER_QUERY = """SELECT pid FROM pg_stat_activity
     WHERE application_name = 'walwitness_control'
@@ -30,9 +29,8 @@ def pause_process(pid):
             os.kill(pid, signal.SIGCONT)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 def test_controller_that_waits_for_the_lock_does_not_mark_a_demoted_primary(
-    start_previous_lab, server_directory, monkeypatch  # noqa: F811
+    start_lab, server_directory, monkeypatch
 ):
     # The demotion's last statement runs `head` with the node's lock, before it signals the
     # postmaster. A delay in an earlier statement would let the request's timeout end the demotion.
@@ -45,7 +43,7 @@ def test_controller_that_waits_for_the_lock_does_not_mark_a_demoted_primary(
     )
     wrapper_path.chmod(0o755)
     monkeypatch.setenv("PATH", f"{server_directory}:{os.environ['PATH']}")
-    lab = start_previous_lab(PostgresLab, "--replicas=1")
+    lab = start_lab("--replicas=1", lab_type=PostgresLab)
     lab.expected_dead_nodes.add(HOME_NODE)
     lab.commit_on_primary("CREATE TABLE ledger ()")
     lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])

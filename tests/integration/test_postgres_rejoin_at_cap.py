@@ -23,7 +23,6 @@ from test_postgres_slot_failover import (
     needs_slot_synchronization,
     start_logical_lab,
 )
-from test_upgrade import prefix, start_previous_lab  # noqa: F401
 
 PADDING = "pg_logical_emit_message(true, 'test', repeat('x', 1048576))"
 
@@ -175,20 +174,6 @@ def test_copy_that_admits_no_login_lets_commits_resume(start_lab):
     lab.expected_dead_nodes.add(EAST_NODE)
     lab.run_lab("start", EAST_NODE)
     lab.query(HOME_NODE, "CHECKPOINT")
-
-    wait_for_commit_lsn(lab, get_flush_lsn(lab))
-
-
-@pytest.mark.xfail(reason="the slot of a copy that is ahead stays", raises=StreamStalledError)
-@pytest.mark.parametrize("release", ["0.2.0"])
-def test_copy_lets_commits_resume_on_an_older_log_host(start_previous_lab):  # noqa: F811
-    lab = start_previous_lab(PostgresLab, "--replicas=1", "--stream-cap=32MiB")
-    lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"])
-    lab.stop_nodes(EAST_NODE)
-    write_past_cap(lab)
-    run_rejoin(lab, EAST_NODE, "--base-backup")
-    lab.expected_dead_nodes.add(EAST_NODE)
-    lab.run_lab("start", EAST_NODE)
 
     wait_for_commit_lsn(lab, get_flush_lsn(lab))
 

@@ -1,29 +1,21 @@
 """Streams with more terms than their history keeps, or with very many PostgreSQL timelines."""
 
-import contextlib
 import json
 import signal
 import subprocess
 
-import pytest
-import redis
-
 from etcd_backup import run_etcdctl
 from lab import (
-    CONTROLLERS,
     EAST_NODE,
     HOME_NODE,
     LOG_HOST,
     SPARE_HOST,
     STREAM,
     WEST_NODE,
-    CommandError,
-    Lab,
     wait_until,
 )
 from postgres_stream import format_lsn
 from standalone_postgres import give_to_server_user
-from test_upgrade import Upgrade, prefix, release, start_previous_lab  # noqa: F401
 
 STREAM_KEY = f"/walwitness/streams/{STREAM}"
 CONFIGURATION_LIMIT_BYTES = 128 * 1024
@@ -55,27 +47,12 @@ def is_pruned(lab):
     return read_record(lab)["active"]["history"][0]["term"] == 0
 
 
-def test_upgrade_revives_a_stream_at_the_previous_releases_limit(start_previous_lab):  # noqa: F811
-    lab = start_previous_lab(Lab, "--capacity=64MiB", "--region-rtt=0ms")
+def test_stream_at_the_configuration_limit_prunes_its_history(start_lab):
+    lab = start_lab("--capacity=64MiB", "--region-rtt=0ms")
     pad_configuration(lab, 500)
-    write_count = 0
-    with pytest.raises(CommandError) as failure:
-        while write_count < 50:
-            with contextlib.suppress(redis.RedisError):
-                write_count += lab.create_client(HOME_NODE, timeout_seconds=2).set(write_count, "")
-            move_stream(lab, "--retry-timeout=2s")
-    assert write_count > 1
-    # A controller can take over the command's unfinished term, and then meets the limit itself.
-    messages = [str(failure.value), *map(lab.read_log, CONTROLLERS)]
-    assert any("the limit is 131072 bytes" in message for message in messages)
-
-    upgrade = Upgrade(lab, workload=None)
-    upgrade.install_package()
-    for name in upgrade.list_nodes("witness", "controller", "database"):
-        lab.stop_nodes(name)
-        lab.start_nodes(name)
-    for index in range(5):
-        lab.set_on_primary(f"revived-{index}", "")
+    write_count = 25
+    for index in range(write_count):
+        lab.set_on_primary(index, "")
         wait_until(lambda: [move_stream(lab, "--new-term")], "the stream moves")
     assert is_pruned(lab)
     lab.wait_for_replicas()

@@ -1,45 +1,45 @@
-"""Upgrades a cluster of an earlier release under load, as docs/deployment.md describes.
+"""Upgrades a cluster of the previous release under load, as docs/deployment.md describes.
 
 That release's lab starts every process, so this version also gets that release's flags.
-scripts/build-previous-release.sh builds the releases.
+scripts/build-previous-release.sh builds it.
 """
 
 import json
 import os
 import shutil
+import signal
 import tempfile
-import time
 from pathlib import Path
 
 import pytest
 from lab import (
-    CONTROLLERS,
-    HOME_NODE,
-    LOG_HOST,
     PROGRAM_DIRECTORY,
     REPOSITORY_DIRECTORY,
     STREAM,
     WEST_NODE,
-    CommandError,
     Lab,
     get_replica_states,
     run_program,
     wait_until,
 )
 from postgres_lab import PostgresLab, PostgresWorkload, retry_sql
+from test_postgres_agent import wait_for_roles
 
 PREVIOUS_RELEASE = Path(
     os.environ.get("WALWITNESS_PREVIOUS_RELEASE", REPOSITORY_DIRECTORY / "build/previous-release")
 ).resolve()
-RELEASE_DIRECTORIES = {"0.1.0": PREVIOUS_RELEASE, "0.2.0": PREVIOUS_RELEASE / "0.2.0"}
 PACKAGE_FILES = ("bin/walwitness", "bin/walkv", "lib/walwitness.so")
 LAGGING_REPLICA = WEST_NODE
 BACKLOG_MEBIBYTES = 4
-# Each order has a failover after its first and after its second kind of process.
+# Each order has a failover after each kind of process but the last.
 ORDERS = [
     pytest.param(("witness", "controller", "database"), id="log_hosts_first"),
     pytest.param(("controller", "database", "witness"), id="controllers_first"),
     pytest.param(("database", "witness", "controller"), id="databases_first"),
+]
+AGENT_ORDERS = [
+    pytest.param(("agent", "controller", "witness", "database"), id="agents_first"),
+    pytest.param(("witness", "controller", "database", "agent"), id="agents_last"),
 ]
 
 
@@ -47,23 +47,24 @@ def get_program_version(path):
     return run_program(path, "--version").split()[-1]
 
 
-@pytest.fixture
-def release():
-    return "0.1.0"
+def install_release(source_directory, prefix):
+    """Replaces the files by rename, as dpkg does. Running processes keep the old ones."""
+    for file_name in PACKAGE_FILES:
+        shutil.copy(source_directory / file_name, prefix / "new-file")
+        (prefix / "new-file").replace(prefix / file_name)
 
 
 @pytest.fixture
-def prefix(release):
-    """An installation of `release` that PostgreSQL's user can read."""
-    release_directory = RELEASE_DIRECTORIES[release]
-    assert release_directory.is_dir(), "run scripts/build-previous-release.sh first"
+def prefix():
+    """An installation of the previous release that PostgreSQL's user can read."""
+    assert PREVIOUS_RELEASE.is_dir(), "run scripts/build-previous-release.sh first"
     with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
         directory = Path(name)
         directory.chmod(0o755)
-        shutil.copytree(release_directory / "lib/walwitness", directory / "lib/walwitness")
+        shutil.copytree(PREVIOUS_RELEASE / "lib/walwitness", directory / "lib/walwitness")
         (directory / "bin").mkdir()
         for file_name in (*PACKAGE_FILES, "bin/walwitness-lab"):
-            shutil.copy(release_directory / file_name, directory / file_name)
+            shutil.copy(PREVIOUS_RELEASE / file_name, directory / file_name)
         yield directory
 
 
@@ -119,11 +120,7 @@ class Upgrade:
         ]
 
     def install_package(self):
-        """Replaces the files by rename, as dpkg does. Running processes keep the old ones."""
-        prefix = self.lab.program_directory.parent
-        for file_name in PACKAGE_FILES:
-            shutil.copy(PROGRAM_DIRECTORY.parent / file_name, prefix / "new-file")
-            (prefix / "new-file").replace(prefix / file_name)
+        install_release(PROGRAM_DIRECTORY.parent, self.lab.program_directory.parent)
 
     def upgrade_node(self, name, is_draining):
         is_drained = is_draining and self.lab.nodes[name]["kind"] == "witness"
@@ -147,13 +144,16 @@ class Upgrade:
             lambda entry: entry["primary"] != old_primary and entry["state"] == "serving",
         )
         self.workload.wait_for_commits()
-        arguments = ("status", "--json", f"--etcd={self.lab.etcd_url}")
-        arguments += tuple(f"--tls-{name}={path}" for name, path in self.lab.tls_files.items())
-        previous_program = RELEASE_DIRECTORIES[self.previous_version] / "bin/walwitness"
-        status = json.loads(run_program(previous_program, *arguments))
-        assert status["streams"][0]["term"] >= entry["term"]
+        self.check_previous_status(entry["term"])
         self.lab.start_nodes(old_primary)
         self.wait_for_cluster()
+
+    def check_previous_status(self, term):
+        arguments = ("status", "--json", f"--etcd={self.lab.etcd_url}")
+        arguments += tuple(f"--tls-{name}={path}" for name, path in self.lab.tls_files.items())
+        previous_program = PREVIOUS_RELEASE / "bin/walwitness"
+        status = json.loads(run_program(previous_program, *arguments))
+        assert status["streams"][0]["term"] >= term
 
     def wait_for_cluster(self):
         stopped_nodes = self.lab.expected_dead_nodes
@@ -208,7 +208,56 @@ class PostgresUpgrade(Upgrade):
         )
 
 
-@pytest.mark.parametrize("release", RELEASE_DIRECTORIES)
+class AgentUpgrade(PostgresUpgrade):
+    """Only agents start and repair the servers."""
+
+    def run_procedure(self, order):
+        self.assert_versions(self.list_nodes(*order), self.previous_version)
+        self.install_package()
+        for kind in order:
+            for name in self.list_nodes(kind):
+                self.upgrade_node(name, is_draining=False)
+            if kind != order[-1]:
+                self.fail_over()
+        self.assert_versions(self.list_nodes(*order), self.current_version)
+        self.lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])
+
+    def list_nodes(self, *kinds):
+        agents = [f"{name}-agent" for name in self.lab.list_database_nodes()]
+        return super().list_nodes(*kinds) + (agents if "agent" in kinds else [])
+
+    def upgrade_node(self, name, is_draining):
+        if name in self.lab.nodes:
+            return super().upgrade_node(name, is_draining)
+        node_name = name.removesuffix("-agent")
+        pid = self.lab.refresh_nodes()[node_name]["agent_pid"]
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not Path(f"/proc/{pid}/exe").exists(), f"{name} has exited")
+        self.lab.start_nodes(node_name)
+        self.wait_for_cluster()
+        self.assert_versions([name], self.current_version)
+
+    def fail_over(self):
+        """After a partition, the agent that was running repairs the old primary."""
+        old_primary = self.lab.get_stream()["primary"]
+        self.lab.run_lab("partition", old_primary)
+        self.lab.wait_for_new_primary(old_primary)
+        self.workload.wait_for_commits()
+        self.lab.run_lab("heal")
+        self.wait_for_cluster()
+
+    def wait_for_cluster(self):
+        wait_for_roles(self.lab)
+        self.lab.expected_dead_nodes.clear()
+        super().wait_for_cluster()
+
+    def get_node_version(self, name):
+        if name in self.lab.nodes:
+            return super().get_node_version(name)
+        pid = self.lab.nodes[name.removesuffix("-agent")]["agent_pid"]
+        return get_program_version(f"/proc/{pid}/exe")
+
+
 @pytest.mark.parametrize("order", ORDERS)
 def test_upgrade_of_walkv_loses_nothing(start_previous_lab, start_workload, order):
     tls_flags = ["--tls"] if order[0] == "controller" else []
@@ -222,7 +271,6 @@ def test_upgrade_of_walkv_loses_nothing(start_previous_lab, start_workload, orde
     assert lab.count_resyncs(LAGGING_REPLICA) == resync_count
 
 
-@pytest.mark.parametrize("release", RELEASE_DIRECTORIES)
 @pytest.mark.parametrize("order", ORDERS)
 def test_upgrade_of_postgres_loses_nothing(prefix, start_previous_lab, order):
     # With session_preload_libraries, sessions of both versions share one server.
@@ -243,104 +291,25 @@ def test_upgrade_of_postgres_loses_nothing(prefix, start_previous_lab, order):
     assert lab.count_base_backups() == 0
 
 
-@pytest.mark.parametrize("release", ["0.2.0"])
+@pytest.mark.parametrize("order", AGENT_ORDERS)
+def test_upgrade_of_postgres_with_agents_loses_nothing(prefix, start_previous_lab, order):
+    database_flags = (
+        f"--dynamic_library_path={prefix}/lib:$libdir --log_replication_commands=on "
+        "--shared_preload_libraries=walwitness"
+    )
+    lab = start_previous_lab(PostgresLab, f"--database-flags={database_flags}", "--agents", "--tls")
+    workload = PostgresWorkload(lab)
+    try:
+        workload.wait_for_commits()
+        AgentUpgrade(lab, workload).run_procedure(order)
+        workload.verify_nodes()
+    finally:
+        workload.stop_threads()
+    assert lab.count_base_backups() == 0
+
+
 def test_upgrade_with_two_witnesses_loses_nothing(start_previous_lab, start_workload):
     lab = start_previous_lab(Lab, "--witnesses=2", "--log-hosts=3")
     workload = start_workload(lab, payload_bytes=20_000)
     KvUpgrade(lab, workload).run_procedure(("witness", "database", "controller"))
     workload.verify_history()
-
-
-def test_previous_replica_applies_a_transaction_with_client_commands(start_previous_lab):
-    lab = start_previous_lab(Lab)
-    KvUpgrade(lab, workload=None).install_package()
-    with lab.pause_nodes(*CONTROLLERS):
-        lab.stop_nodes(HOME_NODE)
-        lab.start_nodes(HOME_NODE)
-    lab.retry_walwitness("promote", STREAM, "--to", HOME_NODE)
-
-    def commit_transaction():
-        return lab.create_client(HOME_NODE).pipeline().client_setname("a").set("key", 1).execute()
-
-    assert wait_until(commit_transaction, "the primary commits") == [True, True]
-    replica = lab.create_client(WEST_NODE, readonly=True)
-    wait_until(lambda: replica.get("key") == b"1", "the replica applies the transaction")
-
-
-def test_second_witness_is_refused_until_every_node_is_upgraded(start_previous_lab, start_workload):
-    lab = start_previous_lab(Lab)
-    workload = start_workload(lab)
-    upgrade = KvUpgrade(lab, workload)
-    upgrade.install_package()
-    command = ("stream", "set", STREAM, "--witnesses=2")
-    for kind in ("controller", "database", "witness"):
-        names = upgrade.list_nodes(kind)
-        with pytest.raises(CommandError, match="upgrade"):
-            lab.run_walwitness(*command)
-        for name in names:
-            upgrade.upgrade_node(name, is_draining=False)
-    lab.retry_walwitness(*command)
-    lab.wait_for_witnesses(2)
-    workload.verify_history()
-
-
-def test_second_witness_waits_for_sessions_with_the_previous_module(prefix, start_previous_lab):
-    flags = f"--dynamic_library_path={prefix}/lib:$libdir --shared_preload_libraries="
-    lab = start_previous_lab(PostgresLab, f"--database-flags={flags}")
-    workload = PostgresWorkload(lab)
-    try:
-        old_session = lab.connect(HOME_NODE)
-        upgrade = PostgresUpgrade(lab, workload)
-        upgrade.install_package()
-        for name in upgrade.list_nodes("witness", "controller"):
-            upgrade.upgrade_node(name, is_draining=False)
-        lab.retry_walwitness("stream", "set", STREAM, "--witnesses=2")
-        wait_until(
-            lambda: any("earlier walwitness module" in lab.read_log(name) for name in CONTROLLERS),
-            "a controller defers the second witness",
-        )
-        old_session.execute("INSERT INTO ledger VALUES (-1)")
-        term = lab.get_stream()["term"]
-
-        lab.query(
-            HOME_NODE,
-            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity "
-            "WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()",
-        )
-
-        assert lab.wait_for_witnesses(2)["term"] == term
-        workload.verify_nodes()
-    finally:
-        workload.stop_threads()
-
-
-def test_previous_controller_does_not_misread_a_maintenance_pause(start_previous_lab):
-    lab = start_previous_lab(Lab, "--log-hosts=1")
-    upgrade = KvUpgrade(lab, workload=None)
-    upgrade.install_package()
-    command = ("stream", "set", STREAM, "--no-auto-failover")
-    with pytest.raises(CommandError, match=f"upgrade controller-.*{LOG_HOST}.*{HOME_NODE}"):
-        lab.run_walwitness(*command)
-    new_controller, *old_controllers = CONTROLLERS
-    # A slow restart would move the witness, and its return would raise the record's version too.
-    with lab.pause_nodes(*CONTROLLERS):
-        for name in upgrade.list_nodes("witness"):
-            lab.stop_nodes(name)
-            lab.start_nodes(name)
-            lab.set_on_primary("key", name)
-    for name in (*upgrade.list_nodes("database"), new_controller):
-        lab.stop_nodes(name)
-        lab.start_nodes(name)
-        lab.set_on_primary("key", name)
-    lab.run_lab("pause", *old_controllers)
-    lab.retry_walwitness(*command)
-    primary = lab.get_stream()["primary"]
-
-    lab.run_lab("resume", *old_controllers)
-    lab.stop_nodes(new_controller)
-    lab.wait_for_stream("0.1.0 leads", lambda entry: "0.1.0" in entry["unprotected_reason"])
-    wait_until(lambda: "version=2" in lab.read_log(old_controllers[0]), "the record is refused")
-    lab.kill_nodes(primary)
-    time.sleep(5)  # Several times as long as a failover takes.
-    entry = lab.get_stream()
-    assert (entry["primary"], entry["pending"]) == (primary, None)

@@ -1,11 +1,8 @@
 """The primary drops a damaged last write, which the witness holds behind damage of its own."""
 
-import pytest
-
-from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, Lab, wait_until
+from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, wait_until
 from test_damaged_last_write import BLOCK_BYTES
 from test_disks import flip_bit
-from test_upgrade import KvUpgrade, prefix, start_previous_lab  # noqa: F401
 
 # With a shorter timeout, one slow commit makes admission control hold back the second write.
 DATABASE_FLAGS = "--database-flags=--compression=none --commit-timeout=1h"
@@ -13,10 +10,6 @@ FIRST_MARKER, LAST_MARKER = b"<first value>", b"<last value>"
 # The padding keeps the two markers from sharing a checksum.
 VALUES = {"first": FIRST_MARKER * 100 + b"x" * (128 << 10), "last": LAST_MARKER * 100}
 REFUSAL = "neither member has all committed log"
-
-
-class CommitLost(Exception):
-    pass
 
 
 def commit_in_separate_writes(lab):
@@ -50,25 +43,10 @@ def crash_and_damage_both_members(lab):
     flip_bit(lab, LOG_HOST, FIRST_MARKER)
 
 
-@pytest.mark.parametrize("release", ["0.2.0"])
-@pytest.mark.parametrize(
-    "old_nodes",
-    [
-        pytest.param([LOG_HOST], id="log_host"),
-        pytest.param(
-            CONTROLLERS,
-            id="controllers",
-            marks=pytest.mark.xfail(reason="they ignore an uncertain end", raises=CommitLost),
-        ),
-    ],
-)
-def test_controllers_drop_no_commit_behind_the_damage(start_previous_lab, old_nodes):  # noqa: F811
-    lab = start_previous_lab(Lab, "--replicas=1", "--no-auto-failover", DATABASE_FLAGS)
+def test_controllers_drop_no_commit_behind_the_damage(start_lab):
+    lab = start_lab("--replicas=1", "--no-auto-failover", DATABASE_FLAGS)
     crash_and_damage_both_members(lab)
-    lab.start_nodes(*old_nodes)
-    KvUpgrade(lab, workload=None).install_package()
-    nodes = (LOG_HOST, HOME_NODE, EAST_NODE, *CONTROLLERS)
-    lab.start_nodes(*(name for name in nodes if name not in old_nodes))
+    lab.start_nodes(LOG_HOST, HOME_NODE, EAST_NODE, *CONTROLLERS)
 
     def get_outcome():
         if any(REFUSAL in lab.read_log(name) for name in CONTROLLERS):
@@ -77,5 +55,4 @@ def test_controllers_drop_no_commit_behind_the_damage(start_previous_lab, old_no
 
     outcome = wait_until(get_outcome, "the primary serves, or the controllers refuse")
     # A witness that has stored a later commit_lsn counts as intact, and supplies the last write.
-    if outcome not in (REFUSAL, list(VALUES.values())):
-        raise CommitLost
+    assert outcome in (REFUSAL, list(VALUES.values()))
