@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "io/tls_observer.h"
 #include "protocol/identity.h"
 
 namespace walwitness {
@@ -123,6 +124,7 @@ SslPointer TlsContext::create_session() const {
   const std::lock_guard lock(mutex_);
   SslPointer session(SSL_new(context_.get()));
   CHECK(session != nullptr, "SSL_new failed: {}", take_openssl_error());
+  observe_tls_handshake(*session);
   return session;
 }
 

@@ -19,7 +19,7 @@ class TlsContext {
   /// Refuses a certificate that the CA file does not validate, or that cannot serve its role. On
   /// error the previous certificates stay in use.
   Status load_files();
-  /// The session keeps its certificates across later loads.
+  /// The session keeps its certificates across later loads. Its handshake is observed.
   SslPointer create_session() const;
   /// Returns the Unix time at which the loaded certificate or one of its issuers expires.
   time_t get_expiry_time() const;
