@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/check.h"
+#include "protocol/colocation.h"
 
 namespace walwitness {
 namespace {
@@ -88,22 +89,61 @@ void ClusterState::store_node(const NodeRecord& node) {
   erase_node(node.name);
   nodes_[node.name] = node;
   if (node.kind != NodeKind::kWitness) return;
-  hosts_[node.name].node = node;
+  get_host(node.name).node = node;
+  unregistered_hosts_.erase(node.name);
+  if (const std::string_view machine = get_machine_name(node.address); !machine.empty()) {
+    hosts_by_machine_.emplace(machine, node.name);
+  }
   if (node.feature_level < kMirrorFeatureLevel) hosts_without_mirrors_.insert(node.name);
 }
 
 void ClusterState::erase_node(const std::string& name) {
   nodes_.erase(name);
   hosts_without_mirrors_.erase(name);
-  if (hosts_.contains(name)) hosts_[name].node.reset();
+  const auto host = hosts_.find(name);
+  if (host == hosts_.end()) return;
+  host->second.node.reset();
+  unregistered_hosts_.insert(name);
+  std::erase_if(hosts_by_machine_, [&](const auto& entry) { return entry.second == name; });
+}
+
+HostState& ClusterState::get_host(const std::string& host) {
+  const auto [entry, is_new] = hosts_.try_emplace(host);
+  if (is_new) {
+    entry->second.is_draining = draining_names_.contains(host);
+    unregistered_hosts_.insert(host);
+  }
+  return entry->second;
+}
+
+std::set<std::string> ClusterState::list_hosts_on_machine(std::string_view address) const {
+  std::set<std::string> names;
+  const std::string_view machine = get_machine_name(address);
+  if (machine.empty()) return names;
+  for (auto [entry, end] = hosts_by_machine_.equal_range(machine); entry != end; ++entry) {
+    names.insert(entry->second);
+  }
+  for (const std::string& name : unregistered_hosts_) {
+    for (const std::string& stream : hosts_.at(name).streams) {
+      const StoredStream* stored = find_stream(stream);
+      const Member* witness = stored ? find_witness(stored->record.active, name) : nullptr;
+      if (!witness) continue;
+      if (are_colocated(address, witness->address)) names.insert(name);
+      break;
+    }
+  }
+  return names;
 }
 
 void ClusterState::set_draining(const std::string& host, bool is_draining) {
-  hosts_[host].is_draining = is_draining;
+  is_draining ? void(draining_names_.insert(host)) : void(draining_names_.erase(host));
+  if (const auto entry = hosts_.find(host); entry != hosts_.end()) {
+    entry->second.is_draining = is_draining;
+  }
 }
 
 void ClusterState::record_host_status(const std::string& host, const Result<HostStatus>& status) {
-  HostState& state = hosts_[host];
+  HostState& state = get_host(host);
   state.failure = status ? status->failure : status.error().message;
   state.health =
       status && status->failure.empty() ? HostState::Health::kUsable : HostState::Health::kUnusable;
@@ -151,7 +191,7 @@ void ClusterState::reserve_host(const std::string& stream, const std::string& ho
 void ClusterState::index_stream(const std::string& name, bool is_present) {
   const auto update_host = [&](const std::string& host) {
     if (host.empty()) return;
-    HostState& state = hosts_[host];
+    HostState& state = get_host(host);
     if (is_present && state.streams.insert(name).second) state.write_rate += get_write_rate(name);
     if (!is_present && state.streams.erase(name) > 0) state.write_rate -= get_write_rate(name);
   };

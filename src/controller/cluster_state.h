@@ -56,7 +56,8 @@ class ClusterState {
   void store_node(const NodeRecord& node);
   void set_draining(const std::string& host, bool is_draining);
   void record_host_status(const std::string& host, const Result<HostStatus>& status);
-  HostState& get_host(const std::string& host) { return hosts_[host]; }
+  /// Adds the host if it is unknown.
+  HostState& get_host(const std::string& host);
 
   /// Counts `stream` on `host` before the registry does. An empty `host` ends the reservation.
   void reserve_host(const std::string& stream, const std::string& host);
@@ -72,6 +73,9 @@ class ClusterState {
   const std::map<std::string, StoredStream>& get_streams() const { return streams_; }
   const std::map<std::string, NodeRecord>& get_nodes() const { return nodes_; }
   const std::map<std::string, HostState>& get_hosts() const { return hosts_; }
+  /// Returns the log hosts that are_colocated with `address`. After a rollback of the registry, a
+  /// witness can lack its record, and then has the address that its streams name.
+  std::set<std::string> list_hosts_on_machine(std::string_view address) const;
 
   /// In bytes per second, averaged over a few seconds while the primary ran. 0 if it is not known.
   uint64_t get_write_rate(const std::string& stream) const;
@@ -117,6 +121,11 @@ class ClusterState {
   std::map<std::string, StoredStream> streams_;
   std::map<std::string, NodeRecord> nodes_;
   std::map<std::string, HostState> hosts_;
+  /// Each of hosts_ is in one of these, unless it has a loopback address.
+  std::multimap<std::string, std::string, std::less<>> hosts_by_machine_;
+  std::set<std::string> unregistered_hosts_;
+  /// The names of the drain keys. 'access grant' writes one for every database node too.
+  std::set<std::string> draining_names_;
   std::set<std::string> hosts_without_mirrors_;
   std::map<std::string, std::string> reserved_hosts_;
   std::map<std::string, uint64_t> write_rates_;

@@ -35,10 +35,10 @@ struct StreamOrigin {
 };
 
 /// Everything that controllers and operator commands do to the database nodes of one DatabaseKind.
-/// Each method has the contract of the message in protocol/messages.h that it stands for, completes
-/// within `timeout`, and may run concurrently with any other. Arguments are valid only during the
-/// call. Callbacks are never invoked from inside a method or after destruction, and may destroy
-/// the driver. A node that cannot be reached gives kUnavailable or kTimeout.
+/// Each method has the contract of the message in protocol/messages.h that it stands for, fails if
+/// it makes no progress for `timeout`, and may run concurrently with any other. Arguments are valid
+/// only during the call. Callbacks are never invoked from inside a method or after destruction, and
+/// may destroy the driver. A node that cannot be reached gives kUnavailable or kTimeout.
 class DatabaseDriver {
  public:
   virtual ~DatabaseDriver() = default;

@@ -200,6 +200,7 @@ void StreamSupervisor::review_health(const StoredStream& stream, HostContact hos
   }
   if (reconfiguration_ && reconfiguration_->may_claim_term()) return;
   if (!probe_permit_ && detector_.is_probe_due(get_time(), host)) probe_primary(active);
+  contact_replicas(active);
   if (host.is_suspected && detector_.is_primary_behind()) {
     maintenance_.resend_configuration(active, {active.primary});
   }
@@ -331,10 +332,14 @@ void StreamSupervisor::probe_primary(const Configuration& active) {
     request_review_();
   };
   nodes.get_database_status(active, active.primary, timeout, probe_lifetime_.guard(on_status));
+}
+
+/// Opens the connections that a reconfiguration will need, while the timeout is still running.
+void StreamSupervisor::contact_replicas(const Configuration& active) {
   if (!supervision_.may_act || std::exchange(are_replicas_contacted_, true)) return;
-  // Opens the connections that a reconfiguration will need, while the timeout is still running.
   for (const Member& replica : active.replicas) {
-    nodes.get_database_status(active, replica, timeout, [](const Result<DatabaseStatus>&) {});
+    supervision_.context.nodes.get_database_status(
+        active, replica, supervision_.times.probe_timeout, [](const Result<DatabaseStatus>&) {});
   }
 }
 

@@ -40,6 +40,7 @@ class StreamSupervisor {
   void review_version(const StoredStream& stream);
   void review_load(const StoredStream& stream);
   void probe_primary(const Configuration& active);
+  void contact_replicas(const Configuration& active);
   void start_reconfiguration(const StoredStream& stream, Diagnosis diagnosis);
   void start_witness_change(const StoredStream& stream, ReconfigurationRequest request);
   void run_request(const StoredStream& stream, Diagnosis diagnosis, ReconfigurationRequest request);

@@ -63,6 +63,7 @@ auto rank_host(const HostState& host, const PlacementRequest& request, uint64_t 
 Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& request,
                                  uint64_t write_rate = 0) {
   const HostState* best = nullptr;
+  decltype(rank_host(*best, request, write_rate)) best_rank;
   std::string blocking_reasons;
   size_t refused_count = 0;
   for (const auto& [name, host] : hosts) {
@@ -71,8 +72,10 @@ Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& req
                                             ? "is excluded"
                                             : find_blocking_reason(host, request.stream);
     if (blocking_reason.empty()) {
-      if (!best || rank_host(host, request, write_rate) < rank_host(*best, request, write_rate)) {
+      const auto rank = rank_host(host, request, write_rate);
+      if (!best || rank < best_rank) {
         best = &host;
+        best_rank = rank;
       }
     } else if (++refused_count <= kMaxReportedHostCount) {
       blocking_reasons += fmt::format("; {} {}", name, blocking_reason);
@@ -122,7 +125,8 @@ int classify_load(const ClusterState& cluster, const std::string& host, const st
 
 Status check_host(const ClusterState& cluster, const std::string& host, const std::string& stream) {
   const auto entry = cluster.get_hosts().find(host);
-  const HostState state = entry == cluster.get_hosts().end() ? HostState{} : entry->second;
+  static const HostState kUnknownHost;
+  const HostState& state = entry == cluster.get_hosts().end() ? kUnknownHost : entry->second;
   const std::string blocking_reason = find_blocking_reason(state, stream);
   if (blocking_reason.empty()) return {};
   const bool is_transient = !state.node || state.health != HostState::Health::kUsable;
@@ -136,14 +140,7 @@ bool are_nodes_colocated(const ClusterState& cluster, const std::string& left,
 }
 
 std::set<std::string> list_colocated_hosts(const ClusterState& cluster, const std::string& node) {
-  const std::string_view address = find_address(cluster, node);
-  std::set<std::string> names;
-  for (const auto& [name, host] : cluster.get_hosts()) {
-    const std::string_view host_address =
-        host.node ? std::string_view(host.node->address) : find_address(cluster, name);
-    if (are_colocated(address, host_address)) names.insert(name);
-  }
-  return names;
+  return cluster.list_hosts_on_machine(find_address(cluster, node));
 }
 
 Status check_separate_machines(const ClusterState& cluster, const std::string& host,

@@ -48,6 +48,14 @@ TEST_F(PlacementTest, FindsTheMachineOfAMemberWithoutANodeRecord) {
   EXPECT_EQ(list_colocated_hosts(cluster_, "replica"), std::set<std::string>{"unregistered"});
 }
 
+TEST_F(PlacementTest, TakesADrainKeyForAHostOnlyOnceThatRegisters) {
+  const size_t host_count = cluster_.get_hosts().size();
+  ASSERT_TRUE(cluster_.apply_entry({kDrainKeyPrefix + std::string("granted"), "{}", 1}));
+  EXPECT_EQ(cluster_.get_hosts().size(), host_count);
+  cluster_.store_node({"granted", NodeKind::kWitness, "home", "10.0.0.1:7400"});
+  EXPECT_TRUE(cluster_.get_hosts().at("granted").is_draining);
+}
+
 TEST_F(PlacementTest, CountsAMovingStreamOnBothHosts) {
   StoredStream stream{{.active = make_base()}, 5};
   stream.record.pending = {"home", "host-home-1"};

@@ -271,7 +271,9 @@ std::vector<NodeRecord> Attempt::list_other_zone_hosts() const {
 void Attempt::start_verification() {
   // While commits wait, only a promotion is worth the check's round trips: it cannot be undone.
   const bool is_promotion = choice_.primary.name != base_.primary.name;
-  if (!is_veto_possible() && (!is_promotion || request_.may_use_unready || was_choice_ready())) {
+  const bool may_omit_check =
+      !is_promotion || request_.policy.is_forced() || request_.may_use_unready;
+  if (!is_veto_possible() && (may_omit_check || was_choice_ready())) {
     return start_claim();
   }
   enter_step(Step::kVerify);

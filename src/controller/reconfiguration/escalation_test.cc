@@ -126,6 +126,15 @@ TEST_F(EscalationTest, FailoverSkipsAnUnreadyReplicaWithoutAClaim) {
   EXPECT_THAT(claims_, ElementsAre("west"));
 }
 
+TEST_F(EscalationTest, ForcedPromotionOmitsTheReadinessCheck) {
+  stop_primary();
+  node_problems_["east"] = "bad configuration file";
+  ReconfigurationRequest request =
+      make_recovery_request(record_, Cause::kPrimaryFailed, true).value();
+  request.policy.trust_disk = true;
+  EXPECT_EQ(reconfigure(request).value().primary.name, "east");
+}
+
 TEST_F(EscalationTest, FailoverTriesUnreadyReplicasIfNoneIsReady) {
   stop_primary();
   node_problems_ = {{"east", "replay is paused"}, {"west", "replay is paused"}};

@@ -1,15 +1,11 @@
 #include "postgres_control/node/node_session.h"
 
-#include <algorithm>
-
 #include "base/units.h"
 #include "postgres_control/node/control_lock.h"
 
 namespace walwitness::postgres {
 namespace {
 
-/// An idle connection delays the smart shutdown of a node that nobody queries.
-constexpr Duration kIdleTimeout = std::chrono::seconds(5);
 /// Long enough for a promotion. A session of template1 delays CREATE DATABASE.
 constexpr Duration kBlockedDuration = std::chrono::seconds(10);
 /// A standby cancels a statement whose snapshot delays replay.
@@ -22,25 +18,43 @@ NodeSession::NodeSession(SessionPool& pool, PqOptions options, Duration timeout,
                          FailureHandler on_failed)
     : pool_(pool),
       options_(std::move(options)),
-      deadline_(pool.loop_.get_time() + timeout),
+      timeout_(timeout),
       on_failed_(std::move(on_failed)),
-      uses_other_database_(pool.blocked_until_[options_.address] > pool.loop_.get_time()),
-      connection_(uses_other_database_ ? nullptr : pool.take_connection(options_)),
-      may_reconnect_(connection_ != nullptr || uses_other_database_),
-      timeout_timer_(pool.loop_.create_timer([this, timeout] {
-        connection_.reset();
-        if (!has_answered_) {
-          pool_.blocked_until_[options_.address] =
-              uses_other_database_ ? TimePoint{} : pool_.loop_.get_time() + kBlockedDuration;
-        }
-        fail({ErrorCode::kTimeout, fmt::format("PostgreSQL at {} did not finish a request in {}",
-                                               options_.address, format_duration(timeout))});
-      })) {
+      timeout_timer_(pool.loop_.create_timer([this] { handle_timeout(); })) {
+  restart_timeout();
+}
+
+void NodeSession::restart_timeout() {
+  deadline_ = pool_.loop_.get_time() + timeout_;
+  timeout_timer_->start(timeout_);
+}
+
+void NodeSession::acquire_connection(const Task& on_acquired) {
+  uses_other_database_ = pool_.blocked_until_[options_.address] > pool_.loop_.get_time();
+  const PqOptions options = get_connection_options();
+  connection_ = pool_.connections_.take_connection(options);
+  if (!connection_ && is_probe_ &&
+      pool_.connections_.wait_for_late_answer(
+          options, guard([this, on_acquired] { acquire_connection(on_acquired); }))) {
+    return;
+  }
+  may_reconnect_ = connection_ != nullptr || uses_other_database_;
   if (!connection_) connection_ = open_connection();
-  timeout_timer_->start(timeout);
+  on_acquired();
+}
+
+void NodeSession::handle_timeout() {
+  has_timed_out_ = true;
+  if (answered_texts_.empty()) {
+    pool_.blocked_until_[options_.address] =
+        uses_other_database_ ? TimePoint{} : pool_.loop_.get_time() + kBlockedDuration;
+  }
+  fail({ErrorCode::kTimeout, fmt::format("PostgreSQL at {} did not finish a request in {}",
+                                         options_.address, format_duration(timeout_))});
 }
 
 void NodeSession::run_query(std::string text, std::function<void(const PqResult&)> on_result) {
+  if (!connection_) return acquire_connection([=, this] { run_query(text, on_result); });
   auto on_done = [this, text, on_result = std::move(on_result)](const Result<PqResult>& result) {
     if (std::exchange(may_reconnect_, false) && connection_->has_failed()) {
       // pg_hba.conf may not admit the other database.
@@ -56,7 +70,7 @@ void NodeSession::run_query(std::string text, std::function<void(const PqResult&
     if (!connection_->has_failed() && connection_->get_sqlstate() == kRecoveryConflictState) {
       return run_query(text, on_result);
     }
-    has_answered_ = true;
+    if (answered_texts_.insert(std::hash<std::string>{}(text)).second) restart_timeout();
     result ? on_result(*result) : fail(result.error());
   };
   connection_->execute(std::move(text), guard(std::move(on_done)));
@@ -70,11 +84,13 @@ void NodeSession::run_statements(Statements statements, Task on_done) {
 }
 
 void NodeSession::read_state(std::function<void(const NodeState&)> on_state) {
+  is_probe_ |= !connection_;
   query_state("", std::move(on_state));
 }
 
 void NodeSession::lock_and_read_state(std::function<void(const NodeState&)> on_state) {
   holds_lock_ = true;
+  is_probe_ = false;
   query_state(std::string(get_lock_statements()), std::move(on_state));
 }
 
@@ -142,47 +158,31 @@ void NodeSession::fail(Error error) {
 }
 
 void NodeSession::release() {
+  const bool is_reusable =
+      connection_ && !connection_->has_failed() && !is_wal_sender_ && !should_close_;
   if (is_node_stopping_) {
-    pool_.idle_connections_.erase(options_.address);
-  } else if (connection_ && connection_->is_idle() && !connection_->has_failed() &&
-             !is_wal_sender_ && !should_close_ && !uses_other_database_) {
+    pool_.connections_.close_connections(options_.address);
+  } else if (is_reusable && connection_->is_idle() && !uses_other_database_) {
     if (holds_lock_) connection_->execute(std::string(get_unlock_statements()), [](const auto&) {});
-    pool_.store_connection(options_, std::move(connection_));
+    pool_.connections_.store_connection(options_, std::move(connection_));
+  } else if (is_reusable && !connection_->is_idle() && has_timed_out_ && is_probe_) {
+    // Any other statement is canceled by closing its connection.
+    auto on_answer = [&pool = pool_, address = options_.address, is_kept = !uses_other_database_] {
+      if (is_kept) pool.blocked_until_.erase(address);
+      return is_kept;
+    };
+    pool_.connections_.store_late_connection(get_connection_options(), std::move(connection_),
+                                             std::move(on_answer));
   }
-  std::list<NodeSession>& sessions = pool_.sessions_;
-  sessions.erase(std::ranges::find(sessions, this, [](NodeSession& session) { return &session; }));
+  pool_.sessions_.extract(this);
 }
-
-SessionPool::SessionPool(EventLoop& loop)
-    : loop_(loop), idle_timer_(loop.create_timer([this] { close_idle_connections(); })) {}
 
 NodeSession& SessionPool::open_session(PqOptions options, Duration timeout,
                                        NodeSession::FailureHandler on_failed) {
-  return sessions_.emplace_back(*this, std::move(options), timeout, std::move(on_failed));
-}
-
-std::unique_ptr<PqConnection> SessionPool::take_connection(const PqOptions& options) {
-  for (auto [entry, end] = idle_connections_.equal_range(options.address); entry != end; ++entry) {
-    if (entry->second.options.parameters != options.parameters) continue;
-    auto connection = std::move(idle_connections_.extract(entry).mapped().connection);
-    // Otherwise a failover could promote a node to which no witness can connect.
-    return connection->has_revoked_server() ? nullptr : std::move(connection);
-  }
-  return nullptr;
-}
-
-void SessionPool::store_connection(const PqOptions& options,
-                                   std::unique_ptr<PqConnection> connection) {
-  idle_connections_.emplace(options.address,
-                            IdleConnection{options, std::move(connection), loop_.get_time()});
-  if (!idle_timer_->is_started()) idle_timer_->start(kIdleTimeout);
-}
-
-void SessionPool::close_idle_connections() {
-  std::erase_if(idle_connections_, [&](const auto& entry) {
-    return entry.second.release_time + kIdleTimeout <= loop_.get_time();
-  });
-  if (!idle_connections_.empty()) idle_timer_->start(kIdleTimeout);
+  auto session =
+      std::make_unique<NodeSession>(*this, std::move(options), timeout, std::move(on_failed));
+  const NodeSession* key = session.get();
+  return *(sessions_[key] = std::move(session));
 }
 
 }  // namespace walwitness::postgres

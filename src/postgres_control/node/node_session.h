@@ -1,7 +1,6 @@
 #pragma once
 
-#include <list>
-
+#include "postgres_control/node/connection_cache.h"
 #include "postgres_control/node/node_plans.h"
 
 namespace walwitness::postgres {
@@ -9,7 +8,12 @@ namespace walwitness::postgres {
 class SessionPool;
 
 /// One operation's exclusive use of an SQL connection. The first error, or the timeout, ends the
-/// session and goes to its failure handler, so the other callbacks handle only success.
+/// session and goes to its failure handler, so the other callbacks handle only success. The
+/// timeout measures a stall: it restarts at the first answer to each statement, so that distance
+/// does not use it up, whereas a repeated statement is a poll.
+///
+/// A session that begins with read_state is a probe. If it times out, its connection stays open for
+/// the late answer, and the next probes wait for that connection. So slow logins cause no more.
 class NodeSession {
  public:
   using FailureHandler = std::function<void(Error error)>;
@@ -42,6 +46,9 @@ class NodeSession {
   }
 
  private:
+  void acquire_connection(const Task& on_acquired);
+  void restart_timeout();
+  void handle_timeout();
   void query_state(const std::string& prefix, std::function<void(const NodeState&)> on_state);
   /// Corrects state.replay_timeline, which no SQL function returns.
   void read_replay_timeline(NodeState state, std::function<void(const NodeState&)> on_state);
@@ -55,20 +62,24 @@ class NodeSession {
 
   SessionPool& pool_;
   const PqOptions options_;
-  const TimePoint deadline_;
+  const Duration timeout_;
+  TimePoint deadline_;
   FailureHandler on_failed_;
-  bool uses_other_database_;
+  bool uses_other_database_ = false;
   std::unique_ptr<PqConnection> connection_;
   std::unique_ptr<PqConnection> replication_connection_;
   /// True until a pooled connection has answered. Its server may have restarted.
   bool may_reconnect_ = false;
-  bool has_answered_ = false;
+  /// The hashes of the statements that the node has answered.
+  std::set<size_t> answered_texts_;
+  bool is_probe_ = false;
   bool holds_lock_ = false;
   /// Either keeps connection_ out of the pool: a witness can need the WAL sender, and a smart
   /// shutdown waits for every session.
   bool is_wal_sender_ = false;
   bool is_node_stopping_ = false;
   bool should_close_ = false;
+  bool has_timed_out_ = false;
   std::unique_ptr<Timer> timeout_timer_;
   std::unique_ptr<Timer> delay_timer_;
   Lifetime lifetime_;
@@ -77,33 +88,21 @@ class NodeSession {
 /// Owns the running sessions, and keeps their connections open for a while afterwards.
 class SessionPool {
  public:
-  explicit SessionPool(EventLoop& loop);
+  explicit SessionPool(EventLoop& loop) : loop_(loop), connections_(loop) {}
 
   NodeSession& open_session(PqOptions options, Duration timeout,
                             NodeSession::FailureHandler on_failed);
 
  private:
   friend class NodeSession;
-  struct IdleConnection {
-    PqOptions options;
-    std::unique_ptr<PqConnection> connection;
-    TimePoint release_time;
-  };
-
-  /// Returns nullptr if there is no idle connection with these options.
-  std::unique_ptr<PqConnection> take_connection(const PqOptions& options);
-  void store_connection(const PqOptions& options, std::unique_ptr<PqConnection> connection);
-  void close_idle_connections();
 
   EventLoop& loop_;
-  /// By address.
-  std::multimap<std::string, IdleConnection> idle_connections_;
+  ConnectionCache connections_;
   /// By address: the last timeline that a standby was seen to replay.
   std::map<std::string, std::pair<Incarnation, TimelineId>> replay_timelines_;
   /// By address: until when sessions avoid the configured database.
   std::map<std::string, TimePoint> blocked_until_;
-  std::unique_ptr<Timer> idle_timer_;
-  std::list<NodeSession> sessions_;
+  std::map<const NodeSession*, std::unique_ptr<NodeSession>> sessions_;
 };
 
 }  // namespace walwitness::postgres
