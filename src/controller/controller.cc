@@ -18,7 +18,7 @@ constexpr size_t kMaxPlannedMoveCount = 8;
 std::string_view find_activation_cause(const StreamRecord& record) {
   for (size_t index = 0; index < kCauseCount; ++index) {
     const std::string_view name = get_cause_name(static_cast<Cause>(index));
-    if (record.activation_summary.starts_with(fmt::format("cause={} ", name))) return name;
+    if (record.activation_cause == name) return name;
   }
   return "";
 }

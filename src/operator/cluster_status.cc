@@ -78,8 +78,10 @@ void summarize_witnesses(StreamSummary& summary, const HostAnswers& hosts,
     }
     working_count += added.problem.empty();
     std::string& reason = summary.status.unprotected_reason;
-    if (is_lost && host && witness.name != reporting_witness &&
-        reason.find(witness.name) == reason.npos) {
+    // A controller reports a lost witness too, unless a problem of the whole cluster precedes it.
+    const bool has_controller_problem =
+        summary.status.readiness && !summary.status.readiness->problem.empty();
+    if (is_lost && host && witness.name != reporting_witness && !has_controller_problem) {
       reason += (reason.empty() ? "" : "; ") + describe_lost_witness(witness.name, added.problem);
     }
   }
@@ -134,6 +136,7 @@ StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& ho
     status.is_primary_asynchronous = false;
     status.unprotected_reason = describe_unprotected(status);
     status.is_primary_asynchronous = report->is_primary_asynchronous;
+    summary.is_unprotected_by_replicas = is_unprotected_by_replicas(status);
     status.slots.clear();
     if (report->term > std::max(active.term, record.claimed_term)) {
       status.unprotected_reason = fmt::format(

@@ -52,6 +52,8 @@ struct StreamSummary {
   /// Where clients connect. Empty if the primary has not registered.
   std::string primary_address;
   bool is_auto_failover_enabled = true;
+  /// status.unprotected_reason repeats the unpromotable_reason of each replica that has a slot.
+  bool is_unprotected_by_replicas = false;
 };
 
 struct HostSummary {

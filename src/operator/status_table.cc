@@ -118,10 +118,8 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
       add_note("needs a repair of " + node, progress);
     add_note("has an archive problem", stream.status.archive.describe_problem());
     for (const ReplicaSummary& replica : stream.replicas) {
-      const std::string& reason = replica.unpromotable_reason;
-      if (!stream.is_known || stream.status.unprotected_reason.find(reason) != reason.npos)
-        continue;
-      add_note(fmt::format("cannot promote {}", replica.name), reason);
+      if (!stream.is_known || (stream.is_unprotected_by_replicas && replica.is_known)) continue;
+      add_note(fmt::format("cannot promote {}", replica.name), replica.unpromotable_reason);
     }
     if (const auto& pending = stream.record.pending) {
       add_note("is being reconfigured",

@@ -89,6 +89,10 @@ class PostgresStreamAdapter final : public StreamAdapter {
   bool is_durable_log_committed() const override { return true; }
   uint64_t get_unverified_bytes() const override { return slot_ownership_.get_unverified_bytes(); }
 
+  PendingRestart get_primary_restart() const override {
+    return link_ ? link_->get_primary_restart() : PendingRestart{};
+  }
+
   std::string get_unprotected_reason() const override {
     if (options_.listen_address.empty()) return "standbys cannot connect: set --postgres-listen";
     if (!has_space_for_promotions(stream_.get_adapter_metadata())) {

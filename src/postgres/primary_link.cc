@@ -107,6 +107,10 @@ void PrimaryLink::handle_slots_change() {
   if (receiver_ && receiver_->is_acknowledging()) receiver_->handle_slots_change();
 }
 
+PendingRestart PrimaryLink::get_primary_restart() const {
+  return monitor_ ? monitor_->get_pending_restart() : PendingRestart{};
+}
+
 std::string PrimaryLink::get_unprotected_reason() const {
   if (probe_ && probe_->get_finding() != AdmissionProbe::Finding::kNone) {
     return "the primary is shutting down, or its postmaster hangs";

@@ -18,6 +18,7 @@ class PrimaryLink {
   void handle_slots_change();
   /// See StreamAdapter::get_unprotected_reason.
   std::string get_unprotected_reason() const;
+  PendingRestart get_primary_restart() const;
 
  private:
   PqOptions make_options(ConnectionPurpose purpose) const;

@@ -118,6 +118,7 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   if (!settings) {
     synchronous_check_count_ = 0;
     cluster_.set_failover_slots(std::nullopt);
+    pending_restart_.resolves_problems = false;
     set_problems(fmt::format("cannot check the primary's settings: {}", settings.error().message));
     check_term();
     return connection_.reset();
@@ -132,6 +133,7 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   }
   std::vector<std::string> problems =
       list_setting_problems(*settings, configuration, witness_name_);
+  pending_restart_ = find_pending_restart(*settings, configuration, witness_name_);
   if (retention_error_) {
     problems.push_back(fmt::format("slot {} does not keep WAL for the standbys: {}",
                                    kRetentionSlotName, retention_error_->message));

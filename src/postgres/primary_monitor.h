@@ -29,6 +29,7 @@ class PrimaryMonitor {
   }
   /// Returns an empty string if the last check found no problem.
   const std::string& get_problems() const { return problems_; }
+  const PendingRestart& get_pending_restart() const { return pending_restart_; }
 
  private:
   void start_check();
@@ -65,6 +66,7 @@ class PrimaryMonitor {
   Lsn catch_up_lsn_;
   std::optional<Error> retention_error_;
   std::string problems_{kNotChecked};
+  PendingRestart pending_restart_;
 };
 
 }  // namespace walwitness::postgres

@@ -17,6 +17,8 @@ constexpr uint64_t kMaxMajorVersion = 18;
 /// Earlier minor versions can skip the synchronous wait just after a server start.
 constexpr auto kMinVersionNumbers = std::to_array<uint64_t>({150013, 160009, 170005});
 constexpr uint64_t kMinorVersionRange = 10000;
+constexpr std::string_view kSharedPreloadFix =
+    "add walwitness to shared_preload_libraries and restart";
 
 }  // namespace
 
@@ -56,7 +58,8 @@ std::string get_settings_query() {
            WHERE usesysid IS NOT NULL AND NOT starts_with(application_name, '{}')
              AND application_name <> '{}') AS consumer(name)
        WHERE current_setting('walwitness.covers_replication', true) IS DISTINCT FROM 'on'),
-      current_setting('walwitness.uncovered_processes', true))";
+      current_setting('walwitness.uncovered_processes', true),
+      current_setting('walwitness.covers_replication', true))";
   return fmt::format(kFormat, kCommitOverrideQuery, kIncarnationExpression, kNamePrefix,
                      kBaseBackupApplicationName);
 }
@@ -70,7 +73,8 @@ Result<PrimarySettings> parse_settings(const PqResult& result) {
                            .is_session_outdated = result.get_text(0, 8) == "t",
                            .has_term_slot = result.get_text(0, 9) == "t",
                            .uncovered_consumers = result.get_text(0, 12),
-                           .uncovered_processes = result.get_text(0, 13)};
+                           .uncovered_processes = result.get_text(0, 13),
+                           .is_module_shared = result.get_text(0, 14) == "on"};
   ASSIGN_OR_RETURN(settings.incarnation.value,
                    parse_unsigned("incarnation", result.get_text(0, 10)));
   ASSIGN_OR_RETURN(settings.server_version_number,
@@ -179,6 +183,15 @@ std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
                                    settings.uncovered_consumers, kSharedPreloadFix));
   }
   return problems;
+}
+
+PendingRestart find_pending_restart(PrimarySettings settings, const Configuration& configuration,
+                                    const std::string& witness_name) {
+  if (settings.module_enforce != "on") return {};
+  const bool has_problems = !list_setting_problems(settings, configuration, witness_name).empty();
+  settings.uncovered_consumers = settings.uncovered_processes = "";
+  return {std::string(settings.is_module_shared ? "" : kSessionPreloadReason),
+          has_problems && list_setting_problems(settings, configuration, witness_name).empty()};
 }
 
 }  // namespace walwitness::postgres

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "postgres/pq_connection.h"
+#include "protocol/readiness_messages.h"
 #include "walwitness/configuration.h"
 
 namespace walwitness::postgres {
@@ -34,6 +35,8 @@ struct PrimarySettings {
   std::string uncovered_consumers;
   /// The PIDs of sessions and background workers that lack the module.
   std::string uncovered_processes;
+  /// The server has loaded the module through shared_preload_libraries.
+  bool is_module_shared = false;
 };
 
 /// Returns PrimarySettings::commit_override_count.
@@ -41,9 +44,10 @@ inline constexpr std::string_view kCommitOverrideQuery = R"(
     SELECT count(*) FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
     WHERE entry ~* '^synchronous_commit=(?!(on|true|yes|1|remote_write)$)')";
 
-/// Ends the problems that list_setting_problems reports for processes that lack the module.
-inline constexpr std::string_view kSharedPreloadFix =
-    "add walwitness to shared_preload_libraries and restart";
+/// The PendingRestart::reason of a node that has the module only in session_preload_libraries.
+inline constexpr std::string_view kSessionPreloadReason =
+    "only its sessions load the module; restart it once 'walwitness postgres attach' has added "
+    "that to shared_preload_libraries";
 
 /// Returns a node's incarnation.
 inline constexpr std::string_view kIncarnationExpression =
@@ -78,5 +82,7 @@ std::vector<std::string> list_durability_problems(const PrimarySettings& setting
 std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
                                                const Configuration& configuration,
                                                const std::string& witness_name);
+PendingRestart find_pending_restart(PrimarySettings settings, const Configuration& configuration,
+                                    const std::string& witness_name);
 
 }  // namespace walwitness::postgres

@@ -234,12 +234,15 @@ void NodeSupervisor::find_unusable_slot_copy(const Configuration& active,
                                              const StreamStatus& witness, NodeObservation& node) {
   std::string candidate;
   for (const SlotStatus& entry : witness.slots) {
-    const std::string problem = describe_unpromotable(witness, entry.slot.replica);
-    if (problem.empty()) {
+    const std::string& name = entry.slot.replica;
+    if (describe_unpromotable(witness, name).empty()) {
       copied_slots_.clear();
       return stall_time_.reset();
     }
-    if (candidate.empty() && problem.ends_with(kSlotCopyFix)) candidate = entry.slot.replica;
+    const ReplicaReadiness* finding = find_replica_readiness(witness, name);
+    if (candidate.empty() && finding && finding->needs_slot_copies && entry.is_connected) {
+      candidate = name;
+    }
   }
   if (candidate != request_.node) return stall_time_.reset();
   const Result<PqResult> copies =

@@ -5,6 +5,22 @@
 #include <algorithm>
 
 namespace walwitness {
+namespace {
+
+/// Returns why no failover would promote `replica`, or an empty string.
+std::string describe_ineligible(const StreamStatus& status, const std::string& replica) {
+  std::string reason = describe_unpromotable(status, replica);
+  const ReplicaReadiness* readiness = find_replica_readiness(status, replica);
+  if (!reason.empty() || !readiness) return reason;
+  if (readiness->needs_operator) {
+    return "its priority is 0, so only 'walwitness promote' would promote it";
+  }
+  return readiness->is_colocated
+             ? "it would be lost with the primary's machine; add a replica on another one"
+             : "";
+}
+
+}  // namespace
 
 const ReplicaReadiness* find_replica_readiness(const StreamStatus& status,
                                                std::string_view replica) {
@@ -31,6 +47,14 @@ std::string describe_unpromotable(const StreamStatus& status, const std::string&
   return readiness || !status.readiness ? "" : "no controller has checked it yet";
 }
 
+bool is_unprotected_by_replicas(const StreamStatus& status) {
+  return status.role == WitnessRole::kServing &&
+         (!status.readiness || status.readiness->problem.empty()) &&
+         std::ranges::none_of(status.slots, [&](const SlotStatus& slot) {
+           return describe_ineligible(status, slot.slot.replica).empty();
+         });
+}
+
 std::string describe_unprotected(const StreamStatus& status) {
   std::vector<std::string> reasons;
   if (!status.unprotected_reason.empty()) {
@@ -40,23 +64,13 @@ std::string describe_unprotected(const StreamStatus& status) {
   } else if (status.is_primary_asynchronous) {
     reasons.emplace_back("the primary may have acknowledged commits that the log host lacks");
   }
-  std::vector<std::string> replica_reasons;
-  for (const SlotStatus& slot : status.slots) {
-    const std::string& name = slot.slot.replica;
-    std::string reason = describe_unpromotable(status, name);
-    const ReplicaReadiness* readiness = find_replica_readiness(status, name);
-    if (reason.empty() && readiness && readiness->needs_operator) {
-      reason = "its priority is 0, so only 'walwitness promote' would promote it";
-    } else if (reason.empty() && readiness && readiness->is_colocated) {
-      reason = "it would be lost with the primary's machine; add a replica on another one";
-    }
-    if (!reason.empty()) replica_reasons.push_back(fmt::format("{}: {}", name, reason));
-  }
   if (status.readiness && !status.readiness->problem.empty()) {
     reasons.push_back(status.readiness->problem);
-  } else if (status.role == WitnessRole::kServing &&
-             replica_reasons.size() == status.slots.size()) {
-    reasons.insert(reasons.end(), replica_reasons.begin(), replica_reasons.end());
+  } else if (is_unprotected_by_replicas(status)) {
+    for (const SlotStatus& slot : status.slots) {
+      const std::string& name = slot.slot.replica;
+      reasons.push_back(fmt::format("{}: {}", name, describe_ineligible(status, name)));
+    }
   }
   return fmt::format("{}", fmt::join(reasons, "; "));
 }

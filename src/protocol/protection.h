@@ -13,6 +13,9 @@ const ReplicaReadiness* find_replica_readiness(const StreamStatus& status,
 /// Returns why `replica` could not take over now, or an empty string.
 std::string describe_unpromotable(const StreamStatus& status, const std::string& replica);
 
+/// Returns true if describe_unprotected repeats why each replica could not take over.
+bool is_unprotected_by_replicas(const StreamStatus& status);
+
 /// Returns why a promotion would not finish with nothing lost if the primary were lost now, or an
 /// empty string.
 std::string describe_unprotected(const StreamStatus& status);

@@ -186,6 +186,7 @@ class StreamAdapter {
   virtual uint64_t get_unverified_bytes() const { return 0; }
   /// See StreamStatus::unprotected_reason.
   virtual std::string get_unprotected_reason() const { return {}; }
+  virtual PendingRestart get_primary_restart() const { return {}; }
 };
 
 /// Implemented by the witness.

@@ -66,14 +66,15 @@ def test_standby_synchronizes_failover_slots_through_the_witness(stream):
     check_failover(stream, standby)
 
 
-def start_logical_lab(start_postgres, *lab_flags):
+def start_logical_lab(start_postgres, *lab_flags, **settings):
     """Returns a lab whose primary has a failover slot, which no standby synchronizes."""
-    flags = " ".join(f"--{name}={value}" for name, value in SLOT_SETTINGS.items())
+    settings |= SLOT_SETTINGS
+    flags = " ".join(f"--{name}={value}" for name, value in settings.items())
     lab, workload = start_postgres(f"--database-flags={flags}", *lab_flags)
     workload.stop_threads()
     for name in lab.list_database_nodes():
         # A rejoin reads the configuration files.
-        for setting in SLOT_SETTINGS.items():
+        for setting in settings.items():
             lab.alter_system(name, *setting)
     lab.commit_on_primary("CREATE TABLE payment (id int)")
     lab.query(HOME_NODE, CREATE_SLOT.format(", failover => true"))
@@ -88,10 +89,14 @@ def start_slot_lab(start_postgres, *lab_flags):
     return lab
 
 
-def enable_synchronization(lab, name):
+def start_synchronization(lab, name):
     (conninfo,) = lab.query(name, "SHOW primary_conninfo")
     lab.alter_system(name, "primary_conninfo", conninfo + " dbname=postgres")
     lab.alter_system(name, "sync_replication_slots", "on")
+
+
+def enable_synchronization(lab, name):
+    start_synchronization(lab, name)
 
     def is_promotable():
         lab.query(HOME_NODE, "SELECT pg_log_standby_snapshot()")
@@ -166,6 +171,25 @@ def test_agent_copies_a_new_slot_whose_consumer_is_idle(start_postgres):
     lab.commit_on_primary("INSERT INTO payment VALUES (2)")
     count_inserts = COUNT_INSERTS.replace("consumer", "idle") + " AND data ~ 'payment'"
     assert lab.query(EAST_NODE, count_inserts) == [2]
+
+
+@needs_slot_synchronization
+def test_agent_copies_many_idle_slots(start_postgres):
+    names = [f"tenant_{index:02}_".ljust(63, "x") for index in range(20)]
+    lab = start_logical_lab(start_postgres, "--agents", "--replicas=1", max_replication_slots=30)
+    for name in names:
+        lab.query(HOME_NODE, CREATE_SLOT.replace("consumer", name).format(", failover => true"))
+    # The standby has passed each slot's catalog_xmin before it creates its copy.
+    lab.commit_on_primary("INSERT INTO payment VALUES (1)")
+    lsn = lab.commit_marker(HOME_NODE)
+    wait_until(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the commit")
+    start_synchronization(lab, EAST_NODE)
+    problem = "and 18 more; let the slot's consumer advance"
+    wait_until(lambda: problem in lab.run_walwitness("status"), "status counts the slots")
+    retry_sql(lambda: get_replica(lab, EAST_NODE)["is_promotable"], "the copies are usable")
+    lab.run_lab("pause", HOME_NODE)
+    assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
+    assert set(names) <= set(lab.list_slots(EAST_NODE))
 
 
 @needs_slot_synchronization

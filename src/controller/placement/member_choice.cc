@@ -19,9 +19,10 @@ constexpr uint64_t kMaxSimilarLagBytes = 16 * kMiB;
 class Refusals {
  public:
   void add(const Error& error) {
+    if (!messages_.insert(error.message).second) return;
     if (!error_) {
       error_ = error;
-    } else if (error_->message.find(error.message) == std::string::npos) {
+    } else {
       error_->message += "; " + error.message;
     }
   }
@@ -31,6 +32,7 @@ class Refusals {
 
  private:
   std::optional<Error> error_;
+  std::set<std::string> messages_;
 };
 
 class MemberChooser {

@@ -18,7 +18,9 @@ void limit_problem_texts(ReportReadiness& report) {
   std::vector<std::string*> problems;
   for (StreamReadiness& stream : report.streams) {
     problems.push_back(&stream.problem);
-    for (ReplicaReadiness& replica : stream.replicas) problems.push_back(&replica.problem);
+    for (ReplicaReadiness& replica : stream.replicas) {
+      problems.insert(problems.end(), {&replica.problem, &replica.restart.reason});
+    }
   }
   std::erase_if(problems, [](const std::string* problem) { return problem->empty(); });
   for (std::string* problem : problems) {
@@ -67,6 +69,8 @@ void CandidateCheck::handle_node_answer(const Result<NodeReadiness>& answer) {
     return count_answer();
   }
   result_.replay_lsn = answer->replay_lsn;
+  result_.needs_slot_copies = answer->needs_slot_copies;
+  result_.restart = answer->restart;
   for (const std::string& problem : answer->problems) append_problem(result_.node_problem, problem);
   for (const auto& [host, problem] : answer->host_problems) {
     if (other_hosts_.erase(host) > 0) continue;

@@ -18,6 +18,9 @@ struct CandidateReadiness {
   Lsn replay_lsn;
   /// The node has answered, and reaches neither the log host nor any of `other_hosts`.
   bool is_isolated = false;
+  /// See NodeReadiness.
+  bool needs_slot_copies = false;
+  PendingRestart restart;
 
   bool is_ready() const { return node_problem.empty() && host_problem.empty(); }
 };

@@ -198,7 +198,11 @@ void ReadinessMonitor::finish_check(Run run, const CandidateReadiness& result) {
     return start_check(run);
   }
   replica.check.reset();
-  ReplicaReadiness finding{run.replica, result.node_problem, "", result.replay_lsn};
+  ReplicaReadiness finding{.name = run.replica,
+                           .problem = result.node_problem,
+                           .replay_lsn = result.replay_lsn,
+                           .needs_slot_copies = result.needs_slot_copies,
+                           .restart = result.restart};
   if (finding.problem.empty() && !run.host) {
     finding.problem =
         fmt::format("{}; a failover needs a log host on another machine than {} and the primary",

@@ -66,6 +66,7 @@ void TermClaim::activate(Configuration next, bool is_placement_temporary, std::s
     if (std::ranges::find(history, term_, &Timeline::term) != history.end()) return false;
     if (!is_owned(record)) return make_error(describe_conflict(record));
     record.active = next;
+    record.activation_cause = record.pending->cause;
     record.pending.reset();
     record.superseded_claims.clear();
     record.is_placement_temporary = is_placement_temporary;

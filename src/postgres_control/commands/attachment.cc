@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "postgres/naming.h"
-#include "postgres/primary_settings.h"
 #include "postgres_control/node/standby_file.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/node/witness_plans.h"
@@ -341,7 +340,7 @@ Status Attachment::check_protection() {
   ASSIGN_OR_RETURN(const StreamStatus status, client_.get_stream_status(active_));
   if (status.unprotected_reason.empty()) return {};
   // No retry helps, since the fix is a restart.
-  if (status.unprotected_reason.ends_with(kSharedPreloadFix)) return {};
+  if (status.primary_restart.resolves_problems) return {};
   return make_error(ErrorCode::kUnavailable, "stream {} is attached but not protected: {}", stream_,
                     status.unprotected_reason);
 }

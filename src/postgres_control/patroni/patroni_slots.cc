@@ -55,7 +55,7 @@ void update_slot_copies(SessionPool& sessions, const Configuration& configuratio
 std::string make_stale_copy_query() {
   return fmt::format(
       "SELECT format('its copy of the failover slot %s does not advance under Patroni; %s', "
-      "slot_name, {}) FROM pg_replication_slots WHERE synced",
+      "slot_name, {}), false FROM pg_replication_slots WHERE synced",
       quote_literal(kPatroniCopyFix));
 }
 

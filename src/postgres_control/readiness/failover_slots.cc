@@ -24,14 +24,19 @@ WHERE to_jsonb(slot) @> '{"failover": true, "temporary": false, "invalidation_re
 ORDER BY 1)";
 
 constexpr std::string_view kLostSlotFormat = R"(
-SELECT format('its promotion would lose the failover slot %s; %s', name, CASE
+SELECT format('its promotion would lose the failover slot %s%s; %s',
+    array_to_string(names[:3], ', '), ' and ' || nullif(greatest(cardinality(names) - 3, 0), 0) || ' more',
+    coalesce(fix, 'let the slot''s consumer advance, or rejoin it')), fix IS NULL
+FROM (SELECT array_agg(name ORDER BY name) AS names FROM unnest(string_to_array({}, ',')) AS name
+    WHERE name NOT IN ({})) AS lost,
+  (SELECT CASE
     WHEN current_setting('wal_level') <> 'logical' THEN 'set wal_level = logical and restart it'
     WHEN NOT current_setting('hot_standby_feedback')::bool THEN 'set hot_standby_feedback = on'
     WHEN {} THEN {}
     WHEN NOT current_setting('sync_replication_slots')::bool THEN 'set sync_replication_slots = on'
     WHEN current_setting('primary_conninfo') !~ 'dbname' THEN 'add dbname to primary_conninfo'
-    ELSE {} END)
-FROM unnest(string_to_array({}, ',')) AS name WHERE name NOT IN ({}))";
+    END AS fix) AS settings
+WHERE names IS NOT NULL)";
 
 /// A slot that needs more WAL is left to PostgreSQL, because the copy would delay the repair.
 constexpr uint64_t kMaxSlotLagBytes = kGiB;
@@ -192,9 +197,8 @@ std::string_view get_usable_slot_query() {
 }
 
 std::string make_lost_slot_query(const Configuration& configuration, const std::string& names) {
-  return fmt::format(kLostSlotFormat, has_external_leader(configuration),
-                     quote_literal(kPatroniCopyFix), quote_literal(kSlotCopyFix),
-                     quote_literal(names), kUsableSlotQuery);
+  return fmt::format(kLostSlotFormat, quote_literal(names), kUsableSlotQuery,
+                     has_external_leader(configuration), quote_literal(kPatroniCopyFix));
 }
 
 // A subscription has a slot for each table while it copies that.

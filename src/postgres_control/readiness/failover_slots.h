@@ -9,15 +9,14 @@ namespace walwitness::postgres {
 /// The primary's failover slots, separated by commas, as a readiness check last stored them on a
 /// standby. That outlasts both the primary and the controller.
 inline constexpr char kFailoverSlotsSetting[] = "walwitness_node.failover_slots";
-/// Ends the problem of a standby whose settings are right, and whose copy is not usable yet.
-inline constexpr std::string_view kSlotCopyFix = "let the slot's consumer advance, or rejoin it";
 
 /// Returns the name of each failover slot that is usable on a primary, or would be after a
 /// standby's promotion. Runs on every version.
 std::string_view get_usable_slot_query();
 
-/// Returns a query for a standby, with a row for each of `names` that its promotion would lose.
-/// `names` has the form of kFailoverSlotsSetting.
+/// Returns a query for a standby, with one row if its promotion would lose any of `names`, which
+/// has the form of kFailoverSlotsSetting. The row has the problem and
+/// NodeReadiness::needs_slot_copies.
 std::string make_lost_slot_query(const Configuration& configuration, const std::string& names);
 
 /// Returns a query for the primary's confirmed positions of those of `names` that are worth the

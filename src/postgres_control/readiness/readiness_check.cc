@@ -35,7 +35,8 @@ SELECT pg_last_wal_replay_lsn(), coalesce(pg_last_wal_receive_lsn(), '0/0'),
 
 constexpr std::string_view kMissingSlotFormat = R"(
 SELECT format('after its promotion, logical decoding would wait for the slot %s, which it lacks; '
-  'create that, or replace it by {} in synchronized_standby_slots', name) FROM ({}) AS missing)";
+  'create that, or replace it by {} in synchronized_standby_slots', name), false
+FROM ({}) AS missing)";
 
 constexpr std::string_view kPatroniSessionQuery =
     "SELECT pid FROM pg_stat_activity WHERE starts_with(application_name, 'Patroni')";
@@ -231,13 +232,15 @@ void ReadinessCheck::check_failover_slots() {
     has_external_leader(configuration_) ? check_patroni() : wait_for_replay();
   };
   if (names.empty()) return check_rest();
-  // An agent expects kSlotCopyFix at the end of the problems.
   std::string query =
       fmt::format(kMissingSlotFormat, kConfirmedSlotName, make_missing_slot_query()) +
       " UNION ALL " + make_lost_slot_query(configuration_, names);
   if (has_external_leader(configuration_)) query += " UNION ALL " + make_stale_copy_query();
   session_->run_query(query, [this, check_rest](const PqResult& result) {
-    for (const PqResult::Row& row : result.rows) findings_.problems.push_back(*row.at(0));
+    for (const PqResult::Row& row : result.rows) {
+      findings_.problems.push_back(*row.at(0));
+      findings_.needs_slot_copies |= row.at(1) == "t";
+    }
     check_rest();
   });
 }

@@ -292,12 +292,14 @@ Status DataDirectory::run_archive_recovery(TimelineId timeline, Lsn end_lsn,
 }
 
 Status DataDirectory::run_rewind(const std::string& conninfo, const ProcessMonitor& monitor) const {
-  ASSIGN_OR_RETURN(const std::string output,
-                   run_program("pg_rewind",
-                               {"--no-ensure-shutdown", "--no-sync", "--progress",
-                                "--target-pgdata", path_, "--source-server", conninfo},
-                               monitor));
-  if (output.find("no rewind required") == std::string::npos) return {};
+  const auto read_label = [this] { return read_file(path_ / "backup_label").value_or(""); };
+  const std::string former_label = read_label();
+  RETURN_IF_ERROR(run_program("pg_rewind",
+                              {"--no-ensure-shutdown", "--no-sync", "--progress", "--target-pgdata",
+                               path_, "--source-server", conninfo},
+                              monitor));
+  // pg_rewind also exits with status 0 if it finds nothing to do, but then writes no label.
+  if (read_label() != former_label) return {};
   return make_error(ErrorCode::kHistoryDiverged, "pg_rewind does not see where the logs fork");
 }
 

@@ -108,6 +108,7 @@ void ServiceReporter::fill_status(StreamStatus& status) const {
         fmt::format("; the removal of {} is unfinished", fmt::join(removals, ", "));
   }
   status.unprotected_reason = describe_missing_protection();
+  status.primary_restart = context_.adapter.get_primary_restart();
   for (SlotStatus& entry : status.slots) {
     const Slot& slot = entry.slot;
     entry.is_connected = slots_.is_connected(slot);
