@@ -78,6 +78,12 @@ class TcpListener final : public Listener, ScheduledSocket {
 
 }  // namespace
 
+std::unique_ptr<Connection> adopt_socket(EventLoop& loop, FileDescriptor socket,
+                                         std::string peer_address) {
+  return std::make_unique<TcpConnection>(dynamic_cast<TcpNetwork&>(loop.get_plain_network()),
+                                         std::move(peer_address), std::move(socket));
+}
+
 FileDescriptor create_tcp_socket(int address_family) {
   FileDescriptor socket(::socket(address_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) return socket;

@@ -25,6 +25,10 @@ class TcpNetwork final : public Network {
   WorkerPool& resolvers_;
 };
 
+/// Returns a connection on `socket`, which is a connected stream socket. `loop` is a SystemLoop.
+std::unique_ptr<Connection> adopt_socket(EventLoop& loop, FileDescriptor socket,
+                                         std::string peer_address);
+
 /// Returns a non-blocking TCP socket, whose options accepted sockets inherit. Sets errno on
 /// failure. Buffer sizes stay unset, because setting them disables the kernel's autotuning.
 FileDescriptor create_tcp_socket(int address_family);

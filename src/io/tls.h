@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "io/tls_context.h"
 #include "walwitness/event_loop.h"
 
 namespace walwitness {
@@ -24,6 +25,11 @@ struct TlsOptions {
 /// The caller must reject plaintext that it received after the request to start TLS.
 std::unique_ptr<Connection> start_tls(EventLoop& loop, std::unique_ptr<Connection> connection,
                                       const TlsContext& context, const TlsOptions& options);
+
+/// Like start_tls, but continues `session`, which a library has established on that connection.
+std::unique_ptr<Connection> adopt_tls_session(EventLoop& loop,
+                                              std::unique_ptr<Connection> connection,
+                                              SslPointer session);
 
 /// Returns a network that adds mutual TLS to the plain network of `loop`.
 std::unique_ptr<Network> create_tls_network(EventLoop& loop, std::shared_ptr<TlsContext> context);

@@ -22,6 +22,11 @@ class TlsConnection final : public Connection {
     attach_to_loop(loop);
   }
 
+  TlsConnection(EventLoop& loop, std::unique_ptr<Connection> transport, SslPointer established)
+      : transport_(std::move(transport)), session_(std::move(established), *transport_) {
+    attach_to_loop(loop);
+  }
+
   ~TlsConnection() override {
     if (is_closed_ || !session_.is_established()) return;
     if (session_.encrypt(output_, kMaxFinalBytes) && output_.get_size() == 0) {
@@ -173,7 +178,7 @@ class TlsConnection final : public Connection {
   EventLoop* loop_ = nullptr;
   std::unique_ptr<Connection> transport_;
   TlsSession session_;
-  const Duration handshake_timeout_;
+  const Duration handshake_timeout_{};
   const TimePoint handshake_deadline_;
   std::unique_ptr<Timer> handshake_timer_;
   /// Shared, so that a running handler survives its replacement.
@@ -193,6 +198,12 @@ class TlsConnection final : public Connection {
 std::unique_ptr<Connection> start_tls(EventLoop& loop, std::unique_ptr<Connection> connection,
                                       const TlsContext& context, const TlsOptions& options) {
   return std::make_unique<TlsConnection>(loop, std::move(connection), context, options);
+}
+
+std::unique_ptr<Connection> adopt_tls_session(EventLoop& loop,
+                                              std::unique_ptr<Connection> connection,
+                                              SslPointer session) {
+  return std::make_unique<TlsConnection>(loop, std::move(connection), std::move(session));
 }
 
 }  // namespace walwitness

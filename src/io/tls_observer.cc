@@ -86,6 +86,20 @@ void observe_tls_handshake(SSL& ssl) {
   }
 }
 
+void observe_new_tls_sessions(const std::function<void()>& task) {
+  thread_local bool is_in_task = false;
+  // OpenSSL calls this function inside each SSL_new of the process.
+  [[maybe_unused]] static const int kIndex = SSL_get_ex_new_index(
+      0, nullptr,
+      [](void* ssl, void*, CRYPTO_EX_DATA*, int, long, void*) {
+        if (is_in_task) observe_tls_handshake(*static_cast<SSL*>(ssl));
+      },
+      nullptr, nullptr);
+  is_in_task = true;
+  task();
+  is_in_task = false;
+}
+
 std::optional<TrafficState> take_traffic_state(SSL& ssl) {
   const std::unique_ptr<Observation> observation(find_observation(&ssl));
   if (!observation) return std::nullopt;

@@ -2,6 +2,8 @@
 
 #include <openssl/ssl.h>
 
+#include <functional>
+
 #include "io/tls_records.h"
 
 namespace walwitness {
@@ -9,6 +11,10 @@ namespace walwitness {
 /// Makes `ssl` record what take_traffic_state needs. Precedes the handshake, and replaces the
 /// message callback of `ssl` and the key log callback of its context.
 void observe_tls_handshake(SSL& ssl);
+
+/// Runs `task`, and observes each session that it creates on this thread. For a library that
+/// creates a session and starts its handshake in one call.
+void observe_new_tls_sessions(const std::function<void()>& task);
 
 struct TrafficState {
   tls::TrafficSecret read_secret;

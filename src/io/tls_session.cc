@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/logging.h"
 #include "io/tls_observer.h"
 
 namespace walwitness {
@@ -33,13 +34,7 @@ TlsSession::TlsSession(const TlsContext& context, const TlsOptions& options, Con
     : transport_(transport),
       ssl_(context.create_session()),
       max_records_per_key_(options.max_records_per_key) {
-  // Never freed, because loop threads can outlive static destructors.
-  static const BIO_METHOD* const kBioMethod = create_bio_method();
-  BIO* bio = BIO_new(kBioMethod);
-  BIO_set_data(bio, this);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(ssl_.get(), bio, bio);
-
+  install_bio();
   const int required_flag =
       options.require_client_certificate ? SSL_VERIFY_FAIL_IF_NO_PEER_CERT : 0;
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | required_flag, nullptr);
@@ -52,6 +47,29 @@ TlsSession::TlsSession(const TlsContext& context, const TlsOptions& options, Con
     error_ = {ErrorCode::kPermissionDenied,
               fmt::format("server_host='{}' is not a host name", options.server_host)};
   }
+}
+
+TlsSession::TlsSession(SslPointer established, Connection& transport)
+    : transport_(transport),
+      ssl_(std::move(established)),
+      // TLS 1.2 has no KeyUpdate.
+      max_records_per_key_(SSL_version(ssl_.get()) >= TLS1_3_VERSION
+                               ? TlsOptions().max_records_per_key
+                               : UINT64_MAX),
+      is_established_(true) {
+  start_own_record_layer();
+  install_bio();
+  log_debug("continuing the {} session with {} in {} record layer", SSL_get_version(ssl_.get()),
+            transport.get_peer_address(), has_own_record_layer() ? "the built-in" : "OpenSSL's");
+}
+
+void TlsSession::install_bio() {
+  // Never freed, because loop threads can outlive static destructors.
+  static const BIO_METHOD* const kBioMethod = create_bio_method();
+  BIO* bio = BIO_new(kBioMethod);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
 }
 
 /// Unlike memory BIOs, this one copies ciphertext only once in each direction.

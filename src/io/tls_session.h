@@ -16,6 +16,8 @@ namespace walwitness {
 class TlsSession {
  public:
   TlsSession(const TlsContext& context, const TlsOptions& options, Connection& transport);
+  /// Continues a session whose handshake has ended, and replaces its BIOs. It has no peer name.
+  TlsSession(SslPointer established, Connection& transport);
   TlsSession(const TlsSession&) = delete;
 
   /// See SlabAllocator::set_loop.
@@ -38,6 +40,7 @@ class TlsSession {
 
  private:
   static BIO_METHOD* create_bio_method();
+  void install_bio();
   int read_ciphertext(char* target, int size);
   void write_ciphertext(std::string_view data);
   void advance_handshake();

@@ -7,8 +7,6 @@
 namespace walwitness::postgres {
 namespace {
 
-constexpr size_t kWalHeaderBytes = 25;
-
 /// Returns microseconds since 2000-01-01. Peers only display the value.
 uint64_t get_timestamp() {
   using std::chrono::sys_days;
@@ -30,17 +28,14 @@ tl::unexpected<Error> make_message_error(std::string_view body) {
 
 }  // namespace
 
-Result<SenderMessage> parse_sender_message(const Bytes& body) {
-  FieldReader reader(body.view());
+Result<Keepalive> parse_keepalive(std::string_view body) {
+  FieldReader reader(body);
   const auto type = reader.read_integer<uint8_t>();
   const Lsn lsn{reader.read_integer<uint64_t>()};
-  if (type == 'w' && body.size() >= kWalHeaderBytes) {
-    return SenderMessage(WalData{lsn, body.slice(kWalHeaderBytes)});
-  }
   reader.read_integer<uint64_t>();
   const Keepalive keepalive{lsn, reader.read_integer<uint8_t>() != 0};
-  if (type == 'k' && reader.is_complete()) return SenderMessage(keepalive);
-  return make_message_error(body.view());
+  if (type == 'k' && reader.is_complete()) return keepalive;
+  return make_message_error(body);
 }
 
 Result<ReceiverMessage> parse_receiver_message(std::string_view body) {
@@ -75,8 +70,8 @@ std::string encode_keepalive(const Keepalive& keepalive) {
   return writer.take_output();
 }
 
-std::string encode_status(const StandbyStatus& status) {
-  FieldWriter writer;
+std::string encode_status(const StandbyStatus& status, std::string buffer) {
+  FieldWriter writer(std::move(buffer));
   writer.write_bytes("r").write_integer(status.write_lsn.value);
   writer.write_integer(status.flush_lsn.value).write_integer(status.apply_lsn.value);
   writer.write_integer(get_timestamp()).write_integer(uint8_t{status.is_reply_requested});

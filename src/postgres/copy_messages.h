@@ -10,6 +10,9 @@
 /// The bodies of the CopyData messages of physical streaming replication.
 namespace walwitness::postgres {
 
+/// The part of a WalData message that precedes its data.
+inline constexpr size_t kWalHeaderBytes = 25;
+
 struct WalData {
   Lsn begin_lsn;
   Bytes data;
@@ -34,16 +37,17 @@ struct Feedback {
   bool operator==(const Feedback&) const = default;
 };
 
-using SenderMessage = std::variant<WalData, Keepalive>;
 using ReceiverMessage = std::variant<StandbyStatus, Feedback>;
 
-Result<SenderMessage> parse_sender_message(const Bytes& body);
+/// ServerMessageReader parses the sender's other message, WalData.
+Result<Keepalive> parse_keepalive(std::string_view body);
 Result<ReceiverMessage> parse_receiver_message(std::string_view body);
 
 /// Returns the part of a WalData message that precedes its data.
 std::string encode_wal_header(Lsn begin_lsn, Lsn server_end_lsn);
 std::string encode_keepalive(const Keepalive& keepalive);
-std::string encode_status(const StandbyStatus& status);
+/// Reuses the memory of `buffer`.
+std::string encode_status(const StandbyStatus& status, std::string buffer = {});
 std::string encode_feedback(const Feedback& feedback);
 
 /// Returns the feedback that protects the rows that either argument protects.

@@ -60,7 +60,8 @@ void FeedbackSlot::read_slot() {
              AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{0}');
          SELECT catalog_xmin FROM pg_replication_slots WHERE slot_name = '{0}')",
       kFeedbackSlotName, cluster_.get_own_name());
-  connection_ = std::make_unique<PqConnection>(cluster_.get_stream().get_loop(), sql_options_);
+  connection_ =
+      std::make_unique<ReplicationConnection>(cluster_.get_stream().get_loop(), sql_options_);
   connection_->execute(query, [this](const Result<PqResult>& result) {
     if (!result) return finish_update(make_error(result.error()));
     const Result<uint64_t> stored_xmin = parse_unsigned("catalog_xmin", result->get_text(0, 0));
@@ -77,7 +78,8 @@ void FeedbackSlot::read_slot() {
 /// A promoted node lacks the former primary's value, which a silent standby may still need. The
 /// witness's role may lack the right to read pg_database, which must not withhold a known value.
 void FeedbackSlot::read_lower_bound() {
-  connection_ = std::make_unique<PqConnection>(cluster_.get_stream().get_loop(), sql_options_);
+  connection_ =
+      std::make_unique<ReplicationConnection>(cluster_.get_stream().get_loop(), sql_options_);
   connection_->execute(std::string(kLowerBoundQuery), [this](const Result<PqResult>& result) {
     if (result) {
       const Result<uint64_t> lower_bound = parse_unsigned("datfrozenxid", result->get_text(0, 0));
@@ -92,7 +94,7 @@ void FeedbackSlot::read_lower_bound() {
 /// so the reply to a status follows the feedback. It ignores a position of 0.
 void FeedbackSlot::write_slot(bool is_lower) {
   AdapterStream& stream = cluster_.get_stream();
-  connection_ = std::make_unique<PqConnection>(stream.get_loop(), replication_options_);
+  connection_ = std::make_unique<ReplicationConnection>(stream.get_loop(), replication_options_);
   connection_->start_copy(
       fmt::format("START_REPLICATION SLOT {} {}", kFeedbackSlotName,
                   format_lsn(stream.get_flush_lsn())),
@@ -100,12 +102,11 @@ void FeedbackSlot::write_slot(bool is_lower) {
            [this, is_lower] {
              if (is_lower) connection_->send_copy_data(encode_feedback({}));
              connection_->send_copy_data(encode_feedback({.catalog_xmin = catalog_xmin_}));
-             connection_->send_copy_data(encode_status({.is_reply_requested = true}));
+             connection_->send_status({.is_reply_requested = true});
            },
-       .on_data =
-           [this](const Bytes& body) {
-             const Result<SenderMessage> message = parse_sender_message(body);
-             const auto* keepalive = message ? std::get_if<Keepalive>(&*message) : nullptr;
+       .on_message =
+           [this](std::string_view body) {
+             const Result<Keepalive> keepalive = parse_keepalive(body);
              if (keepalive && !keepalive->is_reply_requested) finish_update({});
            },
        .on_done =

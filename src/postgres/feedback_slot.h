@@ -1,7 +1,7 @@
 #pragma once
 
 #include "postgres/cluster_view.h"
-#include "postgres/pq_connection.h"
+#include "postgres/replication_connection.h"
 
 namespace walwitness::postgres {
 
@@ -29,7 +29,7 @@ class FeedbackSlot {
   const PqOptions sql_options_;
   const PqOptions replication_options_;
   /// Exists during an update.
-  std::unique_ptr<PqConnection> connection_;
+  std::unique_ptr<ReplicationConnection> connection_;
   TimePoint update_time_;
   /// Both as of the start of the last update.
   uint64_t catalog_xmin_ = 0;

@@ -11,7 +11,7 @@ namespace {
 /// Shared by the callbacks of the queued commands, which the connection owns and runs in order.
 class IdentityQuery : public std::enable_shared_from_this<IdentityQuery> {
  public:
-  IdentityQuery(PqConnection& connection, std::map<TimelineId, std::string> known_files,
+  IdentityQuery(ReplicationConnection& connection, std::map<TimelineId, std::string> known_files,
                 Callback<NodeIdentity> on_done)
       : connection_(connection), on_done_(std::move(on_done)) {
     metadata_.history_files = std::move(known_files);
@@ -79,7 +79,7 @@ class IdentityQuery : public std::enable_shared_from_this<IdentityQuery> {
     std::exchange(on_done_, {})(std::move(identity_));
   }
 
-  PqConnection& connection_;
+  ReplicationConnection& connection_;
   Callback<NodeIdentity> on_done_;
   NodeIdentity identity_;
   ClusterMetadata& metadata_ = identity_.metadata;
@@ -113,7 +113,8 @@ PqOptions make_node_options(const Configuration& configuration, const Member& no
   return options;
 }
 
-void query_node_identity(PqConnection& connection, std::map<TimelineId, std::string> known_files,
+void query_node_identity(ReplicationConnection& connection,
+                         std::map<TimelineId, std::string> known_files,
                          Callback<NodeIdentity> on_done) {
   std::make_shared<IdentityQuery>(connection, std::move(known_files), std::move(on_done))->start();
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "postgres/cluster_metadata.h"
-#include "postgres/pq_connection.h"
+#include "postgres/replication_connection.h"
 #include "walwitness/configuration.h"
 
 namespace walwitness::postgres {
@@ -22,7 +22,8 @@ struct NodeIdentity {
 /// Asks a node, over a physical replication connection, for everything that a witness borrows.
 /// That includes the history files of timelines that are not ancestors, because standbys request
 /// them too. `known_files` are not fetched again, except that of the node's current timeline.
-void query_node_identity(PqConnection& connection, std::map<TimelineId, std::string> known_files,
+void query_node_identity(ReplicationConnection& connection,
+                         std::map<TimelineId, std::string> known_files,
                          Callback<NodeIdentity> on_done);
 
 /// Succeeds if `node` belongs to the same cluster as `stored`, and if its timeline history and its

@@ -86,7 +86,7 @@ class NodeSource final : public LogSource {
 
   void connect(Lsn begin_lsn) {
     received_ = LogQueue(begin_lsn);
-    connection_ = std::make_unique<PqConnection>(loop_, options_);
+    connection_ = std::make_unique<ReplicationConnection>(loop_, options_);
     query_node_identity(*connection_, metadata_->history_files, [this](Result<NodeIdentity> node) {
       if (!node) return fail_reads(node.error());
       identity_ = std::move(*node);
@@ -155,7 +155,7 @@ class NodeSource final : public LogSource {
 
   void handle_wal(Bytes data) {
     // The status acknowledges nothing, but prevents wal_sender_timeout.
-    connection_->send_copy_data(encode_status({}));
+    connection_->send_status({});
     add_received(std::move(data));
   }
 
@@ -202,7 +202,7 @@ class NodeSource final : public LogSource {
   const PqOptions sql_options_;
   const Result<ClusterMetadata> metadata_;
   std::deque<Read> reads_;
-  std::unique_ptr<PqConnection> connection_;
+  std::unique_ptr<ReplicationConnection> connection_;
   std::optional<NodeIdentity> identity_;
   /// The node's log is known to match up to here.
   Lsn checked_lsn_;

@@ -1,4 +1,4 @@
-// Covers the parsers of everything that a client or a primary sends, and of the users file.
+// Covers the parsers of everything that a client sends, of keepalives, and of the users file.
 
 #include "base/check.h"
 #include "postgres/copy_messages.h"
@@ -17,7 +17,7 @@ void parse_body(const std::string& body) {
   static_cast<void>(parse_replication_command("START_REPLICATION " + body));
   static_cast<void>(parse_replication_command("CREATE_REPLICATION_SLOT " + body));
   static_cast<void>(parse_receiver_message(body));
-  static_cast<void>(parse_sender_message(Bytes(body)));
+  static_cast<void>(parse_keepalive(body));
 }
 
 void run_scram(const std::string& input) {

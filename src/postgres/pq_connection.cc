@@ -11,8 +11,11 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/address_cache.h"
-#include "io/tls_context.h"
+#include "io/tcp_network.h"
+#include "io/tls.h"
+#include "io/tls_observer.h"
 #include "postgres/error_cause.h"
+#include "postgres/pq_socket.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -138,13 +141,16 @@ PGconn* PqConnection::get_connection() const {
 void PqConnection::run_handshake_step() {
   watch_.reset();
   loop_.run_blocking(
-      [weak_handle = std::weak_ptr(handle_), address = options_.address] {
+      [weak_handle = std::weak_ptr(handle_), address = options_.address,
+       is_released = bool(on_released_)] {
         // Steps that wait behind a silent name server must not outlast their connections.
         const std::shared_ptr<Handle> handle = weak_handle.lock();
         if (!handle) return;
         if (handle->connection) {
-          handle->polling_status = PQconnectPoll(handle->connection.get());
-          return;
+          const auto poll = [&] {
+            handle->polling_status = PQconnectPoll(handle->connection.get());
+          };
+          return is_released ? observe_new_tls_sessions(poll) : poll();
         }
         handle->resolution = add_host_addresses(handle->parameters, address);
         if (handle->resolution) handle->connection.reset(start_connection(handle->parameters));
@@ -171,6 +177,7 @@ void PqConnection::finish_handshake_step() {
     watch_socket([this] { continue_handshake(); });
     return;
   }
+  if (on_released_) return detach_session();
   connect_timer_->cancel();
   PQsetErrorVerbosity(get_connection(), PQERRORS_DEFAULT);
   if (PQsetnonblocking(get_connection(), 1) != 0) return fail_with_libpq_error();
@@ -180,6 +187,30 @@ void PqConnection::finish_handshake_step() {
 void PqConnection::continue_handshake() {
   const bool is_reading = handle_->polling_status == PGRES_POLLING_READING;
   if (is_socket_ready(get_connection(), is_reading ? POLLIN : POLLOUT)) run_handshake_step();
+}
+
+void PqConnection::detach_session() {
+  const auto session = std::make_shared<ServerSession>();
+  session->server_address = PQhostaddr(get_connection());
+  for (auto& [name, value] : session->parameters) {
+    value = format_message(PQparameterStatus(get_connection(), name.c_str()));
+  }
+  const auto detached = std::make_shared<Result<DetachedSocket>>();
+  loop_.run_blocking(
+      [handle = handle_, detached] { *detached = detach_socket(handle->connection.release()); },
+      lifetime_.guard([this, session, detached] {
+        if (failure_) return;
+        if (!*detached) return fail(detached->error());
+        auto& [socket, tls_session] = **detached;
+        session->connection = adopt_socket(loop_, std::move(socket), options_.address);
+        if (tls_session) {
+          session->connection =
+              adopt_tls_session(loop_, std::move(session->connection), std::move(tls_session));
+        }
+        connect_timer_->cancel();
+        commands_.clear();
+        Callback<ServerSession>{on_released_}(std::move(*session));
+      }));
 }
 
 bool PqConnection::watch_socket(const Task& on_ready) {
@@ -195,28 +226,17 @@ bool PqConnection::watch_socket(const Task& on_ready) {
 
 void PqConnection::execute(std::string text, std::vector<std::string> parameters,
                            Callback<PqResult> on_done) {
-  start_copy(std::move(text), {.on_done = std::move(on_done)});
-  commands_.back()->parameters = std::move(parameters);
-}
-
-void PqConnection::start_copy(std::string text, CopyHandlers handlers) {
-  commands_.push_back(
-      std::make_shared<Command>(Command{.text = std::move(text), .handlers = std::move(handlers)}));
+  commands_.push_back(std::make_shared<Command>(
+      Command{std::move(text), std::move(parameters), std::move(on_done)}));
   process_timer_->start({});
 }
 
-void PqConnection::send_copy_data(std::string_view message) {
-  if (!is_copying_) return;
-  // After a write error, libpq reports the server's last message or the end of the stream when it
-  // next reads. An incomplete flush reads input, for which no further event is reported.
-  if (PQputCopyData(get_connection(), message.data(), static_cast<int>(message.size())) != 1 ||
-      PQflush(get_connection()) != 0) {
-    process_timer_->start({});
-  }
-}
-
-void PqConnection::set_reading_paused(bool is_paused) {
-  if (std::exchange(is_reading_paused_, is_paused) && !is_paused) process_timer_->start({});
+/// The command is never sent, and reports a failed login.
+void PqConnection::release_session(Callback<ServerSession> on_done) {
+  on_released_ = on_done;
+  execute("", [on_done = std::move(on_done)](const Result<PqResult>& result) {
+    on_done(make_error(result.error()));
+  });
 }
 
 std::string PqConnection::get_server_parameter(const std::string& name) const {
@@ -236,14 +256,13 @@ void PqConnection::process_socket() {
   const std::weak_ptr<void> token = lifetime_.get_token();
   for (int read_count = 0; is_connected_; ++read_count) {
     if (read_count == kMaxReadCount) return process_timer_->start({});
-    const bool is_open =
-        PQflush(get_connection()) >= 0 && (is_reading_paused_ || PQconsumeInput(get_connection()));
+    const bool is_open = PQflush(get_connection()) >= 0 && PQconsumeInput(get_connection());
     // Input that preceded the end of the stream is still delivered.
     while (advance_command()) {
     }
     if (token.expired() || failure_) break;
     if (!is_open) fail_with_libpq_error();
-    if (is_open && (is_reading_paused_ || !has_unread_input())) return;
+    if (is_open && !has_unread_input()) return;
   }
   while (!token.expired() && failure_ && !commands_.empty()) {
     Command& command = *commands_.front();
@@ -261,11 +280,9 @@ bool PqConnection::has_unread_input() const {
 
 bool PqConnection::advance_command() {
   if (commands_.empty() || failure_) return false;
-  // A handler can destroy `this` while it runs.
-  const std::shared_ptr<Command> command = commands_.front();
-  if (!command->is_sent) send_command(*command);
-  if (failure_) return false;
-  return is_copying_ ? read_copy_messages(*command) : read_result(*command);
+  Command& command = *commands_.front();
+  if (!command.is_sent) send_command(command);
+  return !failure_ && read_result(command);
 }
 
 void PqConnection::send_command(Command& command) {
@@ -280,24 +297,6 @@ void PqConnection::send_command(Command& command) {
   if (is_queued == 0) fail_with_libpq_error();
 }
 
-bool PqConnection::read_copy_messages(Command& command) {
-  const std::weak_ptr<void> token = lifetime_.get_token();
-  int size = 0;
-  bool has_delivered = false;
-  while (is_copying_ && !is_reading_paused_) {
-    char* data = nullptr;
-    size = PQgetCopyData(get_connection(), &data, /*async=*/1);
-    if (size <= 0) break;
-    has_delivered = true;
-    command.handlers.on_data(Bytes(std::shared_ptr<char>(data, PQfreemem), size));
-    if (token.expired()) return false;
-  }
-  if (size == -1) is_copying_ = false;
-  if (size == -2) fail_with_libpq_error();
-  if (has_delivered && command.handlers.on_batch_end) command.handlers.on_batch_end();
-  return !token.expired() && size == -1;
-}
-
 bool PqConnection::read_result(Command& command) {
   if (PQisBusy(get_connection()) != 0) return false;
   if (PQstatus(get_connection()) == CONNECTION_BAD) {
@@ -308,12 +307,6 @@ bool PqConnection::read_result(Command& command) {
                                                              PQclear);
   if (!result) return finish_command();
   const ExecStatusType status = PQresultStatus(result.get());
-  if (status == PGRES_COPY_BOTH && command.handlers.on_data) {
-    const std::weak_ptr<void> token = lifetime_.get_token();
-    is_copying_ = true;
-    if (command.handlers.on_started) command.handlers.on_started();
-    return !token.expired();
-  }
   if (status == PGRES_COPY_IN) {
     if (PQputCopyEnd(get_connection(), nullptr) < 0) fail_with_libpq_error();
   } else if (status == PGRES_COPY_BOTH || status == PGRES_COPY_OUT) {
@@ -350,7 +343,7 @@ bool PqConnection::finish_command() {
   const std::shared_ptr<Command> command = std::move(commands_.front());
   commands_.pop_front();
   sqlstate_ = command->is_sent ? command->sqlstate : handshake_sqlstate_;
-  command->handlers.on_done(std::move(command->result));
+  command->on_done(std::move(command->result));
   return !token.expired();
 }
 
@@ -362,7 +355,7 @@ void PqConnection::fail_with_libpq_error() {
 void PqConnection::fail(Error error) {
   if (failure_) return;
   failure_ = std::move(error);
-  is_connected_ = is_copying_ = false;
+  is_connected_ = false;
   watch_.reset();
   handle_.reset();
   connect_timer_->cancel();

@@ -32,6 +32,16 @@ struct PqResult {
   std::string get_text(size_t row_index, size_t column_index) const;
 };
 
+/// A connection after its login, on which the server waits for a query.
+struct ServerSession {
+  /// Has no handlers.
+  std::unique_ptr<Connection> connection;
+  /// The server's IP address.
+  std::string server_address;
+  /// The values of `server_version` and `in_hot_standby`. Empty if the server reported none.
+  std::map<std::string, std::string> parameters = {{"server_version", ""}, {"in_hot_standby", ""}};
+};
+
 /// A libpq connection that never blocks its loop. Commands run in order, and can be queued before
 /// the connection is established. No callback runs inside a method, and any callback may destroy
 /// the connection. Destruction closes it and cancels all callbacks.
@@ -41,18 +51,6 @@ struct PqResult {
 /// timeout.
 class PqConnection {
  public:
-  struct CopyHandlers {
-    /// Optional. The server entered COPY BOTH mode.
-    std::function<void()> on_started;
-    /// One CopyData message, without a further copy.
-    std::function<void(Bytes message)> on_data;
-    /// Optional. Follows the last message of each read from the socket.
-    std::function<void()> on_batch_end;
-    /// The command ended, with the row that follows the end of a timeline if there is one. The
-    /// server's CopyDone is answered automatically. A server that shuts down can yield no error.
-    Callback<PqResult> on_done;
-  };
-
   /// Starts to connect.
   PqConnection(EventLoop& loop, PqOptions options);
   ~PqConnection();
@@ -64,12 +62,9 @@ class PqConnection {
     execute(std::move(text), {}, std::move(on_done));
   }
 
-  /// Runs a command that can enter COPY BOTH mode.
-  void start_copy(std::string text, CopyHandlers handlers);
-  /// Sends at once. Discards `message` outside COPY BOTH mode.
-  void send_copy_data(std::string_view message);
-  /// While reading is paused, no on_data is invoked and a closed socket is not noticed.
-  void set_reading_paused(bool is_paused);
+  /// Passes the session to `on_done` after the login. Must directly follow the constructor, and no
+  /// command may follow it.
+  void release_session(Callback<ServerSession> on_done);
 
   /// Returns the server's IP address, or an empty string while not connected.
   std::string get_server_address() const;
@@ -87,7 +82,7 @@ class PqConnection {
   struct Command {
     std::string text;
     std::vector<std::string> parameters;
-    CopyHandlers handlers;
+    Callback<PqResult> on_done;
     bool is_sent = false;
     Result<PqResult> result;
     std::string sqlstate;
@@ -98,12 +93,12 @@ class PqConnection {
   void run_handshake_step();
   void finish_handshake_step();
   void continue_handshake();
+  void detach_session();
   bool watch_socket(const Task& on_ready);
 
   void process_socket();
   /// These return false if nothing more can be done without input, or if `this` was destroyed.
   bool advance_command();
-  bool read_copy_messages(Command& command);
   bool read_result(Command& command);
   bool finish_command();
 
@@ -121,12 +116,12 @@ class PqConnection {
   std::unique_ptr<Timer> connect_timer_;
   std::unique_ptr<Timer> process_timer_;
   std::deque<std::shared_ptr<Command>> commands_;
+  /// Set by release_session.
+  Callback<ServerSession> on_released_;
   std::optional<Error> failure_;
   std::string sqlstate_;
   std::string handshake_sqlstate_;
   bool is_connected_ = false;
-  bool is_copying_ = false;
-  bool is_reading_paused_ = false;
   Lifetime lifetime_;
 };
 

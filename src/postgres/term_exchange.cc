@@ -32,16 +32,16 @@ bool TermExchange::is_unsealed() const {
 void TermExchange::send_confirmation() {
   if (!is_unsealed()) return;
   send_time_ = stream_.get_loop().get_time();
-  auto on_request = [this](const Bytes& message) {
+  auto on_request = [this](std::string_view body) {
     stream_.get_loop().allow_polling();
-    if (is_unsealed()) connection_.send_copy_data(message.view());
+    if (is_unsealed()) connection_.send_copy_data(body);
   };
   auto on_done = [this](const Result<PqResult>& result) {
     if (result) return send_confirmation();
     log_info("stream {}: stopped confirming term={} for the primary's reads: {}",
              stream_.get_configuration().stream, term_, result.error().message);
   };
-  connection_.start_copy(statement_, {.on_data = on_request, .on_done = on_done});
+  connection_.start_copy(statement_, {.on_message = on_request, .on_done = on_done});
 }
 
 }  // namespace walwitness::postgres

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "postgres/pq_connection.h"
+#include "postgres/replication_connection.h"
 #include "witness/adapter.h"
 
 namespace walwitness::postgres {
@@ -21,7 +21,7 @@ class TermExchange {
   AdapterStream& stream_;
   const Term term_;
   const std::string statement_;
-  PqConnection connection_;
+  ReplicationConnection connection_;
   TimePoint send_time_;
 };
 

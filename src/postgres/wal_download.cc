@@ -8,8 +8,8 @@ constexpr uint64_t kMaxMessagePageCount = 16;
 
 }  // namespace
 
-WalDownload::WalDownload(PqConnection& connection, ClusterMetadata metadata, std::string slot_name,
-                         Lsn begin_lsn, Handlers handlers)
+WalDownload::WalDownload(ReplicationConnection& connection, ClusterMetadata metadata,
+                         std::string slot_name, Lsn begin_lsn, Handlers handlers)
     : connection_(connection),
       metadata_(std::move(metadata)),
       slot_name_(std::move(slot_name)),
@@ -42,27 +42,31 @@ void WalDownload::start_timeline() {
                   slot_name_.empty() ? "" : fmt::format("SLOT {} ", slot_name_),
                   format_lsn(message_lsn_), timeline_),
       {.on_started = lifetime_.guard([handlers = handlers_] { handlers->on_started(); }),
-       .on_data = lifetime_.guard([this](const Bytes& body) { handle_message(body); }),
+       .on_wal = lifetime_.guard([this](WalData wal) { handle_wal(std::move(wal)); }),
+       .on_message = lifetime_.guard([this](std::string_view body) { handle_keepalive(body); }),
        .on_done = lifetime_.guard(
            [this](const Result<PqResult>& result) { handle_command_end(result); })});
 }
 
-void WalDownload::handle_message(const Bytes& body) {
+void WalDownload::handle_keepalive(std::string_view body) {
+  const Result<Keepalive> keepalive = parse_keepalive(body);
+  if (!keepalive) return end_download(keepalive.error());
   const std::shared_ptr<Handlers> handlers = handlers_;
-  Result<SenderMessage> message = parse_sender_message(body);
-  if (!message) return end_download(message.error());
-  auto* wal = std::get_if<WalData>(&*message);
-  if (!wal) return handlers->on_keepalive(std::get<Keepalive>(*message));
-  if (wal->begin_lsn != message_lsn_) {
+  handlers->on_keepalive(*keepalive);
+}
+
+void WalDownload::handle_wal(WalData wal) {
+  if (wal.begin_lsn != message_lsn_) {
     return end_download(
         {ErrorCode::kLogGap, fmt::format("the node sent WAL at {}; expected {}",
-                                         format_lsn(wal->begin_lsn), format_lsn(message_lsn_))});
+                                         format_lsn(wal.begin_lsn), format_lsn(message_lsn_))});
   }
-  message_lsn_ += wal->data.size();
+  message_lsn_ += wal.data.size();
   if (message_lsn_ < next_lsn_) return;
-  wal->data = wal->data.slice(next_lsn_ - wal->begin_lsn);
-  wal->begin_lsn = std::exchange(next_lsn_, message_lsn_);
-  handlers->on_wal(std::move(*wal));
+  wal.data.remove_prefix(next_lsn_ - wal.begin_lsn);
+  wal.begin_lsn = std::exchange(next_lsn_, message_lsn_);
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  handlers->on_wal(std::move(wal));
 }
 
 void WalDownload::handle_command_end(const Result<PqResult>& result) {

@@ -2,7 +2,7 @@
 
 #include "postgres/cluster_metadata.h"
 #include "postgres/copy_messages.h"
-#include "postgres/pq_connection.h"
+#include "postgres/replication_connection.h"
 
 namespace walwitness::postgres {
 
@@ -20,18 +20,19 @@ class WalDownload {
   };
 
   /// `metadata` is the node's. `slot_name` may be empty.
-  WalDownload(PqConnection& connection, ClusterMetadata metadata, std::string slot_name,
+  WalDownload(ReplicationConnection& connection, ClusterMetadata metadata, std::string slot_name,
               Lsn begin_lsn, Handlers handlers);
 
  private:
   TimelineId select_timeline() const;
   bool has_empty_successor() const;
   void start_timeline();
-  void handle_message(const Bytes& body);
+  void handle_keepalive(std::string_view body);
+  void handle_wal(WalData wal);
   void handle_command_end(const Result<PqResult>& result);
   void end_download(Error error);
 
-  PqConnection& connection_;
+  ReplicationConnection& connection_;
   const ClusterMetadata metadata_;
   const std::string slot_name_;
   Lsn next_lsn_;

@@ -177,8 +177,7 @@ void WalReceiver::send_status(bool is_reply_requested) {
                                !configuration.mirrors.empty() && !cluster_.is_mirror() &&
                                !has_active_slot(stream_.get_durable_slots());
   const Lsn write_lsn = progress_.flush_lsn + (forbids_commits ? kNoActiveStandbyOffset : 0);
-  connection_.send_copy_data(
-      encode_status({write_lsn, progress_.flush_lsn, Lsn{}, is_reply_requested}));
+  connection_.send_status({write_lsn, progress_.flush_lsn, Lsn{}, is_reply_requested});
 }
 
 void WalReceiver::repeat_status() {

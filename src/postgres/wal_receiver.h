@@ -59,7 +59,7 @@ class WalReceiver {
   AdapterStream& stream_;
   std::function<void(Error)> on_ended_;
   const std::string slot_name_;
-  PqConnection connection_;
+  ReplicationConnection connection_;
   const PqOptions incarnation_options_;
   std::unique_ptr<PqConnection> incarnation_connection_;
   ClusterMetadata metadata_;

@@ -1,5 +1,7 @@
 #include "postgres/wire.h"
 
+#include <algorithm>
+
 namespace walwitness::postgres {
 namespace {
 
@@ -83,6 +85,31 @@ SqlError make_sql_error(const Error& error) {
     default:
       return {sqlstate::kCannotConnectNow, error.message};
   }
+}
+
+ServerError parse_server_error(std::string_view body) {
+  FieldReader reader(body);
+  std::map<char, std::string_view> fields;
+  while (const auto code = static_cast<char>(reader.read_integer<uint8_t>())) {
+    fields[code] = reader.read_string();
+  }
+  std::string message = fmt::format("{}:  {}", fields['S'], fields['M']);
+  if (fields.contains('D')) message += fmt::format(" DETAIL:  {}", fields['D']);
+  if (fields.contains('H')) message += fmt::format(" HINT:  {}", fields['H']);
+  std::ranges::replace(message, '\n', ' ');
+  return {std::string(fields['C']), std::move(message)};
+}
+
+Result<std::vector<std::optional<std::string>>> parse_data_row(std::string_view body) {
+  FieldReader reader(body);
+  std::vector<std::optional<std::string>> row;
+  for (auto count = reader.read_integer<uint16_t>(); count > 0 && reader.is_valid(); --count) {
+    const auto size = reader.read_integer<uint32_t>();
+    std::optional<std::string>& value = row.emplace_back();
+    if (size != UINT32_MAX) value.emplace(reader.read_bytes(size));
+  }
+  if (reader.is_complete()) return row;
+  return make_error(ErrorCode::kProtocolError, "invalid DataRow of size={}", body.size());
 }
 
 std::string encode_message(char type, std::string_view body, size_t trailing_bytes) {

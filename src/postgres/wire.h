@@ -17,6 +17,10 @@ inline constexpr size_t kMaxClientMessageBytes = 10000;
 
 class FieldWriter {
  public:
+  FieldWriter() = default;
+  /// Reuses the memory of `buffer`.
+  explicit FieldWriter(std::string buffer) : output_(std::move(buffer)) { output_.clear(); }
+
   template <std::unsigned_integral T>
   FieldWriter& write_integer(T value) {
     for (size_t index = sizeof value; index-- > 0;)
@@ -114,6 +118,18 @@ inline constexpr std::string_view kInternalError = "XX000";
 
 /// Selects the SQLSTATE by error.code.
 SqlError make_sql_error(const Error& error);
+
+/// An ErrorResponse or NoticeResponse of a server.
+struct ServerError {
+  std::string sqlstate;
+  /// On one line, with the severity, the detail and the hint, as libpq words them.
+  std::string message;
+};
+
+/// Ignores missing and malformed fields.
+ServerError parse_server_error(std::string_view body);
+/// NULL is nullopt.
+Result<std::vector<std::optional<std::string>>> parse_data_row(std::string_view body);
 
 struct Column {
   std::string_view name;

@@ -49,7 +49,8 @@ TEST(CopyMessagesTest, MessagesHaveTheirExactSize) {
   EXPECT_FALSE(parse_receiver_message(status + "x"));
   EXPECT_FALSE(parse_receiver_message(status.substr(0, 33)));
   EXPECT_EQ(encode_keepalive({}).size(), 18U);
-  EXPECT_FALSE(parse_sender_message(Bytes(encode_wal_header({}, {}).substr(0, 24))));
+  EXPECT_TRUE(parse_keepalive(encode_keepalive({})));
+  EXPECT_FALSE(parse_keepalive(encode_wal_header({}, {}).substr(0, 18)));
 }
 
 TEST(CopyMessagesTest, FeedbackComparesEpochsAndIgnoresZero) {

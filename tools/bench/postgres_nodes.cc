@@ -174,7 +174,7 @@ class PostgresStandby final : public SyntheticReplica {
     get_loop().defer(lifetime_.guard([this] {
       is_status_scheduled_ = false;
       const Lsn lsn = get_flush_lsn();
-      if (connection_) connection_->send_copy_data(postgres::encode_status({lsn, lsn, lsn}));
+      if (connection_) connection_->send_status({lsn, lsn, lsn});
     }));
   }
 
@@ -184,7 +184,7 @@ class PostgresStandby final : public SyntheticReplica {
   /// Of expected_wal_.
   size_t verified_bytes_ = 0;
   std::unique_ptr<PostgresServer> server_;
-  std::optional<postgres::PqConnection> connection_;
+  std::optional<postgres::ReplicationConnection> connection_;
   std::optional<postgres::WalDownload> download_;
   std::unique_ptr<Timer> reconnect_timer_;
   bool is_status_scheduled_ = false;

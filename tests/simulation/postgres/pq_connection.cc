@@ -24,23 +24,6 @@ std::string encode_startup_packet(const PqOptions& options) {
   return encode_message(' ', writer.write_string("").take_output()).substr(1);
 }
 
-std::map<char, std::string> parse_error_fields(FieldReader reader) {
-  std::map<char, std::string> fields;
-  while (const auto code = static_cast<char>(reader.read_integer<uint8_t>())) {
-    fields[code] = reader.read_string();
-  }
-  return fields;
-}
-
-PqResult::Row parse_row(FieldReader reader) {
-  PqResult::Row row(reader.read_integer<uint16_t>());
-  for (std::optional<std::string>& value : row) {
-    const auto size = reader.read_integer<uint32_t>();
-    if (size != UINT32_MAX) value.emplace(reader.read_bytes(size));
-  }
-  return row;
-}
-
 }  // namespace
 
 std::string PqResult::get_text(size_t row_index, size_t column_index) const {
@@ -87,23 +70,24 @@ void PqConnection::execute(std::string text, std::vector<std::string> parameters
       text.replace(text.find(placeholder), placeholder.size(), quote_literal(parameters[index]));
     }
   }
-  start_copy(std::move(text), {.on_done = std::move(on_done)});
-}
-
-void PqConnection::start_copy(std::string text, CopyHandlers handlers) {
-  commands_.push_back(
-      std::make_shared<Command>(Command{.text = std::move(text), .handlers = std::move(handlers)}));
+  commands_.push_back(std::make_shared<Command>(Command{std::move(text), {}, std::move(on_done)}));
   process_timer_->start({});
 }
 
-void PqConnection::send_copy_data(std::string_view message) {
-  if (is_copying_) handle_->connection->send_copy(encode_message('d', message));
+/// The command is never sent, and reports a failed login.
+void PqConnection::release_session(Callback<ServerSession> on_done) {
+  on_released_ = on_done;
+  execute("", [on_done = std::move(on_done)](const Result<PqResult>& result) {
+    on_done(make_error(result.error()));
+  });
 }
 
-void PqConnection::set_reading_paused(bool is_paused) {
-  if (std::exchange(is_reading_paused_, is_paused) == is_paused || failure_) return;
-  handle_->connection->set_reading_paused(is_paused);
-  if (!is_paused) process_timer_->start({});
+void PqConnection::detach_session() {
+  ServerSession session{std::move(handle_->connection), get_server_address()};
+  for (auto& [name, value] : session.parameters) value = handle_->server_parameters[name];
+  is_connected_ = false;
+  commands_.clear();
+  Callback<ServerSession>{on_released_}(std::move(session));
 }
 
 std::string PqConnection::get_server_parameter(const std::string& name) const {
@@ -120,7 +104,7 @@ std::string PqConnection::get_server_address() const {
 
 void PqConnection::process_socket() {
   const std::weak_ptr<void> token = lifetime_.get_token();
-  while (!token.expired() && !failure_ && !is_reading_paused_ && advance_command()) {
+  while (!token.expired() && !failure_ && advance_command()) {
   }
   while (!token.expired() && failure_ && !commands_.empty()) {
     if (commands_.front()->result) commands_.front()->result = make_error(*failure_);
@@ -146,27 +130,20 @@ bool PqConnection::advance_command() {
     const std::string name(reader.read_string());
     handle_->server_parameters[name] = reader.read_string();
   } else if (message->type == 'E') {
-    std::map<char, std::string> fields = parse_error_fields(reader);
-    const Error error{classify_sqlstate(fields['C']), options_.address + ": " + fields['M']};
-    is_copying_ = false;
-    (command ? command->sqlstate : handshake_sqlstate_) = fields['C'];
+    const ServerError server_error = parse_server_error(message->body);
+    const Error error{classify_sqlstate(server_error.sqlstate),
+                      options_.address + ": " + server_error.message};
+    (command ? command->sqlstate : handshake_sqlstate_) = server_error.sqlstate;
     if (command) command->result = make_error(error);
-    if (fields['S'] == "FATAL") fail(error);
+    if (server_error.message.starts_with("FATAL")) fail(error);
   } else if (!command) {
     is_connected_ = message->type == 'Z';
     if (is_connected_) connect_timer_->cancel();
+    if (is_connected_ && on_released_) detach_session();
   } else if (message->type == 'T') {
     command->result = PqResult{};
   } else if (message->type == 'D') {
-    command->result->rows.push_back(parse_row(reader));
-  } else if (message->type == 'W') {
-    is_copying_ = true;
-    if (command->handlers.on_started) command->handlers.on_started();
-  } else if (message->type == 'd') {
-    command->handlers.on_data(Bytes(message->body));
-  } else if (message->type == 'c') {
-    is_copying_ = false;
-    handle_->connection->send_copy(encode_message('c', ""));
+    command->result->rows.push_back(parse_data_row(message->body).value());
   } else if (message->type == 'Z') {
     finish_command();
   }
@@ -177,13 +154,13 @@ bool PqConnection::finish_command() {
   const std::shared_ptr<Command> command = std::move(commands_.front());
   commands_.pop_front();
   sqlstate_ = command->is_sent ? command->sqlstate : handshake_sqlstate_;
-  command->handlers.on_done(std::move(command->result));
+  command->on_done(std::move(command->result));
   return true;
 }
 
 void PqConnection::fail(Error error) {
   failure_ = std::move(error);
-  is_connected_ = is_copying_ = false;
+  is_connected_ = false;
   handle_.reset();
   connect_timer_->cancel();
   process_timer_->start({});

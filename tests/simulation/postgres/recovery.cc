@@ -202,7 +202,7 @@ void Recovery::start_receiver() {
   const TimelineId timeline = postgres::get_timeline_at(target_, lsn).timeline;
   if (std::exchange(receive_timeline_, timeline) != timeline) receive_lsn_ = get_segment_lsn(lsn);
   login["replication"] = "true";
-  connection_ = std::make_unique<postgres::PqConnection>(
+  connection_ = std::make_unique<postgres::ReplicationConnection>(
       server_.loop, postgres::PqOptions{login["host"] + ":" + login["port"], login});
   silence_timer_->start(kReceiverTimeout);
   connection_->execute("IDENTIFY_SYSTEM", std::bind_front(&Recovery::handle_identity, this));
@@ -241,21 +241,21 @@ void Recovery::start_streaming() {
       fmt::format("START_REPLICATION {}{} TIMELINE {}", slot.empty() ? "" : "SLOT " + slot + " ",
                   postgres::format_lsn(get_segment_lsn(server_.position.lsn)), receive_timeline_),
       {.on_started = [this] { send_status(); },
-       .on_data = std::bind_front(&Recovery::handle_message, this),
+       .on_wal = std::bind_front(&Recovery::handle_wal, this),
+       .on_message = std::bind_front(&Recovery::handle_keepalive, this),
        .on_done = on_done});
 }
 
-void Recovery::handle_message(const Bytes& body) {
+void Recovery::handle_keepalive(std::string_view body) {
   silence_timer_->start(kReceiverTimeout);
-  const postgres::SenderMessage message = postgres::parse_sender_message(body).value();
-  const auto* wal = std::get_if<postgres::WalData>(&message);
-  if (!wal) {
-    if (std::get<postgres::Keepalive>(message).is_reply_requested) send_status();
-    return;
-  }
+  if (postgres::parse_keepalive(body).value().is_reply_requested) send_status();
+}
+
+void Recovery::handle_wal(const postgres::WalData& wal) {
+  silence_timer_->start(kReceiverTimeout);
   sqlstate_.clear();
-  wal_.write_bytes(receive_timeline_, wal->begin_lsn, wal->data.view());
-  write_lsn_ = wal->begin_lsn + wal->data.size();
+  wal_.write_bytes(receive_timeline_, wal.begin_lsn, wal.data.view());
+  write_lsn_ = wal.begin_lsn + wal.data.size();
   receive_lsn_ = std::max(receive_lsn_, write_lsn_);
   send_status();
   server_.wake_senders();
@@ -269,7 +269,7 @@ void Recovery::handle_message(const Bytes& body) {
 void Recovery::send_status() {
   const Lsn replay_lsn = server_.position.lsn;
   const Lsn flush_lsn = std::max(write_lsn_, replay_lsn);
-  connection_->send_copy_data(postgres::encode_status({flush_lsn, flush_lsn, replay_lsn}));
+  connection_->send_status({flush_lsn, flush_lsn, replay_lsn});
 }
 
 void Recovery::stop_receiver() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "postgres/pq_connection.h"
+#include "postgres/replication_connection.h"
 #include "tests/simulation/postgres/server.h"
 
 namespace walwitness::simulation {
@@ -46,7 +46,8 @@ class Recovery {
   void handle_identity(const Result<postgres::PqResult>& result);
   void fetch_history_files(TimelineId timeline, TimelineId last_timeline, const Task& on_done);
   void start_streaming();
-  void handle_message(const Bytes& body);
+  void handle_keepalive(std::string_view body);
+  void handle_wal(const postgres::WalData& wal);
   void send_status();
   void stop_receiver();
 
@@ -63,7 +64,7 @@ class Recovery {
   TimePoint failure_time_;
   std::unique_ptr<Timer> startup_timer_;
 
-  std::unique_ptr<postgres::PqConnection> connection_;
+  std::unique_ptr<postgres::ReplicationConnection> connection_;
   std::unique_ptr<Timer> silence_timer_;
   std::unique_ptr<Timer> disk_timer_;
   bool is_in_handover_ = false;

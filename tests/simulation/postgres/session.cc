@@ -43,7 +43,7 @@ void Session::process_input() {
       const std::string_view text = postgres::FieldReader(message->body).read_string();
       std::ranges::move(split_sql(text, ";"), std::back_inserter(statements_));
       schedule_statement();
-    } else if (is_streaming()) {
+    } else if (is_streaming() && message->type != 'X') {
       message->type == 'd' ? handle_copy_data(message->body) : finish_replication();
     }
   }
