@@ -96,9 +96,19 @@ CASES = {
     "walkv-forty": f"{RUN} workloads/forty-primaries.toml",
     "walkv-mixed": f"{RUN} workloads/mixed-traffic.toml",
     "walkv-apply": "scripts/measure-catch-up.sh --database-directory /dev/shm",
-    "postgres-select": f"{POSTGRES} --seconds 12 --clients 16 select-only",
-    "postgres-tpcb": f"{POSTGRES} tpcb-like",
-    "postgres-serial": f"{POSTGRES} --primary-directory /dev/shm insert",
+    **{
+        f"primary-insert-{clients}-{disk}":
+        f"{POSTGRES} insert --clients {clients} --flush-us {flush_us}"
+        for disk, flush_us in {"disk": 0, "200us": 200, "800us": 800}.items()
+        for clients in (1, 16, 64, 256)
+    },
+    **{
+        f"primary-{workload}-{clients}-rtt{round_trip_us}":
+        f"{POSTGRES} {workload} --clients {clients} --flush-us 200 --round-trip-us {round_trip_us}"
+        for workload in ("transfer", "transfer-statement", "read")
+        for round_trip_us in (200, 1000) for clients in (1, 16)
+    },
+    "primary-peak": f"{POSTGRES} insert --clients 256 --rate 40000 --variants alone receivewal on",
     "postgres-commits": "tools/postgres_bench/many_primaries.py --directory $DIR",
     "restart": "journal-benchmark restart --retained 430GB",
     "restart-17tb": "journal-benchmark restart --retained 17TB",

@@ -5,10 +5,9 @@ import subprocess
 import time
 from pathlib import Path
 
-from servers import POSTGRES_DIRECTORY, Primary
+from servers import POSTGRES_DIRECTORY, WORKLOAD_DIRECTORY, Primary
 
 PGBENCH = str(POSTGRES_DIRECTORY / "pgbench")
-INSERT_SCRIPT = Path(__file__).resolve().with_name("insert.sql")
 WARM_UP_SECONDS = 1
 
 
@@ -18,12 +17,15 @@ def read_cpu_times() -> list[int]:
     return [sum(times), times[3] + times[4], times[7]]
 
 
-def take_latencies(primary: Primary, begin_time: float = 0) -> list[int]:
-    """Returns microseconds, counted from the scheduled start, per commit after `begin_time`."""
-    [path] = primary.directory.glob("pgbench_log.*")
-    rows = [line.split() for line in path.read_text().splitlines()]
-    path.unlink()
-    return [int(row[2]) for row in rows if int(row[4]) + int(row[5]) / 1e6 >= begin_time]
+def take_transactions(directory: Path) -> list[tuple[float, int]]:
+    """Deletes pgbench's logs. Returns each transaction's end time, and its latency in microseconds
+    from the scheduled start."""
+    transactions = []
+    for path in directory.glob("pgbench_log.*"):
+        rows = map(str.split, path.read_text().splitlines())
+        transactions += [(int(row[4]) + int(row[5]) / 1e6, int(row[2])) for row in rows]
+        path.unlink()
+    return transactions
 
 
 def find_percentile(latencies: list[int], percent: int) -> float:
@@ -35,7 +37,8 @@ def measure_open_loop(
     primaries: list[Primary], rate: int, client_count: int, seconds: int
 ) -> list[int]:
     """Offers `rate` commits/s to all primaries together, and returns the latencies."""
-    flags = ["--no-vacuum", "--protocol=prepared", f"--file={INSERT_SCRIPT}", "--log"]
+    flags = ["--no-vacuum", "--protocol=prepared", f"--file={WORKLOAD_DIRECTORY}/insert.sql"]
+    flags += ["--log"]
     flags += [f"--client={client_count}", f"--time={WARM_UP_SECONDS + seconds}"]
     flags += [f"--rate={rate / len(primaries)}"]
     begin_time = time.time() + WARM_UP_SECONDS
@@ -46,4 +49,5 @@ def measure_open_loop(
     ]
     if any([process.wait() for process in processes]):
         raise RuntimeError("pgbench failed")
-    return [latency for primary in primaries for latency in take_latencies(primary, begin_time)]
+    return [latency for primary in primaries
+            for end_time, latency in take_transactions(primary.directory) if end_time >= begin_time]

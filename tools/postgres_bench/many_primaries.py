@@ -13,12 +13,14 @@ from pathlib import Path
 
 import servers
 from load import find_percentile, measure_open_loop
-from servers import Deployment, Primary, StandbyResources, run_in_parallel
+from servers import Machine, Primary, run_in_parallel
+from synchronous_standbys import Deployment, use_pg_receivewal
 
 LATENCY_LIMIT_MS = 2
 FIRST_RATE = 40000
 MIN_RATE = 2500
 BISECTION_COUNT = 2
+RECYCLED_SEGMENT_COUNT = 5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -34,13 +36,13 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def start_primaries(count: int, directory: Path, cleanup: contextlib.ExitStack) -> list[Primary]:
-    primaries = [Primary(directory, port) for port in servers.choose_ports(count)]
+def start_primaries(count: int, machine: Machine, cleanup: contextlib.ExitStack) -> list[Primary]:
+    primaries = [Primary(machine, port) for port in servers.choose_ports(count)]
 
     def prepare_primary(index: int) -> None:
         primary = primaries[index]
         primary.start_server(cleanup)
-        primary.switch_segments(servers.RECYCLED_SEGMENT_COUNT)
+        primary.switch_segments(RECYCLED_SEGMENT_COUNT)
         # Independent primaries do not reach the end of a segment at the same time.
         primary.write_wal(servers.SEGMENT_BYTES * index // count)
 
@@ -74,11 +76,12 @@ def search_rate(measure_median: Callable[[int], float]) -> tuple[float, float]:
 def main() -> None:
     arguments = parse_arguments()
     cpus = sorted(os.sched_getaffinity(0))
-    resources = StandbyResources(arguments.directory, cpus[: arguments.standby_cores] or cpus)
+    standby_machine = Machine(arguments.directory, cpus[: arguments.standby_cores] or cpus)
     os.sched_setaffinity(0, cpus[arguments.standby_cores:])
     with contextlib.ExitStack() as cleanup:
         directory = cleanup.enter_context(servers.create_directory(arguments.primary_directory))
-        primaries = start_primaries(arguments.primaries, directory, cleanup)
+        machine = Machine(directory, cpus[arguments.standby_cores:])
+        primaries = start_primaries(arguments.primaries, machine, cleanup)
 
         def measure_median(rate: int) -> float:
             run_in_parallel(Primary.recycle_space, primaries)
@@ -89,13 +92,13 @@ def main() -> None:
             return median
 
         alone_rate, _ = search_rate(measure_median)
-        with servers.use_pg_receivewal(primaries, resources):
+        with use_pg_receivewal(primaries, standby_machine):
             receivewal_rate, receivewal_median = search_rate(measure_median)
         deployment = Deployment(directory, cleanup)
         flags = ["--capacity=1GiB", *arguments.witness_flags.split()]
-        deployment.start_log_host("witness", resources, flags)
-        with deployment.use_log_host(primaries, "witness"):
-            rate, median = search_rate(measure_median)
+        deployment.start_log_host(standby_machine, flags)
+        run_in_parallel(deployment.attach_primary, primaries)
+        rate, median = search_rate(measure_median)
     print(f"k={rate / 1000:.1f} receivewal_k={receivewal_rate / 1000:.1f}",
           f"over_receivewal={rate / receivewal_rate:.2f} p50={median}",
           f"receivewal_p50={receivewal_median} alone_k={alone_rate / 1000:.1f}",

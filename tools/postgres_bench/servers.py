@@ -1,9 +1,8 @@
-"""The primaries of the benchmark, and each kind of synchronous standby for them."""
+"""The PostgreSQL servers of the benchmark, and the means to run any server."""
 
 import contextlib
 import os
 import pwd
-import shutil
 import signal
 import socket
 import subprocess
@@ -11,18 +10,20 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
 import psycopg
 
 HOST = "127.0.0.1"
+# delay-relay listens on the same ports here.
+RELAY_HOST = "127.0.0.2"
 TIMEOUT_SECONDS = 120
 SEGMENT_BYTES = 16 << 20
-RECYCLED_SEGMENT_COUNT = 5
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build/release"
 WALWITNESS = BUILD_DIRECTORY / "bin/walwitness"
+WORKLOAD_DIRECTORY = Path(__file__).resolve().with_name("workloads")
 POSTGRES_DIRECTORY = Path(subprocess.check_output(["pg_config", "--bindir"], text=True).strip())
 # PostgreSQL refuses to run as root.
 ACCOUNT = pwd.getpwnam("postgres") if os.geteuid() == 0 else pwd.getpwuid(os.geteuid())
@@ -73,25 +74,118 @@ def run_server(*arguments: object, stop_signal: int = signal.SIGTERM, **options:
             process.send_signal(stop_signal)
 
 
-class Primary:
-    def __init__(self, directory: Path, port: int) -> None:
-        self.name = f"primary-{port}"
-        self.directory = directory / self.name
-        self.port = port
-        self.conninfo = f"host={HOST} port={port} user=postgres"
+def run_postgres_program(name: str, *arguments: object) -> None:
+    command = [str(POSTGRES_DIRECTORY / name), *map(str, arguments)]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL, user=ACCOUNT.pw_uid, cwd="/")
 
-    def start_server(self, cleanup: contextlib.ExitStack) -> None:
-        account: dict[str, Any] = {"user": ACCOUNT.pw_uid, "cwd": "/"}
-        flags = ["--no-sync", "--auth=trust", "--username=postgres", str(self.directory)]
-        initdb = str(POSTGRES_DIRECTORY / "initdb")
-        subprocess.run([initdb, *flags], check=True, stdout=subprocess.DEVNULL, **account)
-        flags = ["-D", str(self.directory), f"--port={self.port}", f"--listen_addresses={HOST}"]
-        flags += ["--unix_socket_directories=", "--autovacuum=off", "--log_min_messages=panic"]
-        postgres = POSTGRES_DIRECTORY / "postgres"
-        cleanup.enter_context(run_server(postgres, *flags, stop_signal=signal.SIGQUIT, **account))
+
+@dataclass
+class Machine:
+    """The share of this machine that stands for another one."""
+
+    directory: Path
+    cpus: list[int]
+    environment: dict[str, str] = field(default_factory=dict)
+
+    def pin_command(self, *arguments: object) -> list[str]:
+        return ["taskset", "--cpu-list", ",".join(map(str, self.cpus)), *map(str, arguments)]
+
+    def run_server(self, *arguments: object, **options: Any
+                   ) -> contextlib.AbstractContextManager[None]:
+        return run_server(*self.pin_command(*arguments), env=os.environ | self.environment,
+                          **options)
+
+
+class Certificates:
+    """A CA that issues each identity's certificate at its first use. Set PGSSLROOTCERT to its
+    `ca_path`."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self.ca_path = directory / "ca.crt"
+
+    def get_paths(self, identity: str) -> tuple[Path, Path]:
+        """Returns the certificate and the key. Only the servers' account can read the key."""
+        stem = self._directory / identity.replace(":", "+")
+        paths = Path(f"{stem}.crt"), Path(f"{stem}.key")
+        if not paths[0].exists():
+            command = [str(WALWITNESS), "certificates", "create", f"--directory={self._directory}"]
+            command += [f"--host={HOST}", f"--host={RELAY_HOST}", identity]
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+            if identity.startswith("database:"):
+                os.chown(paths[1], ACCOUNT.pw_uid, -1)
+        return paths
+
+    def get_flags(self, identity: str) -> list[str]:
+        certificate, key = self.get_paths(identity)
+        return [f"--tls-ca={self.ca_path}", f"--tls-certificate={certificate}", f"--tls-key={key}"]
+
+
+class Primary:
+    def __init__(self, machine: Machine, port: int, certificates: Certificates | None = None
+                 ) -> None:
+        self.name = f"primary-{port}"
+        self.machine = machine
+        self.directory = machine.directory / self.name
+        self.port = port
+        # Where the synchronous standby reaches this server.
+        self.replication_host = HOST
+        self.standby_ports: dict[str, int] = {}
+        self.conninfo = f"host={HOST} port={port} user=postgres"
+        self._certificates = certificates
+        self._settings = {"listen_addresses": HOST, "unix_socket_directories": "",
+                          "autovacuum": "off", "log_min_messages": "panic"}
+        if certificates:
+            self.conninfo += " sslmode=verify-full"
+            certificate, key = certificates.get_paths(f"database:{self.name}:{self.name}")
+            self._settings |= {"ssl": "on", "ssl_cert_file": str(certificate),
+                               "ssl_key_file": str(key)}
+
+    @staticmethod
+    def _run_postgres(machine: Machine, directory: Path, port: int
+                      ) -> contextlib.AbstractContextManager[None]:
+        return machine.run_server(POSTGRES_DIRECTORY / "postgres", "-D", directory, "-p", port,
+                                  stop_signal=signal.SIGQUIT, user=ACCOUNT.pw_uid, cwd="/")
+
+    def start_server(self, cleanup: contextlib.ExitStack, **settings: str) -> None:
+        run_postgres_program("initdb", "--no-sync", "--auth=trust", "-Upostgres", self.directory)
+        with open(self.directory / "postgresql.conf", "a") as file:
+            for name, value in (self._settings | settings).items():
+                print(f"{name} = '{value}'", file=file)
+        cleanup.enter_context(self._run_postgres(self.machine, self.directory, self.port))
         wait_until(self._connect, f"{self.name} accepts connections")
         self.run_query("CREATE ROLE walwitness LOGIN REPLICATION")
-        self.run_query("CREATE TABLE payment (note text)")
+        self.run_query((WORKLOAD_DIRECTORY / "schema.sql").read_text())
+
+    def start_standby(self, machine: Machine, cleanup: contextlib.ExitStack) -> None:
+        """Adds an asynchronous standby that streams from this server."""
+        [port] = choose_ports(1)
+        name = f"standby-{port}"
+        conninfo = self.conninfo
+        if self._certificates:
+            certificate, key = self._certificates.get_paths(f"database:{self.name}:{name}")
+            conninfo += f" sslcert={certificate} sslkey={key}"
+        directory = machine.directory / name
+        run_postgres_program("pg_basebackup", "-d", conninfo, "-D", directory, "--checkpoint=fast",
+                             "--write-recovery-conf", "--no-sync")
+        cleanup.enter_context(self._run_postgres(machine, directory, port))
+        self.standby_ports[name] = port
+        self.wait_for_replay()
+
+    def wait_for_replay(self) -> None:
+        """Returns once each asynchronous standby has replayed the log."""
+        lsn = self.run_query("SELECT pg_current_wal_flush_lsn()")
+
+        def has_replayed(port: int) -> bool:
+            options = "-c walwitness.administrative=on"
+            with contextlib.suppress(psycopg.OperationalError):
+                with psycopg.connect(self.conninfo, port=port, options=options) as connection:
+                    statement = f"SELECT WHERE pg_last_wal_replay_lsn() >= '{lsn}'"
+                    return connection.execute(statement).rowcount == 1
+            return False
+
+        wait_until(lambda: all(map(has_replayed, self.standby_ports.values())),
+                   f"the standbys of {self.name} replay {lsn}")
 
     def _connect(self) -> bool:
         options = "-c walwitness.administrative=on -c synchronous_commit=local"
@@ -115,7 +209,7 @@ class Primary:
             self.run_query("SELECT pg_switch_wal()")
 
     def recycle_space(self) -> None:
-        self.run_query("TRUNCATE payment")
+        self.run_query("TRUNCATE payment, transfer, entry")
         self.run_query("CHECKPOINT")
 
     def wait_for_standby(self) -> None:
@@ -127,75 +221,3 @@ class Primary:
     def reset_settings(self) -> None:
         self.run_query("ALTER SYSTEM RESET ALL")
         self.run_query("SELECT pg_reload_conf()")
-
-
-@dataclass
-class StandbyResources:
-    """What either kind of standby runs on."""
-
-    directory: Path
-    cpus: list[int]
-
-    def run_server(self, *arguments: object) -> contextlib.AbstractContextManager[None]:
-        return run_server("taskset", "--cpu-list", ",".join(map(str, self.cpus)), *arguments)
-
-
-@contextlib.contextmanager
-def use_pg_receivewal(primaries: list[Primary], resources: StandbyResources) -> Iterator[None]:
-    with contextlib.ExitStack() as cleanup:
-        for primary in primaries:
-            directory = cleanup.enter_context(create_directory(resources.directory))
-            flags = ("--synchronous", "--no-loop", "-d", primary.conninfo, "-D", directory)
-            program = POSTGRES_DIRECTORY / "pg_receivewal"
-            cleanup.enter_context(resources.run_server(program, *flags))
-            cleanup.callback(primary.reset_settings)
-            primary.run_query("ALTER SYSTEM SET synchronous_standby_names = pg_receivewal")
-            primary.run_query("SELECT pg_reload_conf()")
-        run_in_parallel(Primary.wait_for_standby, primaries)
-        yield
-
-
-class Deployment:
-    """etcd and log hosts. Only the journals are on the disk under test."""
-
-    def __init__(self, directory: Path, cleanup: contextlib.ExitStack) -> None:
-        self._directory = directory
-        self._cleanup = cleanup
-        self._module_path = shutil.copy(BUILD_DIRECTORY / "lib/walwitness.so", directory)
-        client_url, peer_url = (f"http://{HOST}:{port}" for port in choose_ports(2))
-        self._etcd_flag = f"--etcd={client_url}"
-        flags = [f"--data-dir={directory}/etcd", f"--listen-peer-urls={peer_url}"]
-        flags += [f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}"]
-        cleanup.enter_context(run_server("etcd", *flags, stderr=subprocess.DEVNULL))
-
-    def _run_command(self, *arguments: str, check: bool = True) -> str:
-        command = [str(WALWITNESS), *arguments, self._etcd_flag]
-        result = subprocess.run(command, capture_output=True, text=True)
-        if check and result.returncode != 0:
-            raise RuntimeError(f"walwitness {' '.join(arguments)}: {result.stderr}")
-        return result.stdout
-
-    def start_log_host(self, name: str, resources: StandbyResources, flags: list[str]) -> None:
-        native_port, postgres_port = choose_ports(2)
-        data_directory = self._cleanup.enter_context(create_directory(resources.directory))
-        flags = flags + [f"--name={name}", self._etcd_flag, "--log-level=error"]
-        flags += [f"--listen={HOST}:{native_port}", f"--postgres-listen={HOST}:{postgres_port}"]
-        flags += [f"--data-directory={data_directory}", f"--runtime-directory={self._directory}"]
-        self._cleanup.enter_context(resources.run_server(WALWITNESS, "serve", *flags))
-        wait_until(lambda: name in self._run_command("status", check=False), f"{name} registers")
-
-    @contextlib.contextmanager
-    def use_log_host(self, primaries: list[Primary], host_name: str) -> Iterator[None]:
-        def attach_primary(primary: Primary) -> None:
-            flags = [f"--primary={primary.name}={HOST}:{primary.port}", "--no-require-replica"]
-            flags += [f"--log-host={host_name}", f"--module={self._module_path}"]
-            self._run_command("postgres", "attach", primary.name, *flags)
-            primary.wait_for_standby()
-
-        def detach_primary(primary: Primary) -> None:
-            self._run_command("stream", "delete", primary.name)
-            primary.reset_settings()
-
-        run_in_parallel(attach_primary, primaries)
-        yield
-        run_in_parallel(detach_primary, primaries)

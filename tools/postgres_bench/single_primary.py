@@ -1,120 +1,182 @@
 #!/usr/bin/python3
-"""Compares closed-loop pgbench clients of two equal primaries. One has `pg_receivewal
---synchronous` and no module. The other has a log host, and runs with walwitness.confirm_reads on
-and off. The three alternate in short turns. Prints one line of FIELD=NUMBER."""
+"""Compares pgbench on equal primaries, each with TLS and asynchronous standbys on tmpfs.
+
+The variants alternate in short turns, because a disk's latency drifts within seconds:
+  alone       no synchronous standby
+  receivewal  `pg_receivewal --synchronous` and no module; the standbys stream from the primary
+  on          a log host, from which the standbys stream, and the module
+  off         the same with walwitness.confirm_reads = off
+
+Prints one line of FIELD=NUMBER for each combination of the listed values. A variant's field is its
+transactions per second, times are in ms, and over_NAME is `on` divided by that variant.
+"""
 
 import argparse
 import contextlib
+import itertools
 import os
 import random
-import statistics
-import subprocess
-import time
-from dataclasses import dataclass, field
+import shutil
+from collections.abc import Iterator
 from pathlib import Path
 
 import servers
-from load import INSERT_SCRIPT, PGBENCH, find_percentile, read_cpu_times, take_latencies
-from servers import Deployment, Primary, StandbyResources
+from load import find_percentile
+from servers import BUILD_DIRECTORY, Certificates, Machine, Primary
+from synchronous_standbys import Deployment, use_pg_receivewal
+from turns import COUNT_QUERIES, Load, Turns, run_turn
 
-# A disk's latency drifts within seconds, by more than the variants differ.
-TURN_FLAGS = {
-    "select-only": ["--builtin=select-only", "--time=1"],
-    "tpcb-like": ["--builtin=tpcb-like", "--transactions=200"],
-    "insert": [f"--file={INSERT_SCRIPT}", "--transactions=1000"],
-}
-
-
-@dataclass
-class Variant:
-    primary: Primary
-    options: str
-    rates: list[float] = field(default_factory=list)
-    latencies: list[int] = field(default_factory=list)
-    busy_cores: list[float] = field(default_factory=list)
+TMPFS = Path("/dev/shm")
+# A turn then writes no new segment.
+RECYCLED_SEGMENT_COUNT = 32
+SETTINGS = {"max_connections": "300", "shared_buffers": "1GB", "min_wal_size": "1GB",
+            "max_wal_size": "4GB", "checkpoint_timeout": "1h", "wal_keep_size": "16MB"}
+# The share of the cores for the synchronous standby, and for the other standbys with the relay.
+STANDBY_CORE_SHARE = 1 / 8
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
     add_option = parser.add_argument
-    add_option("workload", choices=TURN_FLAGS)
-    add_option("--directory", type=Path, required=True, help="on the disk under test")
-    add_option("--primary-directory", type=Path, help="default: --directory")
-    add_option("--clients", type=int, default=1)
-    add_option("--seconds", type=int, default=20, help="of all turns together")
+    add_option("workloads", nargs="+", choices=COUNT_QUERIES)
+    add_option("--directory", type=Path, default=Path("/var/tmp"), help="on the disk under test")
+    add_option("--clients", type=int, nargs="+", default=[1, 16, 64, 256])
+    add_option("--flush-us", type=int, nargs="+", default=[0],
+               help="models separate disks on tmpfs, with this time per flush; 0 is the real disk")
+    add_option("--round-trip-us", type=int, nargs="+", default=[0],
+               help="added between the primary and its synchronous standby")
+    add_option("--rate", type=int, default=0, help="offered transactions/s; 0 is a closed loop")
+    add_option("--standbys", type=int, default=2)
+    add_option("--seconds", type=int, default=20, help="per variant and combination")
+    add_option("--turn-seconds", type=int, default=2)
+    add_option("--variants", nargs="+", default=["receivewal", "on"], metavar="NAME[=OPTIONS]",
+               help="OPTIONS are the connection options of a further variant with the log host")
+    add_option("--shared-preload", action="store_true", help="instead of session_preload_libraries")
+    add_option("--wait-events", action="store_true",
+               help="also prints the mean microseconds per transaction in each wait event")
     add_option("--witness-flags", default="", help="of `serve`")
-    add_option("--variant", action="append", default=[], metavar="NAME=OPTIONS",
-               help="a further one with the log host, and these connection options")
     return parser.parse_args()
 
 
-def run_turn(variant: Variant, arguments: argparse.Namespace) -> None:
-    primary = variant.primary
-    flags = [*TURN_FLAGS[arguments.workload], f"--client={arguments.clients}"]
-    flags += [f"--jobs={arguments.clients}"]
-    flags += ["--log"] if arguments.clients == 1 else []
-    command = [PGBENCH, "--no-vacuum", "--protocol=prepared", *flags]
-    times_before = read_cpu_times()
-    output = subprocess.check_output([*command, f"{primary.conninfo} options='{variant.options}'"],
-                                     cwd=primary.directory, text=True)
-    total, idle, steal = (after - before for before, after in zip(times_before, read_cpu_times()))
-    variant.rates.append(float(output.partition("tps = ")[2].split()[0]))
-    variant.busy_cores.append((total - idle - steal) / total * (os.cpu_count() or 1))
-    if arguments.clients == 1:
-        variant.latencies += take_latencies(primary)
+class Testbed:
+    """The servers of all variants, for one kind of disk and one round trip."""
+
+    def __init__(self, arguments: argparse.Namespace, flush_us: int, round_trip_us: int,
+                 cleanup: contextlib.ExitStack) -> None:
+        self._arguments = arguments
+        self._flush_us = flush_us
+        self._directory = cleanup.enter_context(servers.create_directory(TMPFS))
+        disk = cleanup.enter_context(
+            servers.create_directory(TMPFS if flush_us else arguments.directory))
+        environment = {}
+        if flush_us:
+            library = shutil.copy(BUILD_DIRECTORY / "postgres_bench/libflush-delay.so", disk)
+            environment = {"LD_PRELOAD": str(library), "FLUSH_DELAY_US": str(flush_us)}
+        cpus = sorted(os.sched_getaffinity(0))
+        count = max(1, int(len(cpus) * STANDBY_CORE_SHARE))
+        log_machine = Machine(disk, cpus[:count], environment)
+        relay_machine = Machine(disk, cpus[count:count + 1])
+        standby_machine = Machine(self._directory, cpus[count + (count > 1):2 * count])
+        primary_machine = Machine(disk, cpus[2 * count:], environment)
+        certificates = Certificates(self._directory)
+        os.environ["PGSSLROOTCERT"] = str(certificates.ca_path)
+        deployment = Deployment(self._directory, cleanup, certificates)
+
+        kinds = {self._get_kind(variant) for variant in arguments.variants}
+        self._primaries = {kind: Primary(primary_machine, port, certificates)
+                           for kind, port in zip(kinds, servers.choose_ports(len(kinds)))}
+
+        def prepare_primary(kind: str) -> None:
+            primary = self._primaries[kind]
+            is_preloaded = kind == "on" and arguments.shared_preload
+            libraries = f"{self._directory}/walwitness.so" if is_preloaded else ""
+            primary.start_server(cleanup, **SETTINGS, shared_preload_libraries=libraries)
+            primary.run_query("INSERT INTO account SELECT generate_series(1, 200000)")
+            primary.run_query("VACUUM ANALYZE account")
+            primary.switch_segments(RECYCLED_SEGMENT_COUNT)
+            primary.recycle_space()
+
+        servers.run_in_parallel(prepare_primary, kinds)
+        for primary in self._primaries.values():
+            for _ in range(arguments.standbys):
+                primary.start_standby(standby_machine, cleanup)
+            primary.replication_host = servers.RELAY_HOST if round_trip_us else servers.HOST
+        if round_trip_us:
+            cleanup.enter_context(relay_machine.run_server(
+                BUILD_DIRECTORY / "postgres_bench/delay-relay", f"--round-trip-us={round_trip_us}",
+                *(primary.port for primary in self._primaries.values())))
+        if "on" in kinds:
+            flags = ["--capacity=1GiB", *arguments.witness_flags.split()]
+            deployment.start_log_host(log_machine, flags)
+            deployment.attach_primary(self._primaries["on"])
+        self._received_directories = cleanup.enter_context(use_pg_receivewal(
+            [self._primaries["receivewal"]] if "receivewal" in kinds else [], log_machine))
+
+    @staticmethod
+    def _get_kind(variant: str) -> str:
+        return variant if variant in ("alone", "receivewal") else "on"
+
+    def _release_space(self, primary: Primary) -> None:
+        primary.wait_for_replay()
+        primary.recycle_space()
+        primary.wait_for_replay()
+        for directory in self._received_directories:
+            for path in directory.glob("?" * 24):
+                path.unlink()
+
+    def measure_load(self, load: Load) -> dict[str, Turns]:
+        arguments = self._arguments
+        results = {variant.partition("=")[0]: Turns() for variant in arguments.variants}
+        for _ in range(max(1, arguments.seconds // arguments.turn_seconds)):
+            for variant in random.sample(arguments.variants, len(arguments.variants)):
+                name, _, options = variant.partition("=")
+                primary = self._primaries[self._get_kind(variant)]
+                run_turn(primary, "-c walwitness.confirm_reads=off" if name == "off" else options,
+                         load, seconds=arguments.turn_seconds, log_directory=self._directory,
+                         has_samples=arguments.wait_events, turns=results[name])
+                self._release_space(primary)
+        for name, turns in results.items():
+            median_ms = find_percentile(turns.latencies, 50)
+            flush_count = 0 if load.workload == "read" else 1 if name == "alone" else 2
+            if median_ms * 1000 < flush_count * self._flush_us:
+                raise RuntimeError(f"variant {name} has p50={median_ms} ms, so flush_delay.c "
+                                   "misses a call that makes data durable")
+        return results
 
 
-def collect_figures(variants: dict[str, Variant]) -> dict[str, float]:
-    figures = {}
-    for name, variant in variants.items():
-        figures[name] = statistics.harmonic_mean(variant.rates)
-        figures[f"{name}_cores"] = statistics.mean(variant.busy_cores)
-        for percent in (50, 99) if variant.latencies else ():
-            figures[f"{name}_p{percent}"] = find_percentile(variant.latencies, percent)
-    for name in ("off", "receivewal"):
+def format_results(results: dict[str, Turns]) -> Iterator[str]:
+    figures: dict[str, float] = {}
+    for name, turns in results.items():
+        figures |= turns.collect_figures(name)
+    for name in results.keys() - {"on"} if "on" in results else ():
         figures[f"over_{name}"] = figures["on"] / figures[name]
-    if "on_p99" in figures:
-        figures["p99_over_receivewal"] = figures["on_p99"] / figures["receivewal_p99"]
-    return figures
+    total, _, steal = map(sum, zip(*(turns.cpu_times for turns in results.values())))
+    figures["steal"] = 100 * steal / total
+    yield " ".join(f"{name}={value:.{0 if value >= 100 else 2}f}"
+                   for name, value in figures.items())
+    for name, turns in results.items():
+        if turns.wait_events:
+            parts = turns.split_mean_latency().items()
+            yield f"  {name}: " + " ".join(f"{event}={us:.0f}" for event, us in parts if us >= 5)
 
 
 def main() -> None:
     arguments = parse_arguments()
-    with contextlib.ExitStack() as cleanup:
-        directory, runtime_directory = (
-            cleanup.enter_context(servers.create_directory(parent))
-            for parent in (arguments.primary_directory or arguments.directory, Path("/dev/shm"))
-        )
-        attached, plain = (Primary(directory, port) for port in servers.choose_ports(2))
-
-        def prepare_primary(primary: Primary) -> None:
-            primary.start_server(cleanup)
-            if arguments.workload != "insert":
-                command = [PGBENCH, "--initialize", "--scale=4", primary.conninfo]
-                subprocess.run(command, check=True, stderr=subprocess.DEVNULL)
-            primary.switch_segments(servers.RECYCLED_SEGMENT_COUNT)
-            primary.recycle_space()
-
-        servers.run_in_parallel(prepare_primary, (attached, plain))
-        resources = StandbyResources(arguments.directory, sorted(os.sched_getaffinity(0)))
-        deployment = Deployment(runtime_directory, cleanup)
-        flags = ["--capacity=512MiB", *arguments.witness_flags.split()]
-        deployment.start_log_host("witness", resources, flags)
-        cleanup.enter_context(deployment.use_log_host([attached], "witness"))
-        cleanup.enter_context(servers.use_pg_receivewal([plain], resources))
-        variants = {
-            "receivewal": Variant(plain, ""),
-            "off": Variant(attached, "-c walwitness.confirm_reads=off"),
-            "on": Variant(attached, ""),
-        }
-        for name, _, options in (text.partition("=") for text in arguments.variant):
-            variants[name] = Variant(attached, options)
-        os.sync()
-        end_time = time.monotonic() + arguments.seconds
-        while time.monotonic() < end_time:
-            for variant in random.sample(list(variants.values()), len(variants)):
-                run_turn(variant, arguments)
-        print(*(f"{name}={value:.3f}" for name, value in collect_figures(variants).items()))
+    # Child processes inherit this. The default of 50 us would delay pgbench and modelled flushes.
+    Path("/proc/self/timerslack_ns").write_text("1000")
+    for flush_us, round_trip_us in itertools.product(arguments.flush_us, arguments.round_trip_us):
+        with contextlib.ExitStack() as cleanup:
+            testbed = Testbed(arguments, flush_us, round_trip_us, cleanup)
+            if not flush_us:
+                os.sync()
+            for workload, client_count in itertools.product(arguments.workloads, arguments.clients):
+                results = testbed.measure_load(Load(workload, client_count, arguments.rate))
+                labels = {"workloads": workload, "clients": client_count, "flush_us": flush_us,
+                          "round_trip_us": round_trip_us}
+                print(*(f"{name}={value}" for name, value in labels.items()
+                        if len(getattr(arguments, name)) > 1),
+                      "\n".join(format_results(results)), flush=True)
 
 
 if __name__ == "__main__":
