@@ -13,7 +13,8 @@ add_library(postgres_module MODULE assigned_ids.cc barrier_expiry.cc commit_wait
             coverage.cc decoding.cc deferral.cc identity_columns.cc module.cc output.cc
             override_record.cc own_logins.cc replay.cc reply_log.cc rewind_filter.cc roles.cc
             routing.cc sender.cc settings.cc shared_memory.cc status_query.cc subscription.cc
-            table_synchronization.cc tablespaces.cc term.cc term_exchange.cc wakeup.cc wal_range.cc)
+            table_synchronization.cc tablespaces.cc term.cc term_exchange.cc wait_groups.cc
+            wakeup.cc wal_range.cc)
 # The server has neither a C++ runtime nor a sanitizer runtime.
 set_target_properties(postgres_module PROPERTIES
   PREFIX "" OUTPUT_NAME walwitness LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib

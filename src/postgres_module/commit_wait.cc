@@ -5,6 +5,7 @@
 #include "postgres_module/output.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shutdown.h"
+#include "postgres_module/wait_groups.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -91,6 +92,31 @@ void poll_for_confirmation(XLogRecPtr lsn) {
   }
 }
 
+bool must_wait_for_release() {
+  const volatile PGPROC* process = MyProc;
+  return process->syncRepState == SYNC_REP_WAITING && !is_shutdown_requested();
+}
+
+/// Returns once the server has taken the process from its queue, a shutdown has begun, or a commit
+/// that blocks logins has waited for `kMaxLoginDelayMs`.
+void wait_for_release() {
+  const TimestampTz end_time =
+      is_blocking_logins ? TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kMaxLoginDelayMs) : 0;
+  GroupSleepResult result = GroupSleepResult::kWoken;
+  while (result == GroupSleepResult::kWoken) {
+    if (!must_wait_for_release()) return;
+    result = sleep_in_wait_group();
+  }
+  if (result == GroupSleepResult::kNoGroup) open_wait_group();
+  while (must_wait_for_release()) {
+    const long timeout_ms =
+        is_blocking_logins ? TimestampDifferenceMilliseconds(GetCurrentTimestamp(), end_time) : -1;
+    if (timeout_ms == 0) break;
+    wait_for_latch(timeout_ms, WAIT_EVENT_SYNC_REP);
+  }
+  close_wait_groups();
+}
+
 /// The process is in the server's queue, and leaves it once this returns.
 void handle_log_message(ErrorData* message) {
   if (message->elevel != WARNING || message->funcname == nullptr ||
@@ -100,16 +126,8 @@ void handle_log_message(ErrorData* message) {
   }
   message->output_to_server = false;
   message->output_to_client = false;
-  const volatile PGPROC* process = MyProc;
-  const TimestampTz end_time =
-      is_blocking_logins ? TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kMaxLoginDelayMs) : 0;
-  while (process->syncRepState == SYNC_REP_WAITING && !is_shutdown_requested()) {
-    const long timeout_ms =
-        is_blocking_logins ? TimestampDifferenceMilliseconds(GetCurrentTimestamp(), end_time) : -1;
-    if (timeout_ms == 0) break;
-    wait_for_latch(timeout_ms, WAIT_EVENT_SYNC_REP);
-  }
-  confirm_protected_commit(process->waitLSN);
+  wait_for_release();
+  confirm_protected_commit(MyProc->waitLSN);
 }
 
 void handle_resource_release(ResourceReleasePhase phase, bool /*is_commit*/, bool is_top_level,

@@ -15,6 +15,8 @@ struct WakeupState {
   pg_atomic_uint32 slots[kSlotCount];
 };
 
+static_assert(sizeof(WakeupState) + kWakeupPaddingBytes == CACHELINEALIGN(sizeof(WakeupState)));
+
 WakeupState* shared_state = nullptr;
 
 uint64 get_confirmed_index() {
@@ -29,6 +31,10 @@ void attach_wakeup_state() {
     pg_atomic_init_u64(&state.woken_request_index, 0);
     for (pg_atomic_uint32& slot : state.slots) pg_atomic_init_u32(&slot, 0);
   });
+}
+
+void* get_wakeup_padding() {
+  return shared_state + 1;
 }
 
 void count_waking_session(int difference) {

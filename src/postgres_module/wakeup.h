@@ -9,6 +9,11 @@ namespace walwitness::postgres_module {
 
 void attach_wakeup_state();
 
+/// The server allocates whole cache lines of zeros. The rest of this state's last line belongs to
+/// wait_groups.h, because a running server can lack the memory for a new object.
+inline constexpr size_t kWakeupPaddingBytes = 112;
+void* get_wakeup_padding();
+
 /// Call in the witness's session when it starts and when it ends.
 void count_waking_session(int difference);
 
