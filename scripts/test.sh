@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Usage: scripts/test.sh [PYTEST_ARGUMENT]...
 # Installs the dependencies, builds everything and runs the tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -8,4 +9,4 @@ scripts/build.sh
 cmake --build build/release
 scripts/build-previous-release.sh
 ctest --test-dir build/release --parallel "$(nproc)" --output-on-failure --no-tests=error
-/usr/bin/python3 -m pytest tests/integration --numprocesses auto --dist loadgroup
+/usr/bin/python3 -m pytest tests/integration --numprocesses auto --dist loadgroup "$@"

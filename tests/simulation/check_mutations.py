@@ -18,6 +18,8 @@ REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY / "build/release"
 TARGET = "walwitness-simulator"
 SIMULATOR = BUILD_DIRECTORY / "bin" / TARGET
+# The seed that last detected each mutation. It is tried before the search.
+SEED_PATH = pathlib.Path(__file__).with_name("mutation_seeds.json")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -98,17 +100,17 @@ def find_failure(
     return min(((int(seed), violation) for seed, violation in failures), default=None)
 
 
-def check_mutant(name: str, mutant: pathlib.Path, arguments: argparse.Namespace) -> bool:
-    failure = find_failure(mutant, name, arguments.seeds, arguments.jobs)
+def check_mutant(
+    name: str, mutant: pathlib.Path, seeds: str, job_count: int
+) -> tuple[int | None, str]:
+    """Returns the seed that fails only with the mutation, if any, and a description."""
+    failure = find_failure(mutant, name, seeds, job_count)
     if failure is None:
-        print(f"{name}: NOT DETECTED in seeds {arguments.seeds}", flush=True)
-        return False
+        return None, f"NOT DETECTED in seeds {seeds}"
     seed, violation = failure
     if find_failure(SIMULATOR, name, f"{seed}..{seed}", 1) is not None:
-        print(f"{name}: seed {seed} ALSO FAILS without the mutation: {violation}", flush=True)
-        return False
-    print(f"{name}: detected by seed {seed}: {violation}", flush=True)
-    return True
+        raise SystemExit(f"{name}: seed {seed} ALSO FAILS without the mutation: {violation}")
+    return seed, f"detected by seed {seed}: {violation}"
 
 
 def main() -> int:
@@ -118,20 +120,37 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--dry-run", action="store_true",
                         help="only check that every replacement applies")
+    parser.add_argument("--record", action="store_true",
+                        help=f"store the detecting seeds in {SEED_PATH.name}")
     arguments = parser.parse_args()
     mutations = load_mutations(arguments.names)
     for replacements in mutations.values():
         mutate_sources(replacements)
     if arguments.dry_run:
         return 0
-    run_build_step(["cmake", "--preset", "release"], REPOSITORY)
     run_build_step(["ninja", f"-j{arguments.jobs}", TARGET])
+    recorded_seeds: dict[str, int] = json.loads(SEED_PATH.read_text())
+    undetected_count = 0
     with tempfile.TemporaryDirectory(prefix="walwitness-mutations-") as scratch_path:
-        directories = [pathlib.Path(scratch_path, name) for name in mutations]
+
+        def check_recorded_seed(name: str) -> tuple[pathlib.Path, int | None, str]:
+            mutant = build_mutant(pathlib.Path(scratch_path, name), mutations[name])
+            seed = recorded_seeds.get(name, 1)
+            return mutant, *check_mutant(name, mutant, f"{seed}..{seed}", 1)
+
         with ThreadPoolExecutor(arguments.jobs) as executor:
-            mutants = list(executor.map(build_mutant, directories, mutations.values()))
-        results = [check_mutant(name, path, arguments) for name, path in zip(mutations, mutants)]
-    return 0 if all(results) else 1
+            results = list(executor.map(check_recorded_seed, mutations))
+        for name, (mutant, seed, description) in zip(mutations, results):
+            if seed is None:
+                seed, description = check_mutant(name, mutant, arguments.seeds, arguments.jobs)
+            print(f"{name}: {description}", flush=True)
+            if seed is None:
+                undetected_count += 1
+            else:
+                recorded_seeds[name] = seed
+    if arguments.record:
+        SEED_PATH.write_text(json.dumps(recorded_seeds, indent=2, sort_keys=True) + "\n")
+    return 1 if undetected_count else 0
 
 
 if __name__ == "__main__":
