@@ -57,7 +57,7 @@ the effect of a failed `DROP TABLESPACE`, and created a new one.
 | Refuse every start without the directory | A tablespace of temporary files on an ephemeral disk is empty after each reboot |
 | Error 57P03 | Built. The witness stayed connected, so no controller suspected the primary, and none replaced it |
 | `attach` sets `restart_after_crash = off` | Every backend's crash would cost a failover |
-| `attach` sets `shared_preload_libraries` | `postgresql.auto.conf` would hide later edits of that list, also Patroni's, and a missing file would prevent the start |
+| `attach` sets `shared_preload_libraries` | `postgresql.auto.conf` would hide later edits of that list, also Patroni's, and a missing file would prevent the start. [Adopted later](bug-attach-sets-only-session-preload.md) |
 | Link `pg_tblspc/OID` to `LOCATION/PG_VERSION_CATALOGVERSION/..`, which dangles without the volume | Not built. It needs no module, but base backups and `pg_tablespace_location` copy the link's text |
 | A link with a numeric name in `base`, on which `ResetUnloggedRelations` fails while it dangles | Not built. After `DROP TABLESPACE`, no crash recovery would succeed until a controller has removed it |
 
@@ -75,6 +75,6 @@ because the fault that it closes loses data and this one does not.
 
 **Still open.** With only `session_preload_libraries`, no code of the module runs in the startup process. Changes are then lost unnoticed if the volume is mounted
 again before a controller, a rejoin or a primary's first statement has seen the wrong directory, or if the tablespace has no marker yet.
-`test_tablespace_that_is_mounted_again_unobserved_has_every_table` is expected to fail. With `--no-module`, a backend's crash stays unnoticed too. With
+With `--no-module`, a backend's crash stays unnoticed too. With
 `shared_preload_libraries`, the same holds for a running server if an earlier replay has left a directory below the mount point, or if the
 volume disappears between the check and the record's replay.

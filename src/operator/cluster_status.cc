@@ -176,7 +176,14 @@ StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& ho
       status.commit_lsn = std::max(status.commit_lsn, node->commit_position.lsn);
     }
   }
+  if (!status.primary_restart.reason.empty()) {
+    summary.pending_restarts[active.primary.name] = status.primary_restart.reason;
+  }
   for (const Member& replica : active.replicas) {
+    const ReplicaReadiness* readiness = find_replica_readiness(status, replica.name);
+    if (readiness && !readiness->restart.reason.empty()) {
+      summary.pending_restarts[replica.name] = readiness->restart.reason;
+    }
     ReplicaSummary& added =
         summary.replicas.emplace_back(summarize_replica(active, replica.name, report, snapshot));
     if (added.is_known) added.lag_bytes = status.commit_lsn - added.status.slot.flush_lsn;
@@ -184,7 +191,7 @@ StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& ho
         report ? describe_unpromotable(*report, replica.name) : "the log host does not report it";
     if (added.status.replay_lsn != Lsn{}) {
       added.replay_lsn = added.status.replay_lsn;
-    } else if (const ReplicaReadiness* readiness = find_replica_readiness(status, replica.name)) {
+    } else if (readiness) {
       added.replay_lsn = readiness->replay_lsn;
     } else if (const DatabaseStatus* node = snapshot.find_database(replica.name)) {
       added.replay_lsn = node->replay_lsn;

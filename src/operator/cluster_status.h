@@ -49,6 +49,8 @@ struct StreamSummary {
   std::string witness_problem;
   /// See NodeRecord::agent_progress. By node, without empty values.
   std::map<std::string, std::string> agent_progress;
+  /// See PendingRestart::reason. By node, without empty values.
+  std::map<std::string, std::string> pending_restarts;
   /// Where clients connect. Empty if the primary has not registered.
   std::string primary_address;
   bool is_auto_failover_enabled = true;

@@ -83,6 +83,7 @@ Json convert_stream(const StreamSummary& stream) {
           {"archived_lsn",
            status.archive.archived_lsn ? Json(status.archive.archived_lsn->value) : Json()},
           {"agent_progress", stream.agent_progress},
+          {"pending_restarts", stream.pending_restarts},
           {"archive_problem", status.archive.describe_problem()},
           {"previous_log_hosts", previous_hosts},
           {"activation_summary", stream.record.activation_summary},

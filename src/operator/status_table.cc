@@ -116,6 +116,8 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
     add_note("is unprotected", stream.status.unprotected_reason);
     for (const auto& [node, progress] : stream.agent_progress)
       add_note("needs a repair of " + node, progress);
+    for (const auto& [node, reason] : stream.pending_restarts)
+      add_note("needs a restart of " + node, reason);
     add_note("has an archive problem", stream.status.archive.describe_problem());
     for (const ReplicaSummary& replica : stream.replicas) {
       if (!stream.is_known || (stream.is_unprotected_by_replicas && replica.is_known)) continue;

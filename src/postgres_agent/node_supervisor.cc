@@ -196,7 +196,12 @@ void NodeSupervisor::find_defect(const Configuration& active, NodeObservation& n
   const auto slot = std::ranges::find(witness->slots, request_.node,
                                       [](const SlotStatus& entry) { return entry.slot.replica; });
   if (slot == witness->slots.end()) return stall_time_.reset();
-  if (slot->is_connected) return find_unusable_slot_copy(active, *witness, node);
+  if (slot->is_connected) {
+    find_unusable_slot_copy(active, *witness, node);
+    node.may_restart = node.is_standby && node.defect.empty() && backoff_.is_ready(get_time()) &&
+                       restart_lock_.acquire_for_restart(active, *witness);
+    return;
+  }
   if (slot->slot.state == SlotState::kBroken) {
     node.defect = "its slot is broken";
     return;
@@ -271,7 +276,7 @@ Status NodeSupervisor::run_repair(const RepairAction& action) {
     publisher_.publish_progress(progress_);
   };
   const bool is_start =
-      action.kind == RepairAction::Kind::kStart || action.kind == RepairAction::Kind::kFork;
+      action.kind != RepairAction::Kind::kRejoin && action.kind != RepairAction::Kind::kReplaceData;
   set_progress(action.reason + (is_start ? "; starting it" : "; rejoining it"));
   publisher_.publish_progress(progress_);
   ready_time_.reset();
@@ -279,6 +284,10 @@ Status NodeSupervisor::run_repair(const RepairAction& action) {
   if (action.kind == RepairAction::Kind::kFork) {
     RETURN_IF_ERROR(write_file(repair_marker_, ""));
     RETURN_IF_ERROR(blocked_standby_.fork_timeline(*configuration_));
+  }
+  if (action.kind == RepairAction::Kind::kRestart) {
+    RETURN_IF_ERROR(write_file(repair_marker_, ""));
+    RETURN_IF_ERROR(directory_.stop_server());
   }
   if (is_start) return start_server();
   RejoinRequest request = request_;

@@ -7,6 +7,7 @@
 #include "postgres_agent/log_reporter.h"
 #include "postgres_agent/progress_publisher.h"
 #include "postgres_agent/repair_policy.h"
+#include "postgres_agent/restart_lock.h"
 #include "postgres_control/rejoin/lock_file.h"
 #include "postgres_control/rejoin/rejoin.h"
 
@@ -47,6 +48,7 @@ class NodeSupervisor {
   BlockedStandby blocked_standby_;
   ProgressPublisher publisher_;
   LogReporter log_reporter_{client_, directory_, request_.node};
+  RestartLock restart_lock_{client_, request_.node};
   Backoff backoff_;
   std::string progress_;
   /// The last one that was read.

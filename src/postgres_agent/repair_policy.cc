@@ -11,7 +11,10 @@ RepairAction choose_replica_repair(const NodeObservation& node) {
   if (node.server == ServerState::kNoData) return {kRejoin, "the node has no complete data"};
   if (!node.is_standby) return {kRejoin, "the node is a former primary"};
   const bool is_running = node.server == ServerState::kRunning;
-  if (is_running && node.defect.empty()) return {};
+  if (is_running && node.defect.empty()) {
+    if (!node.may_restart) return {};
+    return {kRestart, "shared_preload_libraries has gained the module"};
+  }
   if (node.needs_new_data) return {kReplaceData, node.defect};
   // A copy cannot repair a wrong setting, so a second one would only load the primary.
   if (node.start_count >= kMaxStartCount && !node.has_replaced_data && node.has_primary) {

@@ -39,10 +39,12 @@ struct NodeObservation {
   bool has_primary = true;
   /// See BlockedStandby.
   bool must_fork = false;
+  /// See RestartLock.
+  bool may_restart = false;
 };
 
 struct RepairAction {
-  enum class Kind : uint8_t { kNone, kWait, kStart, kRejoin, kReplaceData, kFork };
+  enum class Kind : uint8_t { kNone, kWait, kStart, kRejoin, kReplaceData, kFork, kRestart };
   Kind kind = Kind::kNone;
   std::string reason;
 };

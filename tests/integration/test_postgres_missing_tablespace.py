@@ -36,7 +36,14 @@ def lab(server_directory, start_lab, preload_setting):
     lab = start_lab(*flags, lab_type=PostgresLab)
     link_directories(lab, server_directory)
     lab.start_nodes(EAST_NODE)
-    lab.wait_for_stream("it is protected", lambda entry: entry["is_protected"])
+    # That problem is reported only after every other check has passed.
+    expected_reason = f"{EAST_NODE}: its replay can lose changes of a tablespace"
+    lab.wait_for_stream(
+        "the standby is ready",
+        lambda entry: entry["is_protected"]
+        if preload_setting == SHARED_PRELOAD
+        else entry["unprotected_reason"].startswith(expected_reason),
+    )
     return lab
 
 
@@ -206,33 +213,6 @@ def test_dropped_tablespace_with_an_orphaned_file_blocks_no_failover(lab, server
     assert not marker.exists() and database_directory.exists()
     lab.kill_nodes(HOME_NODE)
     assert lab.wait_for_new_primary(HOME_NODE) == EAST_NODE
-
-
-@pytest.mark.xfail(
-    reason="the startup process loads only shared_preload_libraries",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-@with_session_preload
-def test_tablespace_that_is_mounted_again_unobserved_has_every_table(lab, server_directory):
-    lab.stop_nodes(EAST_NODE)
-    mount_tablespace = unmount_tablespace(server_directory / "a=b")
-    lab.commit_on_primary("CREATE TABLE payment TABLESPACE fast AS SELECT 1")
-    lab.query(HOME_NODE, "CHECKPOINT")
-    lsn = lab.commit_marker(HOME_NODE)
-    with lab.pause_nodes(*CONTROLLERS):
-        lab.run_lab("start", EAST_NODE)
-        retry_sql(lambda: lab.has_replayed(EAST_NODE, lsn), "the standby has the checkpoint")
-        lab.stop_nodes(EAST_NODE)
-        shutil.rmtree(*(server_directory / "a=b").glob("PG_*"))
-        mount_tablespace()
-    lab.start_nodes(EAST_NODE)
-    lab.kill_nodes(HOME_NODE)
-    lab.wait_for_new_primary(HOME_NODE)
-    try:
-        assert lab.query(EAST_NODE, "TABLE payment") == [1]
-    except psycopg.errors.UndefinedFile as error:
-        pytest.fail(str(error))
 
 
 @with_session_preload

@@ -79,6 +79,7 @@ def test_documented_commands_protect_a_cluster_and_a_second_one(machines, tmp_pa
     machines.run_script("admin", "cd /run/admin; " + site_script)
     host_hashes = hash_host_files()
     assert "stream ledger is protected" in run_admin(cluster_script)
+    wait_for_stream("ledger", lambda entry: list(entry["pending_restarts"]) == ["ledger-db1"])
 
     run_sql("db1", 5432, "CREATE TABLE payment AS SELECT 7")
     run_admin("walwitness promote ledger --to ledger-db2")
@@ -96,6 +97,11 @@ def test_documented_commands_protect_a_cluster_and_a_second_one(machines, tmp_pa
     machines.run_script("db1", "test ! -e /etc/walwitness-agent/cards.toml")
     run_admin(f"{node_command} --http-port 8010")
     assert list_agent_ports("db1") == [8008, 8010]
+    # The module is loaded, and admits clients although the cluster has no witness yet.
+    machines.run_script("db1", "pg_ctlcluster 15 second restart")
+    statement = "SELECT current_setting('walwitness.covers_replication') FROM pg_class LIMIT 1"
+    command = "cd /; runuser -u postgres -- psql -XAt -p 5433"
+    assert machines.run_script("db1", command, statement) == "on\n"
     second_script = re.sub(r"(?m)^walwitness-setup .*$", r"\g<0> --http-port 8009", second_script)
     assert "stream cards is protected" in run_admin(second_script)
     assert hash_host_files() == host_hashes

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "postgres/naming.h"
+#include "postgres_control/commands/preload_lists.h"
 #include "postgres_control/node/standby_file.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/node/witness_plans.h"
@@ -18,16 +19,6 @@ constexpr std::string_view kRetryInterval = "200ms";
 constexpr std::string_view kListedSlotQuery = R"(SELECT name
   FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots', true)), '[ ,"]+')
     AS name WHERE name <> '')";
-
-/// The value of a list setting cannot be assigned as one literal.
-std::string make_preload_statement(const PqResult& libraries, const std::string& module) {
-  std::string values;
-  for (size_t row_index = 0; row_index < libraries.rows.size(); ++row_index) {
-    const std::string library = libraries.get_text(row_index, 0);
-    if (library != module) values += quote_literal(library) + ", ";
-  }
-  return "ALTER SYSTEM SET session_preload_libraries = " + values + quote_literal(module);
-}
 
 }  // namespace
 
@@ -225,22 +216,36 @@ Status Attachment::require_witness() {
   return probe_commit(client_, active_);
 }
 
-Status Attachment::finish_node(const Member& node) {
-  ASSIGN_OR_RETURN(const PqResult libraries,
-                   client_.run_query(active_, node,
-                                     R"(SELECT btrim(entry[1], ' "') FROM regexp_matches(
-        current_setting('session_preload_libraries'), '("[^"]*"|[^, ][^,]*)', 'g') AS entry)"));
-  ASSIGN_OR_RETURN(const PqResult module,
-                   client_.run_query(active_, node,
-                                     R"(SELECT current_setting('shared_preload_libraries') ~
-        '(^|[ ,"/])walwitness([.]so)?($|[ ,"])',
-        EXISTS (SELECT FROM pg_file_settings WHERE name = 'walwitness.enforce'))"));
-  const bool is_preloaded = module.get_text(0, 0) == "t";
-  if (!is_preloaded && !options_.module.empty()) {
+Result<Statements> Attachment::plan_module_loading(const Member& node) {
+  ASSIGN_OR_RETURN(const PreloadList shared_list,
+                   read_preload_list(client_, active_, node, kSharedPreloadSetting));
+  const std::string loaded_module = find_module(shared_list.loaded);
+  const std::string module = loaded_module.empty() ? options_.module : loaded_module;
+  if (module.empty()) return Statements{};
+  Statements statements = plan_module_addition(shared_list, module);
+  if (loaded_module.empty()) {
+    // With a library that cannot be loaded in either list, the node would admit no client.
+    statements.insert(statements.begin(), "LOAD " + quote_literal(module));
+    ASSIGN_OR_RETURN(const PreloadList session_list,
+                     read_preload_list(client_, active_, node, kSessionPreloadSetting));
+    std::ranges::copy(plan_module_addition(session_list, module), std::back_inserter(statements));
     client_.report_progress(fmt::format(
-        "{} loads the module in new sessions; reconnect the clients that are connected now",
-        node.name));
+        "{} loads the module in new sessions; reconnect the clients that are connected now. {}",
+        node.name,
+        shared_list.is_on_command_line
+            ? "Add it to shared_preload_libraries on the server's command line, and restart that"
+            : "Its other processes load it after a restart"));
   }
+  ASSIGN_OR_RETURN(
+      const PqResult overrides,
+      client_.run_query(active_, node,
+                        "SELECT FROM pg_file_settings WHERE name = 'walwitness.enforce'"));
+  if (!overrides.rows.empty()) statements.push_back(make_set_statement("walwitness.enforce", "on"));
+  return statements;
+}
+
+Status Attachment::finish_node(const Member& node) {
+  ASSIGN_OR_RETURN(const Statements module_statements, plan_module_loading(node));
   return client_.change_node(active_, node, [&](const NodeState& state) -> Result<Statements> {
     RETURN_IF_ERROR(check_claim(active_, active_.term, state));
     Statements statements = plan_promise(active_.term, state);
@@ -251,13 +256,7 @@ Status Attachment::finish_node(const Member& node) {
     statements.push_back(fmt::format("SELECT set_config('{}', '', true)", kWitnessRoleSetting));
     statements.push_back(
         make_set_statement(kWitnessRoleSetting, get_setting(active_, kReplicationUserSetting)));
-    if (!is_preloaded && !options_.module.empty()) {
-      statements.push_back("LOAD " + quote_literal(options_.module));
-      statements.push_back(make_preload_statement(libraries, options_.module));
-    }
-    if (module.get_text(0, 1) == "t" && (is_preloaded || !options_.module.empty())) {
-      statements.push_back(make_set_statement("walwitness.enforce", "on"));
-    }
+    std::ranges::copy(module_statements, std::back_inserter(statements));
     statements.emplace_back(kReloadStatement);
     return statements;
   });

@@ -47,6 +47,7 @@ class Attachment {
   Status repoint_standby(const Member& standby);
   Status publish_witness(const Member& standby, const std::string& address, Lsn start_lsn);
   Status require_witness();
+  Result<Statements> plan_module_loading(const Member& node);
   Status finish_node(const Member& node);
   Status drop_former_slot(const std::string& slot);
   Status replace_missing_slots(const Member& node);

@@ -9,6 +9,7 @@
 #include "postgres_control/archive/archive_check.h"
 #include "postgres_control/commands/attachment.h"
 #include "postgres_control/commands/commands.h"
+#include "postgres_control/commands/preload_lists.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/patroni/patroni.h"
 #include "postgres_control/patroni/patroni_slots.h"
@@ -53,6 +54,19 @@ Status release_commits(ClusterClient& client, const Configuration& configuration
     if (state.promised_term == Term{}) return Statements{};
     return Statements{make_set_statement("synchronous_standby_names", ""),
                       std::string(kReloadStatement)};
+  });
+}
+
+/// The server would otherwise not start once the module is uninstalled.
+Status remove_shared_module(ClusterClient& client, const Configuration& configuration,
+                            const Member& node) {
+  ASSIGN_OR_RETURN(const PreloadList list,
+                   read_preload_list(client, configuration, node, kSharedPreloadSetting));
+  return client.change_node(configuration, node, [&](const NodeState& state) -> Result<Statements> {
+    RETURN_IF_ERROR(check_not_deposed(configuration, node, state));
+    Statements statements = plan_module_removal(list);
+    if (!statements.empty()) statements.emplace_back(kReloadStatement);
+    return statements;
   });
 }
 
@@ -147,6 +161,7 @@ Status detach_nodes(ClusterClient& client, const ClusterState& cluster,
   }
   for (const Member& node : list_database_nodes(configuration)) {
     record_failure(replace_synchronized_slot(client, configuration, node, kConfirmedSlotName, ""));
+    record_failure(remove_shared_module(client, configuration, node));
     record_failure(client.change_node(configuration, node, [](const NodeState& state) {
       return state.has_archive ? Statements{make_remove_barriers_statement()} : Statements{};
     }));

@@ -43,7 +43,7 @@ constexpr std::string_view kPatroniSessionQuery =
 
 std::vector<std::string> list_setting_problems(const Configuration& configuration,
                                                const NodeSettings& settings) {
-  std::vector<std::string> problems = check_settings(settings).problems;
+  std::vector<std::string> problems;
   if (!settings.contains("walwitness.version") &&
       get_setting(configuration, kRequireModuleSetting) != "off") {
     problems.emplace_back(
@@ -110,6 +110,10 @@ void ReadinessCheck::handle_state(const NodeState& state) {
   if (!is_attached || !state.is_in_recovery) return run_next_step();
   session_->run_query(get_node_settings_query(), [this](const PqResult& rows) {
     NodeSettings settings = parse_node_settings(rows);
+    SettingFindings setting_findings = check_settings(settings);
+    findings_.problems = std::move(setting_findings.problems);
+    findings_.restart.reason = std::move(setting_findings.restart_reason);
+    restart_problem_ = std::move(setting_findings.restart_problem);
     std::ranges::move(list_setting_problems(configuration_, settings),
                       std::back_inserter(findings_.problems));
     const bool is_logical = settings["wal_level"] == "logical";
@@ -228,6 +232,10 @@ void ReadinessCheck::check_failover_slots() {
                                     [this] { check_failover_slots(); });
   }
   const auto check_rest = [this] {
+    if (!restart_problem_.empty()) {
+      findings_.restart.resolves_problems = findings_.problems.empty();
+      findings_.problems.push_back(restart_problem_);
+    }
     if (!findings_.problems.empty()) return session_->finish(on_done_, findings_);
     has_external_leader(configuration_) ? check_patroni() : wait_for_replay();
   };

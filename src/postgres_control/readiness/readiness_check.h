@@ -54,6 +54,8 @@ class ReadinessCheck {
   const TimePoint deadline_;
   Callback<NodeReadiness> on_done_;
   NodeReadiness findings_;
+  /// See SettingFindings. Added to the findings last.
+  std::string restart_problem_;
   /// The first one is running. Empty until the node has answered.
   std::deque<Step> steps_;
   /// The first answer of an attached standby, which must replay to its end_lsn by the deadline.

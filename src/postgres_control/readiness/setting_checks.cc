@@ -15,6 +15,7 @@ UNION ALL SELECT 'preload_overrides', count(*)::text
   FROM pg_catalog.pg_db_role_setting, unnest(setconfig) AS entry
   WHERE entry ~* '^session_preload_libraries=(?!.*walwitness)'
     AND current_setting('shared_preload_libraries') !~ 'walwitness'
+UNION ALL SELECT 'tablespace_count', count(*)::text FROM pg_catalog.pg_ls_dir('pg_tblspc')
 UNION ALL SELECT 'command_line_settings', string_agg(name, ', ') FROM pg_catalog.pg_settings
   WHERE source = 'command line'
     AND name IN ('synchronous_standby_names', 'primary_conninfo', 'primary_slot_name'))";
@@ -134,6 +135,14 @@ SettingFindings check_settings(const NodeSettings& settings) {
         names));
   }
   add_warnings(settings, findings);
+  if (get_value(settings, "walwitness.covers_replication") == "off") {
+    findings.restart_reason = kSessionPreloadReason;
+    if (get_number(settings, "tablespace_count") > 0) {
+      findings.restart_problem = fmt::format(
+          "its replay can lose changes of a tablespace whose volume is missing, because {}",
+          kSessionPreloadReason);
+    }
+  }
   return findings;
 }
 

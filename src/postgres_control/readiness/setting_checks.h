@@ -17,6 +17,10 @@ struct SettingFindings {
   std::vector<std::string> problems;
   /// Settings that only make a recovery slower.
   std::vector<std::string> warnings;
+  /// See PendingRestart::reason.
+  std::string restart_reason;
+  /// Empty unless a standby can lose data until that restart. Not repeated in `problems`.
+  std::string restart_problem;
 };
 
 std::string get_node_settings_query();
