@@ -10,6 +10,7 @@ from postgres_lab import retry_sql
 from test_postgres_slot_failover import (
     COUNT_INSERTS,
     enable_synchronization,
+    get_replica,
     needs_slot_synchronization,
     start_logical_lab,
 )
@@ -40,7 +41,7 @@ def create_dead_catalog_row(lab, primary):
     (transaction_id,) = lab.query(primary, "SELECT txid_current()")
 
     def has_consumer_advanced():
-        lab.query(primary, "SELECT pg_log_standby_snapshot()")
+        lab.query(primary, "CHECKPOINT")
         lab.query(primary, COUNT_INSERTS)
         return get_catalog_xmin(lab, primary, "consumer") > transaction_id
 
@@ -99,3 +100,22 @@ def test_vacuum_at_the_promotion_keeps_catalog_rows(lab):
         promotion.result()
     if reason := read_invalidation_after_replay(lab):
         pytest.fail(f"the stopped standby's copy has invalidation_reason={reason}")
+
+
+def test_standby_is_not_promotable_before_it_has_replayed_a_vacuum(lab):
+    # The witness then cannot retain the rows of a standby that has not reported.
+    lab.commit_on_primary("REVOKE SELECT ON pg_database FROM PUBLIC")
+    lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE)
+    lab.retry_walwitness("replica", "remove", STREAM, HOME_NODE, "--force")
+    create_dead_catalog_row(lab, EAST_NODE)
+    lab.commit_on_primary("VACUUM pg_class")
+    # The delay stands for a backlog that the standby has yet to receive.
+    with open(lab.get_data_directory(WEST_NODE) / "postgresql.auto.conf", "a") as settings:
+        settings.write("sync_replication_slots = off\nrecovery_min_apply_delay = '1h'\n")
+    lab.start_nodes(WEST_NODE)
+    problem = "consumer can need catalog rows that the primary has removed"
+    wait_until(
+        lambda: problem in get_replica(lab, WEST_NODE)["unpromotable_reason"], "status says so"
+    )
+    statement = "SELECT invalidation_reason FROM pg_replication_slots WHERE slot_name = 'consumer'"
+    assert lab.query(WEST_NODE, statement) == [None]

@@ -1,7 +1,5 @@
 #include "postgres_control/readiness/readiness_check.h"
 
-#include <fmt/ranges.h>
-
 #include "base/units.h"
 #include "controller/database/database_driver.h"
 #include "postgres/naming.h"
@@ -10,9 +8,11 @@
 #include "postgres_control/patroni/patroni.h"
 #include "postgres_control/patroni/patroni_slots.h"
 #include "postgres_control/promotion/timeline_plan.h"
+#include "postgres_control/promotion/timeline_reservation.h"
 #include "postgres_control/readiness/failover_slots.h"
 #include "postgres_control/readiness/readiness_queries.h"
 #include "postgres_control/readiness/setting_checks.h"
+#include "postgres_control/readiness/slot_copies.h"
 #include "postgres_control/readiness/tablespace_marker.h"
 
 namespace walwitness::postgres {
@@ -117,8 +117,10 @@ void ReadinessCheck::handle_state(const NodeState& state) {
     std::ranges::move(list_setting_problems(configuration_, settings),
                       std::back_inserter(findings_.problems));
     const bool is_logical = settings["wal_level"] == "logical";
-    if (settings.contains("sync_replication_slots")) {
-      refresh_failover_slots(/*should_update_copies=*/is_logical &&
+    const bool has_synchronization = settings.contains("sync_replication_slots");
+    if (!settings["logical_slots"].empty()) slot_copy_settings_ = settings;
+    if (has_synchronization || slot_copy_settings_) {
+      refresh_failover_slots(/*should_update_copies=*/is_logical && has_synchronization &&
                              has_external_leader(configuration_));
     }
     // A silent primary must not delay the failover of a cluster that has no logical slots.
@@ -211,14 +213,14 @@ void ReadinessCheck::refresh_failover_slots(bool should_update_copies) {
   NodeSession& session =
       sessions_.open_session(make_admin_options(configuration_, configuration_.primary.address),
                              deadline_ - loop_.get_time(), end_wait);
-  session.run_query(std::string(get_usable_slot_query()),
-                    [=, this, &session](const PqResult& list) {
-                      std::vector<std::string> names;
-                      names.reserve(list.rows.size());
-                      for (const PqResult::Row& row : list.rows) names.push_back(*row.at(0));
-                      failover_slots_ = fmt::format("{}", fmt::join(names, ","));
-                      session.finish(on_listed, {});
-                    });
+  const std::string query =
+      fmt::format("SELECT array_to_string(ARRAY({}), ','), ({})", get_usable_slot_query(),
+                  slot_copy_settings_ ? get_original_slot_query() : "NULL");
+  session.run_query(query, [=, this, &session](const PqResult& result) {
+    failover_slots_ = result.get_text(0, 0);
+    original_slots_ = result.get_text(0, 1);
+    session.finish(on_listed, {});
+  });
 }
 
 void ReadinessCheck::check_failover_slots() {
@@ -230,6 +232,19 @@ void ReadinessCheck::check_failover_slots() {
     names = *failover_slots_;
     return session_->run_statements({make_set_statement(kFailoverSlotsSetting, names)},
                                     [this] { check_failover_slots(); });
+  }
+  if (slot_copy_settings_) {
+    SlotCopyFindings copies =
+        check_slot_copies(*std::exchange(slot_copy_settings_, {}), standby_state_->replay_lsn,
+                          original_slots_, get_reserved_timeline(configuration_));
+    std::ranges::move(copies.problems, std::back_inserter(findings_.problems));
+    if (!copies.record.empty()) {
+      // Before PostgreSQL 17, ALTER SYSTEM accepts only a name that the session knows.
+      return session_->run_statements(
+          {fmt::format("SELECT set_config('{}', '', true)", kSlotCopiesSetting),
+           make_set_statement(kSlotCopiesSetting, copies.record)},
+          [this] { check_failover_slots(); });
+    }
   }
   const auto check_rest = [this] {
     if (!restart_problem_.empty()) {

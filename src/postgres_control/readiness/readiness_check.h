@@ -1,6 +1,7 @@
 #pragma once
 
 #include "postgres_control/node/node_session.h"
+#include "postgres_control/readiness/setting_checks.h"
 #include "protocol/readiness_messages.h"
 #include "registry/schema.h"
 #include "walwitness/registry.h"
@@ -49,6 +50,9 @@ class ReadinessCheck {
   const std::vector<NodeRecord> hosts_;
   /// The primary's answer, in the form of kFailoverSlotsSetting.
   std::optional<std::string> failover_slots_;
+  /// The arguments of check_slot_copies, until that has run. Only if the standby has logical slots.
+  std::optional<NodeSettings> slot_copy_settings_;
+  std::string original_slots_;
   /// Until then the check waits for the primary's list of slots.
   TimePoint slot_list_deadline_;
   const TimePoint deadline_;

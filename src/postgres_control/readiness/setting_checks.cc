@@ -4,6 +4,7 @@
 
 #include "postgres/cluster_metadata.h"
 #include "postgres/primary_settings.h"
+#include "postgres_control/readiness/slot_copies.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -18,7 +19,8 @@ UNION ALL SELECT 'preload_overrides', count(*)::text
 UNION ALL SELECT 'tablespace_count', count(*)::text FROM pg_catalog.pg_ls_dir('pg_tblspc')
 UNION ALL SELECT 'command_line_settings', string_agg(name, ', ') FROM pg_catalog.pg_settings
   WHERE source = 'command line'
-    AND name IN ('synchronous_standby_names', 'primary_conninfo', 'primary_slot_name'))";
+    AND name IN ('synchronous_standby_names', 'primary_conninfo', 'primary_slot_name')
+UNION ALL {})";
 
 struct RequiredValue {
   std::string_view name;
@@ -91,7 +93,7 @@ void add_warnings(const NodeSettings& settings, SettingFindings& findings) {
 }  // namespace
 
 std::string get_node_settings_query() {
-  return fmt::format(kSettingsQueryFormat, kCommitOverrideQuery);
+  return fmt::format(kSettingsQueryFormat, kCommitOverrideQuery, get_slot_copy_query());
 }
 
 NodeSettings parse_node_settings(const PqResult& result) {

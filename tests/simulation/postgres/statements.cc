@@ -44,6 +44,11 @@ void Session::run_statement() {
   if (const auto command = postgres::parse_replication_command(statement)) {
     return run_replication_command(*command);
   }
+  if (has("FROM pg_catalog.pg_settings")) {
+    Rows rows;
+    for (const auto& [name, value] : server_.settings) rows.push_back({name, value});
+    return finish_statement(rows);
+  }
   if (std::ranges::any_of(kEmptyStatements, has)) return finish_statement(Rows{});
   if (statement.starts_with("DO $$")) return take_lock();
   if (has("SET ")) return apply_set_statement(statement);
@@ -74,8 +79,6 @@ void Session::run_statement() {
     rows = {{has_sender ? "t" : "f"}};
   } else if (has("error IS NOT NULL")) {
     rows = {{"its postmaster does not reload"}};
-  } else if (has("FROM pg_catalog.pg_settings")) {
-    for (const auto& [name, value] : server_.settings) rows.push_back({name, value});
   } else if (has("DESC LIMIT 100")) {
     for (const auto& [timeline, content] : server_.files.wal.history_files) {
       rows.push_back({fmt::format("{:08X}", timeline), content});
