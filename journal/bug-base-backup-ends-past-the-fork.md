@@ -16,4 +16,23 @@ Three runs of the script then gave no bad backup with `shared_preload_libraries`
 
 Ending backups at the primary's seal was considered. `Seal` does not say whether the primary stays, and it would miss a backup that starts later, or a primary that is cut off.
 
-**Open.** The manual asks for a new backup after each promotion. `test_postgres_backup_past_the_fork.py` is expected to fail.
+**No design can do without an answer.** A primary that hears from nobody cannot tell an outage of the witness from its own deposal. Its backup cannot be made
+to recover along the successor's timeline either: the backup's checkpoint and its pages are already past the fork. So somebody must answer, but that need not be the witness.
+
+**Fix** (`postgres_module/base_backup.cc`). The module waits for the witness as before. If that stays silent, it creates a file in the data directory. A controller's routine probe
+of the primary lists such files, and so does the agent. Either then reads the stream's record, and removes the files that it had listed if the record
+names this incarnation and no claim names another node. Every promotion needs such a claim, so none had begun when the backup ended. `attach` now
+[sets `shared_preload_libraries`](bug-attach-sets-only-session-preload.md), which answers the first objection above.
+
+| Rejected | Fault |
+|---|---|
+| Succeed if the witness has closed its connection, and fail if it is silent | A witness that has crashed can return and be sealed |
+| Write `recovery_target_timeline = current` into an unconfirmed backup | Its recovery would succeed on the abandoned branch, without the later commits and without an error |
+| Ask etcd at once | A primary that is cut off from the witness and the controllers, but not from etcd, would get its answer just before the failover |
+| Answer in the probe that sees the file | Built. `promote` begins with such a probe, and let a backup succeed 0.5 s before its own claim. A probe now answers 5 s later |
+| A setting in place of the file | It needs the control lock and a reload, and backups would copy its value |
+
+**Tests.** `test_postgres_backup_past_the_fork.py`. `test_held_senders_block_no_base_backup_and_no_shutdown` runs no controller, so it now removes the file itself.
+
+**Cost.** One round trip to the witness per backup. Without the witness a backup takes about 20 s longer, and it fails if no controller and no agent reaches both etcd and the primary for
+30 s. A backup that succeeds with the warning does not recover through the archive if the primary is lost before any witness has its end.

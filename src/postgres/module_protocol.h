@@ -83,6 +83,11 @@ inline constexpr char kWitnessRoleSetting[] = "walwitness_node.witness_role";
 /// A base backup also gets all WAL: commits can be waiting for the standby that it creates.
 inline constexpr char kBaseBackupApplicationName[] = "pg_basebackup";
 
+/// A base backup whose end no witness confirms creates a file with this prefix in the data
+/// directory. Removing it states that the registry showed no promotion after the file was seen.
+/// Base backups and pg_rewind skip files with the prefix pgsql_tmp.
+inline constexpr char kBackupRequestPrefix[] = "pgsql_tmp.walwitness_backup_";
+
 /// `SET <this> = '<witness name>'` tells the module that the witness was unsealed after it received
 /// the result of the session's previous such statement. It returns when a client needs that again.
 inline constexpr char kTermExchangeSetting[] = "walwitness.term_exchange";

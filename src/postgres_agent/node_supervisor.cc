@@ -3,7 +3,9 @@
 #include "base/check.h"
 #include "base/logging.h"
 #include "io/local_files.h"
+#include "postgres/module_protocol.h"
 #include "postgres_control/archive/archive_barrier.h"
+#include "postgres_control/node/backup_requests.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/readiness/failover_slots.h"
 #include "protocol/protection.h"
@@ -71,6 +73,9 @@ void NodeSupervisor::observe_and_repair() {
     if (!node.is_standby && get_time() >= next_barrier_check_time_) {
       next_barrier_check_time_ = get_time() + kBarrierCheckInterval;
       remove_expired_barriers(directory_.get_path() / "pg_wal");
+      if (const Status status = answer_backups(); !status) {
+        log_warning("node {}: cannot let a base backup end: {}", request_.node, status.error());
+      }
     }
     if (!ready_time_) ready_time_ = get_time();
     if (get_time() - *ready_time_ >= kStableInterval) {
@@ -143,6 +148,24 @@ bool NodeSupervisor::is_serving_locally() {
       client_.run_query(*configuration_, replica ? *replica : configuration_->primary,
                         std::string(kConnectionQuery), kLocalQueryTimeout);
   return result && result->get_text(0, 0) == "t";
+}
+
+/// A controller does the same, but none may be running.
+Status NodeSupervisor::answer_backups() {
+  const auto is_request = [](const filesystem::directory_entry& entry) {
+    return entry.path().filename().string().starts_with(kBackupRequestPrefix);
+  };
+  if (!configuration_ || configuration_->primary.name != request_.node ||
+      std::ranges::none_of(filesystem::directory_iterator(directory_.get_path()), is_request)) {
+    return {};
+  }
+  const Member& node = configuration_->primary;
+  ASSIGN_OR_RETURN(const NodeState state, client_.read_state(*configuration_, node));
+  ASSIGN_OR_RETURN(const StreamRecord record, client_.read_stream_record(request_.stream));
+  for (const std::string& statement : plan_backup_answer(record, state)) {
+    RETURN_IF_ERROR(client_.run_query(*configuration_, node, statement));
+  }
+  return {};
 }
 
 void NodeSupervisor::observe_stream(NodeObservation& node) {

@@ -33,6 +33,7 @@ class NodeSupervisor {
                                NodeObservation& node);
   bool is_stalled_at(const std::string& position);
   bool is_serving_locally();
+  Status answer_backups();
   Status run_repair(const RepairAction& action);
   Status wait_for_witness();
   Status start_server();

@@ -1,6 +1,7 @@
 #include "postgres_control/postgres_driver.h"
 
 #include "postgres_control/archive/archive_keeper.h"
+#include "postgres_control/node/backup_requests.h"
 #include "postgres_control/node/node_operations.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/node/witness_plans.h"
@@ -54,6 +55,7 @@ class PostgresDriver final : public DatabaseDriver {
           check_system_id(configuration, state)) {
         mark_tablespaces(configuration, node, timeout);
       }
+      if (!state.backup_requests.empty()) answer_backups(configuration, node, state);
       if (state.has_archive) archive_keeper_.add_archiving_stream(configuration.stream);
       if (state.is_in_recovery && node.name != configuration.primary.name &&
           !state.failover_slots.empty()) {
@@ -153,6 +155,25 @@ class PostgresDriver final : public DatabaseDriver {
     NodeSession& session = open_session(configuration, node, timeout, on_done).session;
     session.run_statements({make_tablespace_marker_statement(configuration)},
                            [on_done, &session] { session.finish(on_done, Status{}); });
+  }
+
+  /// Uses its own session, like mark_tablespaces. The probe that has read `state` can be the first
+  /// step of a promotion, so this reads the record only once that would have made its claim.
+  void answer_backups(const Configuration& configuration, const Member& node,
+                      const NodeState& state) {
+    constexpr Duration kClaimDelay = std::chrono::seconds(5);
+    const Callback<void> on_done = [](const Status&) {};
+    NodeSession& session = open_session(configuration, node, 2 * kClaimDelay, on_done).session;
+    auto on_read = [=, &session](const Result<std::vector<RegistryEntry>>& entries) {
+      if (!entries || entries->empty()) return session.finish(on_done, Status{});
+      const Result<StreamRecord> record = decode_record<StreamRecord>(entries->front().value);
+      session.run_statements(record ? plan_backup_answer(*record, state) : Statements{},
+                             [on_done, &session] { session.finish(on_done, Status{}); });
+    };
+    session.run_after(kClaimDelay, [=, this, &session] {
+      registry_.read(kStreamKeyPrefix + configuration.stream, Registry::Match::kKey,
+                     session.guard(on_read));
+    });
   }
 
   /// The reply time comes from the witness's clock, so only a change of it means anything.

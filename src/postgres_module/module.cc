@@ -5,6 +5,7 @@
 
 #include "postgres_module/assigned_ids.h"
 #include "postgres_module/barrier_expiry.h"
+#include "postgres_module/base_backup.h"
 #include "postgres_module/commit_wait.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/decoding.h"
@@ -254,6 +255,7 @@ void run_executor(QueryDesc* query, Arguments... arguments) {
   set_error_exemption(is_exempt_statement(is_data_plan(query->plannedstmt)));
   install_rewind_filter(query);
   next_executor_run(query, arguments...);
+  track_session_backup();
   // statement_timeout still applies here.
   if (has_overlapped_statement) confirm_output();
   // This takes no further round trip, and spares the transaction's later writes theirs.
@@ -358,6 +360,7 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
   next_process_utility(statement, query_text, is_tree_read_only, context, parameters, environment,
                        receiver, completion);
   if (is_shown_read_only) XactReadOnly = false;
+  track_session_backup();
   set_error_exemption(false);
   if (context == PROCESS_UTILITY_TOPLEVEL && end_copy_input()) {
     reset_request_term();

@@ -1,6 +1,7 @@
 #include "postgres_module/sender.h"
 
 #include "postgres/module_protocol.h"
+#include "postgres_module/base_backup.h"
 #include "postgres_module/confirmation.h"
 #include "postgres_module/replay.h"
 #include "postgres_module/roles.h"
@@ -156,6 +157,11 @@ int put_message(char type, const char* body, size_t body_bytes) {
   // every commit below the slot's first position.
   if (type == 'T' && has_logical_slot()) {
     wait_for_witness(MyReplicationSlot->data.confirmed_flush, /*is_streaming=*/false);
+  }
+  // In BASE_BACKUP, CopyDone follows the end record.
+  if (type == 'c' && MyWalSnd != nullptr && MyWalSnd->state == WALSNDSTATE_BACKUP) {
+    load_settings();
+    confirm_backup_end();
   }
   return next_methods->putmessage(type, body, body_bytes);
 }

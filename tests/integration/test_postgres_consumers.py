@@ -1,6 +1,7 @@
 """Logical decoding and standbys of the primary receive only what the witness has confirmed. A WAL
 sender lacks the module with session_preload_libraries, so those cases show what it prevents."""
 
+import contextlib
 import signal
 import time
 from concurrent import futures
@@ -226,6 +227,21 @@ def test_standby_in_a_handover_sends_no_log_until_it_is_verified(stream, kind):
     wait_until(lambda: has_row(UNCONFIRMED_CHANGE, 2), "the standby sends the verified row")
 
 
+@contextlib.contextmanager
+def answer_backups(primary):
+    """Does what a controller would do for a backup whose end no witness confirms."""
+
+    def remove_request():
+        pattern = "pgsql_tmp.walwitness_backup_*"
+        (path,) = wait_until(lambda: list(primary.data_directory.glob(pattern)), "the backup ends")
+        path.unlink()
+
+    with futures.ThreadPoolExecutor() as executor:
+        answer = executor.submit(remove_request)
+        yield
+        answer.result()
+
+
 @with_shared_preload
 def test_held_senders_block_no_base_backup_and_no_shutdown(stream):
     primary = stream.primary
@@ -233,7 +249,8 @@ def test_held_senders_block_no_base_backup_and_no_shutdown(stream):
     consumer = Consumer(primary)
     stream.witness.stop_process()
     commit_unconfirmed_row(primary)
-    add_direct_standby(stream)
+    with answer_backups(primary):
+        add_direct_standby(stream)
     statement = """SELECT count(*) FROM pg_stat_activity
         WHERE backend_type = 'walsender' AND wait_event = 'Extension'"""
     wait_until(lambda: primary.query(statement) == 2, "both WAL senders are held")

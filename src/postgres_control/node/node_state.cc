@@ -95,7 +95,9 @@ SELECT is_standby,
   (SELECT min(oid) FROM missing_tablespaces),
   EXISTS (SELECT FROM missing_tablespaces WHERE marker = 'invalid'),
   EXISTS (SELECT FROM pg_tblspc_links WHERE directory IS NOT NULL AND is_marked IS NOT TRUE
-    AND (marker = 'invalid' AND NOT is_marked) IS NOT TRUE)
+    AND (marker = 'invalid' AND NOT is_marked) IS NOT TRUE),
+  (SELECT string_agg(name, ' ') FROM pg_ls_dir('.') AS name
+     WHERE name ~ '^pgsql_tmp[.]walwitness_backup_[0-9_]+$')
 FROM node)";
 
 constexpr std::string_view kHistoryQuery = R"(
@@ -280,6 +282,7 @@ Result<NodeState> parse_state(const PqResult& result) {
   state.missing_tablespace = take_column();
   state.has_invalid_tablespace = take_column() == "t";
   state.has_unmarked_tablespace = take_column() == "t";
+  state.backup_requests = take_column();
   return state;
 }
 

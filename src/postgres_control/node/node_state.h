@@ -77,6 +77,8 @@ struct NodeState {
   /// The record of such a tablespace is invalid.
   bool has_invalid_tablespace = false;
   bool has_unmarked_tablespace = false;
+  /// The names of the files that have kBackupRequestPrefix, separated by spaces.
+  std::string backup_requests;
 
   /// True if commits on this node wait for a witness, or would after a promotion.
   bool is_attached() const { return required_term != Term{}; }

@@ -642,9 +642,11 @@ class Rejoin {
   }
 
   Status copy_base_backup(const DataDirectory& copy) {
-    ASSIGN_OR_RETURN(const ConnectionParameters login,
+    ASSIGN_OR_RETURN(ConnectionParameters login,
                      make_login(active_, active_.primary.address,
                                 get_setting(active_, kReplicationUserSetting)));
+    // The module need not confirm the backup's end, because confirm_copied_log follows.
+    login["options"] = "-c walwitness.confirm_reads=off";
     ASSIGN_OR_RETURN(std::vector<std::string> options, files_.map_tablespaces(tablespaces_));
     return copy.run_base_backup(
         format_conninfo(login), std::move(options),

@@ -101,6 +101,7 @@ Value get_setting(Server& server, const std::string& expression) {
 /// The first entry whose text occurs in an expression evaluates it.
 const std::vector<std::pair<std::string_view, Column>> kColumns = {
     {"pg_tblspc", make_constant("")},
+    {"walwitness_backup_", make_constant("")},
     {"missing_tablespaces", make_constant("")},
     {"lower(application_name) =", count_witness_senders},
     {"NOT pg_is_in_recovery()", has_term_slot},
