@@ -12,8 +12,11 @@ namespace {
 
 /// Limits the rate of exchanges with a witness whose term this server does not have.
 constexpr long kMismatchDelayUs = 10'000;
-/// Further requests share the next message.
-constexpr int kMaxUnansweredCount = 2;
+/// A request that waited for an earlier response would take up to two round trips. So this many
+/// messages are sent at once, and further ones at an interval that bounds the log host's load.
+constexpr int kMaxUnpacedCount = 2;
+constexpr int kMaxUnansweredCount = 32;
+constexpr TimestampTz kMessageIntervalUs = 100;
 constexpr int kMaxMessageBytes = 64;
 
 bool is_witness_session = false;
@@ -102,12 +105,20 @@ class CopyExchange {
   }
 
  private:
-  /// Returns whether there was any.
+  /// Returns whether there was any, or one is about to be sent.
   bool transfer_messages() {
     const bool has_received = unanswered_count_ > 0 && try_receive();
     const uint64 request_count = pg_atomic_read_u64(&state_.request_count);
-    if (request_count == sent_index_ || unanswered_count_ == kMaxUnansweredCount)
+    if (request_count == sent_index_ || unanswered_count_ == kMaxUnansweredCount) {
       return has_received;
+    }
+    const TimestampTz now = GetCurrentTimestamp();
+    if (unanswered_count_ >= kMaxUnpacedCount && labs(now - send_time_) < kMessageIntervalUs) {
+      // The server has no shorter sleep than 1 ms.
+      if (!has_received) sched_yield();
+      return true;
+    }
+    send_time_ = now;
     sent_index_ = request_count;
     ++unanswered_count_;
     send_message('d', &sent_index_, sizeof(sent_index_));
@@ -165,6 +176,7 @@ class CopyExchange {
   const char* const witness_name_;
   StringInfoData message_{};
   uint64 sent_index_;
+  TimestampTz send_time_ = 0;
   int unanswered_count_ = 0;
   bool is_term_current_ = true;
   bool has_witness_ended_ = false;
