@@ -192,7 +192,7 @@ scripts/measure-performance.py postgres
 
 - `pg_receivewal` had more steal time than the witness, which favors the witness; runs 5 and 6 are the fairest. It also gains
   more from [reserved cores](postgresql-speed.md#separate-cores), which these runs do not use.
-- The load consists of [autocommit writes](../docs/postgresql-module.md#autocommit-writes). Other transactions also
+- The load consists of [autocommit writes](../docs/postgresql-module.md#writes-without-a-round-trip). Other transactions also
   [confirm the term](#postgresql-reads). With a confirmation before each `INSERT`, the witness
   [missed all three goals](baseline.md#figures-before-the-forwarder-threads).
 - The serial client's p99 is higher with the default witness than with `pg_receivewal` in every run.
@@ -218,7 +218,7 @@ scripts/measure-performance.py postgres-reads
 | | 16 | 12,960 / 12,350 / 12,620 | 13,234 / 12,154 / 12,031 | 0.0 |
 
 A confirmation adds about 0.1 ms to a serial client's read. An
-[autocommit write](../docs/postgresql-module.md#autocommit-writes) needs none.
+[autocommit write](../docs/postgresql-module.md#writes-without-a-round-trip) needs none.
 
 ## Failover
 

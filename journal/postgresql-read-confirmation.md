@@ -96,3 +96,47 @@ than the wakeups that it replaces. For one `tpcb-like` client, confirmations cos
 
 A lane polled only after a write, so `select-only` had 0.71 of the rate with `off` (7c0ee50). Since aa79ea1 the log
 host polls while it confirms a term, and the ratio is 0.87 to 0.89.
+
+## Transfers
+
+0.3.0 spared the round trip only on tables without foreign keys, and never with `RETURNING`. Payments have both, so a transfer of five statements paid
+five round trips before its commit. With a round trip of 1 ms, one client ran 102 transfers/s against 365 with `confirm_reads = off`.
+
+### What a commit can prove
+
+A reply is *stale* if it would differ on a successor that acknowledged a commit before the client sent the statement. A successor needs a seal of the
+witness or of this primary. So any message that the witness sent unsealed after the statement arrived proves that no successor existed then. The
+echo of a request is such a message. So is the acknowledgement of a record that was written after the statement arrived, such as its transaction's commit
+record. Neither involves a clock. It follows that **a commit proves exactly the replies that are still in the server when it is confirmed**. It cannot
+prove one that the client already has, because the client may never commit: it reads a balance, refuses the payment and rolls back.
+
+| What the client would see before the commit | Decision |
+|---|---|
+| Nothing: autocommit, also with `RETURNING`, `WITH` and foreign keys | Hold the replies until the commit |
+| Nothing: the client has already sent the next statement, without Sync or Flush | Hold them too. The server would not have flushed them. Whatever ends the pipeline confirms all, and `COMMIT` does so with its record |
+| The outcome of a foreign key's check or cascade | It has no reply. A violation is an error, which is held as any other |
+| Rows of `SELECT`, `SELECT FOR UPDATE` or `UPDATE ... RETURNING` | Round trip. A row lock on a deposed primary does not stop the successor |
+| `INSERT ... VALUES ... RETURNING id` | Round trip. I first took it for the client's own data. But a deposed primary's sequence runs on into values that the successor has given to committed rows. The client's commit then has an unknown outcome, it looks up that ID on the successor, and finds another payment |
+| An error, or a row count of 0 | Round trip. These are what a client acts on without a commit |
+| A count that can be partial, as for `WHERE id IN (1, 2) AND balance >= 100` | Round trip, for the same reason |
+| The only count that the write could succeed with: given values, or one row by a unique key | No round trip, once the transaction has confirmed the term and written |
+
+The last row is the one reply that leaves without a proof, as in 0.3.0. It says only that the write is part of a transaction that may yet commit. That
+is all that a confirmed `UPDATE 1` says too, since the failover can follow it at once. And it rests on data that is at least as new as the transaction's
+first confirmation. So I kept that confirmation, although the commit would also prove the first write: without it, nothing but `deferral_window`, a clock,
+would bound the age of what the write saw.
+
+0.3.0 applied that row to every write without `RETURNING`. A deposed primary could thus answer `UPDATE 0` to a debit that the successor would have
+covered. Those statements now take a round trip, so a multi-row `UPDATE` in a `READ COMMITTED` block is slower than before. Writing the argument down also
+showed that such a write ended the hold of a `SELECT` that was bound but had not run. It now does so only if the hold has no statement.
+
+Not built:
+
+- **User-defined functions and triggers in trusted languages.** Their queries pass the hooks, so `SELECT transfer(...)` could lose its one round trip too.
+  But a C trigger passes none, and PL/pgSQL caches expressions past the hook.
+- **One confirmation for all bytes that had arrived before it.** That would cover any pipeline, but no hook tells when the server refills its input buffer.
+
+`tests/integration/test_postgres_transfers.py` runs each row against a deposed primary whose successor has changed the data. Nine mutations each fail it: no
+check of a count of 0, any write as silent, a partial index or a comparison of two columns as a unique key, ignoring triggers, ignoring them in a cascade, no
+hold, a silent write that ends a hold, and a commit without a record as a proof. "No hold" first survived, because Parse starts a hold of its own; the test now also
+binds prepared statements.

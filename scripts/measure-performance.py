@@ -105,7 +105,7 @@ CASES = {
     **{
         f"primary-{workload}-{clients}-rtt{round_trip_us}":
         f"{POSTGRES} {workload} --clients {clients} --flush-us 200 --round-trip-us {round_trip_us}"
-        for workload in ("transfer", "transfer-statement", "read")
+        for workload in ("transfer", "transfer-pipeline", "transfer-statement", "read")
         for round_trip_us in (200, 1000) for clients in (1, 16)
     },
     "primary-peak": f"{POSTGRES} insert --clients 256 --rate 40000 --variants alone receivewal on",

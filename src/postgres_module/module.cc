@@ -23,6 +23,7 @@
 #include "postgres_module/server_headers.h"
 #include "postgres_module/settings.h"
 #include "postgres_module/shared_memory.h"
+#include "postgres_module/silent_write.h"
 #include "postgres_module/status_query.h"
 #include "postgres_module/subscription.h"
 #include "postgres_module/tablespaces.h"
@@ -43,11 +44,13 @@ ProcessUtility_hook_type next_process_utility = nullptr;
 /// Whether the current transaction ran a statement that can depend on other sessions' commits.
 bool has_accessed_user_data = false;
 /// Whether the current transaction's commit is to confirm its held replies.
-bool has_deferred_write = false;
+bool has_deferred_result = false;
 /// Whether the current transaction has started a statement whose confirmation may be outstanding.
 bool has_overlapped_statement = false;
-/// Whether the current transaction's last write relied on an earlier statement's confirmation.
-bool has_silent_write = false;
+/// Whether the current transaction's last statement relied on another one's confirmation.
+bool has_silent_statement = false;
+/// The write for which `reports_only_success`, until it has run.
+const QueryDesc* silent_write = nullptr;
 /// Whether the current transaction prepared a call for which `has_effect_without_transaction`.
 bool has_nontransactional_effect = false;
 
@@ -90,8 +93,8 @@ void handle_pre_commit(bool is_prepare) {
   wait_for_catch_up(/*may_wait=*/is_session_covered());
   // A prepared transaction keeps its locks in any case.
   const bool blocks_logins = !is_prepare && is_enforced() && has_exclusive_catalog_lock();
-  has_deferred_write = (has_deferred_write || is_output_held_for_log()) && !blocks_logins;
-  if (!has_deferred_write || !has_written_log()) confirm_output();
+  has_deferred_result = (has_deferred_result || is_output_held_for_log()) && !blocks_logins;
+  if (!has_deferred_result || !has_written_log()) confirm_output();
   protect_subscription_worker();
   skip_login_triggers();
   if (begin_catalog_commit() || !is_enforced()) return;
@@ -124,7 +127,7 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
       if (is_commit_protected() && is_lsn_confirmed(XactLastCommitEnd)) {
         record_confirmed_id(GetTopFullTransactionIdIfAny());
       }
-      if (is_commit_protected() && has_deferred_write) {
+      if (is_commit_protected() && has_deferred_result) {
         release_output();
         record_confirmation_time();
       }
@@ -141,9 +144,10 @@ void handle_transaction_event(XactEvent event, void* /*argument*/) {
   has_accessed_user_data = false;
   set_commit_output(false);
   set_data_output(false);
-  has_deferred_write = false;
+  has_deferred_result = false;
   has_overlapped_statement = false;
-  has_silent_write = false;
+  has_silent_statement = false;
+  silent_write = nullptr;
   reset_reply_log();
   reset_identity_tracking();
   has_nontransactional_effect = false;
@@ -167,7 +171,7 @@ bool is_exempt_statement(bool accesses_user_data) {
 }
 
 /// Runs after the statement's snapshot is taken, so it covers every commit in that snapshot.
-void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
+void admit_statement(bool accesses_user_data) {
   deliver_deferred_cancel();
   skip_unlogged_ids();
   check_tablespaces();
@@ -181,8 +185,8 @@ void admit_statement(bool accesses_user_data, bool is_silent_write = false) {
   if (is_exempt_statement(accesses_user_data)) return confirm_output();
   require_complete_tablespaces();
   require_protection();
-  if (must_confirm_reads()) require_current_term(is_silent_write);
-  has_silent_write = is_silent_write && settings.confirm_reads;
+  if (must_confirm_reads()) require_current_term();
+  has_silent_statement = false;
   if (!is_output_held_for_log()) release_output();
 }
 
@@ -203,12 +207,12 @@ void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int 
     admit_statement(/*accesses_user_data=*/true);
   } else if (access == OAT_FUNCTION_EXECUTE &&
              (object >= FirstNormalObjectId
-                  ? has_deferred_write || has_overlapped_statement
+                  ? has_deferred_result || has_overlapped_statement
                   : has_overlapped_statement && func_volatile(object) == PROVOLATILE_VOLATILE)) {
     // Such a function can have effects that no abort undoes.
     confirm_output();
   }
-  if (access == OAT_FUNCTION_EXECUTE && object >= FirstNormalObjectId && has_silent_write) {
+  if (access == OAT_FUNCTION_EXECUTE && object >= FirstNormalObjectId && has_silent_statement) {
     // It can also show the rows that it is given.
     admit_statement(/*accesses_user_data=*/true);
   }
@@ -220,27 +224,71 @@ void handle_object_access(ObjectAccessType access, Oid catalog, Oid object, int 
   if (next_object_access != nullptr) next_object_access(access, catalog, object, column, argument);
 }
 
+/// How a statement gets the confirmation of the term. journal/postgresql-read-confirmation.md shows
+/// why no choice lets a stale answer reach the client.
+enum class Confirmation {
+  /// Before it runs.
+  kFirst,
+  /// While it runs. Its replies are held.
+  kOverlapped,
+  /// From its commit or a later statement. Its replies are held.
+  kDeferred,
+  /// From an earlier statement and the commit, unless it fails or changes no row.
+  kSilentWrite,
+  /// From the statement whose foreign key it enforces, unless it fails.
+  kForeignKey,
+};
+
+Confirmation choose_confirmation(const PlannedStmt* statement) {
+  if (!is_enforced() || !settings.confirm_reads || !is_data_plan(statement)) {
+    return Confirmation::kFirst;
+  }
+  if (InNoForceRLSOperation()) {
+    return uses_only_plain_relations(statement) ? Confirmation::kForeignKey : Confirmation::kFirst;
+  }
+  if (statement->commandType == CMD_SELECT && !statement->hasModifyingCTE) {
+    return can_overlap_read(statement) ? Confirmation::kOverlapped : Confirmation::kFirst;
+  }
+  if (has_written_log() && has_confirmed_transaction() && !is_term_confirmed() &&
+      !is_result_held() && uses_only_plain_relations(statement) &&
+      reports_only_success(statement)) {
+    return Confirmation::kSilentWrite;
+  }
+  if (can_defer_confirmation(statement)) return Confirmation::kDeferred;
+  // A later write would hold its row locks for longer.
+  return !has_written_log() && can_overlap_write(statement) ? Confirmation::kOverlapped
+                                                            : Confirmation::kFirst;
+}
+
+void admit_unconfirmed_statement(const QueryDesc* query, Confirmation confirmation) {
+  deliver_deferred_cancel();
+  skip_unlogged_ids();
+  require_complete_tablespaces();
+  require_protection();
+  has_accessed_user_data = true;
+  set_data_output(true);
+  has_deferred_result |= confirmation == Confirmation::kDeferred;
+  if (confirmation == Confirmation::kOverlapped) {
+    has_overlapped_statement = true;
+    start_confirmation();
+  }
+  has_silent_statement =
+      confirmation == Confirmation::kSilentWrite || confirmation == Confirmation::kForeignKey;
+  if (!has_silent_statement) return hold_result();
+  if (confirmation == Confirmation::kForeignKey) return;
+  silent_write = query;
+  // The hold has only the replies to Parse and Describe.
+  if (!is_output_held_for_log()) release_output();
+}
+
 void start_executor(QueryDesc* query, int flags) {
   track_maintenance(nullptr, /*is_top_level=*/false);
   const PlannedStmt* statement = query->plannedstmt;
-  const bool returns_no_rows = statement->commandType != CMD_SELECT && !statement->hasReturning;
-  const bool is_deferred = returns_no_rows && is_enforced() && can_defer_confirmation(statement);
-  const bool is_overlapped = is_data_plan(statement) && is_enforced() &&
-                             (returns_no_rows ? !has_written_log() && can_overlap_write(statement)
-                                              : can_overlap_read(statement));
-  if (is_deferred || is_overlapped) {
-    deliver_deferred_cancel();
-    skip_unlogged_ids();
-    require_complete_tablespaces();
-    require_protection();
-    if (!is_deferred) start_confirmation();
-    has_accessed_user_data = true;
-    set_data_output(true);
-    (is_deferred ? has_deferred_write : has_overlapped_statement) = true;
-    hold_output();
+  const Confirmation confirmation = choose_confirmation(statement);
+  if (confirmation == Confirmation::kFirst) {
+    admit_statement(is_data_plan(statement));
   } else {
-    admit_statement(is_data_plan(statement),
-                    returns_no_rows && has_written_log() && uses_only_plain_relations(statement));
+    admit_unconfirmed_statement(query, confirmation);
   }
   if (is_enforced()) track_system_columns(statement);
   if (is_enforced() && is_data_plan(statement)) {
@@ -252,16 +300,30 @@ void start_executor(QueryDesc* query, int flags) {
 /// The other parameters depend on the server's version.
 template <typename... Arguments>
 void run_executor(QueryDesc* query, Arguments... arguments) {
+  const bool is_pipelined = has_overlapped_statement && is_followed_by_statement();
+  // Row locks would be held during the round trip.
+  if (has_overlapped_statement && !is_pipelined && query->operation == CMD_SELECT &&
+      query->plannedstmt->rowMarks != NIL) {
+    confirm_output();
+  }
   set_error_exemption(is_exempt_statement(is_data_plan(query->plannedstmt)));
   install_rewind_filter(query);
   next_executor_run(query, arguments...);
   track_session_backup();
   // statement_timeout still applies here.
-  if (has_overlapped_statement) confirm_output();
-  // This takes no further round trip, and spares the transaction's later writes theirs.
-  if (has_overlapped_statement && query->operation != CMD_SELECT) require_current_term(false);
+  if (has_overlapped_statement && !is_pipelined) confirm_output();
+  has_deferred_result |= is_pipelined;
   has_overlapped_statement = false;
+  if (query == silent_write) {
+    silent_write = nullptr;
+    if (query->estate->es_processed == 0) admit_statement(/*accesses_user_data=*/true);
+  }
   set_error_exemption(false);
+}
+
+bool is_commit_statement(const Node* statement) {
+  return IsA(statement, TransactionStmt) &&
+         reinterpret_cast<const TransactionStmt*>(statement)->kind == TRANS_STMT_COMMIT;
 }
 
 bool is_ending_prepared_transaction(const Node* statement) {
@@ -314,11 +376,13 @@ bool is_control_statement(const Node* statement) {
 /// A client can parse and describe a statement without running it. If it does run it before it
 /// requests the replies, that confirmation covers both.
 void handle_parsed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
-  if (query->commandType == CMD_UTILITY ? !is_control_statement(query->utilityStmt)
-                                        : !is_exempt_statement(!is_status_query(query))) {
+  // The queries of foreign keys have no replies.
+  if (query->commandType == CMD_UTILITY
+          ? !is_control_statement(query->utilityStmt)
+          : !InNoForceRLSOperation() && !is_exempt_statement(!is_status_query(query))) {
     // A Parse message has a parameter hook, and its statement runs in a later message.
-    const bool needs_round_trip =
-        query->commandType == CMD_SELECT || (IsTransactionBlock() && !has_written_log());
+    const bool needs_round_trip = (query->commandType == CMD_SELECT && !query->hasModifyingCTE) ||
+                                  (IsTransactionBlock() && !has_written_log());
     if (needs_round_trip && state->p_paramref_hook == nullptr && is_enforced() &&
         settings.confirm_reads && !is_term_confirmed()) {
       start_confirmation();
@@ -347,7 +411,7 @@ void process_utility(PlannedStmt* statement, const char* query_text, bool is_tre
       limit_unconfirmed_ids(/*is_write=*/GetCommandLogLevel(statement->utilityStmt) <= LOGSTMT_MOD);
     }
   } else {
-    confirm_output();
+    if (!has_deferred_result || !is_commit_statement(statement->utilityStmt)) confirm_output();
     // EXECUTE can parse and plan its statement again.
     set_error_exemption(!IsA(statement->utilityStmt, ExecuteStmt));
   }

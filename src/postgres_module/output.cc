@@ -44,6 +44,7 @@ TermRequest hold_request;
 bool is_hold_before_catch_up = false;
 /// Whether the hold covers a message for which `depends_on_log`.
 bool is_hold_for_log = false;
+bool is_hold_for_result = false;
 bool is_error_exempt = false;
 bool is_callback_registered = false;
 /// Whether the buffer has an exempt error, which is sent even without a confirmation.
@@ -301,6 +302,15 @@ void hold_output() {
   is_hold_before_catch_up = !has_caught_up();
 }
 
+void hold_result() {
+  hold_output();
+  is_hold_for_result = is_holding;
+}
+
+bool is_result_held() {
+  return is_hold_for_result;
+}
+
 void confirm_output() {
   if (!is_holding) return;
   if (has_delayed_error) return send_delayed_error();
@@ -323,6 +333,7 @@ bool is_output_held_for_log() {
 void release_output() {
   is_holding = false;
   is_hold_for_log = false;
+  is_hold_for_result = false;
 }
 
 void abandon_output() {

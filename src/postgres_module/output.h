@@ -12,6 +12,12 @@ void install_output_hooks();
 /// cover, after any `start_confirmation`.
 void hold_output();
 
+/// The same for a statement that is about to run before its confirmation.
+void hold_result();
+
+/// Whether the hold includes such a statement.
+bool is_result_held();
+
 /// Ends a hold by confirming the request. Raises the errors of `require_protection`,
 /// `confirm_request` and `refuse_during_replay`, which then replace the buffered messages.
 void confirm_output();

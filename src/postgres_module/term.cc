@@ -116,10 +116,15 @@ void confirm_request(TermRequest earlier_request) {
   record_confirmation_time();
   login_request = {};
   is_request_confirmed = is_current_message;
+  is_transaction_confirmed |= IsTransactionState();
 }
 
-void require_current_term(bool is_silent_write) {
-  if (is_transaction_snapshot_confirmed || (is_silent_write && is_transaction_confirmed)) return;
+bool has_confirmed_transaction() {
+  return is_transaction_confirmed;
+}
+
+void require_current_term() {
+  if (is_transaction_snapshot_confirmed) return;
   start_confirmation();
   confirm_request();
   is_transaction_confirmed = true;

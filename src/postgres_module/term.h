@@ -48,12 +48,11 @@ TermRequest get_message_request();
 /// in which `earlier_request` was sent.
 void confirm_request(TermRequest earlier_request = {});
 
-/// The same for a statement, which can rely on its transaction's earlier confirmation.
-///
-/// `is_silent_write` is for an INSERT, UPDATE, DELETE or MERGE that returns no rows, in a
-/// transaction whose commit will wait for the witness. It relies on an earlier statement of that
-/// transaction, if one has confirmed the term.
-void require_current_term(bool is_silent_write);
+/// The same for a statement, which can rely on the confirmation of its transaction's only snapshot.
+void require_current_term();
+
+/// Whether the term is known to have been current after the transaction began.
+bool has_confirmed_transaction();
 
 /// Whether any session received a confirmation within `walwitness.deferral_window`.
 bool has_recent_confirmation();

@@ -90,6 +90,7 @@ def test_write_without_a_commit_record_is_refused(deposed_primary):
         f"{DUPLICATE} ON CONFLICT DO NOTHING",
         "UPDATE account SET id = 3 WHERE id = 2",
         "INSERT INTO cache VALUES (1)",
+        "INSERT INTO cache SELECT id FROM account RETURNING id",
     ]:
         with pytest.raises(errors.CannotConnectNow):
             client.execute(statement)
@@ -122,7 +123,6 @@ def test_write_that_does_not_qualify_does_not_run(deposed_primary):
     for setup, statement in [
         ("BEGIN", INSERT),
         ("", f"{INSERT}; {DUPLICATE}"),
-        ("", f"{INSERT} RETURNING id"),
         ("SET walwitness.deferral_window = '1ms'", INSERT),
         ("SET walwitness.deferral_window = 0", INSERT),
         ("SET exit_on_error = on", DUPLICATE),

@@ -22,6 +22,7 @@ TRANSFER_COUNT = """SELECT count(*) FROM transfer
 COUNT_QUERIES = {
     "insert": "SELECT count(*) FROM payment",
     "transfer": TRANSFER_COUNT,
+    "transfer-pipeline": TRANSFER_COUNT,
     "transfer-statement": TRANSFER_COUNT,
     "read": None,
 }
