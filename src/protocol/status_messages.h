@@ -173,12 +173,15 @@ struct DatabaseStatus {
   bool is_in_recovery = false;
   /// max_record_bytes on a file system with enough space. 0 if the node does not report it.
   uint64_t capacity_record_bytes = 0;
+  /// For a primary that is still in recovery: changes while that computes or accesses files, also
+  /// within one record or a promotion. 0 while it waits for anything else, or if that is unknown.
+  uint64_t recovery_work_count = 0;
   WALWITNESS_FIELDS(name, system_id, incarnation, term, revision, promised_term, is_serving_primary,
                     witness_silence, unusable_reason, start_lsn, flush_position, commit_position,
                     is_primary_asynchronous, disk_problem, replay_lsn, newest_timeline, has_archive,
                     supports_mirrors, mirror_problem, supports_blocks, is_replaying,
                     max_record_bytes, has_complete_state, fork_lsn, promotion_loss, is_in_recovery,
-                    capacity_record_bytes)
+                    capacity_record_bytes, recovery_work_count)
 };
 
 struct GetDatabaseStatus {

@@ -59,6 +59,8 @@ Json convert_to_json(const T& value) {
     return get_enumerator_names(value).at(static_cast<size_t>(value));
   } else if constexpr (IsTagged<T>) {
     return value.value;
+  } else if constexpr (std::is_same_v<T, Duration>) {
+    return value.count();
   } else {
     return value;
   }
@@ -85,6 +87,8 @@ void convert_from_json(const Json& json, T& value) {
     value = static_cast<T>(name - names.begin());
   } else if constexpr (IsTagged<T>) {
     convert_from_json(json, value.value);
+  } else if constexpr (std::is_same_v<T, Duration>) {
+    value = Duration{json.get<int64_t>()};
   } else if constexpr (std::is_same_v<T, uint64_t>) {
     value = json.get_ref<const Json::number_unsigned_t&>();
   } else {

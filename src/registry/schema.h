@@ -157,7 +157,9 @@ struct LeaderRecord {
   /// False for release 0.1.0, from which log hosts must expect no ReportReadiness.
   bool checks_readiness = false;
   uint64_t feature_level = 0;
-  WALWITNESS_FIELDS(controller, lease_id, checks_readiness, feature_level)
+  /// The controller's --failure-timeout, which commands apply too. 0 from release 0.3.0.
+  Duration failure_timeout{};
+  WALWITNESS_FIELDS(controller, lease_id, checks_readiness, feature_level, failure_timeout)
 };
 
 /// A running controller, whether or not it leads.

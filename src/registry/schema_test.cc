@@ -39,7 +39,7 @@ TEST(SchemaTest, RoundTripsEveryRecordType) {
   expect_round_trip(RollbackRecord{"reason"});
   expect_round_trip(ShutdownRecord{{{Incarnation{UINT64_MAX}, 2}, {Incarnation{3}, 0}}});
   expect_round_trip(DrainRecord{"host"});
-  expect_round_trip(LeaderRecord{"controller"});
+  expect_round_trip(LeaderRecord{.controller = "controller", .failure_timeout = Duration{7}});
 }
 
 TEST(SchemaTest, RaisesTheVersionOnlyForAStreamThatUsesMirrors) {
