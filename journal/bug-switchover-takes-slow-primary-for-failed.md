@@ -13,11 +13,20 @@ chose its members 100 ms after the other answers allowed a choice, as a failover
 An independent model-run test of that fix delayed the witness instead. The command omitted its check of the archive, and left a gap there. Once the primary has
 answered, `promote` now also waits for the witness (`SwitchoverWaitsForAWitnessThatAnswersLast`).
 
-**Open.** `promote` without `--to` still waits only 100 ms. It is the manual failover, and a witness cannot tell at once that a primary has lost its power.
-With the same wait there, `PromotionKeepsCommitsThatOnlyTheWitnessHolds` failed. A witness that answers after the probe's 1 s
-also counts as failed, and the archive's check is omitted. No fix was tried for that: a promotion must work beside a dead witness.
-`test_switchover_is_checked_although_a_member_answers_late` is expected to fail for both.
+That left two cases: `promote` without `--to` waited only 100 ms for the primary, and any member that answered after the probe's 1 s, or refused the
+command's login, counted as failed. Each fix had added a wait for one member, although a missing answer is no evidence at all.
 
-**Cost.** `promote --to` takes up to 0.9 s longer if the primary is silent and a witness still has its connection, and so does any `promote` if only the witness is silent.
+**Second fix.** `SwitchoverRules` replaces both waits. An attempt of `promote` repeats its probes until the stream is known to serve, or until one member's
+answer shows that the other has failed, as in `FailureDetector`. The leader's record publishes its failure timeout for that. The archive's check now runs
+whenever the primary serves, and refuses if the owning witness has not answered. That also covers a late owner beside a mirror that answers.
 
-**Test.** `OperationsTest.SwitchoverWaitsForAPrimaryThatAnswersLast`.
+A witness gets 3 s and not the controller's 1.25 s. The primary runs, so a controller replaces that witness within the wait, and the switchover then has
+all its checks. A promotion for Patroni is exempt: Patroni has stopped the leader, and 1 s more would only pause commits.
+
+**Rejected.** Refusing every promotion beside a dead witness: without a spare host that the primary reaches, nothing could repair the stream without an override.
+
+**Cost.** A manual failover that starts at the moment of the failure takes up to 1 s longer. `PromotionKeepsCommitsThatOnlyTheWitnessHolds` required 800 ms from
+the loss of power, which no rule with this evidence can meet. It now allows 800 ms from the end of the failure timeout.
+
+**Tests.** `OperationsTest.Switchover*`, `PromotionWithoutANodeWaitsForAPrimaryWithinTheFailureTimeout`, `ArchiveHandoverTest.Refuses*` and
+`test_switchover_is_checked_although_a_member_answers_late`.

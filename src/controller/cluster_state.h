@@ -100,6 +100,12 @@ class ClusterState {
   uint64_t get_abandoned_attempt_id(const std::string& stream) const;
   void set_abandoned_attempt_id(const std::string& stream, uint64_t attempt_id);
 
+  /// Returns the leading controller's, or nullopt without one.
+  std::optional<Duration> get_failure_timeout() const {
+    if (!leader_ || leader_->failure_timeout <= Duration{}) return std::nullopt;
+    return std::min<Duration>(leader_->failure_timeout, std::chrono::hours(24));
+  }
+
   /// Both ask whether the acting controller, the log hosts and the stream's native nodes read a
   /// format. A node without a record does not.
   bool supports_pruning(const Configuration& configuration) const;

@@ -19,7 +19,7 @@ struct ControllerOptions {
   bool is_auto_failover_enabled = true;
   /// A primary that is silent for this long has failed. The poll interval, the timeout for log
   /// hosts and the backoff delays are multiples of it.
-  Duration failure_timeout = std::chrono::seconds(1);
+  Duration failure_timeout = kDefaultFailureTimeout;
   /// etcd raises a value below 2 s.
   Duration lease_time_to_live = std::chrono::seconds(2);
   /// Covers the streams of a full log host.

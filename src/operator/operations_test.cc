@@ -129,6 +129,46 @@ TEST_F(OperationsTest, SwitchoverWaitsForAWitnessThatAnswersLast) {
   expect_convergence();
 }
 
+TEST_F(OperationsTest, PromotionWithoutANodeWaitsForAPrimaryWithinTheFailureTimeout) {
+  create_streams();
+  simulation::Process& process = *get_node("home").process;
+  process.pause();
+  world_.schedule(900ms, [&] { process.resume(); });
+  ASSERT_TRUE(promote({"s0"}));
+  EXPECT_THAT(get_record().activation_summary, HasSubstr("precopy="));
+}
+
+TEST_F(OperationsTest, SwitchoverAppliesTheFailureTimeoutOfTheLeadingController) {
+  controller_options_.failure_timeout = 10s;
+  create_streams();
+  start_leader();
+  simulation::Process& process = *get_node("home").process;
+  process.pause();
+  world_.schedule(6s, [&] { process.resume(); });
+  ASSERT_TRUE(promote({"s0", "s0-east"}));
+  EXPECT_THAT(get_record().activation_summary, HasSubstr("precopy="));
+}
+
+TEST_F(OperationsTest, SwitchoverWaitsForAWitnessThatMissesAProbe) {
+  create_streams();
+  simulation::Process& process = *processes_.at(get_active().witness.name);
+  process.pause();
+  world_.schedule(2500ms, [&] { process.resume(); });
+  ASSERT_TRUE(promote({"s0", "s0-east"}));
+  EXPECT_THAT(get_record().activation_summary, HasSubstr("precopy="));
+}
+
+TEST_F(OperationsTest, SwitchoverIsRefusedIfOnlyTheOperatorCannotReachAMember) {
+  create_streams();
+  for (const std::string member : {"s0-home", "host-home-0"}) {
+    partition("operator-home", member);
+    EXPECT_THAT(promote({"s0", "s0-east"}),
+                has_error(ErrorCode::kUnavailable, member + " has not answered"));
+    EXPECT_EQ(get_record().claimed_term, Term{1});
+    world_.get_fabric().heal_all();
+  }
+}
+
 TEST_F(OperationsTest, MoveCopiesForLaggingReplicasBeforeItsClaim) {
   operator_options_.reconfiguration.max_blocking_copy_bytes = 64 * kKiB;
   start_operator();
@@ -161,7 +201,8 @@ TEST_F(OperationsTest, PromotionKeepsCommitsThatOnlyTheWitnessHolds) {
   world_.get_fabric().heal_all();
   const TimePoint start_time = world_.get_time();
   ASSERT_TRUE(promote({"s0"}));
-  EXPECT_LT(world_.get_time() - start_time, 800ms);
+  // Until the failure timeout, the primary could also be late.
+  EXPECT_LT(world_.get_time() - start_time, kDefaultFailureTimeout + 800ms);
   expect_convergence();
 }
 

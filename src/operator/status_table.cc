@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "operator/status_format.h"
+#include "protocol/asynchronous_primary.h"
 #include "protocol/failover_policy.h"
 #include "protocol/position_format.h"
 
@@ -94,6 +95,19 @@ Row format_host(const HostSummary& host) {
           format_known_size(is_known, host.usable_bytes)};
 }
 
+/// Returns the label and the text of a note. A PostgreSQL server that is detached or asynchronous
+/// commits without a witness, and only a controller's probe shows that.
+std::pair<std::string_view, std::string> describe_silent_primary(const StreamSummary& stream) {
+  const Configuration& active = stream.record.active;
+  const std::string silence = fmt::format("primary {} has been silent for {}", active.primary.name,
+                                          format_duration(stream.status.primary_silence));
+  if (active.database == DatabaseKind::kNative) return {"commits nothing", silence};
+  if (is_marked_asynchronous(active) || stream.status.is_primary_asynchronous) {
+    return {"can commit without its witness", silence + ", and was last seen asynchronous"};
+  }
+  return {"has no primary", silence + "; its commits wait, unless it is detached or asynchronous"};
+}
+
 std::vector<std::string> list_notes(const ClusterStatus& status) {
   std::vector<std::string> notes;
   for (const StreamSummary& stream : status.streams) {
@@ -102,9 +116,8 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
       notes.push_back(fmt::format("stream {} {}: {}", stream.record.active.stream, label, text));
     };
     if (stream.state == "no_primary") {
-      add_note("commits nothing",
-               fmt::format("primary {} has been silent for {}", stream.record.active.primary.name,
-                           format_duration(stream.status.primary_silence)));
+      const auto [label, text] = describe_silent_primary(stream);
+      add_note(label, text);
     }
     if (stream.status.is_primary_stalled &&
         stream.record.active.database == DatabaseKind::kNative) {

@@ -115,7 +115,6 @@ def test_last_copy_keeps_running_before_its_timeline_shows_the_fork(start_postgr
     assert set(lab.query(HOME_NODE, "SELECT id FROM ledger", options="")) >= expected_rows
 
 
-@pytest.mark.xfail(reason="promote takes that member for failed", raises=AssertionError)
 @pytest.mark.parametrize(
     ("late_node", "delay_seconds", "flags"),
     [(HOME_NODE, 0.7, ()), (LOG_HOST, 2, ("--to", EAST_NODE))],

@@ -191,15 +191,6 @@ def test_attach_overwrites_no_history_file_of_an_abandoned_timeline(backup):
     assert len(contents) == 8 and {path: path.read_text() for path in contents} == contents
 
 
-class AttachError(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    reason="the term that starts on the recovering copy has no slot for its witness",
-    raises=AttachError,
-    strict=False,
-)
 def test_backup_recovered_without_stream_delete_is_attached(backup, tmp_path):
     lab, primary, standby = backup.cluster.lab, backup.cluster.primary, backup.cluster.standby
     backup.wait_for_segment(write_segment(primary))
@@ -222,7 +213,35 @@ def test_backup_recovered_without_stream_delete_is_attached(backup, tmp_path):
     primary.admin.execute("SELECT pg_reload_conf()")
     wait_until(lambda: not primary.get_setting("restore_command"), "the reload is complete")
 
-    try:
-        backup.attach_replacement("--timeout=5s")
-    except CommandError as error:
-        raise AttachError from error
+    lab.wait_for_stream(
+        "the witness streams from the asynchronous copy",
+        lambda later: later["state"] == "serving" and "asynchronous" in later["unprotected_reason"],
+        STREAM,
+    )
+    backup.attach_replacement()
+    assert primary.get_setting("synchronous_standby_names").startswith("walwitness_")
+
+
+def test_status_shows_that_an_outdated_backup_at_the_primarys_address_commits(backup):
+    lab, primary, standby = backup.cluster.lab, backup.cluster.primary, backup.cluster.standby
+    backup.wait_for_segment(write_segment(primary))
+    backup.outage_path.touch()
+    write_segment(primary)
+    primary.connect("postgres").execute("INSERT INTO ledger DEFAULT VALUES")
+    with lab.pause_nodes(*CONTROLLERS):
+        for server in (standby, primary):
+            server.stop_server(signal.SIGQUIT)
+        backup.recover_primary(archive_mode="off")
+        primary.connect("postgres").execute("INSERT INTO ledger DEFAULT VALUES")
+        status = lab.run_walwitness("status")
+        assert "unless it is detached" in status and "commits nothing" not in status
+
+    wait_until(
+        lambda: "can commit without its witness" in lab.run_walwitness("status"),
+        "a controller has seen the copy",
+    )
+    wait_until(lambda: primary.get_setting("primary_slot_name"), "a seal has compared its log")
+    with pytest.raises(CommandError, match="cannot continue stream .*stream delete"):
+        backup.cluster.attach()
+    delete_lost_stream(lab)
+    backup.attach_replacement()

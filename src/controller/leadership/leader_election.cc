@@ -5,11 +5,12 @@
 namespace walwitness {
 
 LeaderElection::LeaderElection(EventLoop& loop, Registry& registry, ControllerRecord record,
-                               Duration time_to_live)
+                               Duration time_to_live, Duration failure_timeout)
     : loop_(loop),
       registry_(registry),
       record_(std::move(record)),
       time_to_live_(time_to_live),
+      failure_timeout_(failure_timeout),
       lease_timer_(loop.create_timer([this] { maintain_lease(); })) {
   watch_ = registry_.watch(kLeaderKey, Registry::Match::kKey,
                            [this](const std::vector<RegistryEntry>& entries) {
@@ -95,7 +96,7 @@ void LeaderElection::write_key(bool is_acquisition, int64_t expected_revision) {
   RegistryWrite request{.key = kLeaderKey, .expected_revision = expected_revision};
   if (is_acquisition) {
     request.value = encode_record(LeaderRecord{record_.controller, static_cast<uint64_t>(lease_id_),
-                                               /*checks_readiness=*/true, kFeatureLevel});
+                                               /*checks_readiness=*/true, kFeatureLevel, failure_timeout_});
     request.lease_id = lease_id_;
   }
   // A failed write is repeated with the next renewal, unless the watch shows that it took effect.

@@ -10,7 +10,7 @@ namespace walwitness {
 class LeaderElection {
  public:
   LeaderElection(EventLoop& loop, Registry& registry, ControllerRecord record,
-                 Duration time_to_live);
+                 Duration time_to_live, Duration failure_timeout);
 
   /// False as soon as the lease may have expired.
   bool is_leader() const;
@@ -38,6 +38,8 @@ class LeaderElection {
   Registry& registry_;
   ControllerRecord record_;
   Duration time_to_live_;
+  /// Only published in the LeaderRecord.
+  Duration failure_timeout_;
   bool is_eligible_ = false;
   int64_t lease_id_ = 0;
   /// The lease under which record_ is written, or being written.

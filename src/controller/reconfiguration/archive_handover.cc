@@ -70,7 +70,15 @@ ArchiveState choose_archive_state(const SealedLog& log) {
 
 Status check_archive_backlog(const Configuration& base, const StatusSnapshot& snapshot) {
   const StreamStatus* witness = snapshot.find_witness(base.witness.name);
-  if (!witness) return {};
+  if (!witness) {
+    const DatabaseStatus* primary = snapshot.find_database(base.primary.name);
+    if (!primary || !primary->has_archive) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "log host {} does not supply the log that {} has not archived, so a "
+                      "switchover can leave a gap in the archive; wait until a controller has "
+                      "replaced that host, run 'walwitness move', or pass --allow-data-loss",
+                      base.witness.name, base.primary.name);
+  }
   const ArchiveState& archive = witness->archive;
   if (archive.retained_lsn <= archive.archived_lsn.value_or(kMaxLsn) || archive.is_disabled) {
     return {};

@@ -18,7 +18,7 @@ ArchiveState choose_archive_state(const SealedLog& log);
 void record_archived_lsn(Configuration& next, const SealedLog& log);
 
 /// Fails if the primary can have the only copy of log that the archive lacks, which a rejoin would
-/// discard after a switchover.
+/// discard after a switchover. That includes a primary with an archive whose witness does not tell.
 Status check_archive_backlog(const Configuration& base, const StatusSnapshot& snapshot);
 
 }  // namespace walwitness

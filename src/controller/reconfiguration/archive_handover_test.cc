@@ -69,5 +69,14 @@ TEST_F(ArchiveHandoverTest, HasNoPositionIfThePrimaryDoesNotArchive) {
   EXPECT_FALSE(next.settings.contains(kArchivedLsnSetting));
 }
 
+TEST_F(ArchiveHandoverTest, RefusesASwitchoverOfAnArchivingPrimaryWithoutItsWitness) {
+  add_database("home", /*has_archive=*/false);
+  EXPECT_TRUE(check_archive_backlog(base_, snapshot_));
+  snapshot_.databases.at("home")->has_archive = true;
+  EXPECT_EQ(check_archive_backlog(base_, snapshot_).error().code, ErrorCode::kUnavailable);
+  snapshot_.witnesses.emplace(base_.witness.name, StreamStatus{.archive = known_state_});
+  EXPECT_TRUE(check_archive_backlog(base_, snapshot_));
+}
+
 }  // namespace
 }  // namespace walwitness

@@ -13,14 +13,8 @@ namespace {
 
 /// A copy that is slower than the stream's writes would never catch up.
 constexpr int kMaxPrecopyRoundCount = 8;
-
-/// Returns true if a counted witness has the connection of the primary.
-bool is_primary_connected(const Configuration& base, const StatusSnapshot& snapshot) {
-  return std::ranges::any_of(list_counted_witnesses(base), [&](const Member& witness) {
-    const StreamStatus* status = snapshot.find_witness(witness.name);
-    return status && status->is_primary_connected;
-  });
-}
+/// Separates the probes with which a switchover waits for a member.
+constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -31,7 +25,8 @@ Attempt::Attempt(const ReconfigurationOptions& options, const DatabaseRules& rul
       options_(options),
       rules_(rules),
       request_(std::move(request)),
-      attempt_id_(attempt_id) {
+      attempt_id_(attempt_id),
+      switchover_rules_(options, cluster.get_failure_timeout().value_or(kDefaultFailureTimeout)) {
   // A claim from a rolled-back record would hide the rollback, by raising claimed_term again.
   actions_.emplace_back(action::PollMarks{{make_stream_mark(record_)}});
   actions_.emplace_back(action::ProbeNodes{request_.unreachable_nodes});
@@ -45,7 +40,9 @@ void Attempt::dispatch_event(AttemptEvent& event) {
 }
 
 void Attempt::apply_event(const event::TimerExpired&) {
-  get_step() == Step::kProbe ? choose_next_members() : end_seal();
+  if (get_step() != Step::kProbe) return end_seal();
+  // The timer outlasts a complete snapshot only after wait_for_members.
+  is_snapshot_complete_ ? repeat_probe() : choose_next_members();
 }
 
 void Attempt::apply_event(const event::MarksPolled& event) {
@@ -102,7 +99,33 @@ void Attempt::review_snapshot() {
     return set_timer(std::nullopt);
   }
   // While commits wait, a good choice is not delayed by nodes that may be dead.
-  if (!is_timer_started_ && can_choose_early()) set_timer(options_.straggler_timeout);
+  if (is_timer_started_ || !can_choose_early()) return;
+  const bool awaits_primary = may_be_switchover() && !snapshot_.databases.contains(base_.primary.name);
+  const Duration primary_delay = switchover_rules_.get_primary_timeout() - get_step_duration();
+  set_timer(std::max(options_.straggler_timeout, awaits_primary ? primary_delay : Duration{}));
+}
+
+void Attempt::repeat_probe() {
+  is_snapshot_complete_ = false;
+  enter_step(Step::kProbe);
+  actions_.emplace_back(action::ProbeNodes{request_.unreachable_nodes});
+}
+
+/// A cluster manager has its own evidence, and has stopped a primary that it could reach.
+bool Attempt::may_be_switchover() const {
+  return request_.cause == Cause::kPromote && !request_.policy.allow_data_loss &&
+         base_.term != Term{} && !has_external_leader(base_);
+}
+
+void Attempt::wait_for_members(const Error& cause) {
+  // The next answer restarts the timer.
+  if (!is_snapshot_complete_) return set_timer(std::nullopt);
+  if (get_step_duration() >= switchover_rules_.get_max_wait_duration()) {
+    return fail({cause.code, cause.message + "; a switchover needs the answers of both. Repair "
+                                             "that, stop the primary, or pass --allow-data-loss"});
+  }
+  if (!std::exchange(has_reported_wait_, true)) report_progress("waiting: " + cause.message);
+  set_timer(kProbeInterval);
 }
 
 bool Attempt::can_choose_early() const {
@@ -113,18 +136,7 @@ bool Attempt::can_choose_early() const {
   const bool is_primary_expected = request_.cause == Cause::kLinkFailed ||
                                    request_.cause == Cause::kNotServing ||
                                    request_.cause == Cause::kPrimaryRestarted;
-  // Without the primary's answer, a switchover would omit its checks and the demotion. A promotion
-  // without a named node is a failover, whose primary can have just lost its power.
-  const bool is_switchover = request_.cause == Cause::kPromote && !request_.may_promote &&
-                             is_primary_connected(base_, snapshot_);
-  if ((is_primary_expected || is_switchover) && !snapshot_.databases.contains(base_.primary.name)) {
-    return false;
-  }
-  // The check of the archive's backlog also needs a witness's answer.
-  if (request_.cause == Cause::kPromote && snapshot_.find_database(base_.primary.name) &&
-      !snapshot_.witnesses.contains(base_.witness.name)) {
-    return false;
-  }
+  if (is_primary_expected && !snapshot_.databases.contains(base_.primary.name)) return false;
   const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
   return choice && !choice->is_placement_temporary;
 }
@@ -135,6 +147,10 @@ void Attempt::choose_next_members() {
     record_status = check_later_terms_visible(base_, snapshot_);
   }
   if (!record_status) return fail(record_status.error());
+  if (may_be_switchover()) {
+    const Status status = switchover_rules_.check_state_known(base_, snapshot_, get_step_duration());
+    if (!status) return wait_for_members(status.error());
+  }
   if (request_.policy.allow_data_loss && request_.assignments.size() == 1 &&
       admit_last_copy(base_, request_.assignments.front().primary, snapshot_)) {
     request_.policy.keeps_own_log = true;
@@ -142,8 +158,8 @@ void Attempt::choose_next_members() {
   const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
   if (!choice) return fail(choice.error());
   choice_ = *choice;
-  if (choice_.primary.name != base_.primary.name && is_planned_and_serving() &&
-      !request_.policy.allow_data_loss) {
+  if (choice_.primary.name != base_.primary.name && is_planned(request_.cause) &&
+      is_primary_serving(base_, snapshot_) && !request_.policy.allow_data_loss) {
     if (const Status status = check_archive_backlog(base_, snapshot_); !status) {
       return fail(status.error());
     }
@@ -228,8 +244,7 @@ void Attempt::record_precopy(const event::LogCopied& event) {
   request_.assignments.insert(request_.assignments.begin(),
                               {choice_.primary.name, choice_.witness.name});
   request_.is_foreign_zone_intended = !choice_.is_placement_temporary;
-  enter_step(Step::kProbe);
-  actions_.emplace_back(action::ProbeNodes{request_.unreachable_nodes});
+  repeat_probe();
 }
 
 // Step::kVerify and Step::kRecheck

@@ -3,6 +3,7 @@
 #include "controller/placement/member_choice.h"
 #include "controller/reconfiguration/handover.h"
 #include "controller/reconfiguration/procedure.h"
+#include "controller/reconfiguration/switchover_rules.h"
 
 namespace walwitness {
 
@@ -32,6 +33,9 @@ class Attempt final : public Procedure {
   void apply_event(const event::MembersNotified& event);
 
   void review_snapshot();
+  void repeat_probe();
+  bool may_be_switchover() const;
+  void wait_for_members(const Error& cause);
   bool can_choose_early() const;
   void choose_next_members();
   void start_precopy();
@@ -61,11 +65,13 @@ class Attempt final : public Procedure {
   const DatabaseRules& rules_;
   ReconfigurationRequest request_;
   const uint64_t attempt_id_;
+  const SwitchoverRules switchover_rules_;
 
   bool is_record_checked_ = false;
   bool is_record_unconfirmed_ = false;
   StatusSnapshot snapshot_;
   bool is_snapshot_complete_ = false;
+  bool has_reported_wait_ = false;
   MemberChoice choice_;
   StreamOrigin origin_;
   int precopy_round_count_ = 0;

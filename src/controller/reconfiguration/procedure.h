@@ -78,6 +78,7 @@ class Procedure {
 
   virtual void dispatch_event(AttemptEvent& event) = 0;
 
+  Duration get_step_duration() const { return now_ - step_start_time_; }
   void report_progress(std::string message);
   void set_timer(std::optional<Duration> delay);
   /// Records the duration of the current step, and stops waiting for its nodes.

@@ -8,6 +8,8 @@
 
 namespace walwitness {
 
+inline constexpr Duration kDefaultFailureTimeout = std::chrono::seconds(1);
+
 /// Why a stream is reconfigured.
 enum class Cause : uint8_t {
   kCreate,

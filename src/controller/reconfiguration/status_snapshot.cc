@@ -35,13 +35,17 @@ std::vector<Member> list_log_hosts(const Configuration& configuration) {
   return hosts;
 }
 
-bool is_serving(const Configuration& configuration, const StatusSnapshot& snapshot) {
+bool is_primary_serving(const Configuration& configuration, const StatusSnapshot& snapshot) {
   const DatabaseStatus* primary = snapshot.find_database(configuration.primary.name);
+  return primary && primary->is_serving_primary && primary->term == configuration.term &&
+         primary->incarnation == configuration.primary.incarnation;
+}
+
+bool is_serving(const Configuration& configuration, const StatusSnapshot& snapshot) {
   const auto is_serving_witness = [&](const Member& witness) {
     return is_witness_serving(configuration, witness, snapshot.find_witness(witness.name));
   };
-  return primary && primary->is_serving_primary && primary->term == configuration.term &&
-         primary->incarnation == configuration.primary.incarnation &&
+  return is_primary_serving(configuration, snapshot) &&
          std::ranges::any_of(list_counted_witnesses(configuration), is_serving_witness);
 }
 

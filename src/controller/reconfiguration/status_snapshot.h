@@ -31,6 +31,8 @@ std::vector<Member> list_database_nodes(const Configuration& configuration);
 /// Returns the listed witnesses followed by the previous ones.
 std::vector<Member> list_log_hosts(const Configuration& configuration);
 
+/// Returns true if the primary answered, with its configured incarnation, that it serves.
+bool is_primary_serving(const Configuration& configuration, const StatusSnapshot& snapshot);
 /// Returns true if the primary and a counted witness answered, with their configured
 /// incarnations, that they serve.
 bool is_serving(const Configuration& configuration, const StatusSnapshot& snapshot);

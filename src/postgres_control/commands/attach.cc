@@ -150,6 +150,22 @@ Status check_primary_is_free(const ClusterState& cluster, const Configuration& c
   return {};
 }
 
+/// No witness connects to a copy that has replaced the primary without all of the stream's log.
+Status check_primary_continues_stream(ClusterClient& client, const Configuration& configuration) {
+  if (configuration.term == Term{}) return {};
+  ASSIGN_OR_RETURN(const NodeState state, client.read_state(configuration, configuration.primary));
+  const std::string& name = configuration.primary.name;
+  const Status system = check_system_id(configuration, state);
+  const std::string cause = system
+                                ? make_database_status(configuration, name, state).unusable_reason
+                                : system.error().message;
+  if (cause.empty()) return {};
+  return make_error(ErrorCode::kHistoryDiverged,
+                    "{0} cannot continue stream {1}: {2}. To replace the stream with this server, "
+                    "run 'walwitness stream delete {1} --force' first",
+                    name, configuration.stream, cause);
+}
+
 /// A standby that streams is repointed only when its witness changes.
 Status raise_standby_ssl_modes(ClusterClient& client, const Configuration& configuration) {
   const std::string mode = get_setting(configuration, kSslModeSetting);
@@ -215,6 +231,7 @@ Status attach_cluster(ClusterClient& client, const AttachRequest& request) {
   ASSIGN_OR_RETURN(const ClusterState cluster, client.read_cluster());
   ASSIGN_OR_RETURN(Configuration configuration, build_configuration(cluster, request));
   const std::vector<Member> nodes = list_database_nodes(configuration);
+  RETURN_IF_ERROR(check_primary_continues_stream(client, configuration));
   RETURN_IF_ERROR(check_nodes(client, configuration, nodes, request.options));
   ASSIGN_OR_RETURN(const NodeState primary,
                    client.read_state(configuration, configuration.primary));

@@ -51,9 +51,13 @@ Status release_commits(ClusterClient& client, const Configuration& configuration
   RETURN_IF_ERROR(disable_module(client, configuration, node));
   return client.change_node(configuration, node, [&](const NodeState& state) -> Result<Statements> {
     RETURN_IF_ERROR(check_not_deposed(configuration, node, state));
-    if (state.promised_term == Term{}) return Statements{};
-    return Statements{make_set_statement("synchronous_standby_names", ""),
-                      std::string(kReloadStatement)};
+    // A base backup would inherit that marker, and ask for a slot of its name.
+    Statements statements =
+        state.primary_slot_name == kOldDiskSlotName ? plan_standby_reset(state) : Statements{};
+    if (state.promised_term == Term{}) return statements;
+    statements.push_back(make_set_statement("synchronous_standby_names", ""));
+    statements.emplace_back(kReloadStatement);
+    return statements;
   });
 }
 

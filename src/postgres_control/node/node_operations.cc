@@ -198,7 +198,7 @@ class OriginChoice final : public Operation<Configuration, StreamOrigin> {
       return finish(make_error(ErrorCode::kInvalidArgument, "the node {}",
                                state_.is_in_recovery ? "is a standby" : "is already attached"));
     }
-    run_statements(plan_handover(state_), [this] {
+    run_statements(plan_handover(state_, /*is_primary=*/true), [this] {
       run_query(fmt::format("SELECT restart_lsn, least(pg_current_wal_flush_lsn(), (SELECT "
                             "min(replay_lsn) FROM pg_stat_replication)) FROM pg_replication_slots "
                             "WHERE slot_name = {}",
@@ -309,7 +309,8 @@ class NodeSeal final : public Operation<Seal, SealResponse> {
     promise_term([this] {
       // The slot of its term shows describe_divergence whether the node needs a rewind.
       if (state_.is_in_recovery && has_external_leader(request_.base)) return wait_for_log_end();
-      run_statements(plan_handover(state_), [this] {
+      const bool is_primary = context_.node.name == request_.base.primary.name;
+      run_statements(plan_handover(state_, is_primary), [this] {
         if (!state_.is_in_recovery) return end_log();
         run_statements(plan_handover_end(state_), [this] { wait_for_log_end(); });
       });

@@ -129,8 +129,11 @@ Statements plan_promise(Term term, const NodeState& state) {
           std::string(kReloadStatement)};
 }
 
-Statements plan_handover(const NodeState& state) {
-  if (state.is_in_recovery && list_primary_slots(state).empty()) return {};
+Statements plan_handover(const NodeState& state, bool is_primary) {
+  // A backup that is recovered without the stream's settings promotes itself. Without a slot, it
+  // would pass for a detached node afterwards, and no witness could connect.
+  const bool is_recovered_copy = is_primary && state.promised_term == Term{};
+  if (state.is_in_recovery && list_primary_slots(state).empty() && !is_recovered_copy) return {};
   return join_statements(replace_primary_slots({std::string(kHandoverSlotName)}, state));
 }
 

@@ -33,7 +33,8 @@ Status check_claim(const Configuration& configuration, Term term, const NodeStat
 /// Makes commits wait for the witness of `term` only, which also records the term durably.
 Statements plan_promise(Term term, const NodeState& state);
 /// Removes the slots through which a witness can acknowledge, and keeps the WAL that they held.
-Statements plan_handover(const NodeState& state);
+/// `is_primary` means that the node has the primary's address, even if it is in recovery.
+Statements plan_handover(const NodeState& state, bool is_primary);
 /// Creates the slots of an active term's primary for `witnesses`, and removes the others.
 Statements plan_primary_slots(const WitnessList& witnesses, const NodeState& state);
 /// Ends the newest WAL senders of other clients, if they leave too few for a witness.

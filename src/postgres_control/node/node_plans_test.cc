@@ -133,7 +133,7 @@ TEST(ClaimTest, RefusesAnotherDatabaseAndATermBelowASettingOrASlot) {
 TEST(SlotPlanTest, CopiesASlotBeforeDroppingIt) {
   NodeState state = make_primary(kForkLsn);
   EXPECT_THAT(plan_primary_slots({Term{3}, 0, {"walwitness_3"}}, state), IsEmpty());
-  EXPECT_THAT(plan_handover(state),
+  EXPECT_THAT(plan_handover(state, /*is_primary=*/true),
               ElementsAre(make_create_slot_statement(kHandoverSlotName, "walwitness_3") + "; " +
                           make_drop_slot_statement("walwitness_3")));
   state.slots["walwitness_3"] = Lsn{};
@@ -159,15 +159,15 @@ TEST(SlotPlanTest, CopiesNoPositionThatAWitnessHasNotReported) {
   state.free_slot_count = 0;
   const Statements expected = {make_drop_slot_statement("walwitness_3") + "; " +
                                make_create_unreserved_slot_statement(kHandoverSlotName)};
-  EXPECT_EQ(plan_handover(state), expected);
+  EXPECT_EQ(plan_handover(state, /*is_primary=*/true), expected);
   state.slots["walwitness_3"] = Lsn{};
-  EXPECT_EQ(plan_handover(state), expected);
+  EXPECT_EQ(plan_handover(state, /*is_primary=*/true), expected);
 }
 
 TEST(SlotPlanTest, NeedsNoFreeSlot) {
   NodeState state = make_primary(kForkLsn);
   state.free_slot_count = 0;
-  EXPECT_THAT(plan_handover(state),
+  EXPECT_THAT(plan_handover(state, /*is_primary=*/true),
               ElementsAre(make_drop_slot_statement("walwitness_3") + "; " +
                           make_create_slot_statement(kHandoverSlotName, kRetentionSlotName)));
 }

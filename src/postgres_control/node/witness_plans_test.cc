@@ -84,7 +84,7 @@ TEST(WitnessPlanTest, AddedSlotKeepsTheMostWalAndASealDropsEverySlot) {
   EXPECT_THAT(plan_primary_slots(state.required_list, state),
               ElementsAre(make_create_slot_statement("walwitness_3_4", "walwitness_retention")));
   state.slots["walwitness_3_4"] = Lsn{0x3000000};
-  EXPECT_THAT(plan_handover(state),
+  EXPECT_THAT(plan_handover(state, /*is_primary=*/true),
               ElementsAre(make_create_slot_statement(kHandoverSlotName, "walwitness_3_4") + "; " +
                           make_drop_slot_statement("walwitness_3") + "; " +
                           make_drop_slot_statement("walwitness_3_4")));
