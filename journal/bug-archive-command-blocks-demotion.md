@@ -10,6 +10,8 @@
 10 s. The data stays cleanly shut down, and the successor archives the rest. A fixed timeout was rejected, because it would also
 kill a command that is working through a backlog.
 
+The archiver now [stops after its current file](slow-is-not-failed.md#the-demotion), so this rule remains for a command that hangs.
+
 **Test.** `test_demoted_primary_becomes_a_standby_although_its_archive_command_hangs`.
 
 **Cost.** A command that needs over 10 s for a file is killed, as after a failover, and can leave a partial file.

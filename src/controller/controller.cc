@@ -39,8 +39,8 @@ class ControllerImpl final : public Controller {
                      .notification_limit = ConcurrencyLimit(options.max_request_count),
                      .get_contact = std::bind_front(&ControllerImpl::get_contact, this)},
         cluster_(supervision_.cluster),
-        election_(loop, registry, {options.name, options.machine_names},
-                  options.lease_time_to_live, options.failure_timeout),
+        election_(loop, registry, {options.name, options.machine_names}, options.lease_time_to_live,
+                  options.failure_timeout),
         tick_time_(loop.get_time()),
         tick_timer_(loop.create_timer([this] { handle_tick(); })) {
     registry.start_monitoring();

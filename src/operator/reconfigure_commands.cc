@@ -1,4 +1,5 @@
 #include "base/check.h"
+#include "controller/detection/recovery_progress.h"
 #include "operator/commands.h"
 
 namespace walwitness {
@@ -126,8 +127,10 @@ class ReconfigureCommand : public Command {
           status->term >= active.term)
         return finish(active);
       // A node that has restarted never serves this term, however long it replays.
-      if (status && status->is_replaying && status->incarnation == active.primary.incarnation)
+      if (status && status->incarnation == active.primary.incarnation &&
+          (progress_.record_status(*status) || status->is_replaying)) {
         extend_retry_deadline();
+      }
       const Error error{
           ErrorCode::kUnavailable,
           fmt::format("{} is the primary of term {}, but does not serve yet{}", active.primary.name,
@@ -146,6 +149,7 @@ class ReconfigureCommand : public Command {
   std::optional<Configuration> first_configuration_;
   /// Set once the goal is reached, after which the command starts no reconfiguration.
   std::string activated_primary_;
+  RecoveryProgress progress_;
   bool was_superseded_ = false;
   int64_t seen_revision_ = 0;
   TimePoint seen_time_;

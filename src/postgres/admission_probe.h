@@ -1,5 +1,6 @@
 #pragma once
 
+#include "postgres/admission_policy.h"
 #include "postgres/pq_connection.h"
 
 namespace walwitness::postgres {
@@ -14,14 +15,20 @@ class AdmissionProbe {
   AdmissionProbe(EventLoop& loop, PqOptions options, const std::string& server_address);
 
   void handle_tick(TimePoint now);
-  Finding get_finding() const { return finding_; }
+  /// See AdmissionPolicy.
+  void record_activity(const std::string& activity) {
+    policy_.record_activity(loop_.get_time(), activity);
+  }
+  bool is_login_slow() const { return policy_.is_login_slow(loop_.get_time()); }
+  Finding get_finding() const;
 
  private:
   EventLoop& loop_;
   PqOptions options_;
   std::unique_ptr<PqConnection> connection_;
-  TimePoint start_time_;
-  Finding finding_ = Finding::kNone;
+  AdmissionPolicy policy_;
+  /// A shutdown cannot be canceled.
+  bool is_shutting_down_ = false;
 };
 
 }  // namespace walwitness::postgres

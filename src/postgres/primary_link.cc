@@ -91,12 +91,14 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
     monitor_ = std::make_unique<PrimaryMonitor>(
         cluster_, monitor_options_, make_options(ConnectionPurpose::kCheckIncarnation), [this] {
           if (receiver_->is_throttled()) receiver_->record_liveness();
+          probe_->record_activity(monitor_->get_postmaster_activity());
         });
   }
   if (!feedback_slot_) {
     feedback_slot_.emplace(cluster_, monitor_options_, make_options(ConnectionPurpose::kReadLog));
   }
   feedback_slot_->handle_tick(now, feedback);
+  monitor_->set_login_slow(probe_->is_login_slow());
   monitor_->set_feedback_slot_unused(feedback_slot_->is_unused());
   // A throttled receiver reads no keepalives, so the monitor's answers stand in for them.
   monitor_->handle_tick(now, /*is_urgent=*/receiver_->is_throttled(),

@@ -143,7 +143,8 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   cluster_.set_primary_flush_lsn(settings->flush_lsn);
   track_asynchrony(*settings);
   refresh_failover_slots(settings->server_version_number);
-  if (settings->is_session_outdated) {
+  postmaster_activity_ = settings->postmaster_activity;
+  if (settings->is_session_outdated && !is_login_slow_) {
     connection_.reset();
   } else if (!do_commits_wait_ && is_term_current(*settings, configuration)) {
     disk_probe_.start_probe(*connection_, settings->flush_lsn, check_time_);

@@ -24,6 +24,9 @@ class PrimaryMonitor {
   /// that the witness holds them back.
   void handle_tick(TimePoint now, bool is_urgent, bool do_commits_wait);
   void set_feedback_slot_unused(bool is_unused) { is_feedback_slot_unused_ = is_unused; }
+  /// While logins are slow, an outdated session is better than none.
+  void set_login_slow(bool is_slow) { is_login_slow_ = is_slow; }
+  const std::string& get_postmaster_activity() const { return postmaster_activity_; }
   std::string get_disk_problem() const {
     return disk_probe_.get_problem(cluster_.get_stream().get_loop().get_time());
   }
@@ -49,6 +52,8 @@ class PrimaryMonitor {
   DiskProbe disk_probe_;
   bool do_commits_wait_ = true;
   bool is_feedback_slot_unused_ = false;
+  bool is_login_slow_ = false;
+  std::string postmaster_activity_;
   std::unique_ptr<PqConnection> connection_;
   /// Exists during check_term.
   std::unique_ptr<PqConnection> term_connection_;

@@ -59,7 +59,8 @@ std::string get_settings_query() {
              AND application_name <> '{}') AS consumer(name)
        WHERE current_setting('walwitness.covers_replication', true) IS DISTINCT FROM 'on'),
       current_setting('walwitness.uncovered_processes', true),
-      current_setting('walwitness.covers_replication', true))";
+      current_setting('walwitness.covers_replication', true),
+      current_setting('walwitness.postmaster_activity', true))";
   return fmt::format(kFormat, kCommitOverrideQuery, kIncarnationExpression, kNamePrefix,
                      kBaseBackupApplicationName);
 }
@@ -74,7 +75,8 @@ Result<PrimarySettings> parse_settings(const PqResult& result) {
                            .has_term_slot = result.get_text(0, 9) == "t",
                            .uncovered_consumers = result.get_text(0, 12),
                            .uncovered_processes = result.get_text(0, 13),
-                           .is_module_shared = result.get_text(0, 14) == "on"};
+                           .is_module_shared = result.get_text(0, 14) == "on",
+                           .postmaster_activity = result.get_text(0, 15)};
   ASSIGN_OR_RETURN(settings.incarnation.value,
                    parse_unsigned("incarnation", result.get_text(0, 10)));
   ASSIGN_OR_RETURN(settings.server_version_number,

@@ -37,6 +37,8 @@ struct PrimarySettings {
   std::string uncovered_processes;
   /// The server has loaded the module through shared_preload_libraries.
   bool is_module_shared = false;
+  /// See AdmissionPolicy::record_activity.
+  std::string postmaster_activity;
 };
 
 /// Returns PrimarySettings::commit_override_count.

@@ -233,7 +233,7 @@ void NodeSupervisor::find_defect(const Configuration& active, NodeObservation& n
   if (lock_file_->phase == LockFile::Phase::kStarting) {
     const std::string file = find_replayed_file(*lock_file_);
     if (file.empty()) return stall_time_.reset();
-    if (is_stalled_at(file)) node.defect = "its recovery is stalled in " + file;
+    if (is_recovery_stalled_at(file)) node.defect = "its recovery is stalled in " + file;
     return;
   }
   if (const ServerActivity activity = read_server_activity(*lock_file_);
@@ -247,7 +247,7 @@ void NodeSupervisor::find_defect(const Configuration& active, NodeObservation& n
   node.defect = describe_divergence(active, *state);
   // A restarted standby knows the end of its log only once it has replayed that.
   const Lsn needed_lsn = get_segment_start(state->flush_lsn, state->metadata.segment_bytes);
-  if (is_stalled_at(format_lsn(state->replay_lsn)) && node.defect.empty() &&
+  if (is_recovery_stalled_at(format_lsn(state->replay_lsn)) && node.defect.empty() &&
       !state->is_replay_delayed && !state->is_replay_blocked && !witness->is_backfilling &&
       needed_lsn < witness->start_lsn) {
     node.defect = "the witness no longer has the log from " + format_lsn(needed_lsn);
@@ -291,6 +291,14 @@ bool NodeSupervisor::is_stalled_at(const std::string& position) {
     stall_time_ = get_time();
   }
   return get_time() - *stall_time_ >= kStallTimeout;
+}
+
+/// A segment, and even a record, can need any number of reads, so a stall is a recovery that
+/// neither advances nor works.
+bool NodeSupervisor::is_recovery_stalled_at(const std::string& position) {
+  const ProcessSample sample = read_server_activity(*lock_file_).recovery;
+  if (sample.shows_work_since(std::exchange(recovery_sample_, sample))) stall_time_.reset();
+  return is_stalled_at(position);
 }
 
 Status NodeSupervisor::run_repair(const RepairAction& action) {
@@ -352,7 +360,7 @@ Status NodeSupervisor::start_server() {
       get_time() < primary_time_.load() + kMaxRoutingDuration) {
     client_.sleep_for(kStoppedRoutingDuration);
   }
-  if (directory_.is_demoted()) RETURN_IF_ERROR(convert_failover_slots(directory_));
+  if (directory_.has_begun_demotion()) RETURN_IF_ERROR(convert_failover_slots(directory_));
   const Status status = directory_.start_server(kStartTimeout);
   if (status) filesystem::remove(repair_marker_);
   return read_lock_file(directory_.get_path()) ? Status() : status;

@@ -32,6 +32,7 @@ class NodeSupervisor {
   void find_unusable_slot_copy(const Configuration& active, const StreamStatus& witness,
                                NodeObservation& node);
   bool is_stalled_at(const std::string& position);
+  bool is_recovery_stalled_at(const std::string& position);
   bool is_serving_locally();
   Status answer_backups();
   Status run_repair(const RepairAction& action);
@@ -63,6 +64,7 @@ class NodeSupervisor {
   /// stall_position_.
   std::optional<TimePoint> stall_time_;
   std::string stall_position_;
+  ProcessSample recovery_sample_;
   /// The failover slots for which the standby was rejoined since a standby was last promotable.
   std::string copied_slots_;
   int start_count_ = 0;

@@ -3,6 +3,7 @@
 #include "postgres_control/archive/archive_keeper.h"
 #include "postgres_control/node/backup_requests.h"
 #include "postgres_control/node/node_operations.h"
+#include "postgres_control/node/process_work.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/node/witness_plans.h"
 #include "postgres_control/patroni/patroni.h"
@@ -63,6 +64,13 @@ class PostgresDriver final : public DatabaseDriver {
                                  [=, &session](const PqResult& result) mutable {
                                    if (!result.rows.empty())
                                      status.promotion_loss = result.get_text(0, 0);
+                                   session.finish(on_done, std::move(status));
+                                 });
+      }
+      if (state.is_in_recovery && node.name == configuration.primary.name) {
+        return session.run_query(make_recovery_work_query(configuration, state),
+                                 [=, &session](const PqResult& result) mutable {
+                                   status.recovery_work_count = parse_work_count(result);
                                    session.finish(on_done, std::move(status));
                                  });
       }

@@ -4,6 +4,7 @@
 
 #include "postgres/module_protocol.h"
 #include "postgres_module/coverage.h"
+#include "postgres_module/postmaster_activity.h"
 #include "postgres_module/server_headers.h"
 #include "postgres_module/wal_range.h"
 
@@ -86,6 +87,13 @@ void define_settings() {
       &outdated_processes, "", PGC_INTERNAL,
       GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr,
       list_outdated_processes);
+  static char* postmaster_activity = nullptr;
+  DefineCustomStringVariable(
+      "walwitness.postmaster_activity",
+      "Shows whether the postmaster starts processes, and whether it sleeps.", nullptr,
+      &postmaster_activity, "", PGC_INTERNAL,
+      GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr,
+      show_postmaster_activity);
   DefineCustomEnumVariable("walwitness.enforce", "Requires the witness to confirm every commit.",
                            kDetachHint, &settings.enforce, kDefaults.enforce, kEnforcementOptions,
                            PGC_SIGHUP, 0, check_enforcement, nullptr, nullptr);

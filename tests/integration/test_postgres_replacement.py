@@ -11,6 +11,7 @@ from test_offline_tools import export_stream
 from test_postgres_attach import STREAM, cluster  # noqa: F401
 from walwitness_lab.postgres_programs import give_to_server_user
 
+ASYNCHRONOUS = "may have acknowledged commits that the witness lacks"
 RECOVERY_TARGET = {"recovery_target_name": "target", "recovery_target_action": "promote"}
 
 
@@ -215,7 +216,7 @@ def test_backup_recovered_without_stream_delete_is_attached(backup, tmp_path):
 
     lab.wait_for_stream(
         "the witness streams from the asynchronous copy",
-        lambda later: later["state"] == "serving" and "asynchronous" in later["unprotected_reason"],
+        lambda later: later["state"] == "serving" and ASYNCHRONOUS in later["unprotected_reason"],
         STREAM,
     )
     backup.attach_replacement()
@@ -236,10 +237,8 @@ def test_status_shows_that_an_outdated_backup_at_the_primarys_address_commits(ba
         status = lab.run_walwitness("status")
         assert "unless it is detached" in status and "commits nothing" not in status
 
-    wait_until(
-        lambda: "can commit without its witness" in lab.run_walwitness("status"),
-        "a controller has seen the copy",
-    )
+    wait_until(lambda: ASYNCHRONOUS in lab.run_walwitness("status"), "a controller sees the copy")
+    assert "commits nothing" not in lab.run_walwitness("status")
     wait_until(lambda: primary.get_setting("primary_slot_name"), "a seal has compared its log")
     with pytest.raises(CommandError, match="cannot continue stream .*stream delete"):
         backup.cluster.attach()

@@ -8,6 +8,7 @@ FailureDetector::FailureDetector(const DetectionTimes& times, const Configuratio
                                  TimePoint start_time)
     : times_(times),
       term_(configuration.term),
+      has_slow_setup_(configuration.database != DatabaseKind::kNative),
       primary_incarnation_(configuration.primary.incarnation),
       witness_incarnation_(get_leading_witness(configuration).incarnation),
       start_time_(start_time) {}
@@ -47,11 +48,12 @@ void FailureDetector::record_report(TimePoint request_time, const StreamStatus* 
 void FailureDetector::record_probe(TimePoint request_time, const Result<DatabaseStatus>& status) {
   if (request_time < start_time_) return;
   Probe probe{request_time, classify_primary(status), request_time,
-              status ? status->witness_silence : Duration{}, status ? status->replay_lsn : Lsn{}};
+              status ? status->witness_silence : Duration{}};
   const auto is_unreachable = [](PrimaryState state) { return state >= PrimaryState::kRefusing; };
-  const bool is_replaying =
-      probe_ && probe.state == PrimaryState::kBehind && probe.replay_lsn > probe_->replay_lsn;
-  if (probe_ && !is_replaying &&
+  const bool is_advancing =
+      probe.state == PrimaryState::kBehind && progress_.record_status(*status);
+  if (is_advancing) progress_time_ = request_time;
+  if (probe_ && !is_advancing &&
       request_time - probe_->request_time <= 2 * times_.failure_timeout &&
       (probe_->state == probe.state ||
        (is_unreachable(probe_->state) && is_unreachable(probe.state)))) {
@@ -120,6 +122,7 @@ Diagnosis FailureDetector::diagnose(TimePoint now, HostContact host) const {
   if (host.is_suspected || !report_ || now - report_->request_time > times_.failure_timeout)
     return {};
 
+  if (is_setup_running(now)) return {};
   if (probe_->state == PrimaryState::kRestarted) return {Cause::kPrimaryRestarted};
   if (probe_->state == PrimaryState::kUnusable) return {Cause::kPrimaryFailed};
   if (report_->state == WitnessState::kServing) return diagnose_serving_witness(now);
@@ -134,6 +137,19 @@ Diagnosis FailureDetector::diagnose(TimePoint now, HostContact host) const {
   }
   if (probe_->state == PrimaryState::kSilent && is_primary_heard(now)) return {};
   return {is_primary_reachable ? Cause::kNotServing : Cause::kPrimaryFailed, true};
+}
+
+/// Returns true if a timeout is no evidence yet. A witness that has never heard the primary in this
+/// term counts its silence from the term's start, however long the promotion has taken.
+bool FailureDetector::is_setup_running(TimePoint now) const {
+  if (has_primary_connected_) return false;
+  if (probe_->state == PrimaryState::kSilent) {
+    return has_slow_setup_ && is_term_new_ && now - probe_->state_time < times_.setup_timeout;
+  }
+  return probe_->state == PrimaryState::kServing && report_->state == WitnessState::kServing &&
+         !report_->is_primary_stalled &&
+         (report_->primary_silence < times_.setup_timeout ||
+          now - progress_time_ < times_.setup_timeout);
 }
 
 Diagnosis FailureDetector::diagnose_silent_host() const {
@@ -167,7 +183,6 @@ Diagnosis FailureDetector::diagnose_serving_witness(TimePoint now) const {
       if (probe_->request_time - probe_->state_time < times_.failure_timeout) return {};
       return {Cause::kNotServing, true};
     case PrimaryState::kServing:
-      if (!has_primary_connected_ && report_->primary_silence < times_.setup_timeout) return {};
       // A member that has just resumed needs a moment to be heard again.
       if (!link_suspicion_time_ ||
           report_->request_time - *link_suspicion_time_ < times_.probe_timeout ||

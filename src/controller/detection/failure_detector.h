@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "controller/detection/recovery_progress.h"
 #include "controller/reconfiguration/reconfiguration_options.h"
 
 namespace walwitness {
@@ -58,6 +59,10 @@ class FailureDetector {
   FailureDetector(const DetectionTimes& times, const Configuration& configuration,
                   TimePoint start_time);
 
+  /// Tells that the term began at start_time. Until its witness has heard it, a PostgreSQL primary
+  /// then gets setup_timeout to answer: its promotion and its first logins load its machine.
+  void mark_term_new() { is_term_new_ = true; }
+
   /// `status` is nullptr if the host did not list the stream.
   void record_report(TimePoint request_time, const StreamStatus* status);
   void record_probe(TimePoint request_time, const Result<DatabaseStatus>& status);
@@ -103,21 +108,26 @@ class FailureDetector {
     PrimaryState state;
     TimePoint state_time;
     Duration witness_silence;
-    Lsn replay_lsn;
   };
 
   PrimaryState classify_primary(const Result<DatabaseStatus>& status) const;
+  bool is_setup_running(TimePoint now) const;
   Diagnosis diagnose_silent_host() const;
   Diagnosis diagnose_serving_witness(TimePoint now) const;
   Diagnosis diagnose_running_primary() const;
 
   DetectionTimes times_;
   Term term_;
+  bool has_slow_setup_;
+  bool is_term_new_ = false;
   Incarnation primary_incarnation_;
   Incarnation witness_incarnation_;
   TimePoint start_time_;
   std::optional<Report> report_;
   std::optional<Probe> probe_;
+  RecoveryProgress progress_;
+  /// Request time of the last probe that found the primary advancing towards its term.
+  TimePoint progress_time_;
   bool has_primary_connected_ = false;
   /// Since when the witness has been missing a primary that serves and answers probes.
   std::optional<TimePoint> link_suspicion_time_;

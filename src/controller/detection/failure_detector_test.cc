@@ -46,6 +46,63 @@ TEST_F(FailureDetectorTest, LinkThatIsStillBeingSetUpHasNotFailed) {
   EXPECT_EQ(observe_for(1s).cause, Cause::kLinkFailed);
 }
 
+TEST_F(FailureDetectorTest, PromotionIsJudgedByTheWorkOfItsRecovery) {
+  report_.is_primary_connected = is_link_up_ = false;
+  primary_->term = Term{};
+  for (int count = 1; count <= 300; ++count) {
+    primary_->recovery_work_count = count;
+    ASSERT_FALSE(observe_for(200ms).cause);
+  }
+  EXPECT_FALSE(observe_for(3600ms).cause);
+  EXPECT_EQ(observe_for(1s).cause, Cause::kPrimaryFailed);
+}
+
+TEST_F(FailureDetectorTest, RecoveryThatOnlyRetriesMakesNoProgress) {
+  report_.is_primary_connected = is_link_up_ = false;
+  primary_->term = Term{};
+  Diagnosis diagnosis;
+  for (int count = 1; count <= 25; ++count) {
+    primary_->recovery_work_count = count % 2 == 0 ? count : 0;
+    diagnosis = observe_for(200ms);
+  }
+  EXPECT_EQ(diagnosis.cause, Cause::kPrimaryFailed);
+}
+
+TEST_F(FailureDetectorTest, LinkGetsItsSetupTimeoutAfterALongPromotion) {
+  report_.is_primary_connected = is_link_up_ = false;
+  const Term term = std::exchange(primary_->term, Term{});
+  for (int count = 1; count <= 50; ++count) {
+    primary_->recovery_work_count = count;
+    ASSERT_FALSE(observe_for(200ms).cause);
+  }
+  primary_->term = term;
+  EXPECT_FALSE(observe_for(3600ms).cause);
+  EXPECT_EQ(observe_for(1s).cause, Cause::kLinkFailed);
+}
+
+TEST_F(FailureDetectorTest, NewPostgresPrimaryMayAnswerLateUntilItsWitnessHasHeardIt) {
+  Configuration configuration = make_base();
+  configuration.database = DatabaseKind::kPostgres;
+  const auto begin_term = [&](bool is_connected) {
+    detector_ = FailureDetector(DetectionTimes(1s), configuration, now_);
+    detector_.mark_term_new();
+    report_.primary_silence = {};
+    report_.is_primary_connected = is_connected;
+  };
+  is_link_up_ = false;
+  silence_primary();
+  begin_term(/*is_connected=*/false);
+  EXPECT_FALSE(observe_for(3600ms).cause);
+  EXPECT_EQ(observe_for(1s).cause, Cause::kPrimaryFailed);
+
+  begin_term(/*is_connected=*/true);
+  EXPECT_EQ(observe_for(1200ms).cause, Cause::kPrimaryFailed);
+
+  begin_term(/*is_connected=*/false);
+  primary_ = make_error(ErrorCode::kUnavailable, "connection refused");
+  EXPECT_EQ(observe_for(1200ms).cause, Cause::kPrimaryFailed);
+}
+
 TEST_F(FailureDetectorTest, RefusalByLoadIsNoFailure) {
   is_link_up_ = false;
   primary_ = make_error(ErrorCode::kLimitExceeded, "too many connections");

@@ -77,6 +77,7 @@ void StreamSupervisor::follow_record(const StoredStream& stream) {
   }
   if (previous.first == active.term) return;
   restart_observation(stream);
+  if (previous.first != Term{}) detector_.mark_term_new();
   retry_backoff_.reset();
   placement_backoff_.restart(get_time());
   last_blocking_reason_.clear();

@@ -95,8 +95,9 @@ void LeaderElection::write_key(bool is_acquisition, int64_t expected_revision) {
   if (std::exchange(is_writing_, true)) return;
   RegistryWrite request{.key = kLeaderKey, .expected_revision = expected_revision};
   if (is_acquisition) {
-    request.value = encode_record(LeaderRecord{record_.controller, static_cast<uint64_t>(lease_id_),
-                                               /*checks_readiness=*/true, kFeatureLevel, failure_timeout_});
+    request.value =
+        encode_record(LeaderRecord{record_.controller, static_cast<uint64_t>(lease_id_),
+                                   /*checks_readiness=*/true, kFeatureLevel, failure_timeout_});
     request.lease_id = lease_id_;
   }
   // A failed write is repeated with the next renewal, unless the watch shows that it took effect.

@@ -100,7 +100,8 @@ void Attempt::review_snapshot() {
   }
   // While commits wait, a good choice is not delayed by nodes that may be dead.
   if (is_timer_started_ || !can_choose_early()) return;
-  const bool awaits_primary = may_be_switchover() && !snapshot_.databases.contains(base_.primary.name);
+  const bool awaits_primary =
+      may_be_switchover() && !snapshot_.databases.contains(base_.primary.name);
   const Duration primary_delay = switchover_rules_.get_primary_timeout() - get_step_duration();
   set_timer(std::max(options_.straggler_timeout, awaits_primary ? primary_delay : Duration{}));
 }
@@ -148,7 +149,8 @@ void Attempt::choose_next_members() {
   }
   if (!record_status) return fail(record_status.error());
   if (may_be_switchover()) {
-    const Status status = switchover_rules_.check_state_known(base_, snapshot_, get_step_duration());
+    const Status status =
+        switchover_rules_.check_state_known(base_, snapshot_, get_step_duration());
     if (!status) return wait_for_members(status.error());
   }
   if (request_.policy.allow_data_loss && request_.assignments.size() == 1 &&

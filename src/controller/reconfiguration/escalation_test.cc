@@ -25,7 +25,11 @@ class EscalationTest : public testing::Test {
   }
 
   void stop_primary() {
-    snapshot_.databases.at("home") = make_error(ErrorCode::kTimeout, "silent");
+    snapshot_.databases.at("home") = make_error(ErrorCode::kUnavailable, "refused");
+    StreamStatus witness = make_stream_status(500);
+    witness.is_primary_connected = false;
+    witness.primary_silence = kDefaultFailureTimeout;
+    snapshot_.witnesses.at("host-home-0") = witness;
   }
   Result<Configuration> recover_from(Cause cause) {
     return reconfigure(make_recovery_request(record_, cause, true).value());

@@ -17,6 +17,10 @@ namespace {
 constexpr Duration kReportInterval = std::chrono::seconds(1);
 /// While the primary has inherited files.
 constexpr Duration kBusyInterval = std::chrono::milliseconds(250);
+/// A round lists pg_wal, so large directories are listed less often. The maximum is well below
+/// kBarrierLeaseSeconds.
+constexpr Duration kIntervalPerFile = std::chrono::microseconds(100);
+constexpr Duration kMaxInterval = std::chrono::seconds(60);
 /// Between reads of the archive, which can be a remote service.
 constexpr Duration kReadInterval = std::chrono::seconds(10);
 constexpr Duration kRequestTimeout = std::chrono::seconds(10);
@@ -108,6 +112,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
   void handle_listing(const PqResult& rows) {
     const ArchiveListing listing = parse_archive_listing(rows);
     restore_command_ = listing.restore_command;
+    min_interval_ = std::min<Duration>(kIntervalPerFile * listing.wal_files.size(), kMaxInterval);
     plan_ = plan_archiving(state_, listing, archive_, kMaxQueuedBytes,
                            get_reserved_timeline(configuration_) != 0);
     // The primary can archive log that it has not sent, and that a promotion then drops.
@@ -196,7 +201,8 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
   void copy_segment(size_t index) {
     if (index == plan_.copies.size() ||
         index * state_.metadata.segment_bytes >= kMaxRoundCopyBytes) {
-      return finish(plan_.has_inherited_files ? kBusyInterval : kReportInterval);
+      return finish(
+          std::max(min_interval_, plan_.has_inherited_files ? kBusyInterval : kReportInterval));
     }
     copy_part(index, 0);
   }
@@ -244,6 +250,7 @@ class ArchiveRound : public std::enable_shared_from_this<ArchiveRound> {
   const Callback<std::optional<Duration>> on_done_;
   bool is_archiving_ = false;
   std::string restore_command_;
+  Duration min_interval_{};
   NodeState state_;
   ArchivePlan plan_;
 };

@@ -26,6 +26,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(3);
 /// A standby whose log does not grow for this long has received what its source has.
 constexpr Duration kSettleInterval = std::chrono::milliseconds(50);
+/// A node whose backend answers this often has had the CPU time for a reload too.
+constexpr int kMinReloadPollCount = 10;
 constexpr char kDroppedLogCause[] = "it holds log that a promotion has dropped";
 
 /// The session's callbacks own the operation.
@@ -103,6 +105,12 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
     if (state_.promised_term == Term{}) return on_done();
     run_statements(plan_promise(request_.term, state_), on_done);
   }
+  /// Call once for each state that lacks a reloaded value. Time alone does not tell, because slow
+  /// answers can have used it up before the reload was even sent.
+  bool is_reload_overdue() {
+    return ++reload_poll_count_ > kMinReloadPollCount &&
+           session_.get_remaining_time() < context_.timeout / 2;
+  }
   /// Fails for a node that ignores reloads, on which a new list or term would release no commit.
   void fail_reload(const std::string& expected_names) {
     run_query(std::string(get_configuration_error_query()), [=, this](const PqResult& result) {
@@ -122,9 +130,7 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
     if (state_.required_list == list) {
       return run_statements(plan_primary_slots(list, state_), on_done);
     }
-    if (session_.get_remaining_time() < context_.timeout / 2) {
-      return fail_reload(format_witness_list(list));
-    }
+    if (is_reload_overdue()) return fail_reload(format_witness_list(list));
     refresh_state(kPollInterval, [=, this] { wait_for_list(list, on_done); });
   }
   void write_end_record(Term term, const std::function<void(Lsn)>& on_written) {
@@ -134,7 +140,7 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
     });
   }
   void read_metadata(const std::function<void(std::string)>& on_encoded) {
-    run_query(std::string(get_history_query()), [this, on_encoded](const PqResult& result) {
+    run_query(make_history_query(state_.metadata), [this, on_encoded](const PqResult& result) {
       const Result<ClusterMetadata> metadata = add_history_files(state_.metadata, result);
       metadata ? on_encoded(encode_metadata(*metadata)) : session_.fail(metadata.error());
     });
@@ -184,6 +190,7 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
 
  private:
   Callback<Response> on_done_;
+  int reload_poll_count_ = 0;
 };
 
 class OriginChoice final : public Operation<Configuration, StreamOrigin> {
@@ -382,10 +389,10 @@ class NodeSynchronization final : public Operation<Synchronize, SynchronizeRespo
           state_.is_in_recovery && state_.end_lsn > request_.end_lsn && !is_in_handover(state_);
       return is_restarted_primary || is_leading_standby ? compare_with_witness() : respond(true);
     }
-    if (session_.get_remaining_time() > context_.timeout / 2) {
-      return refresh_state(kPollInterval, [this] { wait_for_promise(); });
-    }
-    fail_reload(get_witness_name(request_.term));
+    if (is_reload_overdue()) return fail_reload(get_witness_name(request_.term));
+    // The caller repeats the request, and has a longer timeout.
+    if (session_.get_remaining_time() < context_.timeout / 2) return respond(false);
+    refresh_state(kPollInterval, [this] { wait_for_promise(); });
   }
 
   /// Returns the sealed witnesses that can supply log, longest first.
@@ -571,19 +578,34 @@ class ConfigurationChange final : public Operation<Configuration, void> {
         [this] { repoint_to_witness(request_, request_.witness, [this] { accept_standby(); }); });
   }
 
+  /// The successor archives what this node does not, if the witness has that log.
   void demote_node() {
-    read_witness_address(request_.witness, [this](const std::string& address) {
-      wait_for_successor(context_, request_, keep_alive([this, address](bool may_demote) {
-                           if (!may_demote) return reject_standby(describe_divergence(state_));
-                           const std::string& name = context_.node.name;
-                           const Result<Statements> statements =
-                               plan_demotion(request_, name,
-                                             make_witness_source(request_, address, name), state_);
-                           if (!statements) return session_.fail(statements.error());
-                           log_info("stream {}: shutting down {}, which starts again as a standby",
-                                    request_.stream, name);
-                           run_statements(*statements, [this] { finish({}); });
-                         }));
+    if (!state_.has_archive) return shut_down_node(/*must_archive=*/false);
+    auto on_status = [this](const Result<HostStatus>& host) {
+      const bool is_known = host && !host->streams.empty();
+      const ArchiveState archive = is_known ? host->streams.front().archive : ArchiveState{};
+      shut_down_node(/*must_archive=*/!archive.archived_lsn || archive.is_disabled ||
+                     archive.retained_lsn > *archive.archived_lsn);
+    };
+    context_.witnesses.get_host_status(request_.witness, request_.stream, context_.timeout / 3,
+                                       session_.guard(keep_alive(on_status)));
+  }
+
+  void shut_down_node(bool must_archive) {
+    read_witness_address(request_.witness, [=, this](const std::string& address) {
+      const auto on_successor = [=, this](bool may_demote) {
+        if (!may_demote) return reject_standby(describe_divergence(state_));
+        const std::string& name = context_.node.name;
+        const Result<Statements> statements = plan_demotion(
+            request_, name, make_witness_source(request_, address, name), state_, must_archive);
+        if (!statements) return session_.fail(statements.error());
+        log_info("stream {}: shutting down {}, which starts again as a standby", request_.stream,
+                 name);
+        // On PostgreSQL 15, the shutdown program keeps the socket of the ended session open.
+        session_.close_at_end();
+        run_statements(*statements, [this] { finish({}); });
+      };
+      wait_for_successor(context_, request_, keep_alive(on_successor));
     });
   }
 

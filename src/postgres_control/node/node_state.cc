@@ -1,5 +1,7 @@
 #include "postgres_control/node/node_state.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <charconv>
 #include <sstream>
@@ -24,12 +26,33 @@ constexpr uint64_t kEmptyRecordBytes = 24;
 // creates its first segment before the history file. A standby keeps the link of a dropped
 // tablespace that has an orphaned file. A scan of pg_tablespace would wait for that catalog's lock.
 // A WAL sender without a usesysid is starting, and does not show its application_name yet.
+//
+// A directory of more than 64 KiB, about 2,000 files, is not listed. `probed_files` then has the
+// history files of the next 256 timeline IDs with their first segments, and `search` finds the
+// oldest segment: it tests the last 512 one by one, and then doubles its step and bisects. It can
+// miss an earlier gap, as if a checkpoint had removed those files just after the query.
 constexpr std::string_view kStateQuery = R"(
-WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby,
+WITH RECURSIVE node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby,
     EXISTS (SELECT FROM pg_stat_wal_receiver WHERE conninfo !~ 'walwitness_handover')
       AS has_own_receiver),
   file_values AS MATERIALIZED (SELECT name, setting, seqno FROM pg_file_settings),
-  files AS MATERIALIZED (SELECT name COLLATE "C" FROM pg_ls_dir('pg_wal') AS name),
+  wal AS MATERIALIZED (SELECT (pg_stat_file('pg_wal')).size > 65536 AS is_large,
+    pg_size_bytes(current_setting('wal_segment_size')) AS segment_bytes),
+  known AS MATERIALIZED (SELECT greatest((pg_control_checkpoint()).timeline_id,
+    (pg_control_recovery()).min_recovery_end_timeline, (SELECT received_tli
+      FROM pg_stat_wal_receiver)) AS id),
+  probed_files AS (SELECT name FROM wal, known, generate_series(id, id + 256) AS next_id,
+      lpad(upper(to_hex(next_id)), 8, '0') AS prefix,
+      pg_read_file('pg_wal/' || prefix || '.history', 0, 1048576, true) AS history,
+      div(substring(history, '([0-9A-F]+/[0-9A-F]+)[^\n]*\s*$')::pg_lsn - '0/0', segment_bytes)
+        AS number,
+      unnest(ARRAY[prefix || '.history',
+        prefix || upper(lpad(to_hex(number::bigint * segment_bytes >> 32), 8, '0')
+          || lpad(to_hex(number::bigint % (4294967296 / segment_bytes)), 8, '0'))]) AS name
+    WHERE history IS NOT NULL AND (pg_stat_file('pg_wal/' || name, true)).size IS NOT NULL),
+  files AS MATERIALIZED (SELECT name COLLATE "C" FROM pg_ls_dir('pg_wal') AS name
+      WHERE NOT (SELECT is_large FROM wal)
+    UNION ALL SELECT name FROM probed_files WHERE (SELECT is_large FROM wal)),
   segments AS (SELECT name FROM files WHERE name ~ '^[0-9A-F]{24}$'
     AND (left(name, 8) = '00000001' OR left(name, 8) || '.history' IN (TABLE files))),
   numbers AS (SELECT right(name, 16) AS suffix, ('x' || substr(name, 9, 8))::bit(32)::bigint
@@ -38,8 +61,26 @@ WITH node AS MATERIALIZED (SELECT pg_is_in_recovery() AS is_standby,
   steps AS (SELECT suffix, number - lag(number) OVER (ORDER BY number) AS step FROM numbers),
   timeline AS MATERIALIZED (
     SELECT CASE WHEN is_standby THEN greatest((SELECT max(left(name, 8)) FROM segments),
-        (SELECT lpad(upper(to_hex(received_tli)), 8, '0') FROM pg_stat_wal_receiver))
+        (SELECT lpad(upper(to_hex(received_tli)), 8, '0') FROM pg_stat_wal_receiver),
+        (SELECT lpad(upper(to_hex(id)), 8, '0') FROM known WHERE (SELECT is_large FROM wal)))
       ELSE left(pg_walfile_name(pg_current_wal_flush_lsn()), 8) END AS own FROM node),
+  ancestors AS MATERIALIZED (SELECT lpad(upper(to_hex(line[1]::bigint)), 8, '0') AS prefix,
+      line[2]::pg_lsn - '0/0' AS end_lsn
+    FROM timeline, regexp_matches(pg_read_file('pg_wal/' || own || '.history', 0, 1048576, true),
+      '^([0-9]+)\s+([0-9A-F]+/[0-9A-F]+)', 'gn') AS line),
+  search (present, absent, depth) AS (
+    SELECT div(CASE WHEN is_standby THEN pg_last_wal_replay_lsn()
+      ELSE pg_current_wal_flush_lsn() END - '0/0', segment_bytes)::bigint, 0::bigint, 0
+    FROM node, wal
+    UNION ALL SELECT CASE WHEN size IS NULL THEN present ELSE number END,
+      CASE WHEN size IS NULL THEN number ELSE absent END, depth + 1
+    FROM search, wal, timeline, int8larger((present + absent) / 2,
+        present - (1::bigint << least(greatest(depth - 512, 0), 40))) AS number,
+      pg_stat_file('pg_wal/' || coalesce((SELECT min(prefix) FROM ancestors
+          WHERE end_lsn >= (number + 1) * segment_bytes), own)
+        || upper(lpad(to_hex(number * segment_bytes >> 32), 8, '0')
+          || lpad(to_hex(number % (4294967296 / segment_bytes)), 8, '0')), true)
+    WHERE present - absent > 1),
   startup AS (SELECT wait_event_type, wait_event FROM pg_stat_activity
     WHERE backend_type = 'startup'),
   pg_tblspc_links AS MATERIALIZED (SELECT oid, directory, marker,
@@ -64,7 +105,10 @@ SELECT is_standby,
   (SELECT pg_read_file('pg_wal/' || own || '.history', 0, 1048576, true) FROM timeline),
   (SELECT left(name, 8) FROM newest),
   (SELECT pg_read_file('pg_wal/' || name) FROM newest),
-  (SELECT string_agg(suffix, ' ' ORDER BY suffix) FROM steps WHERE step IS NULL OR step > 1),
+  (SELECT CASE WHEN is_large THEN (SELECT upper(lpad(to_hex(min(present) * segment_bytes >> 32),
+        8, '0') || lpad(to_hex(min(present) % (4294967296 / segment_bytes)), 8, '0')) FROM search)
+      ELSE (SELECT string_agg(suffix, ' ' ORDER BY suffix) FROM steps
+        WHERE step IS NULL OR step > 1) END FROM wal),
   (SELECT system_identifier::numeric + CASE WHEN system_identifier < 0
      THEN 18446744073709551616 ELSE 0 END FROM pg_control_system()),
   (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
@@ -99,11 +143,6 @@ SELECT is_standby,
   (SELECT string_agg(name, ' ') FROM pg_ls_dir('.') AS name
      WHERE name ~ '^pgsql_tmp[.]walwitness_backup_[0-9_]+$')
 FROM node)";
-
-constexpr std::string_view kHistoryQuery = R"(
-SELECT left(name, 8), pg_read_file('pg_wal/' || name) FROM pg_ls_dir('pg_wal') AS name
-WHERE name ~ '^[0-9A-F]{8}[.]history$' ORDER BY name COLLATE "C" DESC LIMIT 100)";
-static_assert(kMaxHistoryFileCount == 100);
 
 Result<uint32_t> parse_hexadecimal(std::string_view text) {
   uint32_t value = 0;
@@ -286,8 +325,19 @@ Result<NodeState> parse_state(const PqResult& result) {
   return state;
 }
 
-std::string_view get_history_query() {
-  return kHistoryQuery;
+std::string make_history_query(const ClusterMetadata& metadata) {
+  // Skipped IDs are no ancestors, and an ancestor can have a far lower ID.
+  constexpr TimelineId kSearchedIdCount = 10 * kMaxHistoryFileCount;
+  std::vector<TimelineId> ancestors;
+  for (const TimelineEnd& end : get_ancestors(metadata)) ancestors.push_back(end.timeline);
+  return fmt::format(
+      R"(SELECT prefix, history FROM (SELECT generate_series({}::bigint, {})
+          UNION SELECT unnest('{{{}}}'::bigint[])) AS timelines (id),
+        lpad(upper(to_hex(id)), 8, '0') AS prefix,
+        pg_read_file('pg_wal/' || prefix || '.history', 0, 1048576, true) AS history
+      WHERE history IS NOT NULL ORDER BY id DESC LIMIT {})",
+      metadata.timeline - std::min(metadata.timeline, kSearchedIdCount), metadata.timeline,
+      fmt::join(ancestors, ","), kMaxHistoryFileCount);
 }
 
 Result<ClusterMetadata> add_history_files(ClusterMetadata metadata, const PqResult& result) {

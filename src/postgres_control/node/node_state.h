@@ -87,7 +87,7 @@ struct NodeState {
 std::string_view get_state_query();
 Result<NodeState> parse_state(const PqResult& result);
 
-std::string_view get_history_query();
+std::string make_history_query(const ClusterMetadata& metadata);
 /// Adds the files in the result of the history query that are not above metadata.timeline.
 Result<ClusterMetadata> add_history_files(ClusterMetadata metadata, const PqResult& result);
 

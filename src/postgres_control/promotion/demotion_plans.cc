@@ -16,13 +16,41 @@ namespace {
 /// A key of Configuration::settings: "NAME:INCARNATION" of the primary that is demoted.
 const std::string kDemotedSetting = "demoted_primary";
 
-// A WAL sender delays the shutdown until its client has confirmed all log, and a logical one is
-// sent no unconfirmed log. The postmaster also signals the process group of this shell. The session
-// keeps the node's lock until then, for up to 2 s: an older controller that got it would mark the
-// node as a deposed primary.
-constexpr std::string_view kShutdownProgram =
-    R"sh(trap '' INT; trap 'is_ended=1' TERM; pids=$(cat); kill -INT "$(head -n 1 postmaster.pid)"; )sh"
-    R"sh(kill $pids; for _ in $(seq 200); do [ "$is_ended" ] && break; sleep 0.01; done; :)sh";
+// One row: the PIDs of the successor's WAL sender, the checkpointer and the archiver, and those to
+// terminate. A WAL sender delays the shutdown until its client has confirmed all log, and a logical
+// one is sent no unconfirmed log. The postmaster can end this session before one that waits for the
+// node's lock. After SIGTERM, the archiver finishes its command, and does not delay the shutdown
+// with its backlog.
+constexpr std::string_view kShutdownQuery = R"(SELECT
+  coalesce(min(pid) FILTER (WHERE application_name = {0}), 0),
+  coalesce(min(pid) FILTER (WHERE backend_type = 'checkpointer' AND {1}), 0),
+  coalesce(min(pid) FILTER (WHERE backend_type = 'archiver'), 0),
+  coalesce(string_agg(pid::text, ' ') FILTER (WHERE (backend_type = 'archiver' AND {1})
+    OR (backend_type = 'walsender' AND application_name <> {0})
+    OR (application_name = current_setting('application_name') AND pid <> pg_backend_pid())), '')
+  FROM pg_stat_activity)";
+
+// The postmaster also signals the process group of this shell. The session keeps the node's lock
+// until then, for up to 2 s: a controller that got it would mark the node as a deposed primary.
+//
+// The subshell ends a shutdown checkpoint that runs for over 3 s with an immediate shutdown. No log
+// is written while that checkpoint flushes buffers, so the timelines still fork at the end of the
+// node's log if pg_waldump finds no record beyond the sender's position. A checkpointer that is
+// stopped would not take the signal, and a running archive_command gets 10 s.
+constexpr std::string_view kShutdownProgram = R"sh(trap '' INT TERM
+read -r sender checkpointer archiver pids; server=$(head -n 1 postmaster.pid); wal=$PWD/pg_wal
+(cd /; for tick in $(seq 1200); do
+  sleep 0.1; [ -d /proc/$sender ] && [ -d /proc/$checkpointer ] || break
+  [ $((tick % 5)) = 0 ] || continue
+  previous=$lsn; lsn=$(grep -aoE 'streaming [0-9A-F]+/[0-9A-F]+' /proc/$sender/cmdline)
+  [ $tick -ge 30 ] && [ "$lsn" ] && [ "$lsn" = "$previous" ] || continue
+  grep -q '^State:.[RSD]' /proc/$checkpointer/status || continue
+  [ $tick -ge 100 ] || [ -z "$(cat /proc/$archiver/task/$archiver/children)" ] || continue
+  "$(dirname "$(readlink /proc/$server/exe)")/pg_waldump" -p "$wal" -t {} -s ${{lsn#* }} -n 1
+  [ $? = 1 ] && kill -QUIT $server && break
+done) >/dev/null 2>&1 &
+trap 'is_ended=1' TERM; kill -INT $server; [ -z "$pids" ] || kill $pids
+for _ in $(seq 200); do [ "$is_ended" ] && break; sleep 0.01; done; :)sh";
 
 std::string format_demoted_node(const std::string& name, Incarnation incarnation) {
   return fmt::format("{}:{}", name, incarnation.value);
@@ -83,7 +111,7 @@ bool is_awaiting_demotion(const Configuration& configuration, const std::string&
 }
 
 Result<Statements> plan_demotion(const Configuration& configuration, const std::string& node,
-                                 const WalSource& source, NodeState state) {
+                                 const WalSource& source, NodeState state, bool must_archive) {
   // Slot synchronization needs a database, and the node may have had no primary_conninfo.
   ConnectionParameters parameters = parse_conninfo(state.primary_conninfo);
   parameters.try_emplace("dbname", get_setting(configuration, kDatabaseSetting));
@@ -104,12 +132,10 @@ Result<Statements> plan_demotion(const Configuration& configuration, const std::
   for (const std::string& slot : list_primary_slots(state)) {
     statements.push_back(make_drop_slot_statement(slot));
   }
-  // The postmaster can end this session before one that waits for the node's lock.
-  statements.push_back(
-      fmt::format("COPY (SELECT pid FROM pg_stat_replication WHERE application_name <> {} "
-                  "UNION SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() "
-                  "AND application_name = current_setting('application_name')) TO PROGRAM {}",
-                  quote_literal(kHandoverApplicationName), quote_literal(kShutdownProgram)));
+  statements.push_back(fmt::format(
+      "COPY ({}) TO PROGRAM {}",
+      fmt::format(kShutdownQuery, quote_literal(kHandoverApplicationName), !must_archive),
+      quote_literal(fmt::format(kShutdownProgram, state.metadata.timeline))));
   return statements;
 }
 

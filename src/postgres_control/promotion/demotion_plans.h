@@ -5,8 +5,8 @@
 
 /// A demotion turns the former primary of a switchover into a standby without a rewind. It shuts
 /// down cleanly after the activation, and its successor is promoted only once it has received the
-/// shutdown checkpoint. The timelines then fork at the end of the former primary's log.
-/// Performs no I/O.
+/// shutdown checkpoint, or once a long one is interrupted. The timelines then fork at the end of
+/// the former primary's log. Performs no I/O.
 namespace walwitness::postgres {
 
 /// Records in `next` whether log.base.primary is demoted. It is unless another replica could take
@@ -20,9 +20,10 @@ bool is_awaiting_demotion(const Configuration& configuration, const std::string&
                           const NodeState& state);
 
 /// Makes the node start as a standby of `source` that refuses reads until its log is verified, and
-/// begins its fast shutdown. The last statement can lose its connection.
+/// begins its fast shutdown. The last statement can lose its connection. With `must_archive`,
+/// the shutdown lasts until the node has archived all its log.
 Result<Statements> plan_demotion(const Configuration& configuration, const std::string& node,
-                                 const WalSource& source, NodeState state);
+                                 const WalSource& source, NodeState state, bool must_archive);
 
 /// Drops the slots that a demoted standby has kept from its time as a primary, except those of
 /// plan_slot_removal, which must follow.

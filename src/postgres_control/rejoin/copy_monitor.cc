@@ -1,7 +1,11 @@
 #include "postgres_control/rejoin/copy_monitor.h"
 
+#include <fstream>
+
 #include "base/check.h"
 #include "base/units.h"
+#include "postgres_control/node/process_work.h"
+#include "postgres_control/rejoin/lock_file.h"
 
 namespace walwitness::postgres {
 namespace {
@@ -32,10 +36,16 @@ class CopyMonitor {
   Status check_output(std::string_view output) {
     if (output != output_) {
       output_ = output;
-      output_time_ = get_time();
+      progress_time_ = get_time();
     }
+    // pg_rewind prints nothing while it reads the local WAL or lists the local files.
+    std::string pid;
+    std::ifstream("/proc/thread-self/children") >> pid;
+    const ProcessSample sample = pid.empty() ? ProcessSample{} : read_process_sample(pid);
+    if (sample.shows_work_since(std::exchange(program_sample_, sample)))
+      progress_time_ = get_time();
     options_.on_output(get_last_line(output));
-    if (!options_.stall_timeout || get_time() - output_time_ < *options_.stall_timeout) return {};
+    if (!options_.stall_timeout || get_time() - progress_time_ < *options_.stall_timeout) return {};
     return make_error(ErrorCode::kTimeout, "the copy from {} has made no progress for {}",
                       configuration_.primary.name, format_duration(*options_.stall_timeout));
   }
@@ -51,8 +61,12 @@ class CopyMonitor {
                         source.name);
     }
     const Result<PqResult> answer =
-        client_.run_query(configuration_, source, "SELECT", kSourceCheckInterval);
-    if (answer) answer_time_ = get_time();
+        client_.run_query(configuration_, source, make_backup_work_query(), kSourceCheckInterval);
+    if (answer) {
+      answer_time_ = get_time();
+      const uint64_t work_count = parse_work_count(*answer);
+      if (std::exchange(source_work_count_, work_count) != work_count) progress_time_ = get_time();
+    }
     if (answer || get_time() - answer_time_ < options_.source_timeout) return {};
     return make_error(ErrorCode::kTimeout, "the source of the copy has not answered for {}: {}",
                       format_duration(options_.source_timeout), answer.error().message);
@@ -62,7 +76,9 @@ class CopyMonitor {
   const Configuration configuration_;
   const CopyMonitorOptions options_;
   std::string output_;
-  TimePoint output_time_ = get_time();
+  ProcessSample program_sample_;
+  uint64_t source_work_count_ = 0;
+  TimePoint progress_time_ = get_time();
   TimePoint check_time_ = get_time();
   TimePoint answer_time_ = get_time();
 };

@@ -8,7 +8,8 @@ namespace walwitness::postgres {
 struct CopyMonitorOptions {
   /// Limit of the time for which the primary may not answer.
   Duration source_timeout;
-  /// Limit of the time for which the program may print nothing new. nullopt for no limit.
+  /// Limit of the time for which the program may print nothing new, while neither it nor the
+  /// process that it awaits on the primary works. nullopt for no limit.
   std::optional<Duration> stall_timeout;
   /// Gets the program's last line at each check.
   std::function<void(const std::string&)> on_output;

@@ -129,9 +129,13 @@ Status DataDirectory::demote_primary() const {
 }
 
 bool DataDirectory::is_demoted() const {
+  return has_begun_demotion() && read_control_data().value_or(ControlData{}).is_shut_down;
+}
+
+bool DataDirectory::has_begun_demotion() const {
   if (!has_file("standby.signal") || has_primary_slot()) return false;
   const Result<ControlData> data = read_control_data();
-  return data && data->is_shut_down && !data->was_standby;
+  return data && !data->was_standby;
 }
 
 Result<ControlData> DataDirectory::read_control_data() const {

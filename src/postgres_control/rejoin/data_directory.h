@@ -52,6 +52,8 @@ class DataDirectory {
   Result<SystemId> read_system_id() const;
   /// Returns true if a switchover has shut the server down as a primary, to start as a standby.
   bool is_demoted() const;
+  /// Like is_demoted, but the shutdown can have been interrupted.
+  bool has_begun_demotion() const;
   /// Returns the value that the configuration files give to a setting. Without `reads_auto_file`,
   /// it ignores postgresql.auto.conf in the data directory.
   Result<std::string> read_setting(const std::string& name, bool reads_auto_file = true) const;

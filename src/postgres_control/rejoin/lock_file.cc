@@ -108,6 +108,14 @@ Status check_no_orphan(const std::filesystem::path& data_directory) {
   return {};
 }
 
+ProcessSample read_process_sample(const std::string& pid) {
+  std::ostringstream text;
+  for (const char* name : kProcessSampleFiles) {
+    text << std::ifstream(fmt::format("/proc/{}/{}", pid, name)).rdbuf();
+  }
+  return parse_process_sample(text.str().c_str());
+}
+
 ServerActivity read_server_activity(const LockFile& lock_file) {
   static const std::regex kPattern("startup (?:recovering|waiting for) ([0-9A-F]{24})");
   static const std::regex kReceiverPattern("walreceiver streaming ([0-9A-F]+/[0-9A-F]+)");
@@ -118,7 +126,10 @@ ServerActivity read_server_activity(const LockFile& lock_file) {
     std::string title;
     std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", pid)), title, '\0');
     std::smatch match;
-    if (std::regex_search(title, match, kPattern)) activity.replayed_file = match[1];
+    if (std::regex_search(title, match, kPattern)) {
+      activity.replayed_file = match[1];
+      activity.recovery = read_process_sample(pid);
+    }
     if (std::regex_search(title, match, kReceiverPattern)) {
       if (const Result<Lsn> lsn = parse_lsn(match.str(1))) activity.received_lsn = *lsn;
     }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "postgres/process_sample.h"
 #include "walwitness/result.h"
 #include "walwitness/types.h"
 
@@ -31,10 +32,14 @@ void remove_stale_lock_files(const std::filesystem::path& data_directory);
 /// server's own, or a command whose session leader is gone, such as an archive_command.
 Status check_no_orphan(const std::filesystem::path& data_directory);
 
-/// What the titles of a server's processes show, which needs no login.
+ProcessSample read_process_sample(const std::string& pid);
+
+/// What a server's processes show, which needs no login.
 struct ServerActivity {
   /// The WAL file that the startup process replays or waits for.
   std::string replayed_file;
+  /// Of the startup process.
+  ProcessSample recovery;
   bool has_receiver = false;
   /// The end of the WAL that the receiver has flushed, if it has received any that was new.
   std::optional<Lsn> received_lsn;

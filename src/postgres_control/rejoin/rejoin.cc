@@ -11,6 +11,7 @@
 #include "postgres/naming.h"
 #include "postgres/rewind_protocol.h"
 #include "postgres/session_options.h"
+#include "postgres_control/node/process_work.h"
 #include "postgres_control/node/standby_file.h"
 #include "postgres_control/node/statements.h"
 #include "postgres_control/patroni/patroni_login.h"
@@ -30,8 +31,9 @@ namespace {
 
 namespace filesystem = std::filesystem;
 
-/// Times RejoinRequest::timeout. A base backup prints nothing until its checkpoint has ended.
+/// Times RejoinRequest::timeout.
 constexpr int kStallTimeoutFactor = 3;
+constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kBackfillTimeout = std::chrono::seconds(5);
 /// How long a demoted node waits for the promotion of its successor.
 constexpr Duration kSuccessorTimeout = std::chrono::seconds(3);
@@ -494,8 +496,7 @@ class Rejoin {
       return directory_.demote_primary();
     }
     if (is_broken) RETURN_IF_ERROR(begin_resync());
-    // Before a checkpoint, pg_rewind 15 can read the primary's previous timeline.
-    RETURN_IF_ERROR(client_.run_query(active_, active_.primary, "CHECKPOINT", request_.timeout));
+    RETURN_IF_ERROR(checkpoint_primary());
     ASSIGN_OR_RETURN(
         ConnectionParameters login,
         make_login(active_, active_.primary.address, get_setting(active_, kAdminUserSetting)));
@@ -514,6 +515,28 @@ class Rejoin {
         tablespaces_, monitor_copy("copying the data, which stays until its rewind ends", false)));
     RETURN_IF_ERROR(rewind_and_keep_log(files_.get_copy(), conninfo, data.metadata, fork_lsn_));
     return install_copy();
+  }
+
+  /// Before a checkpoint, pg_rewind 15 can read the primary's previous timeline. One that outlasts
+  /// its statement continues, and is awaited for as long as it advances.
+  Status checkpoint_primary() {
+    const auto run_query = [&](const std::string& text) {
+      return client_.run_query(active_, active_.primary, text, request_.timeout);
+    };
+    const Result<PqResult> checkpoint = run_query("CHECKPOINT");
+    if (checkpoint) return {};
+    uint64_t work_count = 0;
+    for (TimePoint work_time = client_.get_loop().get_time();
+         client_.get_loop().get_time() - work_time < request_.timeout;
+         client_.sleep_for(kCheckpointPollInterval)) {
+      ASSIGN_OR_RETURN(const PqResult timeline,
+                       run_query("SELECT timeline_id FROM pg_control_checkpoint()"));
+      if (timeline.get_text(0, 0) == std::to_string(primary_.metadata.timeline)) return {};
+      ASSIGN_OR_RETURN(const PqResult work, run_query(make_checkpoint_work_query()));
+      const uint64_t previous_count = std::exchange(work_count, parse_work_count(work));
+      if (work_count != previous_count) work_time = client_.get_loop().get_time();
+    }
+    return make_error(checkpoint.error());
   }
 
   /// A resync, such as that of an interrupted rejoin, can have moved the slot past the node's log.

@@ -143,6 +143,7 @@ const std::vector<std::pair<std::string_view, Column>> kColumns = {
     {"'max_replication_slots'", make_constant("10")},
     {"'max_wal_senders'", make_constant("10")},
     {"recovery_min_apply_delay", make_constant("f")},
+    {"postmaster_activity", make_constant("")},
     {"postmaster.pid", make_constant("f")},
     {"'detached'", make_constant("f")},
     {"pg_conf_load_time", make_constant("f")},

@@ -74,6 +74,22 @@ TEST_P(DirectedFaultTest, PrimaryIsReplacedOnceTheAsynchronousMarkIsRemoved) {
   expect_commit();
 }
 
+TEST_P(DirectedFaultTest, CandidateThatAnswersSlowlyAfterTheClaimIsPromoted) {
+  attach_stream();
+  wait_for_mirror();
+  const Term term = active_.term;
+  const DurationRange latency = candidate_.behavior.statement_latency;
+  deployment_.on_record_changed = [&] {
+    // The lock and the first state then take over half of the request's timeout.
+    const bool is_claimed = deployment_.record.pending && active_.term == term;
+    candidate_.behavior.statement_latency = is_claimed ? DurationRange{550ms, 550ms} : latency;
+  };
+  deployment_.promote({kPostgresStream, candidate_.get_name()});
+  ASSERT_TRUE(world_.run_until([&] { return active_.term > term; }, 60s));
+  EXPECT_EQ(active_.primary.name, candidate_.get_name());
+  expect_commit();
+}
+
 TEST_P(DirectedFaultTest, PrimaryFollowsItsTimelineFromACopyThatHasOnlySkippedIds) {
   attach_stream();
   wait_for_mirror();
