@@ -14,6 +14,7 @@ declare -A group_packages=(
   [benchmark]="fio postgresql-15 python3-psycopg redis-tools"
   [lint]="clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev flake8 mypy shellcheck"
 )
+[[ $(uname -m) != x86_64 ]] || group_packages[build]+=" libipsec-mb-dev"
 
 missing_packages=()
 for group in "$@"; do

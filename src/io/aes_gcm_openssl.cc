@@ -1,5 +1,8 @@
 #include "io/aes_gcm.h"
 
+// For the architectures that aes_gcm_ipsec.cc does not support.
+#ifndef __x86_64__
+
 #include <openssl/evp.h>
 
 #include "base/check.h"
@@ -65,3 +68,5 @@ bool AesGcm::verify_tag(std::span<const char, kTagBytes> tag) {
 }
 
 }  // namespace walwitness
+
+#endif
