@@ -150,7 +150,7 @@ void NativeReaderSession::open() {
       request_, lifetime_.guard([this](Result<std::unique_ptr<StreamReader>> reader) {
         if (!reader) return end(reader.error());
         reader_ = std::move(*reader);
-        reader_->set_handlers({.on_readable = [this] { send_pending(); },
+        reader_->set_handlers({.on_readable = [this] { send_available_log(); },
                                .on_closed = [this](const Error& error) { end(error); }});
         accept_request(OpenReaderResponse{stream_.get_flush_lsn(), stream_.get_commit_lsn()});
       }));
@@ -191,13 +191,20 @@ void NativeReaderSession::send_log_data(Lsn begin_lsn) {
   parts_.clear();
 }
 
+/// Log that was committed during a send waits for StreamOptions::forward_interval.
 void NativeReaderSession::send_pending() {
+  if (is_held_back_) send_available_log();
+}
+
+void NativeReaderSession::send_available_log() {
   const size_t max_bytes = std::min(stream_.get_options().read_bytes, kMaxFramePayloadBytes);
+  is_held_back_ = false;
   while (can_send()) {
     const Lsn begin_lsn = reader_->get_next_lsn();
     if (reader_->take_log(max_bytes, parts_) == 0) return;
     send_log_data(begin_lsn);
   }
+  is_held_back_ = true;
 }
 
 }  // namespace walwitness

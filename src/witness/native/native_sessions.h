@@ -97,6 +97,7 @@ class NativeReaderSession final : public NativeSession {
   void send_keepalive() override;
   void send_pending() override;
 
+  void send_available_log();
   void send_log_data(Lsn begin_lsn);
 
   ReaderRequest request_;
@@ -105,6 +106,8 @@ class NativeReaderSession final : public NativeSession {
   std::unique_ptr<StreamReader> reader_;
   std::vector<Bytes> parts_;
   Lsn sent_commit_lsn_;
+  /// The log that precedes the session counts as held back.
+  bool is_held_back_ = true;
   /// Time since the last LogData, in whole ticks.
   Duration idle_duration_{};
   Lifetime lifetime_;
