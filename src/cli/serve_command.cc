@@ -14,9 +14,11 @@
 namespace walwitness {
 namespace {
 
-/// Two lanes saturate at 1,000,000 commits/s, and a fourth costs a core for 15% of the p99. See
-/// journal/lanes.md.
-constexpr size_t kLanesPerDevice = 3;
+/// A lane shares its streams with a forwarder, which is about as busy, and the kernel needs cores
+/// for the network. An idle lane costs nothing. See journal/loop-pool.md.
+constexpr size_t kCoresPerLane = 3;
+/// A smaller machine has this many lanes per device, on at most half of its cores.
+constexpr size_t kMinLanesPerDevice = 3;
 
 /// With fewer cores, polling would take them from other threads. See journal/thread-layout.md.
 constexpr unsigned kMinPollingCoreCount = 16;
@@ -43,13 +45,19 @@ Result<std::string> resolve_directory(const std::string& directory) {
   return (path.has_filename() ? path : path.parent_path()).string();
 }
 
+size_t get_default_lane_count(size_t device_count) {
+  const size_t core_count = std::thread::hardware_concurrency();
+  const size_t min_count = std::min(kMinLanesPerDevice * device_count, core_count / 2);
+  return std::clamp<size_t>(std::max(core_count / kCoresPerLane, min_count), 1, kMaxLaneCount);
+}
+
 Result<WitnessLoops> add_loops(Runtime& runtime, const ServeOptions& options) {
   WitnessLoops loops{.control = &runtime.get_loop()};
-  const size_t lane_count = options.lane_count.value_or(std::clamp<size_t>(
-      std::thread::hardware_concurrency() / 2, 1,
-      std::min(kLanesPerDevice * options.witness.data_directories.size(), kMaxLaneCount)));
+  const size_t lane_count =
+      options.lane_count.value_or(get_default_lane_count(options.witness.data_directories.size()));
   for (size_t index = 0; index < lane_count; ++index) {
-    ASSIGN_OR_RETURN(loops.shards.emplace_back(), runtime.add_loop(fmt::format("lane-{}", index)));
+    ASSIGN_OR_RETURN(loops.shards.emplace_back(),
+                     runtime.add_pooled_loop("lane", Runtime::LoopRole::kGeneral));
   }
   for (size_t index = 0; index < options.witness.data_directories.size(); ++index) {
     ASSIGN_OR_RETURN(
@@ -58,11 +66,10 @@ Result<WitnessLoops> add_loops(Runtime& runtime, const ServeOptions& options) {
     ASSIGN_OR_RETURN(loops.writers.emplace_back(),
                      runtime.add_loop(fmt::format("writer-{}", index), Runtime::LoopRole::kWriter));
   }
-  const size_t forwarder_count = options.forwarder_count.value_or(lane_count > 1 ? lane_count : 0);
+  const size_t forwarder_count = options.forwarder_count.value_or(lane_count);
   for (size_t index = 0; index < forwarder_count; ++index) {
-    ASSIGN_OR_RETURN(
-        loops.forwarders.emplace_back(),
-        runtime.add_loop(fmt::format("forwarder-{}", index), Runtime::LoopRole::kBackground));
+    ASSIGN_OR_RETURN(loops.forwarders.emplace_back(),
+                     runtime.add_pooled_loop("forwarder", Runtime::LoopRole::kBackground));
   }
   return loops;
 }
@@ -153,12 +160,12 @@ void add_serve_command(CLI::App& program) {
   command
       .add_option("--threads", options->lane_count,
                   "Lanes, each a thread that receives, verifies and acknowledges the log of its "
-                  "streams (default: 3 per data directory, and at most half of the cores)")
+                  "streams (default: a third of the cores, and at least 3 per data directory on up "
+                  "to half of them)")
       ->check(CLI::Range(size_t{1}, kMaxLaneCount));
   command
       .add_option("--forward-threads", options->forwarder_count,
-                  "Threads that encrypt and send log to replicas (default: one per lane, if there "
-                  "are several); "
+                  "Threads that encrypt and send log to replicas (default: one per lane); "
                   "with 0, the streams' own threads do")
       ->check(CLI::Range(0, 256));
   add_size_option(command, "--max-write-rate", witness.max_write_rate,

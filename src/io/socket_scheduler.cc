@@ -44,7 +44,7 @@ void SocketScheduler::unwatch(int descriptor) {
 }
 
 size_t SocketScheduler::wait_for_events(Duration timeout) {
-  timespec limit{timeout.count() / std::nano::den, timeout.count() % std::nano::den};
+  timespec limit = make_timespec(timeout);
   int event_count = 0;
   // SIGCONT interrupts the wait. What arrived during the stop must precede the expired timers.
   while ((event_count =

@@ -11,6 +11,14 @@
 
 namespace walwitness {
 
+inline constexpr Duration kMaxSleepDuration = std::chrono::hours(1);
+/// The default of 50 us would be a visible part of a commit's latency.
+inline constexpr unsigned long kTimerSlackNanoseconds = 1000;
+
+inline timespec make_timespec(Duration duration) {
+  return {duration.count() / std::nano::den, duration.count() % std::nano::den};
+}
+
 /// Identifies one registration with a scheduler. Never reused.
 using WatchId = uint64_t;
 
@@ -47,6 +55,8 @@ class SocketScheduler {
   void schedule_socket(WatchId watch_id, bool is_send);
   bool has_scheduled_sockets() const { return !scheduled_[0].empty() || !scheduled_[1].empty(); }
 
+  /// Is readable while there are events.
+  int get_descriptor() const { return epoll_.get(); }
   /// Returns the number of events, for dispatch_events. Can return early with none.
   size_t wait_for_events(Duration timeout);
   void dispatch_events(size_t event_count);

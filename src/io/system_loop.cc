@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
@@ -10,6 +9,8 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/input_scheduler.h"
+#include "io/loop_pool.h"
 #include "io/posix_file.h"
 #include "io/posix_file_system.h"
 #include "io/tcp_network.h"
@@ -25,9 +26,6 @@ constexpr size_t kMaxBlockingThreadCount = 16;
 constexpr size_t kMaxResolverThreadCount = 4;
 /// Bounds a chain of deferred tasks, so that it cannot starve the sockets.
 constexpr int kMaxDeferralDepth = 16;
-constexpr Duration kMaxSleepDuration = std::chrono::hours(1);
-/// The default of 50 us would be a visible part of a commit's latency.
-constexpr unsigned long kTimerSlackNanoseconds = 1000;
 /// A loop polls after this many iterations with events, each within kBusyFactor poll durations of
 /// the previous one. It must also have awaited a write within kWriteFactor poll durations, since
 /// the keepalives of many idle streams look busy too.
@@ -81,7 +79,7 @@ class DuplicateWatch final : public DescriptorWatch, public ScheduledSocket {
   WatchId watch_id_;
 };
 
-class LinuxLoop final : public SystemLoop {
+class LinuxLoop final : public SystemLoop, public PooledLoop, public InputScheduler {
  public:
   LinuxLoop(std::unique_ptr<TaskInbox> inbox, SocketScheduler sockets, const LoopOptions& options)
       : poll_duration_(options.poll_duration),
@@ -111,23 +109,30 @@ class LinuxLoop final : public SystemLoop {
 
   void run() override {
     ::prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
-    for (bool should_stop = false; !should_stop;) {
-      const size_t event_count = wait_for_events();
-      sockets_.dispatch_events(event_count);
-      should_stop = inbox_->take_tasks(running_tasks_);
-      has_had_activity_ = event_count > 0 || !running_tasks_.empty();
-      if (!running_tasks_.empty()) {
-        // Posted tasks complete earlier requests, so their replies precede new input.
-        run_tasks();
-        finish_output();
-      }
-      sockets_.run_scheduled_sockets(/*is_send=*/false);
-      timers_.run_expired_timers(get_time());
-      finish_output();
+    while (!process_events(wait_for_events())) {
     }
     inbox_->clear_stop_request();
   }
   void stop() override { inbox_->request_stop(); }
+
+  TaskInbox& get_inbox() override { return *inbox_; }
+  Wait prepare_wait(TimePoint now) override {
+    const bool is_postponed = now < input_time_;
+    Wait wait{timers_.get_wakeup_time(), is_postponed ? -1 : sockets_.get_descriptor(),
+              should_poll(now)};
+    // Postponed input may be waiting.
+    if (input_time_ != TimePoint()) wait.deadline = std::min(wait.deadline, input_time_);
+    if (inbox_->has_due_tasks(is_postponed) || has_local_work()) wait.deadline = now;
+    return wait;
+  }
+  void run_iteration(bool has_input) override {
+    const TimePoint now = get_time();
+    if (now >= input_time_) {
+      // Input precedes the expired timers, also if the thread has been stopped since its wait.
+      has_input |= std::exchange(input_time_, {}) != TimePoint() || timers_.get_wakeup_time() < now;
+    }
+    process_events(has_input ? sockets_.wait_for_events(Duration::zero()) : 0);
+  }
 
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
@@ -141,6 +146,7 @@ class LinuxLoop final : public SystemLoop {
   }
 
   void post(Task task) override { inbox_->post(std::move(task)); }
+  void post_input(Task task) override { inbox_->post(std::move(task), /*is_urgent=*/false); }
   void defer(Task task) override { deferred_tasks_.push_back(std::move(task)); }
   std::unique_ptr<Timer> create_timer(Task task) override {
     return timers_.create_timer(std::move(task));
@@ -178,6 +184,8 @@ class LinuxLoop final : public SystemLoop {
   }
 
   void allow_polling() override { write_time_ = get_time(); }
+
+  void postpone_input(TimePoint time) override { input_time_ = time; }
 
   size_t get_descriptor_limit() const override {
     rlimit limit{};
@@ -221,21 +229,45 @@ class LinuxLoop final : public SystemLoop {
     (state.is_write() ? writers_ : readers_).submit([&state] { state.run(); }, std::move(finish));
   }
 
-  size_t wait_for_events() {
-    const TimePoint now = get_time();
-    if (has_had_activity_) {
+  /// Returns true if a stop was requested.
+  bool process_events(size_t event_count) {
+    sockets_.dispatch_events(event_count);
+    const bool should_stop = inbox_->take_tasks(running_tasks_);
+    has_had_activity_ = event_count > 0 || !running_tasks_.empty();
+    if (!running_tasks_.empty()) {
+      // Posted tasks complete earlier requests, so their replies precede new input.
+      run_tasks();
+      finish_output();
+    }
+    sockets_.run_scheduled_sockets(/*is_send=*/false);
+    timers_.run_expired_timers(get_time());
+    finish_output();
+    return should_stop;
+  }
+
+  bool has_local_work() const {
+    return !deferred_tasks_.empty() || sockets_.has_scheduled_sockets();
+  }
+
+  bool should_poll(TimePoint now) {
+    if (std::exchange(has_had_activity_, false)) {
       const bool is_busy =
           now - std::exchange(activity_time_, now) < kBusyFactor * poll_duration_ &&
           now - write_time_ < kWriteFactor * poll_duration_;
       busy_iteration_count_ = is_busy ? busy_iteration_count_ + 1 : 0;
       if (busy_iteration_count_ >= kMinBusyIterationCount) poll_deadline_ = now + poll_duration_;
-    } else if (now < poll_deadline_) {
-      std::this_thread::yield();
     }
+    return now < poll_deadline_;
+  }
+
+  size_t wait_for_events() {
+    const TimePoint now = get_time();
+    const bool was_idle = !has_had_activity_;
+    const bool is_polling = should_poll(now);
+    if (is_polling && was_idle) std::this_thread::yield();
     const Duration timeout = std::min(timers_.get_wakeup_time() - now, kMaxSleepDuration);
-    const bool can_sleep = timeout > Duration::zero() && now >= poll_deadline_ &&
-                           deferred_tasks_.empty() && !sockets_.has_scheduled_sockets() &&
-                           inbox_->prepare_sleep();
+    const bool can_sleep =
+        timeout > Duration::zero() && !is_polling && !has_local_work() && inbox_->prepare_sleep();
     const size_t event_count = sockets_.wait_for_events(can_sleep ? timeout : Duration::zero());
     if (can_sleep) inbox_->finish_sleep();
     return event_count;
@@ -274,6 +306,8 @@ class LinuxLoop final : public SystemLoop {
   TimePoint poll_deadline_;
   TimePoint activity_time_;
   TimePoint write_time_;
+  /// See postpone_input, which only a LoopPool observes. Zero once the input was read.
+  TimePoint input_time_;
   /// Consecutive iterations with events, each soon after the previous one.
   uint64_t busy_iteration_count_ = 0;
   /// 256 bytes, the limit of getentropy.
@@ -284,10 +318,7 @@ class LinuxLoop final : public SystemLoop {
 }  // namespace
 
 Result<std::unique_ptr<SystemLoop>> create_system_loop(const LoopOptions& options) {
-  FileDescriptor wakeup(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!wakeup.is_open()) {
-    return make_error(ErrorCode::kIoError, "eventfd failed: {}", describe_errno());
-  }
+  ASSIGN_OR_RETURN(FileDescriptor wakeup, create_event_descriptor());
   auto inbox = std::make_unique<TaskInbox>(std::move(wakeup));
   FileDescriptor epoll(::epoll_create1(EPOLL_CLOEXEC));
   if (!epoll.is_open()) {

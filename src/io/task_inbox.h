@@ -9,6 +9,17 @@
 
 namespace walwitness {
 
+/// Returns a non-blocking eventfd.
+Result<FileDescriptor> create_event_descriptor();
+
+/// The thread that runs a loop of a LoopPool.
+class Waker {
+ public:
+  virtual ~Waker() = default;
+  /// Thread-safe. Cheap unless the thread sleeps.
+  virtual void wake() = 0;
+};
+
 /// Passes tasks from any thread to one loop. Makes a system call only if that loop sleeps.
 class TaskInbox {
  public:
@@ -17,7 +28,7 @@ class TaskInbox {
       : wakeup_(std::make_shared<FileDescriptor>(std::move(wakeup))) {}
 
   /// Thread-safe. The receiver may destroy the inbox as soon as it has taken the task.
-  void post(Task task);
+  void post(Task task, bool is_urgent = true);
   /// Thread-safe. Like post, but sets the flag that `take_tasks` returns.
   void request_stop();
 
@@ -29,16 +40,25 @@ class TaskInbox {
   bool prepare_sleep();
   void finish_sleep() { is_sleeping_.store(false, std::memory_order_relaxed); }
 
+  /// These two replace the previous two and the eventfd. `waker` outlives the inbox.
+  void set_waker(Waker* waker);
+  /// Returns true if tasks are due. Otherwise the next due one calls the waker. With
+  /// `is_only_urgent_due`, a task that is not urgent waits for a later call.
+  bool has_due_tasks(bool is_only_urgent_due);
+
   int get_descriptor() const { return wakeup_->get(); }
 
  private:
-  void notify_loop(std::unique_lock<std::mutex> lock);
+  void notify_loop(std::unique_lock<std::mutex> lock, bool is_urgent);
 
   const std::shared_ptr<FileDescriptor> wakeup_;
   std::mutex mutex_;
   std::vector<Task> tasks_;
   bool is_stop_requested_ = false;
+  Waker* waker_ = nullptr;
   std::atomic<bool> has_work_ = false;
+  std::atomic<bool> has_urgent_work_ = false;
+  std::atomic<bool> is_only_urgent_due_ = false;
   std::atomic<bool> is_sleeping_ = false;
 };
 

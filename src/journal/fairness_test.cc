@@ -74,6 +74,27 @@ TEST_F(FairnessTest, OverloadSlowsTheHeaviestLogsEqually) {
   EXPECT_LE(max_bytes, min_bytes * 3 / 2);
 }
 
+TEST_F(FairnessTest, OverloadedLanesShareOneGroupOfBoundedSize) {
+  start();
+  const uint64_t lane_count = 12;
+  for (uint64_t id = 0; id < lane_count; ++id) {
+    logs[id] = journal->open_log(process->get_loop(id), LogId{id});
+    for (int index = 0; index < 1000; ++index) append(id, 8000);
+  }
+  const auto measure_group_bytes = [&] {
+    const JournalStatistics before = journal->get_statistics();
+    world.run_for(6 * kWriteLatency);
+    const JournalStatistics after = journal->get_statistics();
+    return (after.batch_bytes.get_sum() - before.batch_bytes.get_sum()) /
+           (after.batch_bytes.get_count() - before.batch_bytes.get_count());
+  };
+  // The first groups are formed before the lanes are known to be active.
+  measure_group_bytes();
+  const double group_bytes = measure_group_bytes();
+  EXPECT_GE(group_bytes, options.max_batch_bytes);
+  EXPECT_LE(group_bytes, 3 * options.max_batch_bytes);
+}
+
 TEST_F(FairnessTest, ServesTenThousandLogs) {
   start();
   for (uint64_t id = 0; id < 10'000; ++id) append(id, 1500);

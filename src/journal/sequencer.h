@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
 #include <mutex>
 
 #include "journal/batch.h"
@@ -19,9 +20,15 @@ class Sequencer {
     uint64_t durable_sequence = 0;
     /// The groups that have started.
     uint64_t group_count = 0;
-    /// Set while a group is written: the time shortly before its expected end. A lane that has
-    /// the device to itself has the maximum, and stages when the group has ended.
-    std::optional<TimePoint> staging_deadline;
+    /// Set while a group is written.
+    std::optional<TimePoint> group_start_time;
+    /// A moving average.
+    Duration group_duration{};
+    /// The lanes that had batches in the last durable group, or after it.
+    size_t active_lane_count = 0;
+    bool is_only_lane = false;
+    /// The recent groups had log of more than a few logs.
+    bool has_many_active_logs = false;
   };
   struct Group {
     std::vector<SegmentWrite> writes;
@@ -128,6 +135,9 @@ class Sequencer {
   TimePoint group_start_time_;
   /// A moving average.
   Duration group_duration_{};
+  size_t active_lane_count_ = 0;
+  /// A bit per hash of the logs that appended in this period of groups, and in the previous one.
+  std::array<std::bitset<64>, 2> active_logs_;
   std::vector<DurableBatch> durable_batches_;
   JournalStatistics statistics_;
   std::optional<Error> failure_;

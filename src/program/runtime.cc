@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "io/loop_pool.h"
 #include "io/tls_context.h"
 #include "protocol/identity.h"
 
@@ -132,6 +133,14 @@ Result<EventLoop*> Runtime::add_loop(std::string thread_name, LoopRole role) {
   return loops_.emplace_back(NamedLoop{std::move(loop), std::move(thread_name)}).loop.get();
 }
 
+Result<EventLoop*> Runtime::add_pooled_loop(const std::string& pool_name, LoopRole role) {
+  ASSIGN_OR_RETURN(EventLoop* const loop, add_loop("", role));
+  std::shared_ptr<LoopPool>& pool = pools_[pool_name];
+  if (!pool) pool = std::make_shared<LoopPool>(pool_name);
+  RETURN_IF_ERROR(pool->add_loop(*loops_.back().loop));
+  return loop;
+}
+
 Result<Registry*> Runtime::get_registry() {
   if (registry_) return registry_.get();
   return make_error(ErrorCode::kInvalidArgument,
@@ -145,6 +154,7 @@ Status Runtime::run(Task on_terminate) {
   });
   std::vector<std::jthread> threads;
   for (size_t index = 1; index < loops_.size(); ++index) {
+    if (loops_[index].thread_name.empty()) continue;
     threads.emplace_back([&entry = loops_[index]](const std::stop_token& stop_token) {
       pthread_setname_np(pthread_self(), entry.thread_name.c_str());
       const std::stop_callback stop_loop(
@@ -152,7 +162,9 @@ Status Runtime::run(Task on_terminate) {
       entry.loop->run();
     });
   }
+  for (const auto& [name, pool] : pools_) pool->start();
   if (!exit_status_) loops_.front().loop->run();
+  for (const auto& [name, pool] : pools_) pool->stop();
   return *std::exchange(exit_status_, std::nullopt);
 }
 

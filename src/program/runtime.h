@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <thread>
@@ -9,6 +10,8 @@
 #include "walwitness/registry.h"
 
 namespace walwitness {
+
+class LoopPool;
 
 /// The options of every command that reaches other nodes.
 struct RuntimeOptions {
@@ -62,6 +65,8 @@ class Runtime {
   enum class LoopRole : uint8_t { kGeneral, kWriter, kBackground };
   /// Adds a loop, which gets its own thread during `run`.
   Result<EventLoop*> add_loop(std::string thread_name, LoopRole role = LoopRole::kGeneral);
+  /// Adds a loop to the LoopPool `pool_name`.
+  Result<EventLoop*> add_pooled_loop(const std::string& pool_name, LoopRole role);
   /// Returns nullptr without --etcd.
   Registry* find_registry() { return registry_.get(); }
   Result<Registry*> get_registry();
@@ -79,12 +84,14 @@ class Runtime {
  private:
   struct NamedLoop {
     std::unique_ptr<SystemLoop> loop;
+    /// Empty for a loop of a pool.
     std::string thread_name;
   };
 
   void reload_certificates();
 
   LoopOptions loop_options_;
+  std::map<std::string, std::shared_ptr<LoopPool>> pools_;
   std::vector<NamedLoop> loops_;
   std::unique_ptr<Registry> registry_;
   std::optional<Status> exit_status_;

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "io/task_inbox.h"
+
+namespace walwitness {
+
+/// A SystemLoop as a LoopPool drives it. One thread at a time calls these methods.
+class PooledLoop {
+ public:
+  struct Wait {
+    /// run_iteration is due then, also without input.
+    TimePoint deadline;
+    /// Is readable if the loop has input. -1 while input is postponed.
+    int input_descriptor = -1;
+    /// The thread should not sleep.
+    bool is_polling = false;
+  };
+
+  virtual ~PooledLoop() = default;
+  virtual TaskInbox& get_inbox() = 0;
+  /// A task that is posted after this call and is due before the deadline wakes the inbox's waker.
+  virtual Wait prepare_wait(TimePoint now) = 0;
+  virtual void run_iteration(bool has_input) = 0;
+};
+
+/// Runs loops on as few threads as their load needs, and at most one each. Waking a thread costs
+/// more than a commit, so a light load is cheapest on a thread that seldom sleeps. A saturated
+/// thread passes half of its load to an unused one, and two lightly loaded ones merge. A loop
+/// changes its thread only between iterations. See journal/loop-pool.md.
+class LoopPool {
+ public:
+  /// The threads are named `name`-INDEX.
+  explicit LoopPool(std::string name);
+  /// The loops can still use the pool's wakers, so they are destroyed first.
+  ~LoopPool();
+
+  /// Precedes `start`. `loop` is from create_system_loop, and its own `run` is never called.
+  Status add_loop(SystemLoop& loop);
+  void start();
+  /// Returns when no loop runs any more.
+  void stop();
+  /// Returns how many threads have loops. Thread-safe.
+  size_t count_active_threads();
+
+ private:
+  class Worker;
+
+  const std::string name_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<std::jthread> threads_;
+  /// Guards the assignment of loops to workers.
+  std::mutex mutex_;
+  /// A worker was signalled, and will signal the others that are marked before it runs a loop.
+  std::atomic<bool> has_relay_ = false;
+  std::atomic<bool> is_stopping_ = false;
+};
+
+}  // namespace walwitness
