@@ -95,7 +95,7 @@ class LoopPool::Worker final : public Waker {
     descriptors_.clear();
     for (const Entry& entry : entries_) {
       const PooledLoop::Wait wait = entry.loop->prepare_wait(now);
-      descriptors_.push_back({wait.input_descriptor, POLLIN});
+      descriptors_.push_back({entry.loop->get_input_descriptor(), POLLIN});
       deadline = std::min(deadline, wait.deadline);
       is_polling |= wait.is_polling;
     }

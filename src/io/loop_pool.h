@@ -15,15 +15,14 @@ class PooledLoop {
   struct Wait {
     /// run_iteration is due then, also without input.
     TimePoint deadline;
-    /// Is readable if the loop has input. -1 while input is postponed.
-    int input_descriptor = -1;
     /// The thread should not sleep.
     bool is_polling = false;
   };
 
   virtual ~PooledLoop() = default;
   virtual TaskInbox& get_inbox() = 0;
-  /// A task that is posted after this call and is due before the deadline wakes the inbox's waker.
+  /// Is readable while the loop has input.
+  virtual int get_input_descriptor() const = 0;
   virtual Wait prepare_wait(TimePoint now) = 0;
   virtual void run_iteration(bool has_input) = 0;
 };

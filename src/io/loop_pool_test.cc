@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "base/input_scheduler.h"
 #include "io/connection_testing.h"
 
 namespace walwitness {
@@ -122,10 +121,6 @@ class LoopPoolSocketTest : public LoopPoolTest {
   std::string get_received_text() {
     return call_on(get_server_loop(), [this] { return server_.received; });
   }
-  void postpone_input(Duration delay) {
-    EventLoop& loop = get_server_loop();
-    call_on(loop, [&] { find_input_scheduler(loop)->postpone_input(loop.get_time() + delay); });
-  }
 
   std::unique_ptr<Listener> listener_;
   Endpoint client_;
@@ -142,25 +137,17 @@ TEST_F(LoopPoolSocketTest, ConnectionDeliversEveryByteWhileLoopsChangeThreads) {
   EXPECT_TRUE(wait_until([&] { return get_received_text() == expected_text; }));
 }
 
-TEST_F(LoopPoolSocketTest, PostponedInputWaitsButTimersAndTasksRun) {
-  postpone_input(1h);
-  send_text("b");
-  std::promise<void> expiry;
-  std::unique_ptr<Timer> timer;
-  call_on(get_server_loop(), [&] {
-    timer = get_server_loop().create_timer([&] { expiry.set_value(); });
-    timer->start(20ms);
-  });
-  expiry.get_future().wait();
-  call_on(get_server_loop(), [&] { timer.reset(); });
-  EXPECT_EQ(get_received_text(), "a");
-
-  // Nothing but the end of the postponement wakes the loop for this task.
-  postpone_input(20ms);
-  const auto delivery = std::make_shared<std::promise<void>>();
-  find_input_scheduler(get_server_loop())->post_input([delivery] { delivery->set_value(); });
-  EXPECT_EQ(delivery->get_future().wait_for(60s), std::future_status::ready);
-  EXPECT_TRUE(wait_until([&] { return get_received_text() == "ab"; }));
+TEST_F(LoopPoolTest, TimersOfEveryLoopWakeTheirThread) {
+  std::atomic<size_t> expiry_count = 0;
+  std::array<std::unique_ptr<Timer>, kLoopCount> timers;
+  for (size_t index = 0; index < kLoopCount; ++index) {
+    call_on(*loops_[index], [&] {
+      timers[index] = loops_[index]->create_timer([&] { ++expiry_count; });
+      timers[index]->start(10ms * (index + 1));
+    });
+  }
+  EXPECT_TRUE(wait_until([&] { return expiry_count == kLoopCount; }));
+  pool_.stop();
 }
 
 }  // namespace

@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "base/check.h"
-#include "base/input_scheduler.h"
 #include "io/loop_pool.h"
 #include "io/posix_file.h"
 #include "io/posix_file_system.h"
@@ -79,7 +78,7 @@ class DuplicateWatch final : public DescriptorWatch, public ScheduledSocket {
   WatchId watch_id_;
 };
 
-class LinuxLoop final : public SystemLoop, public PooledLoop, public InputScheduler {
+class LinuxLoop final : public SystemLoop, public PooledLoop {
  public:
   LinuxLoop(std::unique_ptr<TaskInbox> inbox, SocketScheduler sockets, const LoopOptions& options)
       : poll_duration_(options.poll_duration),
@@ -116,21 +115,14 @@ class LinuxLoop final : public SystemLoop, public PooledLoop, public InputSchedu
   void stop() override { inbox_->request_stop(); }
 
   TaskInbox& get_inbox() override { return *inbox_; }
+  int get_input_descriptor() const override { return sockets_.get_descriptor(); }
   Wait prepare_wait(TimePoint now) override {
-    const bool is_postponed = now < input_time_;
-    Wait wait{timers_.get_wakeup_time(), is_postponed ? -1 : sockets_.get_descriptor(),
-              should_poll(now)};
-    // Postponed input may be waiting.
-    if (input_time_ != TimePoint()) wait.deadline = std::min(wait.deadline, input_time_);
-    if (inbox_->has_due_tasks(is_postponed) || has_local_work()) wait.deadline = now;
-    return wait;
+    const bool has_work = inbox_->has_tasks() || has_local_work();
+    return {has_work ? now : timers_.get_wakeup_time(), should_poll(now)};
   }
   void run_iteration(bool has_input) override {
-    const TimePoint now = get_time();
-    if (now >= input_time_) {
-      // Input precedes the expired timers, also if the thread has been stopped since its wait.
-      has_input |= std::exchange(input_time_, {}) != TimePoint() || timers_.get_wakeup_time() < now;
-    }
+    // Input precedes the expired timers, also if the thread has been stopped since its wait.
+    has_input = has_input || timers_.get_wakeup_time() < get_time();
     process_events(has_input ? sockets_.wait_for_events(Duration::zero()) : 0);
   }
 
@@ -146,7 +138,6 @@ class LinuxLoop final : public SystemLoop, public PooledLoop, public InputSchedu
   }
 
   void post(Task task) override { inbox_->post(std::move(task)); }
-  void post_input(Task task) override { inbox_->post(std::move(task), /*is_urgent=*/false); }
   void defer(Task task) override { deferred_tasks_.push_back(std::move(task)); }
   std::unique_ptr<Timer> create_timer(Task task) override {
     return timers_.create_timer(std::move(task));
@@ -184,8 +175,6 @@ class LinuxLoop final : public SystemLoop, public PooledLoop, public InputSchedu
   }
 
   void allow_polling() override { write_time_ = get_time(); }
-
-  void postpone_input(TimePoint time) override { input_time_ = time; }
 
   size_t get_descriptor_limit() const override {
     rlimit limit{};
@@ -306,8 +295,6 @@ class LinuxLoop final : public SystemLoop, public PooledLoop, public InputSchedu
   TimePoint poll_deadline_;
   TimePoint activity_time_;
   TimePoint write_time_;
-  /// See postpone_input, which only a LoopPool observes. Zero once the input was read.
-  TimePoint input_time_;
   /// Consecutive iterations with events, each soon after the previous one.
   uint64_t busy_iteration_count_ = 0;
   /// 256 bytes, the limit of getentropy.

@@ -10,27 +10,24 @@ Result<FileDescriptor> create_event_descriptor() {
   return make_error(ErrorCode::kIoError, "eventfd failed: {}", describe_errno());
 }
 
-void TaskInbox::post(Task task, bool is_urgent) {
+void TaskInbox::post(Task task) {
   std::unique_lock lock(mutex_);
   tasks_.push_back(std::move(task));
-  notify_loop(std::move(lock), is_urgent);
+  notify_loop(std::move(lock));
 }
 
 void TaskInbox::request_stop() {
   std::unique_lock lock(mutex_);
   is_stop_requested_ = true;
-  notify_loop(std::move(lock), /*is_urgent=*/true);
+  notify_loop(std::move(lock));
 }
 
-void TaskInbox::notify_loop(std::unique_lock<std::mutex> lock, bool is_urgent) {
+void TaskInbox::notify_loop(std::unique_lock<std::mutex> lock) {
   // Sequentially consistent with prepare_sleep: at least one side sees the other's store.
   has_work_ = true;
   if (Waker* waker = waker_) {
-    if (is_urgent) has_urgent_work_ = true;
-    const bool is_due = is_urgent || !is_only_urgent_due_;
     lock.unlock();
-    if (is_due) waker->wake();
-    return;
+    return waker->wake();
   }
   if (!is_sleeping_ || !is_sleeping_.exchange(false)) return;
   const std::shared_ptr<FileDescriptor> wakeup = wakeup_;
@@ -41,7 +38,7 @@ void TaskInbox::notify_loop(std::unique_lock<std::mutex> lock, bool is_urgent) {
 bool TaskInbox::take_tasks(std::vector<Task>& tasks) {
   if (!has_work_) return false;
   const std::lock_guard lock(mutex_);
-  has_work_ = has_urgent_work_ = false;
+  has_work_ = false;
   tasks.swap(tasks_);
   return is_stop_requested_;
 }
@@ -54,11 +51,6 @@ void TaskInbox::clear_stop_request() {
 void TaskInbox::set_waker(Waker* waker) {
   const std::lock_guard lock(mutex_);
   waker_ = waker;
-}
-
-bool TaskInbox::has_due_tasks(bool is_only_urgent_due) {
-  if (is_only_urgent_due_ != is_only_urgent_due) is_only_urgent_due_ = is_only_urgent_due;
-  return is_only_urgent_due ? has_urgent_work_ : has_work_;
 }
 
 bool TaskInbox::prepare_sleep() {

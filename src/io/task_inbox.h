@@ -28,7 +28,7 @@ class TaskInbox {
       : wakeup_(std::make_shared<FileDescriptor>(std::move(wakeup))) {}
 
   /// Thread-safe. The receiver may destroy the inbox as soon as it has taken the task.
-  void post(Task task, bool is_urgent = true);
+  void post(Task task);
   /// Thread-safe. Like post, but sets the flag that `take_tasks` returns.
   void request_stop();
 
@@ -42,14 +42,12 @@ class TaskInbox {
 
   /// These two replace the previous two and the eventfd. `waker` outlives the inbox.
   void set_waker(Waker* waker);
-  /// Returns true if tasks are due. Otherwise the next due one calls the waker. With
-  /// `is_only_urgent_due`, a task that is not urgent waits for a later call.
-  bool has_due_tasks(bool is_only_urgent_due);
+  bool has_tasks() const { return has_work_; }
 
   int get_descriptor() const { return wakeup_->get(); }
 
  private:
-  void notify_loop(std::unique_lock<std::mutex> lock, bool is_urgent);
+  void notify_loop(std::unique_lock<std::mutex> lock);
 
   const std::shared_ptr<FileDescriptor> wakeup_;
   std::mutex mutex_;
@@ -57,8 +55,6 @@ class TaskInbox {
   bool is_stop_requested_ = false;
   Waker* waker_ = nullptr;
   std::atomic<bool> has_work_ = false;
-  std::atomic<bool> has_urgent_work_ = false;
-  std::atomic<bool> is_only_urgent_due_ = false;
   std::atomic<bool> is_sleeping_ = false;
 };
 

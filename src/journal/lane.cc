@@ -14,14 +14,6 @@ constexpr Duration kLazyDelay = std::chrono::milliseconds(50);
 constexpr uint64_t kEarlyBatchBytes = 64 * kKiB;
 /// Early batches leave a quiet log this part of the lane's share of a group.
 constexpr uint64_t kDeadlineBatchDivisor = 4;
-/// A lane that reads continuously stages its small batches this far into the expected duration of a
-/// group. Earlier, more input misses the next group; later, the group ends first more often.
-constexpr int kStagingDeadlinePercent = 70;
-/// The same for the time at which a lane that postpones its input aims to have sealed them.
-constexpr int kSealDeadlinePercent = 85;
-/// Bounds the delay of input that is not log, such as a read's confirmation, on a slow device.
-constexpr Duration kMaxInputDelay = std::chrono::microseconds(500);
-constexpr int kAveragedStagingCount = 8;
 /// The active lanes share this many times max_batch_bytes per group, so that an overload lengthens
 /// a quiet log's write no more on a machine with many lanes.
 constexpr uint64_t kGroupBatchCount = 2;
@@ -111,50 +103,22 @@ void Lane::update() {
   if (std::exchange(group_number_, progress->group_count + 1) != progress->group_count + 1) {
     group_bytes_ = 0;
     is_deadline_handled_ = false;
-    postponed_deadline_.reset();
     max_group_bytes_ = context_->limits.max_batch_bytes * kGroupBatchCount /
                        std::max<uint64_t>(progress->active_lane_count, kGroupBatchCount);
   }
-  const TimePoint now = loop_.get_time();
   if (has_mutations) {
+    // Under many logs, polling took more cores and gained no latency; see journal/loop-pool.md.
     if (!progress->has_many_active_logs) loop_.allow_polling();
+    const TimePoint now = loop_.get_time();
     queue_time_ = queue_time_.value_or(now);
     // A lane without logs cannot be woken.
-    if (!progress->group_start_time || !deadline_timer_ ||
-        is_staging_due(get_staging_deadline(*progress), now)) {
+    if (!progress->staging_deadline || !deadline_timer_ ||
+        is_staging_due(*progress->staging_deadline, now)) {
       stage_batches(now);
     }
   }
-  if (postponed_deadline_ && now >= *postponed_deadline_) {
-    const Duration duration = loop_.get_time() - *std::exchange(postponed_deadline_, {});
-    staging_duration_ +=
-        (std::min(duration, progress->group_duration) - staging_duration_) / kAveragedStagingCount;
-  }
-  TimePoint input_time;
-  if (progress->group_start_time && progress->has_many_active_logs && deadline_timer_) {
-    input_time = std::min(get_input_time(*progress), now + kMaxInputDelay);
-    if (!is_deadline_handled_ && now < input_time) {
-      postponed_deadline_ = get_staging_deadline(*progress);
-      deadline_timer_->start(*postponed_deadline_ - loop_.get_time());
-    }
-  }
-  if (input_scheduler_) input_scheduler_->postpone_input(input_time);
   durable_sequence_ = progress->durable_sequence;
   acknowledge_batches();
-}
-
-TimePoint Lane::get_staging_deadline(const Sequencer::Progress& progress) const {
-  const TimePoint start_time = *progress.group_start_time;
-  if (progress.has_many_active_logs) {
-    return start_time + progress.group_duration * kSealDeadlinePercent / 100 - staging_duration_;
-  }
-  if (progress.is_only_lane) return TimePoint::max();
-  return start_time + progress.group_duration * kStagingDeadlinePercent / 100;
-}
-
-TimePoint Lane::get_input_time(const Sequencer::Progress& progress) const {
-  if (!is_deadline_handled_) return get_staging_deadline(progress);
-  return *progress.group_start_time + progress.group_duration * 5 / 4;
 }
 
 bool Lane::is_staging_due(TimePoint deadline, TimePoint now) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/input_scheduler.h"
 #include "journal/batch_planner.h"
 #include "journal/range_reader.h"
 #include "journal/sequencer.h"
@@ -71,9 +70,6 @@ class Lane : public std::enable_shared_from_this<Lane> {
   void handle_lazy_timeout();
   bool has_due_mutations();
   void update();
-  /// Both require that a group is being written.
-  TimePoint get_staging_deadline(const Sequencer::Progress& progress) const;
-  TimePoint get_input_time(const Sequencer::Progress& progress) const;
   bool is_staging_due(TimePoint deadline, TimePoint now);
   void acknowledge_batches();
   /// Stages a batch per retention class.
@@ -83,7 +79,6 @@ class Lane : public std::enable_shared_from_this<Lane> {
   JournalPort& port_;
   const std::shared_ptr<LaneContext> context_;
   EventLoop& loop_;
-  InputScheduler* const input_scheduler_ = find_input_scheduler(loop_);
   const size_t index_;
   BatchPlanner planner_;
   Batch batch_;
@@ -95,10 +90,6 @@ class Lane : public std::enable_shared_from_this<Lane> {
   uint64_t group_bytes_ = 0;
   uint64_t max_group_bytes_ = 0;
   bool is_deadline_handled_ = false;
-  /// The deadline until which input was postponed for that group, if it was.
-  std::optional<TimePoint> postponed_deadline_;
-  /// A moving average of the time from such a deadline until the batch is sealed.
-  Duration staging_duration_{};
   /// The log bytes that were queued since staging_time_, and when the first reason to write was.
   uint64_t new_bytes_ = 0;
   std::optional<TimePoint> queue_time_;

@@ -5,8 +5,11 @@
 namespace walwitness::journal {
 namespace {
 
+/// Lanes stage their small batches this far into the expected duration of a group. Earlier, more
+/// input misses the next group; later, the group ends first more often.
+constexpr int kStagingDeadlinePercent = 70;
 constexpr int kAveragedGroupCount = 8;
-/// Up to this many active logs, each can have a lane that polls.
+/// Up to this many active logs, lanes poll.
 constexpr size_t kMaxFewLogCount = 3;
 constexpr uint64_t kActivityPeriodGroupCount = 16;
 
@@ -45,13 +48,13 @@ std::optional<Sequencer::Progress> Sequencer::get_progress(size_t lane_index, bo
   Progress progress{
       .durable_sequence = durable_sequence_,
       .group_count = group_count_,
-      .group_duration = group_duration_,
       .active_lane_count = active_lane_count_,
-      .is_only_lane = lanes_.size() == 1,
       .has_many_active_logs = (active_logs_[0] | active_logs_[1]).count() > kMaxFewLogCount};
   if (queue_.is_writing()) {
     lanes_[lane_index].is_waiting |= has_mutations;
-    progress.group_start_time = group_start_time_;
+    progress.staging_deadline =
+        lanes_.size() == 1 ? TimePoint::max()
+                           : group_start_time_ + group_duration_ * kStagingDeadlinePercent / 100;
   }
   return progress;
 }

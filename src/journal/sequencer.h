@@ -20,13 +20,11 @@ class Sequencer {
     uint64_t durable_sequence = 0;
     /// The groups that have started.
     uint64_t group_count = 0;
-    /// Set while a group is written.
-    std::optional<TimePoint> group_start_time;
-    /// A moving average.
-    Duration group_duration{};
+    /// Set while a group is written: the time shortly before its expected end. A lane that has
+    /// the device to itself has the maximum, and stages when the group has ended.
+    std::optional<TimePoint> staging_deadline;
     /// The lanes that had batches in the last durable group, or after it.
     size_t active_lane_count = 0;
-    bool is_only_lane = false;
     /// The recent groups had log of more than a few logs.
     bool has_many_active_logs = false;
   };

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "base/check.h"
-#include "base/input_scheduler.h"
 #include "walwitness/lifetime.h"
 
 namespace walwitness {
@@ -76,12 +75,10 @@ class OffloadedConnection final : public Connection {
   /// The handlers run on the I/O loop, and can outlive this object.
   Handlers create_transport_handlers() {
     Transport* transport = transport_.get();
-    const auto notify = [&loop = loop_, scheduler = find_input_scheduler(loop_),
-                         token = lifetime_.get_token()](Task task) {
-      Task guarded = [token, task = std::move(task)] {
+    const auto notify = [&loop = loop_, token = lifetime_.get_token()](Task task) {
+      loop.post([token, task = std::move(task)] {
         if (!token.expired()) task();
-      };
-      scheduler ? scheduler->post_input(std::move(guarded)) : loop.post(std::move(guarded));
+      });
     };
     const auto on_data = [this, transport, notify](Bytes data) {
       transport->window_used_bytes += data.size();
