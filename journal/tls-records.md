@@ -42,3 +42,6 @@ AVX-512, the cipher remains the largest cost of a log host: 29% of its CPU at 1,
 
 A checksum of short WAL records without branches on the size's remainder scanned pgbench's WAL at 2.4 and 1.5 GB/s, against 3.4 and 2.4 for the
 existing loop (alternating, on a busy machine). We had expected those branches to be mispredicted.
+
+Encrypting into one buffer per thread and sending it at once, so that the ciphertext stays in the cache, showed no gain beyond the noise. At about
+1,500,000 commits/s the forwarders took 5.3 cores without it, 3.9 to 5.5 with a buffer of 256 KiB, and 4.4 with 64 KiB.

@@ -1,0 +1,62 @@
+# Threads that follow the load
+
+## Problem
+
+Three lanes per device saturated near 400,000 PostgreSQL commits/s over TLS; the peak of 1,600,000 needs six cores of lane work. Simply
+starting ten lanes made a light load dearer: at 100,000 commits/s the lanes took 3.5 cores instead of 2.3, because each of them slept and
+woke twice per group. On these virtual machines a wake-up costs the sleeper 20 to 50 µs of CPU, and the waker up to 20 µs.
+
+All runs here have 40 synthetic PostgreSQL primaries, 80 standbys and TLS, on 32 vCPUs (AMD Zen 3) whose host was busy. They last 3 or 4 s,
+once each, so they can show only large effects. Times are in ms, and the p99 is the worst stream's.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Move a stream to another lane | Not built. A stream's timers, connections and logs all refer to its loop, and its batches in flight belong to that lane |
+| A loop per stream | Not built. Each loop pads its own batch to 4 KiB, which would double the writes of a light load |
+| A lane per three cores, and **move whole lanes between threads** | **Chosen.** A loop is an epoll descriptor, timers and an inbox, so no object in it notices |
+
+`LoopPool` starts all lanes on one thread. A thread whose load exceeds 0.9 for 8 ms gives half of it to an unused thread, and two threads merge
+when their peak loads over 500 ms sum to less than 0.7. The forwarders have a pool of their own.
+
+- **The load is not only the busy share.** A thread that never waits can have capacity left, because a longer round over its loops finds more
+  messages per socket. So the load is at most the round's duration divided by 300 µs.
+- **The writer signals one thread**, and the woken ones signal the rest. It wakes the lanes before its next write, so with ten sleeping lanes a
+  group took 0.51 ms at 100,000 commits/s, against 0.29 with three lanes and 0.23 with the pool.
+- **The lanes share one group.** Each could add 2.5 MiB, so an overload made groups of 27 MB that took 12 ms, and the host used 1.3 GB. The active
+  lanes now share 5 MiB: 2.5 ms and 0.4 GB.
+
+## What did not help
+
+| Variant | Commits/s | p50 | p99 | Lanes' cores | Steal time, % |
+|---|---|---|---|---|---|
+| Ten threads; read input as it arrives | 800,000 | 4.3 | 14.6 | 4.8 | 19.6 |
+| The same; sleep through input until shortly before the group's end | 800,000 | 4.0 | 11.0 | 4.1 | 13.5 |
+| The pool; read as it arrives | 100,000 | 0.76 | 2.9 | 3.6 | 0 |
+| The same; sleep through input | 100,000 | 0.84 | 3.0 | 3.4 | 0 |
+| The pool, polling; read as it arrives | 1,200,000 | 5.8 | 93 | 9.5 | 7.8 |
+| The same; sleep through input | 1,200,000 | 88 | 281 | 6.0 | 12.2 |
+| The pool, sleeping through input, without polling | 800,000 | 3.3 | 10.9 | 4.5 | 12.1 |
+| The same with polling | 800,000 | 5.7 | 23.1 | 6.9 | 21.1 |
+
+- **Sleeping through input** should have cost no latency, since input cannot be written before the current group ends. But a group's duration and
+  a wake-up both vary, and a lane that is late waits a whole group more. The code is in the commit "Run lanes and forwarders on as many threads as
+  their load needs".
+- **Polling under many streams** took up to 4 more cores, and the steal time rose with the number of busy vCPUs. Lanes now poll only while at most three
+  logs are active, which keeps the latency of one primary.
+- **Short time slices** (`sched_setattr`) for lanes and the writer, `SCHED_BATCH` for forwarders and huge pages for all memory showed no effect beyond the noise.
+
+## Groups in flight
+
+A model without a network offered bytes at a constant rate, and wrote what had arrived. Each cell has the range of six runs of 0.7 s, as the p50
+in µs from arrival to durability. A further write started once the given amount was waiting.
+
+| Writes in flight | 1,200 MB/s | 2,450 MB/s | 3,600 MB/s |
+|---|---|---|---|
+| **One** | 285 to 315 | 351 to 546 | 466 to 1,039 |
+| Two, from 128 KiB | 292 to 364 | 440 to 741 | 637 to 1,097 |
+| Two, from 384 KiB | 291 to 364 | 370 to 553 | 631 to 1,034 |
+| Four, from 256 KiB | 313 to 380 | 409 to 793 | 833 to 2,247 |
+
+One write had a p99 of at most 1.0 ms at 2,450 MB/s. The others had 1.6 to 8.7 ms, though their spinning threads may have caused that. So one group stays in flight.
