@@ -158,14 +158,14 @@ void add_serve_command(CLI::App& program) {
                   "Directory on tmpfs whose files let a restarted process resume its terms")
       ->capture_default_str();
   command
-      .add_option("--threads", options->lane_count,
-                  "Lanes, each a thread that receives, verifies and acknowledges the log of its "
-                  "streams (default: a third of the cores, and at least 3 per data directory on up "
-                  "to half of them)")
+      .add_option(
+          "--threads", options->lane_count,
+          "Most threads that receive, verify and acknowledge log; the load decides how many "
+          "run (default: a third of the cores, or 3 per data directory on up to half of them)")
       ->check(CLI::Range(size_t{1}, kMaxLaneCount));
   command
       .add_option("--forward-threads", options->forwarder_count,
-                  "Threads that encrypt and send log to replicas (default: one per lane); "
+                  "Most threads that encrypt and send log to replicas (default: as --threads); "
                   "with 0, the streams' own threads do")
       ->check(CLI::Range(0, 256));
   add_size_option(command, "--max-write-rate", witness.max_write_rate,
