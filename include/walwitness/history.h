@@ -18,7 +18,7 @@ struct Timeline {
 /// Timelines with rising terms and start positions. The last one has no end.
 ///
 /// A pruned history begins with term 0 at LSN 0, and then its oldest term, also at LSN 0. That term
-/// stands for the log that it inherited too. Release 0.1.0 refuses the equal positions.
+/// stands for the log that it inherited too.
 using History = std::vector<Timeline>;
 
 /// The end of a log, with the term that wrote its last byte.

@@ -59,7 +59,7 @@ class LogWriter {
   /// Fails with kLimitExceeded above kMaxRecordBytes, and after on_fenced or on_failed with their
   /// error.
   virtual Result<Lsn> append(std::string_view payload) = 0;
-  /// Blocks are off at first, because a replica of release 0.1.0 cannot apply them.
+  /// Blocks are off at first, so that `append` returns the end of each record.
   virtual void allow_blocks(bool is_allowed) = 0;
   /// Returns true if the caller should wait for on_commit before it appends more.
   virtual bool is_full() const = 0;

@@ -6,6 +6,7 @@
 #include "cli/operator_runner.h"
 #include "io/socket_address.h"
 #include "metrics/sources.h"
+#include "registry/feature_level.h"
 #include "registry/member_monitor.h"
 
 namespace walwitness {
@@ -49,6 +50,7 @@ Status run_controller(ControllerCommandOptions options) {
   ASSIGN_OR_RETURN(const auto runtime, Runtime::create(options.server));
   ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
   options.controller.reconfiguration.driver_factories = get_driver_factories(*registry);
+  check_leader_release(*registry, [&](const Status& status) { runtime->stop(status); });
   const auto controller = create_controller(runtime->get_loop(), *registry, options.controller);
   ASSIGN_OR_RETURN(const auto monitoring,
                    start_monitoring(*runtime, options.server, options.metrics_address,

@@ -10,6 +10,7 @@
 #include "cli/monitoring.h"
 #include "cli/serve_postgres.h"
 #include "metrics/sources.h"
+#include "registry/feature_level.h"
 
 namespace walwitness {
 namespace {
@@ -106,6 +107,9 @@ Status run_witness(ServeOptions options) {
       const auto monitoring,
       start_monitoring(*runtime, options.server, options.metrics_address,
                        create_witness_source(*witness, options.witness.data_directories)));
+  if (Registry* registry = runtime->find_registry()) {
+    check_leader_release(*registry, [&](const Status& status) { runtime->stop(status); });
+  }
   return runtime->run([&] {
     witness->shut_down([&](const Status& status) {
       if (!status) log_warning("the incarnation will not survive a reboot: {}", status.error());

@@ -10,10 +10,9 @@ constexpr Duration kPollInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(EventLoop& loop, std::string node_name, Task on_answer)
+PeerMonitor::PeerMonitor(EventLoop& loop, std::string node_name)
     : loop_(loop),
       node_name_(std::move(node_name)),
-      on_answer_(std::move(on_answer)),
       timer_(loop.create_timer([this] { send_requests(); })) {}
 
 void PeerMonitor::set_configuration(const Configuration& configuration) {
@@ -31,12 +30,6 @@ void PeerMonitor::set_configuration(const Configuration& configuration) {
   }
 }
 
-bool PeerMonitor::supports_blocks() const {
-  return std::ranges::all_of(peers_, [](const auto& peer) {
-    return peer.second.status && peer.second.status->supports_blocks;
-  });
-}
-
 Status PeerMonitor::check_record_size(size_t size) const {
   for (const auto& [name, peer] : peers_) {
     const uint64_t max_bytes = peer.status ? peer.status->max_record_bytes : 0;
@@ -52,7 +45,7 @@ void PeerMonitor::send_requests() {
   timer_->start(kPollInterval);
   for (auto& entry : peers_) {
     const Peer& peer = entry.second;
-    const bool is_known = !is_primary_ && peer.status && peer.status->supports_blocks;
+    const bool is_known = !is_primary_ && peer.status;
     if (is_known || peer.client->has_pending_calls()) continue;
     peer.client->call(GetDatabaseStatus{stream_}, kRequestTimeout,
                       [this, &entry](const Result<DatabaseStatus>& status) {
@@ -65,7 +58,6 @@ void PeerMonitor::send_requests() {
                         }
                         if (!status || status->name != entry.first) return;
                         asked.status = *status;
-                        on_answer_();
                       });
   }
 }

@@ -7,17 +7,14 @@
 
 namespace walwitness {
 
-/// Finds out what the stream's other database nodes can store and apply. A primary keeps asking,
-/// because a node can return with another release or disk. A replica asks until it has an answer,
+/// Finds out what the stream's other database nodes can store. A primary keeps asking,
+/// because a node can return with another disk. A replica asks until it has an answer,
 /// so that after a promotion it knows about a primary that is gone.
 class PeerMonitor {
  public:
-  /// `on_answer` is invoked when the results of the getters may have changed.
-  PeerMonitor(EventLoop& loop, std::string node_name, Task on_answer);
+  PeerMonitor(EventLoop& loop, std::string node_name);
 
   void set_configuration(const Configuration& configuration);
-  /// Returns true if every other node has confirmed that it can read blocks, which 0.1.0 cannot.
-  bool supports_blocks() const;
   /// Fails with kLimitExceeded if a node has reported a limit below `size`.
   Status check_record_size(size_t size) const;
 
@@ -32,7 +29,6 @@ class PeerMonitor {
 
   EventLoop& loop_;
   const std::string node_name_;
-  const Task on_answer_;
   std::string stream_;
   bool is_primary_ = false;
   std::map<std::string, Peer> peers_;

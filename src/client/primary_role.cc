@@ -21,7 +21,7 @@ PrimaryRole::PrimaryRole(NodeContext context, std::unique_ptr<SystemLoop> backgr
                          Handlers handlers)
     : context_(context),
       handlers_(std::move(handlers)),
-      peers_(context.loop, context.options.name, [this] { update_block_support(); }) {
+      peers_(context.loop, context.options.name) {
   if (!background_loop) return;
   busy_reporter_.emplace(context.loop, std::move(background_loop), context.options.busy_timeout);
 }
@@ -40,11 +40,6 @@ void PrimaryRole::reconcile(const std::string& resync_reason) {
   }
   update_busy_reporter();
   if (membership.configuration) peers_.set_configuration(*membership.configuration);
-  update_block_support();
-}
-
-void PrimaryRole::update_block_support() {
-  if (writer_) writer_->allow_blocks(peers_.supports_blocks());
 }
 
 void PrimaryRole::start_writer(const std::string& resync_reason) {
@@ -79,6 +74,7 @@ void PrimaryRole::start_writer(const std::string& resync_reason) {
                                    },
                                .on_slots = std::bind_front(&PrimaryRole::receive_slots, this),
                                .on_below_cap = handlers_.on_below_cap});
+  writer_->allow_blocks(true);
 }
 
 bool PrimaryRole::is_awaiting_replica() {

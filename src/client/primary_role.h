@@ -69,7 +69,6 @@ class PrimaryRole {
   void receive_slots(const std::vector<Slot>& slots);
   void release_replies();
   void update_busy_reporter();
-  void update_block_support();
   void complete_confirmations();
 
   const NodeContext context_;

@@ -1,7 +1,6 @@
 #include "client/registry_verifier.h"
 
 #include "base/logging.h"
-#include "protocol/rpc_server.h"
 #include "registry/mark_poll.h"
 
 namespace walwitness {
@@ -54,10 +53,7 @@ void RegistryVerifier::handle_entries(const Result<std::vector<RegistryEntry>>& 
                 [this, record = *record](const Result<EmptyResponse>& response) {
                   is_reading_ = false;
                   client_.reset();
-                  // A log host of release 0.1.0 does not know the request.
-                  const bool is_verified =
-                      response || RpcServer::is_unknown_request(response.error());
-                  is_verified ? accept_record(record) : schedule_retry(response.error());
+                  response ? accept_record(record) : schedule_retry(response.error());
                 });
 }
 

@@ -78,7 +78,6 @@ Status RequestServer::handle_request(const Identity& peer, GetDatabaseStatus req
       .disk_problem = roles_.get_storage().get_disk_problem(),
       .replay_lsn = state_.get_applier().get_applied_lsn(),
       .supports_mirrors = true,
-      .supports_blocks = true,
       .is_replaying = roles_.get_primary().is_replaying(),
       .max_record_bytes = log_.get_max_record_bytes(state_.estimate_state_bytes()),
       .has_complete_state = roles_.is_resync_optional(),

@@ -94,12 +94,10 @@ void ClusterState::store_node(const NodeRecord& node) {
   if (const std::string_view machine = get_machine_name(node.address); !machine.empty()) {
     hosts_by_machine_.emplace(machine, node.name);
   }
-  if (node.feature_level < kMirrorFeatureLevel) hosts_without_mirrors_.insert(node.name);
 }
 
 void ClusterState::erase_node(const std::string& name) {
   nodes_.erase(name);
-  hosts_without_mirrors_.erase(name);
   const auto host = hosts_.find(name);
   if (host == hosts_.end()) return;
   host->second.node.reset();
@@ -145,8 +143,11 @@ void ClusterState::set_draining(const std::string& host, bool is_draining) {
 void ClusterState::record_host_status(const std::string& host, const Result<HostStatus>& status) {
   HostState& state = get_host(host);
   state.failure = status ? status->failure : status.error().message;
+  if (const Status release = check_node_release(host); status && !release) {
+    state.failure = release.error().message;
+  }
   state.health =
-      status && status->failure.empty() ? HostState::Health::kUsable : HostState::Health::kUnusable;
+      status && state.failure.empty() ? HostState::Health::kUsable : HostState::Health::kUnusable;
   if (!status) return;
   state.cluster_id = status->cluster_id;
   state.usable_bytes = status->usable_bytes + status->missing_bytes;
@@ -226,8 +227,7 @@ std::vector<Voter> ClusterState::list_voters() const {
   std::vector<Voter> voters;
   for (const auto& [name, host] : hosts_) {
     if (!host.node) continue;
-    voters.push_back(
-        {name, host.node->address, host.node->zone, host.is_draining, host.node->feature_level});
+    voters.push_back({name, host.node->address, host.node->zone, host.is_draining});
   }
   return voters;
 }
@@ -251,43 +251,33 @@ void ClusterState::set_abandoned_attempt_id(const std::string& stream, uint64_t 
   abandoned_attempt_ids_[stream] = attempt_id;
 }
 
-std::vector<std::string> ClusterState::list_outdated_processes(const Configuration& configuration,
-                                                               uint64_t feature_level) const {
-  std::vector<std::string> names;
-  if (leader_ && std::max(leader_->feature_level,
-                          leader_->checks_readiness ? kPruningFeatureLevel : 0) < feature_level) {
-    names.push_back(leader_->controller);
+Status ClusterState::check_feature_level(const Configuration& configuration,
+                                         uint64_t feature_level) const {
+  std::set<std::string> names;
+  if (leader_ && leader_->feature_level < feature_level) names.insert(leader_->controller);
+  for (const auto& [key, controller] : controllers_) {
+    if (controller.feature_level < feature_level) names.insert(controller.controller);
   }
   const auto check_node = [&](const std::string& name) {
     const NodeRecord* node = find_node(name);
-    if (!node || node->feature_level < feature_level) names.push_back(name);
+    if (!node || node->feature_level < feature_level) names.insert(name);
   };
   for (const auto& [name, host] : hosts_) {
-    if (host.node || !host.streams.empty()) check_node(name);
+    if ((host.node && !host.is_draining) || !host.streams.empty()) check_node(name);
   }
   if (configuration.database == DatabaseKind::kNative) {
     check_node(configuration.primary.name);
     for (const Member& replica : configuration.replicas) check_node(replica.name);
   }
-  return names;
-}
-
-bool ClusterState::supports_pruning(const Configuration& configuration) const {
-  return leader_ && list_outdated_processes(configuration, kPruningFeatureLevel).empty();
-}
-
-Status ClusterState::check_mirror_support(const Configuration& configuration,
-                                          bool requires_leader) const {
-  if (requires_leader && !leader_) {
-    return make_error(ErrorCode::kUnsupportedVersion, "no controller is the leader");
-  }
-  const std::vector<std::string> names =
-      list_outdated_processes(configuration, kMirrorFeatureLevel);
   if (names.empty()) return {};
   return make_error(ErrorCode::kUnsupportedVersion,
-                    "an older release cannot read a stream with several log hosts; upgrade {} and "
-                    "every controller first",
-                    fmt::join(names, ", "));
+                    "this needs feature_level={} in every process; upgrade and restart {} first",
+                    feature_level, fmt::join(names, ", "));
+}
+
+Status ClusterState::check_node_release(const std::string& node) const {
+  const NodeRecord* record = find_node(node);
+  return record ? check_supported_release(node, record->feature_level) : Status{};
 }
 
 bool ClusterState::refresh_addresses(Configuration& configuration) const {

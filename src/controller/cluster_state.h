@@ -88,7 +88,7 @@ class ClusterState {
   /// True while no running process of the store is in ClusterRecord::process_ids.
   bool has_store_restarted() const { return has_store_restarted_; }
   void set_store_restarted(bool has_restarted) { has_store_restarted_ = has_restarted; }
-  /// By key. Omits controllers before release 0.3.0.
+  /// By key.
   const std::map<std::string, ControllerRecord>& get_controllers() const { return controllers_; }
   /// Returns an empty string unless a log host or a recovery reports a rollback of the registry, or
   /// its data comes from another store.
@@ -106,13 +106,16 @@ class ClusterState {
     return std::min<Duration>(leader_->failure_timeout, std::chrono::hours(24));
   }
 
-  /// Both ask whether the acting controller, the log hosts and the stream's native nodes read a
-  /// format. A node without a record does not.
-  bool supports_pruning(const Configuration& configuration) const;
-  Status check_mirror_support(const Configuration& configuration, bool requires_leader) const;
+  bool has_leader() const { return leader_.has_value(); }
 
-  /// Returns true if a registered log host cannot read a record that uses mirrors.
-  bool has_host_without_mirrors() const { return !hosts_without_mirrors_.empty(); }
+  /// Succeeds if every process that can handle the stream has at least `feature_level`: the running
+  /// controllers, the log hosts except drained ones without streams, and the stream's native nodes.
+  /// A stopped node counts with the level that it last registered. Otherwise fails with
+  /// kUnsupportedVersion, and names the processes to upgrade. PostgreSQL nodes register no level;
+  /// ask them for walwitness.version and walwitness.outdated_processes.
+  Status check_feature_level(const Configuration& configuration, uint64_t feature_level) const;
+  /// Applies check_supported_release to the record of `node`, which must have answered a request.
+  Status check_node_release(const std::string& node) const;
 
   /// Gives each member the address that it last registered. Returns true if one changed.
   bool refresh_addresses(Configuration& configuration) const;
@@ -120,8 +123,6 @@ class ClusterState {
  private:
   void index_stream(const std::string& name, bool is_present);
   void record_write_rate(const StreamStatus& status);
-  std::vector<std::string> list_outdated_processes(const Configuration& configuration,
-                                                   uint64_t feature_level) const;
   void erase_node(const std::string& name);
 
   std::map<std::string, StoredStream> streams_;
@@ -132,7 +133,6 @@ class ClusterState {
   std::set<std::string> unregistered_hosts_;
   /// The names of the drain keys. 'access grant' writes one for every database node too.
   std::set<std::string> draining_names_;
-  std::set<std::string> hosts_without_mirrors_;
   std::map<std::string, std::string> reserved_hosts_;
   std::map<std::string, uint64_t> write_rates_;
   /// By key.

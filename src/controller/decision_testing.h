@@ -60,12 +60,18 @@ inline void add_host(ClusterState& cluster, const std::string& name,
   cluster.store_node({.name = name,
                       .zone = name.substr(5, name.rfind('-') - 5),
                       .address = name + ":1",
-                      .max_stream_count = max_stream_count});
+                      .max_stream_count = max_stream_count,
+                      .feature_level = kFeatureLevel});
   cluster.record_host_status(name, HostStatus{.usable_bytes = 1000});
 }
 
 inline void add_database(ClusterState& cluster, const std::string& name, const std::string& zone) {
-  cluster.store_node({name, NodeKind::kDatabase, zone, name + ":1", "", "ledger"});
+  cluster.store_node({.name = name,
+                      .kind = NodeKind::kDatabase,
+                      .zone = zone,
+                      .address = name + ":1",
+                      .stream = "ledger",
+                      .feature_level = kFeatureLevel});
 }
 
 }  // namespace walwitness

@@ -49,6 +49,14 @@ class FakeHost {
           apply_configuration(request.configuration);
           reply(EmptyResponse{});
         });
+    server_.add_request_handler<CheckMark>(
+        [this](const Identity&, const CheckMark& request, const auto& reply) {
+          reply(CheckMarkResponse{std::nullopt, name_, request.further_marks.size()});
+        });
+    server_.add_request_handler<ListMarks>(
+        [](const Identity&, const auto&, const auto& reply) { reply(ListMarksResponse{}); });
+    server_.add_request_handler<CheckReadiness>(
+        [](const Identity&, const auto&, const auto& reply) { reply(NodeReadiness{}); });
     EXPECT_TRUE(server_.listen(name_ + ":1"));
   }
 
@@ -166,7 +174,8 @@ class ScaleTest : public testing::Test {
     world_.run_for(1s);
   }
 
-  void write_node(const NodeRecord& node) {
+  void write_node(NodeRecord node) {
+    node.feature_level = kFeatureLevel;
     EXPECT_TRUE(
         world_.get_registry_server().write({kNodeKeyPrefix + node.name, encode_record(node)}));
   }

@@ -56,14 +56,11 @@ void Session::receive_command(std::string command) {
   if (!found) return refuse_command(Reply().add_error(found.error().message));
   if (!transaction_)
     return enqueue_request({(*found)->access, std::move(command), Reply(protocol_)});
-  // A replica of release 0.1.0 exits at a logged CLIENT. SELECT 0 has its reply and no effect
-  // either.
+  // A malformed subcommand aborts the transaction, as in Redis.
   if ((*found)->name == "client") {
     Reply reply;
     (*found)->execute(server_.store_, arguments_, reply);
     if (reply.get_text().starts_with('-')) return refuse_command(std::move(reply));
-    std::string_view line = "SELECT 0\n";
-    command = **RequestParser().parse_next(line);
   }
   transaction_->access = std::max(transaction_->access, (*found)->access);
   transaction_->commands += command;

@@ -60,9 +60,7 @@ class CreateCommand final : public Command {
       ASSIGN_OR_RETURN(configuration_.replicas.emplace_back(),
                        get_registered_member(cluster_, request_.stream, replica));
     }
-    RETURN_IF_ERROR(validate_configuration(configuration_));
-    if (!uses_mirrors(configuration_)) return {};
-    return cluster_.check_mirror_support(configuration_, /*requires_leader=*/false);
+    return validate_configuration(configuration_);
   }
 
   /// A controller may have finished the record that this command wrote.

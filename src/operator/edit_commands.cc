@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "operator/commands.h"
-#include "operator/release_check.h"
 #include "protocol/failover_policy.h"
 
 namespace walwitness {
@@ -82,19 +81,7 @@ class SetStreamCommand final : public RequestCommand<SetStreamRequest> {
   using RequestCommand::RequestCommand;
 
   void handle_stream(const StoredStream& stream) override {
-    const auto edit = [this, stream] {
-      start_edit(stream, [this](Configuration& active) { return apply_request(active); });
-    };
-    Configuration edited = stream.record.active;
-    if (const Result<bool> result = apply_request(edited); !result) return fail(result.error());
-    if (edited.witness_count > stream.record.active.witness_count) {
-      const Status status = cluster_.check_mirror_support(edited, /*requires_leader=*/false);
-      if (!status) return fail(status.error());
-    }
-    if (!has_failover_policy(edited) || has_failover_policy(stream.record.active)) return edit();
-    release_check_.emplace(context_, cluster_, edited, [this, edit](const Status& status) {
-      status ? edit() : fail(status.error());
-    });
+    start_edit(stream, [this](Configuration& active) { return apply_request(active); });
   }
 
   void handle_edit(const Configuration& active) override {
@@ -126,8 +113,6 @@ class SetStreamCommand final : public RequestCommand<SetStreamRequest> {
     }
     return values != previous_values;
   }
-
-  std::optional<ReleaseCheck> release_check_;
 };
 
 class AddReplicaCommand final : public RequestCommand<ReplicaRequest> {
@@ -143,9 +128,6 @@ class AddReplicaCommand final : public RequestCommand<ReplicaRequest> {
       }
       if (find_member(active.replicas, replica.name)) return false;
       active.replicas.push_back(replica);
-      if (uses_mirrors(active)) {
-        RETURN_IF_ERROR(cluster_.check_mirror_support(active, /*requires_leader=*/false));
-      }
       return true;
     });
   }

@@ -88,7 +88,7 @@ class Operator {
 
   virtual void promote(PromoteRequest request, Callback<Configuration> on_done) = 0;
   /// Makes `host` the owner. Within the term that pauses no commit. It takes a new term if the
-  /// stream does not serve, if no controller leads, or if a node is of an older release.
+  /// stream does not serve, or if no controller leads.
   virtual void move_stream(std::string stream, std::string host,
                            Callback<Configuration> on_done) = 0;
   virtual void move_stream_in_new_term(std::string stream, std::string host,

@@ -30,8 +30,7 @@ class RecoverCommand final : public Command {
       if (!entries) return retry_or_fail(entries.error(), on_done_);
       recovery_revision_ = entries->empty() ? 0 : entries->front().revision;
       write_recovery_key("a recovery was started and has not finished", [this] {
-        delete_key(kPositionKey,
-                   [this] { delete_key(kRollbackKey, [this] { delete_shutdown_records(); }); });
+        delete_key(kRollbackKey, [this] { delete_shutdown_records(); });
       });
     };
     context_.registry.read(kRecoveryKey, Registry::Match::kKey, lifetime_.guard(on_read));

@@ -55,7 +55,7 @@ struct ClusterMetadata {
 };
 
 Status validate_metadata(const ClusterMetadata& metadata);
-/// Compresses only what would not fit the adapter metadata, which release 0.1.0 could not store.
+/// Compresses only what would not fit the adapter metadata.
 std::string encode_metadata(const ClusterMetadata& metadata);
 /// The result satisfies validate_metadata.
 Result<ClusterMetadata> decode_metadata(std::string_view encoded);

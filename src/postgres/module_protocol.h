@@ -75,8 +75,7 @@ inline WitnessName decode_witness_name(std::string_view text) {
 /// The application_name of a standby that fetches the end of a sealed primary's log, to replace it.
 inline constexpr char kHandoverApplicationName[] = "walwitness_handover";
 /// On from before such a fetch until a controller has compared the standby's log with the
-/// witness's. The module refuses reads meanwhile. That of 0.1.0 rejects unknown names in
-/// `walwitness.`.
+/// witness's. The module refuses reads meanwhile.
 inline constexpr char kUnverifiedLogSetting[] = "walwitness_standby.unverified_log";
 /// The role of the witnesses, which `attach` sets on each node.
 inline constexpr char kWitnessRoleSetting[] = "walwitness_node.witness_role";
@@ -88,13 +87,12 @@ inline constexpr char kBaseBackupApplicationName[] = "pg_basebackup";
 /// Base backups and pg_rewind skip files with the prefix pgsql_tmp.
 inline constexpr char kBackupRequestPrefix[] = "pgsql_tmp.walwitness_backup_";
 
-/// `SET <this> = '<witness name>'` tells the module that the witness was unsealed after it received
-/// the result of the session's previous such statement. It returns when a client needs that again.
+/// `SET <this> = '<witness name>'` makes the module enter COPY BOTH mode and send its counter of
+/// requests. The witness returns each message while it is unsealed.
 inline constexpr char kTermExchangeSetting[] = "walwitness.term_exchange";
-/// With this after the statement, the module enters COPY BOTH mode instead, and the witness returns
-/// each message while it is unsealed. The module of 0.1.0 ignores it.
+/// Must follow that statement. A witness of release 0.1.0 omits it, and expects another protocol.
 inline constexpr char kCopyExchangeComment[] = "/* COPY BOTH */";
-/// Either form of the statement returns after at most this long.
+/// The statement returns after at most this long.
 inline constexpr int kMaxTermExchangeMs = 1000;
 
 /// After `SET <this> = '<WAL file> <end offset> <size>'`, SHOW returns those bytes in hexadecimal.

@@ -134,7 +134,7 @@ class NodeSource final : public LogSource {
         [=, this](const Result<PqResult>& result) { handle_file_range(file, size, result); });
   }
 
-  /// An older module rejects the setting, and a server without one shows its value.
+  /// A server without the module shows the setting's value.
   void handle_file_range(const std::string& file, uint64_t size, const Result<PqResult>& result) {
     is_reading_file_ = false;
     if (!result && result.error().code != ErrorCode::kInvalidArgument) {

@@ -31,6 +31,14 @@ Status check_major_version(std::string_view version) {
                     kMinMajorVersion, kMaxMajorVersion);
 }
 
+Status check_module_version(std::string_view version) {
+  if (!version.starts_with("0.1.") && !version.starts_with("0.2.")) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "the walwitness module has version {}, which cannot run beside this release; "
+                    "install that of 0.3.0 or later, and restart the server",
+                    version);
+}
+
 // pg_stat_replication joins an earlier snapshot of the sessions. On PostgreSQL 18, a WAL sender
 // that was authenticating then has no usesysid, and does not show its application_name yet.
 std::string get_settings_query() {
@@ -60,7 +68,8 @@ std::string get_settings_query() {
        WHERE current_setting('walwitness.covers_replication', true) IS DISTINCT FROM 'on'),
       current_setting('walwitness.uncovered_processes', true),
       current_setting('walwitness.covers_replication', true),
-      current_setting('walwitness.postmaster_activity', true))";
+      current_setting('walwitness.postmaster_activity', true),
+      current_setting('walwitness.version', true))";
   return fmt::format(kFormat, kCommitOverrideQuery, kIncarnationExpression, kNamePrefix,
                      kBaseBackupApplicationName);
 }
@@ -76,7 +85,8 @@ Result<PrimarySettings> parse_settings(const PqResult& result) {
                            .uncovered_consumers = result.get_text(0, 12),
                            .uncovered_processes = result.get_text(0, 13),
                            .is_module_shared = result.get_text(0, 14) == "on",
-                           .postmaster_activity = result.get_text(0, 15)};
+                           .postmaster_activity = result.get_text(0, 15),
+                           .module_version = result.get_text(0, 16)};
   ASSIGN_OR_RETURN(settings.incarnation.value,
                    parse_unsigned("incarnation", result.get_text(0, 10)));
   ASSIGN_OR_RETURN(settings.server_version_number,
@@ -168,6 +178,9 @@ std::vector<std::string> list_setting_problems(const PrimarySettings& settings,
         list.revision == 0 ? witness_name : witness_name + ", or another listed name,"));
   }
   std::ranges::move(list_durability_problems(settings), std::back_inserter(problems));
+  if (const Status status = check_module_version(settings.module_version); !status) {
+    problems.push_back(status.error().message);
+  }
   if (require_module && settings.module_enforce != "on") {
     problems.push_back(fmt::format("a canceled commit succeeds with one durable copy; {}",
                                    settings.module_enforce.empty()

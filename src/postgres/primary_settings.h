@@ -39,6 +39,8 @@ struct PrimarySettings {
   bool is_module_shared = false;
   /// See AdmissionPolicy::record_activity.
   std::string postmaster_activity;
+  /// Empty without the module.
+  std::string module_version;
 };
 
 /// Returns PrimarySettings::commit_override_count.
@@ -57,6 +59,8 @@ inline constexpr std::string_view kIncarnationExpression =
 
 /// `version` is a value of server_version.
 Status check_major_version(std::string_view version);
+/// `version` is the value of walwitness.version, or empty.
+Status check_module_version(std::string_view version);
 
 /// Needs no privileges. Its parameter is the witness's application_name.
 std::string get_settings_query();

@@ -29,6 +29,12 @@ TEST(PrimarySettingsTest, OnlyThisTermsWitnessMayReleaseCommits) {
   }
 }
 
+TEST(PrimarySettingsTest, RefusesAModuleOfAnUnsupportedRelease) {
+  const auto field = &PrimarySettings::module_version;
+  EXPECT_THAT(list_problems_with(field, "0.3.0"), IsEmpty());
+  EXPECT_THAT(list_problems_with(field, "0.2.0"), ElementsAre(HasSubstr("has version 0.2.0")));
+}
+
 TEST(PrimarySettingsTest, OnlyALaterRevisionMayOmitTheWitness) {
   const auto field = &PrimarySettings::synchronous_standby_names;
   for (const char* names : {"ANY 1 (walwitness_3, walwitness_3_1, walwitness_3_revision_2)",

@@ -3,8 +3,7 @@
 
 namespace walwitness::postgres {
 
-/// The number of the first WAL segment that a pg_rewind session needs. The name is outside the
-/// module's reserved prefix, so that a server with an older module accepts it too.
+/// The number of the first WAL segment that a pg_rewind session needs.
 inline constexpr char kRewindSegmentSetting[] = "walwitness_rewind.first_segment";
 
 }  // namespace walwitness::postgres

@@ -12,7 +12,7 @@ struct WitnessList {
   /// 0 for any other value.
   Term term;
   /// Of the configuration that last changed the list. 0 while the term has only counted its first
-  /// witness: the value is then the bare name, which the module of 0.1.0 requires.
+  /// witness: the value is then the bare name.
   uint64_t revision = 0;
   /// Sorted.
   std::vector<std::string> names;

@@ -78,11 +78,9 @@ class PostgresDriver final : public DatabaseDriver {
       status.witness_silence = measure_silence(configuration.stream, state.witness_reply_time);
       session.run_query(
           std::string(get_module_query()), [=, &session](const PqResult& result) mutable {
-            const ModuleState module = parse_module_state(result);
-            status.mirror_problem = describe_mirror_problem(configuration, state, module);
+            const bool has_module = result.get_text(0, 0) == "t";
+            status.mirror_problem = describe_mirror_problem(configuration, state, has_module);
             status.supports_mirrors = status.mirror_problem.empty();
-            // The session can predate the module, or the file that has replaced it.
-            if (module.is_loaded && module.outdated_processes != "") session.close_at_end();
             session.finish(on_done, std::move(status));
           });
     });

@@ -7,8 +7,7 @@ namespace walwitness::postgres_module {
 /// Returns their PIDs, separated by spaces and truncated to a few. Valid until the next call.
 const char* list_uncovered_processes();
 
-/// The same for sessions that loaded another file as the module than this one did. That can be of a
-/// release which refuses every statement once `synchronous_standby_names` is a list.
+/// The same for sessions that loaded another file as the module than this one did.
 const char* list_outdated_processes();
 
 }  // namespace walwitness::postgres_module

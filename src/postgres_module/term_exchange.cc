@@ -20,8 +20,6 @@ constexpr TimestampTz kMessageIntervalUs = 100;
 constexpr int kMaxMessageBytes = 64;
 
 bool is_witness_session = false;
-/// The request count when the previous exchange without COPY returned.
-uint64 reported_request_count = 0;
 PollingWait event_wait;
 
 void unregister_witness_session(int /*exit_code*/, Datum /*argument*/) {
@@ -55,19 +53,6 @@ void register_witness_session(TermState& state) {
 bool has_term(const char* witness_name) {
   return witness_name != nullptr && is_configured_witness(witness_name) &&
          SearchNamedReplicationSlot(witness_name, /*need_lock=*/true) != nullptr;
-}
-
-void wait_for_request(TermState& state) {
-  const TimestampTz start_time = GetCurrentTimestamp();
-  ConditionVariablePrepareToSleep(&state.request_condition);
-  while (pg_atomic_read_u64(&state.request_count) <=
-         pg_atomic_read_u64(&state.confirmed_request_index)) {
-    const long remaining_ms = postgres::kMaxTermExchangeMs -
-                              TimestampDifferenceMilliseconds(start_time, GetCurrentTimestamp());
-    if (remaining_ms <= 0) break;
-    ConditionVariableTimedSleep(&state.request_condition, remaining_ms, PG_WAIT_EXTENSION);
-  }
-  ConditionVariableCancelSleep();
 }
 
 void confirm_requests(TermState& state, uint64 request_index) {
@@ -193,17 +178,13 @@ bool is_term_exchange(const Node* statement) {
 void run_term_exchange(Node* statement, const char* query_text) {
   TermState& state = get_term_state();
   if (!is_witness_session) register_witness_session(state);
+  if (strstr(query_text, postgres::kCopyExchangeComment) == nullptr) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("the log host runs a release before 0.3.0; upgrade it to 0.3.0 first"));
+  }
   const char* witness_name = ExtractSetVariableArgs(reinterpret_cast<VariableSetStmt*>(statement));
-  if (!has_term(witness_name)) {
-    reported_request_count = 0;
-    return pg_usleep(kMismatchDelayUs);
-  }
-  if (strstr(query_text, postgres::kCopyExchangeComment) != nullptr) {
-    return CopyExchange(state, witness_name).run();
-  }
-  confirm_requests(state, reported_request_count);
-  wait_for_request(state);
-  reported_request_count = pg_atomic_read_u64(&state.request_count);
+  if (!has_term(witness_name)) return pg_usleep(kMismatchDelayUs);
+  CopyExchange(state, witness_name).run();
 }
 
 }  // namespace walwitness::postgres_module

@@ -5,7 +5,7 @@
 
 namespace walwitness::postgres_module {
 
-/// Sessions with the module of 0.1.0 can use the same object.
+/// Sessions with the previous release's module can use the same object.
 struct TermState {
   pg_atomic_uint64 request_count;
   /// The term was current after each request up to this index was made.

@@ -8,7 +8,7 @@ namespace {
 constexpr uint64 kSlotCount = 2048;
 
 struct WakeupState {
-  /// Omits a witness's session with the module of 0.1.0, which signals `confirmation_condition`.
+  /// While it is 0, sessions sleep on `confirmation_condition` instead of in `slots`.
   pg_atomic_uint32 waking_session_count;
   pg_atomic_uint64 woken_request_index;
   /// By request index modulo kSlotCount: the sleeping process's index in `allProcs` plus 1, or 0.

@@ -16,7 +16,7 @@ void set_auto_failover(Configuration& configuration, bool is_enabled);
 uint32_t get_priority(const Configuration& configuration, const std::string& node);
 void set_priority(Configuration& configuration, const std::string& node, uint32_t priority);
 
-/// Returns true if anything differs from its default. Release 0.1.0 would ignore that.
+/// Returns true if anything differs from its default.
 bool has_failover_policy(const Configuration& configuration);
 
 }  // namespace walwitness

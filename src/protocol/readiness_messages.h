@@ -34,7 +34,7 @@ struct NodeReadiness {
 };
 
 /// Makes a log host or a native database node try, over fresh connections, what it would do in a
-/// term whose primary is `primary`. Changes nothing. Release 0.1.0 answers with kProtocolError.
+/// term whose primary is `primary`. Changes nothing.
 struct CheckReadiness {
   static constexpr MessageType kType = MessageType::kCheckReadiness;
   using Response = NodeReadiness;
@@ -85,7 +85,7 @@ struct StreamReadiness {
 };
 
 /// Sent by the leading controller to each log host, which adds the findings to the status of its
-/// streams until they expire. Release 0.1.0 answers with kProtocolError.
+/// streams until they expire.
 struct ReportReadiness {
   static constexpr MessageType kType = MessageType::kReportReadiness;
   static constexpr Duration kInterval = std::chrono::seconds(1);

@@ -106,10 +106,10 @@ Status RpcServer::dispatch_frame(uint64_t peer_id, const Frame& frame) {
     return dispatcher->second(peer_id, identity, frame);
   }
   // The connection stays open: a controller shares it among all streams that name this address.
-  peer.channel->send_error(
-      {ErrorCode::kProtocolError,
-       fmt::format("message type={} {}", static_cast<int>(frame.type), kUnknownRequestMessage)},
-      frame.request_id);
+  peer.channel->send_error({ErrorCode::kProtocolError,
+                            fmt::format("message type={} is not a request that this node answers",
+                                        static_cast<int>(frame.type))},
+                           frame.request_id);
   update_flow_control(peer_id);
   return {};
 }

@@ -33,16 +33,6 @@ class RpcServer {
   /// A connection is closed if no complete request arrives for this long.
   static constexpr Duration kFirstRequestTimeout = std::chrono::seconds(10);
   static constexpr Duration kIdleTimeout = std::chrono::seconds(60);
-  /// Ends the error message for a request without a handler.
-  static constexpr std::string_view kUnknownRequestMessage =
-      "is not a request that this node answers";
-
-  /// Returns true if a node of this protocol has no handler for the request, as an older release
-  /// does. A reply in another protocol has the same error code.
-  static bool is_unknown_request(const Error& error) {
-    return error.code == ErrorCode::kProtocolError &&
-           error.message.ends_with(kUnknownRequestMessage);
-  }
 
   explicit RpcServer(EventLoop& loop, size_t max_connection_count = kMaxConnectionCount)
       : loop_(loop), max_connection_count_(max_connection_count) {}

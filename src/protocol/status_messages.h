@@ -58,7 +58,7 @@ struct StreamStatus {
   /// The connected primary reports PrimaryStall::kDisk.
   bool is_primary_stalled = false;
   ArchiveState archive;
-  /// nullopt if the host or the leading controller is of release 0.1.0.
+  /// nullopt for a retired stream, and from a host without a registry.
   std::optional<StreamReadiness> readiness;
   /// On a mirror: the revision of the last GetSlotTableResponse that it has stored.
   uint64_t slot_revision = 0;
@@ -144,7 +144,7 @@ struct DatabaseStatus {
   bool is_primary_asynchronous = false;
   /// Empty unless the node's writes fail or hang, so that it would stall as a primary.
   std::string disk_problem;
-  /// End of the log that the node has applied. 0 from a node of release 0.1.0.
+  /// End of the log that the node has applied.
   Lsn replay_lsn;
   /// The highest timeline ID that the node knows, if its database numbers its own timelines.
   uint32_t newest_timeline = 0;
@@ -154,8 +154,8 @@ struct DatabaseStatus {
   bool supports_mirrors = false;
   /// Why it cannot, if the node knows.
   std::string mirror_problem;
-  /// The node can apply the native log's blocks.
-  bool supports_blocks = false;
+  /// A primary of release 0.3.0 writes no blocks while a replica omits this.
+  bool supports_blocks = true;
   /// The serving primary holds requests until it has applied the log of earlier terms, or a
   /// PostgreSQL standby has not yet found the end of its log.
   bool is_replaying = false;

@@ -26,10 +26,7 @@ std::vector<Permission> list_permissions(const Identity& identity) {
     return {{all_keys, false}, registration, {{kShutdownKeyPrefix + identity.name}, true}};
   }
   if (identity.role != Role::kDatabase) return {};
-  // Only a database node of release 0.1.0 reads this range, and cannot start without it.
-  const KeyRange evidence{kPositionKey,
-                          make_key_range(kShutdownKeyPrefix, Match::kPrefix).range_end};
-  return {{{kStreamKeyPrefix + identity.stream}, false}, {evidence, false}, registration};
+  return {{{kStreamKeyPrefix + identity.stream}, false}, registration};
 }
 
 std::deque<Request> plan_grant(const Credentials& credentials, const Identity& identity) {
@@ -107,7 +104,7 @@ void grant_to_controllers(Client& client, const Permission& permission, Callback
     if (!response) return on_done(make_error(response.error()));
     std::deque requests = {encode_role_creation(kControllerRole),
                            encode_permission_grant(kControllerRole, permission)};
-    // A controller that release 0.1.0 has granted access lacks the role.
+    // A grant that release 0.1.0 stored lacks the role.
     for (const std::string& user : response->users) {
       const Result<Identity> identity = parse_identity(user);
       if (!identity || identity->role != Role::kController) continue;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "protocol/rpc_server.h"
-
 namespace walwitness {
 
 MarkPoll::MarkPoll(EventLoop& loop, RpcPool& clients, std::vector<Voter> voters, CheckMark request,
@@ -25,7 +23,9 @@ MarkPoll::MarkPoll(EventLoop& loop, RpcPool& clients, std::vector<Voter> voters,
 
 void MarkPoll::handle_response(const Voter& voter, Result<CheckMarkResponse> response) {
   const std::string& host = voter.name;
-  if (response && !response->host.empty() && response->host != host) {
+  if (response && response->host.empty()) {
+    response = make_error(check_supported_release(host, /*feature_level=*/0).error());
+  } else if (response && response->host != host) {
     response = make_error(ErrorCode::kUnavailable, "log host {} answers at {}", response->host,
                           voter.address);
   }
@@ -34,8 +34,7 @@ void MarkPoll::handle_response(const Voter& voter, Result<CheckMarkResponse> res
                              "{}; if etcd was restored, run 'walwitness registry recover'",
                              describe_conflict(host, *response->conflict, request_.mark)));
   }
-  // A host of release 0.1.0 does not know the request, and must not block a rolling upgrade.
-  if (response || (voter.feature_level == 0 && RpcServer::is_unknown_request(response.error()))) {
+  if (response) {
     agreeing_hosts_.insert(host);
   } else {
     possible_hosts_.erase(host);

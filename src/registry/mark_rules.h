@@ -24,7 +24,6 @@ struct Voter {
   /// A drained host has no vote, so that a retired one does not count as unreachable.
   bool is_draining = false;
   /// Of its NodeRecord. A host with 0 stores no marks.
-  uint64_t feature_level = 0;
 };
 
 /// Each zone has one vote, which its hosts share equally, so that no zone outweighs another.

@@ -86,12 +86,9 @@ void NodeRegistration::check_stream_membership(const NodeRecord& holder) {
 
 /// Also probes this process's own address, which a copy of its machine advertises too.
 void NodeRegistration::probe_holder(const NodeRecord& holder) {
-  auto on_answer = [this, address = holder.address, is_old_release = holder.feature_level == 0](
-                       const Result<ProcessIdentity>& identity) {
-    // Version 0.1.0 refuses the request.
+  auto on_answer = [this, address = holder.address](const Result<ProcessIdentity>& identity) {
     const bool is_in_use =
-        identity ? identity->name == record_.name && identity->process_id != process_id_
-                 : is_old_release && RpcServer::is_unknown_request(identity.error());
+        identity && identity->name == record_.name && identity->process_id != process_id_;
     probe_client_.reset();
     if (!is_in_use) return write_record();
     if (!has_registered_) return refuse_name("the running process at " + address);

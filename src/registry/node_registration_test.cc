@@ -72,13 +72,6 @@ TEST_F(NodeRegistrationTest, RefusesTheNameOfARunningProcessEvenWithItsAdvertise
   EXPECT_FALSE(holder.refusal);
 }
 
-TEST_F(NodeRegistrationTest, RefusesTheNameOfAProcessThatPredatesTheProbe) {
-  simulation::Process& process = first_.start_process();
-  ASSERT_TRUE(process.own(std::make_unique<RpcServer>(process.get_loop())).listen("first:1"));
-  ASSERT_TRUE(registry_.write({kNodeKeyPrefix + "node", encode_record(make_record("first:1"))}));
-  EXPECT_TRUE(start_node(second_, make_record("second:1")).refusal);
-}
-
 TEST_F(NodeRegistrationTest, AcceptsARestartAnotherSpellingOfTheAddressAndAnotherMachine) {
   for (const char* address : {"first:1", "first:1", "localhost:1"}) {
     const TestNode& node = start_node(first_, make_record(address));

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "protocol/failover_policy.h"
 #include "registry/json_parser.h"
 
 namespace walwitness {
@@ -96,16 +95,16 @@ void convert_from_json(const Json& json, T& value) {
   }
 }
 
+template <typename Record>
+constexpr uint64_t kRecordVersion =
+    std::is_same_v<Record, StreamRecord> ? kStreamRecordVersion : kRegistryVersion;
+
 }  // namespace
 
 template <typename Record>
 std::string encode_record(const Record& record) {
   Json json = convert_to_json(record);
-  json["version"] = kRegistryVersion;
-  if constexpr (std::is_same_v<Record, StreamRecord>) {
-    if (has_failover_policy(record.active)) json["version"] = kExtendedStreamVersion;
-    if (uses_mirrors(record.active)) json["version"] = kMirroredStreamVersion;
-  }
+  json["version"] = kRecordVersion<Record>;
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -120,12 +119,10 @@ Result<Record> decode_record(std::string_view value) {
     const Json json = parse_json<Json>(value);
     uint64_t version = 0;
     convert_from_json(json.at("version"), version);
-    const bool is_extended =
-        std::is_same_v<Record, StreamRecord> &&
-        (version == kExtendedStreamVersion || version == kMirroredStreamVersion);
-    if (version != kRegistryVersion && !is_extended) {
+    if (version == 0 || version > kRecordVersion<Record>) {
       return make_error(ErrorCode::kUnsupportedVersion,
-                        "registry value has version={}, expected {}", version, kRegistryVersion);
+                        "registry value has version={}, expected {}", version,
+                        kRecordVersion<Record>);
     }
     convert_from_json(json, record);
   } catch (const std::exception& exception) {

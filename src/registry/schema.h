@@ -4,6 +4,7 @@
 #include <string>
 
 #include "journal/journal.h"
+#include "registry/feature_level.h"
 #include "walwitness/configuration.h"
 #include "walwitness/lifetime.h"
 #include "walwitness/registry.h"
@@ -12,16 +13,8 @@
 namespace walwitness {
 
 inline constexpr int kRegistryVersion = 1;
-/// Of a StreamRecord that release 0.1.0 must refuse, because it would ignore a part of it.
-inline constexpr int kExtendedStreamVersion = 2;
-/// Of a StreamRecord whose configuration uses mirrors.
-inline constexpr int kMirroredStreamVersion = 3;
-
-/// A feature level says which optional formats a process reads. It is 0 for release 0.1.0.
-inline constexpr uint64_t kPruningFeatureLevel = 1;
-inline constexpr uint64_t kMirrorFeatureLevel = 2;
-inline constexpr uint64_t kClusterIdFeatureLevel = 3;
-inline constexpr uint64_t kFeatureLevel = kClusterIdFeatureLevel;
+/// Of a StreamRecord. Stored ones can have a lower version, with the same fields.
+inline constexpr int kStreamRecordVersion = 3;
 
 /// Every key of the schema starts with this.
 inline const std::string kRootKeyPrefix = "/walwitness/";
@@ -44,8 +37,7 @@ inline const std::string kWriteCheckKey = "/walwitness/write_check";
 inline const std::string kRecoveryKey = "/walwitness/recovery";
 /// The value is a ClusterRecord. Written by controllers and operators.
 inline const std::string kClusterKey = "/walwitness/cluster";
-/// Only release 0.1.0 writes these two, to detect and report a rollback. A recovery deletes them.
-inline const std::string kPositionKey = "/walwitness/position";
+/// A RollbackRecord that release 0.1.0 can have left in the registry. A recovery deletes it.
 inline const std::string kRollbackKey = "/walwitness/rollback";
 
 struct PendingConfiguration {
@@ -154,8 +146,8 @@ struct LeaderRecord {
   std::string controller;
   /// Tells a controller whether a write with an unknown outcome was its own.
   uint64_t lease_id = 0;
-  /// False for release 0.1.0, from which log hosts must expect no ReportReadiness.
-  bool checks_readiness = false;
+  /// Log hosts of release 0.3.0 expect no ReportReadiness if this is false or missing.
+  bool checks_readiness = true;
   uint64_t feature_level = 0;
   /// The controller's --failure-timeout, which commands apply too. 0 from release 0.3.0.
   Duration failure_timeout{};
@@ -167,7 +159,9 @@ struct ControllerRecord {
   std::string controller;
   /// The names and IP addresses of the machines without which it cannot act.
   std::vector<std::string> machine_names;
-  WALWITNESS_FIELDS(controller, machine_names)
+  /// Release 0.3.0, the first with this record, omits it.
+  uint64_t feature_level = kFeatureLevelOf030;
+  WALWITNESS_FIELDS(controller, machine_names, feature_level)
 };
 
 /// Each field is 0 or empty until it is assigned.

@@ -42,12 +42,19 @@ TEST(SchemaTest, RoundTripsEveryRecordType) {
   expect_round_trip(LeaderRecord{.controller = "controller", .failure_timeout = Duration{7}});
 }
 
-TEST(SchemaTest, RaisesTheVersionOnlyForAStreamThatUsesMirrors) {
+TEST(SchemaTest, ReadsEveryVersionOfAStreamRecord) {
+  std::string value = encode_record(make_stream_record());
+  ASSERT_THAT(value, testing::EndsWith(R"("version":3})"));
+  for (const char version : {'0', '1', '2', '3', '4'}) {
+    value[value.size() - 2] = version;
+    EXPECT_EQ(decode_record<StreamRecord>(value).has_value(), version >= '1' && version <= '3');
+  }
+}
+
+TEST(SchemaTest, MirrorsSurviveARoundTrip) {
   StreamRecord record = make_stream_record();
-  EXPECT_THAT(encode_record(record), testing::EndsWith(R"("version":1})"));
-  record.active.revision = 4;
-  record.active.mirrors = {{"mirror", "host:3", Incarnation{6}, 4, WitnessState::kJoining}};
-  EXPECT_THAT(encode_record(record), testing::EndsWith(R"("version":3})"));
+  record.active.revision = 1;
+  record.active.mirrors = {{"mirror", "host:3", Incarnation{6}, 1, WitnessState::kJoining}};
   expect_round_trip(record);
 }
 

@@ -12,7 +12,7 @@
 namespace walwitness {
 
 /// Is the highest byte of a block's first u32, which is then too large for the payload size that
-/// starts another compressed record. So release 0.1.0 stores a block, but refuses to apply it.
+/// starts another compressed record.
 enum class BlockCodec : uint8_t { kStored = 0x80, kLz4, kZstd };
 
 /// Bounds the sum of a block's payloads, and their number.

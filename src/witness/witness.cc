@@ -462,17 +462,17 @@ void LogHost::transfer_session(const std::string& stream, DatabaseKind database,
 void LogHost::collect_status(const std::string& stream, Callback<WitnessMetrics> on_done) {
   if (const Status status = check_running(); !status) return on_done(make_error(status.error()));
   const std::vector<StreamStatus> missing = registry_follower_.list_missing_streams(stream);
-  directory_.collect_status(
-      stream, lifetime_.guard([this, missing, on_done](WitnessMetrics metrics) {
-        std::vector<StreamStatus>& streams = metrics.status.streams;
-        streams.insert(streams.end(), missing.begin(), missing.end());
-        std::ranges::sort(streams, {}, &StreamStatus::stream);
-        if (readiness_store_) {
-          for (StreamStatus& status : streams)
-            readiness_store_->fill_status(status, registry_follower_.find_record(status.stream));
-        }
-        on_done(std::move(metrics));
-      }));
+  directory_.collect_status(stream,
+                            lifetime_.guard([this, missing, on_done](WitnessMetrics metrics) {
+                              std::vector<StreamStatus>& streams = metrics.status.streams;
+                              streams.insert(streams.end(), missing.begin(), missing.end());
+                              std::ranges::sort(streams, {}, &StreamStatus::stream);
+                              if (readiness_store_) {
+                                for (StreamStatus& status : streams)
+                                  readiness_store_->fill_status(status);
+                              }
+                              on_done(std::move(metrics));
+                            }));
 }
 
 void LogHost::collect_metrics(Callback<WitnessMetrics> on_done) {

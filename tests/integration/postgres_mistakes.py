@@ -15,7 +15,7 @@ from lab import HOME_NODE
 from postgres_lab import ADMINISTRATIVE, retry_sql
 from protection_case import register_mistake
 
-# The key with which release 0.1.0 serializes its changes of a node.
+# The preferred key of the advisory lock that serializes the changes of a node.
 ADVISORY_LOCK_KEY = 8602275989016047219
 # Nodes of other zones connect through the lab's proxy, from 127.0.0.1.
 OWN_ZONE_NETWORK = "127.1.0.0/16"

@@ -90,12 +90,11 @@ def test_each_identity_has_only_its_registry_keys(start_lab):
         f"/walwitness/shutdown/{LOG_HOST}",
         f"/walwitness/shutdown/{SPARE_HOST}",
         "/walwitness/leader",
-        "/walwitness/position",
         "/walwitness/rollback",
     ]
     expected_operations = {
-        TENANT: [set(), read, set(), write, set(), read, read, set(), read, read],
-        f"witness:{LOG_HOST}": [read, read, read, read, write, write, read, read, read, read],
+        TENANT: [set(), read, set(), write, set(), set(), set(), set(), set()],
+        f"witness:{LOG_HOST}": [read, read, read, read, write, write, read, read, read],
         f"controller:{CONTROLLERS[0]}": [write] * len(keys),
         "operator:lab": [write] * len(keys),
         "operator:never-granted": [set()] * len(keys),

@@ -4,7 +4,7 @@ import signal
 from concurrent import futures
 
 import pytest
-from psycopg import errors
+from psycopg import errors, pq
 
 from lab import TIMEOUT_SECONDS, wait_until
 from postgres_stream import SEGMENT_BYTES, pause_witness
@@ -12,7 +12,7 @@ from standalone_postgres import query_value
 
 COUNT = "SELECT count(*) FROM payment"
 INSERT = "INSERT INTO payment VALUES (1)"
-EXCHANGE = "SET walwitness.term_exchange = 'walwitness_1'"
+EXCHANGE = "SET walwitness.term_exchange = 'walwitness_1' /* COPY BOTH */"
 EXCHANGE_PIDS = "SELECT pid FROM pg_stat_activity WHERE starts_with(query, 'SET walwitness.term_')"
 
 
@@ -30,6 +30,22 @@ def stream(postgres_stream, request):
 
 def wait_for_exchange(node):
     wait_until(lambda: node.admin.execute(EXCHANGE_PIDS).fetchall(), "the witness confirms reads")
+
+
+def run_exchange(session, before_reply=lambda: None, after_reply=lambda: None):
+    """Runs the witness's statement once, and returns each counter that the module sends."""
+    connection = session.pgconn
+    connection.nonblocking = 0
+    if connection.exec_(EXCHANGE.encode()).status != pq.ExecStatus.COPY_BOTH:
+        return
+    while (message := connection.get_copy_data(0))[0] > 0:
+        before_reply()
+        connection.put_copy_data(message[1])
+        connection.flush()
+        after_reply()
+    connection.put_copy_end()
+    while connection.get_result():
+        pass
 
 
 def connect_client(node, confirm_reads=True, user="postgres"):
@@ -195,7 +211,7 @@ def test_sealed_primary_ignores_a_witness_that_is_not_sealed(stream, seal):
         with futures.ThreadPoolExecutor(1) as executor:
             future = executor.submit(function, *arguments)
             while not future.done():
-                witness_session.execute(EXCHANGE)
+                run_exchange(witness_session)
             return future.result()
 
     assert exchange_until_done(query_value, client, COUNT) == 0
@@ -210,17 +226,35 @@ def test_sealed_primary_ignores_a_witness_that_is_not_sealed(stream, seal):
 def test_message_from_before_the_statement_confirms_nothing(stream):
     stream.witness.stop_process()
     witness_session = stream.primary.connect("walwitness")
-    witness_session.execute(EXCHANGE)
-    client = connect_client(stream.primary)
+    clients = [connect_client(stream.primary) for _ in range(2)]
     is_waiting = "SELECT wait_event = 'Extension' FROM pg_stat_activity WHERE pid = %s"
-    pid = client.info.backend_pid
-    with futures.ThreadPoolExecutor(1) as executor:
-        read = executor.submit(query_value, client, COUNT)
+    reads = []
+
+    def start_next_read():
+        if len(reads) == len(clients):
+            return
+        client = clients[len(reads)]
+        pid = client.info.backend_pid
+        reads.append(executor.submit(query_value, client, COUNT))
         wait_until(lambda: stream.primary.query(is_waiting, pid), "the read waits")
-        witness_session.execute(EXCHANGE)
-        assert not futures.wait([read], 0.5).done
-        witness_session.execute(EXCHANGE)
-        assert read.result(TIMEOUT_SECONDS) == 0
+
+    outcomes = []
+
+    def record_outcome():
+        if not outcomes:
+            outcomes.append((reads[0].result(TIMEOUT_SECONDS), futures.wait(reads[1:], 0.5).done))
+
+    with futures.ThreadPoolExecutor(2) as executor:
+        start_next_read()
+        while not all(read.done() for read in reads):
+            run_exchange(witness_session, start_next_read, record_outcome)
+    assert outcomes == [(0, set())]
+    assert reads[1].result() == 0
+
+
+def test_module_refuses_the_exchange_of_the_first_release(stream):
+    with pytest.raises(errors.FeatureNotSupported, match="upgrade it to 0.3.0 first"):
+        stream.primary.connect("walwitness").execute(EXCHANGE.removesuffix("/* COPY BOTH */"))
 
 
 def test_read_waits_for_a_paused_witness_and_can_be_canceled(stream):

@@ -4,6 +4,7 @@ That release's lab starts every process, so this version also gets that release'
 scripts/build-previous-release.sh builds it.
 """
 
+import contextlib
 import json
 import os
 import shutil
@@ -12,11 +13,15 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from fixture_archive import call_etcd
 from lab import (
+    CONTROLLERS,
     PROGRAM_DIRECTORY,
     REPOSITORY_DIRECTORY,
+    SPARE_HOST,
     STREAM,
     WEST_NODE,
+    CommandError,
     Lab,
     get_replica_states,
     run_program,
@@ -313,3 +318,15 @@ def test_upgrade_with_two_witnesses_loses_nothing(start_previous_lab, start_work
     workload = start_workload(lab, payload_bytes=20_000)
     KvUpgrade(lab, workload).run_procedure(("witness", "database", "controller"))
     workload.verify_history()
+
+
+@pytest.mark.parametrize("name", [SPARE_HOST, CONTROLLERS[0]])
+def test_server_exits_beside_a_leader_of_an_unsupported_release(start_lab, name):
+    lab = start_lab()
+    lab.stop_nodes(*CONTROLLERS, SPARE_HOST)
+    record = {"controller": "old", "lease_id": 1, "feature_level": 2, "version": 1}
+    call_etcd(lab, "kv/put", {"key": "/walwitness/leader", "value": json.dumps(record)})
+    with contextlib.suppress(CommandError):
+        lab.run_lab("start", name)
+    wait_until(lambda: lab.refresh_nodes()[name]["state"] == "dead", f"{name} exits")
+    assert "old runs a release before 0.3.0" in lab.read_log(name)

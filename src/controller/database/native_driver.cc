@@ -1,7 +1,6 @@
 #include <list>
 
 #include "controller/database/node_client.h"
-#include "protocol/rpc_server.h"
 
 namespace walwitness {
 namespace {
@@ -57,30 +56,15 @@ class NativeDriver final : public DatabaseDriver {
     CheckReadiness request{configuration, node, {}, get_remote_timeout(timeout)};
     for (const NodeRecord& host : hosts) request.hosts.push_back({host.name, host.address});
     const auto client = check_clients_.emplace(check_clients_.end(), loop_, node.address);
-    auto on_answer = [=, this,
-                      deadline = loop_.get_time() + timeout](Result<NodeReadiness> answer) {
-      const bool is_unsupported = !answer && RpcServer::is_unknown_request(answer.error());
-      if (is_unsupported) check_status(configuration, node, deadline - loop_.get_time(), on_done);
+    auto on_answer = [this, client, on_done](Result<NodeReadiness> answer) {
       const Callback<NodeReadiness> on_finished = on_done;
       check_clients_.erase(client);
-      if (!is_unsupported) on_finished(std::move(answer));
+      on_finished(std::move(answer));
     };
     client->call(request, timeout, std::move(on_answer));
   }
 
  private:
-  /// All that a node of release 0.1.0 can be asked.
-  void check_status(const Configuration& configuration, const Member& node, Duration timeout,
-                    const Callback<NodeReadiness>& on_done) {
-    auto on_status = [on_done](const Result<DatabaseStatus>& status) {
-      if (!status) return on_done(make_error(status.error()));
-      NodeReadiness readiness{{status->unusable_reason, status->disk_problem}};
-      std::erase(readiness.problems, "");
-      on_done(std::move(readiness));
-    };
-    nodes_.get_database_status(configuration, node, timeout, std::move(on_status));
-  }
-
   /// A new stream has an empty history, against which the node would discard any log that it has.
   Result<StreamOrigin> derive_origin(const Configuration& configuration,
                                      const DatabaseStatus& primary) {

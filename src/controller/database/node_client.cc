@@ -1,7 +1,5 @@
 #include "controller/database/node_client.h"
 
-#include "protocol/rpc_server.h"
-
 namespace walwitness {
 namespace {
 
@@ -39,10 +37,7 @@ void NodeClient::list_marks(const Member& host, Duration timeout,
   call(host, request, timeout,
        [this, host, timeout, on_done = std::move(on_done),
         marks = std::move(listed_marks)](const Result<ListMarksResponse>& response) mutable {
-         if (!response && !RpcServer::is_unknown_request(response.error())) {
-           return on_done(make_error(response.error()));
-         }
-         if (!response) return on_done(ListMarksResponse{});
+         if (!response) return on_done(make_error(response.error()));
          if (response->marks.empty())
            return on_done(ListMarksResponse{std::move(marks), response->voters});
          marks.insert(marks.end(), response->marks.begin(), response->marks.end());

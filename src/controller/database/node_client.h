@@ -32,7 +32,7 @@ class NodeClient {
   void get_database_status(const Configuration& configuration, const Member& node, Duration timeout,
                            Callback<DatabaseStatus> on_done);
 
-  /// Returns the marks of all streams. A log host of release 0.1.0 has none.
+  /// Returns the marks of all streams.
   void list_marks(const Member& host, Duration timeout, Callback<ListMarksResponse> on_done,
                   std::vector<RegistryMark> listed_marks = {});
 

@@ -81,23 +81,16 @@ TEST_F(FailoverPolicyTest, OnlyAnOperatorPromotesPriorityZero) {
   expect_convergence();
 }
 
-TEST_F(FailoverPolicyTest, RecordHasVersionTwoOnlyWhileAPolicyIsSet) {
+TEST_F(FailoverPolicyTest, RemovalOfAReplicaDeletesItsPriority) {
   ASSERT_TRUE(set_stream({.priorities = {{"s0-east", 7}}}));
-  EXPECT_THAT(read_record_text(), HasSubstr(R"("version":2)"));
+  EXPECT_THAT(read_record_text(), HasSubstr("failover.priority"));
   ASSERT_TRUE(
       run_command<Configuration>(&Operator::remove_replica, ReplicaRequest{"s0", "s0-east"}));
-  EXPECT_THAT(read_record_text(), HasSubstr(R"("version":1)"));
+  EXPECT_THAT(read_record_text(), testing::Not(HasSubstr("failover.priority")));
 }
 
-TEST_F(FailoverPolicyTest, RefusesAnUnknownNodeAndALeaderOfTheFirstRelease) {
+TEST_F(FailoverPolicyTest, RefusesAnUnknownNode) {
   EXPECT_EQ(get_error_code(set_stream({.priorities = {{"s0-north", 2}}})), ErrorCode::kNotFound);
-  processes_.at("controller-west")->crash();
-  ASSERT_TRUE(world_.get_registry_server().write(
-      {kLeaderKey, R"({"controller": "old", "lease_id": 1, "version": 1})"}));
-  const Result<Configuration> result = set_stream({.is_auto_failover_enabled = false});
-  ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, HasSubstr("upgrade old and every controller"));
-  EXPECT_THAT(read_record_text(), HasSubstr(R"("version":1)"));
 }
 
 }  // namespace

@@ -128,7 +128,6 @@ bool StreamSupervisor::review_stream(const StoredStream& stream) {
   review_latency(stream);
   if (!reconfiguration_) review_placement(stream);
   if (!reconfiguration_) review_load(stream);
-  if (!reconfiguration_) review_version(stream);
   return maintenance_.has_work();
 }
 
@@ -295,19 +294,6 @@ void StreamSupervisor::review_load(const StoredStream& stream) {
                                  .is_foreign_zone_intended = !stream.record.is_placement_temporary,
                                  .removed_witness = witness.name});
   }
-}
-
-/// A move within the term leaves a record that release 0.1.0 ignores, until the next term. A log
-/// host of that release shows that a downgrade has begun.
-void StreamSupervisor::review_version(const StoredStream& stream) {
-  const Configuration& active = stream.record.active;
-  if (!supervision_.may_act || !supervision_.cluster.has_host_without_mirrors() ||
-      !uses_mirrors(active) || active.witness_count > 1 || !active.mirrors.empty() ||
-      !retry_backoff_.is_ready(get_time()) || !flapping_backoff_.is_ready(get_time())) {
-    return;
-  }
-  run_request(stream, {.cause = Cause::kMove, .is_inferred = true},
-              make_in_place_request(stream.record, Cause::kMove));
 }
 
 void StreamSupervisor::start_witness_change(const StoredStream& stream,

@@ -37,7 +37,6 @@ class StreamSupervisor {
   bool review_witnesses(const StoredStream& stream);
   void review_latency(const StoredStream& stream);
   void review_placement(const StoredStream& stream);
-  void review_version(const StoredStream& stream);
   void review_load(const StoredStream& stream);
   void probe_primary(const Configuration& active);
   void contact_replicas(const Configuration& active);

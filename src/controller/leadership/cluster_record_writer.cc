@@ -31,16 +31,12 @@ void ClusterRecordWriter::review_record() {
 }
 
 /// A registry without streams may have lost its data, and a log host that has not answered may have
-/// the ID that it lost. The log hosts would refuse a new one. One of an older release would not
-/// store the ID, and so could not show that there is one.
+/// the ID that it lost. The log hosts would refuse a new one.
 bool ClusterRecordWriter::can_assign_cluster_id() const {
   return !cluster_.get_streams().empty() &&
          std::ranges::all_of(cluster_.get_hosts(), [](const auto& entry) {
            const HostState& host = entry.second;
-           if (host.cluster_id.value_or(0) != 0) return false;
-           if (host.cluster_id && host.node && host.node->feature_level >= kClusterIdFeatureLevel) {
-             return true;
-           }
+           if (host.cluster_id) return *host.cluster_id == 0;
            return host.streams.empty() && (host.is_draining || !host.node);
          });
 }

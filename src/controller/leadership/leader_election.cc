@@ -58,6 +58,7 @@ void LeaderElection::write_record() {
   if (record_.machine_names.empty() || std::exchange(recorded_lease_id_, lease_id_) == lease_id_) {
     return;
   }
+  record_.feature_level = kFeatureLevel;
   registry_.write({.key = kControllerKeyPrefix + std::to_string(lease_id_),
                    .value = encode_record(record_),
                    .lease_id = lease_id_},

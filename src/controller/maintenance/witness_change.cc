@@ -148,12 +148,13 @@ Status WitnessChange::check_addition() const {
                       kMaxMirrorCount + 1);
   }
   // A stream that has not asked for mirrors gets them only if a controller can finish the change.
-  RETURN_IF_ERROR(cluster_.check_mirror_support(base_, /*requires_leader=*/!uses_mirrors(base_)));
+  if (!uses_mirrors(base_) && !cluster_.has_leader()) {
+    return make_error(ErrorCode::kUnsupportedVersion, "no controller is the leader");
+  }
   const DatabaseStatus& primary = *snapshot_.find_database(base_.primary.name);
   if (primary.supports_mirrors) return {};
   return make_error(ErrorCode::kUnsupportedVersion, "primary {} cannot use another log host: {}",
-                    primary.name,
-                    primary.mirror_problem.empty() ? "upgrade it" : primary.mirror_problem);
+                    primary.name, primary.mirror_problem);
 }
 
 void WitnessChange::apply_event(const event::CandidateChecked& event) {

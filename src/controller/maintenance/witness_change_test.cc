@@ -194,14 +194,6 @@ TEST_F(WitnessChangeTest, StreamSetChangesTheCountWithoutAController) {
   expect_no_pause();
 }
 
-TEST_F(WitnessChangeTest, RefusesTwoWitnessesWhileAHostRunsAnOlderRelease) {
-  create_streams();
-  std::ignore = world_.get_registry_server().write(
-      {kNodeKeyPrefix + "old", encode_record(NodeRecord{.name = "old", .feature_level = 1})});
-  EXPECT_THAT(set_witness_count(2), has_error(ErrorCode::kUnsupportedVersion, "upgrade old"));
-  EXPECT_FALSE(uses_mirrors(get_active()));
-}
-
 TEST_F(WitnessChangeTest, DrainKeepsOneWitnessIfNoOtherHostIsLeft) {
   create_mirrored_stream();
   start_leader();

@@ -1,7 +1,6 @@
 #include "controller/readiness/host_checks.h"
 
 #include "base/logging.h"
-#include "protocol/rpc_server.h"
 
 namespace walwitness {
 namespace {
@@ -37,8 +36,7 @@ void HostChecks::handle_tick() {
 
 void HostChecks::finish_check(const std::string& host, const Result<NodeReadiness>& answer) {
   Check& check = checks_.at(host);
-  // Release 0.1.0 checks nothing, and stores no marks.
-  if (answer ? answer->problems.empty() : RpcServer::is_unknown_request(answer.error())) {
+  if (answer && answer->problems.empty()) {
     problems_.erase(host);
   } else {
     check.due_time = std::min(check.due_time, loop_.get_time() + kRetryDelay);

@@ -1,7 +1,5 @@
 #include "controller/readiness/readiness.h"
 
-#include "protocol/rpc_server.h"
-
 #include <algorithm>
 
 namespace walwitness {
@@ -87,7 +85,7 @@ void CandidateCheck::handle_host_answer(const Result<NodeReadiness>& answer) {
   if (answer) {
     std::ranges::for_each(answer->problems, add_problem);
     for (const auto& [source, problem] : answer->host_problems) add_problem(problem);
-  } else if (!RpcServer::is_unknown_request(answer.error())) {  // Release 0.1.0 checks nothing.
+  } else {
     add_problem(fmt::format("it does not answer: {}", answer.error().message));
   }
   count_answer();

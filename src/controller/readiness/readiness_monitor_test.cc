@@ -183,15 +183,6 @@ TEST_F(ReadinessMonitorTest, NeedsAController) {
   EXPECT_EQ(get_reason(), "");
 }
 
-TEST_F(ReadinessMonitorTest, ExpectsNoReportFromALeaderOfTheFirstRelease) {
-  processes_.at("controller-west")->crash();
-  world_.run_for(kDetectionTime);
-  ASSERT_TRUE(world_.get_registry_server().write(
-      {kLeaderKey, R"({"controller": "old", "lease_id": 1, "version": 1})"}));
-  world_.run_for(1s);
-  EXPECT_EQ(get_reason(), "");
-}
-
 TEST_F(ReadinessMonitorTest, ProtectsAgainAfterAFailover) {
   get_node("home").crash();
   ASSERT_TRUE(wait_until([&] { return get_active().primary.name != "s0-home"; }));

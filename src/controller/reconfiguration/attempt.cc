@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "controller/reconfiguration/archive_handover.h"
 #include "controller/reconfiguration/last_copy.h"
 #include "protocol/log_gap.h"
@@ -15,6 +16,19 @@ namespace {
 constexpr int kMaxPrecopyRoundCount = 8;
 /// Separates the probes with which a switchover waits for a member.
 constexpr Duration kProbeInterval = std::chrono::milliseconds(100);
+
+/// Fails if a native node or a log host that has answered runs an unsupported release.
+Status check_releases(const ClusterState& cluster, const Configuration& base,
+                      const StatusSnapshot& snapshot) {
+  for (const auto& [name, status] : snapshot.witnesses) {
+    if (status) RETURN_IF_ERROR(cluster.check_node_release(name));
+  }
+  if (base.database != DatabaseKind::kNative) return {};
+  for (const auto& [name, status] : snapshot.databases) {
+    if (status) RETURN_IF_ERROR(cluster.check_node_release(name));
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -148,6 +162,9 @@ void Attempt::choose_next_members() {
     record_status = check_later_terms_visible(base_, snapshot_);
   }
   if (!record_status) return fail(record_status.error());
+  if (const Status status = check_releases(cluster_, base_, snapshot_); !status) {
+    return fail(status.error());
+  }
   if (may_be_switchover()) {
     const Status status =
         switchover_rules_.check_state_known(base_, snapshot_, get_step_duration());
@@ -557,8 +574,7 @@ void Attempt::start_activation() {
   if (choice_.primary.name != base_.primary.name) next_.settings.erase(kLogGapSetting);
   if (outcome_.has_log_gap) next_.settings[kLogGapSetting] = std::to_string(outcome_.end_lsn.value);
   rules_.amend_configuration(next_, {base_, snapshot_, seal_responses_, outcome_});
-  next_.history = plan_history(next_, witness_request_.slots, options_.history_limits,
-                               cluster_.supports_pruning(next_));
+  next_.history = plan_history(next_, witness_request_.slots, options_.history_limits);
   actions_.emplace_back(action::ActivateTerm{
       next_, choice_.is_placement_temporary,
       fmt::format("cause={} [{}]", get_cause_name(request_.cause), result_.step_durations)});

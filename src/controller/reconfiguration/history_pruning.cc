@@ -15,12 +15,9 @@ size_t count_timelines_from(const History& history, Lsn lsn) {
 }  // namespace
 
 History plan_history(const Configuration& next, const std::vector<Slot>& slots,
-                     const HistoryLimits& limits, bool is_format_supported) {
+                     const HistoryLimits& limits) {
   const History& history = next.history;
   const size_t size = encode_struct(next).size();
-  const bool is_pruned = get_pruned_term(history) != Term{};
-  if (!is_format_supported && !is_pruned && size <= kMaxPrunedConfigurationBytes) return history;
-
   size_t kept_count = limits.min_timeline_count;
   std::optional<Lsn> advanced_lsn;
   std::optional<Lsn> lowest_lsn;

@@ -4,7 +4,7 @@
 
 namespace walwitness {
 
-/// The largest encoded configuration that release 0.1.0 accepts.
+/// Bounds the encoded configuration of a new term.
 inline constexpr size_t kMaxPrunedConfigurationBytes = 128 * kKiB;
 
 /// A node that has missed every term of a pruned history cannot show that its log belongs to it,
@@ -19,8 +19,7 @@ struct HistoryLimits {
 };
 
 /// Returns the history of a new configuration without the timelines that none of its `slots` needs.
-/// Unless `is_format_supported`, pruning begins only when the configuration would be too large.
 History plan_history(const Configuration& next, const std::vector<Slot>& slots,
-                     const HistoryLimits& limits, bool is_format_supported);
+                     const HistoryLimits& limits);
 
 }  // namespace walwitness

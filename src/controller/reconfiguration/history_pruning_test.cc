@@ -16,7 +16,7 @@ class HistoryPlanTest : public testing::Test {
       slots.push_back({"current", current_state_, start_lsn});
       const History base = active_.history;
       active_.history = extend_history(base, {active_.term, start_lsn});
-      active_.history = plan_history(active_, slots, {}, is_format_supported_);
+      active_.history = plan_history(active_, slots, {});
       ASSERT_TRUE(is_valid_history(active_.history));
       ASSERT_LE(encode_struct(active_).size(), kMaxPrunedConfigurationBytes);
       ASSERT_EQ(find_divergence(base, active_.history), base.empty() ? Lsn{} : start_lsn);
@@ -26,7 +26,6 @@ class HistoryPlanTest : public testing::Test {
   Configuration active_;
   std::vector<Slot> lagging_slots_;
   SlotState current_state_ = SlotState::kActive;
-  bool is_format_supported_ = true;
 };
 
 TEST_F(HistoryPlanTest, SizeIsConstantOverFiftyThousandTerms) {
@@ -60,14 +59,6 @@ TEST_F(HistoryPlanTest, KeepsTheTermsOfAResyncingSlotWhileNoneIsActive) {
   current_state_ = SlotState::kResyncing;
   add_terms(1100);
   EXPECT_EQ(get_pruned_term(active_.history), Term{});
-}
-
-TEST_F(HistoryPlanTest, BeginsWithoutSupportOnlyWhereTheOldReleaseWouldStop) {
-  is_format_supported_ = false;
-  add_terms(6500);
-  EXPECT_EQ(active_.history.size(), 6500);
-  add_terms(100);
-  EXPECT_EQ(active_.history.size(), 101);
 }
 
 class PrunedHistoryTest : public ClusterTest {
@@ -132,18 +123,6 @@ TEST_F(PrunedHistoryTest, CheckpointThatIsOlderThanTheHistorySurvivesARestart) {
     expect_convergence();
     EXPECT_EQ(get_node(zone).clear_count, 0) << zone;
   }
-}
-
-TEST_F(PrunedHistoryTest, NodeOfTheOldReleasePostponesThePruning) {
-  start_cluster({2, 2});
-  const std::string key = kNodeKeyPrefix + "old-host";
-  ASSERT_TRUE(world_.get_registry_server().write(
-      {key, encode_record(NodeRecord{"old-host", NodeKind::kWitness, "west", "old-host:1"})}));
-  move_repeatedly(4);
-  EXPECT_EQ(get_active().history.size(), 5);
-  ASSERT_TRUE(world_.get_registry_server().write({key}));
-  move_repeatedly(1);
-  EXPECT_GT(get_pruned_term(get_active().history), Term{});
 }
 
 }  // namespace

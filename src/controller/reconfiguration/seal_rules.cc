@@ -150,25 +150,16 @@ Lsn get_held_end(const SealResponse& response) {
   return holds_log ? response.flush_lsn : Lsn{};
 }
 
-/// A witness of release 0.2.0 reports the log behind its damage only in its status.
-Lsn get_tail_end(const SealResponse& response, const StreamStatus* status) {
-  const bool has_stored_log = status && status->flush_lsn > status->start_lsn;
-  if (response.is_log_intact || !has_stored_log) return response.tail_end_lsn;
-  return std::max(response.tail_end_lsn, status->flush_lsn);
-}
-
 /// Returns true if a sealed node holds log behind its damage, above the end of every member's log.
-bool has_tail_above_members(const Configuration& base, const SealResponses& responses,
-                            const StatusSnapshot& snapshot) {
+bool has_tail_above_members(const Configuration& base, const SealResponses& responses) {
   Lsn lsn;
   for (const auto& [name, response] : responses) {
     if (name == base.primary.name || find_witness(base, name)) {
       lsn = std::max(lsn, get_held_end(response));
     }
   }
-  return std::ranges::any_of(responses, [&](const auto& entry) {
-    return get_tail_end(entry.second, snapshot.find_witness(entry.first)) > lsn;
-  });
+  return std::ranges::any_of(responses,
+                             [&](const auto& entry) { return entry.second.tail_end_lsn > lsn; });
 }
 
 /// Succeeds if no record can have been committed beyond the members' logs. Each commit is on the
@@ -190,9 +181,8 @@ Status check_completeness(const Configuration& base, const SealResponses& respon
       const SealResponse* response = find_response(member, responses);
       is_intact &= response && response->is_log_intact;
       // A silent member can have the dropped write, and so can a damaged one behind its damage.
-      is_intact =
-          is_intact && (!response->is_end_uncertain || has_current_log(member, responses) ||
-                        (have_all_answered && !has_tail_above_members(base, responses, snapshot)));
+      is_intact = is_intact && (!response->is_end_uncertain || has_current_log(member, responses) ||
+                                (have_all_answered && !has_tail_above_members(base, responses)));
       is_current &= has_current_log(member, responses);
       if (response) flush_lsn = std::max(flush_lsn, response->flush_lsn);
     }

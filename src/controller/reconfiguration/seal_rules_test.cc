@@ -98,24 +98,6 @@ TEST_F(SealRulesTest, LogWithAnUncertainEndDoesNotCountBelowTheLogBehindTheOther
   }
 }
 
-TEST_F(SealRulesTest, StatusOfAnOlderWitnessShowsTheLogBehindItsDamage) {
-  probe_replicas();
-  seal_primary(make_seal_response(500, kRestarted));
-  responses_["home"].is_end_uncertain = true;
-  seal_witness(make_seal_response(300, kRestarted));
-  const auto decide_with_status = [&](uint64_t start_lsn, uint64_t flush_lsn) {
-    snapshot_.witnesses[base_.witness.name] =
-        StreamStatus{.start_lsn = Lsn{start_lsn}, .flush_lsn = Lsn{flush_lsn}};
-    return decide();
-  };
-  // The seal of an intact witness has truncated the rest.
-  EXPECT_EQ(decide_with_status(0, 600).value().end_lsn, Lsn{500});
-  responses_[base_.witness.name].is_log_intact = false;
-  EXPECT_THAT(decide_with_status(0, 600), has_error(ErrorCode::kDataLoss, "last write"));
-  EXPECT_EQ(decide_with_status(0, 500).value().end_lsn, Lsn{500});
-  EXPECT_EQ(decide_with_status(600, 600).value().end_lsn, Lsn{500});
-}
-
 TEST_F(SealRulesTest, RestartedMemberAloneNeedsTrustDisk) {
   for (const std::string name : {"home", "host-home-0"}) {
     responses_ = {{name, make_seal_response(500, kRestarted)}};

@@ -101,7 +101,7 @@ Status ClusterClient::edit_configuration(const std::string& stream,
 }
 
 Result<std::string> ClusterClient::read_witness_address(const Configuration& configuration) {
-  // A database node may not read the host's record, and a host of release 0.1.0 reports no address.
+  // A database node may not read the host's record.
   const Result<HostStatus> host = call_witness(configuration, GetHostStatus{configuration.stream});
   if (host && !host->client_address.empty()) return host->client_address;
   return wait_for_result<std::string>([&](auto on_done) {

@@ -5,8 +5,8 @@ namespace {
 
 // Any role can take any advisory lock, so no single key can be the lock. A control session owns it
 // once it holds some key with the high half of first_key, and sees no other control session that
-// holds one, in any database. Release 0.1.0 knows only first_key, so that one is preferred, and
-// other sessions that hold or await it are ended. A random key remains for a holder that cannot be
+// holds one, in any database. first_key is preferred, and other sessions that hold or await it
+// are ended. A random key remains for a holder that cannot be
 // ended, such as a prepared transaction.
 //
 // The server ends the session of an owner that is paused or cut off, so the lock is free again

@@ -39,28 +39,13 @@ Statements plan_witness_list(const Configuration& configuration, const NodeState
 
 std::string_view get_module_query() {
   return R"(SELECT current_setting('walwitness.version', true) <> ''
-      OR current_setting('session_preload_libraries') ~ 'walwitness',
-    current_setting('walwitness.outdated_processes', true) IS NOT NULL,
-    current_setting('walwitness.outdated_processes', true))";
-}
-
-ModuleState parse_module_state(const PqResult& result) {
-  ModuleState module{.is_loaded = result.get_text(0, 0) == "t"};
-  if (result.get_text(0, 1) == "t") module.outdated_processes = result.get_text(0, 2);
-  return module;
+      OR current_setting('session_preload_libraries') ~ 'walwitness')";
 }
 
 std::string describe_mirror_problem(const Configuration& configuration, const NodeState& state,
-                                    const ModuleState& module) {
-  if (!state.is_attached() || (!module.is_loaded && is_module_required(configuration))) {
+                                    bool has_module) {
+  if (!state.is_attached() || (!has_module && is_module_required(configuration))) {
     return "it is not attached; run 'walwitness postgres attach'";
-  }
-  if (module.is_loaded && !module.outdated_processes) {
-    return "its walwitness module supports only one witness; install this release's, and restart";
-  }
-  if (!module.outdated_processes.value_or("").empty()) {
-    return fmt::format("its sessions with PID {} have an earlier walwitness module; end them",
-                       *module.outdated_processes);
   }
   if (state.free_slot_count < kRequiredFreeSlotCount) {
     return fmt::format("max_replication_slots leaves {} free, and another witness needs {}",

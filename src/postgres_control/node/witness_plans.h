@@ -17,20 +17,12 @@ WitnessList get_expected_list(const Configuration& configuration, const NodeStat
 /// Is empty once the session has loaded that list.
 Statements plan_witness_list(const Configuration& configuration, const NodeState& state);
 
-/// Its only row is the argument of describe_mirror_problem. Needs no transaction ID.
+/// Its only value is true if this session has the module, or a new one would. Needs no transaction
+/// ID.
 std::string_view get_module_query();
-
-struct ModuleState {
-  /// This session has the module, or a new one would.
-  bool is_loaded = false;
-  /// nullopt if this session has no module that accepts a list.
-  std::optional<std::string> outdated_processes;
-};
-
-ModuleState parse_module_state(const PqResult& result);
 
 /// Returns why the primary cannot count one more witness, or an empty string.
 std::string describe_mirror_problem(const Configuration& configuration, const NodeState& state,
-                                    const ModuleState& module);
+                                    bool has_module);
 
 }  // namespace walwitness::postgres

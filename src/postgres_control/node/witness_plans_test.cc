@@ -90,20 +90,18 @@ TEST(WitnessPlanTest, AddedSlotKeepsTheMostWalAndASealDropsEverySlot) {
                           make_drop_slot_statement("walwitness_3_4")));
 }
 
-TEST(WitnessPlanTest, MirrorNeedsTheCurrentModuleInEverySession) {
+TEST(WitnessPlanTest, MirrorNeedsTheModuleSlotsAndSenders) {
   const Configuration configuration{.term = Term{3}, .witness = {"a"}};
   NodeState state = make_primary("walwitness_3");
-  const auto describe_problem = [&](const ModuleState& module) {
-    return describe_mirror_problem(configuration, state, module);
+  const auto describe_problem = [&](bool has_module) {
+    return describe_mirror_problem(configuration, state, has_module);
   };
-  EXPECT_EQ(describe_problem({true, ""}), "");
-  EXPECT_THAT(describe_problem({false}), HasSubstr("not attached"));
-  EXPECT_THAT(describe_problem({true}), HasSubstr("only one witness"));
-  EXPECT_THAT(describe_problem({true, "17"}), HasSubstr("PID 17"));
+  EXPECT_EQ(describe_problem(true), "");
+  EXPECT_THAT(describe_problem(false), HasSubstr("not attached"));
   state.available_sender_count = 3;
-  EXPECT_THAT(describe_problem({true, ""}), HasSubstr("max_wal_senders"));
+  EXPECT_THAT(describe_problem(true), HasSubstr("max_wal_senders"));
   state.free_slot_count = 1;
-  EXPECT_THAT(describe_problem({true, ""}), HasSubstr("max_replication_slots"));
+  EXPECT_THAT(describe_problem(true), HasSubstr("max_replication_slots"));
 }
 
 }  // namespace

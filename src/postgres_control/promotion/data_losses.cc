@@ -22,7 +22,7 @@ struct DataLoss {
   Lsn get_replaced_start() const { return kept_lsn < end_lsn ? kept_lsn : kMaxLsn; }
 };
 
-/// Oldest first. Release 0.2.0 changes kDataLossSetting without this list.
+/// Oldest first. A record that release 0.2.0 stored can have kDataLossSetting without this list.
 std::vector<DataLoss> list_data_losses(const Configuration& configuration) {
   std::vector<DataLoss> losses;
   const auto setting = configuration.settings.find(kDataLossesSetting);

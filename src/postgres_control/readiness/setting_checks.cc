@@ -106,8 +106,9 @@ NodeSettings parse_node_settings(const PqResult& result) {
 
 SettingFindings check_settings(const NodeSettings& settings) {
   SettingFindings findings{.problems = list_commit_problems(settings)};
-  if (const Status status = check_major_version(get_value(settings, "server_version")); !status) {
-    findings.problems.push_back(status.error().message);
+  for (const Status& status : {check_major_version(get_value(settings, "server_version")),
+                               check_module_version(get_value(settings, "walwitness.version"))}) {
+    if (!status) findings.problems.push_back(status.error().message);
   }
   for (const RequiredValue& required : kRequiredValues) {
     const auto entry = settings.find(std::string(required.name));

@@ -172,8 +172,7 @@ void MarkService::poll_hosts(CheckMark request, std::string required_host, Callb
   std::vector<Voter> voters;
   voters.reserve(hosts_.size());
   for (const auto& [name, node] : hosts_) {
-    voters.push_back(
-        {name, node.address, node.zone, draining_hosts_.contains(name), node.feature_level});
+    voters.push_back({name, node.address, node.zone, draining_hosts_.contains(name)});
   }
   const auto poll = polls_.emplace(polls_.end());
   poll->emplace(

@@ -12,9 +12,8 @@ class ReadinessStore {
   ReadinessStore(EventLoop& loop, Registry& registry);
 
   void store_report(const ReportReadiness& report);
-  /// Sets status.readiness, unless the leader is of release 0.1.0, which checks nothing, and can
-  /// read `record`. `record` may be null.
-  void fill_status(StreamStatus& status, const StreamRecord* record) const;
+  /// Sets status.readiness, unless the stream is retired.
+  void fill_status(StreamStatus& status) const;
 
  private:
   struct Entry {
@@ -28,7 +27,6 @@ class ReadinessStore {
   /// By stream.
   std::map<std::string, Entry> entries_;
   TimePoint report_expiry_time_;
-  bool is_report_expected_ = true;
   std::unique_ptr<RegistryWatch> leader_watch_;
 };
 

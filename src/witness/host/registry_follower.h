@@ -27,11 +27,6 @@ class RegistryFollower {
   /// have. Reports only `stream` unless it is empty.
   std::vector<StreamStatus> list_missing_streams(const std::string& stream) const;
 
-  /// Returns nullptr if the registry has no record of stream `name`.
-  const StreamRecord* find_record(const std::string& name) const {
-    return records_.contains(name) ? records_.at(name).get() : nullptr;
-  }
-
   /// Returns the active configuration of the highest term that this process has seen in a record of
   /// stream `name`, which outlasts a rollback of the registry, if there is one.
   std::optional<Configuration> find_newest_configuration(const std::string& name) const {

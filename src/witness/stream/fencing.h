@@ -10,7 +10,7 @@
 namespace walwitness {
 
 /// Leaves room for slots and adapter metadata within LogStore::kMaxMetadataBytes.
-/// Exceeds kMaxPrunedConfigurationBytes, for edits and for the term at which 0.1.0 stopped.
+/// Exceeds kMaxPrunedConfigurationBytes, so that edits fit.
 inline constexpr size_t kMaxConfigurationBytes = 136 * kKiB;
 /// Keeps the sum of a position and a cap from overflowing.
 inline constexpr Lsn kMaxStreamLsn{uint64_t{1} << 62};

@@ -24,7 +24,7 @@ const ServerSettings kFixedSettings = {{"archive_mode", "off"},
                                        {"synchronous_commit", "on"},
                                        {"wal_block_size", std::to_string(kWalPageBytes)},
                                        {"wal_segment_size", "1MB"},
-                                       {"walwitness.version", "0.2.0"}};
+                                       {"walwitness.version", "0.4.0"}};
 
 ServerBehavior draw_behavior(Random& random) {
   const auto draw_latency = [&](Duration maximum) {
