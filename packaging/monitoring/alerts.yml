@@ -83,6 +83,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The WAL archive of stream {{ $labels.stream }} has a gap, or a promotion would leave one"
+      - alert: WalwitnessOrphanedLog
+        expr: sum by (stream) (walwitness_stream_orphaned_bytes) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A log host keeps log of stream {{ $labels.stream }} that an override dropped"
       - alert: WalwitnessReplicaDisconnected
         expr: max by (stream, replica) (walwitness_replica_connected) == 0
         for: 5m

@@ -33,6 +33,8 @@ tests:
         values: 0x29 1x30
       - series: walwitness_stream_throttled{instance="h",stream="s"}
         values: 0x29 1x30
+      - series: walwitness_stream_orphaned_bytes{instance="h",stream="s"}
+        values: 0x29 100x30
       - series: walwitness_stream_archive_problem{instance="h",stream="s"}
         values: 0x29 1x30
       - series: walwitness_replica_connected{instance="h",stream="s",replica="r"}
@@ -95,6 +97,7 @@ tests:
           - {labels: '{alertname="WalwitnessStreamThrottled"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNotPromotable"}', value: 1}
           - {labels: '{alertname="WalwitnessArchiveIncomplete"}', value: 1}
+          - {labels: '{alertname="WalwitnessOrphanedLog"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaDisconnected"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNearCap"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNotActive"}', value: 1}

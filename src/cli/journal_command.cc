@@ -43,6 +43,19 @@ Status list_streams(OfflineJournal& journal) {
   return {};
 }
 
+void list_orphans(OfflineJournal& journal) {
+  std::map<std::string, size_t> counts;
+  for (const OfflineStream& orphan : list_offline_orphans(journal)) {
+    const Configuration& configuration = orphan.get_metadata().configuration;
+    const Lsn start_lsn = std::max(orphan.get_start_lsn(), orphan.get_fork_lsn().value_or(Lsn{}));
+    fmt::print("stream {} has orphan {}: {} of term {} in [{}, {}), dropped by an override\n",
+               configuration.stream, ++counts[configuration.stream],
+               format_size(orphan.get_end_lsn() - start_lsn), configuration.term,
+               format_position(configuration.database, start_lsn),
+               format_position(configuration.database, orphan.get_end_lsn()));
+  }
+}
+
 Status list_logs(FileSystem&, OfflineJournal& journal) {
   constexpr std::string_view kRow = "{:<20} {:>16} {:>16} {:>16} {:>16} {:>10} {:>14}\n";
   fmt::print(kRow, "LOG", "START_LSN", "COMMIT_LSN", "RECORD_END_LSN", "FLUSH_LSN", "RETAINED",
@@ -52,7 +65,9 @@ Status list_logs(FileSystem&, OfflineJournal& journal) {
                positions.flush_lsn, format_size(positions.flush_lsn - positions.start_lsn),
                metadata.size());
   }
-  return list_streams(journal);
+  RETURN_IF_ERROR(list_streams(journal));
+  list_orphans(journal);
+  return {};
 }
 
 Status verify_journal(FileSystem&, OfflineJournal& journal) {
@@ -103,6 +118,8 @@ void add_export_command(CLI::App& group) {
   command.add_option("--stream", request->stream, "Stream to export")->required();
   command.add_option("--output-directory", request->output_directory, "New or empty directory")
       ->required();
+  command.add_option("--orphan", request->orphan_number,
+                     "Export only this range of orphaned log, as 'journal list' numbers them");
   const auto store_start_lsn = [request](const std::string& text) {
     const Result<uint64_t> number = postgres::parse_unsigned("LSN", text);
     const Result<Lsn> lsn = number ? Lsn{*number} : postgres::parse_lsn(text);

@@ -15,14 +15,20 @@ namespace {
 constexpr int kExportVersion = 1;
 constexpr size_t kReadBytes = 4 * kMiB;
 
-Result<OfflineStream> find_stream(OfflineJournal& journal, const std::string& name) {
-  ASSIGN_OR_RETURN(const std::vector<OfflineStream> streams, list_offline_streams(journal));
-  for (const OfflineStream& stream : streams) {
-    if (stream.get_metadata().configuration.stream == name) return stream;
-  }
-  return make_error(ErrorCode::kNotFound,
-                    "the journal has no log of stream '{}'; 'journal list' shows its streams",
-                    name);
+std::vector<OfflineStream> filter_by_name(std::vector<OfflineStream> streams,
+                                          const std::string& name) {
+  std::erase_if(streams, [&](const OfflineStream& stream) {
+    return stream.get_metadata().configuration.stream != name;
+  });
+  return streams;
+}
+
+/// Returns true if `stream` is only what a former witness still has of the log before `orphan`.
+bool is_prefix_of(const OfflineStream& stream, const OfflineStream& orphan) {
+  const bool is_contained = stream.get_start_lsn() == stream.get_end_lsn() ||
+                            stream.get_start_lsn() >= orphan.get_start_lsn();
+  return !stream.is_listed_witness() && is_contained &&
+         stream.get_end_lsn() <= orphan.get_fork_lsn();
 }
 
 Status create_empty_directory(FileSystem& file_system, const std::string& path) {
@@ -102,6 +108,8 @@ Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn 
       {"commit_lsn", stream.get_commit_lsn().value},
       {"end_lsn", stream.get_end_lsn().value},
       {"is_end_uncertain", is_end_uncertain}};
+  if (const std::optional<Lsn> fork_lsn = stream.get_fork_lsn())
+    manifest["fork_lsn"] = fork_lsn->value;
   for (const auto& [term, timeline_lsn] : configuration.history) {
     manifest["history"].push_back({{"term", term.value}, {"start_lsn", timeline_lsn.value}});
   }
@@ -112,11 +120,8 @@ Status write_manifest(FileSystem& file_system, const OfflineStream& stream, Lsn 
   return file_system.sync_directory(directory);
 }
 
-}  // namespace
-
-Status export_stream(FileSystem& file_system, OfflineJournal& journal,
-                     const ExportRequest& request) {
-  ASSIGN_OR_RETURN(const OfflineStream stream, find_stream(journal, request.stream));
+Status export_log(FileSystem& file_system, const OfflineStream& stream,
+                  const ExportRequest& request) {
   const auto format_lsn =
       std::bind_front(format_position, stream.get_metadata().configuration.database);
   Lsn start_lsn = request.start_lsn.value_or(stream.get_start_lsn());
@@ -134,6 +139,11 @@ Status export_stream(FileSystem& file_system, OfflineJournal& journal,
   fmt::print("exported [{}, {}) of stream {}, {}, to {}\n", format_lsn(start_lsn),
              format_lsn(stream.get_end_lsn()), request.stream,
              format_size(stream.get_end_lsn() - start_lsn), directory);
+  if (const std::optional<Lsn> fork_lsn = stream.get_fork_lsn()) {
+    fmt::print(
+        "this is orphaned log: an override has dropped it from the history, from lsn={} on\n",
+        format_lsn(*fork_lsn));
+  }
   const std::string names =
       fmt::format("{}", fmt::join(list_names(list_witnesses(configuration)), ", "));
   fmt::print(
@@ -153,6 +163,43 @@ Status export_stream(FileSystem& file_system, OfflineJournal& journal,
                     "{}, so the export may lack acknowledged commits after end_lsn={}; 'journal "
                     "verify' lists any damage",
                     uncertainty, format_lsn(stream.get_end_lsn()));
+}
+
+}  // namespace
+
+Status export_stream(FileSystem& file_system, OfflineJournal& journal,
+                     const ExportRequest& request) {
+  ASSIGN_OR_RETURN(std::vector<OfflineStream> copies, list_offline_streams(journal));
+  copies = filter_by_name(std::move(copies), request.stream);
+  std::vector<OfflineStream> orphans =
+      filter_by_name(list_offline_orphans(journal), request.stream);
+  if (const std::optional<size_t> number = request.orphan_number) {
+    if (*number > 0 && *number <= orphans.size()) {
+      return export_log(file_system, orphans[*number - 1], request);
+    }
+    return make_error(ErrorCode::kNotFound,
+                      "--orphan {} does not exist; stream '{}' has {} ranges of orphaned log",
+                      *number, request.stream, orphans.size());
+  }
+  if (!orphans.empty() && (copies.empty() || is_prefix_of(copies.front(), orphans.back()))) {
+    copies = {orphans.back()};
+    orphans.pop_back();
+  }
+  if (copies.empty()) {
+    return make_error(ErrorCode::kNotFound,
+                      "the journal has no log of stream '{}'; 'journal list' shows its streams",
+                      request.stream);
+  }
+  RETURN_IF_ERROR(create_empty_directory(file_system, request.output_directory));
+  Status status = export_log(file_system, copies.front(), request);
+  for (size_t index = 0; index < orphans.size() && !request.start_lsn; ++index) {
+    const std::string directory = fmt::format("{}/orphan-{}", request.output_directory, index + 1);
+    const Status exported = export_log(file_system, orphans[index], {request.stream, directory});
+    if (exported) continue;
+    if (!status) fmt::print("{}\n", status.error().message);
+    status = make_error(exported.error().code, "{}: {}", directory, exported.error().message);
+  }
+  return status;
 }
 
 }  // namespace walwitness

@@ -10,11 +10,16 @@ struct ExportRequest {
   std::string output_directory;
   /// The default is the start of the stored log.
   std::optional<Lsn> start_lsn;
+  /// Selects one range of orphaned log. The stream's first has the number 1.
+  std::optional<size_t> orphan_number;
 };
 
 /// Writes a stream's log and then manifest.json, durably. If part of the log is unreadable, keeps
 /// the log before it, writes no manifest and fails. If the log may be short or outdated, writes
 /// everything and fails.
+///
+/// If nothing but orphaned log and the log before it remains of the stream, its newest range is the
+/// stream's log. Without start_lsn and orphan_number, every other range goes to a subdirectory.
 Status export_stream(FileSystem& file_system, OfflineJournal& journal,
                      const ExportRequest& request);
 

@@ -1,3 +1,4 @@
+#include "base/units.h"
 #include "cli/commands.h"
 #include "cli/operator_runner.h"
 #include "postgres_control/commands/commands.h"
@@ -73,6 +74,21 @@ void add_delete_command(CLI::App& group) {
   });
 }
 
+void add_discard_command(CLI::App& group) {
+  CLI::App& command = *group.add_subcommand(
+      "discard-orphaned",
+      "Delete the log that an override dropped from the history; it can hold acknowledged commits");
+  auto stream = std::make_shared<std::string>();
+  command.add_option("STREAM", *stream, "Name of the stream")->required();
+  set_operator_action(command, [stream](Operator& commands, Callback<void> on_done) {
+    commands.discard_orphaned_log(*stream, [stream, on_done](const Result<uint64_t>& byte_count) {
+      if (!byte_count) return on_done(make_error(byte_count.error()));
+      fmt::print("deleted {} of orphaned log of stream {}\n", format_size(*byte_count), *stream);
+      on_done({});
+    });
+  });
+}
+
 std::shared_ptr<ReplicaRequest> add_replica_options(CLI::App& command, bool has_force_flag) {
   auto request = std::make_shared<ReplicaRequest>();
   command.add_option("STREAM", request->stream, "Name of the stream")->required();
@@ -130,6 +146,7 @@ void add_stream_commands(CLI::App& program) {
   add_create_command(group);
   add_set_command(group);
   add_delete_command(group);
+  add_discard_command(group);
 }
 
 void add_replica_commands(CLI::App& program) {

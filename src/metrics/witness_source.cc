@@ -127,6 +127,15 @@ MetricWriter convert_metrics(const WitnessMetrics& metrics,
     add_journal_metrics(writer, metrics.journals[index], {{"directory", data_directories[index]}});
   }
   for (const StreamStatus& stream : host.streams) add_stream_metrics(writer, stream);
+  std::map<std::string, uint64_t> orphaned_bytes;
+  for (const StreamStatus& stream : host.streams) orphaned_bytes[stream.stream] = 0;
+  for (const OrphanStatus& orphan : host.orphans) {
+    orphaned_bytes[orphan.stream] += orphan.end_lsn - orphan.start_lsn;
+  }
+  for (const auto& [stream, byte_count] : orphaned_bytes) {
+    writer.add_gauge("stream_orphaned_bytes", "Log that an override dropped, and this host keeps.",
+                     byte_count, {{"stream", stream}});
+  }
   return writer;
 }
 

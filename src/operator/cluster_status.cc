@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/units.h"
 #include "controller/maintenance/witness_rules.h"
 #include "controller/reconfiguration/seal_rules.h"
 #include "protocol/asynchronous_primary.h"
@@ -165,6 +166,12 @@ StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& ho
     status.unprotected_reason += (status.unprotected_reason.empty() ? "" : "; ") + reason;
   }
   summarize_witnesses(summary, hosts, reporting_witness);
+  for (const auto& [name, answer] : hosts) {
+    if (!answer) continue;
+    std::ranges::copy_if(
+        answer->orphans, std::back_inserter(summary.orphans),
+        [&](const OrphanStatus& orphan) { return orphan.stream == active.stream; });
+  }
   summary.is_auto_failover_enabled =
       is_auto_failover_enabled(active) &&
       (!status.readiness || status.readiness->is_auto_failover_enabled);
@@ -223,11 +230,17 @@ Result<ClusterStatus> filter_status(ClusterStatus status, const std::vector<std:
     return (!names.empty() && std::ranges::count(names, get_name(stream)) == 0) ||
            (needs_problem && !has_problem(stream));
   });
+  for (HostSummary& host : status.hosts) {
+    std::erase_if(host.orphans, [&](const OrphanStatus& orphan) {
+      return !names.empty() && std::ranges::count(names, orphan.stream) == 0;
+    });
+  }
   std::erase_if(status.hosts, [&](const HostSummary& host) {
     const bool is_listed_problem = names.empty() && host.state != "up";
-    return !is_listed_problem && std::ranges::none_of(status.streams, [&](const auto& stream) {
-      return find_member(list_log_hosts(stream.record.active), host.node.name) != nullptr;
-    });
+    return !is_listed_problem && host.orphans.empty() &&
+           std::ranges::none_of(status.streams, [&](const auto& stream) {
+             return find_member(list_log_hosts(stream.record.active), host.node.name) != nullptr;
+           });
   });
   status.is_filtered = true;
   return status;
@@ -247,7 +260,16 @@ HostSummary summarize_host(const HostState& state, const Result<HostStatus>& sta
   summary.usable_bytes = status->usable_bytes;
   summary.live_bytes = status->live_bytes;
   summary.disk_bytes = status->disk_bytes;
+  summary.orphans = status->orphans;
   return summary;
+}
+
+std::string describe_orphan(const OrphanStatus& orphan) {
+  return fmt::format(
+      "stream {0} has orphaned log: {1} keeps {2} of term {3} that an override dropped, which can "
+      "hold acknowledged commits; save it with 'journal export', then run 'stream "
+      "discard-orphaned {0}'",
+      orphan.stream, orphan.host, format_size(orphan.end_lsn - orphan.start_lsn), orphan.term);
 }
 
 }  // namespace walwitness

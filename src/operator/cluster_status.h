@@ -56,6 +56,8 @@ struct StreamSummary {
   bool is_auto_failover_enabled = true;
   /// status.unprotected_reason repeats the unpromotable_reason of each replica that has a slot.
   bool is_unprotected_by_replicas = false;
+  /// Of the log hosts that answered.
+  std::vector<OrphanStatus> orphans;
 };
 
 struct HostSummary {
@@ -69,6 +71,8 @@ struct HostSummary {
   uint64_t usable_bytes = 0;
   uint64_t live_bytes = 0;
   uint64_t disk_bytes = 0;
+  /// Also of deleted streams.
+  std::vector<OrphanStatus> orphans;
 };
 
 struct ClusterStatus {
@@ -96,6 +100,9 @@ bool has_problem(const StreamSummary& stream);
 /// if `needs_problem`. Keeps their log hosts. Fails if a name is not that of a stream.
 Result<ClusterStatus> filter_status(ClusterStatus status, const std::vector<std::string>& names,
                                     bool needs_problem);
+
+/// Returns a sentence that says what is kept where, and what the operator can do.
+std::string describe_orphan(const OrphanStatus& orphan);
 
 /// Returns nullptr unless the host answered and lists the stream.
 const StreamStatus* find_stream_report(const Configuration& active, const Result<HostStatus>* host);

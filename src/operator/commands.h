@@ -11,6 +11,8 @@ CommandPointer start_create_stream(const ControlContext& context, const Operator
                                    CreateStreamRequest request, Callback<Configuration> on_done);
 CommandPointer start_delete_stream(const ControlContext& context, const OperatorOptions& options,
                                    std::string stream, Callback<void> on_done);
+CommandPointer start_discard_orphaned(const ControlContext& context, const OperatorOptions& options,
+                                      std::string stream, Callback<uint64_t> on_done);
 CommandPointer start_set_stream(const ControlContext& context, const OperatorOptions& options,
                                 SetStreamRequest request, Callback<Configuration> on_done);
 

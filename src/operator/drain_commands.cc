@@ -48,12 +48,25 @@ class DrainCommand final : public Command {
                              find_member(stream.record.active.previous_witnesses, host_);
       if (is_listed && !stream.record.is_deleted) queued_streams_.push_back(name);
     }
-    if (queued_streams_.empty()) {
-      report_progress(host_ + " holds no stream, and may be stopped");
-      return finish({});
-    }
+    if (queued_streams_.empty()) return report_completion();
     stream_count_ = moved_count_ + cluster_.get_host(host_).streams.size();
     probe_host();
+  }
+
+  /// The operator's next step is often to empty the host's disks.
+  void report_completion() {
+    auto on_status = [this](const Result<HostStatus>& status) {
+      const HostStatus host_status = status.value_or(HostStatus{});
+      for (const OrphanStatus& orphan : host_status.orphans) {
+        report_progress("warning: " + describe_orphan(orphan));
+      }
+      report_progress(host_ + " holds no stream, and may be stopped");
+      finish({});
+    };
+    const HostState& host = cluster_.get_host(host_);
+    if (has_probe_failed_ || !host.node) return on_status(HostStatus{});
+    context_.nodes.get_host_status({host_, host.node->address}, "", context_.options.probe_timeout,
+                                   lifetime_.guard(on_status));
   }
 
   /// Finds out once whether the host answers, so that not every stream waits for that timeout.
@@ -66,7 +79,7 @@ class DrainCommand final : public Command {
                                    context_.options.probe_timeout,
                                    lifetime_.guard([this](const Result<HostStatus>& status) {
                                      cluster_.record_host_status(host_, status);
-                                     is_host_lost_ = !status;
+                                     has_probe_failed_ = is_host_lost_ = !status;
                                      if (status) concurrency_ = options_.drain_concurrency;
                                      start_streams();
                                    }));
@@ -181,6 +194,8 @@ class DrainCommand final : public Command {
   Callback<void> on_done_;
   bool has_started_ = false;
   bool is_host_lost_ = false;
+  /// The result of the last probe, also if a later round has needed none.
+  bool has_probe_failed_ = false;
   ClusterState cluster_;
   std::deque<std::string> queued_streams_;
   size_t stream_count_ = 0;

@@ -21,6 +21,9 @@ class OperatorImpl final : public Operator {
   void delete_stream(std::string stream, Callback<void> on_done) override {
     start_command(start_delete_stream, std::move(on_done), std::move(stream));
   }
+  void discard_orphaned_log(std::string stream, Callback<uint64_t> on_done) override {
+    start_command(start_discard_orphaned, std::move(on_done), std::move(stream));
+  }
   void add_replica(ReplicaRequest request, Callback<Configuration> on_done) override {
     start_command(start_add_replica, std::move(on_done), std::move(request));
   }

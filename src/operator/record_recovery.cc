@@ -6,6 +6,7 @@
 
 #include "controller/maintenance/witness_rules.h"
 #include "controller/reconfiguration/status_snapshot.h"
+#include "protocol/override_term.h"
 
 namespace walwitness {
 
@@ -232,6 +233,8 @@ Result<StreamRecord> RecordRecovery::build_record() const {
   record.active = newest_;
   // A node can hold other witnesses in the same revision, or can still receive a lost revision.
   record.active.revision += kSkippedTermCount * kWitnessRevisionStep;
+  // An ignored log host can hold the commits of a later term, which the next one replaces.
+  if (!ignored_nodes_.empty()) set_override_term(record.active, next_term);
   record.pending.reset();
   record.superseded_claims.clear();
   record.is_deleted = false;

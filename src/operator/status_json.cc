@@ -39,6 +39,18 @@ Json convert_pending(const StreamRecord& record) {
           {"cause", record.pending->cause}};
 }
 
+Json convert_orphans(const std::vector<OrphanStatus>& orphans) {
+  Json array = Json::array();
+  for (const OrphanStatus& orphan : orphans) {
+    array.push_back({{"stream", orphan.stream},
+                     {"log_host", orphan.host},
+                     {"term", orphan.term.value},
+                     {"start_lsn", orphan.start_lsn.value},
+                     {"end_lsn", orphan.end_lsn.value}});
+  }
+  return array;
+}
+
 Json convert_stream(const StreamSummary& stream) {
   const Configuration& active = stream.record.active;
   const StreamStatus& status = stream.status;
@@ -85,6 +97,8 @@ Json convert_stream(const StreamSummary& stream) {
           {"agent_progress", stream.agent_progress},
           {"pending_restarts", stream.pending_restarts},
           {"archive_problem", status.archive.describe_problem()},
+          {"orphaned_bytes", sum_orphaned_bytes(stream.orphans)},
+          {"orphans", convert_orphans(stream.orphans)},
           {"previous_log_hosts", previous_hosts},
           {"activation_summary", stream.record.activation_summary},
           {"pending", convert_pending(stream.record)}};
@@ -102,7 +116,8 @@ Json convert_host(const HostSummary& host) {
           {"max_stream_count", host.node.max_stream_count},
           {"usable_bytes", host.usable_bytes},
           {"live_bytes", host.live_bytes},
-          {"disk_bytes", host.disk_bytes}};
+          {"disk_bytes", host.disk_bytes},
+          {"orphans", convert_orphans(host.orphans)}};
 }
 
 }  // namespace

@@ -143,6 +143,7 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
     }
   }
   for (const HostSummary& host : status.hosts) {
+    for (const OrphanStatus& orphan : host.orphans) notes.push_back(describe_orphan(orphan));
     if (host.is_catch_up_starved) {
       notes.push_back(fmt::format(
           "log host {} is too busy for its lagging replicas to catch up; move streams off it",

@@ -27,6 +27,7 @@ enum class MessageType : uint8_t {
   kReadLog = 18,
   kUpdateArchive = 19,
   kGetSlotTable = 20,
+  kDiscardOrphanedLog = 21,
   kGetHostStatus = 30,
   kGetDatabaseStatus = 31,
   kSeal = 32,
@@ -340,9 +341,11 @@ struct Synchronize {
   bool should_skip_log = false;
   /// For the next primary of a claimed term: the term's witness, to which it sends ReportBusy.
   std::string next_witness_address;
+  /// An override has chosen end_lsn, so a witness keeps the log above it as orphaned log.
+  bool is_forced = false;
   WALWITNESS_FIELDS(base, term, start_lsn, end_lsn, witness_sources, database_sources, slots,
                     adapter_metadata, commit_lsn, archive, is_joining, should_skip_log,
-                    next_witness_address)
+                    next_witness_address, is_forced)
 };
 
 /// Announces a configuration that is or was active, as the registry also does. Older ones are
@@ -352,6 +355,19 @@ struct ApplyConfiguration {
   using Response = EmptyResponse;
   Configuration configuration;
   WALWITNESS_FIELDS(configuration)
+};
+
+struct DiscardOrphanedLogResponse {
+  uint64_t byte_count = 0;
+  WALWITNESS_FIELDS(byte_count)
+};
+
+/// Deletes all log of `stream` that the log host reports in HostStatus::orphans.
+struct DiscardOrphanedLog {
+  static constexpr MessageType kType = MessageType::kDiscardOrphanedLog;
+  using Response = DiscardOrphanedLogResponse;
+  std::string stream;
+  WALWITNESS_FIELDS(stream)
 };
 
 struct FenceWitnessesResponse {

@@ -81,6 +81,23 @@ struct StreamStatus {
                     primary_restart)
 };
 
+/// A contiguous range of log that an override has dropped from the history, and that `host` keeps.
+struct OrphanStatus {
+  std::string stream;
+  std::string host;
+  /// The last term that the host had applied before.
+  Term term;
+  Lsn start_lsn;
+  Lsn end_lsn;
+  WALWITNESS_FIELDS(stream, host, term, start_lsn, end_lsn)
+};
+
+inline uint64_t sum_orphaned_bytes(const std::vector<OrphanStatus>& orphans) {
+  uint64_t byte_count = 0;
+  for (const OrphanStatus& orphan : orphans) byte_count += orphan.end_lsn - orphan.start_lsn;
+  return byte_count;
+}
+
 struct HostStatus {
   std::string name;
   uint64_t usable_bytes = 0;
@@ -104,9 +121,11 @@ struct HostStatus {
   uint64_t cluster_id = 0;
   /// A read of one of the host's devices hangs.
   bool has_hung_reads = false;
+  /// Also of streams that `streams` omits. Counts in live_bytes.
+  std::vector<OrphanStatus> orphans;
   WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams, missing_bytes,
                     client_address, is_catch_up_starved, leadership, leader_silence, disk_latency,
-                    cluster_id, has_hung_reads)
+                    cluster_id, has_hung_reads, orphans)
 };
 
 struct GetHostStatus {

@@ -105,6 +105,8 @@ class LogHost final : public Witness, private AdapterHost {
   void finish_start(const Status& status, const Callback<void>& on_started);
   void report_status(const Identity& identity, const GetHostStatus& request,
                      const Callback<HostStatus>& reply);
+  void discard_orphans(const Identity& identity, const DiscardOrphanedLog& request,
+                       const Callback<DiscardOrphanedLogResponse>& reply);
   void collect_status(const std::string& stream, Callback<WitnessMetrics> on_done);
   void stop_listening();
 
@@ -243,6 +245,8 @@ void LogHost::add_request_handlers() {
   add_stream_handler(&Stream::update_archive);
   add_stream_handler(&Stream::report_slot_table);
   server_->add_request_handler<GetHostStatus>(std::bind_front(&LogHost::report_status, this));
+  server_->add_request_handler<DiscardOrphanedLog>(
+      std::bind_front(&LogHost::discard_orphans, this));
 }
 
 void LogHost::report_status(const Identity& identity, const GetHostStatus& request,
@@ -271,6 +275,17 @@ void LogHost::report_status(const Identity& identity, const GetHostStatus& reque
   if (request.stream.empty() && request.should_test_disk && state_ == State::kRunning) {
     disk_tester_.start_test();
   }
+}
+
+void LogHost::discard_orphans(const Identity& identity, const DiscardOrphanedLog& request,
+                              const Callback<DiscardOrphanedLogResponse>& reply) {
+  Status status = authorize_control(identity);
+  if (status) status = check_running();
+  if (status) status = validate_name("stream", request.stream);
+  if (!status) return reply(make_error(status.error()));
+  directory_.discard_orphans(request.stream, [reply](uint64_t byte_count) {
+    reply(DiscardOrphanedLogResponse{byte_count});
+  });
 }
 
 void LogHost::add_readiness_handlers() {

@@ -18,4 +18,6 @@ foreach(first_seed RANGE 1 1000 50)
 endforeach()
 add_test(NAME Simulator.PostgresSeparateMarkers
          COMMAND walwitness-simulator --postgres --separate-markers --seeds 1..50 --jobs 1)
+add_test(NAME Simulator.PostgresReturningWitnesses
+         COMMAND walwitness-simulator --postgres --returning-witnesses --seeds 1..50 --jobs 1)
 add_test(NAME Simulator.MutationsApply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_mutations.py --dry-run)

@@ -91,6 +91,7 @@ def find_failure(
     command = [str(simulator), "--seeds", seeds, "--jobs", str(job_count), "--max-failures", "1"]
     command += ["--postgres"] * name.startswith("postgres_")
     command += ["--separate-markers"] * name.endswith("_empty_record")
+    command += ["--returning-witnesses"] * name.endswith("_orphan")
     command += ["--short-history"] * name.endswith("_history")
     command += ["--reuse-hosts"] * (name == "witness_history_truncation")
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")

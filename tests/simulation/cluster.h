@@ -112,6 +112,9 @@ class Cluster {
   /// Adds the counters of the running witnesses to the report.
   void collect_statistics();
 
+  /// The operator has started a promotion with an override.
+  bool has_forced_promotion = false;
+
  private:
   Node& add_node(NodeType type, const std::string& name, size_t zone_index);
   void supervise_nodes();

@@ -52,12 +52,13 @@ Status run_seed_range(ProgramOptions options) {
              result.failures.size(), result.cpu_seconds / static_cast<double>(result.seed_count));
   if (result.failures.empty()) return {};
   return make_error(ErrorCode::kDataLoss,
-                    "replay the first failure with --seed {} --trace{}{}{}{}{}",
+                    "replay the first failure with --seed {} --trace{}{}{}{}{}{}",
                     result.failures.begin()->first, options.uses_postgres ? " --postgres" : "",
                     options.simulation.uses_two_witnesses ? " --two-witnesses" : "",
                     options.simulation.has_separate_markers ? " --separate-markers" : "",
                     options.simulation.has_short_history ? " --short-history" : "",
-                    options.simulation.reuses_hosts ? " --reuse-hosts" : "");
+                    options.simulation.reuses_hosts ? " --reuse-hosts" : "",
+                    options.simulation.has_returning_witnesses ? " --returning-witnesses" : "");
 }
 
 void add_options(CLI::App& program) {
@@ -82,6 +83,10 @@ void add_options(CLI::App& program) {
       ->needs(seed);
   program.add_flag("--postgres", options->uses_postgres,
                    "Runs a stream of PostgreSQL, with a model of its server");
+  program
+      .add_flag("--returning-witnesses", options->simulation.has_returning_witnesses,
+                "Lets witnesses that are lost with the primary return after the override")
+      ->needs("--postgres");
   program
       .add_flag("--separate-markers", options->simulation.has_separate_markers,
                 "Flushes empty WAL records alone, so that a standby cannot replay the last one")

@@ -82,6 +82,7 @@ MessageFormat get_message_format(MessageType type) {
       {kReportBusy, {"ReportBusy", describe_body<ReportBusy>}},
       {kGetProcessIdentity, {"GetProcessIdentity", describe_body<GetProcessIdentity>}},
       {kGetSlotTable, {"GetSlotTable", describe_body<GetSlotTable>}},
+      {kDiscardOrphanedLog, {"DiscardOrphanedLog", describe_body<DiscardOrphanedLog>}},
       {kFenceWitnesses, {"FenceWitnesses", describe_body<FenceWitnesses>}},
       {kGetHostStatus, {"GetHostStatus", describe_body<GetHostStatus>}},
       {kGetDatabaseStatus, {"GetDatabaseStatus", describe_body<GetDatabaseStatus>}},

@@ -84,6 +84,7 @@ void OperatorConsole::recreate_stream(Stream& stream) {
 }
 
 void OperatorConsole::promote(PromoteRequest request) {
+  cluster_.has_forced_promotion |= request.trust_disk || request.allow_data_loss;
   Operator& commands = start_command();
   commands.promote(request, create_callback<Configuration>(
                                 fmt::format("promote {} {}{}{}", request.stream, request.primary,

@@ -13,6 +13,8 @@ struct SimulationOptions {
   bool has_separate_markers = false;
   bool has_short_history = false;
   bool reuses_hosts = false;
+  /// Witnesses that are lost with a PostgreSQL primary return with their disks after the override.
+  bool has_returning_witnesses = false;
 };
 
 /// Runs the whole system under the workload and faults that `seed` determines, and checks it.

@@ -122,6 +122,10 @@ void WireMonitor::observe_response(Session& session, MessageType request_type, c
   }
   if (frame.type == MessageType::kResponse && request_type == MessageType::kGetHostStatus) {
     const auto host = decode_body<HostStatus>(frame);
+    if (!host.orphans.empty() && !cluster_.has_forced_promotion) {
+      cluster_.get_report().add_violation("orphan_without_override", "{} has orphaned log of {}",
+                                          host.name, host.orphans.front().stream);
+    }
     for (const StreamStatus& status : host.streams) {
       oracle_.observe_stream_status(*session.server, status);
       for (Stream* stream : cluster_.list_live_streams()) {

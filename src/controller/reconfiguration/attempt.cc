@@ -6,6 +6,7 @@
 #include "controller/reconfiguration/archive_handover.h"
 #include "controller/reconfiguration/last_copy.h"
 #include "protocol/log_gap.h"
+#include "protocol/override_term.h"
 #include "protocol/position_format.h"
 #include "protocol/protection.h"
 
@@ -518,6 +519,7 @@ void Attempt::start_synchronization() {
           ? plan_first_synchronization(base_, origin_.start_lsn, origin_.adapter_metadata)
           : plan_synchronization(log, primary, options_.max_blocking_copy_bytes);
   request.term = record_.claimed_term;
+  request.is_forced = request_.policy.is_forced();
   witness_request_ = request;
   request.next_witness_address = choice_.witness.address;
   set_sources(request, log, primary);
@@ -573,6 +575,7 @@ void Attempt::start_activation() {
                                    outcome_.end_lsn);
   if (choice_.primary.name != base_.primary.name) next_.settings.erase(kLogGapSetting);
   if (outcome_.has_log_gap) next_.settings[kLogGapSetting] = std::to_string(outcome_.end_lsn.value);
+  if (request_.policy.is_forced()) set_override_term(next_, next_.term);
   rules_.amend_configuration(next_, {base_, snapshot_, seal_responses_, outcome_});
   next_.history = plan_history(next_, witness_request_.slots, options_.history_limits);
   actions_.emplace_back(action::ActivateTerm{

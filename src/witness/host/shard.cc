@@ -78,6 +78,23 @@ std::vector<StreamStatus> Shard::list_stream_statuses() const {
   return statuses;
 }
 
+std::vector<OrphanStatus> Shard::list_orphans(const std::string& stream) const {
+  std::vector<OrphanStatus> orphans;
+  for (const auto& [key, entry] : streams_) {
+    for (OrphanStatus& orphan : entry.stream->list_orphans()) {
+      if (stream.empty() || orphan.stream == stream) orphans.push_back(std::move(orphan));
+    }
+  }
+  return orphans;
+}
+
+void Shard::discard_orphans(const std::string& stream) {
+  for (const auto& [key, entry] : streams_) {
+    if (entry.stream->get_metadata().configuration.stream == stream)
+      entry.stream->discard_orphans();
+  }
+}
+
 void Shard::handle_tick() {
   const size_t tick_count = (std::max<size_t>(streams_.size(), 1) - 1) / kMaxStreamsPerTick + 1;
   tick_timer_->start(kKeepaliveInterval / tick_count);

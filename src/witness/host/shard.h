@@ -43,6 +43,9 @@ class Shard {
   /// Returns nullptr after close_all_streams.
   Stream* find_stream(StreamKey key);
   std::vector<StreamStatus> list_stream_statuses() const;
+  /// Both include the copies that were never started. An empty `stream` lists that of all streams.
+  std::vector<OrphanStatus> list_orphans(const std::string& stream) const;
+  void discard_orphans(const std::string& stream);
   const Histogram& get_acknowledge_latency() const { return context_.acknowledge_latency_ns; }
 
  private:

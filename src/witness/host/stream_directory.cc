@@ -1,6 +1,7 @@
 #include "witness/host/stream_directory.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
 #include "base/logging.h"
@@ -172,15 +173,16 @@ void StreamDirectory::start_streams(std::vector<RecoveredStream> streams) {
 void StreamDirectory::review_ignored_copy(const RecoveredStream& ignored) {
   const StreamKey key = ignored.location.key;
   ignored_copy_timers_.at(key)->start(kIgnoredCopyInterval);
-  const Task delete_copy = lifetime_.guard([this, ignored, key] {
+  const auto delete_copy = lifetime_.guard([this, ignored, key](const Configuration& current) {
     if (ignored_copy_timers_.erase(key) == 0) return;
     log_info("stream {}: deleting the log of the second copy in {}", ignored.name,
              options_.data_directories[key.device_index]);
-    post_to_stream(ignored.location, &Stream::discard_log);
+    post_to_stream(ignored.location, [current](Stream& copy) { copy.discard_log(current); });
   });
   post_to_stream(locations_.at(ignored.name),
                  [control = loops_.control, rank = ignored.rank, delete_copy](Stream& stream) {
-                   if (replaces_other_copy(stream, rank)) control->post(delete_copy);
+                   if (!replaces_other_copy(stream, rank)) return;
+                   control->post(std::bind_front(delete_copy, stream.get_metadata().configuration));
                  });
 }
 
@@ -331,10 +333,11 @@ void StreamDirectory::collect_status(const std::string& stream,
   if (const Location* location = find_location(stream)) key = location->key;
   gather<WitnessMetrics>(
       loops_.shards,
-      [this, key, is_whole_host = stream.empty()](size_t index) {
+      [this, key, stream](size_t index) {
         Shard& shard = shards_[index];
         WitnessMetrics part;
-        if (is_whole_host) {
+        part.status.orphans = shard.list_orphans(stream);
+        if (stream.empty()) {
           part.status.streams = shard.list_stream_statuses();
           part.acknowledge_latency_ns = shard.get_acknowledge_latency();
         } else if (const Stream* selected = key ? shard.find_stream(*key) : nullptr) {
@@ -347,6 +350,7 @@ void StreamDirectory::collect_status(const std::string& stream,
         HostStatus& host = metrics.status;
         for (WitnessMetrics& part : parts) {
           std::ranges::move(part.status.streams, std::back_inserter(host.streams));
+          std::ranges::move(part.status.orphans, std::back_inserter(host.orphans));
           metrics.acknowledge_latency_ns.merge(part.acknowledge_latency_ns);
         }
         bool has_working_device = false;
@@ -367,6 +371,20 @@ void StreamDirectory::collect_status(const std::string& stream,
         }
         if (has_working_device) host.failure.clear();
         on_done(std::move(metrics));
+      });
+}
+
+void StreamDirectory::discard_orphans(const std::string& stream,
+                                      std::function<void(uint64_t)> on_done) {
+  gather<uint64_t>(
+      loops_.shards,
+      [this, stream](size_t index) {
+        const uint64_t byte_count = sum_orphaned_bytes(shards_[index].list_orphans(stream));
+        shards_[index].discard_orphans(stream);
+        return byte_count;
+      },
+      [on_done = std::move(on_done)](const std::vector<uint64_t>& byte_counts) {
+        on_done(std::reduce(byte_counts.begin(), byte_counts.end()));
       });
 }
 

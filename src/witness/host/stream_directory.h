@@ -41,6 +41,8 @@ class StreamDirectory {
 
   /// Reports only `stream` unless it is empty. Leaves WitnessMetrics::journals empty.
   void collect_status(const std::string& stream, std::function<void(WitnessMetrics)> on_done);
+  /// Passes on the size of the deleted log.
+  void discard_orphans(const std::string& stream, std::function<void(uint64_t)> on_done);
   std::vector<JournalStatistics> list_journal_statistics() const;
 
  private:

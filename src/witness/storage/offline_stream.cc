@@ -23,6 +23,19 @@ OfflineStream::OfflineStream(OfflineJournal& journal, StreamMetadata metadata,
     end_lsn_ = run.positions.record_end_lsn;
     commit_lsn_ = std::min(std::max(run.positions.commit_lsn, metadata_.commit_lsn), end_lsn_);
   }
+  extend_start();
+}
+
+OfflineStream::OfflineStream(OfflineJournal& journal, OrphanRecord record, std::vector<Log> runs)
+    : OfflineStream(journal, std::move(record.metadata), std::move(runs)) {
+  fork_lsn_ = record.fork_lsn;
+  start_lsn_ = record.start_lsn;
+  end_lsn_ = record.end_lsn;
+  commit_lsn_ = std::min(metadata_.commit_lsn, end_lsn_);
+  extend_start();
+}
+
+void OfflineStream::extend_start() {
   std::ranges::sort(runs_, std::greater(), [](const Log& run) { return run.positions.flush_lsn; });
   for (const Log& run : runs_) {
     if (run.positions.flush_lsn < start_lsn_) break;
@@ -40,6 +53,7 @@ std::string OfflineStream::describe_uncertain_end() const {
     return "the journal's last write has a wrong checksum, from a power loss or from damage";
   }
   if (is_short()) return "the witness has lost the end of its log";
+  if (fork_lsn_) return {};
   const Configuration& configuration = metadata_.configuration;
   const Member* member = find_own_member();
   const bool is_counted =
@@ -90,6 +104,29 @@ Result<std::vector<OfflineStream>> list_offline_streams(OfflineJournal& journal)
     return stream.get_metadata().configuration.stream;
   });
   return streams;
+}
+
+std::vector<OfflineStream> list_offline_orphans(OfflineJournal& journal) {
+  std::map<StreamId, std::vector<Log>> runs;
+  std::vector<std::pair<StreamId, OrphanRecord>> records;
+  for (Log& log : journal.list_logs()) {
+    if (get_run_id(log.id) == kMetadataRunId) continue;
+    if (std::optional<OrphanRecord> record = decode_orphan_record(log.metadata)) {
+      records.emplace_back(get_stream_id(log.id), std::move(*record));
+    } else {
+      runs[get_stream_id(log.id)].push_back(std::move(log));
+    }
+  }
+  std::vector<OfflineStream> orphans;
+  orphans.reserve(records.size());
+  for (auto& [stream_id, record] : records) {
+    orphans.emplace_back(journal, std::move(record), runs[stream_id]);
+  }
+  std::ranges::sort(orphans, {}, [](const OfflineStream& orphan) {
+    const Configuration& configuration = orphan.get_metadata().configuration;
+    return std::tuple(configuration.stream, configuration.term, orphan.get_end_lsn());
+  });
+  return orphans;
 }
 
 }  // namespace walwitness

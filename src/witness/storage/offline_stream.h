@@ -12,6 +12,9 @@ class OfflineStream {
   /// divergence from the stream's history.
   OfflineStream(OfflineJournal& journal, StreamMetadata metadata,
                 std::vector<OfflineJournal::Log> runs);
+  /// The orphaned log of `record`, and as much of the log before it as `runs` still hold.
+  OfflineStream(OfflineJournal& journal, OrphanRecord record,
+                std::vector<OfflineJournal::Log> runs);
 
   const StreamMetadata& get_metadata() const { return metadata_; }
   /// Returns the lowest position from which the runs reach get_end_lsn without a gap.
@@ -20,6 +23,10 @@ class OfflineStream {
   Lsn get_commit_lsn() const { return commit_lsn_; }
   /// Returns the end of the last complete record.
   Lsn get_end_lsn() const { return end_lsn_; }
+
+  /// For orphaned log, returns the position from which an override has dropped it.
+  std::optional<Lsn> get_fork_lsn() const { return fork_lsn_; }
+  bool is_listed_witness() const { return find_own_member() != nullptr; }
 
   /// Returns true if this witness is listed in the configuration, and has lost the end of its log.
   bool is_short() const;
@@ -42,15 +49,21 @@ class OfflineStream {
     return find_witness(metadata_.configuration, metadata_.witness_name);
   }
 
+  /// Lowers start_lsn_ as far as the runs continue without a gap.
+  void extend_start();
+
   OfflineJournal* journal_;
   StreamMetadata metadata_;
   std::vector<OfflineJournal::Log> runs_;
   Lsn start_lsn_;
   Lsn commit_lsn_;
   Lsn end_lsn_;
+  std::optional<Lsn> fork_lsn_;
 };
 
 /// Returns the streams that have log in `journal`, sorted by name and then by falling CopyRank.
 Result<std::vector<OfflineStream>> list_offline_streams(OfflineJournal& journal);
+/// Returns the orphaned log in `journal`, sorted by name, term and position.
+std::vector<OfflineStream> list_offline_orphans(OfflineJournal& journal);
 
 }  // namespace walwitness

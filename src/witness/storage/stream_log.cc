@@ -22,8 +22,11 @@ StreamLog::StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, Meta
       run_list_(store.get_metadata().runs),
       handlers_(std::move(handlers)) {
   const RunList listed = std::exchange(run_list_, {});
-  for (const RunId run_id : recovered_runs) {
-    RetainedLog& run = open_run(run_id);
+  RecoveredLogs logs;
+  for (const RunId run_id : recovered_runs) logs[run_id] = open_log(run_id);
+  recover_orphans(logs, listed.head);
+  for (auto& [run_id, log] : logs) {
+    RetainedLog& run = add_run(run_id, std::move(log));
     if (run_id == listed.head) {
       run_list_.head = run_id;
       head_ = &run;
@@ -38,9 +41,13 @@ StreamLog::StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, Meta
   drop_partial_record();
 }
 
-RetainedLog& StreamLog::open_run(RunId run_id) {
-  std::unique_ptr<RetainedLog>& store = runs_[run_id].store;
-  store = journal_.open_log(loop_, make_log_id(stream_id_, run_id));
+std::unique_ptr<RetainedLog> StreamLog::open_log(RunId run_id) {
+  return journal_.open_log(loop_, make_log_id(stream_id_, run_id));
+}
+
+RetainedLog& StreamLog::add_run(RunId run_id, std::unique_ptr<RetainedLog> log) {
+  runs_[run_id].fork_lsn = orphans_.find_pin(run_id).value_or(OrphanSet::Pin{}).fork_lsn;
+  std::unique_ptr<RetainedLog>& store = runs_[run_id].store = std::move(log);
   store->set_handlers({.on_flushed = handlers_.on_flushed,
                        .on_failed = handlers_.on_failed,
                        .on_damaged = [this, run_id](Lsn begin_lsn, Lsn end_lsn) {
@@ -49,12 +56,17 @@ RetainedLog& StreamLog::open_run(RunId run_id) {
   return *store;
 }
 
-RunId StreamLog::create_run(Lsn start_lsn) {
+RunId StreamLog::generate_run_id() const {
   RunId run_id = kMetadataRunId;
-  while (run_id == kMetadataRunId || runs_.contains(run_id)) {
+  while (run_id == kMetadataRunId || runs_.contains(run_id) || orphans_.contains(run_id)) {
     run_id = static_cast<RunId>(loop_.generate_random());
   }
-  LogStore& run = open_run(run_id);
+  return run_id;
+}
+
+RunId StreamLog::create_run(Lsn start_lsn) {
+  const RunId run_id = generate_run_id();
+  LogStore& run = add_run(run_id, open_log(run_id));
   run.reset(start_lsn);
   record_history(run);
   return run_id;
@@ -68,7 +80,12 @@ void StreamLog::remove_run(RunId run_id) {
   std::erase(run_list_.archives, run_id);
   if (runs_.at(run_id).holds_saves)
     loop_.defer(lifetime_.guard([this] { metadata_store_.release_saves(); }));
-  journal_.remove_log(std::move(runs_.extract(run_id).mapped().store));
+  std::unique_ptr<RetainedLog> store = std::move(runs_.extract(run_id).mapped().store);
+  if (orphans_.find_pin(run_id)) {
+    orphans_.adopt_run(run_id, std::move(store));
+  } else {
+    journal_.remove_log(std::move(store));
+  }
   std::erase_if(pending_reads_, [&](const auto& entry) {
     if (entry.second.run_id != run_id) return false;
     loop_.defer(lifetime_.guard([on_done = entry.second.on_done] {
@@ -81,8 +98,10 @@ void StreamLog::remove_run(RunId run_id) {
 
 void StreamLog::truncate_run(RunId run_id, Lsn end_lsn) {
   Run& run = runs_.at(run_id);
-  if (end_lsn < run.store->get_positions().start_lsn) return remove_run(run_id);
-  run.truncate(end_lsn);
+  if (end_lsn < run.get_start_lsn()) return remove_run(run_id);
+  if (!run.is_pinned()) return run.truncate(end_lsn);
+  // Only the run list can record durably that a pinned run counts no longer.
+  if (end_lsn < run.get_write_lsn() || run.fork_lsn <= run.get_start_lsn()) remove_run(run_id);
 }
 
 Lsn StreamLog::find_divergence(const LogStore& run) const {
@@ -99,20 +118,21 @@ void StreamLog::record_history(LogStore& run) {
 void StreamLog::record_head_history() {
   record_history(*head_);
   if (get_pruned_term(metadata_store_.get_metadata().configuration.history) == Term{}) return;
-  for (const RunId run_id : run_list_.archives) record_history(*runs_.at(run_id).store);
+  for (const RunId run_id : run_list_.archives) {
+    if (!runs_.at(run_id).is_pinned()) record_history(*runs_.at(run_id).store);
+  }
 }
 
 void StreamLog::drop_diverged_log(RunId run_id) {
-  const LogStore& run = *runs_.at(run_id).store;
-  const LogPositions& positions = run.get_positions();
-  const Lsn divergence_lsn = find_divergence(run);
-  if (const Lsn begin_lsn = std::max(divergence_lsn, positions.start_lsn);
-      begin_lsn < positions.write_lsn) {
+  const Run& run = runs_.at(run_id);
+  const Lsn divergence_lsn = find_divergence(*run.store);
+  if (const Lsn begin_lsn = std::max(divergence_lsn, run.get_start_lsn());
+      begin_lsn < run.get_write_lsn()) {
     const Configuration& configuration = metadata_store_.get_metadata().configuration;
     log_warning(
         "stream {}: discarding the recovered log in [{}, {}), which is not in the history "
         "of term={}",
-        configuration.stream, begin_lsn, positions.write_lsn, configuration.term);
+        configuration.stream, begin_lsn, run.get_write_lsn(), configuration.term);
   }
   truncate_run(run_id, divergence_lsn);
 }
@@ -131,9 +151,10 @@ void StreamLog::retry_damaged_ranges(TimePoint now) {
   for (const auto& [run_id, run] : runs_) {
     for (const LsnRange& damaged : run.damaged_ranges) {
       const Lsn begin_lsn = std::max(damaged.begin_lsn, run.store->get_positions().start_lsn);
-      if (!find_gap({begin_lsn, damaged.end_lsn})) continue;
+      const LsnRange range{begin_lsn, std::min(damaged.end_lsn, run.fork_lsn)};
+      if (!find_gap(range)) continue;
       has_gap = true;
-      retry_damaged_range(run_id, {begin_lsn, damaged.end_lsn});
+      retry_damaged_range(run_id, range);
     }
   }
   damage_retry_delay_ =
@@ -145,7 +166,7 @@ void StreamLog::retry_damaged_ranges(TimePoint now) {
 void StreamLog::retry_damaged_range(RunId run_id, LsnRange range) {
   runs_.at(run_id).store->read(
       range.begin_lsn, range.end_lsn - range.begin_lsn,
-      [this, run_id, range](const Result<Bytes>& data) {
+      runs_.at(run_id).lifetime.guard([this, run_id, range](const Result<Bytes>& data) {
         if (!data) return;
         Run& run = runs_.at(run_id);
         const Lsn start_lsn = run.store->get_positions().start_lsn;
@@ -160,7 +181,7 @@ void StreamLog::retry_damaged_range(RunId run_id, LsnRange range) {
                  metadata_store_.get_metadata().configuration.stream, range.begin_lsn, intact_lsn);
         if (intact_lsn < range.end_lsn) retry_damaged_range(run_id, {intact_lsn, range.end_lsn});
         handlers_.on_flushed();
-      });
+      }));
 }
 
 Lsn StreamLog::get_start_lsn() const {
@@ -168,9 +189,8 @@ Lsn StreamLog::get_start_lsn() const {
   Lsn start_lsn = head_->get_positions().start_lsn;
   for (bool is_extended = true; std::exchange(is_extended, false);) {
     for (const auto& [run_id, run] : runs_) {
-      const LogPositions& positions = run.store->get_positions();
-      if (positions.start_lsn >= start_lsn || positions.flush_lsn < start_lsn) continue;
-      start_lsn = positions.start_lsn;
+      if (run.get_start_lsn() >= start_lsn || run.get_flush_lsn() < start_lsn) continue;
+      start_lsn = run.get_start_lsn();
       is_extended = true;
     }
   }
@@ -180,7 +200,7 @@ Lsn StreamLog::get_start_lsn() const {
 uint64_t StreamLog::get_stored_bytes() const {
   uint64_t stored_bytes = 0;
   for (const auto& [run_id, run] : runs_) {
-    stored_bytes += run.store->get_positions().write_lsn - run.store->get_positions().start_lsn;
+    stored_bytes += run.get_write_lsn() - run.get_start_lsn();
   }
   return stored_bytes;
 }
@@ -189,7 +209,7 @@ std::optional<StreamLog::Extent> StreamLog::find_extent(Lsn lsn) const {
   std::optional<Extent> longest;
   for (const auto& [run_id, run] : runs_) {
     if (lsn < run.store->get_positions().start_lsn) continue;
-    Lsn end_lsn = run.store->get_positions().flush_lsn;
+    Lsn end_lsn = run.get_flush_lsn();
     for (const LsnRange& damaged : run.damaged_ranges) {
       if (damaged.end_lsn > lsn) end_lsn = std::min(end_lsn, damaged.begin_lsn);
     }
@@ -224,10 +244,10 @@ void StreamLog::start_head(Lsn start_lsn) {
   run.holds_saves = true;
   metadata_store_.hold_saves();
   // If the device has failed, the saves fail too.
-  head_->flush([this, &run](const Status&) {
+  head_->flush(run.lifetime.guard([this, &run](const Status&) {
     run.holds_saves = false;
     metadata_store_.release_saves();
-  });
+  }));
 }
 
 void StreamLog::Run::truncate(Lsn end_lsn) {
@@ -256,11 +276,11 @@ void StreamLog::release(Lsn start_lsn) {
     auto& [run_id, run] = *entry++;
     LogStore& store = *run.store;
     if (&store != head_ && &store != fetch_target_ &&
-        run_id != metadata_store_.get_durable_head() &&
-        store.get_positions().write_lsn <= start_lsn) {
+        run_id != metadata_store_.get_durable_head() && run.get_write_lsn() <= start_lsn) {
       remove_run(run_id);
-    } else if (start_lsn > store.get_positions().start_lsn) {
-      store.release(start_lsn);
+    } else if (start_lsn > run.get_start_lsn()) {
+      store.release(
+          std::min(start_lsn, orphans_.find_pin(run_id).value_or(OrphanSet::Pin{}).start_lsn));
       std::erase_if(run.damaged_ranges, [&](const LsnRange& damaged) {
         return damaged.end_lsn <= store.get_positions().start_lsn;
       });
@@ -302,12 +322,12 @@ void StreamLog::read(Lsn begin_lsn, size_t max_bytes, ReadPriority priority,
   }
   const uint64_t read_id = ++last_read_id_;
   pending_reads_[read_id] = {extent->run_id, std::move(on_done), loop_.get_time()};
-  RetainedLog& store = *runs_.at(extent->run_id).store;
-  store.set_read_priority(priority);
-  store.read(begin_lsn, std::min(max_bytes, extent->end_lsn - begin_lsn),
-             [this, read_id](Result<Bytes> data) {
-               pending_reads_.extract(read_id).mapped().on_done(std::move(data));
-             });
+  const Run& run = runs_.at(extent->run_id);
+  run.store->set_read_priority(priority);
+  run.store->read(begin_lsn, std::min(max_bytes, extent->end_lsn - begin_lsn),
+                  run.lifetime.guard([this, read_id](Result<Bytes> data) {
+                    pending_reads_.extract(read_id).mapped().on_done(std::move(data));
+                  }));
 }
 
 Duration StreamLog::get_read_delay() const {
@@ -320,7 +340,8 @@ LogStore& StreamLog::select_fetch_target(Lsn begin_lsn) {
   for (const RunId run_id : run_list_.archives) {
     const Run& run = runs_.at(run_id);
     const LogPositions& positions = run.store->get_positions();
-    if (run.is_extendable && positions.flush_lsn <= begin_lsn && begin_lsn <= positions.write_lsn) {
+    if (run.is_extendable && !run.is_pinned() && positions.flush_lsn <= begin_lsn &&
+        begin_lsn <= positions.write_lsn) {
       return *run.store;
     }
   }

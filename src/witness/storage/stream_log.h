@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "replication/log_fetcher.h"
-#include "witness/storage/stream_metadata.h"
+#include "witness/storage/orphan_set.h"
 
 namespace walwitness {
 
@@ -23,6 +23,8 @@ struct LsnRange {
 ///
 /// A damaged journal recovers a prefix of each log's mutations, so a run and the stream's metadata
 /// can be of different terms. Each run therefore records the history before it takes bytes of it.
+///
+/// A run that an OrphanRecord pins is never the head, and counts only below the record's fork_lsn.
 class StreamLog {
  public:
   struct Handlers {
@@ -32,9 +34,9 @@ class StreamLog {
   };
   using SourceFactory = std::function<std::vector<std::unique_ptr<LogSource>>()>;
 
-  /// Opens the runs that `store` lists and deletes the other `recovered_runs`. Truncates each run
-  /// where its history diverges from the stream's. Keeps the list up to date in memory; fetch saves
-  /// it.
+  /// Opens the runs that `store` lists and deletes the other `recovered_runs`, except orphaned log.
+  /// Truncates each run where its history diverges from the stream's. Keeps the list up to date in
+  /// memory; fetch saves it.
   StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, MetadataStore& store,
             const std::vector<RunId>& recovered_runs, Handlers handlers);
 
@@ -59,6 +61,12 @@ class StreamLog {
   void drop_partial_record();
   /// Discards the log from `end_lsn`, a record boundary. Cancels a fetch.
   void truncate(Lsn end_lsn);
+  /// Moves the log from `fork_lsn`, a record boundary, to the orphaned log, which also keeps
+  /// the log from `start_lsn`. For the other methods it acts as `truncate(fork_lsn)`. It is durable
+  /// with the next save.
+  void orphan_log(Lsn start_lsn, Lsn fork_lsn);
+  std::vector<OrphanStatus> list_orphans() const { return orphans_.list_statuses(); }
+  void discard_orphans();
   /// Discards every run. Cancels a fetch.
   void clear();
   void release(Lsn start_lsn);
@@ -83,14 +91,22 @@ class StreamLog {
  private:
   struct Run {
     void truncate(Lsn end_lsn);
+    bool is_pinned() const { return fork_lsn != kMaxLsn; }
+    Lsn get_start_lsn() const { return store->get_positions().start_lsn; }
+    Lsn get_flush_lsn() const { return std::min(store->get_positions().flush_lsn, fork_lsn); }
+    Lsn get_write_lsn() const { return std::min(store->get_positions().write_lsn, fork_lsn); }
 
     std::unique_ptr<RetainedLog> store;
+    /// See OrphanSet::Pin.
+    Lsn fork_lsn = kMaxLsn;
     std::vector<LsnRange> damaged_ranges;
     /// True for an archive run that is known never to have been the head. A fetch can end inside a
     /// record, and a lost run list would make a former head the head again.
     bool is_extendable = false;
     /// True from start_head until the run is durable.
     bool holds_saves = false;
+    /// Guards the callbacks of `store`, which outlives the Run if it is pinned.
+    Lifetime lifetime;
   };
   struct PendingRead {
     RunId run_id = 0;
@@ -102,7 +118,15 @@ class StreamLog {
     Lsn end_lsn;
   };
 
-  RetainedLog& open_run(RunId run_id);
+  using RecoveredLogs = std::map<RunId, std::unique_ptr<RetainedLog>>;
+
+  std::unique_ptr<RetainedLog> open_log(RunId run_id);
+  /// Moves the logs that hold an OrphanRecord out of `logs`.
+  void recover_orphans(RecoveredLogs& logs, std::optional<RunId> head_id);
+  /// Returns a record for each contiguous range that ends above `fork_lsn`.
+  std::vector<OrphanRecord> plan_orphans(Lsn start_lsn, Lsn fork_lsn) const;
+  RetainedLog& add_run(RunId run_id, std::unique_ptr<RetainedLog> log);
+  RunId generate_run_id() const;
   RunId create_run(Lsn start_lsn);
   void remove_run(RunId run_id);
   void truncate_run(RunId run_id, Lsn end_lsn);
@@ -125,6 +149,7 @@ class StreamLog {
   MetadataStore& metadata_store_;
   RunList& run_list_;
   Handlers handlers_;
+  OrphanSet orphans_{journal_, metadata_store_};
   std::map<RunId, Run> runs_;
   RetainedLog* head_ = nullptr;
   LogStore* fetch_target_ = nullptr;

@@ -18,6 +18,13 @@ struct RunMetadata {
   WALWITNESS_FIELDS(history)
 };
 
+/// Continues RunMetadata. Its empty history agrees with no stream's.
+struct OrphanRunMetadata {
+  History history;
+  std::optional<OrphanRecord> record;
+  WALWITNESS_FIELDS(history, record)
+};
+
 /// Drops the timelines that end below `start_lsn`.
 History trim_history(const History& history, Lsn start_lsn) {
   const auto next = std::ranges::lower_bound(history, start_lsn, {}, &Timeline::start_lsn);
@@ -31,11 +38,11 @@ History trim_history(const History& history, Lsn start_lsn) {
 
 Result<StreamMetadata> decode_stream_metadata(std::string_view encoded) {
   const Result<MetadataPrefix> prefix = decode_struct<MetadataPrefix>(encoded);
-  if (prefix && prefix->version != StreamMetadata::kVersion &&
-      prefix->version != StreamMetadata::kMirrorVersion) {
+  if (prefix && (prefix->version < StreamMetadata::kMinVersion ||
+                 prefix->version > StreamMetadata::kOrphanVersion)) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "stream metadata has version={}, expected {} or {}", prefix->version,
-                      StreamMetadata::kVersion, StreamMetadata::kMirrorVersion);
+                      "stream metadata has version={}, expected {} to {}", prefix->version,
+                      StreamMetadata::kMinVersion, StreamMetadata::kOrphanVersion);
   }
   Result<StreamMetadata> metadata = decode_struct<StreamMetadata>(encoded);
   if (!metadata || !validate_name("stream", metadata->configuration.stream) ||
@@ -85,6 +92,19 @@ Lsn find_run_divergence(std::string_view run_metadata, Lsn start_lsn, const Hist
   return find_divergence(trim_history(run->history, start_lsn), trim_history(history, start_lsn));
 }
 
+std::string encode_orphan_record(const OrphanRecord& record) {
+  return encode_struct(OrphanRunMetadata{.record = record});
+}
+
+std::optional<OrphanRecord> decode_orphan_record(std::string_view run_metadata) {
+  Result<OrphanRunMetadata> run = decode_struct<OrphanRunMetadata>(run_metadata);
+  if (!run || !run->record || run->record->get_dropped_lsn() >= run->record->end_lsn ||
+      !validate_configuration(run->record->metadata.configuration)) {
+    return std::nullopt;
+  }
+  return std::move(run->record);
+}
+
 MetadataStore::MetadataStore(std::unique_ptr<LogStore> log, StreamMetadata metadata, Task on_saved,
                              std::function<void(Error)> on_failed)
     : log_(std::move(log)),
@@ -109,6 +129,7 @@ void MetadataStore::release_saves() {
 }
 
 void MetadataStore::write_metadata(Callback<void> on_durable) {
+  metadata_.version = has_orphans_ ? StreamMetadata::kOrphanVersion : StreamMetadata::kVersion;
   if (std::string encoded = encode_struct(metadata_); encoded != log_->get_metadata()) {
     log_->put_metadata(std::move(encoded));
   }

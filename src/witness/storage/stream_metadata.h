@@ -39,7 +39,8 @@ struct SynchronizedTerm {
 /// Bounds the metadata of a stream with many repaired ranges.
 inline constexpr size_t kMaxArchiveRunCount = 1024;
 
-/// The runs that hold a stream's log. A journal log that is not listed here is garbage.
+/// The runs that hold a stream's log. A journal log that is not listed here is garbage, unless it
+/// holds an OrphanRecord or is pinned by one.
 struct RunList {
   /// The run that ends the log. Only its record_end_lsn is a record boundary.
   std::optional<RunId> head;
@@ -49,10 +50,11 @@ struct RunList {
 
 /// Everything that a witness knows durably about a stream, except the log bytes.
 struct StreamMetadata {
-  /// Also the version of the runs' metadata.
-  static constexpr uint32_t kVersion = 2;
-  /// Replaces kVersion while the configuration uses mirrors.
-  static constexpr uint32_t kMirrorVersion = 3;
+  /// Also the version of the runs' metadata. Stored metadata of kMinVersion has the same fields.
+  static constexpr uint32_t kMinVersion = 2;
+  static constexpr uint32_t kVersion = 3;
+  /// Replaces kVersion while the stream has orphaned log, which release 0.3.0 would delete.
+  static constexpr uint32_t kOrphanVersion = 4;
   uint32_t version = kVersion;
   /// The newest configuration applied. Every stored byte follows its history.
   Configuration configuration;
@@ -122,6 +124,25 @@ std::string encode_run_metadata(const History& history, Lsn start_lsn);
 /// `history`, or kMaxLsn if there is none. Missing or malformed `run_metadata` agrees with nothing.
 Lsn find_run_divergence(std::string_view run_metadata, Lsn start_lsn, const History& history);
 
+/// Describes the contiguous log in [start_lsn, end_lsn), which an override has dropped from
+/// fork_lsn on. It starts lower if an export needs the log before the fork, and higher if this host
+/// did not have all of it.
+struct OrphanRecord {
+  Lsn fork_lsn;
+  Lsn start_lsn;
+  Lsn end_lsn;
+  std::vector<RunId> run_ids;
+  /// The stream's metadata before the log was dropped, without its runs, slots and pending term.
+  StreamMetadata metadata;
+
+  Lsn get_dropped_lsn() const { return std::max(fork_lsn, start_lsn); }
+  WALWITNESS_FIELDS(fork_lsn, start_lsn, end_lsn, run_ids, metadata)
+};
+
+std::string encode_orphan_record(const OrphanRecord& record);
+/// Returns nullopt for the metadata of a run that holds log bytes, and if it is malformed.
+std::optional<OrphanRecord> decode_orphan_record(std::string_view run_metadata);
+
 /// Keeps a stream's metadata in a journal log of its own, so that saving it never waits behind
 /// appends on a full device.
 class MetadataStore {
@@ -143,6 +164,8 @@ class MetadataStore {
   /// Saves wait until each hold is released, because the metadata names a run that is not durable.
   void hold_saves() { ++hold_count_; }
   void release_saves();
+  /// Decides the version of the following saves.
+  void set_has_orphans(bool has_orphans) { has_orphans_ = has_orphans; }
 
  private:
   void write_metadata(Callback<void> on_durable);
@@ -155,6 +178,7 @@ class MetadataStore {
   std::optional<RunId> durable_head_;
   size_t pending_save_count_ = 0;
   size_t hold_count_ = 0;
+  bool has_orphans_ = false;
   std::vector<Callback<void>> held_saves_;
 };
 

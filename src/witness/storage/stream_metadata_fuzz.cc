@@ -6,6 +6,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace walwitness;
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   std::ignore = find_run_divergence(input, Lsn{150}, {{Term{1}, Lsn{100}}, {Term{3}, Lsn{200}}});
+  if (const std::optional<OrphanRecord> record = decode_orphan_record(input)) {
+    CHECK(decode_orphan_record(encode_orphan_record(*record)).has_value(), "a round trip failed");
+  }
   const Result<StreamMetadata> metadata = decode_stream_metadata(input);
   if (!metadata) return 0;
   CHECK(decode_stream_metadata(encode_struct(*metadata)).has_value(), "a round trip failed");

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "protocol/asynchronous_primary.h"
+#include "protocol/override_term.h"
 
 namespace walwitness {
 namespace {
@@ -273,6 +274,18 @@ std::optional<Lsn> find_truncation_lsn(const StreamMetadata& metadata, const Con
   return find_divergence(current.history, next.history);
 }
 
+std::optional<Lsn> find_orphaning_lsn(const StreamMetadata& metadata, const Configuration& next) {
+  const Configuration& current = metadata.configuration;
+  if (current.term == Term{} || next.term <= current.term) return std::nullopt;
+  const std::optional<Lsn> fork_lsn = find_truncation_lsn(metadata, next);
+  if (!fork_lsn || get_override_term(next) > current.term) return fork_lsn;
+  // A command of release 0.3.0 records no override, but nothing else drops committed log. The
+  // history of a stream that was deleted and created again begins above current.term.
+  const bool is_same_stream =
+      are_comparable(current.history, next.history) && next.history.front().term <= current.term;
+  return is_same_stream && *fork_lsn < metadata.commit_lsn ? fork_lsn : std::nullopt;
+}
+
 void install_configuration(StreamMetadata& metadata, Configuration next,
                            std::string_view witness_name) {
   const bool takes_over = next.witness.name == witness_name && next.witness.added_revision > 0 &&
@@ -282,7 +295,6 @@ void install_configuration(StreamMetadata& metadata, Configuration next,
   if (takes_over && !metadata.has_final_slots)
     metadata.slot_table.reopen_broken_slots(metadata.commit_lsn);
   if (next.witness != metadata.configuration.witness) metadata.has_final_slots = false;
-  metadata.version = uses_mirrors(next) ? StreamMetadata::kMirrorVersion : StreamMetadata::kVersion;
   metadata.is_primary_asynchronous |= is_marked_asynchronous(next);
   if (metadata.is_synchronized)
     metadata.slot_table.match_replicas(next.replicas, metadata.commit_lsn);

@@ -54,6 +54,10 @@ Result<bool> should_adopt(const StreamMetadata& metadata, const Configuration& n
 /// if none of it is.
 std::optional<Lsn> find_truncation_lsn(const StreamMetadata& metadata, const Configuration& next);
 
+/// Returns the result of find_truncation_lsn if an override may have dropped acknowledged commits
+/// above it, and otherwise nullopt.
+std::optional<Lsn> find_orphaning_lsn(const StreamMetadata& metadata, const Configuration& next);
+
 /// Makes `next` the stream's configuration. The log must be truncated durably first.
 void install_configuration(StreamMetadata& metadata, Configuration next,
                            std::string_view witness_name);

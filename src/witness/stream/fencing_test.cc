@@ -110,7 +110,7 @@ TEST_F(FencingTest, DecodesOnlyValidMetadataOfKnownVersion) {
   const std::string encoded = encode_struct(metadata_);
   EXPECT_EQ(encode_struct(*decode_stream_metadata(encoded)), encoded);
   EXPECT_EQ(decode_stream_metadata(encoded.substr(0, 30)).error().code, ErrorCode::kCorruption);
-  metadata_.version = StreamMetadata::kMirrorVersion + 1;
+  metadata_.version = StreamMetadata::kOrphanVersion + 1;
   EXPECT_EQ(decode_stream_metadata(encode_struct(metadata_)).error().code,
             ErrorCode::kUnsupportedVersion);
 }

@@ -69,7 +69,7 @@ void Stream::start(Term promised_term) {
 
 void Stream::handle_saved() {
   if (service_) service_->handle_saved();
-  if (reported_slots_ == store_.get_durable_slots()) return;
+  if (!adapter_ || reported_slots_ == store_.get_durable_slots()) return;
   reported_slots_ = store_.get_durable_slots();
   adapter_->handle_slots_change();
 }
@@ -292,6 +292,17 @@ void Stream::handle_tick(TimePoint now) {
 void Stream::review_space() {
   if (service_) service_->update();
   collect_retired_log(shard_.loop.get_time());
+}
+
+void Stream::discard_log(const Configuration& current) {
+  orphan_dropped_log(current);
+  log_.clear();
+  store_.save();
+}
+
+void Stream::discard_orphans() {
+  log_.discard_orphans();
+  store_.save();
 }
 
 /// Returns true if the log is, or may still become, the durable copy of some term.

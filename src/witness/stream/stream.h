@@ -19,7 +19,8 @@ namespace walwitness {
 /// A promise takes effect in memory on receipt. It and a new configuration become durable in a
 /// transition of three steps, each durable before the next, so that every crash point is safe:
 ///   1. Save the promise, so that the old term is not served again on a truncated log.
-///   2. Truncate the log against the new history.
+///   2. Truncate the log against the new history. What an override has dropped becomes orphaned
+///   log.
 ///   3. Save the new configuration, whose history now describes every stored byte.
 class Stream final : public AdapterStream {
  public:
@@ -53,8 +54,11 @@ class Stream final : public AdapterStream {
   void accept_session(DatabaseKind database, std::unique_ptr<IncomingSession> session);
   void handle_tick(TimePoint now);
   void review_space();
-  /// Deletes the log of a copy that was never started.
-  void discard_log() { log_.clear(); }
+  /// Deletes the log of a copy that was never started, except what an override has dropped from the
+  /// history of `current`.
+  void discard_log(const Configuration& current);
+  std::vector<OrphanStatus> list_orphans() const { return log_.list_orphans(); }
+  void discard_orphans();
 
   const StreamMetadata& get_metadata() const { return metadata_; }
   /// Returns nullopt if only a tombstone remains.
@@ -105,7 +109,11 @@ class Stream final : public AdapterStream {
   Status accept_claim(const Configuration& base, Term term);
   Status announce_configuration(const Configuration& configuration);
   void promise_term(Term term);
-  /// Forgets everything but the terms, for a deleted or recreated stream.
+  /// Keeps the log from `fork_lsn` as orphaned log, and removes it from the stream's.
+  void orphan_log(Lsn fork_lsn);
+  /// Does that with the log that an override may have dropped from the history of `next`.
+  void orphan_dropped_log(const Configuration& next);
+  /// Forgets everything but the terms and the orphaned log, for a deleted or recreated stream.
   void reset_stream(Configuration configuration);
   /// Completes once every promise and configuration accepted so far is durable and in effect.
   void wait_for_transition(Callback<void> on_done);

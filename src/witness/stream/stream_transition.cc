@@ -126,13 +126,16 @@ void Stream::start_synchronizer(const Synchronize& request, Callback<Synchronize
                             request.base.stream, request.term, pending->end_lsn, request.end_lsn));
   }
   if (synchronizer_) synchronizer_->cancel(make_term_end_error(request.term));
-  if (is_fencing && request.end_lsn < get_commit_lsn() && request.base.term != Term{}) {
-    log_error("stream {}: term={} discards the committed log in [{}, {})", request.base.stream,
+  const bool has_base_log = is_fencing && request.base.term != Term{};
+  const bool drops_commits = has_base_log && request.end_lsn < get_commit_lsn();
+  if (drops_commits) {
+    log_error("stream {}: term={} drops the committed log in [{}, {})", request.base.stream,
               request.term, request.end_lsn, get_commit_lsn());
     stop_activity(make_term_end_error(request.term));
     metadata_.is_synchronized = false;
     update_role();
   }
+  if (drops_commits || (has_base_log && request.is_forced)) orphan_log(request.end_lsn);
   // A service would count the skipped log as committed, before the registry records the gap.
   if (is_fencing && request.should_skip_log && log_.get_end_lsn() < request.start_lsn) {
     stop_activity(make_term_end_error(request.term));
@@ -193,6 +196,8 @@ void Stream::apply_record(std::shared_ptr<const StreamRecord> record) {
     if (term < metadata_.promised_term || term <= metadata_.deleted_term) return;
     log_info("stream {}: deleted with term={}", metadata_.configuration.stream, term);
     metadata_.promised_term = metadata_.deleted_term = term;
+    stop_activity(make_term_end_error(term));
+    orphan_dropped_log(record_->active);
     reset_stream({.stream = metadata_.configuration.stream});
     return wait_for_transition([](const Status&) {});
   }
@@ -236,6 +241,18 @@ void Stream::promise_term(Term term) {
   update_role();
 }
 
+void Stream::orphan_log(Lsn fork_lsn) {
+  // A recovery of the dropped commits needs the start of their WAL segment, and all earlier log
+  // that the archive may lack. A copy that was never started has no adapter, and keeps everything.
+  const Lsn start_lsn = adapter_ ? adapter_->get_retained_lsn(fork_lsn) : Lsn{};
+  log_.orphan_log(std::min(start_lsn, metadata_.archive.archived_lsn.value_or(kMaxLsn)), fork_lsn);
+}
+
+void Stream::orphan_dropped_log(const Configuration& next) {
+  if (const std::optional<Lsn> fork_lsn = find_orphaning_lsn(metadata_, next))
+    orphan_log(*fork_lsn);
+}
+
 /// Needs no transition: one save drops the runs together with the history that describes them.
 void Stream::reset_stream(Configuration configuration) {
   stop_activity(make_term_end_error(metadata_.promised_term));
@@ -273,6 +290,7 @@ void Stream::truncate_for_transition() {
                                adopting_->revision, identity_.name)});
   } else if (is_changing_membership_) {
     stop_activity(make_term_end_error(adopting_->term));
+    orphan_dropped_log(*adopting_);
     if (const std::optional<Lsn> end_lsn = find_truncation_lsn(metadata_, *adopting_)) {
       log_.truncate(*end_lsn);
     } else {

@@ -3,6 +3,7 @@
 #include "postgres/adapter.h"
 #include "postgres/naming.h"
 #include "postgres_control/postgres_driver.h"
+#include "postgres_control/promotion/data_losses.h"
 
 namespace walwitness::simulation {
 namespace {
@@ -141,6 +142,8 @@ void Deployment::handle_registry_change(const RegistryEntry& entry) {
     report.add_count("total: terms");
     oracle.record_activation(active.term,
                              allows_data_loss && active.settings.contains(kDataLossSetting));
+    if (on_override && postgres::get_data_loss_lsn(active) != postgres::get_data_loss_lsn(previous))
+      on_override();
     if (active.primary.name != previous.primary.name) allows_data_loss = false;
   } else {
     report.add_count("total: witnesses added", active.mirrors.size() > previous.mirrors.size());
@@ -188,6 +191,7 @@ void Deployment::promote(const PromoteRequest& request) {
   report.add_trace("promote to='{}' trust_disk={} allow_data_loss={}", request.primary,
                    request.trust_disk, request.allow_data_loss);
   ++promotion_count;
+  has_forced_promotion |= request.trust_disk || request.allow_data_loss;
   operator_->promote(request, [this](const Result<Configuration>& result) {
     --promotion_count;
     if (!result) report.add_trace("promote failed: {}", result.error());

@@ -55,6 +55,9 @@ class Deployment {
   StreamRecord record;
   /// Optional. Follows each change of `record`.
   std::function<void()> on_record_changed;
+  /// Optional. Follows the activation of a term that may have lost commits.
+  std::function<void()> on_override;
+  bool has_forced_promotion = false;
   /// True while the operator's promotions may lose commits.
   bool allows_data_loss = false;
   /// The promote commands that are running.

@@ -9,10 +9,11 @@ namespace walwitness::simulation {
 using namespace std::chrono_literals;
 using enum PostgresNode::Type;
 
-PostgresFaults::PostgresFaults(Deployment& deployment)
+PostgresFaults::PostgresFaults(Deployment& deployment, bool has_returning_witnesses)
     : deployment_(deployment),
       world_(deployment.world),
       random_(world_.get_random()),
+      has_returning_witnesses_(has_returning_witnesses),
       interval_(random_.draw_element({300ms, 1000ms, 2500ms})),
       trigger_probability_(random_.draw_element({0.0, 0.2, 0.6})) {}
 
@@ -160,6 +161,12 @@ void PostgresFaults::erase_node(PostgresNode& node) {
   stop_node(node);
 }
 
+void PostgresFaults::postpone_witness(PostgresNode& node) {
+  record_damage(node);
+  node.machine.lose_power();
+  node.restart_time = world_.get_time() + random_.draw_duration({2s, 12s});
+}
+
 std::vector<PostgresFaults::Fault> PostgresFaults::list_damage_faults() {
   return {{"empty disk", [this](PostgresNode& node) { erase_node(node); }},
           {"old disk",
@@ -179,7 +186,8 @@ std::vector<PostgresFaults::Fault> PostgresFaults::list_damage_faults() {
              }
              erase_node(*deployment_.find_node(active.primary.name));
              for (const Member& witness : list_witnesses(active)) {
-               erase_node(*deployment_.find_node(witness.name));
+               PostgresNode& host = *deployment_.find_node(witness.name);
+               has_returning_witnesses_ ? postpone_witness(host) : erase_node(host);
              }
              deployment_.allows_data_loss = true;
            }}};

@@ -8,7 +8,7 @@ namespace walwitness::simulation {
 /// data only after the stream has recovered from the last such loss.
 class PostgresFaults {
  public:
-  explicit PostgresFaults(Deployment& deployment);
+  PostgresFaults(Deployment& deployment, bool has_returning_witnesses);
 
   void start();
   /// Injects no further fault. Those in effect end by themselves.
@@ -27,12 +27,15 @@ class PostgresFaults {
   void stop_node(PostgresNode& node);
   void isolate_node(PostgresNode& node, double link_probability);
   void erase_node(PostgresNode& node);
+  /// The witness keeps its disk, and returns once the operator has usually run an override.
+  void postpone_witness(PostgresNode& node);
   void record_damage(const PostgresNode& node);
   bool has_recovered();
 
   Deployment& deployment_;
   World& world_;
   Random& random_;
+  bool has_returning_witnesses_;
   Duration interval_;
   double trigger_probability_;
   bool is_running_ = false;

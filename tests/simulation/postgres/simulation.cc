@@ -3,6 +3,7 @@
 #include "protocol/asynchronous_primary.h"
 #include "tests/simulation/postgres/agent.h"
 #include "tests/simulation/postgres/faults.h"
+#include "tests/simulation/postgres/orphan_oracle.h"
 #include "tests/simulation/postgres/recovery.h"
 
 namespace walwitness::simulation {
@@ -23,7 +24,8 @@ class PostgresSimulation {
       : world_(seed),
         report_(world_, options.is_tracing),
         deployment_(world_, report_, options.uses_two_witnesses),
-        has_separate_markers_(options.has_separate_markers) {
+        has_separate_markers_(options.has_separate_markers),
+        faults_(deployment_, options.has_returning_witnesses) {
     for (PostgresNode* node : deployment_.list_nodes(kDatabase)) {
       agents_.emplace_back(deployment_, *node);
     }
@@ -48,6 +50,7 @@ class PostgresSimulation {
     wait_for_commit();
     wait_until("no_convergence",
                [&, row = deployment_.oracle.get_newest_row()] { return find_lagging_node(row); });
+    orphan_oracle_.check_disks();
     return report_.get_result();
   }
 
@@ -140,7 +143,8 @@ class PostgresSimulation {
   Report report_;
   Deployment deployment_;
   const bool has_separate_markers_;
-  PostgresFaults faults_{deployment_};
+  PostgresFaults faults_;
+  OrphanOracle orphan_oracle_{deployment_};
   std::list<Agent> agents_;
   const Duration write_interval_ = random_.draw_element({20ms, 100ms, 600ms});
   uint64_t last_confirmed_row_ = 0;

@@ -1,0 +1,61 @@
+# A returning log host deleted the only copy of acknowledged commits
+
+## Problem
+
+Cut the witness off from both standbys, commit 100 rows, kill the witness, destroy the primary, and run
+`promote --allow-data-loss`. The stopped host's `journal export` had all 100 rows. After its start they were gone, and
+`status` said nothing. The 30 s of the retired grace period were a distraction: the rows went at once, in step 2 of the
+transition, which truncates the log against the new history. The grace period only deleted the log below the fork.
+
+A host drops log in four places, and an override reaches each:
+
+| Place | When |
+|---|---|
+| The transition to a new configuration | The host was silent, or was not chosen |
+| `Synchronize` | The host is the override's witness, and the new primary cannot get all of its log |
+| The deletion of a second copy | A device returns after the stream has moved to another device of the host |
+| A tombstone | The stream was deleted while the host was down |
+
+## Which log is kept
+
+Every ordinary failover also truncates a tail, which is uncommitted. Keeping those would report orphaned log after most
+failovers, and operators would learn to discard it unread.
+
+| Option | Result |
+|---|---|
+| Keep what lies below the host's `commit_lsn` | Misses the last commits: the host learns of a commit with the primary's next message. The model's `OVERRIDE_TERM` shows it |
+| A flag on the override's `Timeline` | A history omits terms that wrote nothing, and is pruned. A 0.3.0 controller also drops the unknown field, and hosts then refuse the term for having two histories |
+| **`settings["override_term"]`, the highest forced term** | Chosen. 0.3.0 preserves settings, and later terms inherit it. A host keeps the dropped log if its own term is lower |
+
+The first rule stays as well, because a 0.3.0 command records no override. `Synchronize` has a flag of its own, since it
+precedes the configuration. Every forced promotion counts, even one whose seal was complete: it has also waived polls
+that could have shown a lost term.
+
+## How it is stored
+
+| Option | Result |
+|---|---|
+| Copy the dropped log to a run of its own, then truncate | Needs space and time, up to the whole cap, inside a failover |
+| Give all runs to the orphan, and start the stream empty | The host can no longer supply the log below the fork, so lagging replicas would resync |
+| List orphans in the stream's metadata | An export needs the old configuration and PostgreSQL's history files, up to 184 KiB of the 256 KiB |
+| **Share the runs** | Chosen. A record in a journal log of its own pins them. The stream starts a new head at the fork, and reads the pinned run only below it |
+
+The stream's saves wait for the record (`RECORD_BEFORE_SAVE`), and nothing is truncated. So a record that still names the
+listed head is from an interrupted transition, and recovery deletes it and repeats the step. The first design instead
+finished the step during recovery, which would have hidden a short recovery of the former head behind a new one.
+
+Caps and placement needed no code: orphaned bytes are live in the journal, and belong to no stream's stored or retired bytes.
+A pinned run must leave the expendable class, or the evictor would ask it for a release forever.
+
+Orphaned log outlasts `stream delete`, because the manual prescribes a deletion before a recovery from a backup, which is
+when that log is needed. A 0.3.0 host would delete unlisted runs, so the metadata has version 4 while any orphan exists.
+
+## What the model found
+
+Its first property was too strong: a former witness that has released its retired log cannot keep it for a later
+override. That limit is in the manual.
+
+## Not done
+
+- An export needs a stopped host, so the runbook drains it first.
+- A `walkv` node discards its own dropped log. A PostgreSQL node already needs `--discard-lost-commits`.
