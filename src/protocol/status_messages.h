@@ -16,7 +16,12 @@ struct SlotStatus {
   Lsn replay_lsn;
   /// The first replay_lsn of its connection.
   Lsn resume_lsn;
-  WALWITNESS_FIELDS(slot, is_connected, headroom_bytes, headroom_duration, replay_lsn, resume_lsn)
+  /// Log that this witness has sent to the replica in this term, after compression.
+  uint64_t sent_bytes = 0;
+  /// The replica is connected and far behind, and has not gained on the primary for a while.
+  bool is_falling_behind = false;
+  WALWITNESS_FIELDS(slot, is_connected, headroom_bytes, headroom_duration, replay_lsn, resume_lsn,
+                    sent_bytes, is_falling_behind)
 };
 
 enum class WitnessRole : uint8_t {
