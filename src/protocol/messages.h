@@ -75,7 +75,9 @@ struct Acknowledge {
   /// Where the last usable replica reaches its cap. The primary should begin no record from here,
   /// because a new term would commit it. Can fall, and is 0 while a required replica is not active.
   Lsn cap_lsn = kMaxLsn;
-  WALWITNESS_FIELDS(flush_lsn, limit_lsn, confirm_sequence, cap_lsn)
+  /// On the witness's monotonic clock.
+  Duration send_time{};
+  WALWITNESS_FIELDS(flush_lsn, limit_lsn, confirm_sequence, cap_lsn, send_time)
 };
 
 struct OpenWriterResponse {
@@ -110,7 +112,10 @@ struct Append {
   Lsn commit_lsn;
   uint64_t confirm_sequence = 0;
   PrimaryStall stall = PrimaryStall::kNone;
-  WALWITNESS_FIELDS(term, begin_lsn, commit_lsn, confirm_sequence, stall)
+  /// The session's last Acknowledge::send_time plus the time since its arrival, or 0. At the
+  /// arrival of this message, the witness's clock is one round trip ahead of it.
+  Duration echo_time{};
+  WALWITNESS_FIELDS(term, begin_lsn, commit_lsn, confirm_sequence, stall, echo_time)
 };
 
 /// Counts as a message of the writer session. A primary sends it on another connection, while its

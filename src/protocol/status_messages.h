@@ -31,6 +31,16 @@ enum class WitnessRole : uint8_t {
   kRetired,  ///< Is not the configured witness, and only answers ReadLog.
 };
 
+/// Over the last few seconds. A value that is not known is 0.
+struct StreamLatency {
+  /// From the receipt of log until it may be acknowledged.
+  Duration commit_p50{};
+  Duration commit_p99{};
+  /// The shortest round trip to the primary, which each commit takes in addition.
+  Duration round_trip{};
+  WALWITNESS_FIELDS(commit_p50, commit_p99, round_trip)
+};
+
 struct StreamStatus {
   std::string stream;
   WitnessRole role = WitnessRole::kRetired;
@@ -77,13 +87,14 @@ struct StreamStatus {
   bool has_hung_reads = false;
   /// Its resolves_problems refers to the problems of the primary's settings.
   PendingRestart primary_restart;
+  StreamLatency latency;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
                     unprotected_reason, host_cap_bytes, has_prepared_removal,
                     is_primary_asynchronous, is_primary_stalled, archive, readiness, slot_revision,
                     is_mirror, acknowledge_delay, is_primary_replaying, has_hung_reads,
-                    primary_restart)
+                    primary_restart, latency)
 };
 
 /// A contiguous range of log that an override has dropped from the history, and that `host` keeps.
