@@ -19,7 +19,7 @@ case ${1:-address} in
     preset=thread-sanitize
     targets=(walwitness walkv lab walwitness-proxy walwitness-redirect postgres_module
       base_test io_test journal_test postgres_test protocol_test registry_test)
-    unit_test_pattern='Connection|Etcd|Logging|NameResolution|SystemLoop|Threading|Tls'
+    unit_test_pattern='Connection|Etcd|Logging|LoopPool|NameResolution|SystemLoop|Threading|Tls'
     test_files=(tests/integration/test_{tls,rolling_restart,retention,postgres_replication}.py)
     ;;
   *)
