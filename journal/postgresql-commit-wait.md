@@ -53,6 +53,8 @@ under load, and each extra leader is a `kill` under the lock, which keeps the co
 wait for up to 400 kB of log past its own commit, if the witness confirms a flush in parts. That showed in no percentile: the p99 at 256 clients
 was 18 ms, against 31 with the first rule and 37 before.
 
+Commit e4635fa has the other variants, as `tools/parallel_flush_prototype/commit-wait-variants.patch`.
+
 Spinning gained nothing once the convoy was gone. Removing the lock altogether would gain no more than these runs can resolve.
 
 ## Where a commit's time goes
@@ -71,7 +73,8 @@ Mean microseconds per commit in a closed loop, from the same runs with the 200 �
 
 **The limit** for 64 clients is two flushes in turn. A commit waits on average for half of the flush in progress and for its own, so 2 × 1.5 × 200 µs,
 plus 330 µs of work and client: 930 µs, against 1,881. The rest is wakeups: PostgreSQL's own hand-over of `WALWriteLock` (about 300 µs, with or without
-a standby), and the path through the sender, the log host and the leader (about 470 µs). The next large step is to overlap the two flushes.
+a standby), and the path through the sender, the log host and the leader (about 470 µs). The next large step is to overlap the two flushes:
+[parallel-flush.md](parallel-flush.md).
 
 ## Failures
 

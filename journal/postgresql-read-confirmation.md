@@ -130,6 +130,38 @@ would bound the age of what the write saw.
 covered. Those statements now take a round trip, so a multi-row `UPDATE` in a `READ COMMITTED` block is slower than before. Writing the argument down also
 showed that such a write ended the hold of a `SELECT` that was bound but had not run. It now does so only if the hold has no statement.
 
+### What it gained
+
+`tools/postgres_bench/single_primary.py`: transactions/s in three alternating turns of 2 s, with TLS, two standbys, a **modelled** disk of 200 µs, and at most 0.9% steal time. A polling relay adds the round trip
+to loopback's own. 8% of the transfers credit one account. The sessions of the column "0.3.0" load that module, beside this one's exchange with the witness.
+
+| Workload, and round trips besides the commit | Round trip | Clients | `pg_receivewal`, no module | 0.3.0 | Now |
+|---|---|---|---|---|---|
+| Five statements in turn: 5 before, 3 now | 0.2 ms | 1 | 481/549/461 | 254/230/245 | 312/321/305 |
+| | | 16 | 5,052/4,931/5,179 | 3,316/3,273/3,220 | 3,906/3,876/3,634 |
+| | 1 ms | 1 | 375/393/388 | 105/111/107 | 145/156/150 |
+| | | 16 | 3,810/3,984/3,879 | 1,592/1,642/1,674 | 2,151/2,189/2,206 |
+| The same as a pipeline: 5 before, 0 now | 0.2 ms | 1 | 729/791/756 | 322/312/297 | 775/812/784 |
+| | | 16 | 7,610/7,490/7,202 | 4,336/4,192/4,170 | 6,965/6,763/6,930 |
+| | 1 ms | 1 | 447/464/459 | 115/117/118 | 434/447/455 |
+| | | 16 | 4,801/5,039/4,880 | 1,862/1,844/1,882 | 4,624/4,908/5,037 |
+| As one statement: 1 before, 0 now | 0.2 ms | 1 | 777/773/791 | 626/650/609 | 825/821/801 |
+| | | 16 | 6,783/7,003/7,375 | 6,397/6,611/6,496 | 6,640/7,017/7,007 |
+| | 1 ms | 1 | 461/471/473 | 290/294/303 | 476/487/490 |
+| | | 16 | 4,953/4,684/4,881 | 3,824/3,821/3,915 | 4,829/4,754/4,764 |
+| One read: 1 | 0.2 ms | 1 | 5,409/5,626/5,681 | 1,859/1,891/1,874 | 1,851/1,821/1,875 |
+| | | 16 | 76,042/76,602/75,455 | 26,189/26,100/25,185 | 26,141/26,663/26,092 |
+| | 1 ms | 1 | 5,578/5,259/6,020 | 718/732/735 | 720/736/730 |
+| | | 16 | 73,117/67,082/75,812 | 11,374/11,473/11,324 | 11,289/11,245/11,426 |
+
+With 16 clients, the transfers without a round trip have a higher p99 than in 0.3.0: 9 to 20 ms against 5 to 11. They now queue for the busy account, as they do with `pg_receivewal` (8 to 21 ms).
+
+**Two messages in flight** were enough on loopback. At 1 ms, 16 readers reached only 6,970 reads/s in an earlier run, which is 2.3 ms each: both messages left together, and later requests waited for their
+return first. Further messages now leave every 100 µs, which gives 11,300, or 1.4 ms. At 0.2 ms the gain is small, from 23,900 to 26,100. The interval keeps one primary's load on the log host at about what two messages cause at 0.2 ms.
+
+**What stands in the way:** a read needs a message that left the witness after the read arrived, so one round trip is its floor without a clock. It takes 0.32 to 0.40 ms at 0.2 and 1.2 ms at 1; the rest is the relay and three wakeups.
+The three statements of the first workload return rows, and have the same floor.
+
 Not built:
 
 - **User-defined functions and triggers in trusted languages.** Their queries pass the hooks, so `SELECT transfer(...)` could lose its one round trip too.
