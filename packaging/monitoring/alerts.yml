@@ -122,6 +122,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The commit p99 on {{ $labels.instance }} exceeds 2 ms"
+      - alert: WalwitnessStreamRoundTripHigh
+        expr: walwitness_stream_round_trip_seconds > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is over 10 ms from the primary of {{ $labels.stream }}"
       - alert: WalwitnessHostNearlyFull
         expr: walwitness_host_live_bytes / walwitness_host_usable_bytes > 0.7
         for: 5m

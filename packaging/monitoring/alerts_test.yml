@@ -53,6 +53,8 @@ tests:
         values: 0+1000x60
       - series: walwitness_commit_latency_seconds_bucket{instance="h",le="+Inf"}
         values: 0+1000x60
+      - series: walwitness_stream_round_trip_seconds{instance="h",stream="s"}
+        values: 0.002x29 0.03x30
       - series: walwitness_host_live_bytes{instance="h"}
         values: 60x29 80x30
       - series: walwitness_host_usable_bytes{instance="h"}
@@ -102,6 +104,7 @@ tests:
           - {labels: '{alertname="WalwitnessReplicaNearCap"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNotActive"}', value: 1}
           - {labels: '{alertname="WalwitnessCommitLatencyHigh"}', value: 1}
+          - {labels: '{alertname="WalwitnessStreamRoundTripHigh"}', value: 1}
           - {labels: '{alertname="WalwitnessHostNearlyFull"}', value: 1}
           - {labels: '{alertname="WalwitnessCatchUpStarved"}', value: 1}
           - {labels: '{alertname="WalwitnessFileSystemFull"}', value: 1}

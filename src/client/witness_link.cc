@@ -13,12 +13,10 @@ constexpr uint64_t kMaxUnconfirmedCount = 1024;
 
 WitnessLink::WitnessLink(EventLoop& loop, const Configuration& configuration, const Member& witness,
                          OutgoingLog& log, Handlers handlers)
-    : open_request_{configuration.stream,
-                    configuration.system_id,
-                    configuration.term,
-                    configuration.primary.name,
-                    configuration.primary.incarnation,
-                    witness.added_revision},
+    : loop_(loop),
+      open_request_{
+          configuration.stream,       configuration.system_id,           configuration.term,
+          configuration.primary.name, configuration.primary.incarnation, witness.added_revision},
       log_(log),
       handlers_(std::move(handlers)),
       // Only the first witness of a term is known to hold the earlier terms.
@@ -67,8 +65,8 @@ Status WitnessLink::open_session(const Frame& frame) {
   sent_lsn_ = response.write_lsn;
   progress_.limit_lsn = {};
   request_append();
-  return accept_progress(
-      {response.progress.flush_lsn, response.progress.limit_lsn, 0, response.progress.cap_lsn});
+  return accept_progress({response.progress.flush_lsn, response.progress.limit_lsn, 0,
+                          response.progress.cap_lsn, response.progress.send_time});
 }
 
 Status WitnessLink::receive_frame(const Frame& frame) {
@@ -89,6 +87,9 @@ Status WitnessLink::accept_progress(const Acknowledge& progress) {
                       "{} and {} were sent",
                       progress.flush_lsn, progress.confirm_sequence, sent_lsn_, sent_sequence_);
   }
+  // The bound keeps echo_time from overflowing.
+  witness_time_ = std::min(progress.send_time, Duration::max() / 2);
+  acknowledge_time_ = loop_.get_time();
   progress_ = {std::max(progress_.flush_lsn, progress.flush_lsn),
                std::max(progress_.limit_lsn, progress.limit_lsn),
                std::max(progress_.confirm_sequence, progress.confirm_sequence), progress.cap_lsn};
@@ -121,9 +122,12 @@ void WitnessLink::send_appends() {
   sent_commit_lsn_ = get_commit_lsn();
   sent_sequence_ = log_.confirm_sequence;
   is_append_requested_ = false;
+  const Duration echo_time = witness_time_ > Duration{}
+                                 ? witness_time_ + (loop_.get_time() - acknowledge_time_)
+                                 : Duration{};
   do {
-    const Append message{open_request_.term, sent_lsn_, sent_commit_lsn_, sent_sequence_,
-                         log_.stall};
+    const Append message{open_request_.term, sent_lsn_,  sent_commit_lsn_,
+                         sent_sequence_,     log_.stall, echo_time};
     sent_lsn_ = std::min(end_lsn, sent_lsn_ + kMaxAppendBytes);
     if (message.begin_lsn < sent_lsn_) queue.collect_slices(message.begin_lsn, sent_lsn_, slices_);
     session_.get_open_channel()->send_with_payload(message, slices_);

@@ -72,6 +72,7 @@ class WitnessLink {
   /// A witness is never told of a commit that it does not hold.
   Lsn get_commit_lsn() const { return std::min(log_.commit_lsn, progress_.flush_lsn); }
 
+  EventLoop& loop_;
   OpenWriter open_request_;
   OutgoingLog& log_;
   const Handlers handlers_;
@@ -80,6 +81,9 @@ class WitnessLink {
   Lsn sent_lsn_;
   Lsn sent_commit_lsn_;
   uint64_t sent_sequence_ = 0;
+  /// The send_time of the session's last Acknowledge, and when that arrived.
+  Duration witness_time_{};
+  TimePoint acknowledge_time_;
   bool is_append_requested_ = false;
   bool is_refused_ = false;
   std::optional<SlotReport> slot_report_;

@@ -62,6 +62,21 @@ void add_replica_metrics(MetricWriter& writer, const StreamStatus& stream,
                    labels);
 }
 
+void add_latency_metrics(MetricWriter& writer, const StreamLatency& latency,
+                         const MetricLabels& labels) {
+  const auto add_duration = [&](std::string_view name, std::string_view help, Duration value) {
+    writer.add_gauge(name, help,
+                     value == Duration{} ? std::numeric_limits<double>::quiet_NaN()
+                                         : std::chrono::duration<double>(value).count(),
+                     labels);
+  };
+  add_duration("stream_commit_p50_seconds", "Median time of recent commits on this host.",
+               latency.commit_p50);
+  add_duration("stream_commit_p99_seconds", "99th percentile of that time.", latency.commit_p99);
+  add_duration("stream_round_trip_seconds", "Shortest recent round trip to the primary.",
+               latency.round_trip);
+}
+
 void add_stream_metrics(MetricWriter& writer, const StreamStatus& stream) {
   const MetricLabels labels = {{"stream", stream.stream}};
   writer.add_gauge("stream_retained_bytes", "Log that this host stores.",
@@ -88,6 +103,7 @@ void add_stream_metrics(MetricWriter& writer, const StreamStatus& stream) {
                    stream.ingest_bytes_per_second, labels);
   writer.add_gauge("stream_primary_connected", "1 if the primary is connected.",
                    stream.is_primary_connected, labels);
+  add_latency_metrics(writer, stream.latency, labels);
   writer.add_gauge("stream_primary_stalled", "1 if the primary's disk blocks commits.",
                    stream.is_primary_stalled, labels);
   writer.add_gauge("stream_throttled", "1 if retention slows or stops commits.",

@@ -12,6 +12,25 @@
 namespace walwitness {
 namespace {
 
+/// Above the round trip between the availability zones of a region, and below that between regions.
+constexpr Duration kMaxRoundTrip = std::chrono::milliseconds(10);
+
+std::string describe_distant_witnesses(const StreamSummary& summary) {
+  std::string distances;
+  for (const WitnessSummary& witness : summary.witnesses) {
+    const Duration round_trip = witness.latency.round_trip;
+    if (witness.member.state != WitnessState::kCounted || round_trip <= kMaxRoundTrip) continue;
+    distances +=
+        fmt::format("the round trip from log host {} to primary {} takes {}; ", witness.member.name,
+                    summary.record.active.primary.name, format_duration(round_trip));
+  }
+  if (distances.empty()) return "";
+  return fmt::format(
+      "{}a commit waits for it, and the limit is {}; check the network, or move the "
+      "stream to a log host near the primary",
+      distances, format_duration(kMaxRoundTrip));
+}
+
 std::string get_stream_state(const StreamRecord& record, const StreamStatus* status) {
   if (record.active.term == Term{}) return "creating";
   if (record.pending) return "reconfiguring";
@@ -65,6 +84,7 @@ void summarize_witnesses(StreamSummary& summary, const HostAnswers& hosts,
     const StreamStatus* report = find_stream_report(active, host);
     WitnessSummary& added = summary.witnesses.emplace_back(witness);
     if (report) added.flush_lsn = report->flush_lsn;
+    if (report) added.latency = report->latency;
     const bool is_lost = !report || report->role == WitnessRole::kStale ||
                          report->incarnation != witness.incarnation;
     if (is_lost) {
@@ -172,6 +192,7 @@ StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& ho
         answer->orphans, std::back_inserter(summary.orphans),
         [&](const OrphanStatus& orphan) { return orphan.stream == active.stream; });
   }
+  summary.latency_problem = describe_distant_witnesses(summary);
   summary.is_auto_failover_enabled =
       is_auto_failover_enabled(active) &&
       (!status.readiness || status.readiness->is_auto_failover_enabled);
@@ -212,7 +233,7 @@ StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& ho
 bool has_problem(const StreamSummary& stream) {
   return stream.state != "serving" || !stream.status.unprotected_reason.empty() ||
          !stream.status.throttle_reason.empty() || !stream.witness_problem.empty() ||
-         !stream.status.archive.describe_problem().empty() ||
+         !stream.latency_problem.empty() || !stream.status.archive.describe_problem().empty() ||
          std::ranges::any_of(stream.replicas, [](const ReplicaSummary& replica) {
            return !replica.unpromotable_reason.empty();
          });

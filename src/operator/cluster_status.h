@@ -31,6 +31,7 @@ struct WitnessSummary {
   Lsn flush_lsn;
   /// Empty if it stores the log that the primary sends.
   std::string problem;
+  StreamLatency latency;
 };
 
 struct StreamSummary {
@@ -47,6 +48,8 @@ struct StreamSummary {
   std::vector<WitnessSummary> witnesses;
   /// Not empty if the stream should have two witnesses, and a log host's failure would pause it.
   std::string witness_problem;
+  /// Not empty if a counted witness is too far from the primary.
+  std::string latency_problem;
   /// See NodeRecord::agent_progress. By node, without empty values.
   std::map<std::string, std::string> agent_progress;
   /// See PendingRestart::reason. By node, without empty values.
@@ -93,8 +96,8 @@ StreamSummary summarize_stream(const StreamRecord& record, const HostAnswers& ho
                                const StatusSnapshot& snapshot);
 HostSummary summarize_host(const HostState& state, const Result<HostStatus>& status);
 
-/// Returns true unless the stream serves, is protected and unthrottled, has its witnesses, and can
-/// promote each replica.
+/// Returns true unless the stream serves, is protected and unthrottled, has its witnesses near
+/// its primary, and can promote each replica.
 bool has_problem(const StreamSummary& stream);
 /// Keeps the streams in `names`, or all if it is empty, and of those only the ones with a problem
 /// if `needs_problem`. Keeps their log hosts. Fails if a name is not that of a stream.

@@ -66,6 +66,19 @@ TEST(StatusFormatTest, TableMarksTheStreamAndShowsWhatEachReplicaHasLeft) {
               testing::ContainsRegex("east +active +yes +480 +20 ?B +1000 ?B +2s +\\? +1 +yes\n"));
 }
 
+TEST(StatusFormatTest, RoundTripOverTenMillisecondsIsAProblem) {
+  using namespace std::chrono_literals;
+  HostStatus host = make_host_status();
+  host.streams[0].latency = {500us, 2ms, 10ms};
+  EXPECT_THAT(format_status_table(summarize(host)), testing::ContainsRegex(" 2ms +10ms\n"));
+  EXPECT_EQ(get_stream_json(summarize(host))["latency_problem"], "");
+  host.streams[0].latency = {.round_trip = 30ms};
+  EXPECT_THAT(format_status_table(summarize(host)),
+              HasSubstr("from log host host-home-0 to primary home takes 30ms"));
+  EXPECT_EQ(get_stream_json(summarize(host))["latency"], Json::parse(R"({
+      "commit_p50_seconds": null, "commit_p99_seconds": null, "round_trip_seconds": 0.03})"));
+}
+
 TEST(StatusFormatTest, TablePassesNoControlCharacters) {
   const std::string table = format_status_table(summarize(make_host_status()));
   EXPECT_THAT(table, HasSubstr("stream ledger is throttled: east lags"));

@@ -31,6 +31,15 @@ Json convert_replica(const Configuration& active, const ReplicaSummary& replica)
           {"unpromotable_reason", replica.unpromotable_reason}};
 }
 
+Json convert_latency(const StreamLatency& latency) {
+  const auto convert_seconds = [](Duration value) {
+    return value == Duration{} ? Json() : Json(std::chrono::duration<double>(value).count());
+  };
+  return {{"commit_p50_seconds", convert_seconds(latency.commit_p50)},
+          {"commit_p99_seconds", convert_seconds(latency.commit_p99)},
+          {"round_trip_seconds", convert_seconds(latency.round_trip)}};
+}
+
 Json convert_pending(const StreamRecord& record) {
   if (!record.pending) return nullptr;
   return {{"term", record.claimed_term.value},
@@ -74,6 +83,8 @@ Json convert_stream(const StreamSummary& stream) {
           {"witnesses", witnesses},
           {"witness_count", active.witness_count},
           {"witness_problem", stream.witness_problem},
+          {"latency", convert_latency(status.latency)},
+          {"latency_problem", stream.latency_problem},
           {"commit_lsn", status.commit_lsn.value},
           {"replicas", replicas},
           {"state", stream.state},

@@ -37,6 +37,11 @@ std::string format_known_size(bool is_known, uint64_t byte_count) {
   return is_known ? format_size(byte_count) : "?";
 }
 
+std::string format_latency(const StreamSummary& stream, Duration latency) {
+  if (!stream.is_known) return "?";
+  return latency == Duration{} ? "-" : format_duration(latency);
+}
+
 Row format_stream(const StreamSummary& stream) {
   const Configuration& active = stream.record.active;
   const StreamStatus& status = stream.status;
@@ -53,7 +58,9 @@ Row format_stream(const StreamSummary& stream) {
                       format_position(active.database, status.commit_lsn)),
           stream.is_known ? format_size(status.ingest_bytes_per_second) + "/s" : "?",
           format_known_size(stream.is_known, status.flush_lsn - status.start_lsn),
-          format_known_size(stream.is_known, status.effective_cap_bytes)};
+          format_known_size(stream.is_known, status.effective_cap_bytes),
+          format_latency(stream, status.latency.commit_p99),
+          format_latency(stream, status.latency.round_trip)};
 }
 
 std::string format_replica_state(const StreamSummary& stream, const ReplicaSummary& replica) {
@@ -125,6 +132,7 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
                                               stream.record.active.primary.name));
     }
     add_note("lacks a log host", stream.witness_problem);
+    add_note("has a distant log host", stream.latency_problem);
     add_note("is throttled", stream.status.throttle_reason);
     add_note("is unprotected", stream.status.unprotected_reason);
     for (const auto& [node, progress] : stream.agent_progress)
@@ -172,8 +180,8 @@ std::string replace_control_characters(std::string text) {
 }
 
 std::string format_status_table(const ClusterStatus& status) {
-  std::vector<Row> streams = {
-      {"STREAM", "STATE", "TERM", "PRIMARY", "LOG HOST", "COMMIT LSN", "RATE", "RETAINED", "CAP"}};
+  std::vector<Row> streams = {{"STREAM", "STATE", "TERM", "PRIMARY", "LOG HOST", "COMMIT LSN",
+                               "RATE", "RETAINED", "CAP", "HOST P99", "ROUND TRIP"}};
   std::vector<Row> replicas = {{"STREAM", "REPLICA", "STATE", "CONNECTED", "FLUSH LSN", "LAG",
                                 "BYTES LEFT", "TIME LEFT", "REPLAY LAG", "PRIORITY", "PROMOTABLE"}};
   std::vector<Row> hosts = {

@@ -65,13 +65,14 @@ void WalReceiver::start_download() {
   download_ = std::make_unique<WalDownload>(
       connection_, metadata_, slot_name_, overlap_->get_begin_lsn(),
       WalDownload::Handlers{
-          .on_started = [this] { send_status(/*is_reply_requested=*/true); },
-          .on_wal = [this](WalData wal) { handle_wal(std::move(wal.data)); },
-          .on_keepalive =
-              [this](const Keepalive& keepalive) {
-                if (keepalive.is_reply_requested) send_status(false);
-                handle_wal({});
+          .on_started =
+              [this] {
+                // The previous COPY may have ended with unanswered requests.
+                round_trip_meter_ = {};
+                send_status(/*is_reply_requested=*/true);
               },
+          .on_wal = [this](WalData wal) { handle_wal(std::move(wal.data)); },
+          .on_keepalive = [this](const Keepalive& keepalive) { handle_keepalive(keepalive); },
           .on_ended = [this](const Error& error) { handle_download_end(error); }});
 }
 
@@ -82,6 +83,17 @@ void WalReceiver::handle_download_end(const Error& error) {
   if (!is_previous_segment_removed) return end_session(error);
   overlap_->skip_range();
   start_download();
+}
+
+/// A keepalive that requests no reply is the answer to a status that did.
+void WalReceiver::handle_keepalive(const Keepalive& keepalive) {
+  if (keepalive.is_reply_requested) {
+    send_status(/*is_reply_requested=*/false);
+  } else if (const auto round_trip = round_trip_meter_.record_reply(stream_.get_loop().get_time());
+             round_trip && writer_) {
+    writer_->record_round_trip(*round_trip);
+  }
+  handle_wal({});
 }
 
 void WalReceiver::handle_wal(Bytes data) {
@@ -177,6 +189,7 @@ void WalReceiver::send_status(bool is_reply_requested) {
                                !configuration.mirrors.empty() && !cluster_.is_mirror() &&
                                !has_active_slot(stream_.get_durable_slots());
   const Lsn write_lsn = progress_.flush_lsn + (forbids_commits ? kNoActiveStandbyOffset : 0);
+  if (is_reply_requested) round_trip_meter_.record_request(stream_.get_loop().get_time());
   connection_.send_status({write_lsn, progress_.flush_lsn, Lsn{}, is_reply_requested});
 }
 

@@ -3,6 +3,7 @@
 #include "postgres/cluster_view.h"
 #include "postgres/node_identity.h"
 #include "postgres/overlap_check.h"
+#include "postgres/round_trip_meter.h"
 #include "postgres/wal_download.h"
 
 namespace walwitness::postgres {
@@ -41,6 +42,7 @@ class WalReceiver {
   void handle_identity(Result<NodeIdentity> identity);
   void start_download();
   void handle_download_end(const Error& error);
+  void handle_keepalive(const Keepalive& keepalive);
   /// `data` is empty for a keepalive.
   void handle_wal(Bytes data);
   void check_incarnation(Bytes first_data);
@@ -73,6 +75,7 @@ class WalReceiver {
   std::unique_ptr<Timer> repeat_timer_;
   /// A position was reported after repeat_timer_ was started.
   bool has_recent_report_ = false;
+  RoundTripMeter round_trip_meter_;
   std::optional<Feedback> relayed_feedback_;
   Lifetime lifetime_;
 };

@@ -50,6 +50,8 @@ class StreamWriter {
   virtual Status advance_commit_lsn(Lsn commit_lsn) = 0;
   /// Stores the primary's report for the stream's status.
   virtual void set_stall(PrimaryStall stall) = 0;
+  /// Stores a sample for the stream's status. Call it about once per kKeepaliveInterval.
+  virtual void record_round_trip(Duration round_trip) = 0;
 };
 
 /// A cursor over a stream's committed log. Handlers are never invoked from inside a method, and may

@@ -80,6 +80,7 @@ bool LogAppender::raise_progress(WriterProgress progress) {
     acknowledge_latency_ = arrivals_.empty() ? Duration{} : now - arrivals_.front().time;
     while (!arrivals_.empty() && arrivals_.front().record_end_lsn <= progress.flush_lsn) {
       context_.shard.acknowledge_latency_ns.record((now - arrivals_.front().time).count());
+      latencies_.record_commit(now, now - arrivals_.front().time);
       arrivals_.pop_front();
     }
   }

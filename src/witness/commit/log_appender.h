@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "witness/commit/latency_tracker.h"
 #include "witness/stream/stream_context.h"
 
 namespace walwitness {
@@ -21,12 +22,16 @@ class LogAppender final : public StreamWriter {
   Status append(Lsn begin_lsn, Bytes data) override;
   Status advance_commit_lsn(Lsn commit_lsn) override;
   void set_stall(PrimaryStall stall) override { stall_ = stall; }
+  void record_round_trip(Duration round_trip) override { latencies_.record_round_trip(round_trip); }
 
   PrimaryStall get_stall() const { return stall_; }
   /// Returns the end of the last complete record that was appended.
   Lsn get_record_end_lsn() const { return record_end_lsn_; }
   /// See StreamStatus::acknowledge_delay.
   Duration get_acknowledge_delay() const;
+  StreamLatency get_latency() const {
+    return latencies_.get_latency(context_.shard.loop.get_time());
+  }
   /// Returns true if either position rose.
   bool raise_progress(WriterProgress progress);
   /// Both may destroy this object.
@@ -54,6 +59,7 @@ class LogAppender final : public StreamWriter {
   /// Of the oldest record that the last acknowledgement covered.
   Duration acknowledge_latency_{};
   TimePoint acknowledge_time_;
+  LatencyTracker latencies_;
 };
 
 }  // namespace walwitness

@@ -95,7 +95,8 @@ void NativeWriterSession::open() {
 
 Acknowledge NativeWriterSession::make_acknowledge() const {
   const WriterProgress progress = writer_->get_progress();
-  return {progress.flush_lsn, progress.limit_lsn, confirm_sequence_, writer_->get_cap_lsn()};
+  return {progress.flush_lsn, progress.limit_lsn, confirm_sequence_, writer_->get_cap_lsn(),
+          stream_.get_loop().get_time().time_since_epoch()};
 }
 
 Status NativeWriterSession::handle_frame(const Frame& frame) {
@@ -112,6 +113,9 @@ Status NativeWriterSession::handle_frame(const Frame& frame) {
   }
   RETURN_IF_ERROR(writer_->advance_commit_lsn(append.commit_lsn));
   writer_->set_stall(append.stall);
+  if (append.echo_time > Duration{} && std::exchange(is_round_trip_due_, false)) {
+    writer_->record_round_trip(stream_.get_loop().get_time() - TimePoint(append.echo_time));
+  }
   const size_t overhead_bytes =
       frame.payload_offset == 0 ? sizeof(FrameHeader) + frame.body.size() : 0;
   RETURN_IF_ERROR(writer_->append(begin_lsn, packer_.pack_payload(frame.payload, overhead_bytes)));
@@ -125,6 +129,7 @@ Status NativeWriterSession::handle_frame(const Frame& frame) {
 }
 
 void NativeWriterSession::send_keepalive() {
+  is_round_trip_due_ = true;
   idle_duration_ += kKeepaliveInterval;
   if (idle_duration_ >= kIdleAcknowledgeInterval || sent_cap_lsn_ != writer_->get_cap_lsn()) {
     request_acknowledge();

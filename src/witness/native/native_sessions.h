@@ -78,6 +78,7 @@ class NativeWriterSession final : public NativeSession {
   Term term_;
   uint64_t confirm_sequence_ = 0;
   bool is_acknowledge_due_ = false;
+  bool is_round_trip_due_ = false;
   Lsn sent_cap_lsn_;
   Duration idle_duration_{};
 };

@@ -93,6 +93,7 @@ void ServiceReporter::fill_status(StreamStatus& status) const {
   if (writer && acknowledger_.may_acknowledge()) {
     status.acknowledge_delay = writer->get_acknowledge_delay();
   }
+  if (writer) status.latency = writer->get_latency();
   const Lsn needed_lsn = retention_.get_needed_lsn();
   status.is_backfilling =
       context_.log.find_gap({needed_lsn, context_.get_commit_lsn()}).has_value();
