@@ -188,12 +188,24 @@ def format_figure(value: float | list[float]) -> str:
     return f"{value:.0f}" if value >= 100 else f"{round(value, 2):.3g}"
 
 
+def format_phases(report: dict[str, Any]) -> list[str]:
+    """Returns a line for the phases of a commit, and one for the threads."""
+    phases = [
+        "{phase}={p50_us}/{p99_us}/{slowest_mean_us}".format(**row) for row in report["phases"]
+    ]
+    thread_format = "{thread}*{count}={work_percent:.0f}/{polling_percent:.0f}"
+    thread_format += "/{run_queue_percent:.0f}"
+    return [" ".join(phases), " ".join(thread_format.format(**row) for row in report["threads"])]
+
+
 def format_output(output: str, errors: str, steal_percent: float) -> str:
     if not output.startswith("{"):
         lines = [" ".join(line.split()) for line in output.splitlines()]
         return f"{'; '.join(lines)} steal={format_figure(steal_percent)}"
-    figures = collect_figures(json.loads(output), errors).items()
-    return " ".join(f"{key}={format_figure(value)}" for key, value in figures if value is not None)
+    report = json.loads(output)
+    figures = collect_figures(report, errors).items()
+    line = " ".join(f"{key}={format_figure(value)}" for key, value in figures if value is not None)
+    return "\n  ".join([line, *format_phases(report)]) if "phases" in report else line
 
 
 def read_cpu_times() -> tuple[int, int]:

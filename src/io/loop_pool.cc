@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/trace.h"
 #include "io/socket_scheduler.h"
 
 namespace walwitness {
@@ -100,6 +101,7 @@ class LoopPool::Worker final : public Waker {
       is_polling |= wait.is_polling;
     }
     descriptors_.push_back({wakeup_.get(), POLLIN});
+    if (kIsTracing) trace_wait(now, is_polling && !has_run_loop_);
     timespec timeout{};
     if (may_sleep && deadline > now && !is_polling && !has_arrivals_) {
       timeout = make_timespec(deadline - now);

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/trace.h"
 #include "io/loop_pool.h"
 #include "io/posix_file.h"
 #include "io/posix_file_system.h"
@@ -253,6 +254,7 @@ class LinuxLoop final : public SystemLoop, public PooledLoop {
     const TimePoint now = get_time();
     const bool was_idle = !has_had_activity_;
     const bool is_polling = should_poll(now);
+    if (kIsTracing) trace_wait(now, is_polling && was_idle);
     if (is_polling && was_idle) std::this_thread::yield();
     const Duration timeout = std::min(timers_.get_wakeup_time() - now, kMaxSleepDuration);
     const bool can_sleep =

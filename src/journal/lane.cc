@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "base/trace.h"
 #include "journal/journal_log.h"
 
 namespace walwitness::journal {
@@ -176,6 +177,8 @@ void Lane::stage_batch(RetentionClass retention, uint64_t max_bytes, TimePoint n
   group_bytes_ += blocks.size();
   for (const StagedEntry& staged : batch_.get_entries()) {
     if (!staged.is_last_of_log) continue;
+    record_trace({TraceEvent::kLogStaged, static_cast<uint32_t>(staged.entry.log_id.value),
+                  staged.log->staging.end_lsn.value, placed->header.sequence});
     pending_acknowledgements_.push_back(
         {placed->header.sequence,
          staged.log,

@@ -1,6 +1,7 @@
 #include "journal/sequencer.h"
 
 #include <thread>
+#include "base/trace.h"
 
 namespace walwitness::journal {
 namespace {
@@ -132,6 +133,8 @@ Sequencer::Group Sequencer::finish_group(TimePoint now) {
   // One stall must not delay the deadlines of the following groups.
   group_duration_ +=
       (std::min(duration, 2 * group_duration_) - group_duration_) / kAveragedGroupCount;
+  record_trace({TraceEvent::kGroupWritten, 0, durable_sequence_,
+                static_cast<uint64_t>(duration.count()), now});
   statistics_.written_bytes += group_bytes;
   statistics_.flush_latency_ns.record(duration.count());
   statistics_.batch_bytes.record(group_bytes);

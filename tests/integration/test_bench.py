@@ -104,6 +104,14 @@ def test_standbys_verify_pgbench_wal_across_outage_and_restart(tmp_path):
         run_witness(directory, f"--postgres-wal={script}")
 
 
+def test_phases_cover_the_commits(tmp_path):
+    report = run_witness(tmp_path, "--phases")
+    *phases, total = report["phases"]
+    assert total["samples"] > 0 and all(row["p50_us"] >= 0 for row in phases)
+    slowest_sum_us = sum(row["slowest_mean_us"] for row in phases)
+    assert slowest_sum_us == pytest.approx(total["slowest_mean_us"], abs=len(phases))
+
+
 def test_probe_commits_and_forwards(tmp_path):
     flags = ("--file-size=16MiB", "--max-replica-lag=60s", "--record-size=1500:999,5MB:1")
     report = run_bench("probe", "--directory", tmp_path, *flags, *LOAD_FLAGS)

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/trace.h"
 
 namespace walwitness::bench {
 namespace {
@@ -84,6 +85,10 @@ Status LogHost::start_process(const LogHostOptions& options) {
     command_.insert(command_.end(), {"--postgres-listen", standby_address_});
   }
   command_.insert(command_.end(), options.arguments.begin(), options.arguments.end());
+  if (options.is_traced) {
+    ASSIGN_OR_RETURN(directories_.emplace_back(), TemporaryDirectory::create("/dev/shm"));
+    command_.insert(command_.begin(), fmt::format("{}={}", kTraceVariable, get_trace_directory()));
+  }
   // The witness must run standalone, whatever the environment names.
   command_.insert(command_.begin(), {"env", "--unset=WALWITNESS_ETCD"});
   ASSIGN_OR_RETURN(process_, start_server(command_));

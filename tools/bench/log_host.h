@@ -14,6 +14,8 @@ struct LogHostOptions {
   /// The journal of each device is a temporary directory inside one of these.
   std::vector<std::string> directories;
   bool accepts_standbys = false;
+  /// See base/trace.h.
+  bool is_traced = false;
   /// Further arguments of `walwitness serve`.
   Arguments arguments;
 };
@@ -42,6 +44,9 @@ class LogHost {
   /// Returns the usage summed over restarts, or nullopt for a witness that was already running.
   std::optional<ProcessUsage> read_usage() const;
   Status check_running() const;
+  /// Both require LogHostOptions::is_traced.
+  pid_t get_pid() const { return process_->get_pid(); }
+  const std::string& get_trace_directory() const { return directories_.back()->get_path(); }
   /// Requires LogHostOptions::accepts_standbys.
   const std::string& get_standby_address() const { return standby_address_; }
 

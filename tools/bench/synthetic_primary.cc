@@ -26,8 +26,33 @@ void SyntheticPrimary::start_load(StreamMeter& meter) {
 
 bool SyntheticPrimary::try_append(TimePoint scheduled_time) {
   const std::optional<AppendedCommit> commit = error_ ? std::nullopt : append_commit();
-  if (commit) pending_.push_back({*commit, scheduled_time});
-  return commit.has_value();
+  if (!commit) return false;
+  pending_.push_back({*commit, scheduled_time});
+  if (stream_.trace_interval > 0) trace_commit(pending_.back());
+  return true;
+}
+
+void SyntheticPrimary::trace_commit(const PendingCommit& commit) {
+  if (!meter_ || !meter_->get_schedule().is_measured(commit.scheduled_time) ||
+      ++untraced_count_ < stream_.trace_interval) {
+    return;
+  }
+  untraced_count_ = 0;
+  stream_.traced_commits.push_back({stream_.configuration.system_id,
+                                    stream_.begin_lsn + commit.end_offset, commit.scheduled_time,
+                                    loop_.get_time()});
+}
+
+void SyntheticPrimary::record_send(uint64_t end_offset, TimePoint time) {
+  stream_.send_times.record_send(end_offset, time);
+  std::deque<TracedCommit>& commits = stream_.traced_commits;
+  for (; unsent_index_ < commits.size(); ++unsent_index_) {
+    // A commit that was sent from inside append_commit is traced after that send.
+    if (commits[unsent_index_].end_lsn > stream_.begin_lsn + sent_offset_) {
+      commits[unsent_index_].send_time = time;
+    }
+  }
+  sent_offset_ = end_offset;
 }
 
 void SyntheticPrimary::acknowledge_commits(uint64_t end_offset) {
@@ -41,6 +66,12 @@ void SyntheticPrimary::acknowledge_commits(uint64_t end_offset) {
     if (!generator_) continue;
     meter_->record_commit(commit.scheduled_time, now, commit.payload_bytes);
     generator_->release_slot(now);
+  }
+  for (std::deque<TracedCommit>& commits = stream_.traced_commits;
+       traced_index_ < commits.size() &&
+       commits[traced_index_].end_lsn <= stream_.begin_lsn + end_offset;
+       ++traced_index_) {
+    commits[traced_index_].completion_time = now;
   }
   stream_.committed_bytes.store(committed_bytes, std::memory_order_relaxed);
   generator_ ? generator_->send_due() : continue_preload();
@@ -87,7 +118,7 @@ void PacedPrimary::flush_log() {
   const TimePoint now = get_loop().get_time();
   next_send_time_ = now + send_interval_;
   sent_bytes_ = appended_bytes_;
-  get_stream().send_times.record_send(sent_bytes_, now);
+  record_send(sent_bytes_, now);
   send_log();
 }
 

@@ -38,6 +38,9 @@ class SyntheticPrimary {
   virtual void disconnect() = 0;
   /// Completes the commits that end at or before `end_offset`.
   void acknowledge_commits(uint64_t end_offset);
+  /// The log up to `end_offset` is sent at `time`. Without this call, a commit is sent when it is
+  /// appended.
+  void record_send(uint64_t end_offset, TimePoint time);
   void record_error(const Error& error) { error_ = error; }
   /// Returns nullptr before start_load.
   LoadGenerator* find_generator() { return generator_ ? &*generator_ : nullptr; }
@@ -51,12 +54,19 @@ class SyntheticPrimary {
 
   bool try_append(TimePoint scheduled_time);
   void continue_preload();
+  void trace_commit(const PendingCommit& commit);
 
   EventLoop& loop_;
   SyntheticStream& stream_;
   StreamMeter* meter_ = nullptr;
   std::optional<LoadGenerator> generator_;
   std::deque<PendingCommit> pending_;
+  uint64_t untraced_count_ = 0;
+  /// The first entry of SyntheticStream::traced_commits that is not complete.
+  size_t traced_index_ = 0;
+  /// The first one that record_send has not seen.
+  size_t unsent_index_ = 0;
+  uint64_t sent_offset_ = 0;
   uint64_t remaining_preload_bytes_ = 0;
   uint64_t committed_payload_bytes_ = 0;
   std::optional<Error> error_;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "tools/bench/commit_phases.h"
 #include "tools/bench/payload.h"
 #include "tools/bench/send_times.h"
 #include "walwitness/configuration.h"
@@ -18,6 +19,11 @@ struct alignas(64) SyntheticStream {
   std::atomic<uint64_t> committed_bytes = 0;
   /// Only a PacedPrimary records them.
   SendTimes send_times;
+  /// If not 0, the primary adds one in so many measured commits to traced_commits.
+  uint64_t trace_interval = 0;
+  /// The position of offset 0.
+  Lsn begin_lsn;
+  std::deque<TracedCommit> traced_commits;
 };
 
 }  // namespace walwitness::bench

@@ -1,5 +1,7 @@
 #include "tools/bench/witness_benchmark.h"
 
+#include <unistd.h>
+
 #include <thread>
 
 #include "base/check.h"
@@ -8,6 +10,7 @@
 #include "tools/bench/native_nodes.h"
 #include "tools/bench/slot_monitor.h"
 #include "tools/bench/synthetic_nodes.h"
+#include "tools/bench/thread_times.h"
 
 namespace walwitness::bench {
 namespace {
@@ -15,6 +18,8 @@ namespace {
 /// Leaves time to start every generator.
 constexpr Duration kStartDelay = std::chrono::milliseconds(100);
 constexpr Duration kStatusInterval = std::chrono::milliseconds(100);
+/// Over all streams, per second.
+constexpr double kTracedCommitRate = 20000;
 
 class WitnessBenchmark {
  public:
@@ -44,6 +49,7 @@ class WitnessBenchmark {
     add_host_fault_figures(options_.fault, *measurement_, report);
     slot_monitor_.add_figures(report);
     add_catch_up_figures(*measurement_, collect_catch_up_facts(), report);
+    if (options_.reports_phases) RETURN_IF_ERROR(add_phase_tables(report));
     return report;
   }
 
@@ -53,6 +59,9 @@ class WitnessBenchmark {
     for (const StreamLoad& load : list_streams(options_.workload)) {
       SyntheticStream& stream = streams_.emplace_back();
       stream.load = load;
+      if (options_.postgres) stream.begin_lsn = WalGenerator::kBeginLsn;
+      if (options_.reports_phases && load.group->name != "bulk")
+        stream.trace_interval = get_trace_interval();
       stream.payloads = &payloads_[load.group_index];
       stream.configuration = {
           .stream = fmt::format("{}-{}", options_.stream_prefix, configurations.size()),
@@ -73,6 +82,37 @@ class WitnessBenchmark {
     nodes_.primaries->visit(&SyntheticPrimary::connect);
     nodes_.replicas->visit(&SyntheticReplica::connect);
     for (const auto& host : hosts_) RETURN_IF_ERROR(host->wait_for_sessions(configurations));
+    return {};
+  }
+
+  uint64_t get_trace_interval() const {
+    double rate = 0;
+    for (const Group& group : options_.workload.groups) rate += group.rate;
+    return 1 + static_cast<uint64_t>(rate / kTracedCommitRate);
+  }
+
+  /// Of the log host and of this process.
+  ThreadTimes read_all_thread_times() const {
+    if (!options_.reports_phases) return {};
+    ThreadTimes times = read_thread_times(host_.get_pid());
+    for (auto& [thread_id, time] : read_thread_times(getpid())) {
+      time.name = "bench:" + time.name;
+      times[thread_id] = time;
+    }
+    return times;
+  }
+
+  Status add_phase_tables(Json& report) const {
+    ASSIGN_OR_RETURN(const ThreadTraces traces, load_traces(host_.get_trace_directory()));
+    std::vector<TracedCommit> commits;
+    for (const SyntheticStream& stream : streams_) {
+      std::ranges::copy_if(
+          stream.traced_commits, std::back_inserter(commits),
+          [](const TracedCommit& commit) { return commit.completion_time != TimePoint{}; });
+    }
+    report["phases"] = build_phase_table(commits, traces);
+    report["threads"] = build_thread_table(start_thread_times_, end_thread_times_, traces,
+                                           measurement_->get_schedule());
     return {};
   }
 
@@ -190,6 +230,7 @@ class WitnessBenchmark {
     uint64_t start_bytes = 0;
     const auto on_start = [&]() -> Status {
       start_usage = read_usage();
+      start_thread_times_ = read_all_thread_times();
       start_bytes = sum_committed_bytes();
       RETURN_IF_ERROR(
           apply_host_fault(options_.fault, *hosts_[options_.fault.host_index], schedule));
@@ -199,6 +240,7 @@ class WitnessBenchmark {
     };
     const auto on_end = [&] {
       if (start_usage) facts_.witness_usage = read_usage()->subtract(*start_usage);
+      end_thread_times_ = read_all_thread_times();
       measured_log_bytes_ = sum_committed_bytes() - start_bytes;
       loaded_catch_up_bytes_ = sum_catch_ups().received_bytes;
       return check_running();
@@ -277,6 +319,8 @@ class WitnessBenchmark {
   const std::vector<PayloadPool> payloads_;
   RunFacts facts_;
   SlotMonitor slot_monitor_;
+  ThreadTimes start_thread_times_;
+  ThreadTimes end_thread_times_;
   uint64_t measured_log_bytes_ = 0;
   uint64_t loaded_catch_up_bytes_ = 0;
   std::deque<SyntheticStream> streams_;

@@ -31,6 +31,8 @@ struct WitnessBenchmarkOptions {
   /// The last streams of the workload. Their primaries run with replicas on the last worker loop,
   /// so that generating large records delays no other primary.
   size_t bulk_stream_count = 0;
+  /// Adds the tables `phases` and `threads`. Requires a traced log host.
+  bool reports_phases = false;
   std::vector<std::string> labels;
 };
 

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <random>
@@ -74,6 +75,10 @@ Status validate_options(const WitnessOptions& options) {
   if (options.witness_count > 1 && (!options.host.address.empty() || !options.wal_path.empty())) {
     return refuse("--witnesses 2 excludes --address and --postgres-wal");
   }
+  if (benchmark.reports_phases &&
+      (options.witness_count > 1 || options.host.directories.size() != 1)) {
+    return refuse("--phases needs one witness with one --directory");
+  }
   if (benchmark.offline_stream_count > options.group.stream_count) {
     return refuse("--offline-streams must be at most --streams");
   }
@@ -134,6 +139,7 @@ std::vector<std::string> list_labels(const WitnessOptions& options) {
   if (options.witness_count > 1 && options.mirror_directories.empty())
     labels.emplace_back("both witnesses on one device");
   if (!options.host.address.empty()) labels.emplace_back("external witness on unknown storage");
+  if (options.host.is_traced) labels.emplace_back("traced, which adds to witness_rss_mb");
   if (!options.runtime.tls.ca_file.empty()) labels.emplace_back("TLS");
   if (options.benchmark.compression != LogWriterOptions().compression) {
     labels.push_back("compression: " +
@@ -156,6 +162,14 @@ Status load_postgres_options(WitnessOptions& options) {
   return {};
 }
 
+/// Tells the threads apart in the table of --phases and in a profile.
+void name_threads(const Harness& harness, size_t primary_count, size_t replica_count) {
+  for (size_t index = primary_count; index < harness.worker_loops.size(); ++index) {
+    const char* name = index < primary_count + replica_count ? "replica" : "login";
+    harness.worker_loops[index]->post([name] { pthread_setname_np(pthread_self(), name); });
+  }
+}
+
 Status run_witness(WitnessOptions& options) {
   WitnessBenchmarkOptions& benchmark = options.benchmark;
   benchmark.workload = options.workload;
@@ -163,6 +177,7 @@ Status run_witness(WitnessOptions& options) {
   benchmark.max_replica_lag = options.max_replica_lag;
   benchmark.workload.groups = list_groups(options, options.group.rate);
   benchmark.bulk_stream_count = options.bulk_group.stream_count;
+  options.host.is_traced = benchmark.reports_phases;
   RETURN_IF_ERROR(validate_options(options));
   std::unique_ptr<TemporaryDirectory> certificate_directory;
   if (options.uses_generated_tls) {
@@ -179,6 +194,7 @@ Status run_witness(WitnessOptions& options) {
   const std::string prefix = benchmark.stream_prefix;
   const auto coordinate = [&](Harness& harness) -> Status {
     benchmark.labels = list_labels(options);
+    name_threads(harness, benchmark.primary_thread_count, replica_thread_count);
     if (benchmark.postgres) {
       std::vector<EventLoop*>& loops = harness.worker_loops;
       benchmark.postgres->login_loops.assign(loops.end() - kLoginThreadCount, loops.end());
@@ -223,6 +239,10 @@ void add_host_options(CLI::App& command, WitnessOptions& options) {
   add_duration_option(command, "--restart-at", options.benchmark.restart_offset,
                       "Kill and restart the witness this long after the warm-up")
       ->excludes(address);
+  command
+      .add_flag("--phases", options.benchmark.reports_phases,
+                "Trace the log host, and report the phases of a commit and the threads' time")
+      ->excludes("--restart-at");
   add_size_option(command, "--stream-cap", options.group.cap_bytes, "Retention cap per stream");
   add_runtime_options(command, options.runtime);
   command.remove_option(command.get_option("--etcd"));

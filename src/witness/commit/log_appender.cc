@@ -21,10 +21,15 @@ LogAppender::LogAppender(Acknowledger& acknowledger, StreamContext context, Hand
       record_end_lsn_(write_lsn_),
       scanner_(context.adapter.create_scanner(write_lsn_)) {
   CHECK(scanner_, "a writer opens at write_lsn={} before the adapter has its metadata", write_lsn_);
+  trace_position(TraceEvent::kWriterOpened, context.metadata.configuration.system_id.value, {});
 }
 
 LogAppender::~LogAppender() {
   if (acknowledger_) acknowledger_->remove_writer();
+}
+
+void LogAppender::trace_position(TraceEvent event, uint64_t position, TimePoint time) const {
+  record_trace({event, context_.metadata.runs.head.value_or(0), position, 0, time});
 }
 
 Lsn LogAppender::get_cap_lsn() const {
@@ -43,6 +48,7 @@ Status LogAppender::append(Lsn begin_lsn, Bytes data) {
   }
   ASSIGN_OR_RETURN(const Lsn record_end_lsn, scanner_->scan(data.view()));
   write_lsn_ += data.size();
+  trace_position(TraceEvent::kLogReceived, record_end_lsn.value, now);
   if (record_end_lsn > record_end_lsn_ && arrivals_.size() < kMaxArrivalCount) {
     arrivals_.push_back({record_end_lsn, now});
   }
@@ -77,6 +83,7 @@ bool LogAppender::raise_progress(WriterProgress progress) {
   if (progress.flush_lsn > progress_.flush_lsn) {
     const TimePoint now = context_.shard.loop.get_time();
     acknowledge_time_ = now;
+    trace_position(TraceEvent::kLogAcknowledged, progress.flush_lsn.value, now);
     acknowledge_latency_ = arrivals_.empty() ? Duration{} : now - arrivals_.front().time;
     while (!arrivals_.empty() && arrivals_.front().record_end_lsn <= progress.flush_lsn) {
       context_.shard.acknowledge_latency_ns.record((now - arrivals_.front().time).count());

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "base/trace.h"
 #include "witness/commit/latency_tracker.h"
 #include "witness/stream/stream_context.h"
 
@@ -45,6 +46,8 @@ class LogAppender final : public StreamWriter {
     Lsn record_end_lsn;
     TimePoint time;
   };
+
+  void trace_position(TraceEvent event, uint64_t position, TimePoint time) const;
 
   Acknowledger* acknowledger_;
   StreamContext context_;
