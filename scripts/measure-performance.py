@@ -58,6 +58,8 @@ CASES = {
     "pg": f"{POSTGRES_LOAD} --rate 1000000",
     "pg-tls": f"{POSTGRES_LOAD} --rate 1000000 --tls",
     "host-peak": f"{HOST} --rate 1600000",
+    "host-probe": f"{GENERATE_WAL} && {PROBE} --duration 20s --rate 1600000 --postgres-wal $WAL"
+    " --tls --group-writer --lanes 10",
     "host-native": f"{LOAD} --tls --rate 1600000 {LEDGER}",
     "host-skew": f"{HOST} --rate 800000 --stream-skew 1.0",
     "host-streams": f"{HOST} --rate 400000 --streams 400",

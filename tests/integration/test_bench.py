@@ -112,9 +112,10 @@ def test_phases_cover_the_commits(tmp_path):
     assert slowest_sum_us == pytest.approx(total["slowest_mean_us"], abs=len(phases))
 
 
-def test_probe_commits_and_forwards(tmp_path):
+@pytest.mark.parametrize("costs", [(), ("--group-writer", "--tls"), ("--group-writer", "--lz4")])
+def test_probe_commits_and_forwards(tmp_path, costs):
     flags = ("--file-size=16MiB", "--max-replica-lag=60s", "--record-size=1500:999,5MB:1")
-    report = run_bench("probe", "--directory", tmp_path, *flags, *LOAD_FLAGS)
+    report = run_bench("probe", "--directory", tmp_path, *flags, *costs, *LOAD_FLAGS)
     assert all(report[field] >= 0 for field in REQUIRED_FIELDS)
     assert report["valid"] and report["replica_lag_p99_us"] > 0
     assert report["commits_per_s"] > 0 and report["failed_commits"] == 0

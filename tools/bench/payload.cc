@@ -60,9 +60,9 @@ void append_posting(Random& random, uint64_t timestamp_us, std::string& output) 
 
 }  // namespace
 
-PayloadPool::PayloadPool(const Group& group, uint64_t seed)
+PayloadPool::PayloadPool(const Group& group, uint64_t seed, std::string_view content)
     : sizes_(group.sizes), size_choice_(list_weights(group.sizes)) {
-  std::string pool;
+  std::string pool(content.substr(0, kPayloadPeriod));
   Random random(seed);
   uint64_t timestamp_us = 1'800'000'000'000'000;
   while (pool.size() < kPayloadPeriod) {

@@ -14,7 +14,6 @@ constexpr Lsn kBeginLsn = WalGenerator::kBeginLsn;
 constexpr uint64_t kMaxMessageBytes = 128 * kKiB;
 /// A log host that reconnects compares the end of its log with the primary's.
 constexpr uint64_t kRetainedBytes = 128 * kKiB;
-constexpr uint64_t kVerificationBytes = 16 * kKiB;
 constexpr Duration kReconnectInterval = std::chrono::milliseconds(20);
 
 Result<std::unique_ptr<PostgresServer>> create_server(EventLoop& loop,
@@ -57,6 +56,7 @@ class PostgresPrimary final : public PacedPrimary {
   }
 
   void send_log() override {
+    get_stream().checksums.append_log(unflushed_wal_);
     wal_.append(Bytes(unflushed_wal_));
     unflushed_wal_.clear();
     send_messages();
@@ -100,7 +100,6 @@ class PostgresStandby final : public SyntheticReplica {
                   const PostgresNodeOptions& options)
       : SyntheticReplica(loop, stream, std::move(name)),
         options_(options),
-        generator_(options.sample, stream.configuration.system_id),
         reconnect_timer_(loop.create_timer([this] { open_session(); })) {}
 
   /// The log host advances a slot only as far as the node at the replica's address confirms.
@@ -150,20 +149,9 @@ class PostgresStandby final : public SyntheticReplica {
   }
 
   void receive_wal(std::string_view data) {
-    const Lsn begin_lsn = get_flush_lsn();
     record_paced_delivery(get_received_bytes() + data.size());
-    while (!data.empty()) {
-      if (verified_bytes_ == expected_wal_.size()) {
-        expected_wal_.clear();
-        verified_bytes_ = 0;
-        generator_.generate_records(generator_.get_end_lsn() + kVerificationBytes, expected_wal_);
-      }
-      const auto expected = std::string_view(expected_wal_).substr(verified_bytes_, data.size());
-      if (!data.starts_with(expected)) {
-        record_wrong_log(fmt::format("wrong WAL after {}", postgres::format_lsn(begin_lsn)));
-      }
-      verified_bytes_ += expected.size();
-      data.remove_prefix(expected.size());
+    if (!get_stream().checksums.verify_log(cursor_, data)) {
+      record_wrong_log(fmt::format("wrong WAL before {}", postgres::format_lsn(get_flush_lsn())));
     }
     schedule_status();
   }
@@ -179,10 +167,7 @@ class PostgresStandby final : public SyntheticReplica {
   }
 
   const PostgresNodeOptions& options_;
-  WalGenerator generator_;
-  std::string expected_wal_;
-  /// Of expected_wal_.
-  size_t verified_bytes_ = 0;
+  LogChecksums::Cursor cursor_;
   std::unique_ptr<PostgresServer> server_;
   std::optional<postgres::ReplicationConnection> connection_;
   std::optional<postgres::WalDownload> download_;

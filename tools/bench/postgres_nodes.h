@@ -24,7 +24,7 @@ struct PostgresNodeOptions {
 /// payloads. `options` must outlive the node.
 Result<std::unique_ptr<SyntheticPrimary>> create_postgres_primary(
     EventLoop& loop, SyntheticStream& stream, const PostgresNodeOptions& options);
-/// The standby compares every byte with the primary's WAL.
+/// The standby compares the checksum of its WAL with the primary's.
 Result<std::unique_ptr<SyntheticReplica>> create_postgres_standby(
     EventLoop& loop, SyntheticStream& stream, size_t replica_index,
     const PostgresNodeOptions& options);

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "io/local_files.h"
 #include "program/runtime.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/harness.h"
@@ -16,6 +17,8 @@ constexpr Duration kStartDelay = std::chrono::milliseconds(100);
 
 struct ProbeOptions : LoadOptions {
   std::string directory;
+  std::string wal_path;
+  std::string wal;
   ProbeServerOptions server;
   Duration send_interval = PacedPrimary::kDefaultSendInterval;
 };
@@ -25,9 +28,12 @@ class ProbeTrial {
   ProbeTrial(Harness& harness, const ProbeOptions& options, ProbeServer& server)
       : options_(options),
         server_(server),
-        payloads_(options.workload.groups.front(), options.workload.seed),
+        payloads_(options.workload.groups.front(), options.workload.seed, options.wal),
         facts_{.labels = {"probe: no framing, index or fencing",
                           "primaries and replicas without a local disk"}} {
+    if (options.server.uses_tls)
+      facts_.labels.emplace_back("the cipher of TLS, only on the server");
+    if (options.server.compresses) facts_.labels.emplace_back("LZ4 before the write");
     if (is_on_tmpfs(options.directory)) facts_.labels.emplace_back("probe on tmpfs");
     for (const StreamLoad& load : list_streams(options.workload)) {
       SyntheticStream& stream = streams_.emplace_back();
@@ -90,9 +96,18 @@ class ProbeTrial {
   SyntheticNodes nodes_;
 };
 
+Status load_wal(ProbeOptions& options) {
+  options.server.checksums_records = true;
+  ASSIGN_OR_RETURN(options.wal, read_file(options.wal_path, kGiB));
+  if (options.wal.size() >= kPayloadPeriod) return {};
+  return make_error(ErrorCode::kInvalidArgument, "--postgres-wal has size={}; the minimum is {}",
+                    options.wal.size(), kPayloadPeriod);
+}
+
 Status run_probe(ProbeOptions& options) {
   options.workload.groups = {options.group};
   RETURN_IF_ERROR(validate_workload(options.workload));
+  if (!options.wal_path.empty()) RETURN_IF_ERROR(load_wal(options));
   const size_t stream_count = options.group.stream_count;
   options.server.replica_count = options.replica_count;
   options.thread_count = choose_thread_count(options.thread_count, stream_count);
@@ -129,6 +144,15 @@ void add_probe_command(CLI::App& program) {
       ->check(CLI::Range(1, 64));
   command.add_option("--forwarders", options->server.forwarder_count, "Threads that feed replicas")
       ->check(CLI::Range(1, 64));
+  command.add_flag("--group-writer", options->server.has_group_writer,
+                   "One thread writes for all lanes, as in the witness");
+  command.add_flag("--tls", options->server.uses_tls,
+                   "Pay for decrypting the log, and for encrypting it for each replica");
+  command.add_flag("--lz4", options->server.compresses, "Compress the log before the write");
+  command
+      .add_option("--postgres-wal", options->wal_path,
+                  "Send the bytes of this file, and pay for a checksum of each WAL record")
+      ->excludes("--payload");
   add_duration_option(command, "--send-interval", options->send_interval,
                       "Least time between a primary's sends while it has log in flight");
   set_action(command, [options] { return run_probe(*options); });

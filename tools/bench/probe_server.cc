@@ -3,11 +3,9 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <sys/epoll.h>
-#include <sys/eventfd.h>
+#include <sys/uio.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <climits>
 #include <cstring>
@@ -16,153 +14,78 @@
 #include <thread>
 
 #include "base/check.h"
-#include "base/checksum.h"
 #include "base/units.h"
+#include "tools/bench/probe_lane.h"
 #include "tools/bench/process.h"
-#include "walwitness/bytes.h"
 
 namespace walwitness::bench {
 namespace {
 
-/// A batch starts with its checksum.
-constexpr size_t kHeaderBytes = sizeof(uint32_t);
-constexpr size_t kMaxReceiveBytes = 512 * kKiB;
-constexpr size_t kMaxBatchBytes = 4 * kMiB;
-constexpr size_t kBufferBytes = 2 * kMaxBatchBytes;
-constexpr size_t kInitialBufferCount = 4;
-/// A lane waits when slow replicas hold this many of its buffers.
-constexpr size_t kMaxBufferCount = 64;
 constexpr Duration kForwardInterval = std::chrono::milliseconds(3);
 constexpr timeval kAcceptTimeout{.tv_sec = 30};
 
-Buffer allocate_batch_buffer() {
-  Buffer buffer = Buffer::allocate_huge_pages(kBufferBytes);
-  std::memset(buffer.data(), 1, buffer.size());
-  return buffer;
-}
-
-struct alignas(64) ProbeStream {
-  FileDescriptor primary;
-  std::vector<FileDescriptor> replicas;
-  uint64_t received_bytes = 0;
-  /// Guards durable_ranges.
-  std::mutex mutex;
-  /// What the forwarder has not taken yet.
-  std::vector<Bytes> durable_ranges;
-};
-
-class ProbeLane {
+/// Writes the batches of some lanes, one group at a time.
+class ProbeWriter {
  public:
-  ProbeLane(int file, uint64_t file_begin, uint64_t file_end)
-      : file_(file), file_begin_(file_begin), file_end_(file_end), file_offset_(file_begin) {
-    watch_descriptor(stop_event_.get(), nullptr);
-    while (buffers_.size() < kInitialBufferCount) buffers_.push_back(allocate_batch_buffer());
+  ProbeWriter(int file, uint64_t file_begin, uint64_t file_end, std::vector<ProbeLane*> lanes)
+      : file_(file),
+        file_begin_(file_begin),
+        file_end_(file_end),
+        file_offset_(file_begin),
+        lanes_(std::move(lanes)) {}
+
+  int get_write_error() const { return write_error_; }
+  void notify_input() {
+    ++input_count_;
+    input_count_.notify_one();
   }
 
-  void add_stream(ProbeStream& stream) { watch_descriptor(stream.primary.get(), &stream); }
-  int get_write_error() const { return write_error_; }
-  uint64_t get_buffer_bytes() const { return buffer_count_ * kBufferBytes; }
-
   void run(const std::stop_token& stop_token) {
-    const std::stop_callback wake_up(stop_token, [this] { eventfd_write(stop_event_.get(), 1); });
-    while (!stop_token.stop_requested() && write_error_ == 0) {
-      if (!reserve_buffer()) {
-        std::this_thread::sleep_for(kForwardInterval);
-      } else if (const size_t size = receive_batch(); !receipts_.empty() && write_batch(size)) {
-        acknowledge_batch();
-      }
+    const std::stop_callback wake_up(stop_token, [this] { notify_input(); });
+    for (uint32_t count = input_count_; !stop_token.stop_requested(); count = input_count_) {
+      if (!write_group(/*wakes_lanes=*/true)) input_count_.wait(count);
     }
   }
 
- private:
-  struct Receipt {
-    ProbeStream* stream = nullptr;
-    Bytes range;
-  };
-
-  void watch_descriptor(int descriptor, ProbeStream* stream) const {
-    epoll_event event{.events = EPOLLIN, .data = {.ptr = stream}};
-    epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event);
-  }
-
-  /// Makes space for the largest batch, in the first buffer that no forwarder uses.
-  bool reserve_buffer() {
-    if (buffer_offset_ + kMaxBatchBytes <= kBufferBytes) return true;
-    const size_t index = std::ranges::find_if(buffers_, &Buffer::is_unique) - buffers_.begin();
-    if (index == kMaxBufferCount) return false;
-    if (index == buffers_.size()) buffers_.push_back(allocate_batch_buffer());
-    buffer_count_ = buffers_.size();
-    buffer_index_ = index;
-    buffer_offset_ = 0;
+  /// Returns false if nothing became durable.
+  bool write_group(bool wakes_lanes) {
+    if (write_error_ != 0) return false;
+    batches_.clear();
+    parts_.clear();
+    size_t size = 0;
+    for (ProbeLane* lane : lanes_) {
+      const Bytes& batch = batches_.emplace_back(lane->take_batch());
+      if (!batch.empty()) parts_.push_back({const_cast<char*>(batch.data()), batch.size()});
+      size += batch.size();
+    }
+    if (size == 0) return false;
+    if (file_offset_ + size > file_end_) file_offset_ = file_begin_;
+    const ssize_t written_bytes =
+        pwritev(file_, parts_.data(), parts_.size(), static_cast<off_t>(file_offset_));
+    if (std::cmp_not_equal(written_bytes, size)) {
+      write_error_ = written_bytes < 0 ? errno : ENOSPC;
+      return false;
+    }
+    file_offset_ += size;
+    for (ProbeLane* lane : lanes_) lane->finish_batch(wakes_lanes);
     return true;
   }
 
-  /// Waits for input, reads each ready socket once, and returns the size of the batch.
-  size_t receive_batch() {
-    const int event_count = epoll_wait(epoll_.get(), events_.data(), events_.size(), -1);
-    const Buffer& buffer = buffers_[buffer_index_];
-    size_t size = kHeaderBytes;
-    for (int index = 0; index < event_count; ++index) {
-      auto* stream = static_cast<ProbeStream*>(events_[index].data.ptr);
-      if (stream == nullptr) continue;
-      // Each of the remaining sockets keeps an equal share of the space.
-      const size_t limit =
-          std::min(kMaxReceiveBytes, (kMaxBatchBytes - size) / (event_count - index));
-      const ssize_t byte_count =
-          recv(stream->primary.get(), buffer.data() + buffer_offset_ + size, limit, MSG_DONTWAIT);
-      if (byte_count > 0) {
-        receipts_.push_back({stream, buffer.share(buffer_offset_ + size, byte_count)});
-        stream->received_bytes += byte_count;
-        size += byte_count;
-      } else if (byte_count == 0 || errno != EAGAIN) {
-        epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, stream->primary.get(), nullptr);
-      }
-    }
-    return size;
-  }
-
-  bool write_batch(size_t size) {
-    char* batch = buffers_[buffer_index_].data() + buffer_offset_;
-    const uint32_t checksum = compute_checksum({batch + kHeaderBytes, size - kHeaderBytes});
-    std::memcpy(batch, &checksum, sizeof checksum);
-    size = (size + Buffer::kAlignment - 1) & ~(Buffer::kAlignment - 1);
-    if (file_offset_ + size > file_end_) file_offset_ = file_begin_;
-    const ssize_t written_bytes = pwrite(file_, batch, size, static_cast<off_t>(file_offset_));
-    if (std::cmp_not_equal(written_bytes, size)) write_error_ = written_bytes < 0 ? errno : ENOSPC;
-    file_offset_ += size;
-    buffer_offset_ += size;
-    return write_error_ == 0;
-  }
-
-  void acknowledge_batch() {
-    for (const auto& [stream, range] : receipts_) {
-      send(stream->primary.get(), &stream->received_bytes, sizeof(uint64_t), MSG_NOSIGNAL);
-    }
-    for (auto& [stream, range] : receipts_) {
-      if (stream->replicas.empty()) continue;
-      const std::lock_guard lock(stream->mutex);
-      stream->durable_ranges.push_back(std::move(range));
-    }
-    receipts_.clear();
-  }
-
+ private:
   const int file_;
   const uint64_t file_begin_;
   const uint64_t file_end_;
   uint64_t file_offset_;
-  FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
-  FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
-  std::array<epoll_event, 256> events_{};
-  std::vector<Buffer> buffers_;
-  size_t buffer_index_ = 0;
-  size_t buffer_offset_ = 0;
-  std::vector<Receipt> receipts_;
-  std::atomic<size_t> buffer_count_ = kInitialBufferCount;
+  const std::vector<ProbeLane*> lanes_;
+  std::vector<Bytes> batches_;
+  std::vector<iovec> parts_;
+  std::atomic<uint32_t> input_count_ = 0;
   std::atomic<int> write_error_ = 0;
 };
 
 /// Sends the durable log of `stream` to its replicas, and blocks while one of them is slow.
-void forward_stream(ProbeStream& stream) {
+void forward_stream(ProbeStream& stream, bool uses_tls) {
+  thread_local ProbeCipher cipher;
   thread_local std::vector<Bytes> ranges;
   thread_local std::vector<iovec> parts;
   {
@@ -174,6 +97,9 @@ void forward_stream(ProbeStream& stream) {
     parts.push_back({const_cast<char*>(range.data()), range.size()});
   }
   for (const FileDescriptor& replica : stream.replicas) {
+    for (const Bytes& range : ranges) {
+      if (uses_tls) cipher.transform_records(range.view());
+    }
     for (size_t index = 0; index < parts.size(); index += IOV_MAX) {
       const msghdr message{.msg_iov = &parts[index],
                            .msg_iovlen = std::min<size_t>(parts.size() - index, IOV_MAX)};
@@ -189,9 +115,14 @@ class LaneProbeServer final : public ProbeServer {
  public:
   LaneProbeServer(int file, const ProbeServerOptions& options) : options_(options) {
     const uint64_t lane_bytes = options.file_bytes / options.lane_count / kMiB * kMiB;
+    std::vector<ProbeLane*> all_lanes;
     for (size_t index = 0; index < options.lane_count; ++index) {
-      lanes_.emplace_back(file, index * lane_bytes, (index + 1) * lane_bytes);
+      all_lanes.push_back(&lanes_.emplace_back(options_));
+      if (options.has_group_writer) continue;
+      writers_.emplace_back(file, index * lane_bytes, (index + 1) * lane_bytes,
+                            std::vector{all_lanes.back()});
     }
+    if (options.has_group_writer) writers_.emplace_back(file, 0, options.file_bytes, all_lanes);
   }
 
   /// Ends the blocking sends, so that the threads can stop.
@@ -227,8 +158,18 @@ class LaneProbeServer final : public ProbeServer {
       RETURN_IF_ERROR(accept_connection());
     }
     assign_lanes(stream_rates);
-    for (ProbeLane& lane : lanes_) {
-      threads_.emplace_back([&lane](const std::stop_token& stop_token) { lane.run(stop_token); });
+    for (size_t index = 0; index < lanes_.size(); ++index) {
+      const auto on_input = [this, index] {
+        if (options_.has_group_writer) return writers_.front().notify_input();
+        writers_[index].write_group(/*wakes_lanes=*/false);
+      };
+      threads_.emplace_back([this, index, on_input](const std::stop_token& stop_token) {
+        lanes_[index].run(stop_token, on_input);
+      });
+    }
+    if (options_.has_group_writer) {
+      threads_.emplace_back(
+          [this](const std::stop_token& stop_token) { writers_.front().run(stop_token); });
     }
     for (size_t index = 0; index < options_.forwarder_count; ++index) {
       threads_.emplace_back(
@@ -238,8 +179,8 @@ class LaneProbeServer final : public ProbeServer {
   }
 
   Status get_status() const override {
-    for (const ProbeLane& lane : lanes_) {
-      errno = lane.get_write_error();
+    for (const ProbeWriter& writer : writers_) {
+      errno = writer.get_write_error();
       if (errno != 0) return make_system_error("write the probe's file");
     }
     return {};
@@ -248,7 +189,7 @@ class LaneProbeServer final : public ProbeServer {
   ProcessUsage read_usage() override {
     ProcessUsage usage;
     for (std::jthread& thread : threads_) usage.cpu_time += read_cpu_time(thread.native_handle());
-    for (const ProbeLane& lane : lanes_) usage.peak_resident_bytes += lane.get_buffer_bytes();
+    for (const ProbeLane& lane : lanes_) usage.peak_resident_bytes += lane.get_allocated_bytes();
     return usage;
   }
 
@@ -283,7 +224,7 @@ class LaneProbeServer final : public ProbeServer {
   void run_forwarder(size_t first_index, const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       for (size_t index = first_index; index < streams_.size(); index += options_.forwarder_count) {
-        forward_stream(streams_[index]);
+        forward_stream(streams_[index], options_.uses_tls);
       }
       std::this_thread::sleep_for(kForwardInterval);
     }
@@ -294,6 +235,7 @@ class LaneProbeServer final : public ProbeServer {
   uint16_t port_ = 0;
   std::deque<ProbeStream> streams_;
   std::deque<ProbeLane> lanes_;
+  std::deque<ProbeWriter> writers_;
   std::vector<std::jthread> threads_;
 };
 
@@ -301,18 +243,19 @@ class LaneProbeServer final : public ProbeServer {
 
 Result<FileDescriptor> create_probe_file(const std::string& path,
                                          const ProbeServerOptions& options) {
-  if (options.file_bytes < options.lane_count * kMaxBatchBytes) {
+  if (options.file_bytes < options.lane_count * kMaxProbeBatchBytes) {
     return make_error(ErrorCode::kInvalidArgument, "--file-size must be at least {} per lane",
-                      format_size(kMaxBatchBytes));
+                      format_size(kMaxProbeBatchBytes));
   }
   FileDescriptor file(
       open(path.c_str(), O_WRONLY | O_CREAT | O_DIRECT | O_DSYNC | O_CLOEXEC, 0600));
   if (!file.is_open()) return make_system_error("create the probe's file with O_DIRECT");
-  const Buffer filler = allocate_batch_buffer();
-  for (uint64_t offset = 0; offset < options.file_bytes; offset += kBufferBytes) {
+  const Buffer filler = Buffer::allocate_huge_pages(kMaxProbeBatchBytes);
+  std::memset(filler.data(), 1, filler.size());
+  for (uint64_t offset = 0; offset < options.file_bytes; offset += kMaxProbeBatchBytes) {
     errno = ENOSPC;
-    if (pwrite(file.get(), filler.data(), kBufferBytes, static_cast<off_t>(offset)) !=
-        kBufferBytes) {
+    if (pwrite(file.get(), filler.data(), kMaxProbeBatchBytes, static_cast<off_t>(offset)) !=
+        kMaxProbeBatchBytes) {
       return make_system_error("fill the probe's file");
     }
   }

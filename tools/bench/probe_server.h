@@ -17,18 +17,25 @@ struct ProbeGreeting {
 };
 
 struct ProbeServerOptions {
-  /// Each lane overwrites an equal part of the file in a cycle.
+  /// Each writer overwrites an equal part of the file in a cycle.
   uint64_t file_bytes = 2 * kGiB;
   size_t lane_count = 4;
   size_t forwarder_count = 4;
   size_t replica_count = 2;
+  /// One thread writes the batches of all lanes together. Otherwise each lane writes its own.
+  bool has_group_writer = false;
+  /// Pays for AES-GCM on the input and on each replica's output. The connections stay plain.
+  bool uses_tls = false;
+  /// Pays for a checksum of each WAL record.
+  bool checksums_records = false;
+  /// Writes the log compressed with LZ4. Replicas still get it uncompressed.
+  bool compresses = false;
 };
 
 /// The least that a log host must do, as an upper bound for the witness. A lane's thread reads its
-/// sockets straight into a batch, checksums it, makes it durable with one blocking write, and sends
-/// each primary its cumulative byte count as a u64. Socket buffers collect the next batch
-/// meanwhile. Forwarders send the same memory to the replicas. There is no framing, index, fencing,
-/// retention or recovery.
+/// sockets, checksums the log and copies it into a batch. After a durable write, it sends each
+/// primary its cumulative byte count as a u64. Forwarders send the same memory to the replicas.
+/// There is no framing, index, fencing, retention or recovery.
 class ProbeServer {
  public:
   virtual ~ProbeServer() = default;

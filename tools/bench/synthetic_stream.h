@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "tools/bench/commit_phases.h"
+#include "tools/bench/log_checksums.h"
 #include "tools/bench/payload.h"
 #include "tools/bench/send_times.h"
 #include "walwitness/configuration.h"
@@ -19,6 +20,8 @@ struct alignas(64) SyntheticStream {
   std::atomic<uint64_t> committed_bytes = 0;
   /// Only a PacedPrimary records them.
   SendTimes send_times;
+  /// Only of a PostgreSQL stream.
+  LogChecksums checksums;
   /// If not 0, the primary adds one in so many measured commits to traced_commits.
   uint64_t trace_interval = 0;
   /// The position of offset 0.

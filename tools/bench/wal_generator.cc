@@ -16,6 +16,8 @@ using postgres::SegmentHeader;
 using postgres::WalRecordHeader;
 
 constexpr size_t kMaxSampleBytes = kGiB;
+constexpr size_t kPrefetchBytes = 4 * kKiB;
+constexpr size_t kCacheLineBytes = 64;
 
 /// Removes the page headers from whole pages, up to the first page that is not the next one.
 std::string join_pages(std::string_view content, const PageHeader& first_header) {
@@ -110,6 +112,13 @@ bool WalGenerator::write_whole_records(Lsn end_lsn, std::string& output) {
   }
   const size_t byte_count = offsets[record_count] - offsets[0];
   output.append(sample_.records, offsets[0], byte_count);
+  // The sample exceeds the cache, and the runs are too short for the hardware's prefetcher.
+  const size_t prefetch_end =
+      std::min(offsets[record_count] + kPrefetchBytes, sample_.records.size());
+  for (size_t offset = offsets[0] + kPrefetchBytes; offset < prefetch_end;
+       offset += kCacheLineBytes) {
+    __builtin_prefetch(&sample_.records[offset]);
+  }
   char* records = output.data() + output.size() - byte_count;
   for (const uint32_t offset : offsets.first(record_count)) {
     link_record(records + (offset - offsets[0]), end_lsn_ + (offset - offsets[0]));

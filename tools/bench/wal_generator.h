@@ -24,7 +24,7 @@ Result<WalSample> parse_wal_sample(std::string_view content);
 Result<WalSample> load_wal_sample(const std::string& path);
 
 /// Writes valid WAL of any length by repeating the records of a sample, with new page headers,
-/// links and checksums. The bytes depend only on the arguments, so a standby can verify them.
+/// links and checksums. The bytes depend only on the arguments.
 class WalGenerator {
  public:
   static constexpr uint32_t kSegmentBytes = 16 * kMiB;

@@ -114,7 +114,10 @@ Status NativeWriterSession::handle_frame(const Frame& frame) {
   RETURN_IF_ERROR(writer_->advance_commit_lsn(append.commit_lsn));
   writer_->set_stall(append.stall);
   if (append.echo_time > Duration{} && std::exchange(is_round_trip_due_, false)) {
-    writer_->record_round_trip(stream_.get_loop().get_time() - TimePoint(append.echo_time));
+    const Duration round_trip = stream_.get_loop().get_time() - TimePoint(append.echo_time);
+    // The two clocks' rates differ slightly, which can make a short round trip negative.
+    if (round_trip > -kKeepaliveInterval && round_trip < kSessionTimeout)
+      writer_->record_round_trip(round_trip);
   }
   const size_t overhead_bytes =
       frame.payload_offset == 0 ? sizeof(FrameHeader) + frame.body.size() : 0;
