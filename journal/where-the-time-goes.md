@@ -1,0 +1,149 @@
+# Where the time goes
+
+The main job is one log host with 40 PostgreSQL primaries over TLS, two standbys each, and 1,600,000 commits/s of 1,500 B (2.4 GB/s), at a
+worst-stream p99 of 2 ms. The primaries and standbys are synthetic, have no disks, and share the machine.
+
+These are model-run measurements on idle virtual machines with 32 vCPUs (AMD EPYC), one virtual disk and loopback. Unless stated, a cell has
+three runs of 3 to 8 s, which is too short to publish, times are in ms, and p99 is the worst stream's.
+
+## The limit
+
+| Resource | At 2.4 GB/s | How it was counted |
+|---|---|---|
+| Disk | 1.8 to 2.6 GB/s in durable 1 MiB writes, by machine. One write takes 0.16 ms at 4 KiB, 0.3 ms at 512 KiB and 0.9 ms at 2 MiB | fio with `O_DIRECT` and `O_DSYNC`, overwriting |
+| Latency | A commit waits for half a write and then for its own, and a write must last long enough to carry what arrived meanwhile. Near the disk's bandwidth that grows without bound | From the row above |
+| CPU | 9 cores without compression, 14 with LZ4 before the write | `walwitness-bench probe`, or its forerunner: receive, decrypt, checksum, write, acknowledge, and encrypt for two replicas |
+
+## The phases of a commit
+
+`scripts/measure-performance.py --flag phases CASE` follows sampled commits through a trace of the log host; see
+[Benchmarking](../docs/benchmarking.md#the-phases-of-a-commit). Histograms inside the host were the alternative. They cannot see the socket, and
+cannot say which phase made a slow commit slow, because their quantiles belong to different commits.
+
+With the [WAL client](wal-client.md) and our own TLS records, but the threads and the write path of 0.3.0. A cell has the median, the p99,
+and the mean over the slowest 1% of all commits. Steal time was at most 0.6%.
+
+| Phase | 1,600,000, the best of three runs | 1,600,000, the middle run | 100,000 over 400 streams, the middle run |
+|---|---|---|---|
+| Waiting on the primary | 0.12 / 1.0 / 0.25 | 0.25 / 1,129 / 592 | 0.04 / 1.3 / 0.27 |
+| Socket | 0.09 / 26 / **45** | 164 / 1,134 / **1,036** | 3.0 / 11 / **12** |
+| Lane | 0.15 / 36 / **36** | 34 / 299 / 116 | 1.3 / 3.7 / 3.4 |
+| Wait for the group | 2.0 / 10 / 6.2 | 7.9 / 17 / 5.4 | 0.06 / 3.1 / 0.47 |
+| Write | 4.2 / 12 / 8.3 | 10 / 19 / 7.4 | 0.41 / 2.0 / 0.72 |
+| Wake-up of the lane | 0.13 / 1.7 / 1.2 | 0.80 / 13 / 2.2 | 1.2 / 4.0 / 3.4 |
+| Acknowledgement | 0.17 / 0.82 / 0.52 | 0.46 / 5.6 / 0.97 | 1.0 / 2.6 / 2.1 |
+| Total | 7.1 / 75 / 98 | 247 / 1,685 / 1,759 | 7.7 / 20 / 22 |
+| Thousand commits/s | 1,621 | 1,319; the worst run had 1,112, and broke a slot | 100 |
+| Lanes: work / polling / run queue | 10: 58 / 38 / 2% | 10: 51 / 22 / 3% | 3: 100 / 0 / 0% |
+| Forwarders | 6: 81 / 0 / 6% | 6: 75 / 0 / 4% | 3: 78 / 0 / 0% |
+| Writer | 8 / 0 / 8% | 5 / 0 / 7% | 12 / 0 / 12% |
+
+- **At the peak the lanes wait for the disk.** Groups grow until a write takes 4 to 10 ms, then batches are full, and log queues in the lanes and
+  the sockets. The slowest commits are those that flow control held in their socket.
+- **With 400 streams the lanes compute.** Each commit is a message and an acknowledgement of its own, at 30 µs of a lane. The write is 5% of the latency.
+
+## The tail that TLS added
+
+200,000 commits/s on three lanes, with at most 0.05% steal time. Each row adds to the previous one.
+
+| Change | p50 | p99 | The generator's own delay, p99 |
+|---|---|---|---|
+| Release 0.3.0 and its benchmark | 1.1/1.1/1.2 | 8.8/10.6/10.1 | 0.66/0.84/0.43 |
+| The benchmark's TLS handshakes leave its load threads, and its generator is faster | 1.3/1.4/1.2 | 7.0/5.9/5.6 | 0.10 |
+| Our own WAL client and TLS records replace libpq's and OpenSSL's | 0.9/1.0/1.0 | 3.3/3.6/3.9 | 0.10 |
+| No periodic login at all, as an experiment | 0.8/1.1/0.9 | 2.8/4.4/2.6 | 0.10 |
+
+**The guess that logins block the lanes was wrong.** The log host already ran each step of a handshake on a worker thread. The benchmark did
+not: its 40 servers were each probed every 2 s, at the same moment, on the threads that generate load. The rest was the data path.
+
+So SQL monitoring stays on the lanes. A profile of the lanes with 200 idle streams, on a busy machine, gave 1.2 ms per stream and second, of which
+about a third is SQL and logins. The longest step is `PQfinish`, at 0.13 ms. With four streams on a lane that is 0.2% of its time, and moving it would
+have needed a second thread inside each stream's state. Logins cost CPU elsewhere: 1.1 cores of workers at 400 streams and one login per stream in 2 s.
+Without them, that case's p50 fell from 7.0/8.9/7.8 to 3.8/7.2/5.2 and its p99 from 23/27/23 to 23/21/20, but only the runs with logins were traced.
+[The probe now logs in less often](slow-is-not-failed.md).
+
+## The benchmark's own cost
+
+0.3.0's benchmark used 10 cores at 400,000 commits/s. At 1,600,000 it used 13.7 after the first three changes below, with its load threads 93% busy.
+
+| Change | Effect |
+|---|---|
+| The generator copies runs of records and patches their headers, and a primary wakes once per send instead of once per commit | 8.2 to 7.3 cores at 200,000, together with the moved handshakes |
+| The standbys use our own client and TLS records instead of libpq | 7.3 to 7.1 cores at 200,000 |
+| Standbys compare a CRC-32C with the primary's instead of generating the WAL again, and the generator prefetches its sample | 7.3 to 5.5 µs of CPU per commit; one run each, on a busy machine and tmpfs |
+
+What remains is mostly the kernel's loopback TCP (41%) and the cipher (32%). At low rates the figure is high because its 16 threads sleep and wake for each message.
+
+## Release 0.3.0: one log host
+
+Commit 9f9dde7. **Its published figures use the native protocol without TLS. Users run PostgreSQL with TLS, and that missed every target.**
+The limit here is a stand-alone forerunner of today's probe. It paid for decryption, record checksums, LZ4, one durable write per group, and
+encryption of the compressed log per replica.
+
+| Protocol, commits/s | p50 | p99 | Inside the host: mean | Write: mean | Probe: p50 | Probe: p99 | Probe: cores |
+|---|---|---|---|---|---|---|---|
+| PostgreSQL, 200,000 | 0.9/0.8/0.7 | 2.6/1.9/2.1 | 0.7/0.6/0.6 | 0.24/0.24/0.21 | | | |
+| With TLS, 200,000 | 1.4/1.4/1.3 | **9.2/8.3/8.2** | 1.1/1.1/0.9 | 0.25/0.25/0.25 | 0.6/0.4/0.5 | 2.8/0.9/2.0 | 3.5 |
+| With TLS, 400,000 | 101/31/2.6 | **730/998/203** | 5.4/4.0/2.3 | 0.96/0.52/0.44 | | | |
+| With TLS, 800,000; 8 lanes, 6 forwarders | 2.2/1.2/1.1 | 1,049/17/13 | 1.4/1.0/1.2 | 0.51/0.39/0.44 | 0.7/0.6/0.6 | 2.2/1.4/1.3 | 7.1 |
+| With TLS, 1,600,000; the same threads | Saturated | Commits fail | | | 0.9/0.8/0.8 | 5.5/1.9/2.5 | 11.6 |
+| Native, 800,000, incompressible | 1.1/1.1/1.0 | 2.5/2.8/2.4 | 0.8/0.8/0.8 | 0.40/0.38/0.37 | | | |
+| Native, 1,600,000, ledger records | 1.3/1.0/1.7 | 4.7/2.0/4.8 | 0.8/0.6/1.6 | 0.32/0.28/0.83 | | | |
+
+The first round had up to 2.5% steal time, and 8 to 9% in the probe variants of the next sentence; the other rounds at most 1.3%.
+At 1,600,000, the probe without LZ4 had a p99 of 11/2.1/1.9 on 8.8 cores, and with LZ4 but uncompressed forwarding 26/3.7/55 on 13.9. With 8 lanes instead of 10 it saturated.
+At 2,400,000 it had 21/7.5/4.7 on 16 cores.
+
+- **The lanes compute, and the disk waits.** At 400,000 the writer also spends 27 to 39% of its time in the run queue, probably behind a polling lane. At 800,000 the busiest forwarder is
+  89 to 95% busy. The default of three lanes came from a goal of three cores, which no longer applies.
+- AMD family 26 saturates near 700,000 instead. One profile there: lanes 56% of the host's CPU, of which the kernel 21, our code 14 and the cipher 10; forwarders 39%; the writer 2%.
+  Each byte is copied 12 times: three times on its way through the kernel, OpenSSL and libpq, once into a batch, and four times for each of two replicas.
+- **TLS adds a tail at any load.** The p99 was 1.1 with one stream at 40,000, 9 to 13 with 40 streams at 20,000 (about 2 without TLS; a busy
+  machine), and 34 to 47 with 400 streams at 100,000. The host's own p99 at 200,000 is between 3 and 5. [Its causes](#the-tail-that-tls-added) were found later.
+
+Traffic that it handles badly, without TLS:
+
+| Case | p99 |
+|---|---|
+| Native, 800,000 in bursts of five times the mean | 9/25/15 |
+| PostgreSQL, 200,000 beside two bulk loads | 9.4/7.0/6.4 |
+| Quiet native streams beside an overload of 3,000,000 | 11/10/15 |
+| PostgreSQL, 400,000, one region offline for 6 s and then catching up at 720 to 800 MB/s | Worst 2 s: 3.9/4.3/2.9 |
+| The same outage at 1,600,000 ledger records | **Over 1,000 from its fourth second on. Millions of commits failed in two runs, and one broke 16 slots** |
+
+That last stall begins before the replicas return, after about 5 GB of never-written blocks at 1.15 GB/s. The disk is slow on such blocks, but no control
+separated it from the journal.
+
+## Release 0.3.0: one PostgreSQL primary
+
+PostgreSQL 15 and pgbench on 26 vCPUs, inserts of 1,400 B, both ends on the one disk, no TLS and no standbys. "Stock" is PostgreSQL's own
+synchronous replication to a minimal receiver. The last column adds a prototype that sends WAL during the primary's own flush, and was not safe.
+
+| Case | No standby | Stock | walwitness | With the parallel flush |
+|---|---|---|---|---|
+| 1 client: p50 | 0.29/0.30/0.29 | 0.68/0.59/0.60 | 0.63/0.62/0.63 | 0.54/0.48/0.51 |
+| 16 clients: thousand commits/s | 19.7/21.5/21.1 | 12.0/12.2/12.8 | 11.1/11.3/11.9 | 16.8/17.2/17.4 |
+| 64 clients: thousand commits/s | 46.8/52.7/50.1 | 30.9/31.5/33.7 | **20.9/21.2/22.9** | 38.6/39.4/39.4 |
+| 20,000 offered: p50 | 1.0/0.9/0.9 | 1.7/1.7/1.6 | 5.7/2.7/2.2 | 1.3/1.1/1.2 |
+| 20,000 offered: p99 | 2.8/2.3/2.3 | 3.5/4.8/4.3 | 48/12/8.5 | 4.0/5.6/6.8 |
+| 40,000 offered: p50 | 1.2/1.1/1.1 | Saturated | Saturated | 3.7/1.5/1.4 |
+| 40,000 offered: p99 | 4.3/3.7/4.0 | | | 25/31/13 |
+
+- **The backends wait for a lock.** With 64 clients, 53 to 60% of their samples were `LWLock:SyncRep`, against 28 to 33% with stock (a busy machine). `confirm_reads = off`
+  changed nothing. From the source: the module sends each commit through the server's cancel path, which takes that lock a second time, while the WAL sender holds it to wake the others.
+- With modelled separate disks (200 µs per flush), the prototype reached only 32,000 to 35,000 with 64 clients, and did not sustain 40,000. So it needs the lock removed too.
+- PostgreSQL alone misses a p99 of 2 ms here at 20,000 commits/s. Judge the product against that column.
+
+## Release 0.3.0: single observations
+
+These come from a shared machine, mostly in `walwitness-lab` with PostgreSQL 15. Its `--tls` then gave the PostgreSQL servers no certificates, so connections to them were plain.
+
+| Observation | Method |
+|---|---|
+| The benchmark uses 9 cores at 400,000 commits/s, and 10 from 600,000 | `bench_cpu_cores`, which includes polling |
+| An idle node gets 30 to 36 new connections a minute | `log_connections` for 30 s, with agents |
+| A standby is sent 1.00 to 1.13 bytes per byte of WAL | The sockets' counters, and the links' with headers |
+| A delayed link raises a stream's p50 from 2.6 to 13.4 ms, while its log host reports 0.5 ms | 12 clusters on machines made from namespaces |
+| At 45 to 80 MB/s of WAL, a failover pauses commits for 1.4 to 2.2 s, or 3.6 and 9.9 s if every standby lags by 20 s | Random faults under load, on tmpfs: 41 faults, 18.4 million commits, no violation |
+| 60 primaries that fail at once all commit again within 2.5 s, also with one CPU per controller | The lab on tmpfs, without agents; so it does not show the fleet's congestion |
+| At 60 MB/s, a switchover spends 0.4 s in `synchronize` with two witnesses, and 0.02 s with one | The controller's log, three runs |
