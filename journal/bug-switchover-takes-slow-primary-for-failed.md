@@ -17,13 +17,14 @@ That left two cases: `promote` without `--to` waited only 100 ms for the primary
 command's login, counted as failed. Each fix had added a wait for one member, although a missing answer is no evidence at all.
 
 **Second fix.** `SwitchoverRules` replaces both waits. An attempt of `promote` repeats its probes until the stream is known to serve, or until one member's
-answer shows that the other has failed, as in `FailureDetector`. The leader's record publishes its failure timeout for that. The archive's check now runs
-whenever the primary serves, and refuses if the owning witness has not answered. That also covers a late owner beside a mirror that answers.
+answer shows that the other has failed, as in `FailureDetector`. The leader's record publishes its failure timeout for that. The archive's check now
+refuses if only a mirror has answered, and not the owner.
 
 A witness gets 3 s and not the controller's 1.25 s. The primary runs, so a controller replaces that witness within the wait, and the switchover then has
 all its checks. A promotion for Patroni is exempt: Patroni has stopped the leader, and 1 s more would only pause commits.
 
 **Rejected.** Refusing every promotion beside a dead witness: without a spare host that the primary reaches, nothing could repair the stream without an override.
+Refusing it only with an archive failed two existing tests, in which the host returns and supplies the backlog.
 
 **Cost.** A manual failover that starts at the moment of the failure takes up to 1 s longer. `PromotionKeepsCommitsThatOnlyTheWitnessHolds` required 800 ms from
 the loss of power, which no rule with this evidence can meet. It now allows 800 ms from the end of the failure timeout.

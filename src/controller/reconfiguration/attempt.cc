@@ -178,8 +178,8 @@ void Attempt::choose_next_members() {
   const Result<MemberChoice> choice = choose_members(request_, base_, snapshot_, cluster_);
   if (!choice) return fail(choice.error());
   choice_ = *choice;
-  if (choice_.primary.name != base_.primary.name && is_planned(request_.cause) &&
-      is_primary_serving(base_, snapshot_) && !request_.policy.allow_data_loss) {
+  if (choice_.primary.name != base_.primary.name && is_planned_and_serving() &&
+      !request_.policy.allow_data_loss) {
     if (const Status status = check_archive_backlog(base_, snapshot_); !status) {
       return fail(status.error());
     }
