@@ -45,6 +45,10 @@ Chosen: the postmaster's page faults, which each fork causes. The module shows t
 postmaster sleeps, so an idle primary gets 4 logins a minute instead of 30, and any other state brings the next login within 2 s. A firewall that drops only
 new connections is found after up to 30 s instead of 17. A login that hangs after the fork, as on a catalog lock, no longer deposes the primary.
 
+The first version was still deposed after 39 and 56 s. The sample was a column of the settings check, which exceeded its `statement_timeout` of 4 s. The witness
+then closed that session, and could open no other. The sample is now a statement of its own, a canceled statement keeps the session, and a late sample is no evidence.
+The timeouts of the check and of the disk probe grow by three times the slowest recent answer, which is close to zero when a disk suddenly hangs.
+
 ## New primaries and reloads
 
 Of 40 switchovers onto one saturated machine, 29 deposed their successor: a witness counts its silence from the term's start, so one late probe sufficed. Until
@@ -105,8 +109,8 @@ F is the failure timeout, 1 s by default. "Constant" means that the step's cost 
 | `promote`, after the activation | `--retry-timeout` | Progress, as the detector |
 | Witness: the primary's silence | F | Constant: a keepalive of the WAL sender |
 | Login probe | Every 2 or 15 s; 15 s | Progress: the postmaster's forks |
-| Settings check | Every 1 s; 10 s | Constant, but it needs a few milliseconds of the primary's CPU |
-| Disk probe | Every 0.9 s; 13 s | Constant: one file and one flush, on the session of the settings check |
+| Settings check | Every 1 s; 10 s for each answer | Constant, and extended after slow answers |
+| Disk probe | Every 0.9 s; 13 s | Constant: one file and one flush, and extended like the settings check |
 | Feedback slot, term exchange | 10 s, a few seconds | Constant. A timeout only reconnects |
 | Fetch from a node | 5 s | Progress: received bytes |
 | Silent standby | 30 s, 90 s | Progress: any message |

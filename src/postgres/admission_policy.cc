@@ -17,6 +17,7 @@ void AdmissionPolicy::record_activity(TimePoint now, const std::string& activity
   if (!fork_count.empty() && !previous_count.empty() && fork_count != previous_count) {
     progress_time_ = fork_time_ = now;
   }
+  sample_time_ = now;
   idle_time_ = activity.ends_with(" idle") ? std::optional(now) : std::nullopt;
   // It has accepted the connection and sleeps again, so only the new backend is slow.
   if (idle_time_ && fork_time_ > login_time_) progress_time_ = now;
@@ -43,7 +44,9 @@ bool AdmissionPolicy::is_login_slow(TimePoint now) const {
 }
 
 bool AdmissionPolicy::is_postmaster_hung(TimePoint now) const {
-  return has_login_timed_out_ && now - progress_time_ >= kHangTimeout;
+  // A sample that is late shows nothing about the postmaster.
+  const TimePoint observed_time = fork_count_.empty() ? now : sample_time_;
+  return has_login_timed_out_ && observed_time - progress_time_ >= kHangTimeout;
 }
 
 }  // namespace walwitness::postgres

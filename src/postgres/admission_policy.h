@@ -16,7 +16,8 @@ class AdmissionPolicy {
 
   explicit AdmissionPolicy(TimePoint now) : login_time_(now) {}
 
-  /// `activity` is a value of walwitness.postmaster_activity, or empty without the module.
+  /// `activity` is a value of walwitness.postmaster_activity, or empty without the module or a
+  /// session that could ask.
   void record_activity(TimePoint now, const std::string& activity);
   void record_login_start(TimePoint now);
   void record_login_end(bool has_timed_out);
@@ -31,6 +32,7 @@ class AdmissionPolicy {
   bool is_login_running_ = false;
   bool has_login_timed_out_ = false;
   std::string fork_count_;
+  TimePoint sample_time_;
   /// When a sample last showed that the postmaster had started or reaped a process.
   TimePoint fork_time_;
   /// The last sample, unless it showed a busy postmaster.

@@ -71,6 +71,15 @@ TEST_F(AdmissionPolicyTest, PostmasterThatWorksThroughItsQueueIsNotHung) {
   EXPECT_LE(observe_for(60s), 15s);
 }
 
+TEST_F(AdmissionPolicyTest, LateSampleIsNoEvidenceUntilItsSessionIsLost) {
+  hang_postmaster();
+  is_forking_ = true;
+  ASSERT_EQ(observe_for(60s), 60s);
+  EXPECT_FALSE(policy_.is_postmaster_hung(now_ + 30s));
+  policy_.record_activity(now_ + 30s, "");
+  EXPECT_TRUE(policy_.is_postmaster_hung(now_ + 30s));
+}
+
 TEST_F(AdmissionPolicyTest, SlowBackendIsNoHungPostmaster) {
   is_admitting_ = false;
   EXPECT_EQ(observe_for(600s), 600s);

@@ -62,8 +62,8 @@ void PrimaryLink::handle_receiver_end(const Error& error) {
     outage_time_ = now;
     last_failure_.clear();
   }
-  probe_.reset();
   monitor_.reset();
+  probe_.reset();
   feedback_slot_.reset();
   receiver_.reset();
   retry_timer_->start(get_retry_delay(error, now - outage_time_));
@@ -88,17 +88,17 @@ void PrimaryLink::handle_tick(TimePoint now, const Feedback& feedback) {
   // A smart shutdown waits for SQL sessions, but not for the receiver, which its commits need.
   if (finding == AdmissionProbe::Finding::kShuttingDown) return monitor_.reset();
   if (!monitor_) {
-    monitor_ = std::make_unique<PrimaryMonitor>(
-        cluster_, monitor_options_, make_options(ConnectionPurpose::kCheckIncarnation), [this] {
-          if (receiver_->is_throttled()) receiver_->record_liveness();
-          probe_->record_activity(monitor_->get_postmaster_activity());
-        });
+    monitor_ = std::make_unique<PrimaryMonitor>(cluster_, monitor_options_,
+                                                make_options(ConnectionPurpose::kCheckIncarnation),
+                                                *probe_, [this] {
+                                                  if (receiver_->is_throttled())
+                                                    receiver_->record_liveness();
+                                                });
   }
   if (!feedback_slot_) {
     feedback_slot_.emplace(cluster_, monitor_options_, make_options(ConnectionPurpose::kReadLog));
   }
   feedback_slot_->handle_tick(now, feedback);
-  monitor_->set_login_slow(probe_->is_login_slow());
   monitor_->set_feedback_slot_unused(feedback_slot_->is_unused());
   // A throttled receiver reads no keepalives, so the monitor's answers stand in for them.
   monitor_->handle_tick(now, /*is_urgent=*/receiver_->is_throttled(),

@@ -14,6 +14,9 @@ constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr Duration kCheckTimeout = std::chrono::seconds(10);
 /// The first check can precede the reload of the other sessions, and the flush of their commits.
 constexpr int kRequiredCheckCount = 2;
+constexpr std::string_view kQueryCanceledState = "57014";
+constexpr std::string_view kActivityQuery =
+    "SELECT current_setting('walwitness.postmaster_activity', true)";
 
 /// Keeps `slot` at the SQL expression `lsn` while the condition `is_needed` holds. The slot is
 /// created only beside the slot of `witness_name`, so that a witness does not undo the
@@ -45,11 +48,12 @@ std::string build_limit_command(Lsn limit_lsn) {
 }  // namespace
 
 PrimaryMonitor::PrimaryMonitor(ClusterView& cluster, PqOptions options, PqOptions term_options,
-                               Task on_answered)
+                               AdmissionProbe& admission, Task on_answered)
     : cluster_(cluster),
       witness_name_(cluster.get_own_name()),
       options_(std::move(options)),
       term_options_(std::move(term_options)),
+      admission_(admission),
       on_answered_(std::move(on_answered)) {
   start_check();
 }
@@ -62,7 +66,7 @@ void PrimaryMonitor::handle_tick(TimePoint now, bool is_urgent, bool do_commits_
   is_urgent |= synchronous_check_count_ > 0 && synchronous_check_count_ < kRequiredCheckCount;
   if (!connection_ || connection_->is_idle()) {
     if (now - check_time_ >= kCheckInterval || (is_urgent && connection_)) start_check();
-  } else if (now - check_time_ >= kCheckTimeout) {
+  } else if (now - answer_time_ >= kCheckTimeout + get_load_allowance()) {
     finish_check(
         make_error(ErrorCode::kTimeout, "no answer within {}", format_duration(kCheckTimeout)));
   }
@@ -70,21 +74,40 @@ void PrimaryMonitor::handle_tick(TimePoint now, bool is_urgent, bool do_commits_
 
 void PrimaryMonitor::start_check() {
   AdapterStream& stream = cluster_.get_stream();
-  check_time_ = stream.get_loop().get_time();
+  answer_time_ = check_time_ = stream.get_loop().get_time();
+  previous_answer_delay_ = std::exchange(answer_delay_, {});
   term_request_index_ = cluster_.get_term_request_count();
   const uint64_t revision = stream.get_configuration().revision;
   if (std::exchange(checked_revision_, revision) != revision) synchronous_check_count_ = 0;
   const bool was_connected = connection_ != nullptr;
   if (was_connected) disk_probe_.record_request(check_time_);
   if (!connection_) connection_ = std::make_unique<PqConnection>(stream.get_loop(), options_);
+  // An overloaded primary answers this even if the other statements exceed their timeout.
+  connection_->execute(std::string(kActivityQuery), [this](const Result<PqResult>& result) {
+    record_answer(result);
+    if (result) admission_.record_activity(result->get_text(0, 0));
+  });
   connection_->execute(build_retention_commands(), [this](const Result<PqResult>& result) {
+    record_answer(result);
     retention_error_ = result ? std::nullopt : std::optional(result.error());
   });
   connection_->execute(get_settings_query(), {witness_name_},
                        [this, was_connected](const Result<PqResult>& result) {
+                         record_answer(result);
                          if (result || was_connected) disk_probe_.record_answer();
                          finish_check(result);
                        });
+}
+
+void PrimaryMonitor::record_answer(const Result<PqResult>& result) {
+  if (!result && connection_->has_failed()) return;
+  const TimePoint now = cluster_.get_stream().get_loop().get_time();
+  answer_delay_ = std::max(answer_delay_, now - std::exchange(answer_time_, now));
+}
+
+void PrimaryMonitor::close_connection() {
+  connection_.reset();
+  admission_.record_activity("");
 }
 
 std::string PrimaryMonitor::build_retention_commands() const {
@@ -121,7 +144,11 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
     pending_restart_.resolves_problems = false;
     set_problems(fmt::format("cannot check the primary's settings: {}", settings.error().message));
     check_term();
-    return connection_.reset();
+    // An overloaded primary would admit no new session.
+    const bool is_canceled = connection_->is_idle() && !connection_->has_failed() &&
+                             connection_->get_sqlstate() == kQueryCanceledState;
+    if (!is_canceled) close_connection();
+    return;
   }
   const Configuration& configuration = cluster_.get_stream().get_configuration();
   // The witness is still unsealed too, since a seal destroys the monitor.
@@ -143,9 +170,8 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   cluster_.set_primary_flush_lsn(settings->flush_lsn);
   track_asynchrony(*settings);
   refresh_failover_slots(settings->server_version_number);
-  postmaster_activity_ = settings->postmaster_activity;
-  if (settings->is_session_outdated && !is_login_slow_) {
-    connection_.reset();
+  if (settings->is_session_outdated && !admission_.is_login_slow()) {
+    close_connection();
   } else if (!do_commits_wait_ && is_term_current(*settings, configuration)) {
     disk_probe_.start_probe(*connection_, settings->flush_lsn, check_time_);
   } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "postgres/admission_probe.h"
 #include "postgres/cluster_view.h"
 #include "postgres/disk_probe.h"
 #include "postgres/primary_settings.h"
@@ -17,18 +18,18 @@ class PrimaryMonitor {
   static constexpr std::string_view kNotChecked = "the primary's settings are not checked yet";
 
   /// `on_answered` runs after each answer to a check. `term_options` are for kCheckIncarnation.
-  PrimaryMonitor(ClusterView& cluster, PqOptions options, PqOptions term_options, Task on_answered);
+  /// `admission` outlives the monitor, and gets the postmaster's activity.
+  PrimaryMonitor(ClusterView& cluster, PqOptions options, PqOptions term_options,
+                 AdmissionProbe& admission, Task on_answered);
   ~PrimaryMonitor() { cluster_.set_failover_slots(std::nullopt); }
 
   /// If `is_urgent`, a check starts without waiting for the interval. `do_commits_wait` means
   /// that the witness holds them back.
   void handle_tick(TimePoint now, bool is_urgent, bool do_commits_wait);
   void set_feedback_slot_unused(bool is_unused) { is_feedback_slot_unused_ = is_unused; }
-  /// While logins are slow, an outdated session is better than none.
-  void set_login_slow(bool is_slow) { is_login_slow_ = is_slow; }
-  const std::string& get_postmaster_activity() const { return postmaster_activity_; }
   std::string get_disk_problem() const {
-    return disk_probe_.get_problem(cluster_.get_stream().get_loop().get_time());
+    return disk_probe_.get_problem(cluster_.get_stream().get_loop().get_time() -
+                                   get_load_allowance());
   }
   /// Returns an empty string if the last check found no problem.
   const std::string& get_problems() const { return problems_; }
@@ -36,6 +37,12 @@ class PrimaryMonitor {
 
  private:
   void start_check();
+  void record_answer(const Result<PqResult>& result);
+  /// Extends the timeouts on a primary that has just answered slowly, as one without free CPU time.
+  Duration get_load_allowance() const {
+    return 3 * std::max(answer_delay_, previous_answer_delay_);
+  }
+  void close_connection();
   std::string build_retention_commands() const;
   void finish_check(const Result<PqResult>& result);
   void check_term();
@@ -48,12 +55,11 @@ class PrimaryMonitor {
   const std::string witness_name_;
   const PqOptions options_;
   const PqOptions term_options_;
+  AdmissionProbe& admission_;
   Task on_answered_;
   DiskProbe disk_probe_;
   bool do_commits_wait_ = true;
   bool is_feedback_slot_unused_ = false;
-  bool is_login_slow_ = false;
-  std::string postmaster_activity_;
   std::unique_ptr<PqConnection> connection_;
   /// Exists during check_term.
   std::unique_ptr<PqConnection> term_connection_;
@@ -61,6 +67,11 @@ class PrimaryMonitor {
   /// Exists while the primary has the module.
   std::unique_ptr<TermExchange> term_exchange_;
   TimePoint check_time_;
+  /// Of the last answer, or check_time_ if that is later.
+  TimePoint answer_time_;
+  /// The longest wait for one answer in the latest check, and in the one before.
+  Duration answer_delay_{};
+  Duration previous_answer_delay_{};
   /// The last request for a term check that preceded the start of the latest check.
   uint64_t term_request_index_ = 0;
   /// Of the configuration when the last check started.

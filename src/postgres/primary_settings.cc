@@ -68,7 +68,6 @@ std::string get_settings_query() {
        WHERE current_setting('walwitness.covers_replication', true) IS DISTINCT FROM 'on'),
       current_setting('walwitness.uncovered_processes', true),
       current_setting('walwitness.covers_replication', true),
-      current_setting('walwitness.postmaster_activity', true),
       current_setting('walwitness.version', true))";
   return fmt::format(kFormat, kCommitOverrideQuery, kIncarnationExpression, kNamePrefix,
                      kBaseBackupApplicationName);
@@ -85,8 +84,7 @@ Result<PrimarySettings> parse_settings(const PqResult& result) {
                            .uncovered_consumers = result.get_text(0, 12),
                            .uncovered_processes = result.get_text(0, 13),
                            .is_module_shared = result.get_text(0, 14) == "on",
-                           .postmaster_activity = result.get_text(0, 15),
-                           .module_version = result.get_text(0, 16)};
+                           .module_version = result.get_text(0, 15)};
   ASSIGN_OR_RETURN(settings.incarnation.value,
                    parse_unsigned("incarnation", result.get_text(0, 10)));
   ASSIGN_OR_RETURN(settings.server_version_number,

@@ -37,8 +37,6 @@ struct PrimarySettings {
   std::string uncovered_processes;
   /// The server has loaded the module through shared_preload_libraries.
   bool is_module_shared = false;
-  /// See AdmissionPolicy::record_activity.
-  std::string postmaster_activity;
   /// Empty without the module.
   std::string module_version;
 };
