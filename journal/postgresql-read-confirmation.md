@@ -172,3 +172,6 @@ Not built:
 check of a count of 0, any write as silent, a partial index or a comparison of two columns as a unique key, ignoring triggers, ignoring them in a cascade, no
 hold, a silent write that ends a hold, and a commit without a record as a proof. "No hold" first survived, because Parse starts a hold of its own; the test now also
 binds prepared statements.
+
+`test_postgres_unanswered_pipelines.py` checks the argument itself: it sends random pipelines while the witness is stopped, and accepts no row, error or count but that of the last row above. It
+caught each of the four mutations that it was given. 9,600 further pipelines, on 15 and 18, found nothing.
