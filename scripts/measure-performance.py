@@ -29,7 +29,7 @@ POSTGRES_LOAD = f"{GENERATE_WAL} && {LOAD} --postgres-wal $WAL"
 # What users run: PostgreSQL's protocol with TLS.
 HOST = f"{POSTGRES_LOAD} --tls"
 QUIET_STREAMS = "--idle-streams 10 --idle-rate 200"
-TWO_WITNESSES = f"{LOAD} --tls --rate 400000 --witnesses 2 --fault-at 2s --fault-for 2s"
+TWO_WITNESSES = f"{HOST} --rate 400000 --witnesses 2 --fault-at 2s --fault-for 2s"
 PROBE = "walwitness-bench probe --json --directory $DIR --window 2s"
 RUN = "walwitness-bench run --json --directory $DIR"
 POSTGRES = "tools/postgres_bench/single_primary.py --directory $DIR"

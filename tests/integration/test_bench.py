@@ -100,6 +100,9 @@ def test_standbys_verify_pgbench_wal_across_outage_and_restart(tmp_path):
     report = run_witness(directory, f"--postgres-wal={wal_path}", "--tls", *faults)
     assert report["commits_per_s"] > 0 and report["catch_up_mb_per_s"] > 0
     assert any("PostgreSQL's protocol" in label for label in report["labels"])
+    faults = ("--witnesses=2", "--fault=kill", "--fault-at=500ms", "--fault-for=500ms")
+    report = run_witness(directory, f"--postgres-wal={wal_path}", "--tls", *faults)
+    assert report["commits_per_s"] > 0
     with pytest.raises(CommandError, match="does not start with a WAL segment"):
         run_witness(directory, f"--postgres-wal={script}")
 

@@ -10,8 +10,6 @@ namespace walwitness::bench {
 namespace {
 
 constexpr Lsn kBeginLsn = WalGenerator::kBeginLsn;
-/// The limit of a walsender.
-constexpr uint64_t kMaxMessageBytes = 128 * kKiB;
 /// A log host that reconnects compares the end of its log with the primary's.
 constexpr uint64_t kRetainedBytes = 128 * kKiB;
 constexpr Duration kReconnectInterval = std::chrono::milliseconds(20);
@@ -32,16 +30,10 @@ class PostgresPrimary final : public PacedPrimary {
         generator_(sample, stream.configuration.system_id) {}
 
   Result<std::string> start_listening(const PostgresNodeOptions& options) {
-    const auto on_start = [this](Lsn start_lsn) {
-      if (start_lsn < wal_.get_start_lsn() || start_lsn > wal_.get_end_lsn()) return false;
-      sent_lsn_ = start_lsn;
-      return true;
-    };
     ASSIGN_OR_RETURN(server_,
                      create_server(get_loop(), get_stream(), options,
                                    {.get_flush_lsn = [this] { return wal_.get_end_lsn(); },
-                                    .on_start = on_start,
-                                    .on_streaming = [this] { send_messages(); },
+                                    .wal = &wal_,
                                     .on_status = [this](Lsn lsn) { handle_status(lsn); }}));
     return server_->get_address();
   }
@@ -59,19 +51,7 @@ class PostgresPrimary final : public PacedPrimary {
     get_stream().checksums.append_log(unflushed_wal_);
     wal_.append(Bytes(unflushed_wal_));
     unflushed_wal_.clear();
-    send_messages();
-  }
-
-  /// As in PostgreSQL, a message ends at the end of the WAL or at a page boundary.
-  void send_messages() {
-    while (sent_lsn_ < wal_.get_end_lsn()) {
-      const Lsn limit_lsn{(sent_lsn_.value + kMaxMessageBytes) &
-                          -uint64_t{WalGenerator::kPageBytes}};
-      const Lsn end_lsn = std::min(limit_lsn, wal_.get_end_lsn());
-      std::vector<Bytes> parts;
-      wal_.collect_slices(sent_lsn_, end_lsn, parts);
-      server_->send_wal(std::exchange(sent_lsn_, end_lsn), std::move(parts));
-    }
+    server_->send_wal();
   }
 
   void handle_status(Lsn flush_lsn) {
@@ -81,7 +61,7 @@ class PostgresPrimary final : public PacedPrimary {
                                        flush_lsn, wal_.get_end_lsn())});
     }
     if (flush_lsn <= kBeginLsn) return;
-    wal_.release(Lsn{flush_lsn.value - kRetainedBytes});
+    wal_.release(Lsn{server_->get_oldest_slot_lsn().value - kRetainedBytes});
     acknowledge_commits(flush_lsn - kBeginLsn);
   }
 
@@ -90,7 +70,6 @@ class PostgresPrimary final : public PacedPrimary {
   Lsn target_lsn_ = kBeginLsn;
   std::string unflushed_wal_;
   LogQueue wal_{kBeginLsn};
-  Lsn sent_lsn_ = kBeginLsn;
   std::unique_ptr<PostgresServer> server_;
 };
 

@@ -12,6 +12,11 @@ namespace {
 using postgres::encode_message;
 using postgres::FieldWriter;
 
+/// The limit of a walsender.
+constexpr uint64_t kMaxMessageBytes = 128 * kKiB;
+/// A walsender blocks on a full socket.
+constexpr size_t kMaxQueuedBytes = 512 * kKiB;
+
 std::string encode_greeting() {
   std::string output = encode_message('R', FieldWriter().write_integer(uint32_t{0}).take_output());
   for (const auto& [name, value] : std::map<std::string_view, std::string_view>{
@@ -55,11 +60,11 @@ void PostgresServer::start_session(std::unique_ptr<Connection> connection) {
   };
   session.connection->set_handlers(
       {.on_data = on_data,
+       .on_sent = [this, &session] { send_session_wal(session); },
        .on_closed = [this, &session](const Error&) { close_session(session); }});
 }
 
 void PostgresServer::close_session(Session& session) {
-  if (streaming_session_ == &session) streaming_session_ = nullptr;
   sessions_.remove_if([&](const Session& candidate) { return &candidate == &session; });
 }
 
@@ -79,10 +84,11 @@ Status PostgresServer::handle_message(Session& session, const postgres::ClientMe
     session.connection->send_copy(
         encode_message('1', "") + encode_message('2', "") + encode_settings_row() +
         postgres::encode_command_complete("SELECT 1") + postgres::encode_ready_for_query());
-  } else if (message.type == 'd' && &session == streaming_session_) {
+  } else if (message.type == 'd' && session.slot_lsn != nullptr) {
     ASSIGN_OR_RETURN(const auto reply, postgres::parse_receiver_message(message.body));
     const auto* status = std::get_if<postgres::StandbyStatus>(&reply);
     if (status == nullptr) return {};
+    *session.slot_lsn = std::max(*session.slot_lsn, status->flush_lsn);
     handlers_.on_status(status->flush_lsn);
     if (!status->is_reply_requested) return {};
     session.connection->send_copy(
@@ -96,7 +102,8 @@ void PostgresServer::run_query(Session& session, std::string_view text) {
   // SQL does not parse. Only the query for the incarnation needs a row.
   const postgres::ReplicationCommand command =
       postgres::parse_replication_command(text).value_or(postgres::ReplicationCommand{});
-  if (command.kind == Kind::kStartReplication) return start_replication(session, command.start_lsn);
+  if (command.kind == Kind::kStartReplication)
+    return start_replication(session, command.name, command.start_lsn);
   std::string row;
   if (command.kind == Kind::kShow) {
     row = postgres::encode_row({{command.name, get_setting_value(command.name)}});
@@ -112,8 +119,10 @@ void PostgresServer::run_query(Session& session, std::string_view text) {
                                 postgres::encode_ready_for_query());
 }
 
-void PostgresServer::start_replication(Session& session, Lsn start_lsn) {
-  if (!handlers_.on_start || !handlers_.on_start(start_lsn)) {
+void PostgresServer::start_replication(Session& session, const std::string& slot_name,
+                                       Lsn start_lsn) {
+  const LogQueue* wal = handlers_.wal;
+  if (wal == nullptr || start_lsn < wal->get_start_lsn() || start_lsn > wal->get_end_lsn()) {
     const postgres::SqlError error{
         postgres::sqlstate::kUndefinedFile,
         fmt::format("the WAL at {} is not stored", postgres::format_lsn(start_lsn))};
@@ -121,8 +130,13 @@ void PostgresServer::start_replication(Session& session, Lsn start_lsn) {
                                          postgres::encode_ready_for_query());
   }
   session.connection->send_copy(encode_message('W', std::string(3, '\0')));
-  streaming_session_ = &session;
-  handlers_.on_streaming();
+  session.slot_lsn = &slot_lsns_.try_emplace(slot_name, start_lsn).first->second;
+  // The former session of the slot may not have noticed its end yet.
+  for (Session& other : sessions_) {
+    if (&other != &session && other.slot_lsn == session.slot_lsn) other.slot_lsn = nullptr;
+  }
+  session.sent_lsn = start_lsn;
+  send_session_wal(session);
 }
 
 /// Has the columns of postgres::get_settings_query, for a primary without the module.
@@ -141,14 +155,32 @@ std::string PostgresServer::encode_settings_row() const {
                                {"flush_lsn", postgres::format_lsn(handlers_.get_flush_lsn())}});
 }
 
-void PostgresServer::send_wal(Lsn begin_lsn, std::vector<Bytes> parts) {
-  if (streaming_session_ == nullptr) return;
-  size_t byte_count = 0;
-  for (const Bytes& part : parts) byte_count += part.size();
-  Connection& connection = *streaming_session_->connection;
-  connection.send_copy(encode_message(
-      'd', postgres::encode_wal_header(begin_lsn, handlers_.get_flush_lsn()), byte_count));
-  for (Bytes& part : parts) connection.send(std::move(part));
+Lsn PostgresServer::get_oldest_slot_lsn() const {
+  Lsn oldest_lsn = kMaxLsn;
+  for (const auto& [name, lsn] : slot_lsns_) oldest_lsn = std::min(oldest_lsn, lsn);
+  return oldest_lsn;
+}
+
+void PostgresServer::send_wal() {
+  for (Session& session : sessions_) send_session_wal(session);
+}
+
+/// As in PostgreSQL, a message ends at the end of the WAL or at a page boundary.
+void PostgresServer::send_session_wal(Session& session) {
+  if (session.slot_lsn == nullptr) return;
+  const LogQueue& wal = *handlers_.wal;
+  Connection& connection = *session.connection;
+  while (session.sent_lsn < wal.get_end_lsn() && connection.get_queued_bytes() < kMaxQueuedBytes) {
+    const Lsn begin_lsn = session.sent_lsn;
+    const Lsn limit_lsn{(begin_lsn.value + kMaxMessageBytes) & -uint64_t{WalGenerator::kPageBytes}};
+    session.sent_lsn = std::min(limit_lsn, wal.get_end_lsn());
+    connection.send_copy(encode_message('d',
+                                        postgres::encode_wal_header(begin_lsn, wal.get_end_lsn()),
+                                        session.sent_lsn - begin_lsn));
+    wal.collect_slices(begin_lsn, session.sent_lsn, parts_);
+    for (Bytes& part : parts_) connection.send(std::move(part));
+    parts_.clear();
+  }
 }
 
 }  // namespace walwitness::bench

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "postgres/copy_messages.h"
+#include "replication/log_queue.h"
 #include "tools/bench/harness.h"
 #include "tools/bench/postgres_listener.h"
 #include "walwitness/lifetime.h"
@@ -18,10 +19,8 @@ class PostgresServer {
 
   struct Handlers {
     std::function<Lsn()> get_flush_lsn;
-    /// Only for a primary. Returns false if the WAL from `start_lsn` is gone.
-    std::function<bool(Lsn start_lsn)> on_start;
-    /// Follows a successful on_start, once send_wal reaches the new session.
-    Task on_streaming;
+    /// Only for a primary, as is on_status. Outlives the server.
+    const LogQueue* wal = nullptr;
     std::function<void(Lsn flush_lsn)> on_status;
   };
 
@@ -34,13 +33,18 @@ class PostgresServer {
       : system_id_(system_id), handlers_(std::move(handlers)) {}
 
   const std::string& get_address() const { return address_; }
-  /// Sends one message to the session that last started replication, if it is still open.
-  void send_wal(Lsn begin_lsn, std::vector<Bytes> parts);
+  /// Sends each streaming session the WAL that it lacks, as far as its send queue allows.
+  void send_wal();
+  /// Returns the lowest position that a slot has reported, or kMaxLsn if there is no slot.
+  Lsn get_oldest_slot_lsn() const;
 
  private:
   struct Session {
     std::unique_ptr<Connection> connection;
     postgres::MessageSplitter input;
+    /// Set while the session streams. An entry of slot_lsns_.
+    Lsn* slot_lsn = nullptr;
+    Lsn sent_lsn;
   };
 
   void start_session(std::unique_ptr<Connection> connection);
@@ -48,13 +52,15 @@ class PostgresServer {
   Status process_input(Session& session);
   Status handle_message(Session& session, const postgres::ClientMessage& message);
   void run_query(Session& session, std::string_view text);
-  void start_replication(Session& session, Lsn start_lsn);
+  void start_replication(Session& session, const std::string& slot_name, Lsn start_lsn);
+  void send_session_wal(Session& session);
   std::string encode_settings_row() const;
 
   const SystemId system_id_;
   const Handlers handlers_;
   std::list<Session> sessions_;
-  Session* streaming_session_ = nullptr;
+  std::map<std::string, Lsn> slot_lsns_;
+  std::vector<Bytes> parts_;
   std::optional<LoopObjects<PostgresListener>> listener_;
   std::string address_;
   Lifetime lifetime_;

@@ -72,8 +72,8 @@ Status validate_options(const WitnessOptions& options) {
   if (options.witness_count == 1 && (fault.host_index > 0 || !options.mirror_directories.empty())) {
     return refuse("--fault-host mirror and --mirror-directory need --witnesses 2");
   }
-  if (options.witness_count > 1 && (!options.host.address.empty() || !options.wal_path.empty())) {
-    return refuse("--witnesses 2 excludes --address and --postgres-wal");
+  if (options.witness_count > 1 && !options.host.address.empty()) {
+    return refuse("--witnesses 2 excludes --address");
   }
   if (benchmark.reports_phases &&
       (options.witness_count > 1 || options.host.directories.size() != 1)) {
@@ -95,8 +95,9 @@ Status validate_options(const WitnessOptions& options) {
 
 /// Creates a CA and certificates in `directory`, for the witness and for this process.
 Status generate_certificates(const std::string& directory, WitnessOptions& options) {
-  RETURN_IF_ERROR(run_command({get_sibling_program("walwitness"), "certificates", "create",
-                               "--directory", directory, "witness:bench", "operator:bench"}));
+  RETURN_IF_ERROR(
+      run_command({get_sibling_program("walwitness"), "certificates", "create", "--directory",
+                   directory, "witness:bench", "witness:mirror", "operator:bench"}));
   const auto get_files = [&](std::string_view stem) {
     return TlsFiles{directory + "/ca.crt", fmt::format("{}/{}.crt", directory, stem),
                     fmt::format("{}/{}.key", directory, stem)};
@@ -121,11 +122,16 @@ void add_witness_arguments(WitnessOptions& options) {
   }
 }
 
-/// Without a registry, nothing compares a host's name with its certificate.
 LogHostOptions make_mirror_options(const WitnessOptions& options) {
   LogHostOptions mirror = options.host;
   if (!options.mirror_directories.empty()) mirror.directories = options.mirror_directories;
   std::ranges::replace(mirror.arguments, std::string("bench"), std::string("mirror"));
+  constexpr std::string_view kCertificateStem = "/witness+bench.";
+  for (std::string& argument : mirror.arguments) {
+    if (const size_t offset = argument.rfind(kCertificateStem); offset != argument.npos) {
+      argument.replace(offset, kCertificateStem.size(), "/witness+mirror.");
+    }
+  }
   return mirror;
 }
 
