@@ -30,11 +30,12 @@ have kept libpq's query code. It is unsound: the first WAL arrives together with
   place of its socket, and an `SSL` whose shutdown flags make reads and writes fail before they change any state.
 - **The secrets are captured before the handshake.** libpq creates its `SSL` and calls `SSL_connect` within one `PQconnectPoll`. A fast
   server can finish the handshake in that call, so a callback that is set after it can be too late. OpenSSL calls the constructors of
-  `ex_data` inside `SSL_new`, and one of them starts the observation.
+  `ex_data` inside `SSL_CTX_new`, and one of them installs a callback for the start of the handshake. The first version used the constructor in
+  `SSL_new`. That worked with OpenSSL 3.0 and crashed with 3.6, which calls it before the session is initialized.
 - **TLS 1.2, or a session in the middle of a record, stays with `SSL_read`**, on the same `Connection`.
 
 `test_postgres_wal_client.py` streams after each login method with TLS 1.2 and 1.3, checks which record layer took over, and expects
-a refusal for each TLS check.
+a refusal for each TLS check. It also passed with libpq 18, OpenSSL 3.6 and a server of version 18, and with a key update after every third record.
 
 ## What else changed
 

@@ -52,8 +52,9 @@ void observe_secret(const SSL* ssl, const char* key_log_line) {
 
 /// OpenSSL reports a record's header before the message that ends in that record.
 void observe_message(int is_write, int, int type, const void* data, size_t size, SSL* ssl, void*) {
-  Observation& observation = *find_observation(ssl);
-  ObservedDirection& direction = is_write ? observation.write : observation.read;
+  Observation* observation = find_observation(ssl);
+  if (!observation) return;
+  ObservedDirection& direction = is_write ? observation->write : observation->read;
   const auto* bytes = static_cast<const uint8_t*>(data);
   if (type == SSL3_RT_HEADER && size == tls::kHeaderBytes) {
     direction.byte_count += size + (bytes[3] << 8 | bytes[4]);
@@ -64,6 +65,16 @@ void observe_message(int is_write, int, int type, const void* data, size_t size,
       direction.record_count = 0;
     }
   }
+}
+
+void observe_context(SSL_CTX& context) {
+  // Since OpenSSL 3.2, a session reports its plaintext records only if it inherits the callback.
+  SSL_CTX_set_msg_callback(&context, observe_message);
+  SSL_CTX_set_info_callback(&context, [](const SSL* ssl, int event, int) {
+    if (event == SSL_CB_HANDSHAKE_START && SSL_in_before(ssl) && !find_observation(ssl)) {
+      observe_tls_handshake(*const_cast<SSL*>(ssl));
+    }
+  });
 }
 
 bool has_supported_parameters(const SSL& ssl) {
@@ -88,11 +99,12 @@ void observe_tls_handshake(SSL& ssl) {
 
 void observe_new_tls_sessions(const std::function<void()>& task) {
   thread_local bool is_in_task = false;
-  // OpenSSL calls this function inside each SSL_new of the process.
-  [[maybe_unused]] static const int kIndex = SSL_get_ex_new_index(
+  // OpenSSL calls this function inside each SSL_CTX_new of the process. Its counterpart in SSL_new
+  // is too early: since OpenSSL 3.2, that session cannot be used yet.
+  [[maybe_unused]] static const int kIndex = SSL_CTX_get_ex_new_index(
       0, nullptr,
-      [](void* ssl, void*, CRYPTO_EX_DATA*, int, long, void*) {
-        if (is_in_task) observe_tls_handshake(*static_cast<SSL*>(ssl));
+      [](void* context, void*, CRYPTO_EX_DATA*, int, long, void*) {
+        if (is_in_task) observe_context(*static_cast<SSL_CTX*>(context));
       },
       nullptr, nullptr);
   is_in_task = true;

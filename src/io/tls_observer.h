@@ -12,8 +12,8 @@ namespace walwitness {
 /// message callback of `ssl` and the key log callback of its context.
 void observe_tls_handshake(SSL& ssl);
 
-/// Runs `task`, and observes each session that it creates on this thread. For a library that
-/// creates a session and starts its handshake in one call.
+/// Runs `task`, and observes the sessions of each context that it creates on this thread. For a
+/// library that creates a context and starts a handshake in one call.
 void observe_new_tls_sessions(const std::function<void()>& task);
 
 struct TrafficState {
