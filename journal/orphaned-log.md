@@ -50,6 +50,12 @@ A pinned run must leave the expendable class, or the evictor would ask it for a 
 Orphaned log outlasts `stream delete`, because the manual prescribes a deletion before a recovery from a backup, which is
 when that log is needed. A 0.3.0 host would delete unlisted runs, so the metadata has version 4 while any orphan exists.
 
+## What an independent test found
+
+After an override, `stream delete` and an `attach` under the same name, the returning host deleted all 100 commits. The first
+version only documented that, although the manual prescribes those steps after a disaster. A creation now inherits `override_term`
+from the tombstone. `drain` of a host that is still down also said only that it may be stopped, and now warns.
+
 ## What the model found
 
 Its first property was too strong: a former witness that has released its retired log cannot keep it for a later

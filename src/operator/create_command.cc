@@ -1,6 +1,7 @@
 #include "base/check.h"
 #include "controller/placement/placement.h"
 #include "operator/commands.h"
+#include "protocol/override_term.h"
 
 namespace walwitness {
 namespace {
@@ -121,7 +122,10 @@ class CreateCommand final : public Command {
       }
       was_written_ = true;
       initial_claimed_term_ = std::max(stream.record.claimed_term, find_last_deleted_term());
+      // A log host that has been down since an override of the deleted stream must keep its log.
+      const Term override_term = get_override_term(stream.record.active);
       stream.record = {.active = configuration_, .claimed_term = initial_claimed_term_};
+      if (override_term != Term{}) set_override_term(stream.record.active, override_term);
       stream.record.pending = {request_.primary, request_.log_host,
                                std::string(get_cause_name(Cause::kCreate)), creation_id_};
       return true;

@@ -1,7 +1,9 @@
+#include <algorithm>
 #include <deque>
 
 #include "base/check.h"
 #include "operator/commands.h"
+#include "protocol/override_term.h"
 
 namespace walwitness {
 namespace {
@@ -53,6 +55,12 @@ class DrainCommand final : public Command {
     probe_host();
   }
 
+  bool has_override() const {
+    return std::ranges::any_of(cluster_.get_streams(), [](const auto& entry) {
+      return get_override_term(entry.second.record.active) != Term{};
+    });
+  }
+
   /// The operator's next step is often to empty the host's disks.
   void report_completion() {
     auto on_status = [this](const Result<HostStatus>& status) {
@@ -60,11 +68,18 @@ class DrainCommand final : public Command {
       for (const OrphanStatus& orphan : host_status.orphans) {
         report_progress("warning: " + describe_orphan(orphan));
       }
+      if (!status && has_override()) {
+        report_progress(fmt::format(
+            "warning: {} does not answer, and may have commits that an override has dropped; "
+            "run 'journal list' and 'journal export' on it before you empty its disks",
+            host_));
+      }
       report_progress(host_ + " holds no stream, and may be stopped");
       finish({});
     };
     const HostState& host = cluster_.get_host(host_);
-    if (has_probe_failed_ || !host.node) return on_status(HostStatus{});
+    if (has_probe_failed_ || !host.node)
+      return on_status(make_error(ErrorCode::kUnavailable, "no answer"));
     context_.nodes.get_host_status({host_, host.node->address}, "", context_.options.probe_timeout,
                                    lifetime_.guard(on_status));
   }

@@ -14,7 +14,7 @@ LAB_FLAGS = ("--region-rtt=4ms", "--witness-flags=--retired-grace-period=1s")
 VALUES = [f"lost-value-{index:03}" for index in range(100)]
 
 
-def drop_commits(lab, commit_values):
+def drop_commits(lab, commit_values, before_return=lambda: None):
     """Commits on the primary and LOG_HOST alone, loses both, and lets LOG_HOST return."""
     lab.wait_for_stream("the stream is protected", lambda entry: entry["is_protected"])
     with lab.pause_nodes(*CONTROLLERS):
@@ -25,6 +25,7 @@ def drop_commits(lab, commit_values):
         lab.kill_nodes(HOME_NODE, wipe=True)
     lab.retry_walwitness("promote", STREAM, "--to", EAST_NODE, "--allow-data-loss")
     lab.run_lab("heal")
+    before_return()
     lab.start_nodes(LOG_HOST)
     entry = lab.wait_for_stream("log is orphaned", lambda entry: entry["orphaned_bytes"])
     assert [orphan["log_host"] for orphan in entry["orphans"]] == [LOG_HOST]
@@ -47,12 +48,14 @@ def assert_orphan_export(directory):
     assert [value for value in VALUES if value.encode() not in content] == []
 
 
+def drain_log_host(lab):
+    """Returns both outputs of the command."""
+    command = [lab.program_directory / "walwitness", "drain", LOG_HOST, f"--etcd={lab.etcd_url}"]
+    return subprocess.check_output(command, stderr=subprocess.STDOUT, text=True)
+
+
 def check_orphan_lifetime(lab, byte_count, commit_value, tmp_path):
-    output = subprocess.run(
-        [lab.program_directory / "walwitness", "drain", LOG_HOST, f"--etcd={lab.etcd_url}"],
-        check=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
-    ).stdout
-    assert "has orphaned log" in output
+    assert "has orphaned log" in drain_log_host(lab)
     wait_until(lambda: "bytes of retired log" in lab.read_log(LOG_HOST), "the rest is deleted")
     export_from_host(lab, tmp_path / "retired")
     assert_orphan_export(tmp_path / "retired")
@@ -84,17 +87,32 @@ def test_walkv_commits_are_kept_until_they_are_discarded(start_lab, tmp_path):
     check_orphan_lifetime(lab, byte_count, lambda: lab.set_on_primary("key", "new"), tmp_path)
 
 
+def insert_values(lab):
+    with lab.connect(HOME_NODE) as connection:
+        connection.execute("CREATE TABLE ledger (value text)")
+        for value in VALUES:
+            # A page header would split the first copy of a value, but not also the second.
+            connection.execute("INSERT INTO ledger VALUES (%s)", (f"{value} {value}",))
+
+
+def test_postgres_commits_are_kept_after_a_second_attach(start_lab, tmp_path):
+    lab = start_lab(*LAB_FLAGS, lab_type=PostgresLab)
+
+    def attach_again():
+        lab.retry_walwitness("replica", "remove", STREAM, HOME_NODE, "--force")
+        lab.retry_walwitness("stream", "delete", STREAM)
+        east, west = (f"{name}={lab.nodes[name]['address']}" for name in (EAST_NODE, WEST_NODE))
+        lab.run_walwitness("postgres", "attach", STREAM, f"--primary={east}", f"--standby={west}")
+        assert "may have commits that an override has dropped" in drain_log_host(lab)
+
+    drop_commits(lab, lambda: insert_values(lab), attach_again)
+    export_from_host(lab, tmp_path / "export")
+    assert_orphan_export(tmp_path / "export")
+
+
 def test_postgres_commits_are_kept_until_they_are_discarded(start_lab, tmp_path):
     lab = start_lab(*LAB_FLAGS, lab_type=PostgresLab)
-    lab.commit_on_primary("CREATE TABLE ledger (value text)")
-
-    def insert_values():
-        with lab.connect(HOME_NODE) as connection:
-            for value in VALUES:
-                # A page header would split the first copy of a value, but not also the second.
-                connection.execute("INSERT INTO ledger VALUES (%s)", (f"{value} {value}",))
-
-    byte_count = drop_commits(lab, insert_values)
+    byte_count = drop_commits(lab, lambda: insert_values(lab))
     check_orphan_lifetime(lab, byte_count, lambda: lab.write_log(17), tmp_path)
 
     segment_path = min((tmp_path / "retired").glob("0" * 7 + "1" + "?" * 16))

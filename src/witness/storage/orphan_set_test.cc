@@ -166,6 +166,22 @@ TEST_F(OrphanTest, SurvivesTheDeletionOfTheStream) {
   expect_first_orphan();
 }
 
+TEST_F(OrphanTest, WholeLogIsKeptIfTheStreamWasCreatedAgainMeanwhile) {
+  host_.machine.lose_power();
+  const simulation::DiskImage image = host_.machine.get_disk().copy_image();
+  Term term{4};
+  for (const TestHost* witness : {&host_, &successor_}) {
+    host_.machine.lose_power();
+    host_.machine.get_disk().restore_image(image);
+    start_host(host_);
+    add_stream("ledger", {"east"}).configuration.system_id = SystemId{++term.value};
+    set_override_term(stream_.configuration, Term{2});
+    create_stream(stream_, *witness, term);
+    announce_term();
+    EXPECT_TRUE(read_orphans() == std::vector{first_log_}) << witness->options.name;
+  }
+}
+
 TEST_F(OrphanTest, SecondCopyOnAReturnedDeviceIsKept) {
   host_.machine.lose_power();
   host_.options.data_directories = {"/other"};

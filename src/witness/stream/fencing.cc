@@ -276,9 +276,13 @@ std::optional<Lsn> find_truncation_lsn(const StreamMetadata& metadata, const Con
 
 std::optional<Lsn> find_orphaning_lsn(const StreamMetadata& metadata, const Configuration& next) {
   const Configuration& current = metadata.configuration;
-  if (current.term == Term{} || next.term <= current.term) return std::nullopt;
-  const std::optional<Lsn> fork_lsn = find_truncation_lsn(metadata, next);
-  if (!fork_lsn || get_override_term(next) > current.term) return fork_lsn;
+  const bool is_creation = next.term == Term{};
+  if (current.term == Term{} || (!is_creation && next.term <= current.term)) return std::nullopt;
+  const std::optional<Lsn> fork_lsn =
+      is_creation ? std::nullopt : find_truncation_lsn(metadata, next);
+  // A stream that was created again no longer shows where the override forked, so all log is kept.
+  if (get_override_term(next) > current.term) return fork_lsn.value_or(Lsn{});
+  if (!fork_lsn) return std::nullopt;
   // A command of release 0.3.0 records no override, but nothing else drops committed log. The
   // history of a stream that was deleted and created again begins above current.term.
   const bool is_same_stream =

@@ -217,6 +217,8 @@ Status Stream::accept_claim(const Configuration& base, Term term) {
   RETURN_IF_ERROR(check_claim(metadata_, get_newest_configuration(), base, term));
   if (base.term == Term{} && term > metadata_.created_term) {
     metadata_.promised_term = metadata_.created_term = term;
+    stop_activity(make_term_end_error(term));
+    orphan_dropped_log(base);
     reset_stream(base);
   }
   if (term > base.term) promise_term(term);
