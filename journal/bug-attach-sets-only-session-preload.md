@@ -23,6 +23,12 @@ We had rejected this earlier for two reasons, and now accept or limit both:
 | A pending restart is a note, and not a problem of `status --check` | Every check would fail from the attach until the primary's next restart |
 | The set-up adds `walwitness.enforce = detached` to a node that is not attached | After a restart before the attach, the module would refuse every statement |
 
+**Found by an independent test.**
+
+- The agent stopped a healthy standby that could not start again. `LOAD` does not look for a loaded library whose entry is its exact path, and nothing checked
+  `pg_hba.conf`, which a reload only skips. The agent now checks both, and the TLS files. The other standby kept running in every case.
+- `attach --no-module` left the set-up's `walwitness.enforce = detached`, which makes `rejoin` take a former primary for an asynchronous one. It now removes that setting with the list's entry.
+
 **Tests.** `test_postgres_shared_preload.py` and `restart_policy_test.cc`. The expected failure of the tablespace that is mounted again unobserved is now a test in that
 file, on a standby that `attach` has configured.
 

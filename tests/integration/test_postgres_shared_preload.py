@@ -23,6 +23,12 @@ def restart_server(server):
     server.start_server()
 
 
+def copy_library(path):
+    pg_config = [POSTGRES_DIRECTORY / "pg_config", "--pkglibdir"]
+    library_directory = subprocess.check_output(pg_config, text=True).strip()
+    shutil.copy(f"{library_directory}/auto_explain.so", path)
+
+
 def wait_for_pending_restarts(lab, names, stream=STREAM):
     return lab.wait_for_stream(
         f"{names} need a restart", lambda entry: set(entry["pending_restarts"]) == names, stream
@@ -31,10 +37,8 @@ def wait_for_pending_restarts(lab, names, stream=STREAM):
 
 def test_attach_and_detach_keep_the_other_libraries(cluster):  # noqa: F811
     lab, primary, standby = cluster.lab, cluster.primary, cluster.standby
-    pg_config = [POSTGRES_DIRECTORY / "pg_config", "--pkglibdir"]
-    library_directory = subprocess.check_output(pg_config, text=True).strip()
     library = primary.directory / """it's a "quoted", name.so"""
-    shutil.copy(f"{library_directory}/auto_explain.so", library)
+    copy_library(library)
     # Neither list is in effect yet.
     literal = str(library).replace("'", "''")
     standby.admin.execute(f"ALTER SYSTEM SET shared_preload_libraries = '{literal}', plpgsql")
@@ -60,6 +64,20 @@ def test_attach_and_detach_keep_the_other_libraries(cluster):  # noqa: F811
     assert "shared_preload" not in (primary.data_directory / "postgresql.auto.conf").read_text()
     restart_server(standby)
     assert standby.get_setting("shared_preload_libraries") == f"{quoted_library}, plpgsql"
+
+
+def test_attach_without_the_module_removes_the_preload_of_the_setup(cluster):  # noqa: F811
+    servers = (cluster.primary, cluster.standby)
+    for server in servers:
+        with (server.data_directory / "postgresql.auto.conf").open("a") as file:
+            file.write("walwitness.enforce = detached\n")
+            file.write(f"shared_preload_libraries = 'plpgsql, {server.module_path}'\n")
+    nodes = (f"--primary={servers[0].specification}", f"--standby={servers[1].specification}")
+    cluster.lab.run_walwitness("postgres", "attach", ATTACHED_STREAM, *nodes, "--no-module")
+    for server in servers:
+        settings = (server.data_directory / "postgresql.auto.conf").read_text()
+        assert "shared_preload_libraries = 'plpgsql'\n" in settings
+        assert "walwitness.enforce" not in settings
 
 
 def use_session_preload(lab, *standbys):
@@ -114,6 +132,30 @@ def test_agents_restart_one_standby_at_a_time(start_lab):
     for name in (EAST_NODE, WEST_NODE):
         assert lab.query(name, "SHOW walwitness.covers_replication") == ["on"]
     assert lab.query(HOME_NODE, START_TIME) == start_times[HOME_NODE]
+
+
+def test_agent_keeps_a_standby_that_would_not_start(start_lab, server_directory):
+    lab = start_lab("--agents", lab_type=PostgresLab)
+    module = use_session_preload(lab, EAST_NODE)
+    library, directory = server_directory / "extra.so", lab.get_data_directory(EAST_NODE)
+    copy_library(library)
+    lab.stop_nodes(EAST_NODE)
+    with (directory / "postgresql.conf").open("a") as file:
+        file.write(f"shared_preload_libraries = '{library}'\n")
+    lab.start_nodes(EAST_NODE)
+    start_time = retry_sql(lambda: lab.query(EAST_NODE, START_TIME), "the standby answers")
+    library.unlink()
+    attach_again(lab, module)
+    wait_for_refusal(lab, EAST_NODE, "extra.so is missing")
+
+    rules = (directory / "pg_hba.conf").read_text()
+    (directory / "pg_hba.conf").write_text(rules + "invalid\n")
+    wait_for_refusal(lab, EAST_NODE, "pg_hba.conf has an error in line 3")
+    assert lab.query(EAST_NODE, START_TIME) == start_time
+
+    copy_library(library)
+    (directory / "pg_hba.conf").write_text(rules)
+    wait_for_pending_restarts(lab, set())
 
 
 @pytest.fixture

@@ -216,12 +216,29 @@ Status Attachment::require_witness() {
   return probe_commit(client_, active_);
 }
 
+/// `walwitness-setup node` preloads the module with walwitness.enforce = detached. With that
+/// setting, a former primary counts as one that has committed without its witness.
+Result<Statements> Attachment::plan_disabled_module_removal(const Member& node,
+                                                            const PreloadList& shared_list) {
+  // The setting must stay while sessions load the module.
+  ASSIGN_OR_RETURN(const PqResult overrides,
+                   client_.run_query(active_, node, R"(SELECT FROM pg_file_settings
+        WHERE name = 'walwitness.enforce' AND setting = 'detached'
+          AND current_setting('walwitness.version', true) IS NULL)"));
+  Statements statements = plan_module_removal(shared_list);
+  if (overrides.rows.empty() || statements.empty()) return Statements{};
+  // Before PostgreSQL 17, ALTER SYSTEM accepts only a name that the session knows.
+  statements.emplace_back("SELECT set_config('walwitness.enforce', '', true)");
+  statements.push_back(make_reset_statement("walwitness.enforce"));
+  return statements;
+}
+
 Result<Statements> Attachment::plan_module_loading(const Member& node) {
   ASSIGN_OR_RETURN(const PreloadList shared_list,
                    read_preload_list(client_, active_, node, kSharedPreloadSetting));
   const std::string loaded_module = find_module(shared_list.loaded);
   const std::string module = loaded_module.empty() ? options_.module : loaded_module;
-  if (module.empty()) return Statements{};
+  if (module.empty()) return plan_disabled_module_removal(node, shared_list);
   Statements statements = plan_module_addition(shared_list, module);
   if (loaded_module.empty()) {
     // With a library that cannot be loaded in either list, the node would admit no client.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "postgres_control/commands/commands.h"
+#include "postgres_control/commands/preload_lists.h"
 
 namespace walwitness::postgres {
 
@@ -47,6 +48,8 @@ class Attachment {
   Status repoint_standby(const Member& standby);
   Status publish_witness(const Member& standby, const std::string& address, Lsn start_lsn);
   Status require_witness();
+  Result<Statements> plan_disabled_module_removal(const Member& node,
+                                                  const PreloadList& shared_list);
   Result<Statements> plan_module_loading(const Member& node);
   Status finish_node(const Member& node);
   Status drop_former_slot(const std::string& slot);

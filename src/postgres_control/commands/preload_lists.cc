@@ -33,15 +33,31 @@ SELECT string_agg(name, ', ') FROM (
     EXCEPT SELECT name FROM pg_settings WHERE source = 'command line') AS changes(name)
 WHERE name <> 'shared_preload_libraries')";
 
+/// A running server keeps what it has read from these files, but a start fails without them. LOAD
+/// does not look for a loaded library whose entry is its exact path.
+constexpr std::string_view kStartProblemFormat = R"(
+SELECT format('%s has an error in line %s', current_setting('hba_file'), line_number)
+  FROM pg_hba_file_rules WHERE error IS NOT NULL
+UNION ALL SELECT format('%s is missing', setting) FROM pg_settings
+  WHERE name IN ('ssl_cert_file', 'ssl_key_file', 'ssl_ca_file', 'ssl_crl_file') AND setting <> ''
+    AND current_setting('ssl')::bool AND (pg_stat_file(setting, true)).size IS NULL
+UNION ALL SELECT format('%s is missing', path) FROM unnest(ARRAY[{}]) AS path
+  WHERE path ~ '/' AND path !~ '^[$]' AND (pg_stat_file(path, true)).size IS NULL
+    AND (pg_stat_file(path || '.so', true)).size IS NULL)";
+
 bool is_module(const std::string& library) {
   const std::filesystem::path name = std::filesystem::path(library).filename();
   return name == "walwitness" || name == "walwitness.so";
 }
 
+std::string format_literals(Libraries libraries) {
+  for (std::string& library : libraries) library = quote_literal(library);
+  return fmt::format("{}", fmt::join(libraries, ", "));
+}
+
 /// ALTER SYSTEM would take one literal for one library, and an empty one for a library too.
 std::string make_list_statement(std::string_view setting, Libraries libraries) {
-  for (std::string& library : libraries) library = quote_literal(library);
-  return fmt::format("ALTER SYSTEM SET {} = {}", setting, fmt::join(libraries, ", "));
+  return fmt::format("ALTER SYSTEM SET {} = {}", setting, format_literals(std::move(libraries)));
 }
 
 }  // namespace
@@ -103,6 +119,14 @@ Status check_preload_restart(ClusterClient& client, const Configuration& configu
       other_libraries == list.loaded ? result.get_text(0, 0) : std::string(list.setting);
   if (!changes.empty()) {
     return make_error(ErrorCode::kConflict, "a restart would apply other changes of {}", changes);
+  }
+  ASSIGN_OR_RETURN(
+      const PqResult problems,
+      client.run_query(configuration, node,
+                       fmt::format(kStartProblemFormat, format_literals(list.configured))));
+  if (!problems.rows.empty()) {
+    return make_error(ErrorCode::kConflict, "the server would not start, because {}",
+                      problems.get_text(0, 0));
   }
   // For a library that is loaded, this only looks for its file.
   for (const std::string& library : list.configured) {

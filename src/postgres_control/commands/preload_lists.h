@@ -38,7 +38,7 @@ Statements plan_module_addition(const PreloadList& list, const std::string& modu
 Statements plan_module_removal(const PreloadList& list);
 
 /// Succeeds if a restart of `node` would load the module, would apply no other change that needs a
-/// restart, and would find every preloaded library.
+/// restart, and would find every preloaded library, its TLS files and a valid pg_hba.conf.
 Status check_preload_restart(ClusterClient& client, const Configuration& configuration,
                              const Member& node);
 
