@@ -15,9 +15,25 @@ constexpr double kHostFraction = 0.8;
 /// A batch's latency is that of its oldest bytes, so this is about the p99 of commits.
 constexpr double kTailQuantile = 0.98;
 constexpr double kToleratedSlowdown = 1.5;
-/// Below this multiple of what their logs append, readers get the higher latency limit.
+/// Multiples of what their logs append. At the second, a backlog shrinks as fast as it grew.
 constexpr double kMinCatchUpRatio = 1.25;
+constexpr double kTargetCatchUpRatio = 2;
+/// A higher median comes from an overload and not from a slow device, so it is never the baseline.
+constexpr double kMaxUndisturbedMedianNs = 20e6;
 constexpr double kAveragingWindowCount = 40;
+
+double get_quantile_ns(std::vector<Duration>& latencies, double quantile) {
+  const auto position =
+      latencies.begin() + static_cast<ptrdiff_t>(quantile * static_cast<double>(latencies.size()));
+  std::ranges::nth_element(latencies, position);
+  return static_cast<double>(position->count());
+}
+
+/// Moves `estimate_ns` towards the median of the values. 0 stands for no estimate.
+void update_median(double& estimate_ns, double value_ns, double max_initial_ns) {
+  estimate_ns = estimate_ns == 0 ? std::min(value_ns, max_initial_ns)
+                                 : estimate_ns * (value_ns > estimate_ns ? 1.05 : 0.95);
+}
 
 }  // namespace
 
@@ -30,11 +46,8 @@ bool BackgroundRate::is_starving_readers() const {
 }
 
 void BackgroundRate::adapt(Window window) {
-  std::vector<Duration>& latencies = window.commit_latencies;
-  const auto tail = latencies.begin() +
-                    static_cast<ptrdiff_t>(kTailQuantile * static_cast<double>(latencies.size()));
-  std::ranges::nth_element(latencies, tail);
-  const auto tail_ns = static_cast<double>(tail->count());
+  const double median_ns = get_quantile_ns(window.commit_latencies, 0.5);
+  const double tail_ns = get_quantile_ns(window.commit_latencies, kTailQuantile);
   const auto read_bytes = static_cast<double>(window.read_log_bytes);
   const auto appended_bytes = static_cast<double>(window.appended_log_bytes);
   const auto update_average = [](double& average, double value) {
@@ -45,23 +58,38 @@ void BackgroundRate::adapt(Window window) {
   update_average(throttled_fraction_, window.was_throttled ? 1 : 0);
 
   const double seconds = std::chrono::duration<double>(window.duration).count();
-  if (!window.was_throttled &&
-      static_cast<double>(window.transferred_bytes) <= kMaxUndisturbedBytesPerSecond * seconds) {
-    undisturbed_ns_ = undisturbed_ns_ == 0
-                          ? std::min(tail_ns, objective_ns_)
-                          : undisturbed_ns_ * (tail_ns > undisturbed_ns_ ? 1.05 : 0.95);
+  const bool is_undisturbed =
+      !window.was_throttled &&
+      static_cast<double>(window.transferred_bytes) <= kMaxUndisturbedBytesPerSecond * seconds;
+  // What remains at the lowest rate is not due to reads: the device has slowed during a catch-up.
+  if (is_undisturbed || bytes_per_second_ == kMinBytesPerSecond) {
+    update_median(undisturbed_median_ns_, std::min(median_ns, kMaxUndisturbedMedianNs),
+                  objective_ns_);
+  }
+  if (is_undisturbed) {
+    update_median(undisturbed_tail_ns_, tail_ns, objective_ns_);
     // What an earlier catch-up learned does not apply to the next.
     bytes_per_second_ += (kInitialBytesPerSecond - bytes_per_second_) / kAveragingWindowCount;
     return;
   }
-  const bool is_gaining = read_bytes >= kMinCatchUpRatio * appended_bytes;
-  const double limit_ns =
-      std::max(objective_ns_ * (is_gaining ? 1 : 2), undisturbed_ns_ * kToleratedSlowdown);
-  if (tail_ns > limit_ns) {
-    bytes_per_second_ *= tail_ns > 2 * limit_ns ? 0.6 : 0.85;
-  } else if (window.was_throttled) {
-    bytes_per_second_ *= tail_ns < limit_ns / 2 ? 1.25 : 1.1;
-  }
+
+  // Each latency is a multiple of its limit. The limits become laxer from the first to the last.
+  const double tail_load =
+      tail_ns / std::max(objective_ns_, kToleratedSlowdown * undisturbed_tail_ns_);
+  const double median_load =
+      median_ns / std::max(objective_ns_ / 2, kToleratedSlowdown * undisturbed_median_ns_);
+  const double overload = median_ns / (2 * std::max(objective_ns_, undisturbed_median_ns_));
+  const auto get_factor = [&](double load) {
+    if (load > 1) return load > 2 ? 0.6 : 0.85;
+    if (!window.was_throttled) return 1.0;
+    return load < 0.5 ? 1.25 : 1.1;
+  };
+  // A laxer limit applies only up to the factor that gives the readers its ratio.
+  const double unit_ratio_factor = appended_bytes / std::max(read_bytes, 1.0);
+  bytes_per_second_ *=
+      std::max({get_factor(tail_load),
+                std::min(get_factor(median_load), kTargetCatchUpRatio * unit_ratio_factor),
+                std::min(get_factor(overload), kMinCatchUpRatio * unit_ratio_factor)});
   bytes_per_second_ = std::clamp(bytes_per_second_, kMinBytesPerSecond, kMaxBytesPerSecond);
 }
 

@@ -6,20 +6,25 @@
 
 namespace walwitness::journal {
 
-/// Finds the highest rate of background I/O at which commits meet their latency objective. While
-/// that rate is too low for readers to gain on their logs, the commits may take twice as long. A
-/// device that misses the objective even undisturbed is compared with its own latency instead.
-/// Performs no I/O.
+/// Finds the rate of background I/O, which is the highest of these three. Performs no I/O.
+///
+/// - Any rate, while the tail latency of commits meets their objective.
+/// - Twice what the readers' logs append, while the median is within half of the objective.
+/// - 1.25 times that, while the median is within twice the objective.
+///
+/// The last two use the median because a noisy device has a high tail without any read, whereas an
+/// overloaded one delays every commit. A device that misses a limit even undisturbed is compared
+/// with its own latency instead. See journal/catch-up-pacing.md.
 class BackgroundRate {
  public:
   struct Window {
     Duration duration{};
     /// Of each batch.
     std::vector<Duration> commit_latencies;
-    /// All background I/O, and the log in it that readers needed.
+    /// All background I/O.
     uint64_t transferred_bytes = 0;
+    /// Sums over the readers: what each got, also from the cache, and what its log appended.
     uint64_t read_log_bytes = 0;
-    /// What the logs that have readers appended.
     uint64_t appended_log_bytes = 0;
     /// An operation waited for the rate.
     bool was_throttled = false;
@@ -35,8 +40,9 @@ class BackgroundRate {
  private:
   const double objective_ns_;
   double bytes_per_second_;
-  /// The median over windows without background I/O of their tail latency.
-  double undisturbed_ns_ = 0;
+  /// Medians over the windows without background I/O.
+  double undisturbed_tail_ns_ = 0;
+  double undisturbed_median_ns_ = 0;
   /// Moving averages over the last seconds.
   double read_log_bytes_ = 0;
   double appended_log_bytes_ = 0;

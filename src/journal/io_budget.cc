@@ -67,6 +67,10 @@ void IoBudget::record_reader(Consumer consumer, ReadPriority priority) {
   if (std::exchange(reader.priority, priority) < priority) timer_->start({});
 }
 
+void IoBudget::record_delivery(Consumer consumer, uint64_t size) {
+  if (consumer.is_log_reader()) window_.read_log_bytes += size;
+}
+
 bool IoBudget::has_recent_batch(Duration duration) const {
   return last_batch_time_ && loop_.get_time() - *last_batch_time_ < duration;
 }
@@ -131,8 +135,6 @@ void IoBudget::start_operations() {
     if (queue->second.empty()) queues_.erase(queue);
 
     window_.transferred_bytes += operation.size;
-    if (last_consumer_.cursor < Consumer::kCompactionCursor)
-      window_.read_log_bytes += operation.cost_bytes;
     queued_bytes_ -= operation.size;
     running_bytes_ += operation.size;
     ++running_count_;
@@ -146,9 +148,9 @@ void IoBudget::start_operations() {
 
 void IoBudget::record_append(LogId log_id, uint64_t size) {
   last_append_time_ = loop_.get_time();
-  const auto begin = readers_.lower_bound({log_id, 0});
-  for (auto entry = begin; entry != readers_.end() && entry->first.log_id == log_id; ++entry) {
-    if (entry == begin) window_.appended_log_bytes += size;
+  for (auto entry = readers_.lower_bound({log_id, 0});
+       entry != readers_.end() && entry->first.log_id == log_id; ++entry) {
+    if (entry->first.is_log_reader()) window_.appended_log_bytes += size;
     Reader& reader = entry->second;
     if (reader.priority != ReadPriority::kGuaranteed) continue;
     // A large append keeps its tokens, although they exceed the usual burst.

@@ -16,6 +16,7 @@ struct Consumer {
 
   LogId log_id;
   uint32_t cursor = 0;
+  bool is_log_reader() const { return cursor < kCompactionCursor; }
   friend auto operator<=>(const Consumer&, const Consumer&) = default;
 };
 
@@ -49,6 +50,8 @@ class IoBudget {
   void inherit_priority(Ticket& ticket, Consumer waiter);
   /// Applies `priority` to the consumer's operations for a while, also to the queued ones.
   void record_reader(Consumer consumer, ReadPriority priority);
+  /// `consumer` has received `size` bytes of its log, from the device or from a cache.
+  void record_delivery(Consumer consumer, uint64_t size);
   /// Returns the size of the reads to submit, a power of two.
   uint64_t get_read_bytes() const;
   uint64_t get_queued_bytes() const { return queued_bytes_; }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "tests/environment/world.h"
 
 namespace walwitness::journal {
@@ -22,6 +24,7 @@ class IoBudgetTest : public testing::Test {
       read_times_.push_back(world_.get_time());
       world_.schedule(read_latency_, [this, on_finished] {
         read_bytes_ += kReadBytes;
+        budget_.record_delivery({LogId{1}}, kReadBytes);
         on_finished();
         submit_read();
       });
@@ -44,7 +47,8 @@ class IoBudgetTest : public testing::Test {
                                                           10'000'000;
       max_latency_ = std::max(max_latency_, latency);
       if (mb_per_second > 0) budget_.record_append(LogId{1}, mb_per_second * 500);
-      budget_.record_batch(latency);
+      const bool is_noisy = random_() % 100 < noise_percent_;
+      budget_.record_batch(latency + (is_noisy ? 1ms * (1 << random_() % 6) : 0ms));
     }
     return static_cast<double>(read_bytes_) / 4e6;
   }
@@ -54,6 +58,9 @@ class IoBudgetTest : public testing::Test {
   ReadPriority priority_ = ReadPriority::kBackground;
   Duration undisturbed_latency_ = 600us;
   Duration read_latency_ = 500us;
+  /// The share of batches that take 1 to 32 ms longer, whatever is read.
+  unsigned noise_percent_ = 0;
+  std::mt19937 random_{1};
   Duration max_latency_{};
   std::deque<TimePoint> read_times_;
   uint64_t read_bytes_ = 0;
@@ -103,6 +110,38 @@ TEST_F(IoBudgetTest, ComparesASlowDeviceWithItsOwnLatency) {
   start_reads();
   EXPECT_GE(run_appends(1, 10ms), 300);
   EXPECT_LE(max_latency_, 18ms);
+}
+
+TEST_F(IoBudgetTest, LetsReadersGainOnANoisyDevice) {
+  noise_percent_ = 5;
+  start_reads();
+  EXPECT_NEAR(run_appends(60, 1ms), 120, 20);
+  EXPECT_FALSE(budget_.is_starving_readers());
+}
+
+TEST_F(IoBudgetTest, LetsReadersGainIfTheDeviceSlowsDuringTheCatchUp) {
+  start_reads();
+  run_appends(60, 1ms);
+  undisturbed_latency_ = 8ms;
+  EXPECT_GE(run_appends(60, 1ms), 72);
+}
+
+TEST_F(IoBudgetTest, ReadsAtTheLowestRateBesideAnOverload) {
+  start_reads();
+  undisturbed_latency_ = 100ms;
+  EXPECT_LE(run_appends(500, 1ms), 35);
+  EXPECT_TRUE(budget_.is_starving_readers());
+}
+
+TEST_F(IoBudgetTest, CountsWhatALogAppendsForEachOfItsReaders) {
+  noise_percent_ = 5;
+  start_reads();
+  const std::function<void()> record_second_reader = [&] {
+    budget_.record_reader({LogId{1}, 1}, priority_);
+    world_.schedule(100ms, record_second_reader);
+  };
+  record_second_reader();
+  EXPECT_NEAR(run_appends(30, 1ms), 120, 20);
 }
 
 TEST_F(IoBudgetTest, RaisesTheQueueDepthIfReadsAreSlow) {

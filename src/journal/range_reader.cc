@@ -45,8 +45,11 @@ void RangeReader::read_extent(const ReadRequest& request, const Extent& extent,
   const Lsn end_lsn = read->range.end_lsn;
   block_cache_.read_payloads(
       {extent.segment_id, consumer, record_demand(request, segment)}, read->entries,
-      [read, &segment, on_done = std::move(on_done)](Result<std::vector<Bytes>> parts) {
+      [this, consumer, read, &segment, is_read_ahead = request.is_read_ahead,
+       on_done = std::move(on_done)](Result<std::vector<Bytes>> parts) {
         if (!parts) return on_done(make_error(parts.error()));
+        if (!is_read_ahead)
+          budget_.record_delivery(consumer, read->range.end_lsn - read->range.begin_lsn);
         read->parts = std::move(*parts);
         read->has_read_error = segment.has_read_error;
         on_done(std::move(*read));
