@@ -110,6 +110,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Replica {{ $labels.replica }} has used more than half of its cap"
+      - alert: WalwitnessReplicaFallingBehind
+        expr: max by (stream, replica) (avg_over_time(walwitness_replica_falling_behind[5m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is connected, but does not gain on its primary"
       - alert: WalwitnessReplicaNotActive
         expr: max by (stream, replica) (walwitness_replica_state{state="active"}) == 0
         for: 15m

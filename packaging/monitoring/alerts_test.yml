@@ -41,6 +41,8 @@ tests:
         values: 1x29 0x30
       - series: walwitness_replica_lag_bytes{instance="h",stream="s",replica="r"}
         values: 40x29 60x30
+      - series: walwitness_replica_falling_behind{instance="h",stream="s",replica="r"}
+        values: 0x29 1x30
       - series: walwitness_replica_headroom_bytes{instance="h",stream="s",replica="r"}
         values: 60x29 40x30
       - series: walwitness_replica_state{instance="h",stream="s",replica="r",state="active"}
@@ -102,6 +104,7 @@ tests:
           - {labels: '{alertname="WalwitnessOrphanedLog"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaDisconnected"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNearCap"}', value: 1}
+          - {labels: '{alertname="WalwitnessReplicaFallingBehind"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNotActive"}', value: 1}
           - {labels: '{alertname="WalwitnessCommitLatencyHigh"}', value: 1}
           - {labels: '{alertname="WalwitnessStreamRoundTripHigh"}', value: 1}

@@ -46,7 +46,11 @@ void add_replica_metrics(MetricWriter& writer, const StreamStatus& stream,
                    labels);
   writer.add_gauge("replica_promotable", "1 if the replica could take over now.",
                    describe_unpromotable(stream, slot.replica).empty(), labels);
+  writer.add_counter("replica_sent_bytes_total", "Log sent to the replica, after compression.",
+                     status.sent_bytes, labels);
   if (slot.state == SlotState::kBroken) return;
+  writer.add_gauge("replica_falling_behind", "1 if the replica is connected, but does not gain.",
+                   status.is_falling_behind, labels);
   writer.add_gauge("replica_lag_bytes", "Committed log that the replica does not hold durably.",
                    stream.commit_lsn - slot.flush_lsn, labels);
   if (status.replay_lsn != Lsn{}) {

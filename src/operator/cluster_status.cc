@@ -235,7 +235,7 @@ bool has_problem(const StreamSummary& stream) {
          !stream.status.throttle_reason.empty() || !stream.witness_problem.empty() ||
          !stream.latency_problem.empty() || !stream.status.archive.describe_problem().empty() ||
          std::ranges::any_of(stream.replicas, [](const ReplicaSummary& replica) {
-           return !replica.unpromotable_reason.empty();
+           return !replica.unpromotable_reason.empty() || replica.status.is_falling_behind;
          });
 }
 

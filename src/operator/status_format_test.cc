@@ -35,6 +35,7 @@ TEST(StatusFormatTest, JsonHasTheDocumentedFields) {
   for (const auto& field : expected.items()) EXPECT_EQ(stream.at(field.key()), field.value());
   EXPECT_EQ(stream["replicas"][0], Json::parse(R"({"name": "east", "state": "active",
       "flush_lsn": 480, "is_known": true, "is_connected": true, "lag_bytes": 20,
+      "is_falling_behind": false, "sent_bytes": 0,
       "headroom_bytes": 1000, "headroom_seconds": 2.0, "replay_lsn": 0,
       "replay_lag_bytes": null, "priority": 1, "is_promotable": true,
       "unpromotable_reason": ""})"));

@@ -22,6 +22,8 @@ Json convert_replica(const Configuration& active, const ReplicaSummary& replica)
           {"is_known", replica.is_known},
           {"is_connected", status.is_connected},
           {"lag_bytes", replica.lag_bytes},
+          {"is_falling_behind", status.is_falling_behind},
+          {"sent_bytes", status.sent_bytes},
           {"headroom_bytes", status.headroom_bytes},
           {"headroom_seconds", headroom_seconds},
           {"replay_lsn", replica.replay_lsn.value},

@@ -141,6 +141,11 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
       add_note("needs a restart of " + node, reason);
     add_note("has an archive problem", stream.status.archive.describe_problem());
     for (const ReplicaSummary& replica : stream.replicas) {
+      if (replica.status.is_falling_behind) {
+        add_note("has a replica that does not catch up",
+                 fmt::format("{} lags by {}; check its link and its disk, and the log host's load",
+                             replica.name, format_size(replica.lag_bytes)));
+      }
       if (!stream.is_known || (stream.is_unprotected_by_replicas && replica.is_known)) continue;
       add_note(fmt::format("cannot promote {}", replica.name), replica.unpromotable_reason);
     }

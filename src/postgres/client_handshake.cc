@@ -8,6 +8,7 @@
 #include "io/base64.h"
 #include "io/tls.h"
 #include "io/tls_context.h"
+#include "postgres/compressed_wal.h"
 #include "protocol/identity.h"
 
 namespace walwitness::postgres {
@@ -116,6 +117,9 @@ Status ClientHandshake::handle_startup_packet(std::string_view body) {
   if (!client_->is_sql && !is_physical_replication(packet.parameters["replication"])) {
     return make_error(ErrorCode::kUnsupportedVersion, "{}", kOnlyReplicationMessage);
   }
+  client_->accepts_compression =
+      (packet.parameters["options"] + " ").find(kCompressionOption + std::string(" ")) !=
+      std::string::npos;
   User user = policy_.users ? policy_.users->get_user(user_) : User();
   const std::string peer_name = client_->connection->get_peer_name().value_or("");
   if (!policy_.users || (user.stream.empty() && !peer_name.empty())) {

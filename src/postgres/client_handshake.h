@@ -24,6 +24,8 @@ struct Client final : IncomingSession {
   std::string application_name;
   /// Not a replication connection. Only a replica may open one, for slot synchronization.
   bool is_sql = false;
+  /// See kCompressionOption.
+  bool accepts_compression = false;
 };
 
 inline constexpr char kOnlyReplicationMessage[] =

@@ -13,6 +13,10 @@ StandbySession::StandbySession(ClusterView& cluster, std::unique_ptr<Client> cli
       client_(std::move(client)),
       receive_time_(stream_.get_loop().get_time()),
       term_request_index_(cluster.request_term_check()) {
+  if (client_->accepts_compression) {
+    client_->connection =
+        compress_connection(stream_.get_loop(), std::move(client_->connection), sent_bytes_);
+  }
   if (EventLoop* forwarder_loop = stream_.find_forwarder_loop()) {
     client_->connection =
         offload_connection(stream_.get_loop(), *forwarder_loop, std::move(client_->connection));
@@ -97,7 +101,7 @@ void StandbySession::send_greeting() {
                                      .on_sent =
                                          [this] {
                                            process_input();
-                                           if (sender_) sender_->send_available_wal();
+                                           if (sender_) sender_->resume_sending();
                                          },
                                      .on_closed = [this](const Error& error) { close(error); }});
   process_input();

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "postgres/client_handshake.h"
+#include "postgres/compressing_connection.h"
 #include "postgres/replication_command.h"
 #include "postgres/wal_sender.h"
 
@@ -97,6 +98,7 @@ class StandbySession {
   std::string replica_;
   std::optional<Lsn> checked_lsn_;
   std::optional<Lsn> slot_limit_lsn_;
+  const SentByteCount sent_bytes_ = std::make_shared<std::atomic<uint64_t>>();
   std::unique_ptr<WalSender> sender_;
   std::optional<TimelineRange> ended_timeline_;
   Feedback feedback_;

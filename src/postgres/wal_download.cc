@@ -1,5 +1,7 @@
 #include "postgres/wal_download.h"
 
+#include "postgres/compressed_wal.h"
+
 namespace walwitness::postgres {
 namespace {
 
@@ -43,12 +45,16 @@ void WalDownload::start_timeline() {
                   format_lsn(message_lsn_), timeline_),
       {.on_started = lifetime_.guard([handlers = handlers_] { handlers->on_started(); }),
        .on_wal = lifetime_.guard([this](WalData wal) { handle_wal(std::move(wal)); }),
-       .on_message = lifetime_.guard([this](std::string_view body) { handle_keepalive(body); }),
+       .on_message = lifetime_.guard([this](std::string_view body) { handle_message(body); }),
        .on_done = lifetime_.guard(
            [this](const Result<PqResult>& result) { handle_command_end(result); })});
 }
 
-void WalDownload::handle_keepalive(std::string_view body) {
+void WalDownload::handle_message(std::string_view body) {
+  if (handlers_->decompress_wal && body.starts_with(kCompressedWalDataType)) {
+    Result<WalData> wal = handlers_->decompress_wal(body);
+    return wal ? handle_wal(std::move(*wal)) : end_download(wal.error());
+  }
   const Result<Keepalive> keepalive = parse_keepalive(body);
   if (!keepalive) return end_download(keepalive.error());
   const std::shared_ptr<Handlers> handlers = handlers_;

@@ -17,6 +17,8 @@ class WalDownload {
     std::function<void(const Keepalive& keepalive)> on_keepalive;
     /// kNotFound means that the slot or the WAL does not exist.
     std::function<void(Error error)> on_ended;
+    /// Required if the connection has kCompressionOption. It must not destroy the download.
+    std::function<Result<WalData>(std::string_view body)> decompress_wal{};
   };
 
   /// `metadata` is the node's. `slot_name` may be empty.
@@ -27,7 +29,7 @@ class WalDownload {
   TimelineId select_timeline() const;
   bool has_empty_successor() const;
   void start_timeline();
-  void handle_keepalive(std::string_view body);
+  void handle_message(std::string_view body);
   void handle_wal(WalData wal);
   void handle_command_end(const Result<PqResult>& result);
   void end_download(Error error);

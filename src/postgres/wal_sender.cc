@@ -13,12 +13,12 @@ constexpr size_t kMaxRecordEndCount = 4096;
 
 }  // namespace
 
-WalSender::WalSender(ClusterView& cluster, Connection& connection, std::string replica,
+WalSender::WalSender(ClusterView& cluster, Output output, std::string replica,
                      std::optional<Lsn> slot_limit_lsn, Lsn start_lsn, TimelineId timeline,
                      uint64_t term_request_index, Handlers handlers)
     : cluster_(cluster),
       stream_(cluster.get_stream()),
-      connection_(connection),
+      output_(output),
       replica_(std::move(replica)),
       slot_limit_lsn_(slot_limit_lsn),
       start_lsn_(start_lsn),
@@ -120,13 +120,19 @@ void WalSender::send_available_wal() {
     return;
   }
   if (const Status status = check_history(); !status) return fail(status.error());
-  while (connection_.get_queued_bytes() < stream_.get_options().read_bytes &&
-         (skipped_lsn_ < start_lsn_ ? skip_client_log() : send_next_message())) {
-  }
+  do {
+    is_queue_full_ = output_.connection.get_queued_bytes() >= stream_.get_options().read_bytes;
+  } while (!is_queue_full_ &&
+           (skipped_lsn_ < start_lsn_ ? skip_client_log() : send_next_message()));
   report_flush_lsn();
+  if (is_slot_reader_) reader_->report_sent_bytes(output_.sent_bytes.exchange(0));
   if (unsent_.get_start_lsn() == timeline_.end_lsn && cluster_.get_end_lsn() > timeline_.end_lsn) {
     std::exchange(handlers_, {}).on_timeline_end(timeline_);
   }
+}
+
+void WalSender::resume_sending() {
+  if (is_queue_full_) send_available_wal();
 }
 
 bool WalSender::skip_client_log() {
@@ -154,10 +160,13 @@ bool WalSender::send_next_message() {
   if (message_end_lsn <= begin_lsn) return true;
   const Lsn reported_end_lsn =
       cluster_.get_reported_end_lsn(term_request_index_, timeline_.timeline);
-  connection_.send_copy(encode_message('d', encode_wal_header(begin_lsn, reported_end_lsn),
-                                       message_end_lsn - begin_lsn));
+  const uint64_t wal_bytes = message_end_lsn - begin_lsn;
+  const std::string header =
+      encode_message('d', encode_wal_header(begin_lsn, reported_end_lsn), wal_bytes);
+  output_.connection.send_copy(header);
+  if (!output_.is_compressed) output_.sent_bytes += header.size() + wal_bytes;
   unsent_.collect_slices(begin_lsn, message_end_lsn, parts_);
-  for (Bytes& part : parts_) connection_.send(std::move(part));
+  for (Bytes& part : parts_) output_.connection.send(std::move(part));
   parts_.clear();
   unsent_.release(message_end_lsn);
   return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <optional>
 
@@ -28,14 +29,25 @@ class WalSender {
     std::function<void(SqlError error)> on_failed;
   };
 
+  struct Output {
+    Connection& connection;
+    /// See SentByteCount.
+    std::atomic<uint64_t>& sent_bytes;
+    /// `connection` is from compress_connection, and so adds to `sent_bytes` itself.
+    bool is_compressed = false;
+  };
+
   /// `replica` is empty for a client that names no slot. `timeline` is in the stream's history.
   /// `term_request_index` is the session's result of ClusterView::request_term_check.
-  WalSender(ClusterView& cluster, Connection& connection, std::string replica,
+  WalSender(ClusterView& cluster, Output output, std::string replica,
             std::optional<Lsn> slot_limit_lsn, Lsn start_lsn, TimelineId timeline,
             uint64_t term_request_index, Handlers handlers);
 
   /// Sends what is committed and fits the connection's queue. Can invoke a handler.
   void send_available_wal();
+  /// The same, but only if a full queue has stopped the sender. Other log waits for the stream's
+  /// next forwarding, so that messages are large, and the same for all current standbys.
+  void resume_sending();
   TimelineId get_timeline() const { return timeline_.timeline; }
   /// Fails if the client has replayed log that is not in the stream's history.
   Status handle_status(const StandbyStatus& status);
@@ -59,7 +71,7 @@ class WalSender {
 
   ClusterView& cluster_;
   AdapterStream& stream_;
-  Connection& connection_;
+  const Output output_;
   const std::string replica_;
   std::optional<Lsn> slot_limit_lsn_;
   const Lsn start_lsn_;
@@ -74,6 +86,7 @@ class WalSender {
   /// reader_ is from create_stored_log_reader.
   bool is_reading_stale_log_ = false;
   bool is_opening_ = false;
+  bool is_queue_full_ = false;
   /// Whether slot_limit_lsn_ was set when reader_ was requested.
   bool is_slot_reader_ = false;
   TimePoint open_deadline_;

@@ -29,6 +29,7 @@
 #include "postgres_module/tablespaces.h"
 #include "postgres_module/term.h"
 #include "postgres_module/term_exchange.h"
+#include "postgres_module/wal_decompression.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -475,6 +476,7 @@ void _PG_init() {  // NOLINT(bugprone-reserved-identifier, readability-identifie
   walwitness::postgres_module::define_settings();
   walwitness::postgres_module::install_hooks();
   walwitness::postgres_module::install_override_record();
+  walwitness::postgres_module::install_wal_decompression();
 }
 }
 #pragma GCC visibility pop

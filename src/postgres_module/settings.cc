@@ -135,6 +135,10 @@ void define_settings() {
       "Sets how many microseconds a process polls for a confirmation before it sleeps.",
       "It polls only while confirmations are that fast.", &settings.poll_duration_us,
       kDefaults.poll_duration_us, 0, 10'000, PGC_SUSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable(
+      "walwitness.compress_wal", "Makes a standby ask its witness for compressed WAL.",
+      "A change applies from the WAL receiver's next connection.", &settings.compresses_wal,
+      kDefaults.compresses_wal, PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
   static char* restore_command = nullptr;
   DefineCustomStringVariable("walwitness.restore_command",
                              "Sets the shell command with which controllers read the archive.",

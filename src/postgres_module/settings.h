@@ -19,6 +19,7 @@ struct Settings {
   int confirmation_timeout_ms = 10'000;
   int deferral_window_ms = 20;
   int poll_duration_us = 200;
+  bool compresses_wal = true;
   bool covers_replication = false;
   bool has_unverified_log = false;
   char* version = nullptr;

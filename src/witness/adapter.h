@@ -79,6 +79,8 @@ class StreamReader {
   virtual void report_flush_lsn(Lsn flush_lsn) = 0;
   /// Stores what the replica has applied, for the stream's status.
   virtual void report_replay_lsn(Lsn /*replay_lsn*/) {}
+  /// Adds to SlotStatus::sent_bytes.
+  virtual void report_sent_bytes(uint64_t /*byte_count*/) {}
 };
 
 struct ReaderRequest {

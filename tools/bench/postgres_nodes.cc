@@ -1,8 +1,10 @@
 #include "tools/bench/postgres_nodes.h"
 
 #include "base/check.h"
+#include "postgres/compressed_wal.h"
 #include "postgres/naming.h"
 #include "postgres/wal_download.h"
+#include "postgres/wire.h"
 #include "replication/log_queue.h"
 #include "tools/bench/postgres_server.h"
 
@@ -21,6 +23,18 @@ Result<std::unique_ptr<PostgresServer>> create_server(EventLoop& loop,
   EventLoop& login_loop = *options.login_loops[stream.load.seed % options.login_loops.size()];
   return PostgresServer::create(loop, login_loop, stream.configuration.system_id, options.tls,
                                 std::move(handlers));
+}
+
+/// The result is valid until this thread's next call.
+Result<postgres::WalData> decompress_wal(std::string_view body) {
+  using Output = std::array<char, postgres::kMaxDecompressedBodyBytes>;
+  thread_local const auto output = std::make_shared<Output>();
+  thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const auto [body_bytes, error] = postgres::decompress_wal_data(*context, body, *output);
+  if (error) return make_error(ErrorCode::kProtocolError, "cannot decompress WAL: {}", error);
+  const Bytes message(std::shared_ptr<const char>(output, output->data()), body_bytes);
+  const Lsn begin_lsn{postgres::FieldReader(body.substr(1)).read_integer<uint64_t>()};
+  return postgres::WalData{begin_lsn, message.slice(postgres::kWalDataHeaderBytes)};
 }
 
 class PostgresPrimary final : public PacedPrimary {
@@ -94,12 +108,14 @@ class PostgresStandby final : public SyntheticReplica {
   void open_session() override {
     connection_.emplace(
         get_loop(),
-        postgres::PqOptions{.address = options_.standby_address,
-                            .parameters = {{"user", get_stream().configuration.stream},
-                                           {"replication", "true"},
-                                           {"sslmode", options_.tls ? "require" : "disable"},
-                                           {"sslcert", options_.tls_files.certificate_file},
-                                           {"sslkey", options_.tls_files.key_file}}});
+        postgres::PqOptions{
+            .address = options_.standby_address,
+            .parameters = {{"user", get_stream().configuration.stream},
+                           {"replication", "true"},
+                           {"options", options_.compresses_wal ? postgres::kCompressionOption : ""},
+                           {"sslmode", options_.tls ? "require" : "disable"},
+                           {"sslcert", options_.tls_files.certificate_file},
+                           {"sslkey", options_.tls_files.key_file}}});
     download_.emplace(
         *connection_,
         postgres::ClusterMetadata{.segment_bytes = WalGenerator::kSegmentBytes, .timeline = 1},
@@ -108,7 +124,8 @@ class PostgresStandby final : public SyntheticReplica {
             .on_started = [this] { schedule_status(); },
             .on_wal = [this](const postgres::WalData& wal) { receive_wal(wal.data.view()); },
             .on_keepalive = [this](const postgres::Keepalive&) { schedule_status(); },
-            .on_ended = [this](const Error& error) { handle_end(error); }});
+            .on_ended = [this](const Error& error) { handle_end(error); },
+            .decompress_wal = decompress_wal});
   }
 
   void close_session() override {

@@ -14,6 +14,8 @@ struct PostgresNodeOptions {
   std::shared_ptr<TlsContext> tls;
   /// The standbys log in with this certificate.
   TlsFiles tls_files;
+  /// The standbys ask for compressed WAL, as the module does.
+  bool compresses_wal = false;
   /// HOST:PORT at which standbys reach the log host.
   std::string standby_address;
   /// They accept the log host's logins, and carry no load.

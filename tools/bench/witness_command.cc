@@ -33,6 +33,7 @@ struct WitnessOptions : LoadOptions {
                    .sizes = {{kMiB}}};
   std::string witness_flags;
   std::string wal_path;
+  bool compresses_wal = false;
   bool uses_generated_tls = false;
 };
 
@@ -154,6 +155,7 @@ std::vector<std::string> list_labels(const WitnessOptions& options) {
   if (const auto& postgres = options.benchmark.postgres) {
     labels.push_back(fmt::format("PostgreSQL's protocol, with WAL that repeats after {}",
                                  format_size(postgres->sample.records.size())));
+    labels.emplace_back(postgres->compresses_wal ? "compressed WAL" : "uncompressed WAL");
   }
   return labels;
 }
@@ -161,6 +163,7 @@ std::vector<std::string> list_labels(const WitnessOptions& options) {
 Status load_postgres_options(WitnessOptions& options) {
   PostgresNodeOptions& postgres = options.benchmark.postgres.emplace();
   options.host.accepts_standbys = true;
+  postgres.compresses_wal = options.compresses_wal;
   ASSIGN_OR_RETURN(postgres.sample, load_wal_sample(options.wal_path));
   if (options.runtime.tls.ca_file.empty()) return {};
   postgres.tls_files = options.runtime.tls;
@@ -318,6 +321,10 @@ void add_witness_command(CLI::App& program) {
       .add_option("--postgres-wal", options->wal_path,
                   "Speak PostgreSQL's protocol, with the records in this file of WAL segments")
       ->excludes("--address", "--payload", "--compression");
+  command
+      .add_flag("--compress-wal", options->compresses_wal,
+                "The standbys ask for compressed WAL, as the module does")
+      ->needs("--postgres-wal");
   command.add_option("--idle-streams", options->idle_group.stream_count, "Further, quiet streams");
   command.add_option("--idle-rate", options->idle_stream_rate, "Commits per second of each");
   command.add_option("--bulk-streams", options->bulk_group.stream_count,

@@ -70,6 +70,10 @@ void LogCursor::report_flush_lsn(Lsn flush_lsn) {
   forwarder_->get_handlers().on_progress();
 }
 
+void LogCursor::report_sent_bytes(uint64_t byte_count) {
+  if (forwarder_ && !replica_.empty()) forwarder_->add_sent_bytes(replica_, byte_count);
+}
+
 void LogCursor::notify_if_readable() {
   if (is_reading_ || next_lsn_ >= context_.get_commit_lsn()) return;
   const auto on_readable = handlers_.on_readable;

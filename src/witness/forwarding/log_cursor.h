@@ -23,6 +23,7 @@ class LogCursor final : public StreamReader {
     if (resume_lsn_ == Lsn{}) resume_lsn_ = replay_lsn;
     replay_lsn_ = replay_lsn;
   }
+  void report_sent_bytes(uint64_t byte_count) override;
 
   /// Empty for a reader without a slot.
   const std::string& get_replica() const { return replica_; }

@@ -30,7 +30,15 @@ void LogForwarder::close_readers(const Error& error) {
   while (!readers_.empty()) readers_.front()->close(error);
 }
 
+uint64_t LogForwarder::get_sent_bytes(const std::string& replica) const {
+  const auto entry = sent_bytes_.find(replica);
+  return entry == sent_bytes_.end() ? 0 : entry->second;
+}
+
 void LogForwarder::close_readers_without_slot() {
+  std::erase_if(sent_bytes_, [&](const auto& entry) {
+    return !find_slot(context_.store.get_durable_slots(), entry.first);
+  });
   for (auto entry = readers_.begin(); entry != readers_.end();) {
     LogCursor& reader = **entry++;
     if (reader.get_replica().empty()) continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "replication/log_queue.h"
 #include "witness/forwarding/log_cursor.h"
@@ -29,6 +30,8 @@ class LogForwarder {
   void close_readers(const Error& error);
   /// Closes the readers whose slots are durably removed or broken.
   void close_readers_without_slot();
+  void add_sent_bytes(const std::string& replica, uint64_t size) { sent_bytes_[replica] += size; }
+  uint64_t get_sent_bytes(const std::string& replica) const;
 
   /// Notifies the readers of committed log, and drops the log that they no longer need.
   void update(const StreamLimits& limits);
@@ -45,6 +48,8 @@ class LogForwarder {
   Handlers handlers_;
   LogQueue tail_;
   std::list<LogCursor*> readers_;
+  /// By replica, over all of its readers.
+  std::map<std::string, uint64_t> sent_bytes_;
   /// commit_lsn when the readers were last notified.
   Lsn forwarded_lsn_;
   /// Runs for forward_interval after that.

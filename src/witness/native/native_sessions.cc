@@ -209,7 +209,9 @@ void NativeReaderSession::send_available_log() {
   is_held_back_ = false;
   while (can_send()) {
     const Lsn begin_lsn = reader_->get_next_lsn();
-    if (reader_->take_log(max_bytes, parts_) == 0) return;
+    const size_t size = reader_->take_log(max_bytes, parts_);
+    if (size == 0) return;
+    reader_->report_sent_bytes(size);
     send_log_data(begin_lsn);
   }
   is_held_back_ = true;

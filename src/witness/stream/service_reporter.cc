@@ -29,9 +29,20 @@ void ServiceReporter::sample_rates(TimePoint now) {
       rates_.lag_bytes_per_second[slot.replica] = (ingest_bytes - advanced_bytes) / seconds;
     }
   }
+  sample_lags(now);
   rates_.time = now;
   rates_.commit_lsn = context_.get_commit_lsn();
   rates_.slots = slot_table_.slots;
+}
+
+void ServiceReporter::sample_lags(TimePoint now) {
+  std::map<std::string, LagTrend> earlier_trends = std::exchange(lag_trends_, {});
+  for (const Slot& slot : slot_table_.slots) {
+    if (slot.state != SlotState::kActive || !slots_.is_connected(slot)) continue;
+    LagTrend& trend = lag_trends_[slot.replica] = std::move(earlier_trends[slot.replica]);
+    trend.add_sample(now, context_.get_commit_lsn() - slot.flush_lsn,
+                     rates_.ingest_bytes_per_second);
+  }
 }
 
 std::string ServiceReporter::describe_throttle() const {
@@ -113,6 +124,9 @@ void ServiceReporter::fill_status(StreamStatus& status) const {
   for (SlotStatus& entry : status.slots) {
     const Slot& slot = entry.slot;
     entry.is_connected = slots_.is_connected(slot);
+    entry.sent_bytes = forwarder_.get_sent_bytes(slot.replica);
+    const auto trend = lag_trends_.find(slot.replica);
+    entry.is_falling_behind = trend != lag_trends_.end() && trend->second.is_falling_behind();
     if (const LogCursor* reader = forwarder_.find_reader(slot.replica)) {
       entry.replay_lsn = reader->get_replay_lsn();
       entry.resume_lsn = reader->get_resume_lsn();

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "witness/commit/acknowledger.h"
+#include "witness/retention/lag_trend.h"
 
 namespace walwitness {
 
@@ -32,6 +33,7 @@ class ServiceReporter {
     std::map<std::string, double> lag_bytes_per_second;
   };
 
+  void sample_lags(TimePoint now);
   std::string describe_throttle() const;
   std::string describe_missing_protection() const;
 
@@ -42,6 +44,8 @@ class ServiceReporter {
   const StreamRetention& retention_;
   const Acknowledger& acknowledger_;
   RateSample rates_;
+  /// Of the active and connected replicas.
+  std::map<std::string, LagTrend> lag_trends_;
 };
 
 }  // namespace walwitness

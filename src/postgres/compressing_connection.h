@@ -1,0 +1,21 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "walwitness/event_loop.h"
+
+namespace walwitness::postgres {
+
+/// The bytes of a session's WAL that are on their way to the network, and that no slot's status
+/// includes yet. The session's loop and its connection's loop share it.
+using SentByteCount = std::shared_ptr<std::atomic<uint64_t>>;
+
+/// Returns a connection that compresses the XLogData among the server's messages that are sent on
+/// it, on whichever loop it has moved to, and adds their size to `sent_bytes`. `connection` belongs
+/// to `loop`, and its output so far ends with a complete message.
+std::unique_ptr<Connection> compress_connection(EventLoop& loop,
+                                                std::unique_ptr<Connection> connection,
+                                                SentByteCount sent_bytes);
+
+}  // namespace walwitness::postgres

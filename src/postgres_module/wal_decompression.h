@@ -1,0 +1,10 @@
+/// Makes a standby's WAL receiver ask for compressed WAL, and decompresses that; see
+/// postgres/compressed_wal.h.
+#pragma once
+
+namespace walwitness::postgres_module {
+
+/// Has an effect only in shared_preload_libraries.
+void install_wal_decompression();
+
+}  // namespace walwitness::postgres_module

@@ -1,0 +1,100 @@
+"""WAL is compressed for a standby whose module asks for that, and for no other client."""
+
+from lab import wait_until
+from postgres_stream import (
+    SEGMENT_BYTES,
+    choose_address,
+    choose_host,
+    format_address,
+    format_lsn,
+    get_segment_start,
+)
+from test_monitoring import fetch_metrics
+
+COMPRESSION_OPTION = "-c walwitness_receiver.compression=zstd"
+
+
+def add_module_standby(stream, name, **settings):
+    return stream.add_standby(name, shared_preload_libraries=stream.primary.module_path, **settings)
+
+
+def read_segment(node, lsn):
+    segment_number = lsn // SEGMENT_BYTES
+    name = f"{1:08X}{segment_number >> 12:08X}{segment_number & 0xFFF:08X}"
+    return (node.data_directory / "pg_wal" / name).read_bytes()
+
+
+def test_standbys_get_the_same_wal_and_only_the_module_compresses(postgres_stream):
+    stream = postgres_stream
+    metrics_address = format_address(choose_address(choose_host()))
+    stream.create_primary()
+    witness = stream.start_witness("--metrics-listen", metrics_address)
+    stream.attach(witness, replicas=("compressed", "disabled", "stock"))
+    compressed = add_module_standby(stream, "compressed")
+    standbys = [
+        compressed,
+        add_module_standby(stream, "disabled", **{"walwitness.compress_wal": "off"}),
+        stream.add_standby("stock"),
+    ]
+
+    def get_sent_bytes(name):
+        prefix = f'walwitness_replica_sent_bytes_total{{stream="{stream.name}",replica="{name}"}} '
+        lines = fetch_metrics(metrics_address).splitlines()
+        return next(float(line.removeprefix(prefix)) for line in lines if line.startswith(prefix))
+
+    def replay_all_wal():
+        lsn = stream.primary.get_flush_lsn()
+        for node in standbys:
+            wait_until(lambda: node.get_replay_lsn() >= lsn, f"{node.name} replays lsn={lsn}")
+            wait_until(lambda: stream.get_slot(node.name).slot.flush_lsn >= lsn, "the slot moves")
+        return lsn
+
+    stream.commit_rows(1)
+    begin_lsn = replay_all_wal()
+    first_counts = {node.name: get_sent_bytes(node.name) for node in standbys}
+    for _ in range(10):
+        stream.commit_rows(2000)
+    end_lsn = replay_all_wal()
+
+    def get_ratio(name):
+        return (get_sent_bytes(name) - first_counts[name]) / (end_lsn - begin_lsn)
+
+    for name in ("disabled", "stock"):
+        wait_until(lambda: get_ratio(name) >= 1, f"the WAL of {name} is counted")
+    assert 0 < get_ratio("compressed") < 0.45
+    segment_lsns = range(get_segment_start(begin_lsn), get_segment_start(end_lsn), SEGMENT_BYTES)
+    assert len(segment_lsns) >= 2
+    for lsn in segment_lsns[1:]:
+        assert read_segment(compressed, lsn) == read_segment(stream.primary, lsn)
+    assert compressed.count_rows() == 20_001
+
+
+def test_module_streams_from_a_server_that_ignores_its_request(postgres_stream):
+    stream = postgres_stream.start_default()
+    upstream = add_module_standby(stream, "standby")
+    cascaded = add_module_standby(stream, "cascaded", primary_slot_name="")
+    cascaded.alter_system("primary_conninfo", upstream.conninfo)
+    wait_until(
+        lambda: upstream.query("SELECT count(*) FROM pg_stat_replication WHERE state='streaming'"),
+        "the cascaded standby streams",
+    )
+    assert COMPRESSION_OPTION in cascaded.query("SELECT conninfo FROM pg_stat_wal_receiver")
+
+    stream.commit_rows(2000)
+
+    lsn = stream.primary.get_flush_lsn()
+    wait_until(lambda: cascaded.get_replay_lsn() >= lsn, f"the cascaded standby replays lsn={lsn}")
+
+
+def test_only_the_exact_option_selects_compressed_messages(postgres_stream):
+    stream = postgres_stream.start_default()
+    stream.commit_rows(2000)
+    for options, expected_type in [
+        ("", b"w"),
+        (f"{COMPRESSION_OPTION}2", b"w"),
+        (f"-c work_mem=1MB {COMPRESSION_OPTION}", b"z"),
+    ]:
+        client = stream.connect_replication(f"options='{options}'")
+        client.execute(f"START_REPLICATION {format_lsn(stream.origin_lsn)}")
+        messages = iter(client.receive_message, None)
+        assert next(body[:1] for body in messages if body[:1] != b"k") == expected_type
