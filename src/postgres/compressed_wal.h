@@ -4,6 +4,7 @@
 
 #include <zstd.h>
 
+#include <cstdint>
 #include <cstring>
 #include <span>
 #include <string_view>
@@ -22,6 +23,33 @@ inline constexpr size_t kWalDataHeaderBytes = 25;
 /// The limit for the WAL in one compressed message.
 inline constexpr size_t kMaxCompressedWalBytes = 1 << 20;
 inline constexpr size_t kMaxDecompressedBodyBytes = kWalDataHeaderBytes + kMaxCompressedWalBytes;
+
+/// A client that has this in its `options`, followed by a decimal LSN, has the WAL of its current
+/// segment below that LSN, and all that it reports as flushed. It needs kCompressionOption too.
+inline constexpr char kStoredEndOption[] = "-c walwitness_receiver.stored_end=";
+/// XLogData with the size and the SHA-256 of such WAL instead of the WAL.
+inline constexpr char kStoredWalDataType = 'p';
+inline constexpr size_t kWalDigestBytes = 32;
+
+struct StoredWalData {
+  uint64_t begin_lsn = 0;
+  /// 0 for an invalid message, and otherwise at most kMaxCompressedWalBytes.
+  uint64_t size = 0;
+  std::string_view digest;
+};
+
+inline StoredWalData parse_stored_wal_data(std::string_view body) {
+  constexpr size_t kDigestOffset = kWalDataHeaderBytes + sizeof(uint32_t);
+  if (body.size() != kDigestOffset + kWalDigestBytes) return {};
+  const auto read_integer = [body](size_t offset, size_t size) {
+    uint64_t value = 0;
+    while (size-- > 0) value = value << 8 | static_cast<uint8_t>(body[offset++]);
+    return value;
+  };
+  const uint64_t size = read_integer(kWalDataHeaderBytes, sizeof(uint32_t));
+  if (size > kMaxCompressedWalBytes) return {};
+  return {read_integer(1, sizeof(uint64_t)), size, {&body[kDigestOffset], kWalDigestBytes}};
+}
 
 struct DecompressionResult {
   size_t body_bytes = 0;

@@ -26,6 +26,11 @@ DecompressionResult decompress_body(const std::string& body) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string input(reinterpret_cast<const char*>(data), size);
   const std::string header(kWalDataHeaderBytes, kCompressedWalDataType);
+  const StoredWalData stored = parse_stored_wal_data(input);
+  CHECK(stored.size == 0 ||
+            (stored.size <= kMaxCompressedWalBytes && input.ends_with(stored.digest) &&
+             stored.digest.size() == kWalDigestBytes),
+        "size={} or its digest is invalid", stored.size);
   decompress_body(input);
   decompress_body(header + "\x28\xb5\x2f\xfd" + input);
 

@@ -5,6 +5,8 @@
 #include <array>
 #include <memory>
 
+#include "postgres/wire.h"
+
 namespace walwitness::postgres {
 namespace {
 
@@ -48,6 +50,24 @@ TEST_F(CompressedWalTest, RefusesAMissingTruncatedOrForeignFrame) {
             "Src size is incorrect");
   EXPECT_EQ(decompress_body("z" + fields_ + "this is not a zstd frame"),
             "Unknown frame descriptor");
+}
+
+TEST(StoredWalDataTest, AcceptsOnlyTheExactLengthAndASizeWithinTheLimit) {
+  const std::string digest(kWalDigestBytes, 'd');
+  const auto encode_body = [&](uint32_t size) {
+    FieldWriter writer;
+    writer.write_bytes("p").write_integer(uint64_t{0x1'80000010}).write_bytes("end_____time____");
+    return writer.write_integer(size).write_bytes(digest).take_output();
+  };
+  const std::string body = encode_body(kMaxCompressedWalBytes);
+  const StoredWalData stored = parse_stored_wal_data(body);
+  EXPECT_EQ(stored.begin_lsn, 0x1'80000010);
+  EXPECT_EQ(stored.size, kMaxCompressedWalBytes);
+  EXPECT_EQ(stored.digest, digest);
+  for (const std::string& invalid :
+       {body + "x", body.substr(1), encode_body(0), encode_body(kMaxCompressedWalBytes + 1)}) {
+    EXPECT_EQ(parse_stored_wal_data(invalid).size, 0);
+  }
 }
 
 }  // namespace
