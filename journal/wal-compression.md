@@ -39,3 +39,15 @@ tie each frame to one session. Independent frames can be shared, and [stored](ob
   differently. A completed send now resumes only a sender that a full queue had stopped.
 - A forwarder compresses at most 2 MiB per iteration of its loop, and sends the rest as it is. An overloaded loop has longer iterations, so the compressed share falls by itself until it
   keeps up. A share of CPU time would not notice a thread that waits for a core, or one that is busy with encryption.
+
+## The segment's prefix
+
+A standby restarts at the beginning of its segment after every reconnection and every new timeline. With 400 clusters, 0.6 GB of lag cost 5 GB of traffic.
+
+| Option | Consequence |
+|---|---|
+| The module starts at its replay position | No new message. But the start position decides how the witness treats a standby that is ahead or has diverged, and a new timeline's file needs the prefix anyway. Not built |
+| The standby sends digests of its segment | They must be known at the login, whereas a timeline ends within a session, and the witness's messages are not aligned to any grid. Not built |
+| **The witness sends a digest instead of the WAL** | Chosen. The WAL receiver gets the same bytes as before, so no rule of the protocol changes. A difference costs one reconnection |
+
+The witness still reads the prefix, and one message at its end, of at most 128 KiB, is sent in full.

@@ -9,6 +9,7 @@
 #include "io/tls.h"
 #include "io/tls_context.h"
 #include "postgres/compressed_wal.h"
+#include "postgres/module_protocol.h"
 #include "protocol/identity.h"
 
 namespace walwitness::postgres {
@@ -25,6 +26,15 @@ constexpr size_t kMaxEncryptionRequestCount = 2;
 
 bool is_physical_replication(std::string_view value) {
   return value == "true" || value == "on" || value == "yes" || value == "1";
+}
+
+void apply_options(const std::string& options, Client& client) {
+  client.accepts_compression =
+      (options + " ").find(kCompressionOption + std::string(" ")) != std::string::npos;
+  const size_t offset = options.find(kStoredEndOption);
+  if (!client.accepts_compression || offset == std::string::npos) return;
+  std::string_view value = std::string_view(options).substr(offset + strlen(kStoredEndOption));
+  client.stored_end_lsn = Lsn{take_number(value)};
 }
 
 Status authorize_certificate(const std::string& peer_name, const std::string& stream) {
@@ -117,9 +127,7 @@ Status ClientHandshake::handle_startup_packet(std::string_view body) {
   if (!client_->is_sql && !is_physical_replication(packet.parameters["replication"])) {
     return make_error(ErrorCode::kUnsupportedVersion, "{}", kOnlyReplicationMessage);
   }
-  client_->accepts_compression =
-      (packet.parameters["options"] + " ").find(kCompressionOption + std::string(" ")) !=
-      std::string::npos;
+  apply_options(packet.parameters["options"], *client_);
   User user = policy_.users ? policy_.users->get_user(user_) : User();
   const std::string peer_name = client_->connection->get_peer_name().value_or("");
   if (!policy_.users || (user.stream.empty() && !peer_name.empty())) {

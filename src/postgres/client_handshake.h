@@ -26,6 +26,8 @@ struct Client final : IncomingSession {
   bool is_sql = false;
   /// See kCompressionOption.
   bool accepts_compression = false;
+  /// See kStoredEndOption. Rises with the client's reports.
+  std::optional<Lsn> stored_end_lsn;
 };
 
 inline constexpr char kOnlyReplicationMessage[] =

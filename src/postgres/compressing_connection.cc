@@ -1,5 +1,7 @@
 #include "postgres/compressing_connection.h"
 
+#include <openssl/sha.h>
+
 #include <algorithm>
 
 #include "postgres/compressed_wal.h"
@@ -12,6 +14,17 @@ namespace {
 /// A message's type and length.
 constexpr size_t kFramingBytes = 5;
 constexpr size_t kMaxHeaderBytes = kFramingBytes + kWalDataHeaderBytes;
+
+Bytes encode_size_and_digest(const std::vector<Bytes>& parts) {
+  std::string wal;
+  for (const Bytes& part : parts) wal += part.view();
+  std::string digest(kWalDigestBytes, '\0');
+  SHA256(reinterpret_cast<const unsigned char*>(wal.data()), wal.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
+  FieldWriter writer;
+  writer.write_integer(static_cast<uint32_t>(wal.size())).write_bytes(digest);
+  return Bytes(writer.take_output());
+}
 
 class CompressingConnection final : public Connection {
  public:
@@ -58,9 +71,7 @@ class CompressingConnection final : public Connection {
   }
 
   void send_message() {
-    if (header_[0] == 'd' && !parts_.empty() && header_[kFramingBytes] == kWalDataType) {
-      compress_message();
-    }
+    if (header_[0] == 'd' && !parts_.empty()) encode_wal_data();
     connection_->send_copy(header_);
     for (Bytes& part : parts_) connection_->send(std::move(part));
     header_.clear();
@@ -68,14 +79,22 @@ class CompressingConnection final : public Connection {
     received_bytes_ = 0;
   }
 
-  void compress_message() {
+  void encode_wal_data() {
     thread_local WalCompressor compressor;
-    if (Bytes frame = compressor.compress_wal(*loop_, parts_); !frame.empty()) {
-      header_[kFramingBytes] = kCompressedWalDataType;
-      header_ = encode_message('d', std::string_view(header_).substr(kFramingBytes), frame.size());
-      parts_ = {std::move(frame)};
+    if (header_[kFramingBytes] == kStoredWalDataType) {
+      replace_wal(kStoredWalDataType, encode_size_and_digest(parts_));
+    } else if (header_[kFramingBytes] != kWalDataType) {
+      return;
+    } else if (Bytes frame = compressor.compress_wal(*loop_, parts_); !frame.empty()) {
+      replace_wal(kCompressedWalDataType, std::move(frame));
     }
     *sent_bytes_ += get_message_bytes();
+  }
+
+  void replace_wal(char type, Bytes content) {
+    header_[kFramingBytes] = type;
+    header_ = encode_message('d', std::string_view(header_).substr(kFramingBytes), content.size());
+    parts_ = {std::move(content)};
   }
 
   EventLoop* loop_;

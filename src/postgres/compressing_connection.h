@@ -13,7 +13,8 @@ using SentByteCount = std::shared_ptr<std::atomic<uint64_t>>;
 
 /// Returns a connection that compresses the XLogData among the server's messages that are sent on
 /// it, on whichever loop it has moved to, and adds their size to `sent_bytes`. `connection` belongs
-/// to `loop`, and its output so far ends with a complete message.
+/// to `loop`, and its output so far ends with a complete message. XLogData that is sent with
+/// kStoredWalDataType has its WAL replaced by the size and the digest.
 std::unique_ptr<Connection> compress_connection(EventLoop& loop,
                                                 std::unique_ptr<Connection> connection,
                                                 SentByteCount sent_bytes);

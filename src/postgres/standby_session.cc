@@ -148,6 +148,7 @@ Status StandbySession::handle_message(const ClientMessage& message) {
 Status StandbySession::handle_copy_data(std::string_view body) {
   ASSIGN_OR_RETURN(const ReceiverMessage message, parse_receiver_message(body));
   if (const auto* status = std::get_if<StandbyStatus>(&message)) {
+    if (auto& lsn = client_->stored_end_lsn) lsn = std::max(*lsn, status->flush_lsn);
     if (status->is_reply_requested) send_keepalive(/*is_reply_requested=*/false);
     return sender_ ? sender_->handle_status(*status) : Status();
   }

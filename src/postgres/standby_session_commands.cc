@@ -207,7 +207,9 @@ StandbySession::CommandResult StandbySession::start_replication(const Replicatio
   send(encode_message('W', std::string(3, '\0')));
   state_ = State::kStreaming;
   sender_ = std::make_unique<WalSender>(
-      cluster_, WalSender::Output{*client_->connection, *sent_bytes_, client_->accepts_compression},
+      cluster_,
+      WalSender::Output{*client_->connection, *sent_bytes_, client_->accepts_compression,
+                        client_->stored_end_lsn.value_or(Lsn{})},
       replica_, slot_limit_lsn_, command.start_lsn, timeline_id, term_request_index_,
       WalSender::Handlers{.on_timeline_end =
                               [this](TimelineRange ended_timeline) {

@@ -1,6 +1,7 @@
 #include "postgres/wal_sender.h"
 
 #include "base/check.h"
+#include "postgres/compressed_wal.h"
 #include "postgres/naming.h"
 #include "postgres/stored_log_reader.h"
 #include "witness/retention/slot_table.h"
@@ -161,8 +162,13 @@ bool WalSender::send_next_message() {
   const Lsn reported_end_lsn =
       cluster_.get_reported_end_lsn(term_request_index_, timeline_.timeline);
   const uint64_t wal_bytes = message_end_lsn - begin_lsn;
-  const std::string header =
-      encode_message('d', encode_wal_header(begin_lsn, reported_end_lsn), wal_bytes);
+  std::string wal_header = encode_wal_header(begin_lsn, reported_end_lsn);
+  const Lsn segment_end_lsn =
+      get_segment_start(start_lsn_, layout_.segment_bytes) + layout_.segment_bytes;
+  if (message_end_lsn <= std::min(output_.stored_end_lsn, segment_end_lsn)) {
+    wal_header.front() = kStoredWalDataType;
+  }
+  const std::string header = encode_message('d', wal_header, wal_bytes);
   output_.connection.send_copy(header);
   if (!output_.is_compressed) output_.sent_bytes += header.size() + wal_bytes;
   unsent_.collect_slices(begin_lsn, message_end_lsn, parts_);

@@ -35,6 +35,8 @@ class WalSender {
     std::atomic<uint64_t>& sent_bytes;
     /// `connection` is from compress_connection, and so adds to `sent_bytes` itself.
     bool is_compressed = false;
+    /// See kStoredEndOption. Requires `is_compressed`, unless it is 0.
+    Lsn stored_end_lsn;
   };
 
   /// `replica` is empty for a client that names no slot. `timeline` is in the stream's history.

@@ -40,6 +40,7 @@ extern "C" {
 #include <commands/tablespace.h>
 #include <commands/trigger.h>
 #include <common/controldata_utils.h>
+#include <common/cryptohash.h>
 #include <executor/executor.h>
 #include <fmgr.h>
 #include <libpq/pqformat.h>

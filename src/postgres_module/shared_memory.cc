@@ -4,6 +4,7 @@
 #include "postgres_module/replay.h"
 #include "postgres_module/term_state.h"
 #include "postgres_module/wakeup.h"
+#include "postgres_module/wal_decompression.h"
 
 namespace walwitness::postgres_module {
 namespace {
@@ -20,6 +21,7 @@ void attach_objects() {
   attach_confirmation_state();
   attach_replay_state();
   attach_term_state();
+  attach_decompression_state();
 }
 
 void request_memory() {

@@ -4,6 +4,9 @@
 
 namespace walwitness::postgres_module {
 
+/// See install_shared_memory.
+void attach_decompression_state();
+
 /// Has an effect only in shared_preload_libraries.
 void install_wal_decompression();
 

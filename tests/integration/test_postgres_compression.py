@@ -1,5 +1,9 @@
 """WAL is compressed for a standby whose module asks for that, and for no other client."""
 
+import os
+import random
+import signal
+
 from lab import wait_until
 from postgres_stream import (
     SEGMENT_BYTES,
@@ -12,35 +16,76 @@ from postgres_stream import (
 from test_monitoring import fetch_metrics
 
 COMPRESSION_OPTION = "-c walwitness_receiver.compression=zstd"
+PREFIX_BYTES = 900_000
+MISMATCH_TEXT = "differs from the witness's"
 
 
 def add_module_standby(stream, name, **settings):
     return stream.add_standby(name, shared_preload_libraries=stream.primary.module_path, **settings)
 
 
-def read_segment(node, lsn):
+def start_with_metrics(stream, replicas):
+    """Returns a function from a replica's name to the bytes that the witness has sent to it."""
+    metrics_address = format_address(choose_address(choose_host()))
+    stream.create_primary()
+    stream.attach(stream.start_witness("--metrics-listen", metrics_address), replicas)
+
+    def get_sent_bytes(name):
+        prefix = f'walwitness_replica_sent_bytes_total{{stream="{stream.name}",replica="{name}"}} '
+        lines = fetch_metrics(metrics_address).splitlines()
+        return next(float(line.removeprefix(prefix)) for line in lines if line.startswith(prefix))
+
+    return get_sent_bytes
+
+
+def get_segment_path(node, lsn, timeline=1):
     segment_number = lsn // SEGMENT_BYTES
-    name = f"{1:08X}{segment_number >> 12:08X}{segment_number & 0xFFF:08X}"
-    return (node.data_directory / "pg_wal" / name).read_bytes()
+    name = f"{timeline:08X}{segment_number >> 12:08X}{segment_number & 0xFFF:08X}"
+    return node.data_directory / "pg_wal" / name
+
+
+def read_segment(node, lsn, timeline=1):
+    return get_segment_path(node, lsn, timeline).read_bytes()
+
+
+def commit_and_wait_for_slot(stream, standby):
+    stream.commit_rows(1)
+    lsn = stream.primary.get_flush_lsn()
+    wait_until(lambda: standby.get_replay_lsn() >= lsn, f"{standby.name} replays lsn={lsn}")
+    wait_until(lambda: stream.get_slot(standby.name).slot.flush_lsn >= lsn, "the slot moves")
+    return lsn
+
+
+def write_incompressible_prefix(stream, standby):
+    """Returns the end of the WAL, whose segment begins with PREFIX_BYTES of random records."""
+    stream.primary.query("SELECT pg_switch_wal()")
+    content = random.Random(1).randbytes(PREFIX_BYTES)
+    stream.primary.query("SELECT pg_logical_emit_message(true, 'prefix', %s)", content)
+    return commit_and_wait_for_slot(stream, standby)
+
+
+def restart_wal_receiver(standby):
+    statement = "SELECT max(pid) FROM pg_stat_wal_receiver"
+    pid = standby.query(statement)
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: standby.query(statement) != pid, "the WAL receiver has exited")
+
+
+def assert_same_segment_prefix(stream, standby, end_lsn, timeline=1):
+    size = end_lsn % SEGMENT_BYTES
+    expected = read_segment(stream.primary, end_lsn, timeline)[:size]
+    assert size > PREFIX_BYTES and read_segment(standby, end_lsn, timeline)[:size] == expected
 
 
 def test_standbys_get_the_same_wal_and_only_the_module_compresses(postgres_stream):
     stream = postgres_stream
-    metrics_address = format_address(choose_address(choose_host()))
-    stream.create_primary()
-    witness = stream.start_witness("--metrics-listen", metrics_address)
-    stream.attach(witness, replicas=("compressed", "disabled", "stock"))
+    get_sent_bytes = start_with_metrics(stream, ("compressed", "disabled", "stock"))
     compressed = add_module_standby(stream, "compressed")
     standbys = [
         compressed,
         add_module_standby(stream, "disabled", **{"walwitness.compress_wal": "off"}),
         stream.add_standby("stock"),
     ]
-
-    def get_sent_bytes(name):
-        prefix = f'walwitness_replica_sent_bytes_total{{stream="{stream.name}",replica="{name}"}} '
-        lines = fetch_metrics(metrics_address).splitlines()
-        return next(float(line.removeprefix(prefix)) for line in lines if line.startswith(prefix))
 
     def replay_all_wal():
         lsn = stream.primary.get_flush_lsn()
@@ -98,3 +143,40 @@ def test_only_the_exact_option_selects_compressed_messages(postgres_stream):
         client.execute(f"START_REPLICATION {format_lsn(stream.origin_lsn)}")
         messages = iter(client.receive_message, None)
         assert next(body[:1] for body in messages if body[:1] != b"k") == expected_type
+
+
+def test_segment_prefix_is_not_sent_again_after_a_reconnection_or_a_failover(postgres_stream):
+    stream = postgres_stream
+    get_sent_bytes = start_with_metrics(stream, ("candidate", "standby"))
+    candidate, standby = stream.add_standby("candidate"), add_module_standby(stream, "standby")
+    write_incompressible_prefix(stream, standby)
+    wait_until(lambda: get_sent_bytes("standby") >= PREFIX_BYTES, "the prefix is counted")
+    first_bytes = get_sent_bytes("standby")
+
+    restart_wal_receiver(standby)
+
+    assert_same_segment_prefix(stream, standby, commit_and_wait_for_slot(stream, standby))
+    assert get_sent_bytes("standby") - first_bytes < PREFIX_BYTES / 4
+    write_incompressible_prefix(stream, standby)
+
+    stream.primary.crash_server()
+    stream.fail_over(candidate)
+
+    assert_same_segment_prefix(stream, standby, commit_and_wait_for_slot(stream, standby), 2)
+    # The count restarts with each term.
+    assert get_sent_bytes("standby") < PREFIX_BYTES / 4
+    assert MISMATCH_TEXT not in standby.log_path.read_text()
+
+
+def test_damaged_segment_prefix_is_received_again(postgres_stream):
+    stream = postgres_stream.start_default()
+    standby = add_module_standby(stream, "standby")
+    lsn = write_incompressible_prefix(stream, standby)
+    with get_segment_path(standby, lsn).open("r+b") as file:
+        file.seek(PREFIX_BYTES // 2)
+        file.write(b"damaged")
+
+    restart_wal_receiver(standby)
+
+    assert_same_segment_prefix(stream, standby, commit_and_wait_for_slot(stream, standby))
+    assert standby.log_path.read_text().count(MISMATCH_TEXT) == 1
