@@ -22,3 +22,15 @@ up to 20 ms. The ratio is now that of the bytes which readers get, counted per r
 The report no longer depends on the pacing: the witness compares each connected replica's lag with that of 10 s before, so a slow link or a standby's slow disk shows too.
 
 A remaining gap: a device that slows during a catch-up to just below the limit keeps the rate above its minimum, and so keeps its old baseline. `status` reports that replica.
+
+## Result
+
+A region returns after 4 s, at 300,000 commits/s (450 MB/s). PostgreSQL's protocol with TLS, synthetic nodes, no compression; three alternating runs of 14 s on a quiet device, with at most 0.1% steal time.
+The second row also has the [larger messages](wal-compression.md#where-and-how-often).
+
+| Pacing | Catch-up, MB/s | Its duration, s | p99 of the first 2 s, ms | Worst 2 s after the return, ms |
+|---|---|---|---|---|
+| By the tail | 723 / 706 / 676 | 6.5 / 6.9 / 7.9 | 5.8 / 2.8 / 2.7 | 4.7 / 7.1 / 5.4 |
+| **By the median** | 884 / 844 / 777 | 4.1 / 4.5 / 5.4 | 2.7 / 4.1 / 2.7 | 5.1 / 5.0 / 5.2 |
+
+The backlog shrinks at 0.7 to 1.0 times the rate at which it grew, against a target of 1. The worst window is about 1.9 times the undisturbed 2.7 ms, against a target of 1.5, and no worse than before.

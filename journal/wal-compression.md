@@ -37,8 +37,26 @@ tie each frame to one session. Independent frames can be shared, and [stored](ob
 - Each forwarder keeps its last frames, and finds them by comparing the WAL itself. A key of stream and LSN would need to know when a history is replaced.
 - That needs equal messages. A session used to send again whenever its last send had completed, so it bypassed `--forward-interval`, and two standbys cut their messages
   differently. A completed send now resumes only a sender that a full queue had stopped.
-- A forwarder compresses at most 2 MiB per iteration of its loop, and sends the rest as it is. An overloaded loop has longer iterations, so the compressed share falls by itself until it
-  keeps up. A share of CPU time would not notice a thread that waits for a core, or one that is busy with encryption.
+- A forwarder compresses at most 2 MiB per iteration of its loop, and sends the rest as it is. An overloaded loop has longer iterations, so the compressed share falls by itself.
+  A share of CPU time would not notice a thread that waits for a core, or one that is busy with encryption.
+
+## Result
+
+[The manual](../docs/performance.md#compression-between-regions) has the bytes and the lag with real PostgreSQL. The cost to a log host, with 40 synthetic primaries, 80 synthetic standbys on the same 32 vCPUs,
+TLS and default threads; three alternating runs of 4 s, with at most 0.4% steal time:
+
+| Commits/s | Variant | Commit p99, ms | Replica lag p99, ms | Host's cores | Benchmark's cores |
+|---|---|---|---|---|---|
+| 800,000 | A send after every completed send, as before | 5.8 / 5.3 / 6.3 | 12 | 9.0 / 9.3 / 9.4 | 9.9 |
+| | Sends only at the forwarding interval | 4.7 / 5.6 / 4.8 | 12 | 8.9 / 9.2 / 8.5 | 9.6 to 9.9 |
+| | And compression | 8.7 / 8.8 / 11.0 | 23 / 25 / 27 | 13.1 | 12.0 |
+| 1,200,000 | No compression | 11.3 / 9.8 / 18.9 | 15 / 14 / 21 | 11.6 to 11.8 | 11.9 |
+| | Compression; **invalid, the standbys lagged** | 54 / 32 / 41 | 520 / 323 / 378 | 15.1 to 15.3 | 13.5 to 14.1 |
+
+Four cores for 1.2 GB/s is one compression at 300 MB/s, so two standbys do share their frames. **We had expected the limit per iteration to keep standbys current at any rate, and it did not.** Whether the
+forwarders or the benchmark's decompression lagged was not isolated; 29 of the 32 vCPUs were busy. The limit is weak in any case: a session has at most 1 MiB on its way to the forwarder, so one stream never
+reaches it, and four streams send at most half of their WAL uncompressed. A lower limit would leave the bursts of a slow link uncompressed. The next candidate is a decision by the age of the oldest
+unsent byte while the socket is not full, and a faster level before none.
 
 ## The segment's prefix
 

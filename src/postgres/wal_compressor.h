@@ -18,7 +18,7 @@ namespace walwitness::postgres {
 class WalCompressor {
  public:
   /// An overloaded loop gets more input per iteration, and sends the excess uncompressed. So
-  /// compression delays WAL by at most the time for this many bytes, and never limits its rate.
+  /// an iteration is delayed by at most the time for this many bytes.
   static constexpr size_t kMaxBytesPerIteration = 2 * kMiB;
 
   /// Returns one zstd frame of the concatenated `parts`, or empty bytes if they should be sent
