@@ -43,9 +43,31 @@ when their peak loads over 500 ms sum to less than 0.7. The forwarders have a po
 - **Sleeping through input** should have cost no latency, since input cannot be written before the current group ends. But a group's duration and
   a wake-up both vary, and a lane that is late waits a whole group more. The code is in the commit "Run lanes and forwarders on as many threads as
   their load needs".
-- **Polling under many streams** took up to 4 more cores, and the steal time rose with the number of busy vCPUs. Lanes now poll only while at most three
-  logs are active, which keeps the latency of one primary.
-- **Short time slices** (`sched_setattr`) for lanes and the writer, `SCHED_BATCH` for forwarders and huge pages for all memory showed no effect beyond the noise.
+- **Polling under many streams** took up to 4 more cores, and the steal time rose with the number of busy vCPUs.
+- **Huge pages for all memory**, and spinning instead of yielding for the sequencer's lock, showed no effect beyond the noise.
+
+## Polling and time slices
+
+These pairs ran next to each other on one machine, with at most 0.3% steal time unless stated.
+
+| Case | Without polling: p50, p99, cores | With polling |
+|---|---|---|
+| Native protocol without TLS, 100,000 | 0.78, 2.4, 3.3 | 0.61, 1.7, 3.8 |
+| The same, 800,000 | 1.13, 2.4, 6.2 | 1.08, 3.3, 6.4 |
+
+So a pool polls while it has at most four threads. A first rule, to poll while at most three logs are active, gave that gain away.
+
+| Case, traced | Default scheduling: p99, and the writer's share of time in the run queue | Short slices |
+|---|---|---|
+| 100,000 | 4.7, 5% | 3.1, 1% |
+| 400,000 | 5.9, 5% | 3.8, 3% |
+| 800,000, catching up, 3 to 6% steal time | 15% | 4% |
+| Saturated, 1% steal time | 12%, at 1,312,000 commits/s | 3%, at 1,467,000 |
+
+In the right column, lanes and the writer had slices of 100 µs, and the other threads `SCHED_BATCH` at a nice value of 5. The product sets the slices, and `SCHED_BATCH`
+for forwarders. It leaves the nice value, which would let any other process slow the replicas. An earlier trial under 20% steal time had shown nothing.
+
+Longer rounds before a split (800 µs, for 16 ms) cut the cores at 100,000 commits/s from 5.1 to 3.4, and raised the p99 from 4.7 to 6.2.
 
 ## Groups in flight
 

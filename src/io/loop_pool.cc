@@ -29,6 +29,8 @@ constexpr double kSaturatedLoad = 0.9;
 constexpr Duration kMergePeriod = std::chrono::milliseconds(500);
 constexpr double kMaxMergedLoad = 0.7;
 constexpr size_t kPeakPercentile = 85;
+/// Polling lowers the latency of a light load. With more threads it only took more cores.
+constexpr size_t kMaxPollingThreadCount = 4;
 
 }  // namespace
 
@@ -52,7 +54,7 @@ class LoopPool::Worker final : public Waker {
   bool is_active() const { return loop_count_ > 0; }
   void assign_loop(PooledLoop& loop) {
     loop.get_inbox().set_waker(this);
-    ++loop_count_;
+    if (loop_count_++ == 0) ++pool_.active_thread_count_;
     arrived_loops_.push_back(&loop);
     has_arrivals_ = true;
     wake();
@@ -100,6 +102,7 @@ class LoopPool::Worker final : public Waker {
       deadline = std::min(deadline, wait.deadline);
       is_polling |= wait.is_polling;
     }
+    is_polling &= pool_.active_thread_count_ <= kMaxPollingThreadCount;
     descriptors_.push_back({wakeup_.get(), POLLIN});
     if (kIsTracing) trace_wait(now, is_polling && !has_run_loop_);
     timespec timeout{};
@@ -203,6 +206,7 @@ class LoopPool::Worker final : public Waker {
     if (target == pool_.workers_.end()) return;
     (*target)->peak_load_ += peak_load_;
     loop_count_ -= entries_.size();
+    if (loop_count_ == 0 && !entries_.empty()) --pool_.active_thread_count_;
     for (const Entry& entry : std::exchange(entries_, {})) (*target)->assign_loop(*entry.loop);
   }
 
@@ -230,7 +234,8 @@ class LoopPool::Worker final : public Waker {
   std::vector<double> window_loads_;
 };
 
-LoopPool::LoopPool(std::string name) : name_(std::move(name)) {}
+LoopPool::LoopPool(std::string name, Task on_thread_start)
+    : name_(std::move(name)), on_thread_start_(std::move(on_thread_start)) {}
 
 LoopPool::~LoopPool() {
   stop();
@@ -249,6 +254,7 @@ void LoopPool::start() {
   for (size_t index = 0; index < workers_.size(); ++index) {
     threads_.emplace_back([this, index] {
       pthread_setname_np(pthread_self(), fmt::format("{}-{}", name_, index).c_str());
+      on_thread_start_();
       workers_[index]->run();
     });
   }
@@ -258,11 +264,6 @@ void LoopPool::stop() {
   is_stopping_ = true;
   for (const std::unique_ptr<Worker>& worker : workers_) worker->send_signal();
   threads_.clear();
-}
-
-size_t LoopPool::count_active_threads() {
-  const std::lock_guard lock(mutex_);
-  return std::ranges::count_if(workers_, &Worker::is_active);
 }
 
 }  // namespace walwitness

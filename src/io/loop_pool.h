@@ -15,7 +15,7 @@ class PooledLoop {
   struct Wait {
     /// run_iteration is due then, also without input.
     TimePoint deadline;
-    /// The thread should not sleep.
+    /// The loop asks its thread not to sleep.
     bool is_polling = false;
   };
 
@@ -33,8 +33,8 @@ class PooledLoop {
 /// changes its thread only between iterations. See journal/loop-pool.md.
 class LoopPool {
  public:
-  /// The threads are named `name`-INDEX.
-  explicit LoopPool(std::string name);
+  /// The threads are named `name`-INDEX, and each begins with `on_thread_start`.
+  LoopPool(std::string name, Task on_thread_start);
   /// The loops can still use the pool's wakers, so they are destroyed first.
   ~LoopPool();
 
@@ -44,16 +44,19 @@ class LoopPool {
   /// Returns when no loop runs any more.
   void stop();
   /// Returns how many threads have loops. Thread-safe.
-  size_t count_active_threads();
+  size_t count_active_threads() const { return active_thread_count_; }
 
  private:
   class Worker;
 
   const std::string name_;
+  const Task on_thread_start_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::jthread> threads_;
   /// Guards the assignment of loops to workers.
   std::mutex mutex_;
+  /// Changed under the mutex.
+  std::atomic<size_t> active_thread_count_ = 0;
   /// A worker was signalled, and will signal the others that are marked before it runs a loop.
   std::atomic<bool> has_relay_ = false;
   std::atomic<bool> is_stopping_ = false;

@@ -56,7 +56,7 @@ class LoopPoolTest : public testing::Test {
     return is_split;
   }
 
-  LoopPool pool_{"test"};
+  LoopPool pool_{"test", [] {}};
   std::array<std::unique_ptr<SystemLoop>, kLoopCount> loops_;
   std::atomic<bool> is_busy_ = false;
 };

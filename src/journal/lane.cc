@@ -108,8 +108,7 @@ void Lane::update() {
                        std::max<uint64_t>(progress->active_lane_count, kGroupBatchCount);
   }
   if (has_mutations) {
-    // Under many logs, polling took more cores and gained no latency; see journal/loop-pool.md.
-    if (!progress->has_many_active_logs) loop_.allow_polling();
+    loop_.allow_polling();
     const TimePoint now = loop_.get_time();
     queue_time_ = queue_time_.value_or(now);
     // A lane without logs cannot be woken.

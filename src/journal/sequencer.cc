@@ -10,14 +10,6 @@ namespace {
 /// input misses the next group; later, the group ends first more often.
 constexpr int kStagingDeadlinePercent = 70;
 constexpr int kAveragedGroupCount = 8;
-/// Up to this many active logs, lanes poll.
-constexpr size_t kMaxFewLogCount = 3;
-constexpr uint64_t kActivityPeriodGroupCount = 16;
-
-/// Returns a value below 64.
-size_t hash_log_id(LogId log_id) {
-  return log_id.value * 0x9E3779B97F4A7C15 >> 58;
-}
 
 /// The lock is held for less time than a sleeping thread needs to wake up.
 std::unique_lock<std::mutex> spin_and_lock(std::mutex& mutex) {
@@ -46,11 +38,9 @@ void Sequencer::add_lane(size_t lane_index, Task wake_lane) {
 std::optional<Sequencer::Progress> Sequencer::get_progress(size_t lane_index, bool has_mutations) {
   const std::unique_lock lock = spin_and_lock(mutex_);
   if (!is_running_) return std::nullopt;
-  Progress progress{
-      .durable_sequence = durable_sequence_,
-      .group_count = group_count_,
-      .active_lane_count = active_lane_count_,
-      .has_many_active_logs = (active_logs_[0] | active_logs_[1]).count() > kMaxFewLogCount};
+  Progress progress{.durable_sequence = durable_sequence_,
+                    .group_count = group_count_,
+                    .active_lane_count = active_lane_count_};
   if (queue_.is_writing()) {
     lanes_[lane_index].is_waiting |= has_mutations;
     progress.staging_deadline =
@@ -120,11 +110,7 @@ Sequencer::Group Sequencer::finish_group(TimePoint now) {
   for (const DurableBatch& batch : std::span(durable_batches_).subspan(first_index)) {
     statistics_.appended_bytes += batch.header.payload_bytes - batch.metadata.size();
     group_bytes += batch.header.get_batch_bytes();
-    for (const Entry& entry : batch.entries) {
-      if (entry.has_log_bytes()) active_logs_[0].set(hash_log_id(entry.log_id));
-    }
   }
-  if (group_count_ % kActivityPeriodGroupCount == 0) active_logs_ = {{{}, active_logs_[0]}};
   const uint64_t previous_sequence =
       std::exchange(durable_sequence_, durable_batches_.back().header.sequence);
   watermark_file_.store_sequence(durable_sequence_);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <bitset>
 #include <mutex>
 
 #include "journal/batch.h"
@@ -25,8 +24,6 @@ class Sequencer {
     std::optional<TimePoint> staging_deadline;
     /// The lanes that had batches in the last durable group, or after it.
     size_t active_lane_count = 0;
-    /// The recent groups had log of more than a few logs.
-    bool has_many_active_logs = false;
   };
   struct Group {
     std::vector<SegmentWrite> writes;
@@ -134,8 +131,6 @@ class Sequencer {
   /// A moving average.
   Duration group_duration_{};
   size_t active_lane_count_ = 0;
-  /// A bit per hash of the logs that appended in this period of groups, and in the previous one.
-  std::array<std::bitset<64>, 2> active_logs_;
   std::vector<DurableBatch> durable_batches_;
   JournalStatistics statistics_;
   std::optional<Error> failure_;

@@ -14,6 +14,7 @@
 #include "base/logging.h"
 #include "io/loop_pool.h"
 #include "io/tls_context.h"
+#include "program/thread_scheduling.h"
 #include "protocol/identity.h"
 
 namespace walwitness {
@@ -130,13 +131,18 @@ Result<EventLoop*> Runtime::add_loop(std::string thread_name, LoopRole role) {
   }
   if (role == LoopRole::kBackground) options.poll_duration = {};
   ASSIGN_OR_RETURN(auto loop, create_system_loop(options));
+  if (role == LoopRole::kWriter) loop->post(request_short_time_slice);
   return loops_.emplace_back(NamedLoop{std::move(loop), std::move(thread_name)}).loop.get();
 }
 
 Result<EventLoop*> Runtime::add_pooled_loop(const std::string& pool_name, LoopRole role) {
   ASSIGN_OR_RETURN(EventLoop* const loop, add_loop("", role));
   std::shared_ptr<LoopPool>& pool = pools_[pool_name];
-  if (!pool) pool = std::make_shared<LoopPool>(pool_name);
+  if (!pool) {
+    pool = std::make_shared<LoopPool>(pool_name, role == LoopRole::kBackground
+                                                     ? request_batch_scheduling
+                                                     : request_short_time_slice);
+  }
   RETURN_IF_ERROR(pool->add_loop(*loops_.back().loop));
   return loop;
 }
