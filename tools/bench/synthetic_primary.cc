@@ -57,6 +57,7 @@ void SyntheticPrimary::record_send(uint64_t end_offset, TimePoint time) {
 
 void SyntheticPrimary::acknowledge_commits(uint64_t end_offset) {
   if (pending_.empty() || pending_.front().end_offset > end_offset) return;
+  loop_.allow_polling();
   const TimePoint now = loop_.get_time();
   uint64_t committed_bytes = 0;
   for (; !pending_.empty() && pending_.front().end_offset <= end_offset; pending_.pop_front()) {
