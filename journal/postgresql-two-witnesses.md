@@ -68,3 +68,19 @@ at about the same time, so their replacements shared the disk.
 With two witnesses, the PostgreSQL campaign ran each of its 35 faults once on PostgreSQL 18 (24 failovers, 96,920
 acknowledged transactions) with no violation. On 15, one lab of twelve ended in an error of the lab tool itself: `heal`
 failed on a process that was being reaped. It passed after that was fixed, and the other eleven had no violation.
+
+## Why some switchovers spend 0.4 s in `synchronize`
+
+The witnesses are sealed at the same time, and the term ends with the longer log. Standbys stream from the owner. If the mirror's log is longer, the candidate
+is repointed to the mirror, and PostgreSQL restarts its stream at the start of the segment.
+
+Nine switchovers at 60 MB/s, with 30 ms between the zones, on tmpfs and a loaded machine:
+
+| Longer log | Runs | `synchronize` (ms) |
+|---|---|---|
+| The owner's, or neither | 8 | 23 to 37 |
+| The mirror's, by 45 kB | 1 | 412: 167 for the new WAL receiver's login, then at most 170 to receive 5 MB again and replay the rest |
+| One witness | 1 more | 34 |
+
+Not tried: in a planned change, seal the owner only after the mirror has answered, so that its log is almost always the longer one. The primary's seal takes
+several round trips anyway. That would not help a failover, for which the sealed owner would have to copy the mirror's last bytes.
