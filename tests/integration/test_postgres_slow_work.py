@@ -17,7 +17,7 @@ from postgres_rejoin import run_rejoin
 
 # Each exceeds the timeout that judges the step.
 PROMOTION_SECONDS = 7
-RECOVERY_SECONDS = 18
+RECOVERY_SECONDS = 24
 LOGIN_SECONDS = 22
 
 
@@ -83,7 +83,7 @@ def test_agent_lets_a_slow_recovery_finish(start_slow_postgres):
     log_offset = len(lab.read_log(EAST_NODE))
     with slow_down_call(lab, EAST_NODE, "pread", "startup recovering") as wait_for_call:
         lab.run_lab("kill", EAST_NODE)
-        wait_until(lambda: "starting PostgreSQL" in lab.read_log(EAST_NODE)[log_offset:], "a start")
+        (lab.get_data_directory(EAST_NODE) / "slow_call_reached").unlink(missing_ok=True)
         wait_for_call()
         time.sleep(RECOVERY_SECONDS)
     workload.verify_nodes()

@@ -78,11 +78,14 @@ TEST_P(DirectedFaultTest, CandidateThatAnswersSlowlyAfterTheClaimIsPromoted) {
   attach_stream();
   wait_for_mirror();
   const Term term = active_.term;
-  const DurationRange latency = candidate_.behavior.statement_latency;
+  const ServerBehavior behavior = candidate_.behavior;
   deployment_.on_record_changed = [&] {
-    // The lock and the first state then take over half of the request's timeout.
+    // The first state and the reload then take over half of the request's timeout each.
     const bool is_claimed = deployment_.record.pending && active_.term == term;
-    candidate_.behavior.statement_latency = is_claimed ? DurationRange{550ms, 550ms} : latency;
+    candidate_.behavior.statement_latency =
+        is_claimed ? DurationRange{550ms, 550ms} : behavior.statement_latency;
+    candidate_.behavior.reload_latency =
+        is_claimed ? DurationRange{2500ms, 2500ms} : behavior.reload_latency;
   };
   deployment_.promote({kPostgresStream, candidate_.get_name()});
   ASSERT_TRUE(world_.run_until([&] { return active_.term > term; }, 60s));
