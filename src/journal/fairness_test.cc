@@ -83,7 +83,7 @@ TEST_F(FairnessTest, OverloadedLanesShareOneGroupOfBoundedSize) {
   }
   const auto measure_group_bytes = [&] {
     const JournalStatistics before = journal->get_statistics();
-    world.run_for(6 * kWriteLatency);
+    world.run_for(3 * kWriteLatency);
     const JournalStatistics after = journal->get_statistics();
     return (after.batch_bytes.get_sum() - before.batch_bytes.get_sum()) /
            (after.batch_bytes.get_count() - before.batch_bytes.get_count());
