@@ -34,3 +34,10 @@ The second row also has the [larger messages](wal-compression.md#where-and-how-o
 | **By the median** | 884 / 844 / 777 | 4.1 / 4.5 / 5.4 | 2.7 / 4.1 / 2.7 | 5.1 / 5.0 / 5.2 |
 
 The backlog shrinks at 0.7 to 1.0 times the rate at which it grew, against a target of 1. The worst window is about 1.9 times the undisturbed 2.7 ms, against a target of 1.5, and no worse than before.
+
+One real standby returns after 15 s, to a primary with 60 MB/s of WAL in 4,000 commits/s. The lab is on tmpfs, with `--latency-objective 200us`, on a machine with a load average above 150; one run each.
+
+| Build | The standby receives, MB/s | Its lag of 900 MiB |
+|---|---|---|
+| 0.3.0 | 78 | Stayed at 610 to 760 MiB for 15 of 17 samples, and was 443 after 25 s. Starved in 11 samples, with no problem listed |
+| By the median, with compression | 118 | Was gone after 16 s. Never starved |

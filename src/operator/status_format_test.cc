@@ -80,6 +80,15 @@ TEST(StatusFormatTest, RoundTripOverTenMillisecondsIsAProblem) {
       "commit_p50_seconds": null, "commit_p99_seconds": null, "round_trip_seconds": 0.03})"));
 }
 
+TEST(StatusFormatTest, ReplicaThatFallsBehindIsAProblem) {
+  StreamSummary stream{.state = "serving", .replicas = {{.name = "east", .lag_bytes = kGiB}}};
+  EXPECT_FALSE(has_problem(stream));
+  stream.replicas[0].status.is_falling_behind = true;
+  EXPECT_TRUE(has_problem(stream));
+  EXPECT_THAT(format_status_table({.streams = {stream}}),
+              HasSubstr("does not catch up: east lags by 1GiB"));
+}
+
 TEST(StatusFormatTest, TablePassesNoControlCharacters) {
   const std::string table = format_status_table(summarize(make_host_status()));
   EXPECT_THAT(table, HasSubstr("stream ledger is throttled: east lags"));

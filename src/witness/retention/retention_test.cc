@@ -249,5 +249,28 @@ TEST_F(RetentionTest, EstimatesTimeUntilTheCap) {
   EXPECT_NEAR(get_status(stream_, host_).ingest_bytes_per_second, 100'000, 15'000);
 }
 
+TEST_F(RetentionTest, ReportsAConnectedReplicaThatDoesNotGainAndTheBytesSentToEach) {
+  TestHost& host = start_host(add_host("host-b", 256 * kMiB));
+  TestStream& stream = add_stream("large", {"east", "west", "offline"});
+  create_stream(stream, host);
+  const auto east = open_reader(stream, "east");
+  const auto west = open_reader(stream, "west");
+  west->is_reporting = false;
+  const auto writer = open_writer(stream);
+  commit_records(stream, *writer, 33 * kMiB, 100'000);
+  EXPECT_FALSE(get_slot(stream, host, "west").is_falling_behind);
+
+  world_.run_for(15s);
+
+  EXPECT_TRUE(get_slot(stream, host, "west").is_falling_behind);
+  EXPECT_FALSE(get_slot(stream, host, "east").is_falling_behind);
+  EXPECT_FALSE(get_slot(stream, host, "offline").is_falling_behind);
+  EXPECT_EQ(get_slot(stream, host, "east").sent_bytes, stream.log.size());
+  EXPECT_EQ(get_slot(stream, host, "offline").sent_bytes, 0);
+  west->is_reporting = true;
+  world_.run_for(3s);
+  EXPECT_FALSE(get_slot(stream, host, "west").is_falling_behind);
+}
+
 }  // namespace
 }  // namespace walwitness
