@@ -32,6 +32,10 @@ names this incarnation and no claim names another node. Every promotion needs su
 | Answer in the probe that sees the file | Built. `promote` begins with such a probe, and let a backup succeed 0.5 s before its own claim. A probe now answers 5 s later |
 | A setting in place of the file | It needs the control lock and a reload, and backups would copy its value |
 
+**The promoted standby.** An independent test ran backups of every node through 15 promotions. No former primary's backup ended past a fork. But in 4 of 5 promotions on PostgreSQL 18,
+a backup of the promoted standby succeeded with its end at the new timeline's first record. The server refuses that only after `recovery_end_command`, about 200 ms later, and
+no witness has the record before then. The module now fails a standby's backup once its promotion is triggered.
+
 **Tests.** `test_postgres_backup_past_the_fork.py`. `test_held_senders_block_no_base_backup_and_no_shutdown` runs no controller, so it now removes the file itself.
 
 **Cost.** One round trip to the witness per backup. Without the witness a backup takes about 20 s longer, and it fails if no controller and no agent reaches both etcd and the primary for

@@ -20,7 +20,7 @@ constexpr int kRegistryTimeoutMs = 30'000;
 
 bool is_check_needed() {
   return settings.enforce == kOn && !settings.administrative && settings.confirm_reads &&
-         !RecoveryInProgress() && is_witness_configured();
+         is_witness_configured();
 }
 
 /// Returns false after `timeout_ms`. A new witness has another name, so this follows reloads.
@@ -55,10 +55,20 @@ bool wait_for_registry(const TermRequest& request) {
   return has_answer;
 }
 
+/// The server fails a standby's backup only once the promotion has ended. Before that, the backup
+/// can end on the new timeline, which no witness has yet and which a second failure abandons.
+void refuse_during_promotion() {
+  if (!PromoteIsTriggered()) return;
+  ereport(ERROR, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+          errmsg("the standby is being promoted, so the backup can end on an unconfirmed timeline"),
+          errhint("Take another backup."));
+}
+
 }  // namespace
 
 void confirm_backup_end() {
   if (!is_check_needed()) return;
+  if (RecoveryInProgress()) return refuse_during_promotion();
   const XLogRecPtr end_lsn = write_marker_record();
   if (wait_for_condition([&] { return is_lsn_confirmed(end_lsn); }, kLogTimeoutMs)) return;
   TermRequest request = send_term_request();

@@ -1,5 +1,6 @@
 """A base backup that succeeds must end on the stream's history, or it cannot recover along it."""
 
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -90,3 +91,24 @@ def test_backup_stop_waits_for_a_witness_that_is_lost_during_the_statement(prelo
         client.cancel()
         with pytest.raises(psycopg.errors.QueryCanceled):
             future.result(TIMEOUT_SECONDS)
+
+
+def test_backup_of_a_standby_fails_once_its_promotion_has_begun():
+    # The server counts as a standby during that command, but its backup ends on the new timeline.
+    command = "touch blocked; while [ -e blocked ]; do sleep 0.01; done"
+    with run_module_server("shared_preload_libraries", recovery_end_command=command) as server:
+        server.stop_server(signal.SIGINT)
+        (server.data_directory / "standby.signal").touch()
+        server.start_server()
+        arguments = ["pg_basebackup", "--dbname=options='-c walwitness.confirm_reads=on'"]
+        arguments += ["--checkpoint=fast", "--target=blackhole", "--wal-method=none"]
+        server.run_program(*arguments)
+
+        marker_path = server.data_directory / "blocked"
+        server.admin.execute("SELECT pg_promote(false)")
+        wait_until(marker_path.exists, "the new timeline has begun")
+        status = server.start_program(*arguments).wait(TIMEOUT_SECONDS)
+        marker_path.unlink()
+        statement = "SELECT NOT pg_is_in_recovery()"
+        wait_until(lambda: query_value(server.admin, statement), "the promotion has ended")
+        assert status != 0 and "is being promoted" in server.log_path.read_text()
