@@ -53,6 +53,9 @@ under load, and each extra leader is a `kill` under the lock, which keeps the co
 wait for up to 400 kB of log past its own commit, if the witness confirms a flush in parts. That showed in no percentile: the p99 at 256 clients
 was 18 ms, against 31 with the first rule and 37 before.
 
+The code that was kept differs in one detail from that row: a commit joins the earliest group that covers it, not the first that it finds. Runs of 20 s with it gave
+27,600 (4.7% steal time) and 41,700 on the 200 µs disk, which is 1.12 and 1.42 times `pg_receivewal`.
+
 Commit e4635fa has the other variants, as `tools/parallel_flush_prototype/commit-wait-variants.patch`.
 
 Spinning gained nothing once the convoy was gone. Removing the lock altogether would gain no more than these runs can resolve.
