@@ -19,6 +19,11 @@ def pytest_xdist_auto_num_workers():
     return min(max(len(os.sched_getaffinity(0)) // 2, 3), 12)
 
 
+def pytest_collection_modifyitems(items):
+    """Runs the files in reverse order, since the last ones have the longest tests."""
+    items.sort(key=lambda item: item.path, reverse=True)
+
+
 def manage_labs(tmp_path_factory, name):
     labs = []
 

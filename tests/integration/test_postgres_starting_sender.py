@@ -90,7 +90,7 @@ def test_controller_counts_no_starting_sender_as_another_client(start_lab):
     lab.commit_on_primary(CREATE_ROLE)
     require_password(lab.get_data_directory(HOME_NODE))
     statement = wait_until(
-        lambda: find_logged_statement(lab.read_log(HOME_NODE), "WITH node AS MATERIALIZED"),
+        lambda: find_logged_statement(lab.read_log(HOME_NODE), "WITH RECURSIVE node AS"),
         "the state query is logged",
     )
     address = ("127.0.0.1", lab.get_port(HOME_NODE))
