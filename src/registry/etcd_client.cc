@@ -1,5 +1,7 @@
 #include "registry/etcd_client.h"
 
+#include <algorithm>
+
 #include "registry/etcd_credentials.h"
 
 namespace walwitness::etcd {
@@ -79,6 +81,18 @@ void Client::finish_call(Call& call, Result<Response> response) {
 }
 
 void Client::queue_request(Request request, Callback<Response> on_done) {
+  const auto equal_read = std::ranges::find_if(queued_calls_, [&](const Call& call) {
+    return request.is_read && call.request.is_read && call.request.body == request.body;
+  });
+  if (equal_read != queued_calls_.end()) {
+    equal_read->on_done =
+        [first = std::move(equal_read->on_done),
+         second = lifetime_.guard(std::move(on_done))](const Result<Response>& response) mutable {
+          first(response);
+          second(response);
+        };
+    return;
+  }
   queued_calls_.push_back({std::move(request), std::move(on_done),
                            loop_.get_time() + kQueueTimeoutFactor * options_.request_timeout});
   start_queued_calls();
@@ -93,7 +107,9 @@ void Client::start_queued_calls() {
       }));
       continue;
     }
-    if (running_call_count_ == kMaxConcurrentRequests) return;
+    if (running_call_count_ == (options_.tls ? kMaxMultiplexedRequests : kMaxConcurrentRequests)) {
+      return;
+    }
     ++running_call_count_;
     send_request(std::move(call.request),
                  [this, on_done = std::move(call.on_done)](Result<Response> response) {
@@ -194,7 +210,9 @@ void Client::list_keys(KeyRange range, Callback<Response> on_done) {
 
 void Client::list_next_page(RangeQuery query, std::shared_ptr<Response> listing,
                             Callback<Response> on_done) {
-  queue_request(encode_range(query), [=, this](Result<Response> page) mutable {
+  Request request = encode_range(query);
+  request.is_read = true;
+  queue_request(std::move(request), [=, this](Result<Response> page) mutable {
     if (!page) return on_done(std::move(page));
     if (query.revision == 0) query.revision = listing->revision = page->revision;
     const bool has_next_page = page->has_more && !page->entries.empty();

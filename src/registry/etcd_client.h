@@ -13,6 +13,8 @@ namespace walwitness::etcd {
 class Client {
  public:
   static constexpr size_t kMaxConcurrentRequests = 64;
+  /// Applies with TLS, where a request needs no connection of its own. etcd permits 250.
+  static constexpr size_t kMaxMultiplexedRequests = 192;
 
   Client(EventLoop& loop, const EtcdOptions& options);
 
@@ -20,7 +22,8 @@ class Client {
   /// not executed. With may_hedge, an unanswered request is also sent to the next members in turn:
   /// its member may be dead, or have forwarded it to a dead leader.
   void send_request(Request request, Callback<Response> on_done);
-  /// Like send_request, but waits while kMaxConcurrentRequests others are in flight.
+  /// Like send_request, but waits while the most requests are in flight. Equal reads
+  /// that wait share one request. It is sent after each was made, so each stays linearizable.
   void queue_request(Request request, Callback<Response> on_done);
   /// Reads all keys in `range` at one revision, a page at a time.
   void list_keys(KeyRange range, Callback<Response> on_done);

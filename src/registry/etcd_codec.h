@@ -24,6 +24,8 @@ struct Request {
   ResponseDecoder decode = decode_response;
   /// Copies may be sent while the request is unanswered.
   bool may_hedge = false;
+  /// Reads keys, and changes nothing.
+  bool is_read = false;
 };
 
 /// The keys in [key, range_end), or only `key` if range_end is empty.

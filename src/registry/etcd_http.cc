@@ -99,6 +99,7 @@ struct HttpClient::Transfer {
   CURL* handle = curl_easy_init();
   curl_slist* headers = create_headers(request.token);
   curl_slist* host_addresses = create_host_addresses(request.url);
+  std::shared_ptr<CURLSH> connection_pool;
   HttpResponse response;
   char error_text[CURL_ERROR_SIZE] = "";
 };
@@ -117,6 +118,7 @@ HttpClient::~HttpClient() {
   curl_multi_wakeup(multi_);
   thread_.join();
   transfers_.clear();
+  connection_pool_.reset();
   curl_multi_cleanup(multi_);
   curl_global_cleanup();
 }
@@ -178,26 +180,30 @@ void HttpClient::add_transfer(RequestId request_id, HttpRequest request, bool is
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, transfer);
   curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, &Transfer::handle_request_start);
   curl_easy_setopt(handle, CURLOPT_PREREQDATA, transfer);
-  set_connection_options(handle, is_streaming);
+  set_connection_options(*transfer);
   curl_multi_add_handle(multi_, handle);
 }
 
-void HttpClient::set_connection_options(CURL* handle, bool is_streaming) const {
+void HttpClient::set_connection_options(Transfer& transfer) {
+  CURL* handle = transfer.handle;
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
-  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
   curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, &Transfer::handle_new_socket);
   curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
   curl_easy_setopt(handle, CURLOPT_MAXAGE_CONN, kMaxIdleSeconds);
-  bool needs_new_connection = is_streaming;
-  if (last_failure_time_) {
-    // curl rounds a connection's age down to seconds.
-    const long max_age_seconds =
-        (std::chrono::steady_clock::now() - *last_failure_time_) / std::chrono::seconds(1) - 1;
-    curl_easy_setopt(handle, CURLOPT_MAXLIFETIME_CONN, std::max(max_age_seconds, 1L));
-    needs_new_connection |= max_age_seconds < 1;
+  if (transfer.is_streaming) {
+    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
+    curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, 1L);
+  } else {
+    if (!connection_pool_) {
+      connection_pool_.reset(curl_share_init(), curl_share_cleanup);
+      curl_share_setopt(connection_pool_.get(), CURLSHOPT_SHARE, CURL_LOCK_DATA_CONNECT);
+    }
+    transfer.connection_pool = connection_pool_;
+    curl_easy_setopt(handle, CURLOPT_SHARE, connection_pool_.get());
+    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_2TLS));
+    curl_easy_setopt(handle, CURLOPT_PIPEWAIT, static_cast<long>(tls_.has_value()));
   }
-  curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, static_cast<long>(needs_new_connection));
   if (!tls_) return;
   curl_easy_setopt(handle, CURLOPT_CAINFO, tls_->ca_file.c_str());
   if (!tls_->crl_file.empty()) curl_easy_setopt(handle, CURLOPT_CRLFILE, tls_->crl_file.c_str());
@@ -238,8 +244,9 @@ void HttpClient::finish_transfer(CURL* handle, CURLcode result) {
         result == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
         transfer->error_text[0] != '\0' ? transfer->error_text : curl_easy_strerror(result)};
   }
-  if (response.was_sent && (response.error || response.status >= 500)) {
-    last_failure_time_ = std::chrono::steady_clock::now();
+  if (response.was_sent && (response.error || response.status >= 500) &&
+      (transfer->is_streaming || transfer->connection_pool == connection_pool_)) {
+    connection_pool_.reset();
   }
   const RequestId request_id = transfer->request_id;
   transfers_.erase(request_id);

@@ -33,7 +33,9 @@ struct HttpResponse {
 };
 
 /// Makes concurrent POST requests on one background thread. Methods and handlers run on the loop's
-/// thread, and a handler may cancel its request or destroy the client.
+/// thread, and a handler may cancel its request or destroy the client. With TLS, the requests to
+/// one server share a connection of HTTP/2, so that a burst needs no handshakes. Each stream of
+/// lines has a connection of its own.
 class HttpClient {
  public:
   using RequestId = uint64_t;
@@ -59,7 +61,7 @@ class HttpClient {
   void post_command(Task command);
   void run_transfers(const std::stop_token& stop_token);
   void add_transfer(RequestId request_id, HttpRequest request, bool is_streaming);
-  void set_connection_options(CURL* handle, bool is_streaming) const;
+  void set_connection_options(Transfer& transfer);
   bool receive_body(Transfer& transfer, std::string_view data);
   void finish_transfer(CURL* handle, CURLcode result);
 
@@ -73,9 +75,9 @@ class HttpClient {
 
   CURLM* multi_ = nullptr;
   std::map<RequestId, std::unique_ptr<Transfer>> transfers_;
-  /// Connections from before a failure are not reused: they may be silently dead, or lead through a
-  /// load balancer to the member that failed.
-  std::optional<TimePoint> last_failure_time_;
+  /// Is replaced when a request fails on one of its connections: they may be silently dead, or lead
+  /// through a load balancer to the member that failed. May be nullptr.
+  std::shared_ptr<CURLSH> connection_pool_;
 
   Lifetime lifetime_;
   std::jthread thread_;
