@@ -35,7 +35,7 @@ struct CheckMarkResponse {
   std::optional<RegistryMark> conflict;
   /// The name of the host that answers. Empty before release 0.3.0.
   std::string host;
-  /// How many of CheckMark::further_marks the host has read. Release 0.3.0 reads none.
+  /// How many of CheckMark::further_marks the response covers. Release 0.3.0 reads none.
   uint64_t further_mark_count = 0;
   WALWITNESS_FIELDS(conflict, host, further_mark_count)
 };
@@ -43,6 +43,7 @@ struct CheckMarkResponse {
 /// Compares `mark` with the host's own.
 struct CheckMark {
   static constexpr MessageType kType = MessageType::kCheckMark;
+  static constexpr size_t kMaxFurtherMarkCount = 1000;
   using Response = CheckMarkResponse;
   RegistryMark mark;
   /// If true, a response without a conflict means that `mark` is durable on the host.

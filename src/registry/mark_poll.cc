@@ -34,6 +34,10 @@ void MarkPoll::handle_response(const Voter& voter, Result<CheckMarkResponse> res
                              "{}; if etcd was restored, run 'walwitness registry recover'",
                              describe_conflict(host, *response->conflict, request_.mark)));
   }
+  if (response && response->further_mark_count != request_.further_marks.size()) {
+    return finish(
+        make_error(ErrorCode::kUnsupportedVersion, "log host {} has checked only one mark", host));
+  }
   if (response) {
     agreeing_hosts_.insert(host);
   } else {

@@ -19,6 +19,7 @@ class MarkPoll {
 
   /// `on_done` fails with kConflict if a host's mark supersedes the request's, and with
   /// kUnavailable without enough answers, or without that of `required_host` if that is not empty.
+  /// It fails with kUnsupportedVersion if a host's answer omits request.further_marks.
   /// It may destroy the poll. Without `check_tie`, every tie suffices.
   MarkPoll(EventLoop& loop, RpcPool& clients, std::vector<Voter> voters, CheckMark request,
            Callback<void> on_done, std::string required_host = "", TieCheck check_tie = {});

@@ -23,7 +23,7 @@ struct Voter {
   std::string zone;
   /// A drained host has no vote, so that a retired one does not count as unreachable.
   bool is_draining = false;
-  /// Of its NodeRecord. A host with 0 stores no marks.
+  bool operator==(const Voter&) const = default;
 };
 
 /// Each zone has one vote, which its hosts share equally, so that no zone outweighs another.

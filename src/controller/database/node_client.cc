@@ -14,7 +14,8 @@ Callback<NodeStatus> verify_name(const Member& node, Callback<NodeStatus> on_don
 
 }  // namespace
 
-NodeClient::NodeClient(EventLoop& loop, const DriverFactories& driver_factories) : clients_(loop) {
+NodeClient::NodeClient(EventLoop& loop, const DriverFactories& driver_factories)
+    : clients_(loop), mark_polls_(loop, clients_) {
   for (const auto& [kind, create_driver] : driver_factories) drivers_[kind] = create_driver(loop);
   drivers_.try_emplace(DatabaseKind::kNative, create_native_driver(loop, *this));
 }

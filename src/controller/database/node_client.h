@@ -6,6 +6,7 @@
 #include "controller/database/database_driver.h"
 #include "protocol/mark_messages.h"
 #include "protocol/rpc_pool.h"
+#include "registry/shared_mark_polls.h"
 
 namespace walwitness {
 
@@ -41,12 +42,14 @@ class NodeClient {
                            Callback<void> on_done);
 
   RpcPool& get_clients() { return clients_; }
+  SharedMarkPolls& get_mark_polls() { return mark_polls_; }
   bool has_driver(DatabaseKind kind) const { return drivers_.contains(kind); }
   /// Requires has_driver(kind).
   DatabaseDriver& get_driver(DatabaseKind kind) { return *drivers_.at(kind); }
 
  private:
   RpcPool clients_;
+  SharedMarkPolls mark_polls_;
   std::map<DatabaseKind, std::unique_ptr<DatabaseDriver>> drivers_;
 };
 

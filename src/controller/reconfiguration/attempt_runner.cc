@@ -127,9 +127,9 @@ void AttemptRunner::execute_action(const action::PollMarks& action) {
     if (polled->status || has_conflict) polled->status = status;
     if (--*outstanding_count == 0 || has_conflict) deliver_event(*polled);
   });
-  mark_poll_ = std::make_unique<MarkPoll>(
-      context_.loop, context_.nodes.get_clients(), cluster_.list_voters(), action.request,
-      count_answer, "", [this](const auto& on_done) { check_continuity(on_done); });
+  mark_poll_ = context_.nodes.get_mark_polls().start_poll(
+      cluster_.list_voters(), action.request, count_answer,
+      [this](const auto& on_done) { check_continuity(on_done); });
   const bool is_listed = std::ranges::binary_search(
       cluster_.get_cluster_record().unconfirmed_streams, stream_.record.active.stream);
   check_continuity([=](bool is_continuous) {

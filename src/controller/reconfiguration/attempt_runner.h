@@ -5,7 +5,6 @@
 #include "controller/reconfiguration/procedure.h"
 #include "controller/reconfiguration/status_collector.h"
 #include "controller/reconfiguration/term_claim.h"
-#include "registry/mark_poll.h"
 
 namespace walwitness {
 
@@ -65,7 +64,7 @@ class AttemptRunner {
   // The requests of the current step.
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<StatusCollector> collector_;
-  std::unique_ptr<MarkPoll> mark_poll_;
+  SharedMarkPolls::Handle mark_poll_;
   std::vector<std::unique_ptr<Timer>> retry_timers_;
   std::unique_ptr<CandidateCheck> candidate_check_;
   std::vector<std::unique_ptr<LogCopy>> copies_;

@@ -15,12 +15,12 @@ bool has_vote(const RegistryMark& mark) {
   return mark.claimed_term.value % 2 == 1;
 }
 
-Status authorize_check(const Identity& identity, const CheckMark& request) {
-  std::string_view name = request.mark.subject;
+Status authorize_check(const Identity& identity, const RegistryMark& mark, bool should_store) {
+  std::string_view name = mark.subject;
   if (name.starts_with(kShutdownSubjectPrefix)) name.remove_prefix(kShutdownSubjectPrefix.size());
   RETURN_IF_ERROR(validate_name("subject", name));
-  const bool is_own_subject = request.mark.subject == get_shutdown_subject(identity.name);
-  if (identity.role == Identity::Role::kWitness && (!request.should_store || is_own_subject)) {
+  const bool is_own_subject = mark.subject == get_shutdown_subject(identity.name);
+  if (identity.role == Identity::Role::kWitness && (!should_store || is_own_subject)) {
     return {};
   }
   return authorize_control(identity);
@@ -138,17 +138,33 @@ void MarkService::add_request_handlers(RpcServer& server) {
 
 void MarkService::check_mark(const Identity& identity, const CheckMark& request,
                              const Callback<CheckMarkResponse>& reply) {
-  if (const Status status = authorize_check(identity, request); !status) {
-    return reply(make_error(status.error()));
+  if (request.further_marks.size() > CheckMark::kMaxFurtherMarkCount) {
+    return reply(make_error(ErrorCode::kLimitExceeded, "further_mark_count={} exceeds {}",
+                            request.further_marks.size(), CheckMark::kMaxFurtherMarkCount));
   }
-  const CheckMarkResponse response{store_.find_conflict(request.mark), host_};
+  std::vector<RegistryMark> marks = request.further_marks;
+  marks.push_back(request.mark);
+  CheckMarkResponse response{.host = host_, .further_mark_count = request.further_marks.size()};
+  for (const RegistryMark& mark : marks) {
+    if (const Status status = authorize_check(identity, mark, request.should_store); !status) {
+      return reply(make_error(status.error()));
+    }
+    if (!response.conflict) response.conflict = store_.find_conflict(mark);
+  }
   if (response.conflict || !request.should_store) return reply(response);
-  store_.raise_mark(request.mark);
-  store_.wait_until_durable(
-      [reply, response](const Status& status) {
-        status ? reply(response) : reply(make_error(status.error()));
-      },
-      request.mark.subject);
+  for (const RegistryMark& mark : marks) store_.raise_mark(mark);
+  const auto progress = std::make_shared<std::pair<size_t, Status>>(marks.size(), Status{});
+  const auto on_durable = [this, reply, response, progress](const Status& status) {
+    auto& [outstanding_count, result] = *progress;
+    if (result) result = status;
+    if (--outstanding_count > 0) return;
+    if (result) return reply(response);
+    // Space can be missing for only some of the marks, which the sender then stores one by one.
+    const bool is_partial =
+        result.error().code == ErrorCode::kNoSpace && response.further_mark_count > 0;
+    is_partial ? reply(CheckMarkResponse{.host = host_}) : reply(make_error(result.error()));
+  };
+  for (const RegistryMark& mark : marks) store_.wait_until_durable(on_durable, mark.subject);
 }
 
 ListMarksResponse MarkService::list_marks(const ListMarks& request) const {
