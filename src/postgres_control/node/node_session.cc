@@ -33,14 +33,25 @@ void NodeSession::acquire_connection(const Task& on_acquired) {
   uses_other_database_ = pool_.blocked_until_[options_.address] > pool_.loop_.get_time();
   const PqOptions options = get_connection_options();
   connection_ = pool_.connections_.take_connection(options);
-  if (!connection_ && is_probe_ &&
-      pool_.connections_.wait_for_late_answer(
-          options, guard([this, on_acquired] { acquire_connection(on_acquired); }))) {
-    return;
-  }
   may_reconnect_ = connection_ != nullptr || uses_other_database_;
-  if (!connection_) connection_ = open_connection();
+  if (connection_) return on_acquired();
+  const Task retry = guard([this, on_acquired] { acquire_connection(on_acquired); });
+  if (pool_.connections_.wait_for_late_answer(options, retry)) return;
+  NodeSession*& first = pool_.logins_[{options.address, uses_other_database_}];
+  if (first && first->connection_->get_server_parameter("server_version").empty()) {
+    return first->login_waiters_.push_back(retry);
+  }
+  if (!first) {
+    first = this;
+    login_key_ = {options.address, uses_other_database_};
+  }
+  connection_ = open_connection();
   on_acquired();
+}
+
+void NodeSession::end_login() {
+  if (login_key_) pool_.logins_.erase(*std::exchange(login_key_, std::nullopt));
+  for (Task& waiter : std::exchange(login_waiters_, {})) pool_.loop_.defer(std::move(waiter));
 }
 
 void NodeSession::handle_timeout() {
@@ -70,6 +81,7 @@ void NodeSession::run_query(std::string text, std::function<void(const PqResult&
     if (!connection_->has_failed() && connection_->get_sqlstate() == kRecoveryConflictState) {
       return run_query(text, on_result);
     }
+    end_login();
     if (answered_texts_.insert(std::hash<std::string>{}(text)).second) restart_timeout();
     result ? on_result(*result) : fail(result.error());
   };
@@ -84,14 +96,18 @@ void NodeSession::run_statements(Statements statements, Task on_done) {
 }
 
 void NodeSession::read_state(std::function<void(const NodeState&)> on_state) {
-  is_probe_ |= !connection_;
+  may_answer_late_ |= !connection_;
   query_state("", std::move(on_state));
 }
 
 void NodeSession::lock_and_read_state(std::function<void(const NodeState&)> on_state) {
   holds_lock_ = true;
-  is_probe_ = false;
-  query_state(std::string(get_lock_statements()), std::move(on_state));
+  may_answer_late_ = !connection_;
+  query_state(std::string(get_lock_statements()),
+              [this, on_state = std::move(on_state)](const NodeState& state) {
+                may_answer_late_ = false;
+                on_state(state);
+              });
 }
 
 void NodeSession::query_state(const std::string& prefix,
@@ -158,6 +174,7 @@ void NodeSession::fail(Error error) {
 }
 
 void NodeSession::release() {
+  end_login();
   const bool is_reusable =
       connection_ && !connection_->has_failed() && !is_wal_sender_ && !should_close_;
   if (is_node_stopping_) {
@@ -165,8 +182,9 @@ void NodeSession::release() {
   } else if (is_reusable && connection_->is_idle() && !uses_other_database_) {
     if (holds_lock_) connection_->execute(std::string(get_unlock_statements()), [](const auto&) {});
     pool_.connections_.store_connection(options_, std::move(connection_));
-  } else if (is_reusable && !connection_->is_idle() && has_timed_out_ && is_probe_) {
+  } else if (is_reusable && !connection_->is_idle() && has_timed_out_ && may_answer_late_) {
     // Any other statement is canceled by closing its connection.
+    if (holds_lock_) connection_->execute(std::string(get_unlock_statements()), [](const auto&) {});
     auto on_answer = [&pool = pool_, address = options_.address, is_kept = !uses_other_database_] {
       if (is_kept) pool.blocked_until_.erase(address);
       return is_kept;

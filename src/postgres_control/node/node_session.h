@@ -12,8 +12,9 @@ class SessionPool;
 /// timeout measures a stall: it restarts at the first answer to each statement, so that distance
 /// does not use it up, whereas a repeated statement is a poll.
 ///
-/// A session that begins with read_state is a probe. If it times out, its connection stays open for
-/// the late answer, and the next probes wait for that connection. So slow logins cause no more.
+/// Slow logins cause no further ones. A session waits while another logs in to its node. If one
+/// times out in its first read of the state, or began with read_state, its connection stays open
+/// for the late answer, and the next sessions wait for that.
 class NodeSession {
  public:
   using FailureHandler = std::function<void(Error error)>;
@@ -47,6 +48,7 @@ class NodeSession {
 
  private:
   void acquire_connection(const Task& on_acquired);
+  void end_login();
   void restart_timeout();
   void handle_timeout();
   void query_state(const std::string& prefix, std::function<void(const NodeState&)> on_state);
@@ -72,7 +74,10 @@ class NodeSession {
   bool may_reconnect_ = false;
   /// The hashes of the statements that the node has answered.
   std::set<size_t> answered_texts_;
-  bool is_probe_ = false;
+  bool may_answer_late_ = false;
+  /// Set while the session is in SessionPool::logins_.
+  std::optional<std::pair<std::string, bool>> login_key_;
+  std::vector<Task> login_waiters_;
   bool holds_lock_ = false;
   /// Either keeps connection_ out of the pool: a witness can need the WAL sender, and a smart
   /// shutdown waits for every session.
@@ -102,6 +107,9 @@ class SessionPool {
   std::map<std::string, std::pair<Incarnation, TimelineId>> replay_timelines_;
   /// By address: until when sessions avoid the configured database.
   std::map<std::string, TimePoint> blocked_until_;
+  /// By address, and whether it uses the other database: a session whose new connection has not
+  /// answered yet.
+  std::map<std::pair<std::string, bool>, NodeSession*> logins_;
   std::map<const NodeSession*, std::unique_ptr<NodeSession>> sessions_;
 };
 
