@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr Duration kCheckTimeout = std::chrono::seconds(10);
+/// For this long after it has found an asynchronous primary, a monitor checks at each tick, because
+/// the attach command is about to change that, and waits for the result.
+constexpr Duration kAttachDuration = std::chrono::seconds(15);
 /// The first check can precede the reload of the other sessions, and the flush of their commits.
 constexpr int kRequiredCheckCount = 2;
 constexpr std::string_view kQueryCanceledState = "57014";
@@ -55,6 +58,9 @@ PrimaryMonitor::PrimaryMonitor(ClusterView& cluster, PqOptions options, PqOption
       term_options_(std::move(term_options)),
       admission_(admission),
       on_answered_(std::move(on_answered)) {
+  if (cluster.get_stream().is_primary_asynchronous()) {
+    attach_deadline_ = cluster.get_stream().get_loop().get_time() + kAttachDuration;
+  }
   start_check();
 }
 
@@ -64,6 +70,7 @@ void PrimaryMonitor::handle_tick(TimePoint now, bool is_urgent, bool do_commits_
   is_urgent |= term_request_index_ != cluster_.get_term_request_count();
   review_catch_up();
   is_urgent |= synchronous_check_count_ > 0 && synchronous_check_count_ < kRequiredCheckCount;
+  is_urgent |= now < attach_deadline_ && cluster_.get_stream().is_primary_asynchronous();
   if (!connection_ || connection_->is_idle()) {
     if (now - check_time_ >= kCheckInterval || (is_urgent && connection_)) start_check();
   } else if (now - answer_time_ >= kCheckTimeout + get_load_allowance()) {
@@ -172,6 +179,7 @@ void PrimaryMonitor::finish_check(const Result<PqResult>& result) {
   refresh_failover_slots(settings->server_version_number);
   if (settings->is_session_outdated && !admission_.is_login_slow()) {
     close_connection();
+    if (check_time_ < attach_deadline_) check_time_ = {};
   } else if (!do_commits_wait_ && is_term_current(*settings, configuration)) {
     disk_probe_.start_probe(*connection_, settings->flush_lsn, check_time_);
   } else {

@@ -72,6 +72,7 @@ class PrimaryMonitor {
   /// The longest wait for one answer in the latest check, and in the one before.
   Duration answer_delay_{};
   Duration previous_answer_delay_{};
+  TimePoint attach_deadline_;
   /// The last request for a term check that preceded the start of the latest check.
   uint64_t term_request_index_ = 0;
   /// Of the configuration when the last check started.

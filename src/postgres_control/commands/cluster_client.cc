@@ -1,7 +1,7 @@
 #include "postgres_control/commands/cluster_client.h"
 
 #include "base/check.h"
-#include "controller/readiness/readiness_monitor.h"
+#include "controller/readiness/replica_monitor.h"
 #include "controller/stream_update.h"
 #include "operator/cluster_status.h"
 #include "postgres_control/node/statements.h"
@@ -55,8 +55,26 @@ Result<ClusterState> ClusterClient::read_cluster() {
 }
 
 Result<StreamRecord> ClusterClient::read_stream(const std::string& stream) {
-  ASSIGN_OR_RETURN(const ClusterState cluster, read_cluster());
-  ASSIGN_OR_RETURN(StreamRecord record, find_postgres_stream(cluster, stream));
+  ASSIGN_OR_RETURN(StreamRecord record, read_stream_record(stream));
+  std::vector<Member> members = list_database_nodes(record.active);
+  std::ranges::copy(list_witnesses(record.active), std::back_inserter(members));
+  std::ranges::copy(record.active.previous_witnesses, std::back_inserter(members));
+  // Commands poll this, so it must not read the records of the whole fleet.
+  ClusterState cluster;
+  size_t outstanding_count = members.size();
+  const Lifetime lifetime;
+  RETURN_IF_ERROR(wait_for_result<void>([&](const Callback<void>& on_done) {
+    const auto on_read = [&, on_done](const Result<std::vector<RegistryEntry>>& entries) {
+      if (outstanding_count == 0) return;
+      outstanding_count = entries ? outstanding_count - 1 : 0;
+      if (!entries) return on_done(make_error(entries.error()));
+      for (const RegistryEntry& entry : *entries) std::ignore = cluster.apply_entry(entry);
+      if (outstanding_count == 0) on_done({});
+    };
+    for (const Member& member : members) {
+      registry_.read(kNodeKeyPrefix + member.name, Registry::Match::kKey, lifetime.guard(on_read));
+    }
+  }));
   cluster.refresh_addresses(record.active);
   return record;
 }
@@ -122,7 +140,7 @@ Result<StreamStatus> ClusterClient::get_stream_status(const Configuration& confi
 
 Result<std::string> ClusterClient::wait_for_readiness(const Configuration& configuration) {
   Result<std::string> reason;
-  const Duration timeout = ReadinessMonitor::kCheckInterval + ReadinessMonitor::kCheckTimeout;
+  const Duration timeout = ReplicaMonitor::kCheckInterval + ReplicaMonitor::kCheckTimeout;
   std::ignore = wait_until(timeout, [&]() -> Status {
     const Result<StreamStatus> status = get_stream_status(configuration);
     if (!status) {
