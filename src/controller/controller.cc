@@ -13,7 +13,17 @@
 namespace walwitness {
 namespace {
 
-constexpr size_t kMaxPlannedMoveCount = 8;
+/// In the order of WorkClass. journal/control-plane.md has the reasons.
+SchedulerLimits make_scheduler_limits(size_t max_reconfiguration_count) {
+  const size_t min_count = std::min<size_t>(2, max_reconfiguration_count);
+  return {{{.total = {0, max_reconfiguration_count}, .per_machine = {0, 128}},
+           {.total = {min_count, max_reconfiguration_count}, .per_machine = {2, 32}},
+           // Planned moves copy log.
+           {.total = {2, 8}, .per_machine = {2, 8}},
+           // A full check makes three logins, and starts two clients on the standby. The
+           // ReadinessMonitor sets the total maximum.
+           {.total = {.min_count = 4}, .per_machine = {1, 4}}}};
+}
 
 std::string_view find_activation_cause(const StreamRecord& record) {
   for (size_t index = 0; index < kCauseCount; ++index) {
@@ -29,20 +39,26 @@ class ControllerImpl final : public Controller {
       : loop_(loop),
         options_(options),
         nodes_(loop, options.reconfiguration.driver_factories),
-        supervision_{.context = {loop, registry, nodes_, options_.reconfiguration},
-                     .options = options_,
-                     .times = DetectionTimes(options.failure_timeout),
-                     .reconfiguration_limit = ConcurrencyLimit(options.max_reconfiguration_count),
-                     .move_limit = ConcurrencyLimit(kMaxPlannedMoveCount),
-                     .probe_limit = ConcurrencyLimit(options.max_request_count),
-                     .edit_limit = ConcurrencyLimit(options.max_request_count),
-                     .notification_limit = ConcurrencyLimit(options.max_request_count),
-                     .get_contact = std::bind_front(&ControllerImpl::get_contact, this)},
+        supervision_{
+            .context = {loop, registry, nodes_, options_.reconfiguration},
+            .options = options_,
+            .times = DetectionTimes(options.failure_timeout),
+            .scheduler = Scheduler(loop, make_scheduler_limits(options.max_reconfiguration_count)),
+            .probe_limit = ConcurrencyLimit(options.max_request_count),
+            .edit_limit = ConcurrencyLimit(options.max_request_count),
+            .notification_limit = ConcurrencyLimit(options.max_request_count),
+            .get_contact = std::bind_front(&ControllerImpl::get_contact, this),
+            .on_suspected =
+                [this](const Configuration& active) {
+                  if (readiness_monitor_) readiness_monitor_->defer_inspections(active);
+                }},
         cluster_(supervision_.cluster),
         election_(loop, registry, {options.name, options.machine_names}, options.lease_time_to_live,
                   options.failure_timeout),
         tick_time_(loop.get_time()),
         tick_timer_(loop.create_timer([this] { handle_tick(); })) {
+    // Most failovers then end before their first heartbeat, which every log host would receive.
+    options_.reconfiguration.heartbeat_interval = options.reconfiguration.pending_timeout / 2;
     registry.start_monitoring();
     // One watch, so that a stream is never seen before the nodes that it names.
     watch_ = registry.watch(kRootKeyPrefix, Registry::Match::kPrefix,
@@ -56,7 +72,7 @@ class ControllerImpl final : public Controller {
     statistics.stream_count = supervisors_.size();
     statistics.host_count = monitors_.size();
     statistics.unreachable_host_count = count_silent_hosts(supervision_.times.host_timeout);
-    statistics.running_reconfiguration_count = supervision_.reconfiguration_limit.get_count();
+    statistics.running_reconfiguration_count = count_reconfigurations();
     statistics.registry = {supervision_.context.registry.get_health(),
                            cluster_.get_rollback_reason()};
     return statistics;
@@ -253,7 +269,7 @@ class ControllerImpl final : public Controller {
     const bool is_cut_off =
         !monitors_.empty() &&
         count_silent_hosts(2 * supervision_.times.host_timeout) == monitors_.size();
-    const bool is_finished = stop_deadline_ && supervision_.reconfiguration_limit.get_count() == 0;
+    const bool is_finished = stop_deadline_ && count_reconfigurations() == 0;
     election_.set_eligible(has_registry_view_ && !is_cut_off && !is_finished);
     if (leader_monitor_.is_leader_lost(election_.get_leadership(), cluster_.list_voters(),
                                        loop_.get_time())) {
@@ -264,8 +280,17 @@ class ControllerImpl final : public Controller {
     if (std::exchange(is_leader_, is_leader) == is_leader) return;
     supervision_.statistics.leadership_count += is_leader;
     readiness_monitor_.reset();
-    if (is_leader) readiness_monitor_.emplace(supervision_.context, cluster_, options_);
+    if (is_leader) {
+      readiness_monitor_.emplace(supervision_.context, cluster_, options_, supervision_.scheduler);
+    }
     log_info("controller {} is {}", options_.name, is_leader ? "the leader" : "a standby");
+  }
+
+  size_t count_reconfigurations() const {
+    const Scheduler& scheduler = supervision_.scheduler;
+    return scheduler.count_running(WorkClass::kFailover) +
+           scheduler.count_running(WorkClass::kRepair) +
+           scheduler.count_running(WorkClass::kPlanned);
   }
 
   size_t count_silent_hosts(Duration min_silence) const {

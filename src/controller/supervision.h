@@ -8,6 +8,7 @@
 #include "controller/detection/failure_detector.h"
 #include "controller/detection/witness_monitor.h"
 #include "controller/placement/load_balancer.h"
+#include "controller/scheduler.h"
 
 namespace walwitness {
 
@@ -18,13 +19,13 @@ struct Supervision {
   DetectionTimes times;
   ClusterState cluster;
   ControllerStatistics statistics;
-  ConcurrencyLimit reconfiguration_limit;
-  /// Planned moves copy log, so only a few run at once.
-  ConcurrencyLimit move_limit;
+  Scheduler scheduler;
   ConcurrencyLimit probe_limit;
   ConcurrencyLimit edit_limit;
   ConcurrencyLimit notification_limit;
   WitnessMonitor::ContactSource get_contact;
+  /// Called when a stream begins to look as if it needed a reconfiguration.
+  std::function<void(const Configuration& active)> on_suspected;
   LoadBalancer load_balancer{5 * times.failure_timeout};
   DiskMonitor disk_monitor{times, cluster};
   /// A standby observes like the leader, and changes nothing.

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/check.h"
+#include "postgres/login_file_monitor.h"
 #include "postgres/node_source.h"
 #include "postgres/primary_link.h"
 #include "postgres/primary_login_check.h"
@@ -136,8 +137,9 @@ class PostgresAdapter final : public Adapter {
   DatabaseKind get_database_kind() const override { return DatabaseKind::kPostgres; }
 
   Result<std::string> start_listening(AdapterHost& host) override {
-    if (options_.listen_address.empty()) return std::string();
     EventLoop& loop = host.get_control_loop();
+    login_files_.emplace(loop, options_.password_file);
+    if (options_.listen_address.empty()) return std::string();
     if (!options_.users_file.empty()) {
       ASSIGN_OR_RETURN(users_, UserTable::load(loop, options_.users_file));
     }
@@ -154,6 +156,12 @@ class PostgresAdapter final : public Adapter {
     listener_.reset();
     handshakes_.clear();
     users_.reset();
+    login_files_.reset();
+  }
+
+  uint64_t get_login_fingerprint() const override {
+    return (login_files_ ? login_files_->get_fingerprint() : 0) ^
+           (users_ ? users_->get_fingerprint() : 0);
   }
 
   std::shared_ptr<void> check_primary_login(EventLoop& loop, const Configuration& configuration,
@@ -188,6 +196,7 @@ class PostgresAdapter final : public Adapter {
   const std::shared_ptr<std::atomic<size_t>> session_count_ =
       std::make_shared<std::atomic<size_t>>();
   std::unique_ptr<UserTable> users_;
+  std::optional<LoginFileMonitor> login_files_;
   std::list<std::unique_ptr<ClientHandshake>> handshakes_;
   std::unique_ptr<Listener> listener_;
 };

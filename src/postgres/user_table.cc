@@ -125,6 +125,7 @@ void UserTable::finish_reload(const Result<SnapshotPointer>& snapshot) {
   }
   if (!snapshot || *snapshot == snapshot_) return;
   snapshot_ = *snapshot;
+  ++fingerprint_;
   log_info("loaded {} PostgreSQL users from '{}'", snapshot_->users.size(), path_);
 }
 

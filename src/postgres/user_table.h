@@ -31,6 +31,8 @@ class UserTable {
   /// An unknown user gets a stable salt and no keys, so that a client cannot tell that it is
   /// unknown.
   User get_user(const std::string& name) const;
+  /// Changes with the users in effect, and reveals nothing about their secrets.
+  uint64_t get_fingerprint() const { return fingerprint_; }
 
  private:
   struct Snapshot {
@@ -50,6 +52,7 @@ class UserTable {
   const std::string path_;
   const std::string salt_key_;
   SnapshotPointer snapshot_;
+  uint64_t fingerprint_ = loop_.generate_random();
   std::string last_error_;
   std::unique_ptr<Timer> reload_timer_;
   Lifetime lifetime_;

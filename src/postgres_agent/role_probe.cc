@@ -21,7 +21,7 @@ constexpr std::string_view kSessionOptions =
     "-c walwitness.administrative=off -c walwitness.confirm_reads=on -c synchronous_commit=on";
 
 /// A smart shutdown waits for the session, and only a new one shows that logins succeed.
-constexpr Duration kSessionLifetime = std::chrono::seconds(5);
+constexpr Duration kSessionLifetime = std::chrono::seconds(15);
 
 }  // namespace
 

@@ -1,5 +1,6 @@
 #include "postgres_control/postgres_driver.h"
 
+#include "postgres/login_file_monitor.h"
 #include "postgres_control/archive/archive_keeper.h"
 #include "postgres_control/node/backup_requests.h"
 #include "postgres_control/node/node_operations.h"
@@ -122,16 +123,19 @@ class PostgresDriver final : public DatabaseDriver {
   void check_readiness(const Configuration& configuration, const Member& node,
                        const std::vector<NodeRecord>& hosts, Duration timeout,
                        Callback<NodeReadiness> on_done) override {
-    const auto check = checks_.emplace(checks_.end());
-    check->emplace(loop_, registry_, configuration, node, hosts, timeout,
-                   [=, this](Result<NodeReadiness> readiness) {
-                     // A controller resends nothing to a standby that it never saw disconnected.
-                     if ((*check)->has_unverified_log()) {
-                       apply_configuration(node, configuration, timeout, [](const Status&) {});
-                     }
-                     checks_.erase(check);
-                     on_done(std::move(readiness));
-                   });
+    start_check(nullptr, configuration, node, hosts, timeout, on_done);
+  }
+
+  bool inspect_node(const Configuration& configuration, const Member& node, const NodeRecord* host,
+                    Duration timeout, const Callback<NodeReadiness>& on_done) override {
+    if (!login_files_) login_files_.emplace(loop_, "");
+    start_check(&sessions_, configuration, node,
+                host ? std::vector{*host} : std::vector<NodeRecord>{}, timeout,
+                [this, on_done](Result<NodeReadiness> readiness) {
+                  if (readiness) readiness->fingerprint ^= login_files_->get_fingerprint();
+                  on_done(std::move(readiness));
+                });
+    return true;
   }
 
   bool maintain_archive(const Configuration& configuration, const StreamStatus& witness,
@@ -153,6 +157,21 @@ class PostgresDriver final : public DatabaseDriver {
         sessions_.open_session(make_admin_options(configuration, node.address), timeout,
                                [on_done](Error error) { on_done(make_error(std::move(error))); });
     return {session, sessions_, registry_, witnesses_, node, timeout};
+  }
+
+  void start_check(SessionPool* shared_sessions, const Configuration& configuration,
+                   const Member& node, const std::vector<NodeRecord>& hosts, Duration timeout,
+                   const Callback<NodeReadiness>& on_done) {
+    const auto check = checks_.emplace(checks_.end());
+    check->emplace(loop_, registry_, shared_sessions, configuration, node, hosts, timeout,
+                   [=, this](Result<NodeReadiness> readiness) {
+                     // A controller resends nothing to a standby that it never saw disconnected.
+                     if ((*check)->has_unverified_log()) {
+                       apply_configuration(node, configuration, timeout, [](const Status&) {});
+                     }
+                     checks_.erase(check);
+                     on_done(std::move(readiness));
+                   });
   }
 
   /// Uses its own session, because a failure must not fail a probe. The next probe repeats it.
@@ -198,6 +217,7 @@ class PostgresDriver final : public DatabaseDriver {
   ArchiveKeeper archive_keeper_{loop_, sessions_, witnesses_};
   PatroniSupervisor patroni_supervisor_{loop_, registry_, *this};
   std::list<std::optional<ReadinessCheck>> checks_;
+  std::optional<LoginFileMonitor> login_files_;
   /// By stream.
   std::map<std::string, WitnessReply> witness_replies_;
   Lifetime lifetime_;

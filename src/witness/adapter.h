@@ -222,6 +222,8 @@ class Adapter {
     on_done({});
     return nullptr;
   }
+  /// Changes with the credentials of its logins and its clients. See NodeReadiness::fingerprint.
+  virtual uint64_t get_login_fingerprint() const { return 0; }
   /// Called on any shard's thread. `stream` outlives the result.
   virtual std::unique_ptr<StreamAdapter> create_stream_adapter(AdapterStream& stream) const = 0;
 };

@@ -302,7 +302,11 @@ void LogHost::add_readiness_handlers() {
         mark_store_.rewrite_marks(on_done, request.configuration.stream);
         return nullptr;
       };
-      return readiness_responder_->answer_request(request, {}, "store a mark", rewrite_marks,
+      NodeReadiness findings;
+      for (const auto& [kind, adapter] : adapters_) {
+        findings.fingerprint ^= adapter->get_login_fingerprint();
+      }
+      return readiness_responder_->answer_request(request, findings, "store a mark", rewrite_marks,
                                                   std::move(reply));
     }
     const auto check_login = [&](const Callback<void>& on_done) {

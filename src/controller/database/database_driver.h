@@ -106,6 +106,16 @@ class DatabaseDriver {
                                const std::vector<NodeRecord>& hosts, Duration timeout,
                                Callback<NodeReadiness> on_done) = 0;
 
+  /// The part of check_readiness that needs no login and no durable write, over a connection that
+  /// stays open. NodeReadiness::fingerprint covers the node's state on which the rest depends, and
+  /// whether it reaches `host`, which may be nullptr. Returns false, without a callback, if
+  /// databases of this kind have only the full check.
+  virtual bool inspect_node(const Configuration&, const Member& /*node*/,
+                            const NodeRecord* /*host*/, Duration /*timeout*/,
+                            const Callback<NodeReadiness>&) {
+    return false;
+  }
+
   /// Makes the primary archive the log that its predecessors did not, and reports its progress to
   /// the witness, whose status is `witness`. The result is the delay until the next call, or
   /// nullopt if this configuration needs none. Has its own timeout. Returns false, without a

@@ -31,6 +31,23 @@ std::string find_witness_with_hung_reads(const ClusterState& cluster, const Conf
   return "";
 }
 
+WorkClass classify_work(const ReconfigurationRequest& request) {
+  // A controller promotes on request only after a cluster manager's election.
+  if (is_planned(request.cause) && request.cause != Cause::kPromote) return WorkClass::kPlanned;
+  return request.changes_witnesses ? WorkClass::kRepair : WorkClass::kFailover;
+}
+
+/// Returns the addresses of the database nodes that do most of the work.
+std::vector<std::string> list_loaded_addresses(const Configuration& active, Cause cause) {
+  if (cause != Cause::kPrimaryFailed && cause != Cause::kPrimaryStalled &&
+      cause != Cause::kPromote) {
+    return {active.primary.address};
+  }
+  std::vector<std::string> addresses;
+  std::ranges::transform(active.replicas, std::back_inserter(addresses), &Member::address);
+  return addresses;
+}
+
 void count_result(CauseStatistics& statistics, const ReconfigurationResult& result) {
   if (result.configuration) {
     ++statistics.activated_count;
@@ -102,6 +119,13 @@ void StreamSupervisor::record_report(const StoredStream& stream, const std::stri
 }
 
 bool StreamSupervisor::review_stream(const StoredStream& stream) {
+  is_ticket_requested_ = false;
+  const bool is_unsettled = act_on_observations(stream);
+  if (!reconfiguration_ && !is_ticket_requested_) ticket_.reset();
+  return is_unsettled;
+}
+
+bool StreamSupervisor::act_on_observations(const StoredStream& stream) {
   follow_record(stream);
   maintenance_.supervise_cluster_manager(stream.record.active);
   // Also during a reconfiguration, since waiting commits are why an operator overrides the module.
@@ -324,6 +348,7 @@ void StreamSupervisor::probe_primary(const Configuration& active) {
 /// Opens the connections that a reconfiguration will need, while the timeout is still running.
 void StreamSupervisor::contact_replicas(const Configuration& active) {
   if (!supervision_.may_act || std::exchange(are_replicas_contacted_, true)) return;
+  supervision_.on_suspected(active);
   for (const Member& replica : active.replicas) {
     supervision_.context.nodes.get_database_status(
         active, replica, supervision_.times.probe_timeout, [](const Result<DatabaseStatus>&) {});
@@ -364,17 +389,23 @@ void StreamSupervisor::start_reconfiguration(const StoredStream& stream, Diagnos
 void StreamSupervisor::run_request(const StoredStream& stream, Diagnosis diagnosis,
                                    ReconfigurationRequest request) {
   const Configuration& active = stream.record.active;
-  if (reconfiguration_) witness_policy_.record_interruption(get_time());
-  // A change of witnesses can be resumed from the record.
-  reconfiguration_.reset();
-  reconfiguration_permits_.clear();
-  witness_policy_.record_start(request);
-  std::vector permits = {supervision_.reconfiguration_limit.try_acquire()};
-  if (is_planned(request.cause) && request.cause != Cause::kPromote) {
-    permits.push_back(supervision_.move_limit.try_acquire());
+  if (reconfiguration_) {
+    witness_policy_.record_interruption(get_time());
+    // A change of witnesses can be resumed from the record.
+    reconfiguration_.reset();
+    ticket_.reset();
   }
-  if (std::ranges::count(permits, nullptr) > 0) return;
-  reconfiguration_permits_ = std::move(permits);
+  const WorkClass work_class = classify_work(request);
+  // One review can make several requests, and the first is the most urgent.
+  if (std::exchange(is_ticket_requested_, true) && ticket_ && ticket_->get_class() <= work_class) {
+    return;
+  }
+  witness_policy_.record_start(request);
+  if (!ticket_ || ticket_->get_class() != work_class) {
+    ticket_ = supervision_.scheduler.request_ticket(
+        work_class, list_loaded_addresses(active, request.cause), request_review_);
+  }
+  if (!ticket_->is_granted()) return;
 
   reconfiguration_ = std::make_unique<Reconfiguration>(
       supervision_.context, supervision_.cluster, stream, std::move(request),
@@ -425,7 +456,7 @@ void StreamSupervisor::handle_result(Diagnosis diagnosis, const Configuration& b
     }
   }
   reconfiguration_.reset();
-  reconfiguration_permits_.clear();
+  ticket_.reset();
   request_review_();
 }
 

@@ -26,6 +26,7 @@ class StreamSupervisor {
   bool review_stream(const StoredStream& stream);
 
  private:
+  bool act_on_observations(const StoredStream& stream);
   void follow_record(const StoredStream& stream);
   /// Logs a term that a command or another controller has activated.
   void log_activation(const StreamRecord& record);
@@ -68,7 +69,10 @@ class StreamSupervisor {
   bool are_replicas_contacted_ = false;
 
   std::unique_ptr<Reconfiguration> reconfiguration_;
-  std::vector<ConcurrencyLimit::Permit> reconfiguration_permits_;
+  /// That of reconfiguration_. Without one it waits, for as long as each review requests it again,
+  /// so that no reconfiguration starts from an old diagnosis.
+  std::unique_ptr<Scheduler::Ticket> ticket_;
+  bool is_ticket_requested_ = false;
   uint64_t own_attempt_id_ = 0;
   /// By node: the last PromotionRequest for which an attempt began.
   std::map<std::string, uint64_t> promotion_request_ids_;

@@ -10,12 +10,12 @@ constexpr Duration kRetryDelay = std::chrono::seconds(1);
 }  // namespace
 
 HostChecks::HostChecks(EventLoop& loop, const ClusterState& cluster, Duration interval,
-                       Duration timeout, std::function<void(const std::string& host)> on_failure)
+                       Duration timeout, std::function<void(const std::string& host)> on_change)
     : loop_(loop),
       cluster_(cluster),
       interval_(interval),
       timeout_(timeout),
-      on_failure_(std::move(on_failure)) {}
+      on_change_(std::move(on_change)) {}
 
 void HostChecks::handle_tick() {
   const TimePoint now = loop_.get_time();
@@ -32,6 +32,29 @@ void HostChecks::handle_tick() {
         .call(CheckReadiness{.timeout = get_remote_timeout(timeout_)}, timeout_,
               std::bind_front(&HostChecks::finish_check, this, name));
   }
+  update_placement_version();
+}
+
+void HostChecks::update_placement_version() {
+  std::string text;
+  for (const auto& [name, host] : cluster_.get_hosts()) {
+    if (!host.node) continue;
+    text += name + '@' + host.node->zone + host.node->address;
+    for (const bool flag :
+         {host.is_draining, host.health == HostState::Health::kUsable, host.is_unstable,
+          host.is_slow, host.has_hung_reads, problems_.contains(name),
+          host.streams.size() >= host.node->max_stream_count}) {
+      text += flag ? '1' : '0';
+    }
+  }
+  placement_version_ = std::hash<std::string>{}(text);
+}
+
+uint64_t HostChecks::get_fingerprint(const std::string& host) const {
+  const auto check = checks_.find(host);
+  const NodeRecord* node = cluster_.find_node(host);
+  if (check == checks_.end() || !node) return 0;
+  return check->second.fingerprint ^ std::hash<std::string>{}(node->address + node->client_address);
 }
 
 void HostChecks::finish_check(const std::string& host, const Result<NodeReadiness>& answer) {
@@ -43,8 +66,11 @@ void HostChecks::finish_check(const std::string& host, const Result<NodeReadines
     const std::string problem = answer ? answer->problems.front() : answer.error().message;
     if (problems_.insert_or_assign(host, problem).second) {
       log_info("log host {} cannot take part in a new term: {}", host, problem);
-      on_failure_(host);
+      on_change_(host);
     }
+  }
+  if (answer && std::exchange(check.fingerprint, answer->fingerprint) != answer->fingerprint) {
+    on_change_(host);
   }
   check.client.reset();
 }

@@ -11,6 +11,18 @@ void append_problem(std::string& problems, const std::string& problem) {
 
 }  // namespace
 
+CandidateReadiness summarize_node_answer(const Result<NodeReadiness>& answer) {
+  if (!answer) {
+    return {fmt::format("it does not answer: {}; start it, or repair the access to it",
+                        answer.error().message)};
+  }
+  CandidateReadiness result{.replay_lsn = answer->replay_lsn,
+                            .needs_slot_copies = answer->needs_slot_copies,
+                            .restart = answer->restart};
+  for (const std::string& problem : answer->problems) append_problem(result.node_problem, problem);
+  return result;
+}
+
 void limit_problem_texts(ReportReadiness& report) {
   constexpr size_t kMaxTotalBytes = 512 * kKiB;
   std::vector<std::string*> problems;
@@ -61,15 +73,10 @@ CandidateCheck::CandidateCheck(const ControlContext& context, const ClusterState
 }
 
 void CandidateCheck::handle_node_answer(const Result<NodeReadiness>& answer) {
-  if (!answer) {
-    result_.node_problem = fmt::format(
-        "it does not answer: {}; start it, or repair the access to it", answer.error().message);
-    return count_answer();
-  }
-  result_.replay_lsn = answer->replay_lsn;
-  result_.needs_slot_copies = answer->needs_slot_copies;
-  result_.restart = answer->restart;
-  for (const std::string& problem : answer->problems) append_problem(result_.node_problem, problem);
+  const std::string host_problem = result_.host_problem;
+  result_ = summarize_node_answer(answer);
+  result_.host_problem = host_problem;
+  if (!answer) return count_answer();
   for (const auto& [host, problem] : answer->host_problems) {
     if (other_hosts_.erase(host) > 0) continue;
     append_problem(host == host_ ? result_.host_problem : result_.node_problem, problem);

@@ -25,6 +25,12 @@ struct CandidateReadiness {
   bool is_ready() const { return node_problem.empty() && host_problem.empty(); }
 };
 
+/// The status of all of a host's streams must fit in one frame.
+inline constexpr size_t kMaxProblemBytes = kKiB;
+
+/// Returns what a database node's answer shows about the node, whichever log host it would get.
+CandidateReadiness summarize_node_answer(const Result<NodeReadiness>& answer);
+
 /// Shortens the texts of `report` alike, so that it fits in one frame, as does the status of the
 /// log host that repeats them.
 void limit_problem_texts(ReportReadiness& report);

@@ -17,38 +17,36 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kTickInterval = milliseconds(100);
-/// Checks of all replicas are spread over at least this many ticks, since each costs handshakes.
-constexpr size_t kSpreadTickCount = 35;
+/// The rounds of all replicas are spread over at least this many ticks.
+constexpr size_t kSpreadTickCount = 30;
 constexpr size_t kMinStartCount = 8;
-constexpr Duration kMinRetryDelay = milliseconds(200);
-/// A ready replica that fails a check sooner than this gets a second one within the same timeout.
-constexpr Duration kMaxRepeatedDuration = milliseconds(1500);
-constexpr Duration kRefusalValidity = seconds(60);
+/// The full checks that may run at once. All replicas are then checked in about 15 s.
+constexpr size_t kMinFullCheckCount = 32;
+constexpr size_t kReplicasPerFullCheck = 25;
+/// With the default failure timeout, a suspicion leads to a claim within this time.
+constexpr Duration kDeferralDuration = seconds(2);
 constexpr Duration kRegistryCheckInterval = seconds(4);
-/// The status of all of a host's streams must fit in one frame.
-constexpr size_t kMaxProblemBytes = kKiB;
 
 }  // namespace
 
 ReadinessMonitor::ReadinessMonitor(const ControlContext& context, const ClusterState& cluster,
-                                   const ControllerOptions& options)
+                                   const ControllerOptions& options, Scheduler& scheduler)
     : context_(context),
       cluster_(cluster),
       options_(options),
       check_nodes_(context.loop, context.options.driver_factories),
-      host_checks_(context.loop, cluster, kCheckInterval, kCheckTimeout,
-                   std::bind_front(&ReadinessMonitor::handle_host_failure, this)),
+      host_checks_(context.loop, cluster, ReplicaMonitor::kCheckInterval,
+                   ReplicaMonitor::kCheckTimeout,
+                   std::bind_front(&ReadinessMonitor::handle_host_change, this)),
+      replica_environment_{
+          context,   check_nodes_,
+          cluster,   host_checks_,
+          scheduler, std::bind_front(&ReadinessMonitor::handle_finding_change, this)},
       // Becoming the leader took a write.
       registry_due_time_(get_time() + kRegistryCheckInterval),
       tick_timer_(context.loop.create_timer([this] { handle_tick(); })) {
   for (const auto& [stream, stored] : cluster.get_streams()) follow_record(stream);
   tick_timer_->start({});
-}
-
-void ReadinessMonitor::Replica::expedite_check() {
-  if (is_ready()) return;
-  due_time = {};
-  retry_delay = {};
 }
 
 void ReadinessMonitor::follow_record(const std::string& stream) {
@@ -71,7 +69,10 @@ void ReadinessMonitor::follow_record(const std::string& stream) {
   if (std::exchange(state.term, active.term) != active.term) state.replicas.clear();
   std::erase_if(state.replicas,
                 [&](const auto& entry) { return !find_member(active.replicas, entry.first); });
-  for (const Member& replica : active.replicas) state.replicas[replica.name].expedite_check();
+  for (const Member& replica : active.replicas) {
+    state.replicas.try_emplace(replica.name, replica_environment_, stream, replica.name)
+        .first->second.expedite_retry();
+  }
 }
 
 void ReadinessMonitor::record_host_status(const HostStatus& status) {
@@ -96,18 +97,24 @@ void ReadinessMonitor::record_host_status(const HostStatus& status) {
     if (witness != &active.witness || report.role != WitnessRole::kServing) continue;
     for (const SlotStatus& slot : report.slots) {
       const auto entry = stream->second.replicas.find(slot.slot.replica);
-      if (entry == stream->second.replicas.end()) continue;
-      Replica& replica = entry->second;
-      const bool was_connected = std::exchange(replica.is_connected, slot.is_connected);
-      if (slot.is_connected && !was_connected) replica.expedite_check();
+      if (entry != stream->second.replicas.end())
+        entry->second.record_connection(slot.is_connected);
     }
   }
+}
+
+void ReadinessMonitor::defer_inspections(const Configuration& active) {
+  const auto stream = streams_.find(active.stream);
+  if (stream == streams_.end() || active.database == DatabaseKind::kNative) return;
+  // A stream that is suspected again and again must still be inspected.
+  if (get_time() < stream->second.resume_time + ReplicaMonitor::kInspectionInterval) return;
+  stream->second.resume_time = get_time() + kDeferralDuration;
 }
 
 void ReadinessMonitor::handle_tick() {
   tick_timer_->start(kTickInterval);
   host_checks_.handle_tick();
-  start_due_checks();
+  start_due_rounds();
   if (get_time() >= registry_due_time_) check_registry();
   if (get_time() >= report_due_time_) {
     report_due_time_ = get_time() + ReportReadiness::kInterval;
@@ -118,133 +125,42 @@ void ReadinessMonitor::handle_tick() {
   for (const std::string& host : std::exchange(outdated_hosts_, {})) send_report(host, problem);
 }
 
-void ReadinessMonitor::handle_host_failure(const std::string& host) {
+void ReadinessMonitor::handle_host_change(const std::string& host) {
   report_due_time_ = {};
+  const std::set<std::string>& witnessed_streams = cluster_.get_hosts().at(host).streams;
   for (auto& [stream, state] : streams_) {
     for (auto& [name, replica] : state.replicas) {
-      if (replica.is_ready() && replica.finding->log_host == host) replica.due_time = {};
+      if (witnessed_streams.contains(stream) || replica.get_checked_host() == host) {
+        replica.expedite_round();
+      }
     }
   }
 }
 
-void ReadinessMonitor::start_due_checks() {
-  std::vector<std::tuple<TimePoint, std::string_view, std::string_view>> due_checks;
+void ReadinessMonitor::handle_finding_change(const std::string& stream) {
+  if (const StoredStream* stored = cluster_.find_stream(stream)) {
+    outdated_hosts_.insert(stored->record.active.witness.name);
+  }
+}
+
+void ReadinessMonitor::start_due_rounds() {
+  std::vector<ReplicaMonitor*> due_replicas;
   size_t replica_count = 0;
   const TimePoint now = get_time();
-  for (const auto& [stream, state] : streams_) {
+  for (auto& [stream, state] : streams_) {
     replica_count += state.replicas.size();
-    for (const auto& [name, replica] : state.replicas) {
-      if (replica.check || replica.due_time > now) continue;
-      // A check would compete with the reconfiguration, whose term voids its result.
-      const StoredStream* stored = cluster_.find_stream(stream);
-      if (stored && !stored->record.pending)
-        due_checks.emplace_back(replica.due_time, stream, name);
+    // A check would compete with the reconfiguration, whose term voids its result.
+    if (state.claim_time || now < state.resume_time) continue;
+    for (auto& [name, replica] : state.replicas) {
+      if (replica.get_due_time() <= now) due_replicas.push_back(&replica);
     }
   }
-  std::ranges::sort(due_checks);
-  due_checks.resize(
-      std::min(due_checks.size(), std::max(kMinStartCount, replica_count / kSpreadTickCount)));
-  for (const auto& [due_time, stream, name] : due_checks) {
-    Run run{std::string(stream), std::string(name), now};
-    Replica& replica = streams_.at(run.stream).replicas.at(run.replica);
-    replica.due_time = now + kCheckInterval;
-    run.host =
-        choose_failover_host(cluster_.find_stream(run.stream)->record.active, run.replica, replica);
-    start_check(run);
-  }
-}
-
-Result<std::string> ReadinessMonitor::choose_failover_host(const Configuration& active,
-                                                           const std::string& name,
-                                                           Replica& replica) const {
-  PlacementRequest request{active.stream, cluster_.get_zone(name), active.witness.name,
-                           list_colocated_hosts(cluster_, name)};
-  request.excluded_hosts.merge(list_colocated_hosts(cluster_, active.primary.name));
-  std::erase_if(replica.refusals, [&](const auto& entry) { return entry.second <= get_time(); });
-  for (const auto& [host, retry_time] : replica.refusals) request.avoided_hosts.insert(host);
-  for (const auto& [host, problem] : host_checks_.get_problems())
-    request.avoided_hosts.insert(host);
-  // After a refusal, the host that the replica already uses is the most likely to work.
-  if (!replica.refusals.empty()) {
-    request.checked_host = replica.is_ready() ? replica.finding->log_host : active.witness.name;
-  }
-  request.is_load_coarse = true;
-  Result<std::string> host = choose_host(cluster_, request);
-  // Once every host has failed, each is tried again in the same order.
-  if (host && request.avoided_hosts.contains(*host)) replica.refusals.clear();
-  return host;
-}
-
-void ReadinessMonitor::start_check(const Run& run) {
-  Replica& replica = streams_.at(run.stream).replicas.at(run.replica);
-  replica.check.reset();
-  // The cluster state can be ahead of the last follow_record.
-  const StoredStream* stored = cluster_.find_stream(run.stream);
-  if (!stored) return;
-  Configuration active = stored->record.active;
-  cluster_.refresh_addresses(active);
-  const Member* node = find_member(active.replicas, run.replica);
-  if (!node) return;
-  replica.check = std::make_unique<CandidateCheck>(
-      ControlContext{context_.loop, context_.registry, check_nodes_, context_.options}, cluster_,
-      active, *node, run.host.value_or(""), run.start_time + kCheckTimeout - get_time(),
-      [this, run](const CandidateReadiness& result) { finish_check(run, result); });
-}
-
-void ReadinessMonitor::finish_check(Run run, const CandidateReadiness& result) {
-  Replica& replica = streams_.at(run.stream).replicas.at(run.replica);
-  if (replica.is_ready() && !result.is_ready() && !std::exchange(run.is_repeated, true) &&
-      get_time() - run.start_time < kMaxRepeatedDuration) {
-    return start_check(run);
-  }
-  replica.check.reset();
-  ReplicaReadiness finding{.name = run.replica,
-                           .problem = result.node_problem,
-                           .replay_lsn = result.replay_lsn,
-                           .needs_slot_copies = result.needs_slot_copies,
-                           .restart = result.restart};
-  if (finding.problem.empty() && !run.host) {
-    finding.problem =
-        fmt::format("{}; a failover needs a log host on another machine than {} and the primary",
-                    run.host.error().message, run.replica);
-  } else if (finding.problem.empty() && host_checks_.get_problems().contains(*run.host)) {
-    finding.problem = fmt::format("log host {}: {}; repair it, or start another one", *run.host,
-                                  host_checks_.get_problems().at(*run.host));
-  } else if (finding.problem.empty() && !result.host_problem.empty()) {
-    replica.refusals[*run.host] = get_time() + kRefusalValidity;
-    finding.problem = result.host_problem;
-    // The host that passed the last check is checked again at once, and counts until then.
-    if (replica.is_ready() && replica.finding->log_host != *run.host &&
-        check_host(cluster_, replica.finding->log_host, run.stream)) {
-      replica.due_time = {};
-      return;
-    }
-  }
-  if (finding.problem.empty()) {
-    finding.log_host = *run.host;
-    replica.retry_delay = {};
-  } else {
-    replica.retry_delay = std::clamp(2 * replica.retry_delay, kMinRetryDelay, kCheckInterval);
-    replica.due_time = std::min(replica.due_time, run.start_time + replica.retry_delay);
-  }
-  store_finding(run.stream, replica, std::move(finding));
-}
-
-void ReadinessMonitor::store_finding(const std::string& stream, Replica& replica,
-                                     ReplicaReadiness finding) {
-  finding.problem.resize(std::min(finding.problem.size(), kMaxProblemBytes));
-  const bool is_ready = finding.problem.empty();
-  if (!replica.finding || replica.is_ready() != is_ready) {
-    if (const StoredStream* stored = cluster_.find_stream(stream)) {
-      outdated_hosts_.insert(stored->record.active.witness.name);
-    }
-    if (!is_ready) {
-      log_info("stream {}: {} is not promotable: {}", stream, finding.name, finding.problem);
-    } else if (replica.finding) {
-      log_info("stream {}: {} is promotable", stream, finding.name);
-    }
-  }
-  replica.finding = std::move(finding);
+  replica_environment_.scheduler.set_max_count(
+      WorkClass::kCheck, std::max(kMinFullCheckCount, replica_count / kReplicasPerFullCheck));
+  std::ranges::stable_sort(due_replicas, {}, &ReplicaMonitor::get_due_time);
+  due_replicas.resize(
+      std::min(due_replicas.size(), std::max(kMinStartCount, replica_count / kSpreadTickCount)));
+  for (ReplicaMonitor* replica : due_replicas) replica->start_round();
 }
 
 void ReadinessMonitor::check_registry() {
@@ -274,7 +190,7 @@ std::string ReadinessMonitor::describe_stream_problem(const StreamRecord& record
                                                       const std::string& host) const {
   const Configuration& active = record.active;
   const std::optional<TimePoint>& claim_time = streams_.at(active.stream).claim_time;
-  if (record.pending && claim_time && get_time() - *claim_time >= kCheckInterval) {
+  if (record.pending && claim_time && get_time() - *claim_time >= ReplicaMonitor::kCheckInterval) {
     return fmt::format(
         "the reconfiguration to primary {} and log host {} is unfinished, and a failover may have "
         "to wait for them; see the controller's log",
@@ -361,8 +277,8 @@ void ReadinessMonitor::send_report(const std::string& host, const std::string& p
         options_.is_auto_failover_enabled && is_auto_failover_enabled(active);
     bool has_ready_replica = false;
     for (const auto& [name, replica] : state->second.replicas) {
-      if (!replica.finding) continue;
-      ReplicaReadiness& finding = readiness.replicas.emplace_back(*replica.finding);
+      if (!replica.get_finding()) continue;
+      ReplicaReadiness& finding = readiness.replicas.emplace_back(*replica.get_finding());
       finding.needs_operator = get_priority(active, name) == 0;
       const Member* member = find_member(active.replicas, name);
       finding.is_colocated = member && are_colocated(member->address, active.primary.address);

@@ -1,70 +1,42 @@
 #pragma once
 
 #include "controller/controller.h"
-#include "controller/readiness/host_checks.h"
-#include "controller/readiness/readiness.h"
+#include "controller/readiness/replica_monitor.h"
 
 namespace walwitness {
 
-/// Repeats the CandidateCheck of every replica, the HostChecks and a write to the registry, and
+/// Runs the ReplicaMonitor of every replica, the HostChecks and a write to the registry, and
 /// reports the findings to the log hosts. Exists only while the controller is the leader.
 class ReadinessMonitor {
  public:
-  /// Their sum bounds the time until a problem is reported.
-  static constexpr Duration kCheckInterval = std::chrono::seconds(5);
-  static constexpr Duration kCheckTimeout = std::chrono::seconds(4);
-
   ReadinessMonitor(const ControlContext& context, const ClusterState& cluster,
-                   const ControllerOptions& options);
+                   const ControllerOptions& options, Scheduler& scheduler);
 
   /// Call it after each change to the stream's record.
   void follow_record(const std::string& stream);
   /// Checks a replica that has just connected to its witness without waiting for its turn.
   void record_host_status(const HostStatus& status);
+  /// Leaves the connections to the stream's replicas to a failover for a short while.
+  void defer_inspections(const Configuration& active);
 
  private:
-  struct Replica {
-    /// nullopt until the first check has ended.
-    std::optional<ReplicaReadiness> finding;
-    TimePoint due_time;
-    /// The delay until the next check if this one fails.
-    Duration retry_delay{};
-    bool is_connected = false;
-    /// Log hosts that failed with this replica a short while ago, and when each is tried again.
-    std::map<std::string, TimePoint> refusals;
-    std::unique_ptr<CandidateCheck> check;
-
-    bool is_ready() const { return finding && finding->problem.empty(); }
-    void expedite_check();
-  };
   struct Stream {
     Term term;
-    std::map<std::string, Replica> replicas;
+    std::map<std::string, ReplicaMonitor> replicas;
     /// The listed witnesses whose last report showed that they cannot be sealed.
     std::set<std::string> stale_witnesses;
     /// Those whose last report had is_primary_asynchronous.
     std::set<std::string> flagging_witnesses;
     /// Since when the record has had a claim, during which no check runs.
     std::optional<TimePoint> claim_time;
-  };
-  /// One run of a replica's check.
-  struct Run {
-    std::string stream;
-    std::string replica;
-    TimePoint start_time;
-    /// The log host that a failover would choose, or why there is none.
-    Result<std::string> host;
-    bool is_repeated = false;
+    /// No round starts before this time.
+    TimePoint resume_time;
   };
 
   void handle_tick();
-  void handle_host_failure(const std::string& host);
-  void start_due_checks();
-  Result<std::string> choose_failover_host(const Configuration& active, const std::string& name,
-                                           Replica& replica) const;
-  void start_check(const Run& run);
-  void finish_check(Run run, const CandidateReadiness& result);
-  void store_finding(const std::string& stream, Replica& replica, ReplicaReadiness finding);
+  void handle_host_change(const std::string& host);
+  void handle_finding_change(const std::string& stream);
+  void start_due_rounds();
   void check_registry();
   /// Returns why no stream could fail over, or an empty string.
   std::string describe_common_problem() const;
@@ -81,9 +53,9 @@ class ReadinessMonitor {
   ControlContext context_;
   const ClusterState& cluster_;
   const ControllerOptions& options_;
-  /// Checks that hang must not hold up the connections of polls and reconfigurations.
   NodeClient check_nodes_;
   HostChecks host_checks_;
+  const ReplicaEnvironment replica_environment_;
   std::map<std::string, Stream> streams_;
   /// Log hosts with findings that were not sent yet.
   std::set<std::string> outdated_hosts_;

@@ -80,7 +80,7 @@ TEST_F(ReadinessMonitorTest, FallsBackOnThePresentWitness) {
   start_host("host-east-1");
   start_host("host-east-2");
   for (const char* host : {"host-east-0", "host-east-1", "host-east-2"}) partition("s0-east", host);
-  world_.run_for(kDetectionTime + ReadinessMonitor::kCheckTimeout);
+  world_.run_for(kDetectionTime + ReplicaMonitor::kCheckTimeout);
   EXPECT_EQ(get_checked_host("s0-east"), "host-home-0");
 }
 

@@ -20,8 +20,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-/// As long as a failover's first probe of the node.
-constexpr Duration kConnectTimeout = std::chrono::seconds(1);
+/// How long a check waits for the primary's list of slots.
+constexpr Duration kSlotListTimeout = std::chrono::seconds(1);
 /// The share of a failover's time that replay may take.
 constexpr Duration kReplayTimeout = std::chrono::seconds(2);
 constexpr Duration kPollInterval = milliseconds(50);
@@ -58,30 +58,39 @@ std::vector<std::string> list_setting_problems(const Configuration& configuratio
 
 }  // namespace
 
-ReadinessCheck::ReadinessCheck(EventLoop& loop, Registry& registry, Configuration configuration,
-                               Member node, std::vector<NodeRecord> hosts, Duration timeout,
+ReadinessCheck::ReadinessCheck(EventLoop& loop, Registry& registry, SessionPool* shared_sessions,
+                               Configuration configuration, Member node,
+                               std::vector<NodeRecord> hosts, Duration timeout,
                                Callback<NodeReadiness> on_done)
     : loop_(loop),
       registry_(registry),
       configuration_(std::move(configuration)),
       node_(std::move(node)),
       hosts_(std::move(hosts)),
-      deadline_(loop.get_time() + timeout),
+      timeout_(timeout),
       on_done_(std::move(on_done)),
-      sessions_(loop) {
-  NodeSession& session = open_session();
-  session.lock_and_read_state([this, &session](const NodeState& state) {
+      is_inspection_(shared_sessions != nullptr),
+      own_sessions_(loop),
+      sessions_(is_inspection_ ? *shared_sessions : own_sessions_) {
+  open_session();
+  if (is_inspection_) {
+    session_->read_state([this](const NodeState& state) { handle_state(state); });
+    return;
+  }
+  session_->lock_and_read_state([this](const NodeState& state) {
     // A failover must not wait for the lock, so the steps use a new session on the same connection.
-    session.finish<NodeState>([this](const Result<NodeState>& result) { handle_state(*result); },
-                              state);
+    session_->finish<NodeState>(
+        [this](const Result<NodeState>& result) {
+          open_session();
+          handle_state(*result);
+        },
+        state);
   });
 }
 
-NodeSession& ReadinessCheck::open_session() {
-  PqOptions options = make_admin_options(configuration_, node_.address);
-  options.connect_timeout = kConnectTimeout;
-  return sessions_.open_session(std::move(options), deadline_ - loop_.get_time(),
-                                [this](const Error& error) { handle_failure(error); });
+void ReadinessCheck::open_session() {
+  session_ = &sessions_.open_session(make_admin_options(configuration_, node_.address), timeout_,
+                                     [this](const Error& error) { handle_failure(error); });
 }
 
 void ReadinessCheck::handle_state(const NodeState& state) {
@@ -95,21 +104,38 @@ void ReadinessCheck::handle_state(const NodeState& state) {
     if (!reason.empty()) {
       findings_.problems.push_back(reason);
       if (!identity || state.missing_tablespace.empty()) {
-        return std::exchange(on_done_, {})(std::move(findings_));
+        return session_->finish(on_done_, findings_);
       }
       plan_tablespace_markers();
-      session_ = &open_session();
       return run_next_step();
     }
   }
   if (is_attached && state.is_in_recovery) standby_state_ = state;
   replay_deadline_ = loop_.get_time() + kReplayTimeout;
   plan_steps(state);
-  session_ = &open_session();
   // The witness reports the primary's settings, and they do not hinder a change of witness.
   if (!is_attached || !state.is_in_recovery) return run_next_step();
+  is_inspection_ ? read_fingerprint(state) : read_settings();
+}
+
+void ReadinessCheck::read_fingerprint(const NodeState& state) {
+  const std::string query =
+      make_fingerprint_query(configuration_, state, hosts_.empty() ? "" : hosts_[0].client_address);
+  session_->run_query(query, [this](const PqResult& result) {
+    findings_.fingerprint = std::hash<std::string>{}(result.get_text(0, 0));
+    // Whether a promotion keeps the logical slots depends on more than the fingerprint covers.
+    if (result.get_text(0, 1) == "logical") return read_settings();
+    if (result.get_text(0, 2) == "t") refresh_failover_slots(/*should_update_copies=*/false);
+    slot_list_deadline_ = {};
+    run_next_step();
+  });
+}
+
+void ReadinessCheck::read_settings() {
   session_->run_query(get_node_settings_query(), [this](const PqResult& rows) {
     NodeSettings settings = parse_node_settings(rows);
+    // An inspection's session can predate the module.
+    if (!settings.contains("walwitness.version")) session_->close_at_end();
     SettingFindings setting_findings = check_settings(settings);
     findings_.problems = std::move(setting_findings.problems);
     findings_.restart.reason = std::move(setting_findings.restart_reason);
@@ -131,16 +157,20 @@ void ReadinessCheck::handle_state(const NodeState& state) {
 
 void ReadinessCheck::plan_steps(const NodeState& state) {
   steps_ = {{"read its settings", "check its configuration files and its load",
-             make_inspection_query(configuration_)},
-            {"write its configuration", "check postgresql.auto.conf, its directory and the disk",
-             make_configuration_write_query()},
-            {"create a replication slot", "check max_replication_slots, pg_replslot and the disk",
-             make_slot_query()},
-            {"run a shell command", "check the server's process and file limits",
-             make_file_query(state.metadata.segment_bytes)}};
+             make_inspection_query(configuration_)}};
+  if (!is_inspection_) {
+    steps_.insert(
+        steps_.end(),
+        {{"write its configuration", "check postgresql.auto.conf, its directory and the disk",
+          make_configuration_write_query()},
+         {"create a replication slot", "check max_replication_slots, pg_replslot and the disk",
+          make_slot_query()},
+         {"run a shell command", "check the server's process and file limits",
+          make_file_query(state.metadata.segment_bytes)}});
+  }
   if (configuration_.term != Term{} && state.has_unmarked_tablespace) plan_tablespace_markers();
   // A cluster manager chooses the credentials of its standbys when it repoints them.
-  if (!state.is_in_recovery || has_external_leader(configuration_)) return;
+  if (is_inspection_ || !state.is_in_recovery || has_external_leader(configuration_)) return;
   for (const NodeRecord& host : hosts_) plan_login(state, host);
 }
 
@@ -203,24 +233,27 @@ void ReadinessCheck::check_patroni() {
 }
 
 void ReadinessCheck::refresh_failover_slots(bool should_update_copies) {
-  slot_list_deadline_ = loop_.get_time() + kConnectTimeout;
-  const auto end_wait = [this](const auto&) { slot_list_deadline_ = {}; };
+  slot_list_deadline_ = loop_.get_time() + kSlotListTimeout;
+  // These sessions can outlast an inspection.
+  const Callback<void> end_wait =
+      lifetime_.guard([this](const Status&) { slot_list_deadline_ = {}; });
   const Callback<void> on_listed = [=, this](const Status& status) {
     if (!should_update_copies) return end_wait(status);
-    update_slot_copies(sessions_, configuration_, node_, deadline_ - loop_.get_time(),
-                       [=] { end_wait(status); });
+    update_slot_copies(sessions_, configuration_, node_, timeout_, [=] { end_wait(status); });
   };
   NodeSession& session =
       sessions_.open_session(make_admin_options(configuration_, configuration_.primary.address),
-                             deadline_ - loop_.get_time(), end_wait);
+                             timeout_, [end_wait](const Error&) { end_wait({}); });
   const std::string query =
       fmt::format("SELECT array_to_string(ARRAY({}), ','), ({})", get_usable_slot_query(),
                   slot_copy_settings_ ? get_original_slot_query() : "NULL");
-  session.run_query(query, [=, this, &session](const PqResult& result) {
-    failover_slots_ = result.get_text(0, 0);
-    original_slots_ = result.get_text(0, 1);
-    session.finish(on_listed, {});
-  });
+  session.run_query(query,
+                    [=, this, &session, token = lifetime_.get_token()](const PqResult& result) {
+                      if (token.expired()) return session.finish(end_wait, {});
+                      failover_slots_ = result.get_text(0, 0);
+                      original_slots_ = result.get_text(0, 1);
+                      session.finish(on_listed, {});
+                    });
 }
 
 void ReadinessCheck::check_failover_slots() {
@@ -270,6 +303,9 @@ void ReadinessCheck::check_failover_slots() {
 
 /// Polls, because a statement that waited would hold a snapshot, which can itself block replay.
 void ReadinessCheck::wait_for_replay() {
+  if (is_inspection_ && has_replayed(*standby_state_, standby_state_->end_lsn)) {
+    return session_->finish(on_done_, findings_);
+  }
   session_->run_query(std::string(kReplayQuery), [this](const PqResult& result) {
     findings_.replay_lsn = parse_lsn(result.get_text(0, 0)).value_or(Lsn{});
     const uint64_t lag_bytes =

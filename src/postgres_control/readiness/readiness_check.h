@@ -8,13 +8,15 @@
 
 namespace walwitness::postgres {
 
-/// Runs DatabaseDriver::check_readiness on one node, over a connection of its own. With a
-/// configuration of term 0, the node is about to be attached, and check_nodes checks its settings.
+/// Runs DatabaseDriver::check_readiness on one node, over a connection of its own, or inspect_node,
+/// over one of a pool. With a configuration of term 0, the node is about to be attached, and
+/// check_nodes checks its settings.
 class ReadinessCheck {
  public:
-  /// `on_done` may destroy the check.
-  ReadinessCheck(EventLoop& loop, Registry& registry, Configuration configuration, Member node,
-                 std::vector<NodeRecord> hosts, Duration timeout, Callback<NodeReadiness> on_done);
+  /// It is an inspection if `shared_sessions` is not nullptr. `on_done` may destroy the check.
+  ReadinessCheck(EventLoop& loop, Registry& registry, SessionPool* shared_sessions,
+                 Configuration configuration, Member node, std::vector<NodeRecord> hosts,
+                 Duration timeout, Callback<NodeReadiness> on_done);
 
   bool has_unverified_log() const { return standby_state_ && standby_state_->has_unverified_log; }
 
@@ -30,8 +32,10 @@ class ReadinessCheck {
     std::string host;
   };
 
-  NodeSession& open_session();
+  void open_session();
   void handle_state(const NodeState& state);
+  void read_fingerprint(const NodeState& state);
+  void read_settings();
   void plan_steps(const NodeState& state);
   void plan_tablespace_markers();
   void plan_login(const NodeState& state, const NodeRecord& host);
@@ -55,7 +59,7 @@ class ReadinessCheck {
   std::string original_slots_;
   /// Until then the check waits for the primary's list of slots.
   TimePoint slot_list_deadline_;
-  const TimePoint deadline_;
+  const Duration timeout_;
   Callback<NodeReadiness> on_done_;
   NodeReadiness findings_;
   /// See SettingFindings. Added to the findings last.
@@ -65,8 +69,11 @@ class ReadinessCheck {
   /// The first answer of an attached standby, which must replay to its end_lsn by the deadline.
   std::optional<NodeState> standby_state_;
   TimePoint replay_deadline_;
-  SessionPool sessions_;
+  const bool is_inspection_;
+  SessionPool own_sessions_;
+  SessionPool& sessions_;
   NodeSession* session_ = nullptr;
+  Lifetime lifetime_;
 };
 
 }  // namespace walwitness::postgres

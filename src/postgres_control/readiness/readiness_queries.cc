@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "io/socket_address.h"
 #include "postgres/naming.h"
 #include "postgres_control/node/statements.h"
 
@@ -59,6 +60,7 @@ constexpr std::string_view kSlotPrefix = "readiness_check_";
 
 /// Base backups and pg_rewind skip files with the prefix pgsql_tmp.
 constexpr std::string_view kProblemFile = "pgsql_tmp.walwitness_check";
+constexpr std::string_view kFingerprintFile = "pgsql_tmp.walwitness_fingerprint";
 
 constexpr std::string_view kFileScript = R"(
 read -r required_bytes
@@ -76,13 +78,41 @@ output=$(PGSERVICEFILE=/dev/stdin "$directory/psql" -X -w -c '\q' service=check 
 case "$output " in *"stream $stream"[\ :]*) [ -n "$stream" ] && exit ;; esac
 fail "$output")sh";
 
+// Always fails, to return its text. That write also shows a disk that is full or hangs. An empty
+// path selects libpq's default. pg_isready does not log in.
+constexpr std::string_view kFingerprintScript = R"sh(
+for name in required_bytes directory host port passfile root crl certificate key; do
+  IFS= read -r "$name"
+done
+fail "ran $(for path in . global/pg_control pg_wal pg_wal/archive_status pg_replslot     postgresql.auto.conf; do [ -w "$path" ] || echo "$path"; done
+  [ $(($(stat -f -c '%a * %S' pg_wal/))) -ge "$required_bytes" ] || echo full
+  stat -L -c %.9Z -- "${passfile:-${PGPASSFILE:-$HOME/.pgpass}}"     "${root:-${PGSSLROOTCERT:-$HOME/.postgresql/root.crt}}"     "${crl:-${PGSSLCRL:-$HOME/.postgresql/root.crl}}"     "${certificate:-${PGSSLCERT:-$HOME/.postgresql/postgresql.crt}}"     "${key:-${PGSSLKEY:-$HOME/.postgresql/postgresql.key}}" 2>/dev/null
+  [ -z "$host" ] || "$directory/pg_isready" -q -t 2 -h "$host" -p "$port" -U walwitness_check     -d 'sslmode=disable gssencmode=disable' 2>/dev/null || echo unreachable)")sh";
+
+// A reload or a restart precedes every change of a setting, of pg_hba.conf and of a certificate.
+constexpr std::string_view kFingerprintFormat = R"(
+SELECT hashtextextended(concat(current_setting('readiness_check.problem'),
+    pg_postmaster_start_time(), pg_conf_load_time(), pg_is_in_recovery(),
+    ARRAY(SELECT pg_ls_dir('pg_tblspc') ORDER BY 1),
+    ARRAY(SELECT (role.*, rolvaliduntil < now()) FROM pg_authid AS role
+      WHERE rolname IN ({0}, session_user) ORDER BY oid),
+    ARRAY(SELECT roleid FROM pg_auth_members WHERE member = to_regrole(quote_ident({0})) ORDER BY 1),
+    ARRAY(SELECT (datacl, datallowconn, datconnlimit) FROM pg_database
+      WHERE datname = current_database()),
+    ARRAY(SELECT setting FROM pg_db_role_setting AS setting ORDER BY setdatabase, setrole)), 0),
+  current_setting('wal_level'), current_setting('sync_replication_slots', true) IS NOT NULL)";
+
+constexpr char kProgramDirectoryExpression[] =
+    "(SELECT setting FROM pg_config WHERE name = 'BINDIR')";
+
 /// Runs `script` in the data directory, with the values of the SQL expressions in `input_lines` as
 /// its input, so that no value passes through the shell's syntax. A standby can copy only to a
-/// program, so a failure's text comes back through a file.
-std::string make_script_query(std::string_view script,
-                              const std::vector<std::string>& input_lines) {
+/// program, so a failure's text comes back through `result_file`, in readiness_check.problem.
+std::string make_script_statement(std::string_view script,
+                                  const std::vector<std::string>& input_lines,
+                                  std::string_view result_file) {
   const std::string program =
-      fmt::format(R"(fail() {{ printf %s "$1" >{}; exit 1; }}; {})", kProblemFile, script);
+      fmt::format(R"(fail() {{ printf %s "$1" >{}; exit 1; }}; {})", result_file, script);
   const std::string block =
       fmt::format(R"(BEGIN
       PERFORM set_config('readiness_check.problem', '', false);
@@ -92,11 +122,20 @@ std::string make_script_query(std::string_view script,
       PERFORM set_config('readiness_check.problem',
         coalesce(nullif(pg_read_file('{}', 0, 600, true), ''), 'a shell command failed'), false);
     END)",
-                  fmt::join(input_lines, ", "), quote_literal(program), kProblemFile);
-  return fmt::format(
-      R"(DO {}; SELECT regexp_replace(problem, '\s+', ' ', 'g')
-         FROM current_setting('readiness_check.problem') AS problem WHERE problem <> '')",
-      quote_literal(block));
+                  fmt::join(input_lines, ", "), quote_literal(program), result_file);
+  return "DO " + quote_literal(block);
+}
+
+std::string make_script_query(std::string_view script,
+                              const std::vector<std::string>& input_lines) {
+  return make_script_statement(script, input_lines, kProblemFile) +
+         R"(; SELECT regexp_replace(problem, '\s+', ' ', 'g')
+         FROM current_setting('readiness_check.problem') AS problem WHERE problem <> '')";
+}
+
+/// A promotion copies the current segment, and the next one follows soon.
+std::string format_required_bytes(uint64_t segment_bytes) {
+  return std::to_string(2 * segment_bytes);
 }
 
 }  // namespace
@@ -122,8 +161,7 @@ std::string make_slot_query() {
 }
 
 std::string make_file_query(uint64_t segment_bytes) {
-  // A promotion copies the current segment, and the next one follows soon.
-  return make_script_query(kFileScript, {std::to_string(2 * segment_bytes)});
+  return make_script_query(kFileScript, {format_required_bytes(segment_bytes)});
 }
 
 std::string make_login_query(ConnectionParameters parameters, const std::string& absent_stream) {
@@ -131,12 +169,28 @@ std::string make_login_query(ConnectionParameters parameters, const std::string&
   parameters["replication"] = "true";
   parameters["application_name"] = kAuxiliaryApplicationName;
   parameters["connect_timeout"] = "2";
-  std::vector<std::string> lines = {"(SELECT setting FROM pg_config WHERE name = 'BINDIR')",
-                                    quote_literal(absent_stream), "'[check]'"};
+  std::vector<std::string> lines = {kProgramDirectoryExpression, quote_literal(absent_stream),
+                                    "'[check]'"};
   for (const auto& [keyword, value] : parameters) {
     lines.push_back(quote_literal(fmt::format("{}={}", keyword, value)));
   }
   return make_script_query(kLoginScript, lines);
+}
+
+std::string make_fingerprint_query(const Configuration& configuration, const NodeState& state,
+                                   const std::string& host_address) {
+  const HostAndPort host = parse_address(host_address).value_or(HostAndPort{});
+  std::vector<std::string> lines = {
+      quote_literal(format_required_bytes(state.metadata.segment_bytes)),
+      kProgramDirectoryExpression, quote_literal(host.host),
+      quote_literal(std::to_string(host.port))};
+  ConnectionParameters parameters = parse_conninfo(state.primary_conninfo);
+  for (const char* keyword : {"passfile", "sslrootcert", "sslcrl", "sslcert", "sslkey"}) {
+    lines.push_back(quote_literal(parameters[keyword]));
+  }
+  return make_script_statement(kFingerprintScript, lines, kFingerprintFile) + ";" +
+         fmt::format(kFingerprintFormat,
+                     quote_literal(get_setting(configuration, kReplicationUserSetting)));
 }
 
 }  // namespace walwitness::postgres

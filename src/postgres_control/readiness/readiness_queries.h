@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "postgres_control/node/node_state.h"
 #include "postgres_control/node/statements.h"
 
 /// The queries of the readiness check. Each returns one row for each problem, with its fix.
@@ -19,5 +20,10 @@ std::string make_file_query(uint64_t segment_bytes);
 /// walreceiver has. If `absent_stream` is not empty, a refusal that names that stream is a success,
 /// because it follows the authentication.
 std::string make_login_query(ConnectionParameters parameters, const std::string& absent_stream);
+/// Returns one row, and no problem: a hash of the node's state on which the queries above and the
+/// logins to it depend, its wal_level, and whether it can synchronize slots. The hash also changes
+/// if the node does not reach the log host at `host_address`, unless that is empty.
+std::string make_fingerprint_query(const Configuration& configuration, const NodeState& state,
+                                   const std::string& host_address);
 
 }  // namespace walwitness::postgres

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <map>
+#include <set>
+
+#include "walwitness/event_loop.h"
+
+namespace walwitness {
+
+/// In the order of priority.
+enum class WorkClass : uint8_t {
+  kFailover,  ///< A new term for a stream whose commits wait.
+  kRepair,    ///< Restores the witnesses of a stream that commits.
+  kPlanned,
+  kCheck,
+};
+
+inline constexpr size_t kWorkClassCount = static_cast<size_t>(WorkClass::kCheck) + 1;
+
+/// Work starts while less than max_count of its own and the higher classes runs. So a class never
+/// waits for a lower one. min_count of its own may always run, so that none starves.
+struct WorkLimit {
+  size_t min_count = 1;
+  size_t max_count = 1;
+};
+
+struct ClassLimits {
+  WorkLimit total;
+  /// For the work that loads one machine.
+  WorkLimit per_machine;
+};
+
+using SchedulerLimits = std::array<ClassLimits, kWorkClassCount>;
+
+/// Decides when the work of a controller or a command may start: by class, and within a class in
+/// the order of the requests, except that work for a busy machine delays no other.
+class Scheduler {
+ public:
+  /// A request to start, and then the permission to run. Its destruction ends both. It must not
+  /// outlive the scheduler.
+  class Ticket {
+   public:
+    Ticket(Scheduler& scheduler, WorkClass work_class, std::set<std::string> machines,
+           Task on_granted);
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    ~Ticket();
+
+    WorkClass get_class() const { return class_; }
+    bool is_granted() const { return !queue_entry_; }
+
+   private:
+    friend class Scheduler;
+
+    Scheduler& scheduler_;
+    const WorkClass class_;
+    const std::set<std::string> machines_;
+    const std::shared_ptr<Task> on_granted_;
+    std::optional<std::list<Ticket*>::iterator> queue_entry_;
+  };
+
+  Scheduler(EventLoop& loop, const SchedulerLimits& limits);
+
+  /// `addresses` are those of the nodes that the work loads. `on_granted` runs later, and only if
+  /// the ticket is not granted at once.
+  std::unique_ptr<Ticket> request_ticket(WorkClass work_class,
+                                         const std::vector<std::string>& addresses,
+                                         Task on_granted);
+  /// Applies from the next request or release of a ticket.
+  void set_max_count(WorkClass work_class, size_t max_count);
+  size_t count_running(WorkClass work_class) const;
+  size_t count_waiting(WorkClass work_class) const;
+
+ private:
+  using Counts = std::array<size_t, kWorkClassCount>;
+
+  static bool is_within_limit(const Counts& counts, WorkClass work_class, WorkLimit limit);
+  bool has_total_capacity(WorkClass work_class) const;
+  bool has_machine_capacity(const Ticket& ticket) const;
+  void count_ticket(const Ticket& ticket, int increment);
+  void grant_waiting_tickets();
+
+  SchedulerLimits limits_;
+  Counts running_counts_{};
+  std::map<std::string, Counts> machine_counts_;
+  std::array<std::list<Ticket*>, kWorkClassCount> queues_;
+  std::unique_ptr<Timer> grant_timer_;
+};
+
+}  // namespace walwitness

@@ -1,0 +1,73 @@
+#include "controller/scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/environment/world.h"
+
+namespace walwitness {
+namespace {
+
+using namespace std::chrono_literals;
+using enum WorkClass;
+using testing::ElementsAre;
+
+class SchedulerTest : public testing::Test {
+ protected:
+  bool request_ticket(const std::string& name, WorkClass work_class, const std::string& address) {
+    tickets_[name] = scheduler_.request_ticket(work_class, {address},
+                                               [this, name] { granted_names_.push_back(name); });
+    return tickets_[name]->is_granted();
+  }
+  void release_ticket(const std::string& name) {
+    tickets_.erase(name);
+    world_.run_for(1ms);
+  }
+
+  static constexpr ClassLimits kLimits{.total = {1, 3}, .per_machine = {1, 2}};
+  simulation::World world_;
+  Scheduler scheduler_{world_.add_machine("controller").start_process().get_loop(),
+                       {kLimits, kLimits, kLimits, kLimits}};
+  std::map<std::string, std::unique_ptr<Scheduler::Ticket>> tickets_;
+  std::vector<std::string> granted_names_;
+};
+
+TEST_F(SchedulerTest, FailoversDoNotWaitForLowerClasses) {
+  for (const char* name : {"a", "b", "c"}) ASSERT_TRUE(request_ticket(name, kCheck, ""));
+  EXPECT_FALSE(request_ticket("d", kCheck, ""));
+  for (const char* name : {"e", "f", "g"}) EXPECT_TRUE(request_ticket(name, kFailover, ""));
+  EXPECT_FALSE(request_ticket("h", kFailover, ""));
+}
+
+TEST_F(SchedulerTest, HigherClassesReduceALowerOneToItsMinimum) {
+  for (const char* name : {"a", "b", "c"}) ASSERT_TRUE(request_ticket(name, kRepair, ""));
+  EXPECT_TRUE(request_ticket("d", kCheck, ""));
+  EXPECT_FALSE(request_ticket("e", kCheck, ""));
+  release_ticket("a");
+  EXPECT_EQ(scheduler_.count_waiting(kCheck), 1);
+  release_ticket("b");
+  EXPECT_THAT(granted_names_, ElementsAre("e"));
+}
+
+TEST_F(SchedulerTest, ABusyMachineDelaysOnlyItsOwnWork) {
+  ASSERT_TRUE(request_ticket("a", kFailover, "busy:1"));
+  ASSERT_TRUE(request_ticket("b", kFailover, "busy:2"));
+  EXPECT_FALSE(request_ticket("c", kFailover, "busy:3"));
+  EXPECT_TRUE(request_ticket("d", kFailover, "idle:1"));
+  EXPECT_FALSE(request_ticket("e", kFailover, "idle:2"));
+  release_ticket("d");
+  release_ticket("a");
+  EXPECT_THAT(granted_names_, ElementsAre("e", "c"));
+}
+
+TEST_F(SchedulerTest, GrantsInTheOrderOfTheRequests) {
+  for (const char* name : {"a", "b", "c", "canceled", "d"}) request_ticket(name, kPlanned, "");
+  release_ticket("canceled");
+  tickets_.erase("a");
+  EXPECT_FALSE(request_ticket("e", kPlanned, "")) << "it overtook d";
+  release_ticket("b");
+  EXPECT_THAT(granted_names_, ElementsAre("d", "e"));
+  EXPECT_EQ(scheduler_.count_running(kPlanned), 3);
+}
+
+}  // namespace
+}  // namespace walwitness
