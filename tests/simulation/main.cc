@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "program/command_line.h"
 #include "tests/simulation/batch.h"
+#include "tests/simulation/postgres/fleet.h"
 #include "tests/simulation/postgres/simulation.h"
 
 namespace walwitness::simulation {
@@ -13,6 +14,7 @@ struct ProgramOptions {
   std::string seed_range;
   BatchOptions batch;
   SimulationOptions simulation;
+  FleetOptions fleet;
   bool prints_coverage = false;
   bool uses_postgres = false;
 };
@@ -67,6 +69,14 @@ void add_options(CLI::App& program) {
   CLI::Option* seed = selection->add_option("--seed", options->seed, "Runs one seed");
   CLI::Option* seeds = selection->add_option("--seeds", options->seed_range,
                                              "Runs FIRST..LAST, each seed in its own process");
+  CLI::Option* fleet =
+      selection
+          ->add_option("--fleet", options->fleet.stream_count,
+                       "Measures the control plane with this many streams of PostgreSQL")
+          ->check(CLI::Range(1, 99999));
+  program.add_option("--controller-cores", options->fleet.controller_core_count)
+      ->check(CLI::Range(1, 1024))
+      ->needs(fleet);
   program.add_option("--jobs", options->batch.job_count, "Seeds that run at once")
       ->check(CLI::Range(1, 512))
       ->needs(seeds);
@@ -102,7 +112,8 @@ void add_options(CLI::App& program) {
       ->excludes("--two-witnesses");
   program.add_flag("--coverage", options->prints_coverage,
                    "Prints how often each fault, error and log statement occurred");
-  set_action(program, [options, seed] {
+  set_action(program, [options, seed, fleet] {
+    if (fleet->count() > 0) return report_fleet(options->fleet);
     return seed->count() > 0 ? run_one_seed(*options) : run_seed_range(*options);
   });
 }

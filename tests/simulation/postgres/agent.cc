@@ -93,7 +93,7 @@ void Agent::handle_status(const StreamStatus& witness) {
   deployment_.report.add_trace("{} rejoins: {}", node_.get_name(), find_defect());
   deployment_.report.add_count("rejoin: " + find_defect());
   if (node_.is_running()) node_.process->crash();
-  copy_->settings = deployment_.make_standby_settings(node_);
+  copy_->settings = make_standby_settings(deployment_.record.active, node_.get_name());
   node_.files = std::exchange(copy_, std::nullopt);
 }
 

@@ -41,6 +41,20 @@ ServerBehavior draw_behavior(Random& random) {
 
 }  // namespace
 
+const ServerSettings& get_fixed_settings() {
+  return kFixedSettings;
+}
+
+ServerSettings make_standby_settings(const Configuration& active, const std::string& node) {
+  ServerSettings settings = kFixedSettings;
+  settings["synchronous_standby_names"] = postgres::get_witness_name(active.term);
+  settings["primary_slot_name"] = postgres::get_slot_name(node);
+  settings["primary_conninfo"] =
+      fmt::format("host={} port={} user={} application_name={}", active.witness.name,
+                  kPostgresPort.substr(1), active.stream, node);
+  return settings;
+}
+
 Deployment::Deployment(World& seed_world, Report& seed_report, bool uses_two_witnesses)
     : world(seed_world),
       report(seed_report),
@@ -151,21 +165,12 @@ void Deployment::handle_registry_change(const RegistryEntry& entry) {
   // The part of 'postgres attach' that follows the first activation.
   if (previous.term == Term{} && active.term != Term{}) {
     for (PostgresNode* node : list_nodes(kDatabase)) {
-      node->files->settings = node->server->settings = make_standby_settings(*node);
+      node->files->settings = node->server->settings =
+          make_standby_settings(active, node->get_name());
       node->server->reload_settings();
     }
   }
   if (on_record_changed) on_record_changed();
-}
-
-ServerSettings Deployment::make_standby_settings(const PostgresNode& node) const {
-  ServerSettings settings = kFixedSettings;
-  settings["synchronous_standby_names"] = postgres::get_witness_name(record.active.term);
-  settings["primary_slot_name"] = postgres::get_slot_name(node.get_name());
-  settings["primary_conninfo"] =
-      fmt::format("host={} port={} user={} application_name={}", record.active.witness.name,
-                  kPostgresPort.substr(1), kPostgresStream, node.get_name());
-  return settings;
 }
 
 PostgresNode* Deployment::find_node(const std::string& name) {

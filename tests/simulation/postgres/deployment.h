@@ -10,6 +10,11 @@ namespace walwitness::simulation {
 
 inline const std::string kPostgresStream = "ledger";
 
+/// Returns the settings that every server has.
+const ServerSettings& get_fixed_settings();
+/// Returns the settings of `node` as a standby of `active`.
+ServerSettings make_standby_settings(const Configuration& active, const std::string& node);
+
 /// A machine with one process, which a supervisor restarts.
 struct PostgresNode {
   enum class Type : uint8_t { kWitness, kDatabase, kController };
@@ -42,8 +47,6 @@ class Deployment {
   std::vector<PostgresNode*> list_nodes(PostgresNode::Type type);
   /// Returns nullptr unless the configured primary runs, and has left recovery.
   Server* find_primary();
-  /// Returns the settings of `node` as a standby of the active configuration.
-  ServerSettings make_standby_settings(const PostgresNode& node) const;
   void promote(const PromoteRequest& request);
   void move_stream(const std::string& host);
 

@@ -5,6 +5,7 @@
 
 #include "postgres/error_cause.h"
 #include "postgres_control/node/statements.h"
+#include "tests/simulation/postgres/cost_model.h"
 #include "tests/simulation/postgres/message_buffer.h"
 
 namespace walwitness::postgres {
@@ -47,7 +48,11 @@ PqConnection::PqConnection(EventLoop& loop, PqOptions options)
       })),
       process_timer_(loop.create_timer([this] { process_socket(); })) {
   connect_timer_->start(options_.connect_timeout);
-  handle_->connection->send_copy(encode_startup_packet(options_));
+  const Task send_packet = [this] {
+    handle_->connection->send_copy(encode_startup_packet(options_));
+  };
+  auto* costs = simulation::CostModel::find_instance();
+  costs ? costs->delay_login(loop, options_.address, handle_, send_packet) : send_packet();
   handle_->connection->set_handlers({.on_data =
                                          [this](const Bytes& data) {
                                            handle_->input.add_input(data.view());
@@ -118,7 +123,12 @@ bool PqConnection::advance_command() {
       is_connected_ && !commands_.empty() ? commands_.front() : nullptr;
   if (is_connected_ && !command) return false;
   if (command && !std::exchange(command->is_sent, true)) {
-    handle_->connection->send_copy(encode_message('Q', command->text + '\0'));
+    const Task send_query = [this, message = encode_message('Q', command->text + '\0')] {
+      handle_->connection->send_copy(message);
+    };
+    auto* costs = simulation::CostModel::find_instance();
+    costs ? costs->delay_query(loop_, options_.address, command->text, handle_, send_query)
+          : send_query();
   }
   const std::optional<ClientMessage> message = handle_->input.take_message();
   if (!message) {
