@@ -1,0 +1,1 @@
+add_component(fleet_load PROGRAM walwitness-fleet-load DEPENDS walwitness_postgres)
