@@ -93,6 +93,7 @@ void StreamSupervisor::follow_record(const StoredStream& stream) {
     detector_ = FailureDetector(supervision_.times, active, get_time());
   }
   if (previous.first == active.term) return;
+  if (previous.first != Term{}) setup_deadline_ = get_time() + supervision_.times.setup_timeout;
   restart_observation(stream);
   if (previous.first != Term{}) detector_.mark_term_new();
   retry_backoff_.reset();
@@ -330,6 +331,8 @@ void StreamSupervisor::start_witness_change(const StoredStream& stream,
 }
 
 void StreamSupervisor::probe_primary(const Configuration& active) {
+  // The logins of standby controllers would slow a machine that is promoting many nodes.
+  if (!supervision_.may_act && get_time() < setup_deadline_) return;
   probe_permit_ = supervision_.probe_limit.try_acquire();
   if (!probe_permit_) return;
   NodeClient& nodes = supervision_.context.nodes;

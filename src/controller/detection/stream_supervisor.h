@@ -57,6 +57,8 @@ class StreamSupervisor {
   /// The record that was last seen, and since when.
   int64_t record_revision_ = 0;
   TimePoint record_time_;
+  /// Until then the term's primary may still be starting to serve.
+  TimePoint setup_deadline_;
   std::pair<Term, uint64_t> configuration_version_;
 
   /// The witness whose reports the detector judges.

@@ -24,6 +24,8 @@ namespace walwitness::postgres {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(3);
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(100);
+constexpr int kRecoveryPollCount = 6;
 /// A standby whose log does not grow for this long has received what its source has.
 constexpr Duration kSettleInterval = std::chrono::milliseconds(50);
 /// A node whose backend answers this often has had the CPU time for a reload too.
@@ -63,14 +65,20 @@ class Operation : public std::enable_shared_from_this<Operation<Request, Respons
   void run_query(std::string text, const std::function<void(const PqResult&)>& on_result) {
     session_.run_query(std::move(text), keep_alive(on_result));
   }
-  /// Updates state_ after `delay`.
+  /// The delay grows with the wait, or polls would keep a saturated machine from ending it.
+  Duration extend_poll_delay(Duration delay) const {
+    const Duration stall_duration = context_.timeout - session_.get_remaining_time();
+    return std::max(delay, std::min(stall_duration / 6, kMaxPollInterval));
+  }
+  void read_state(const Task& on_done) {
+    session_.read_state(keep_alive([this, on_done](const NodeState& state) {
+      state_ = state;
+      on_done();
+    }));
+  }
+  /// Updates state_ after at least `delay`.
   void refresh_state(Duration delay, const Task& on_done) {
-    session_.run_after(delay, keep_alive([this, on_done] {
-                         session_.read_state(keep_alive([this, on_done](const NodeState& state) {
-                           state_ = state;
-                           on_done();
-                         }));
-                       }));
+    session_.run_after(extend_poll_delay(delay), keep_alive([=, this] { read_state(on_done); }));
   }
   /// Like refresh_state, but first removes what keeps a standby from replaying.
   void advance_replay(Duration delay, const Task& on_done) {
@@ -529,8 +537,20 @@ class ConfigurationChange final : public Operation<Configuration, void> {
 
   void wait_for_promotion() {
     if (!state_.is_in_recovery) return reset_standby_settings();
-    run_statements(plan_slot_worker_restart(state_),
-                   [this] { advance_replay(kPollInterval, [this] { wait_for_promotion(); }); });
+    Statements statements = plan_slot_worker_restart(state_);
+    std::ranges::copy(plan_replay_unblock(state_), std::back_inserter(statements));
+    run_statements(statements, [this] { poll_recovery(kRecoveryPollCount); });
+  }
+
+  /// This query costs a hundredth of the state's, which alone shows what blocks a promotion.
+  void poll_recovery(int remaining_count) {
+    run_query("SELECT pg_is_in_recovery()", [=, this](const PqResult& result) {
+      if (result.get_text(0, 0) != "t" || remaining_count == 0) {
+        return read_state([this] { wait_for_promotion(); });
+      }
+      session_.run_after(extend_poll_delay(kPollInterval),
+                         keep_alive([=, this] { poll_recovery(remaining_count - 1); }));
+    });
   }
 
   void reset_standby_settings() {

@@ -154,6 +154,8 @@ const std::vector<std::pair<std::string_view, Column>> kColumns = {
     {"IS NOT NULL", make_constant("t")},
     {"is_standby", make_column([](Server& server) { return format_bool(!!server.recovery); })},
     {"current_setting(", get_setting},
+    {"pg_is_in_recovery()",
+     make_column([](Server& server) { return format_bool(!!server.recovery); })},
 };
 
 }  // namespace
