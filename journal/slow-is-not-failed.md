@@ -83,8 +83,22 @@ No SQL session exists by then, so a shell that the last statement has started do
 excludes. If the checkpointer flushes more WAL in the milliseconds between that check and the signal, the node needs a rewind, as after any failed demotion.
 
 - Terminating the clients and flushing before the shutdown was rejected: it changes what waiting commits see, in every switchover.
+- **Open:** an agent often begins a rejoin before the demotion does. That runs a crash recovery, whose checkpoint lies beyond the fork, and then a rewind.
 - The first version promoted the successor after 1.5 s, without the last log. On PostgreSQL 15 the shell inherits the client's socket, so the ended session's connection
   stayed open, returned to the pool, and made the next probe time out.
+
+## Results
+
+Model-run scenarios on one loaded machine, with PostgreSQL 15. The tests are in `test_postgres_slow_work.py`.
+
+| Scenario | 0.3.0 | Now, each run |
+|---|---|---|
+| Promotion with 8,000 unlogged tables: failover, switchover | Deposes the successor | One promotion; commits pause for 22 s and 12 s |
+| Recovery with reads of 0.5 ms | Replaces the data | One start, 54 s |
+| 1,000 CPU-bound clients on two CPUs for 60 s | Deposed | Keeps its role, twice; once also with 2,500, after which no login succeeded to count the rows |
+| Loss of the log host with 131,072 files in `pg_wal` | Not repaired | Commits pause for 1.5 s and 1.7 s |
+| Switchover with 24 unarchived segments | Unprotected until they are archived | Unprotected for 2.1 s and 2.6 s |
+| Switchover with page writes of 2 ms | Commits pause for 39 s | 4.0 s, and under 10 s in a second run |
 
 ## Every timeout and periodic query
 
