@@ -6,6 +6,7 @@ import pwd
 import select
 import signal
 import subprocess
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -65,6 +66,10 @@ class Process:
             poller = select.poll()
             poller.register(pidfd, select.POLLIN)
             return bool(poller.poll(timeout_seconds * 1000))
+
+    def is_runnable(self) -> bool:
+        fields = read_stat_fields(self.pid)
+        return bool(fields) and fields[STATE_FIELD] == "R"
 
     def get_state(self) -> str:
         fields = read_stat_fields(self.pid)
@@ -195,6 +200,12 @@ def wait_for_exits(lab: Lab, processes: Iterable[Process]) -> None:
 
 
 def kill_nodes(lab: Lab, names: Sequence[str]) -> None:
-    # A stopped parent cannot fork a child that the second listing would miss.
-    signal_nodes(lab, names, signal.SIGSTOP)
+    # A stopped parent cannot fork a child that the last listing would miss. SIGSTOP does not
+    # interrupt a fork that has begun, so each process must have left the run queue.
+    stopped_processes: set[Process] = set()
+    while new_processes := set(signal_nodes(lab, names, signal.SIGSTOP)) - stopped_processes:
+        deadline = time.monotonic() + lab.options.timeout
+        while any(map(Process.is_runnable, new_processes)) and time.monotonic() < deadline:
+            time.sleep(0.001)
+        stopped_processes |= new_processes
     wait_for_exits(lab, signal_nodes(lab, names, signal.SIGKILL))
