@@ -20,8 +20,48 @@ three runs of 3 to 8 s, which is too short to publish, times are in ms, and p99 
 [Benchmarking](../docs/benchmarking.md#the-phases-of-a-commit). Histograms inside the host were the alternative. They cannot see the socket, and
 cannot say which phase made a slow commit slow, because their quantiles belong to different commits.
 
-With the [WAL client](wal-client.md) and our own TLS records, but the threads and the write path of 0.3.0. A cell has the median, the p99,
-and the mean over the slowest 1% of all commits. Steal time was at most 0.6%.
+In the tables of phases, a cell has the median, the p99, and the mean over the slowest 1% of all commits. Standbys get uncompressed WAL.
+
+### With the loop pool
+
+Commit ba72ed0, with default settings but a capacity of 4 GiB, in three alternating rounds of 8 s. The first round had 3 to 16% steal time, and the
+others at most 0.4%.
+
+| Case | Thousand commits/s | p50 | p99 | Cores | The benchmark's cores |
+|---|---|---|---|---|---|
+| The probe, 1,600,000 offered | 1,481/1,570/1,600 | 101/43/1.5 | 1,460/508/3.3 | 8.1/8.0/8.4 | 5.8/6.4/7.5 |
+| The witness, 1,600,000 offered, traced | 1,140/1,430/1,483 | 2,215/436/503 | **4,832/1,594/1,795** | 10.0/12.2/12.3 | 8.2/11.7/11.9 |
+| 800,000, traced | 800 | 3.7/1.1/1.0 | 15/2.9/3.1 | 8.8/9.2/9.6 | 9.2/9.1/9.2 |
+| 800,000 of a ledger with UUID keys, on which nothing was tuned | 800 | 3.1/1.0/1.0 | 12/3.4/4.5 | 9.0/9.2/9.3 | 9.3/9.1/9.1 |
+
+In the probe's second run its replicas fell behind. The ledger's worst 2 s had a p99 of 16/4.1/22. The phases of the third round:
+
+| Phase | 800,000 | 1,600,000 offered |
+|---|---|---|
+| Waiting on the primary | 0.10 / 0.26 / 0.14 | 2.9 / 1,126 / **1,150** |
+| Socket | 0.11 / 0.48 / 0.32 | 388 / 787 / **521** |
+| Lane | 0.15 / 0.66 / 0.32 | 61 / 117 / 52 |
+| Wait for the group | 0.08 / 0.71 / **1.1** | 1.4 / 4.4 / 1.2 |
+| Write | 0.29 / 1.1 / **1.6** | 2.2 / 5.0 / 2.1 |
+| Wake-up of the lane | 0.05 / 0.30 / 0.30 | 0.38 / 6.0 / 1.3 |
+| Acknowledgement | 0.08 / 0.21 / 0.13 | 0.50 / 14 / 2.9 |
+| Total | 0.96 / 2.6 / 3.9 | 503 / 1,683 / 1,731 |
+| 10 lanes: work / polling / run queue | 66 / 0 / 1% | 63 / 0 / 10% |
+| 10 forwarders | 25 / 0 / 2% | 54 / 0 / 17% |
+| Writer | 31 / 0 / 4% | 11 / 0 / 7% |
+| The benchmark's 8 load threads | 87 / 0 / 0% | 80 / 0 / 5% |
+
+- **At 800,000 the slowest commits meet a slow write.** Their own write and the one that they wait for are 69% of their latency. The median commit
+  spends 0.4 ms on the disk and 0.5 ms in five steps of 0.05 to 0.15 ms.
+- **At 1,600,000 the host saturates while its lanes are idle for a quarter of the time.** It commits 2.1 to 2.2 GB/s in writes of 2.2 ms, and the
+  rest queues before the lanes. The probe also saturated in two of three runs, so this disk has no margin at 2.4 GB/s. But in the round in which the probe
+  kept up, the witness did not. Fewer bytes on the disk, or a second device, would be the next experiment.
+- **The benchmark is close to a limit too.** Its own delay has a p99 of 0.1 ms at 800,000, but of 3 ms while the host is saturated and each primary holds a backlog. With the host it
+  takes 24 of the 32 vCPUs, and threads of both wait in the run queue.
+
+### Before the loop pool
+
+With the [WAL client](wal-client.md) and our own TLS records, but the threads and the write path of 0.3.0. Steal time was at most 0.6%.
 
 | Phase | 1,600,000, the best of three runs | 1,600,000, the middle run | 100,000 over 400 streams, the middle run |
 |---|---|---|---|
