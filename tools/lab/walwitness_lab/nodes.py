@@ -81,7 +81,9 @@ def spawn_node(lab: Lab, node: Node, is_joining_etcd: bool = False) -> None:
     Path(node.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
     if node.kind == "etcd":
         command = etcd.build_etcd_command(lab, node, is_joining_etcd)
-        table.set_etcd_member(node, spawn_process(lab, node.name, command))
+        # The proxy closes a connection from an unlisted PID, and a joining member dials only once.
+        command.before_exec = lambda: table.set_etcd_member(node, os.getpid())
+        spawn_process(lab, node.name, command)
         return
     if node.kind == "witness":
         (lab.runtime_directory / node.name).mkdir(exist_ok=True)

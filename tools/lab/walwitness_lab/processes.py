@@ -7,7 +7,7 @@ import select
 import signal
 import subprocess
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -29,6 +29,8 @@ class Command:
     working_directory: Path | None = None
     log_name: str | None = None
     """Selects the log of another process."""
+    before_exec: Callable[[], None] | None = None
+    """Runs in the child process."""
 
 
 @dataclass(frozen=True)
@@ -132,7 +134,7 @@ def list_process_trees(lab: Lab, names: Iterable[str]) -> list[Process]:
     return processes
 
 
-def spawn_process(lab: Lab, name: str, command: Command) -> int:
+def spawn_process(lab: Lab, name: str, command: Command) -> None:
     """Starts `command` in its own session, with its output appended to the log of `name`."""
     with lab.get_log_path(command.log_name or name).open("ab") as log_file, defer_interrupts():
         # Dropping this object reaps a child that has already exited.
@@ -145,13 +147,13 @@ def spawn_process(lab: Lab, name: str, command: Command) -> int:
             stderr=log_file,
             pass_fds=command.inherited_descriptors,
             start_new_session=True,
+            preexec_fn=command.before_exec,
             **get_user_arguments(command.user),
         )
         pid = child.pid
         process = identify_process(pid)
         assert process, f"pid={pid} is an unreaped child"
         write_atomically(lab.get_pid_path(name), f"{pid} {process.start_time} {process.boot_id}\n")
-    return pid
 
 
 def get_user_arguments(user: pwd.struct_passwd | None) -> dict[str, Any]:
