@@ -129,6 +129,7 @@ def test_standby_that_would_lose_a_slot_is_reported_and_not_promoted(start_postg
 @needs_slot_synchronization
 def test_failover_waits_for_a_standby_that_has_the_slot(start_postgres):
     lab = start_slot_lab(start_postgres)
+    wait_until(lambda: not get_replica(lab, WEST_NODE)["is_promotable"], "a check found the slot")
     lab.expected_dead_nodes.add(HOME_NODE)
     with lab.pause_nodes(EAST_NODE):
         lab.run_lab("pause", HOME_NODE)
