@@ -1,0 +1,95 @@
+# The control plane of a fleet
+
+## Problem
+
+With 400 PostgreSQL clusters, release 0.3.0's leading controller [congested itself](postgresql-fleet.md) without a fault, and then promoted nothing.
+Each of its mechanisms answered a delay with more work:
+
+| Delay | Answer in 0.3.0 |
+|---|---|
+| A probe times out | Close the connection. The next probe logs in again, and for 10 s every probe logs in to `template1` |
+| A request to etcd times out | For 2 s, every request opens a new TLS connection |
+| A promotion is slow | Poll the full state more often in the meantime, from three controllers |
+| A readiness check fails | Repeat all of its logins after 200 ms |
+
+The first was known. The second and third appeared only after the first was fixed.
+
+## Reproduction
+
+`CostModel` gives the simulator's logins and queries CPU time and round trips. A login costs the client 3.7 ms, which is the 2.5 cores of the leader's
+workers over its 670 connections/s in the real run. The server's costs (10 ms per login, 4 ms for the state query, 30 ms for a login through `psql`)
+are estimates that add up to the measured 110 ms of a full check. It does not model the leader's loop, disks, or the etcd client.
+
+Simulated, 400 streams, a controller with two cores, times until the last stream's first commit:
+
+| | Before | After |
+|---|---|---|
+| Idle: logins/s | 760 (real: 670) | 11 (real: 13) |
+| Idle: cores | 1.24 | 0.15 |
+| A log host is lost | 3.4 s | 2.1 s |
+| 40 primaries are lost | 2.8 s | 1.7 s |
+| The other 360 are lost | 44 commit within 60 s | All in 1.8 s |
+| A new leader protects all | 6 s | 17 s |
+
+`FleetTest` keeps this with 40 streams and logins that cost ten times as much. The earlier code fails all four of its tests.
+
+## Who observes a node
+
+The plan was one observer per node, the witness or the agent, which would report in batches, so that the leader's work would follow the number of
+log hosts. That was not built, for three reasons:
+
+- The witness logs in as a replication role. The fingerprint needs a superuser, for `pg_authid`, `pg_file_settings` and the data directory. Agents have one,
+  but are optional, so the leader would still need a way of its own.
+- "The controller reaches this standby" is part of being promotable, and only the controller can observe it.
+- A failover needs the leader's connections to be open. The run in which the leader was lost midway shows the price of cold ones: 705 logins/s on
+  3.5 cores, and the first probes of 196 of 400 attempts timed out.
+
+So the leader is the observer, with one connection to each node. Its work is linear in nodes, but a query costs it a fortieth of a login: 0.28 cores for 400 clusters.
+Its loop uses 0.21 of those, so one loop ends at about 1,500 clusters, unless the cost per event falls with larger batches. That was not measured. Streams would then have to be sharded over loops.
+
+## Readiness
+
+An inspection is the full check without its logins and durable writes, from the same code. What the fingerprint must cover came from the
+mistakes of the protection campaign, which must still show within 10 s:
+
+| Need | Method | Rejected |
+|---|---|---|
+| `pg_hba.conf`, settings, the server's certificate | Times of the start and of the last reload | Hashing `pg_file_settings`: our own `ALTER SYSTEM` changes it |
+| Passwords, expiry, privileges | The rows of the two roles and of the database | |
+| Modes, free space, the standby's credentials | One shell command, since `pg_stat_file` has no mode | Times of the directories: every new segment changes them |
+| The path to the chosen log host | `pg_isready` on the standby | A connection from the host, which would be a login to the node. A check during the failover, which times out exactly when machines are saturated |
+| A log host's credentials | One fingerprint in the answer to its own check | One sample check per host, which is the old cost for a single stream |
+
+A problem that an inspection finds is the finding. If it changed the fingerprint instead, a fleet whose standbys all lag would run full checks all the time.
+A node that does not answer gets no full check, or 400 lost primaries would hold the slots.
+
+The cost is a slower start. A new leader needs about 20 s until all 800 standbys are promotable, and `status` shows streams as unprotected meanwhile. Failovers do not wait for it.
+
+## What each change gained
+
+The changes were measured in these groups, not one by one.
+
+| Change | Where | Before | After |
+|---|---|---|---|
+| HTTP/2 to etcd, with a first heartbeat after 1 s | 60 real clusters on one machine, tmpfs, at a load average of 100 before and 50 after; all primaries frozen | Activations took 3.5 s, the leader changed twice, the last ended at 18 s | All commit after 2.8 s |
+| Sessions wait for a login in progress | Simulator; the leader is lost midway | 38 of 40 within 12 s | 40 |
+| No inspection for 2 s after a suspicion | Simulator; a log host is lost | 39 of 40 within 3 s | 40 |
+| A cheap poll for the promotion, backoff of all polls, no early probes by standby controllers, 40 failovers per machine instead of 128 | 400 real clusters; all primaries lost | First commits at 6.7/8.5/12.6 s; 60 streams reconfigured twice, 19 deposed | 3.7/5.8/10.5 s; one twice, none deposed |
+| Attach reads only its own stream's keys | Not measured alone | | |
+| The witness checks a new primary at each tick, with HTTP/2 | 60 real clusters on one machine, 16 at a time, under the same two loads | A median attach took 5.1 s | 2.4 s |
+| Shared polls of the log hosts | Not measured alone. With 400 attempts at once, `mark` takes 0.1 s | | |
+
+An inspection that held the only connection to a standby made a failover's probe log in. That missed the 100 ms for late answers, so the standby got a
+`resyncing` slot, and commits waited until it had reconnected. This was also the tail of the log host's loss in 0.3.0.
+
+etcd's transactions cannot combine the claims of several streams, because the set-up limits them to one operation, so that etcd checks permissions.
+
+## The scheduler's limits
+
+| Limit | Reason |
+|---|---|
+| 40 failovers per machine | A promotion costs a standby's machine about 0.3 s of CPU, so 80 at once on 8 cores ran into the timeouts of 3 and 4 s. A stream counts on the machines of all its replicas, because the candidate is chosen later. No other value was tried |
+| 4 checks per machine, 32 in all | A check takes 0.5 s at 30 ms, so 800 take about 15 s and 0.3 cores. A fixed 32 could not keep up with 8,000 standbys, hence one per 25 |
+| A minimum for each class | Failovers that can never succeed would otherwise stop all checks |
+
+A waiting reconfiguration keeps only its position in the queue. It is diagnosed again when its turn comes.
