@@ -21,7 +21,6 @@ void attach_objects() {
   attach_confirmation_state();
   attach_replay_state();
   attach_term_state();
-  attach_decompression_state();
 }
 
 void request_memory() {
@@ -33,6 +32,8 @@ void request_memory() {
 void handle_startup() {
   if (next_startup != nullptr) next_startup();
   attach_objects();
+  // Only a WAL receiver uses it, and none loads the module from session_preload_libraries.
+  attach_decompression_state();
 }
 
 void add_error_hint(void* /*argument*/) {
