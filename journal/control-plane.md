@@ -63,7 +63,10 @@ mistakes of the protection campaign, which must still show within 10 s:
 A problem that an inspection finds is the finding. If it changed the fingerprint instead, a fleet whose standbys all lag would run full checks all the time.
 A node that does not answer gets no full check, or 400 lost primaries would hold the slots.
 
-The cost is a slower start. A new leader needs about 20 s until all 800 standbys are promotable, and `status` shows streams as unprotected meanwhile. Failovers do not wait for it.
+Two things had depended on the old logins unnoticed. A standby whose postmaster alone hangs now stays promotable until its next full check. And a postmaster
+restarts an ended slot synchronization worker only when an event wakes it, which once took 69 s.
+
+Another cost is a slower start. A new leader needs 17 s in the simulator, and needed about 28 s in the fleet, until all 800 standbys are promotable, and `status` shows streams as unprotected meanwhile. Failovers do not wait for it.
 
 ## What each change gained
 
@@ -88,7 +91,7 @@ etcd's transactions cannot combine the claims of several streams, because the se
 
 | Limit | Reason |
 |---|---|
-| 40 failovers per machine | A promotion costs a standby's machine about 0.3 s of CPU, so 80 at once on 8 cores ran into the timeouts of 3 and 4 s. A stream counts on the machines of all its replicas, because the candidate is chosen later. No other value was tried |
+| 40 failovers per machine | 40 promotions and 40 repointings at once saturated 8 cores for 4 s, and ran into the timeouts of 3 and 4 s. A stream counts on the machines of all its replicas, because the candidate is chosen later. No other value was tried |
 | 4 checks per machine, 32 in all | A check takes 0.5 s at 30 ms, so 800 take about 15 s and 0.3 cores. A fixed 32 could not keep up with 8,000 standbys, hence one per 25 |
 | A minimum for each class | Failovers that can never succeed would otherwise stop all checks |
 

@@ -114,3 +114,80 @@ Not measured: a larger controller, no TLS, two witnesses, and 400 losses with bo
 
 On one machine, 60 clusters now fail over in 2.8 s, and in the simulator 400 do in 1.8 s. Neither has 400 promotions on ten real disks, a real
 etcd over 30 ms, or the leader's own loop under 400 attempts. Do 400 clusters meet the targets on the same 44 machines, and where does the time go?
+
+**The leader is no longer the limit, except just after it has taken over. The standbys' machines are.**
+
+### Setup
+
+The machines and the load are as above; the run took 153 core-hours. Rows marked ¹ ran the redesign as it was before the commit "Keep the controllers from
+saturating a machine that promotes many nodes". For the others, the controllers and the operator's command had that commit. Log hosts, agents and the module
+preceded WAL compression throughout. The leader was in `home`, and in `east` from the row about its loss on (marked ²). Steal time reached 61%.
+Each row is one run, and none is omitted.
+
+### Steady state
+
+| | 0.3.0 | Now | Target |
+|---|---|---|---|
+| The idle leader | 3.2 cores | 0.28¹, of which its loop 0.21; 0.26² under load | 0.5 |
+| Its new connections | 670/s | 13/s¹; 14/s² | 20 |
+| New connections to one node per minute, from the machines' counters | 30 to 36 | 2 to a standby, 4.5 to a primary | 10 |
+| Streams without a promotable standby² | A median of 176 | In 10 minutes, none because of a check | None |
+
+No load balancer polled the agents, which would add 4 logins a minute. In those 10 minutes, one log host acknowledged slowly once, and six streams left it.
+Up to five were unprotected for about 2 s meanwhile, so that target is missed as it is worded. Inspections use 4 of the standbys' 80 cores in their
+sessions, and their shell commands a part of another 4; full checks used 19.
+
+### Failures
+
+Seconds from the fault until 50%/90%/all affected streams had finished each phase. The bounds are those above.
+
+|Loss|Detection|Claim|Seal|Synchronize|Activate|First commit|Bound|Target|
+|---|---|---|---|---|---|---|---|---|
+|Log host¹|1.9/2.0/2.1|2.0/2.1/2.1|2.1/2.5/2.6|2.2/2.7/2.9|2.3/2.8/2.9|2.4/3.6/**3.6**|1.4|3: missed|
+|Same²|1.8/1.9/2.0|1.9/2.0/2.1|2.3/2.5/2.6|2.4/2.7/2.9|2.5/2.8/3.0|2.7/3.0/**3.4**|1.4|3: missed|
+|Same, two witnesses²||||||No pause of 0.5 s||3|
+|40 primaries¹|1.2/1.2/1.2|1.3/1.3/1.4|1.4/1.4/1.4|1.5/1.6/1.8|1.5/1.6/1.8|1.9/2.8/**3.2**|1.4|3: missed|
+|Same²|1.2/1.2/1.3|1.3/1.3/1.4|1.5/1.5/1.5|1.6/1.7/1.7|1.6/1.8/1.8|2.0/2.5/**2.7**|1.4|3|
+|Same, two witnesses²|1.2/1.3/1.3|1.3/1.4/1.4|1.4/1.5/1.5|1.5/1.7/2.7|1.5/1.7/2.8|1.8/2.1/**2.9**|1.4|3|
+|400¹|1.1/6.6/9.7|1.5/8.2/12|1.6/8.3/12|1.8/9.3/15|2.0/9.4/15|6.7/8.5/**12.6**|3.8|8: missed|
+|400|1.8/2.9/10|2.0/3.1/12|2.2/3.2/13|2.3/3.6/13|2.4/3.6/13|3.7/5.8/**10.5**|3.8|8: missed|
+|400, two witnesses²|1.7/3.0/7.5|1.8/3.5/8.3|2.0/3.8/8.6|2.8/4.7/9.5|3.0/4.8/9.6|3.7/5.9/**10.5**|3.8|8: missed|
+|400 at 30,000 commits/s²|2.1/3.1/3.7|2.3/3.4/4.2|2.6/3.9/4.5|2.7/4.3/5.1|3.0/4.4/5.2|3.8/6.2/**7.6**|3.8|8|
+|400, and the leader 2.1 s later|4.8/6.2/11|5.8/7.0/12|6.1/7.4/12|6.8/8.4/12|7.0/8.6/12|7.9/9.7/**13.4**|5.3|12: missed|
+
+A phase's time is that of a stream's last activation, so it can follow the first commit. Detection includes the wait for the scheduler. The last row covers the 221 streams
+with a logged attempt; the first leader had activated the others, whose pauses were 2.5/3.3/12.0 s. Its bound adds 1.5 s for the takeover.
+
+|Until about 90% had committed|Leader (cores; its loop)|Database machines: CPU, disk (%)|Highest steal (%)|Why the last were last|
+|---|---|---|---|---|
+|Log host²|0.8; 0.35|38, 17|41|Most of the time is waiting: the primary's silence is counted from the first probe, at 0.7 s. Then the seal and the first commit, on machines that were not saturated; not examined further|
+|40 primaries²|0.8; 0.32|38, 37|45|The promotion, which takes 0.25 s at the median and up to 1.2 s|
+|400|1.6; 0.48|62, 43|51|12 of the 13 streams after 7 s had their standbys on the pair of machines of which one had 48% steal. Their promotions took 4 to 5 s|
+|400, two witnesses²|2.2; 0.58|67, 30|27|The 12 streams after 7 s were spread over the machines; not examined|
+|400 at 30,000 commits/s²|2.1; 0.56|75, 49|20|The second wave of 40 per machine|
+|400, and the leader|3.5; 0.36|52, 25|34|The new leader had no connections, and opened 705/s. The probes of 196 attempts timed out. Its findings had expired by the retry, so 16 attempts ran the full check|
+
+The standbys' disks wrote 210 to 280 MB/s each during a loss of 400. 30,000 commits/s kept the primaries' machines 61% and their disks 57% busy; no higher load was tried.
+
+### Planned work
+
+64 commands ran at a time, on the operator's machine.
+
+|Work|0.3.0|50%/90%/all (s)|Target|What stands in the way|
+|---|---|---|---|---|
+|Attaching 400¹|186 s; 309 unprotected|47/71/79; all protected|60 s: missed|Round trips in sequence: one attach takes 11.7 s, while the operator's machine is 33% busy. More at a time were not tried|
+|400 switchovers|43 s; some deposed|17/28/31¹, 16/28/33, 15/24/26², 17/28/30²; none deposed|15 s: missed|The operator's machine, 79% busy¹. Each command is a process that reads the whole registry and opens about 25 TLS connections|
+
+The second and the fourth round of switchovers ran without load. In the second, two commands were refused after a timeout, and succeeded when repeated. Commits paused for 0.7/1.1/2.8¹ and 0.7/1.0/1.9² s.
+After a restart of all controllers, every standby was promotable again after about 28 s.
+
+### Acknowledged commits
+
+All 6,200,500 acknowledged inserts were on the surviving primaries, which was checked after each of the five losses of all primaries. The check reported three rows that were hidden on purpose.
+
+### Limits, ranked
+
+1. **A promotion's CPU time on the standby's machine,** much of it in new backends and in the state query. A slow machine then keeps its streams, although their other standby is idle.
+2. **A new leader's logins.** Standby controllers could keep their connections open, or an attempt's probe could wait for a login that is in progress.
+3. **One process per switchover.** A command for many streams would share the registry, the connections and the scheduler.
+4. **The detection of a lost log host,** 1.8 s against a timeout of 1.25 s.
