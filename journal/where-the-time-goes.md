@@ -14,6 +14,12 @@ three runs of 3 to 8 s, which is too short to publish, times are in ms, and p99 
 | Latency | A commit waits for half a write and then for its own, and a write must last long enough to carry what arrived meanwhile. Near the disk's bandwidth that grows without bound | From the row above |
 | CPU | 9 cores without compression, 14 with LZ4 before the write | `walwitness-bench probe`, or its forerunner: receive, decrypt, checksum, write, acknowledge, and encrypt for two replicas |
 
+## Against release 0.3.0
+
+[Performance](../docs/performance.md#postgresql-over-tls) has ba72ed0 in runs of 20 s, alternating with 0.3.0 and the stand-alone probe. The host saturates at
+1,400,000 commits/s, 87% of the target, on 1.35 times the probe's cores; 0.3.0 saturated near 400,000 [with its own benchmark](#release-030-one-log-host). The changes
+are in [TLS records](tls-records.md) and [Threads that follow the load](loop-pool.md), and what stands in the way in [The write at the peak](write-at-the-peak.md).
+
 ## The phases of a commit
 
 `scripts/measure-performance.py --flag phases CASE` follows sampled commits through a trace of the log host; see
