@@ -6,7 +6,7 @@ import time
 import pytest
 
 from lab import CONTROLLERS, EAST_NODE, HOME_NODE, LOG_HOST, STREAM, WEST_NODE
-from lab import list_witnesses, run_program, wait_until
+from lab import CommandError, list_witnesses, run_program, wait_until
 from test_damaged_copies import LAB_FLAGS, VALUES
 from test_disks import flip_bit
 
@@ -14,7 +14,7 @@ OBSERVATION_SECONDS = 5
 PIPELINE_FLAGS = ("--replicas=1", "--region-rtt=4ms", "--zone-rtt=20ms")
 
 
-def test_promotion_keeps_each_commit_that_has_an_intact_copy(start_lab):
+def start_lab_with_released_log(start_lab):
     lab = start_lab(*LAB_FLAGS)
     primary = lab.create_client(HOME_NODE)
     for key, value in VALUES.items():
@@ -24,6 +24,11 @@ def test_promotion_keeps_each_commit_that_has_an_intact_copy(start_lab):
     lab.wait_for_stream(
         "the witness has released key-150", lambda entry: entry["start_lsn"] > commit_lsn * 0.9
     )
+    return lab
+
+
+def test_promotion_keeps_each_commit_that_has_an_intact_copy(start_lab):
+    lab = start_lab_with_released_log(start_lab)
     lab.stop_nodes(EAST_NODE, HOME_NODE)
     # One checksum covers fewer than 60 of these commits, so the damaged ranges are disjoint.
     flip_bit(lab, EAST_NODE, VALUES["key-10"][:24])
@@ -34,6 +39,31 @@ def test_promotion_keeps_each_commit_that_has_an_intact_copy(start_lab):
     client = lab.create_client(lab.get_stream()["primary"])
     assert client.exists(*VALUES) == len(VALUES)
     assert client.mget(list(VALUES)) == list(VALUES.values())
+
+
+def test_override_drops_no_commit_of_a_serving_primary(start_lab):
+    lab = start_lab_with_released_log(start_lab)
+    lab.stop_nodes(HOME_NODE)
+    flip_bit(lab, HOME_NODE, VALUES["key-150"][:24])
+    lab.recover_nodes(HOME_NODE)
+    lab.wait_for_stream(
+        "the primary serves again", lambda entry: entry["term"] > 1 and entry["state"] == "serving"
+    )
+    lab.stop_nodes(EAST_NODE)
+    flip_bit(lab, EAST_NODE, VALUES["key-10"][:24])
+    lab.run_lab("partition", EAST_NODE, HOME_NODE)
+    lab.recover_nodes(EAST_NODE)
+    wait_until(lambda: "is unreadable" in lab.read_log(EAST_NODE), "the replay has failed")
+
+    for flags in ([], ["--to", EAST_NODE]):
+        with pytest.raises(CommandError, match=f"with which primary {HOME_NODE} can continue"):
+            lab.run_walwitness("promote", STREAM, "--allow-data-loss", *flags)
+        client = lab.create_client(HOME_NODE)
+        assert wait_until(lambda: client.mget(list(VALUES)), "it serves") == list(VALUES.values())
+
+    lab.run_lab("heal")
+    lab.retry_walwitness("promote", STREAM, "--allow-data-loss")
+    assert lab.create_client(EAST_NODE).mget(list(VALUES)) == list(VALUES.values())
 
 
 def test_replica_keeps_the_log_that_is_damaged_on_the_witness(start_lab):

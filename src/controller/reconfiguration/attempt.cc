@@ -31,6 +31,22 @@ Status check_releases(const ClusterState& cluster, const Configuration& base,
   return {};
 }
 
+/// Fails if `outcome` drops commits although the active members could continue with all of them.
+Status check_members_lose_nothing(const Configuration& base, const SealResponses& responses,
+                                  const std::string& candidate, const SealOutcome& outcome) {
+  const auto is_current = [&](const Member& member) { return has_current_log(member, responses); };
+  if (!is_current(base.primary) || std::ranges::none_of(list_counted_witnesses(base), is_current)) {
+    return {};
+  }
+  const Lsn commit_lsn = responses.at(base.primary.name).commit_lsn;
+  if (outcome.end_lsn >= commit_lsn) return {};
+  return make_error(ErrorCode::kLogNotRetained,
+                    "{0} cannot get the commits from lsn={1} to lsn={2}, with which primary {3} "
+                    "can continue; resync {0}, or stop {3} to accept that loss",
+                    candidate, format_position(base.database, outcome.end_lsn),
+                    format_position(base.database, commit_lsn), base.primary.name);
+}
+
 }  // namespace
 
 Attempt::Attempt(const ReconfigurationOptions& options, const DatabaseRules& rules,
@@ -497,6 +513,11 @@ void Attempt::end_seal() {
       decide_log_end(base_, seal_responses_, snapshot_, request_.policy,
                      {primary, rules_.writes_without_term(), request_.may_defer_backlog});
   if (!outcome) return fail(outcome.error());
+  // Damage in the candidate's log shows only at its seal, or when a copy has failed.
+  if (primary != base_.primary.name) {
+    const Status status = check_members_lose_nothing(base_, seal_responses_, primary, *outcome);
+    if (!status) return fail(status.error(), primary);
+  }
   outcome_ = *outcome;
   const std::string end_position = format_position(base_.database, outcome_.end_lsn);
   report_progress(fmt::format("sealed term {} at lsn={}", base_.term, end_position));

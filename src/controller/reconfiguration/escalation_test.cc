@@ -200,6 +200,14 @@ TEST_F(EscalationTest, OnlyAllowedDataLossEndsTheLogBeforeADamagedRange) {
   EXPECT_EQ(next.history.back().start_lsn, Lsn{400});
 }
 
+TEST_F(EscalationTest, AllowedDataLossDropsNoCommitWithWhichTheMembersCanContinue) {
+  damaged_lsn_ = Lsn{400};
+  EXPECT_THAT(
+      reconfigure({.may_promote = true, .may_place = true, .policy = {.allow_data_loss = true}}),
+      has_error(ErrorCode::kLogNotRetained, "with which primary home can continue"));
+  EXPECT_EQ(record_.active.primary.name, "home");
+}
+
 TEST_F(EscalationTest, AllowedDataLossDropsLogOnlyAfterTwoFailedCopies) {
   stop_primary();
   const StreamRecord first_record = record_;
