@@ -123,6 +123,9 @@ void ReadinessCheck::read_fingerprint(const NodeState& state) {
       make_fingerprint_query(configuration_, state, hosts_.empty() ? "" : hosts_[0].client_address);
   session_->run_query(query, [this](const PqResult& result) {
     findings_.fingerprint = std::hash<std::string>{}(result.get_text(0, 0));
+    // The slot synchronization worker has ended. The postmaster starts it again only when an event
+    // wakes it, such as the end of a session, and otherwise sleeps for a minute.
+    if (result.get_text(0, 3) == "t") session_->close_at_end();
     // Whether a promotion keeps the logical slots depends on more than the fingerprint covers.
     if (result.get_text(0, 1) == "logical") return read_settings();
     if (result.get_text(0, 2) == "t") refresh_failover_slots(/*should_update_copies=*/false);

@@ -100,7 +100,9 @@ SELECT hashtextextended(concat(current_setting('readiness_check.problem'),
     ARRAY(SELECT (datacl, datallowconn, datconnlimit) FROM pg_database
       WHERE datname = current_database()),
     ARRAY(SELECT setting FROM pg_db_role_setting AS setting ORDER BY setdatabase, setrole)), 0),
-  current_setting('wal_level'), current_setting('sync_replication_slots', true) IS NOT NULL)";
+  current_setting('wal_level'), current_setting('sync_replication_slots', true) IS NOT NULL,
+  current_setting('sync_replication_slots', true) = 'on'
+    AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'slotsync worker'))";
 
 constexpr char kProgramDirectoryExpression[] =
     "(SELECT setting FROM pg_config WHERE name = 'BINDIR')";
