@@ -54,7 +54,8 @@ wait for up to 400 kB of log past its own commit, if the witness confirms a flus
 was 18 ms, against 31 with the first rule and 37 before.
 
 The code that was kept differs in one detail from that row: a commit joins the earliest group that covers it, not the first that it finds. Runs of 20 s with it gave
-27,600 (4.7% steal time) and 41,700 on the 200 µs disk, which is 1.12 and 1.42 times `pg_receivewal`.
+27,600 (4.7% steal time) and 41,700 on the 200 µs disk, which is 1.12 and 1.42 times `pg_receivewal`. On a disk of 800 µs, 64 clients reached only 0.97 times its rate, in one run with 7.9%
+steal time that was not repeated. At 13,000 commits/s the lock should limit neither side, so I expect about 1 there until the flushes overlap.
 
 Commit e4635fa has the other variants, as `tools/parallel_flush_prototype/commit-wait-variants.patch`.
 
