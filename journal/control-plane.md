@@ -96,3 +96,25 @@ etcd's transactions cannot combine the claims of several streams, because the se
 | A minimum for each class | Failovers that can never succeed would otherwise stop all checks |
 
 A waiting reconfiguration keeps only its position in the queue. It is diagnosed again when its turn comes.
+
+## 4,000 clusters
+
+Question: do 4,000 simulated clusters cost the leader at most ten times as much as 400, and is a loss of 40 no slower? The simulator needs one core and 3 GB for that.
+
+**It is not shown. Up to 2,000 clusters the cost is linear, but with 4,000 a new controller had not protected all streams after 58 simulated seconds.**
+That run was ended there, after 11 minutes of wall time, and the cause is not diagnosed. A profile shows many new connections, so rule out congestion by logins first.
+
+| Clusters | All protected after | Idle cores | Queries/s | 40 primaries lost | A log host lost | 400 more lost (360 of 400) |
+|---|---|---|---|---|---|---|
+| 400 | 15 s | 0.10 | 999 | 1.6 s | 2.0 s | 1.8 s |
+| 1,000 | 17 s | 0.25 | 2,498 | 1.6 s | 2.0 s | 1.7 s |
+| 2,000 | 21 s | 0.50 | 4,995 | 1.6 s | 2.0 s | 1.7 s |
+| 4,000 | over 58 s | | | | | |
+
+One run each, with `--controller-cores 6`, on one cluster node (1.3 core-hours). The cores are those of the cost model, and do not test the limit of the real leader's single loop.
+The build had two uncommitted changes:
+
+- The idle period lasted 12 s and contained no periodic full check. With those checks, 400 clusters take 0.155 cores and 11 logins/s.
+- The simulated registry had an index by revision. The committed `RegistryServer::list_changes` scans all keys for each watcher and change, so `--fleet 4000` did not finish its set-up in 2,100 CPU-seconds.
+
+`Fabric::get_link` and `Fabric::connect` then take 30% of the simulator's time. The latter scans all connections.
