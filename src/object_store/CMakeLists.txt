@@ -1,0 +1,1 @@
+add_component(object_store DEPENDS walwitness_base PkgConfig::ZSTD)

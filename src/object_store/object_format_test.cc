@@ -1,0 +1,133 @@
+#include <gtest/gtest.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "base/result_testing.h"
+#include "object_store/object_codec.h"
+#include "object_store/store_marker.h"
+
+namespace walwitness {
+namespace {
+
+ObjectId create_id(uint64_t log_bytes) {
+  return {0xc1, "orders", SystemId{0x5d}, Term{3}, Lsn{0x1000000}, Lsn{0x1000000 + log_bytes}};
+}
+
+std::string join_parts(const std::vector<Bytes>& parts) {
+  std::string text;
+  for (const Bytes& part : parts) text += part.view();
+  return text;
+}
+
+std::string encode_log(const std::vector<Bytes>& log, BlockCompression compression) {
+  const ObjectId id = create_id(join_parts(log).size());
+  return join_parts(encode_object(id, create_blocks(id.begin_lsn, log, compression)));
+}
+
+TEST(ObjectKeyTest, AcceptsOnlyKeysThatStayBelowThePrefix) {
+  EXPECT_TRUE(validate_object_key("cluster"));
+  EXPECT_TRUE(validate_object_key(format_object_key(create_id(1))));
+  for (const char* key : {"", "/a", "a/", "a//b", "../a", "a/../b", "a/.b", "a b", "a?b", "a%2f"}) {
+    EXPECT_EQ(get_error_code(validate_object_key(key)), ErrorCode::kInvalidArgument) << key;
+  }
+  EXPECT_FALSE(validate_object_key(std::string(kMaxObjectKeyBytes + 1, 'a')));
+}
+
+TEST(ObjectKeyTest, ParsesOnlyCanonicalKeys) {
+  const std::string key =
+      "v1/00000000000000c1/orders/000000000000005d/0000000000000003/"
+      "0000000001000000-0000000002000000";
+  EXPECT_EQ(format_object_key(create_id(kObjectGridBytes)), key);
+  EXPECT_EQ(parse_object_key(key), create_id(kObjectGridBytes));
+  for (const std::string& other : {key + "0", key + "/", key.substr(1), "v2" + key.substr(2),
+                                   format_object_key(create_id(0)), std::string("cluster")}) {
+    EXPECT_EQ(parse_object_key(other), std::nullopt) << other;
+  }
+}
+
+TEST(ObjectKeyTest, CutsARunAtTheGrid) {
+  const ObjectRange run{Lsn{150}, Lsn{420}};
+  EXPECT_EQ(get_object_range(run, Lsn{199}, 100), (ObjectRange{Lsn{150}, Lsn{200}}));
+  EXPECT_EQ(get_object_range(run, Lsn{200}, 100), (ObjectRange{Lsn{200}, Lsn{300}}));
+  EXPECT_EQ(get_object_range(run, Lsn{419}, 100), (ObjectRange{Lsn{400}, Lsn{420}}));
+  EXPECT_EQ(get_object_range({Lsn{0}, kMaxLsn}, Lsn{UINT64_MAX - 1}).end_lsn, kMaxLsn);
+}
+
+TEST(ObjectCodecTest, ReturnsTheLogForAnyDivisionIntoParts) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 24; ++round) {
+    std::vector<Bytes> log(1 + random() % 8);
+    for (Bytes& part : log) {
+      std::string text(1 + random() % (1U << (random() % 22)), 'a');
+      if (random() % 2 == 0) std::ranges::generate(text, std::ref(random));
+      part = Bytes(std::move(text));
+    }
+    const std::string expected = join_parts(log);
+    const Bytes object(
+        encode_log(log, round % 2 == 0 ? BlockCompression::kZstd : BlockCompression::kNone));
+    EXPECT_TRUE(join_parts(get_value(read_object_log(create_id(expected.size()), object))) ==
+                expected);
+  }
+}
+
+TEST(ObjectCodecTest, StoresAnExistingFrame) {
+  const std::vector<Bytes> log{Bytes(std::string(500, 'a')), Bytes(std::string(500, 'b'))};
+  std::string frame(100, '\0');
+  frame.resize(ZSTD_compress(frame.data(), frame.size(), join_parts(log).data(), 1000, 1));
+  const ObjectId id = create_id(1000);
+  const ObjectBlock block = create_block_from_frame(id.begin_lsn, log, Bytes(frame));
+  const Bytes object(join_parts(encode_object(id, {&block, 1})));
+
+  EXPECT_TRUE(object.view().ends_with(frame));
+  EXPECT_EQ(join_parts(get_value(read_object_log(id, object))), join_parts(log));
+}
+
+TEST(ObjectCodecTest, ReturnsNoWrongLogAfterABitFlipOrTruncation) {
+  const std::string log = std::string(200, 'a') + "debit";
+  for (const auto compression : {BlockCompression::kNone, BlockCompression::kZstd}) {
+    const std::string object = encode_log({Bytes(log)}, compression);
+    const auto read_log = [&](std::string text) {
+      return read_object_log(create_id(log.size()), Bytes(std::move(text)));
+    };
+    for (size_t bit_index = 0; bit_index < object.size() * 8; ++bit_index) {
+      std::string damaged = object;
+      damaged[bit_index / 8] = static_cast<char>(damaged[bit_index / 8] ^ (1 << bit_index % 8));
+      // A zstd frame has unused bits.
+      const auto result = read_log(damaged);
+      EXPECT_TRUE(result ? join_parts(*result) == log
+                         : result.error().code == ErrorCode::kCorruption);
+      EXPECT_EQ(get_error_code(read_log(object.substr(0, bit_index / 8))), ErrorCode::kCorruption);
+    }
+    EXPECT_EQ(get_error_code(read_log(object + "x")), ErrorCode::kCorruption);
+  }
+}
+
+TEST(ObjectCodecTest, RefusesAnotherKeyOrVersion) {
+  std::string object = encode_log({Bytes("debit")}, BlockCompression::kNone);
+  ObjectId id = create_id(5);
+  id.term = Term{4};
+  EXPECT_EQ(get_error_code(decode_object(id, Bytes(object))), ErrorCode::kCorruption);
+
+  object[4] = 2;
+  object.replace(64, 4, view_as_bytes(compute_checksum(object.substr(0, 64))));
+  EXPECT_EQ(get_error_code(decode_object(create_id(5), Bytes(object))),
+            ErrorCode::kUnsupportedVersion);
+}
+
+TEST(StoreMarkerTest, AcceptsCrlfAndBomButNoChangedDigit) {
+  const StoreMarker marker{0xc1, 0x57};
+  std::string text = encode_store_marker(marker);
+  EXPECT_EQ(get_value(decode_store_marker(text)), marker);
+  text.insert(text.find('\n'), "\r");
+  EXPECT_EQ(get_value(decode_store_marker("\xef\xbb\xbf" + text)), marker);
+  text[text.find("57")] = '6';
+  EXPECT_EQ(get_error_code(decode_store_marker(text)), ErrorCode::kCorruption);
+  EXPECT_EQ(get_error_code(decode_store_marker("")), ErrorCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace walwitness
