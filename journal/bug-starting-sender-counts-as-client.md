@@ -30,3 +30,14 @@ its scan. Both tests fail without the fix on 18, and pass either way on earlier 
 under an internal name, a real witness logged 1 false report in 40 s without the fix, and none with it.
 
 **Cost.** None.
+
+## An idle sender counted too
+
+**Found by** one failure of `test_member_follows_the_witness_while_no_standby_is_open` on PostgreSQL 15, where `attach` printed the same reason.
+That run's server log is lost. The likely client is Patroni: a member that is to follow another node opens an unnamed replication connection to the leader, only
+to read its timeline. The window before PostgreSQL 18 would look the same. Both senders are idle, and receive nothing.
+
+**Fix.** The module lists the senders that are not idle in `walwitness.active_senders`, and only those count. A list of the idle ones would miss a sender that exits during the query.
+A grace period for new senders would let `attach` print "protected" beside a real consumer.
+
+**Test.** The unnamed client now must not be reported while it is idle, and must be once it streams.

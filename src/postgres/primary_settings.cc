@@ -41,6 +41,7 @@ Status check_module_version(std::string_view version) {
 
 // pg_stat_replication joins an earlier snapshot of the sessions. On PostgreSQL 18, a WAL sender
 // that was authenticating then has no usesysid, and does not show its application_name yet.
+// An idle sender is no consumer: Patroni, for one, logs in only to ask for the timeline.
 std::string get_settings_query() {
   constexpr std::string_view kFormat = R"(
     SELECT current_setting('server_version_num'), current_setting('synchronous_standby_names'),
@@ -64,7 +65,8 @@ std::string get_settings_query() {
          SELECT format('slot %I', slot_name) FROM pg_replication_slots WHERE slot_type = 'logical'
          UNION ALL SELECT format('replication client %L', application_name) FROM pg_stat_replication
            WHERE usesysid IS NOT NULL AND NOT starts_with(application_name, '{}')
-             AND application_name <> '{}') AS consumer(name)
+             AND application_name <> '{}' AND (pid::text = ANY (string_to_array(
+               current_setting('walwitness.active_senders', true), ' '))) IS NOT FALSE) AS consumer(name)
        WHERE current_setting('walwitness.covers_replication', true) IS DISTINCT FROM 'on'),
       current_setting('walwitness.uncovered_processes', true),
       current_setting('walwitness.covers_replication', true),

@@ -97,4 +97,16 @@ const char* list_outdated_processes() {
   });
 }
 
+const char* list_active_senders() {
+  StringInfoData text;
+  initStringInfo(&text);
+  for (int index = 0; index < max_wal_senders; ++index) {
+    const volatile WalSnd& sender = WalSndCtl->walsnds[index];
+    const pid_t pid = sender.pid;
+    if (pid == 0 || sender.state == WALSNDSTATE_STARTUP) continue;
+    appendStringInfo(&text, text.len == 0 ? "%d" : " %d", pid);
+  }
+  return text.data;
+}
+
 }  // namespace walwitness::postgres_module

@@ -87,6 +87,11 @@ void define_settings() {
       &outdated_processes, "", PGC_INTERNAL,
       GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr,
       list_outdated_processes);
+  static char* active_senders = nullptr;
+  DefineCustomStringVariable(
+      "walwitness.active_senders", "Shows the PIDs of the WAL senders that are not idle.", nullptr,
+      &active_senders, "", PGC_INTERNAL, GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE,
+      nullptr, nullptr, list_active_senders);
   static char* postmaster_activity = nullptr;
   DefineCustomStringVariable(
       "walwitness.postmaster_activity",

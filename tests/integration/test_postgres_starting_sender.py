@@ -57,10 +57,18 @@ def log_in_after_snapshot(connection, address, application_name):
             client.sendall(b"p" + struct.pack(">I", 11) + b"secret\0")
             while read_message(file)[0] != b"Z":
                 pass
-            yield
+            yield client
 
 
-def test_witness_reports_an_unnamed_client_but_no_starting_sender(postgres_stream):
+def start_replication(client, connection):
+    """Returns once the sender of `client` is no longer idle."""
+    lsn = query_value(connection, "SELECT pg_current_wal_flush_lsn()::text")
+    body = f"START_REPLICATION {lsn}\0".encode()
+    client.sendall(b"Q" + struct.pack(">I", len(body) + 4) + body)
+    assert client.recv(1) == b"W"
+
+
+def test_witness_reports_an_unnamed_client_but_no_starting_or_idle_sender(postgres_stream):
     stream = postgres_stream
     stream.create_primary()
     primary = stream.primary
@@ -76,10 +84,14 @@ def test_witness_reports_an_unnamed_client_but_no_starting_sender(postgres_strea
     statement = statement.replace("$1", "'walwitness_1'")
 
     connection = primary.connect("walwitness", application_name="walwitness_test")
-    with log_in_after_snapshot(connection, primary.address, "walwitness_auxiliary"):
+    with log_in_after_snapshot(connection, primary.address, "walwitness_auxiliary") as client:
+        start_replication(client, connection)
         assert "replication client" not in str(connection.execute(statement).fetchone())
 
-    with log_in_after_snapshot(primary.admin, primary.address, ""):
+    with log_in_after_snapshot(primary.admin, primary.address, "") as client:
+        assert "replication client" not in str(connection.execute(statement).fetchone())
+        start_replication(client, connection)
+        assert "replication client ''" in str(connection.execute(statement).fetchone())
         stream.wait_for_reason("replication client '' can receive commits")
     stream.wait_until_protected()
 
