@@ -36,16 +36,18 @@ def run_exchange(session, before_reply=lambda: None, after_reply=lambda: None):
     """Runs the witness's statement once, and returns each counter that the module sends."""
     connection = session.pgconn
     connection.nonblocking = 0
-    if connection.exec_(EXCHANGE.encode()).status != pq.ExecStatus.COPY_BOTH:
+    result = connection.exec_(EXCHANGE.encode())
+    if result.status == pq.ExecStatus.COMMAND_OK:  # The server has another term.
         return
+    assert result.status == pq.ExecStatus.COPY_BOTH, result.error_message
     while (message := connection.get_copy_data(0))[0] > 0:
         before_reply()
         connection.put_copy_data(message[1])
         connection.flush()
         after_reply()
     connection.put_copy_end()
-    while connection.get_result():
-        pass
+    while result := connection.get_result():
+        assert result.status == pq.ExecStatus.COMMAND_OK, result.error_message
 
 
 def connect_client(node, confirm_reads=True, user="postgres"):

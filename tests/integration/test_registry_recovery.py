@@ -109,6 +109,24 @@ def test_recovery_needs_every_node_that_is_not_ignored(start_lab, start_workload
     workload.verify_history(offline_nodes=[silent_node])
 
 
+def test_log_host_that_was_down_during_the_recovery_returns(start_lab, start_workload):
+    lab = start_lab()
+    workload = start_workload(lab)
+    id_path = lab.get_data_directory(SPARE_HOST) / "cluster-id"
+    wait_until(id_path.exists, f"{SPARE_HOST} has the cluster_id")
+    lab.kill_nodes(SPARE_HOST, *CONTROLLERS)
+    lab.kill_nodes(*ETCD_MEMBERS, wipe=True)
+    lab.start_nodes(*ETCD_MEMBERS, *CONTROLLERS)
+    wait_until(lambda: LOG_HOST in lab.run_walwitness("status"), f"{LOG_HOST} has registered")
+    recover_registry(lab, "--ignore", SPARE_HOST)
+
+    lab.start_nodes(SPARE_HOST)
+    lab.retry_walwitness("move", STREAM, "--to", SPARE_HOST)
+
+    assert lab.get_stream()["log_host"] == SPARE_HOST
+    workload.verify_history()
+
+
 def test_empty_registry_is_rebuilt_without_a_snapshot(start_lab, start_workload):
     lab = start_lab("--log-hosts=1")
     workload = start_workload(lab)

@@ -10,8 +10,9 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-/// Runs the attempts of one reconfiguration against scripted nodes, without any I/O.
-class EscalationTest : public testing::Test {
+/// Runs the attempts of one reconfiguration against scripted nodes, without any I/O. The parameter
+/// is the result of a probe of a stopped primary.
+class EscalationTest : public testing::TestWithParam<ErrorCode> {
  protected:
   EscalationTest() {
     for (const char* zone : {"home", "east", "west"}) {
@@ -25,7 +26,7 @@ class EscalationTest : public testing::Test {
   }
 
   void stop_primary() {
-    snapshot_.databases.at("home") = make_error(ErrorCode::kUnavailable, "refused");
+    snapshot_.databases.at("home") = make_error(GetParam(), "stopped");
     StreamStatus witness = make_stream_status(500);
     witness.is_primary_connected = false;
     witness.primary_silence = kDefaultFailureTimeout;
@@ -39,11 +40,16 @@ class EscalationTest : public testing::Test {
     for (std::optional request = first_request; request;) {
       Attempt attempt(options_, rules_, cluster_, record_, *request, 1, {});
       std::deque<AttemptEvent> events;
+      now_ = {};
       while (!attempt.find_result()) {
         for (const AttemptAction& action : attempt.take_actions()) {
           std::visit([&](const auto& alternative) { answer_action(alternative, events); }, action);
         }
-        attempt.handle_event({}, events.at(0));
+        if (events.empty()) {
+          now_ = std::exchange(timer_deadline_, std::nullopt).value();
+          events.emplace_back(event::TimerExpired{});
+        }
+        attempt.handle_event(now_, events.front());
         events.pop_front();
       }
       request = policy.review_attempt(*attempt.find_result(), record_);
@@ -74,6 +80,9 @@ class EscalationTest : public testing::Test {
   template <typename Action>
   void answer_action(const Action&, Events&) {}
   void answer_action(const action::CancelRequests&, Events& events) { events.clear(); }
+  void answer_action(const action::SetTimer& action, Events&) {
+    timer_deadline_ = action.delay ? std::optional(now_ + *action.delay) : std::nullopt;
+  }
   void answer_action(const action::PollMarks&, Events& events) {
     events.emplace_back(event::MarksPolled{});
   }
@@ -121,16 +130,21 @@ class EscalationTest : public testing::Test {
 
   const ReconfigurationOptions options_;
   const DatabaseRules rules_;
+  TimePoint now_;
+  std::optional<TimePoint> timer_deadline_;
 };
 
-TEST_F(EscalationTest, FailoverSkipsAnUnreadyReplicaWithoutAClaim) {
+INSTANTIATE_TEST_SUITE_P(RefusingAndSilent, EscalationTest,
+                         testing::Values(ErrorCode::kUnavailable, ErrorCode::kTimeout));
+
+TEST_P(EscalationTest, FailoverSkipsAnUnreadyReplicaWithoutAClaim) {
   stop_primary();
   node_problems_["east"] = "bad configuration file";
   EXPECT_EQ(recover_from(Cause::kPrimaryFailed).value().primary.name, "west");
   EXPECT_THAT(claims_, ElementsAre("west"));
 }
 
-TEST_F(EscalationTest, ForcedPromotionOmitsTheReadinessCheck) {
+TEST_P(EscalationTest, ForcedPromotionOmitsTheReadinessCheck) {
   stop_primary();
   node_problems_["east"] = "bad configuration file";
   ReconfigurationRequest request =
@@ -139,7 +153,7 @@ TEST_F(EscalationTest, ForcedPromotionOmitsTheReadinessCheck) {
   EXPECT_EQ(reconfigure(request).value().primary.name, "east");
 }
 
-TEST_F(EscalationTest, FailoverTriesUnreadyReplicasIfNoneIsReady) {
+TEST_P(EscalationTest, FailoverTriesUnreadyReplicasIfNoneIsReady) {
   stop_primary();
   node_problems_ = {{"east", "replay is paused"}, {"west", "replay is paused"}};
   failing_copy_count_ = 1;
@@ -147,7 +161,7 @@ TEST_F(EscalationTest, FailoverTriesUnreadyReplicasIfNoneIsReady) {
   EXPECT_THAT(claims_, ElementsAre("east", "west"));
 }
 
-TEST_F(EscalationTest, FailoverKeepsTheWitnessIfTheReplicaAdmitsNoOtherHost) {
+TEST_P(EscalationTest, FailoverKeepsTheWitnessIfTheReplicaAdmitsNoOtherHost) {
   stop_primary();
   unreachable_primaries_ = {"east", "west"};
   admitted_host_ = "host-home-0";
@@ -155,14 +169,14 @@ TEST_F(EscalationTest, FailoverKeepsTheWitnessIfTheReplicaAdmitsNoOtherHost) {
   EXPECT_THAT(claims_, ElementsAre("east"));
 }
 
-TEST_F(EscalationTest, PlannedChangeOfAServingStreamNeedsReadyMembers) {
+TEST_P(EscalationTest, PlannedChangeOfAServingStreamNeedsReadyMembers) {
   node_problems_["home"] = "bad configuration file";
   EXPECT_THAT(reconfigure({.cause = Cause::kMove, .assignments = {{"home", "host-home-1"}}}),
               has_error(ErrorCode::kUnavailable, "bad configuration file"));
   EXPECT_THAT(claims_, IsEmpty());
 }
 
-TEST_F(EscalationTest, PrimaryThatNoHostReachesIsReplacedOnlyByANodeThatOneReaches) {
+TEST_P(EscalationTest, PrimaryThatNoHostReachesIsReplacedOnlyByANodeThatOneReaches) {
   unreachable_primaries_ = {"home", "east", "west"};
   EXPECT_THAT(recover_from(Cause::kLinkFailed), has_error(ErrorCode::kUnavailable, "login failed"));
   EXPECT_THAT(claims_, IsEmpty());
@@ -172,7 +186,7 @@ TEST_F(EscalationTest, PrimaryThatNoHostReachesIsReplacedOnlyByANodeThatOneReach
   EXPECT_THAT(claims_, ElementsAre("west"));
 }
 
-TEST_F(EscalationTest, RepairBetweenTheChecksOfThePrimaryAndItsSuccessorDeposesNobody) {
+TEST_P(EscalationTest, RepairBetweenTheChecksOfThePrimaryAndItsSuccessorDeposesNobody) {
   unreachable_primaries_ = {"home", "east", "west"};
   repairing_node_ = "east";
   EXPECT_THAT(recover_from(Cause::kLinkFailed),
@@ -180,7 +194,7 @@ TEST_F(EscalationTest, RepairBetweenTheChecksOfThePrimaryAndItsSuccessorDeposesN
   EXPECT_THAT(claims_, IsEmpty());
 }
 
-TEST_F(EscalationTest, RunningPrimaryIsNotReplacedByAnUnreadyReplica) {
+TEST_P(EscalationTest, RunningPrimaryIsNotReplacedByAnUnreadyReplica) {
   node_problems_ = {{"east", "login failed"}, {"west", "login failed"}};
   ReconfigurationRequest request = *make_recovery_request(record_, Cause::kPrimaryFailed, true);
   request.is_primary_running = true;
@@ -188,7 +202,7 @@ TEST_F(EscalationTest, RunningPrimaryIsNotReplacedByAnUnreadyReplica) {
   EXPECT_THAT(claims_, IsEmpty());
 }
 
-TEST_F(EscalationTest, OnlyAllowedDataLossEndsTheLogBeforeADamagedRange) {
+TEST_P(EscalationTest, OnlyAllowedDataLossEndsTheLogBeforeADamagedRange) {
   stop_primary();
   damaged_lsn_ = Lsn{400};
   ReconfigurationRequest request{.may_promote = true, .may_place = true};
@@ -200,7 +214,7 @@ TEST_F(EscalationTest, OnlyAllowedDataLossEndsTheLogBeforeADamagedRange) {
   EXPECT_EQ(next.history.back().start_lsn, Lsn{400});
 }
 
-TEST_F(EscalationTest, AllowedDataLossDropsNoCommitWithWhichTheMembersCanContinue) {
+TEST_P(EscalationTest, AllowedDataLossDropsNoCommitWithWhichTheMembersCanContinue) {
   damaged_lsn_ = Lsn{400};
   EXPECT_THAT(
       reconfigure({.may_promote = true, .may_place = true, .policy = {.allow_data_loss = true}}),
@@ -208,7 +222,7 @@ TEST_F(EscalationTest, AllowedDataLossDropsNoCommitWithWhichTheMembersCanContinu
   EXPECT_EQ(record_.active.primary.name, "home");
 }
 
-TEST_F(EscalationTest, AllowedDataLossDropsLogOnlyAfterTwoFailedCopies) {
+TEST_P(EscalationTest, AllowedDataLossDropsLogOnlyAfterTwoFailedCopies) {
   stop_primary();
   const StreamRecord first_record = record_;
   for (const auto& [failure_count, end_lsn] : {std::pair{1, Lsn{500}}, {2, Lsn{400}}}) {
@@ -220,7 +234,7 @@ TEST_F(EscalationTest, AllowedDataLossDropsLogOnlyAfterTwoFailedCopies) {
   }
 }
 
-TEST_F(EscalationTest, ForcedPromotionDefersABacklogThatFitsNoHost) {
+TEST_P(EscalationTest, ForcedPromotionDefersABacklogThatFitsNoHost) {
   stop_primary();
   are_hosts_full_ = true;
   const Result<Configuration> next = reconfigure({.cause = Cause::kPromote,

@@ -35,6 +35,16 @@ TEST_F(HistoryPlanTest, SizeIsConstantOverFiftyThousandTerms) {
   EXPECT_EQ(encode_struct(active_).size(), size);
 }
 
+TEST_F(HistoryPlanTest, ContinuesAnUnprunedHistoryThatWasStoredAtTheLimit) {
+  const size_t free_bytes = kMaxPrunedConfigurationBytes - encode_struct(active_).size();
+  for (size_t index = 0; index < free_bytes / encode_struct(Timeline{}).size(); ++index) {
+    const Lsn start_lsn{10 * ++active_.term.value};
+    active_.history.push_back({active_.term, start_lsn});
+  }
+  add_terms(5);
+  EXPECT_NE(get_pruned_term(active_.history), Term{});
+}
+
 TEST_F(HistoryPlanTest, KeepsTheTermsOfALaggingSlotUpToTheLimit) {
   add_terms(200);
   const History replica_history = active_.history;
