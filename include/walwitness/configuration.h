@@ -28,7 +28,10 @@ struct Member {
   /// For a witness: the revision that listed it, which is 0 for the first one of the term.
   uint64_t added_revision = 0;
   WitnessState state = WitnessState::kCounted;
-  WALWITNESS_FIELDS(name, address, incarnation, added_revision, state)
+  /// "ZONE/NAME", or empty if the node names no failure domain. A copy of the node's record, which
+  /// controllers restore after a process of release 0.3.0 has dropped it.
+  std::string failure_domain;
+  WALWITNESS_FIELDS(name, address, incarnation, added_revision, state, failure_domain)
   bool operator==(const Member&) const = default;
 };
 
@@ -58,9 +61,11 @@ struct Configuration {
   std::vector<Member> mirrors;
   /// The number of witnesses that controllers maintain.
   uint64_t witness_count = 1;
+  /// The PostgreSQL primary may send log before its own flush.
+  bool has_parallel_flush = false;
   WALWITNESS_FIELDS(stream, database, system_id, term, revision, primary, witness, replicas,
                     previous_witnesses, history, retention_cap_bytes, require_replica, settings,
-                    mirrors, witness_count)
+                    mirrors, witness_count, has_parallel_flush)
 };
 
 /// Why a primary's own storage keeps its commits waiting. The values are part of the wire format.
@@ -93,6 +98,9 @@ inline constexpr size_t kMaxMirrorCount = kMaxWitnessCount;
 /// Names of streams, nodes and zones have 1 to kMaxNameBytes characters of [A-Za-z0-9._-] and
 /// start with a letter or digit. `role` names the value in the error message.
 Status validate_name(std::string_view role, std::string_view name);
+
+/// Checks a failure domain of the form ZONE/NAME. An empty one is valid.
+Status validate_failure_domain(std::string_view failure_domain);
 
 /// Checks a configuration from the network or the registry. Term 0 has no history and no witness.
 Status validate_configuration(const Configuration& configuration);

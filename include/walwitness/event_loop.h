@@ -39,6 +39,8 @@ class EventLoop {
   virtual ~EventLoop() = default;
 
   virtual TimePoint get_time() const = 0;
+  /// Returns the time since 1970, for timestamps that people read. It can fall.
+  virtual Duration get_unix_time() const { return get_time().time_since_epoch(); }
   virtual uint64_t generate_random() = 0;
 
   /// Runs `task` on this loop, in order with other tasks posted by the same thread.
@@ -81,6 +83,9 @@ class EventLoop {
 /// An event loop on the operating system.
 class SystemLoop : public EventLoop {
  public:
+  Duration get_unix_time() const override {
+    return std::chrono::system_clock::now().time_since_epoch();
+  }
   /// Processes events on the calling thread until `stop`. May be called again afterwards.
   virtual void run() = 0;
   /// Thread-safe.

@@ -23,6 +23,15 @@ Status validate_name(std::string_view role, std::string_view name) {
                     role, name.substr(0, 2 * kMaxNameBytes), kMaxNameBytes);
 }
 
+Status validate_failure_domain(std::string_view failure_domain) {
+  if (failure_domain.empty()) return {};
+  const size_t separator = failure_domain.find('/');
+  RETURN_IF_ERROR(validate_name("zone", failure_domain.substr(0, separator)));
+  return validate_name("failure domain", separator == failure_domain.npos
+                                             ? ""
+                                             : failure_domain.substr(separator + 1));
+}
+
 Status validate_configuration(const Configuration& configuration) {
   RETURN_IF_ERROR(validate_name("stream", configuration.stream));
   RETURN_IF_ERROR(validate_name("primary", configuration.primary.name));
@@ -31,12 +40,17 @@ Status validate_configuration(const Configuration& configuration) {
                       configuration.stream, configuration.term, cause);
   };
   if (configuration.database > DatabaseKind::kPostgres) return refuse("unknown database kind");
+  if (configuration.has_parallel_flush && configuration.database == DatabaseKind::kNative) {
+    return refuse("has_parallel_flush is set for a native stream");
+  }
+  RETURN_IF_ERROR(validate_failure_domain(configuration.primary.failure_domain));
   if (configuration.replicas.size() > kMaxReplicaCount) {
     return refuse(fmt::format("the limit is {} replicas", kMaxReplicaCount));
   }
   std::set<std::string_view> names = {configuration.primary.name};
   for (const Member& replica : configuration.replicas) {
     RETURN_IF_ERROR(validate_name("replica", replica.name));
+    RETURN_IF_ERROR(validate_failure_domain(replica.failure_domain));
     if (!names.insert(replica.name).second) {
       return refuse(fmt::format("node {} is listed twice", replica.name));
     }
@@ -58,6 +72,7 @@ Status validate_configuration(const Configuration& configuration) {
   std::set<uint64_t> added_revisions;
   for (const Member& witness : list_witnesses(configuration)) {
     RETURN_IF_ERROR(validate_name("witness", witness.name));
+    RETURN_IF_ERROR(validate_failure_domain(witness.failure_domain));
     if (!witness_names.insert(witness.name).second ||
         !added_revisions.insert(witness.added_revision).second ||
         witness.added_revision > configuration.revision || witness.state > WitnessState::kLeaving) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/archive_state.h"
+#include "protocol/offload_state.h"
 #include "walwitness/configuration.h"
 
 /// Messages of the native protocol. A request names its Response; a failed request is answered by
@@ -211,8 +212,9 @@ struct GetSlotTableResponse {
   std::string adapter_metadata;
   /// No later resync pins older log.
   Lsn commit_lsn;
+  OffloadState offload;
   WALWITNESS_FIELDS(revision, slots, connected_replicas, resync_counts, prepared_removals, archive,
-                    adapter_metadata, commit_lsn)
+                    adapter_metadata, commit_lsn, offload)
 };
 
 /// Fails unless the witness is the owner and serves `term`.
@@ -290,9 +292,11 @@ struct SealResponse {
   /// The node's recovery has dropped a last write that was either torn, or acknowledged and
   /// damaged.
   bool is_end_uncertain = false;
+  /// A witness's offloaded log.
+  OffloadState offload;
   WALWITNESS_FIELDS(incarnation, is_log_intact, start_lsn, flush_lsn, commit_lsn, slots,
                     adapter_metadata, is_primary_asynchronous, archive, uncompared_witnesses,
-                    uncompared_replicas, tail_start_lsn, tail_end_lsn, is_end_uncertain)
+                    uncompared_replicas, tail_start_lsn, tail_end_lsn, is_end_uncertain, offload)
 };
 
 /// On receipt the node stops acknowledging and confirming terms below `term`. It truncates against
@@ -348,9 +352,11 @@ struct Synchronize {
   std::string next_witness_address;
   /// An override has chosen end_lsn, so a witness keeps the log above it as orphaned log.
   bool is_forced = false;
+  /// The offloaded log that a witness takes over with the slots.
+  OffloadState offload;
   WALWITNESS_FIELDS(base, term, start_lsn, end_lsn, witness_sources, database_sources, slots,
                     adapter_metadata, commit_lsn, archive, is_joining, should_skip_log,
-                    next_witness_address, is_forced)
+                    next_witness_address, is_forced, offload)
 };
 
 /// Announces a configuration that is or was active, as the registry also does. Older ones are

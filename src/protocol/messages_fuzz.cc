@@ -16,6 +16,9 @@ void check_message(const std::string& body) {
   CHECK(copy && encode_struct(*copy) == encoding, "{{{}}} changes in a round trip",
         Message::kFieldNames);
   if constexpr (std::is_same_v<Message, Seal>) std::ignore = validate_configuration(message->base);
+  if constexpr (requires { message->offload; }) {
+    std::ignore = validate_offload_state(message->offload);
+  }
 }
 
 template <typename... Messages>

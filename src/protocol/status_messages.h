@@ -88,13 +88,24 @@ struct StreamStatus {
   /// Its resolves_problems refers to the problems of the primary's settings.
   PendingRestart primary_restart;
   StreamLatency latency;
+  /// The runs that are durable in the witness's metadata.
+  OffloadState offload;
+  /// The retained log in the object store, before compression.
+  uint64_t offloaded_bytes = 0;
+  /// The durable StreamMetadata::offload_floor_lsn.
+  Lsn needed_lsn;
+  /// The last error of the object store for this stream. Empty after a success.
+  std::string offload_error;
+  /// With Configuration::has_parallel_flush: why the primary sends only flushed log, if it does.
+  std::string parallel_flush_problem;
   WALWITNESS_FIELDS(stream, role, term, revision, promised_term, incarnation, start_lsn, flush_lsn,
                     commit_lsn, is_primary_connected, primary_silence, slots, is_backfilling,
                     effective_cap_bytes, ingest_bytes_per_second, throttle_reason,
                     unprotected_reason, host_cap_bytes, has_prepared_removal,
                     is_primary_asynchronous, is_primary_stalled, archive, readiness, slot_revision,
                     is_mirror, acknowledge_delay, is_primary_replaying, has_hung_reads,
-                    primary_restart, latency)
+                    primary_restart, latency, offload, offloaded_bytes, needed_lsn, offload_error,
+                    parallel_flush_problem)
 };
 
 /// A contiguous range of log that an override has dropped from the history, and that `host` keeps.
@@ -139,9 +150,13 @@ struct HostStatus {
   bool has_hung_reads = false;
   /// Also of streams that `streams` omits. Counts in live_bytes.
   std::vector<OrphanStatus> orphans;
+  /// The OffloadState::store_id of the host's object store. 0 without one, and until it answers.
+  uint64_t object_store_id = 0;
+  /// Empty unless the last read of that store's marker failed.
+  std::string object_store_error;
   WALWITNESS_FIELDS(name, usable_bytes, live_bytes, disk_bytes, failure, streams, missing_bytes,
                     client_address, is_catch_up_starved, leadership, leader_silence, disk_latency,
-                    cluster_id, has_hung_reads, orphans)
+                    cluster_id, has_hung_reads, orphans, object_store_id, object_store_error)
 };
 
 struct GetHostStatus {

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "registry/json_parser.h"
+#include "registry/offload_record.h"
 
 namespace walwitness {
 namespace {
@@ -16,6 +17,9 @@ constexpr auto get_enumerator_names(DatabaseKind) {
 }
 constexpr auto get_enumerator_names(WitnessState) {
   return std::to_array<std::string_view>({"counted", "joining", "leaving"});
+}
+constexpr auto get_enumerator_names(SlotState) {
+  return std::to_array<std::string_view>({"active", "resyncing", "broken"});
 }
 constexpr auto get_enumerator_names(NodeKind) {
   return std::to_array<std::string_view>({"witness", "database"});
@@ -34,11 +38,17 @@ void visit_fields(Struct& value, Visit visit) {
 }
 
 template <typename T>
-concept IsOptional = requires(T value) { value.has_value(); };
+concept IsOptional = requires(T value) {
+  value.has_value();
+};
 template <typename T>
-concept IsTagged = requires(T integer) { integer.value + 1; };
+concept IsTagged = requires(T integer) {
+  integer.value + 1;
+};
 template <typename T>
-concept IsStructList = HasFields<typename T::value_type> && requires(T list) { list.front(); };
+concept IsStructList = HasFields<typename T::value_type> && requires(T list) {
+  list.front();
+};
 
 template <typename T>
 Json convert_to_json(const T& value) {
@@ -96,15 +106,18 @@ void convert_from_json(const Json& json, T& value) {
 }
 
 template <typename Record>
-constexpr uint64_t kRecordVersion =
-    std::is_same_v<Record, StreamRecord> ? kStreamRecordVersion : kRegistryVersion;
+constexpr uint64_t kMaxRecordVersion =
+    std::is_same_v<Record, StreamRecord> ? kStreamRecordVersionOf040 : kRegistryVersion;
 
 }  // namespace
 
 template <typename Record>
 std::string encode_record(const Record& record) {
   Json json = convert_to_json(record);
-  json["version"] = kRecordVersion<Record>;
+  json["version"] = kMaxRecordVersion<Record>;
+  if constexpr (std::is_same_v<Record, StreamRecord>) {
+    if (!record.active.has_parallel_flush) json["version"] = kStreamRecordVersion;
+  }
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -119,10 +132,10 @@ Result<Record> decode_record(std::string_view value) {
     const Json json = parse_json<Json>(value);
     uint64_t version = 0;
     convert_from_json(json.at("version"), version);
-    if (version == 0 || version > kRecordVersion<Record>) {
+    if (version == 0 || version > kMaxRecordVersion<Record>) {
       return make_error(ErrorCode::kUnsupportedVersion,
                         "registry value has version={}, expected {}", version,
-                        kRecordVersion<Record>);
+                        kMaxRecordVersion<Record>);
     }
     convert_from_json(json, record);
   } catch (const std::exception& exception) {
@@ -130,6 +143,13 @@ Result<Record> decode_record(std::string_view value) {
   }
   if constexpr (std::is_same_v<Record, StreamRecord>) {
     RETURN_IF_ERROR(validate_configuration(record.active));
+  } else if constexpr (std::is_same_v<Record, OffloadRecord>) {
+    RETURN_IF_ERROR(validate_offload_state(record.offload));
+  } else if constexpr (std::is_same_v<Record, NodeRecord>) {
+    // Controllers copy it into configurations, which an invalid one would make unwritable.
+    if (!record.failure_domain.empty()) {
+      RETURN_IF_ERROR(validate_failure_domain(record.zone + "/" + record.failure_domain));
+    }
   }
   return record;
 }
@@ -147,6 +167,7 @@ INSTANTIATE_RECORD_CODEC(LeaderRecord);
 INSTANTIATE_RECORD_CODEC(ControllerRecord);
 INSTANTIATE_RECORD_CODEC(ClusterRecord);
 INSTANTIATE_RECORD_CODEC(RollbackRecord);
+INSTANTIATE_RECORD_CODEC(OffloadRecord);
 
 std::string describe_rollback(const std::string& reason) {
   return fmt::format(

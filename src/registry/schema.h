@@ -15,6 +15,9 @@ namespace walwitness {
 inline constexpr int kRegistryVersion = 1;
 /// Of a StreamRecord. Stored ones can have a lower version, with the same fields.
 inline constexpr int kStreamRecordVersion = 3;
+/// Replaces kStreamRecordVersion with Configuration::has_parallel_flush. A command of release 0.3.0
+/// has no feature level, and would otherwise rewrite the record without that field.
+inline constexpr int kStreamRecordVersionOf040 = 4;
 
 /// Every key of the schema starts with this.
 inline const std::string kRootKeyPrefix = "/walwitness/";
@@ -49,6 +52,26 @@ struct PendingConfiguration {
   WALWITNESS_FIELDS(primary, witness, cause, attempt_id)
 };
 
+/// A term or an edit of a stream, for `walwitness history`. No decision depends on it.
+struct StreamEvent {
+  /// Since 1970, on the actor's clock.
+  Duration time{};
+  /// Of the configuration that resulted.
+  Term term;
+  uint64_t revision = 0;
+  std::string cause;
+  /// The identity of the controller or operator.
+  std::string actor;
+  /// The flag that waived a safety check, or empty.
+  std::string override_flag;
+  /// For people: what changed.
+  std::string change;
+  /// How long commits paused, if that is known.
+  std::optional<Duration> pause;
+  WALWITNESS_FIELDS(time, term, revision, cause, actor, override_flag, change, pause)
+  bool operator==(const StreamEvent&) const = default;
+};
+
 struct StreamRecord {
   /// Has term 0 until the first activation.
   Configuration active;
@@ -71,9 +94,11 @@ struct StreamRecord {
   uint64_t claim_id = 0;
   /// The PendingConfiguration::cause of the active term. Empty if release 0.3.0 wrote the record.
   std::string activation_cause;
+  /// The last few events, oldest first, each written together with its change.
+  std::vector<StreamEvent> recent_events;
   WALWITNESS_FIELDS(active, claimed_term, pending, is_deleted, creation_revision,
                     is_placement_temporary, activation_summary, superseded_claims, claim_id,
-                    activation_cause)
+                    activation_cause, recent_events)
 };
 
 enum class NodeKind : uint8_t { kWitness, kDatabase };
@@ -122,8 +147,11 @@ struct NodeRecord {
   uint64_t max_write_rate = kDefaultMaxWriteRate;
   std::optional<PromotionRequest> promotion_request;
   std::optional<LogReport> log_report;
+  /// A rack or availability zone within `zone`, or empty.
+  std::string failure_domain;
   WALWITNESS_FIELDS(name, kind, zone, address, client_address, stream, max_stream_count,
-                    agent_progress, feature_level, max_write_rate, promotion_request, log_report)
+                    agent_progress, feature_level, max_write_rate, promotion_request, log_report,
+                    failure_domain)
 };
 
 struct ShutdownRecord {
@@ -161,7 +189,9 @@ struct ControllerRecord {
   std::vector<std::string> machine_names;
   /// Release 0.3.0, the first with this record, omits it.
   uint64_t feature_level = kFeatureLevelOf030;
-  WALWITNESS_FIELDS(controller, machine_names, feature_level)
+  /// As Member::failure_domain.
+  std::string failure_domain;
+  WALWITNESS_FIELDS(controller, machine_names, feature_level, failure_domain)
 };
 
 /// Each field is 0 or empty until it is assigned.

@@ -1,5 +1,5 @@
 #include "base/check.h"
-#include "registry/schema.h"
+#include "registry/offload_record.h"
 
 namespace walwitness {
 namespace {
@@ -21,13 +21,17 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace walwitness;
   const std::string input(reinterpret_cast<const char*>(data), size);
   check_record<StreamRecord>(input);
-  for (const char* field : {"database", "term", "replicas", "history", "settings"}) {
+  for (const char* field :
+       {"database", "term", "replicas", "history", "settings", "has_parallel_flush"}) {
     check_record<StreamRecord>(
         fmt::format(R"({{"version":1,"active":{{"stream":"s","primary":{{"name":"p"}},"{}":{}}}}})",
                     field, input));
   }
   check_record<NodeRecord>(R"({"version":1,"kind":)" + input + "}");
   check_record<ShutdownRecord>(R"({"version":1,"watermarks":)" + input + "}");
+  for (const char* field : {"offload", "slots"}) {
+    check_record<OffloadRecord>(fmt::format(R"({{"version":1,"{}":{}}})", field, input));
+  }
   check_record<RollbackRecord>(input);
   return 0;
 }

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/result_testing.h"
+#include "registry/offload_record.h"
 #include "tests/environment/world.h"
 
 namespace walwitness {
@@ -45,10 +46,44 @@ TEST(SchemaTest, RoundTripsEveryRecordType) {
 TEST(SchemaTest, ReadsEveryVersionOfAStreamRecord) {
   std::string value = encode_record(make_stream_record());
   ASSERT_THAT(value, testing::EndsWith(R"("version":3})"));
-  for (const char version : {'0', '1', '2', '3', '4'}) {
+  for (const char version : {'0', '1', '2', '3', '4', '5'}) {
     value[value.size() - 2] = version;
-    EXPECT_EQ(decode_record<StreamRecord>(value).has_value(), version >= '1' && version <= '3');
+    EXPECT_EQ(decode_record<StreamRecord>(value).has_value(), version >= '1' && version <= '4');
   }
+}
+
+TEST(SchemaTest, ParallelFlushSelectsAVersionThatRelease030Refuses) {
+  StreamRecord record = make_stream_record();
+  record.active.has_parallel_flush = true;
+  EXPECT_THAT(encode_record(record), testing::EndsWith(R"("version":4})"));
+  expect_round_trip(record);
+}
+
+TEST(SchemaTest, FailureDomainsAndEventsKeepTheVersionOfRelease030) {
+  StreamRecord record = make_stream_record();
+  record.active.primary.failure_domain = "home/rack-1";
+  record.recent_events = {{1s, Term{3}, 2, "promote", "operator", "trust-disk", "change", 2s}, {}};
+  EXPECT_THAT(encode_record(record), testing::EndsWith(R"("version":3})"));
+  expect_round_trip(record);
+  expect_round_trip(NodeRecord{.zone = "home", .failure_domain = "rack-1"});
+  expect_round_trip(ControllerRecord{.failure_domain = "home/rack-1"});
+}
+
+TEST(SchemaTest, RejectsNodeRecordWithInvalidFailureDomain) {
+  const std::string value = encode_record(NodeRecord{.zone = "home", .failure_domain = "a/b"});
+  EXPECT_EQ(get_error_code(decode_record<NodeRecord>(value)), ErrorCode::kInvalidArgument);
+}
+
+TEST(SchemaTest, RoundTripsAndValidatesOffloadRecord) {
+  OffloadRecord record{SystemId{UINT64_MAX},
+                       Term{3},
+                       kMaxLsn,
+                       {UINT64_MAX, {{Term{2}, Lsn{10}, Lsn{20}, Lsn{30}}}},
+                       {{"east", SlotState::kBroken, Lsn{10}}}};
+  expect_round_trip(record);
+  record.offload.store_id = 0;
+  EXPECT_EQ(get_error_code(decode_record<OffloadRecord>(encode_record(record))),
+            ErrorCode::kInvalidArgument);
 }
 
 TEST(SchemaTest, MirrorsSurviveARoundTrip) {
@@ -86,6 +121,9 @@ TEST(SchemaTest, RejectsInvalidConfigurations) {
       [](Configuration& edited) { edited.witness = {}; },
       [](Configuration& edited) { edited.replicas.push_back(edited.primary); },
       [](Configuration& edited) { edited.witness_count = 3; },
+      [](Configuration& edited) { edited.primary.failure_domain = "rack"; },
+      [](Configuration& edited) { edited.witness.failure_domain = "home/"; },
+      [](Configuration& edited) { edited.replicas[0].failure_domain = "/rack"; },
       [](Configuration& edited) { edited.mirrors = {edited.witness}; },
       [](Configuration& edited) { edited.mirrors = {{.name = "mirror", .added_revision = 1}}; },
       [](Configuration& edited) { edited.witness.state = WitnessState::kLeaving; },

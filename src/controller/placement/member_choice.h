@@ -58,6 +58,8 @@ struct ReconfigurationRequest {
   std::string removed_witness;
   /// removed_witness goes before anything is added, and nothing waits for it.
   bool has_witness_failed = false;
+  /// If not empty, replaces the name of `cause` in the stream's events.
+  std::string event_cause;
 };
 
 struct MemberChoice {

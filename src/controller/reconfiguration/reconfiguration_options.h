@@ -60,6 +60,8 @@ struct ReconfigurationOptions {
   /// The most log that is copied while commits wait, if there is a choice.
   uint64_t max_blocking_copy_bytes = 16 * kMiB;
   HistoryLimits history_limits;
+  /// The StreamEvent::actor of this process's changes.
+  std::string actor;
   DriverFactories driver_factories;
 };
 

@@ -12,7 +12,7 @@ constexpr Duration kRepeatDelay = std::chrono::milliseconds(500);
 /// A report whose write had an unknown outcome can appear after it was found missing.
 constexpr Duration kRecheckInterval = std::chrono::seconds(10);
 
-/// Log hosts store the result across upgrades, so the list of fields must not change.
+/// Log hosts store the result across upgrades, so a new field must not change it by default.
 uint64_t hash_configuration(const Configuration& active) {
   std::string text = fmt::format("{} {} {}", active.retention_cap_bytes, active.require_replica,
                                  active.witness_count);
@@ -24,6 +24,7 @@ uint64_t hash_configuration(const Configuration& active) {
     text += '\n';
   }
   for (const auto& [name, value] : active.settings) text += fmt::format("{}={}\n", name, value);
+  if (active.has_parallel_flush) text += "has_parallel_flush";
   return uint64_t{1} << 32 | compute_checksum(text);
 }
 

@@ -39,16 +39,17 @@ History trim_history(const History& history, Lsn start_lsn) {
 Result<StreamMetadata> decode_stream_metadata(std::string_view encoded) {
   const Result<MetadataPrefix> prefix = decode_struct<MetadataPrefix>(encoded);
   if (prefix && (prefix->version < StreamMetadata::kMinVersion ||
-                 prefix->version > StreamMetadata::kOrphanVersion)) {
+                 prefix->version > StreamMetadata::kVersionOf040)) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "stream metadata has version={}, expected {} to {}", prefix->version,
-                      StreamMetadata::kMinVersion, StreamMetadata::kOrphanVersion);
+                      StreamMetadata::kMinVersion, StreamMetadata::kVersionOf040);
   }
   Result<StreamMetadata> metadata = decode_struct<StreamMetadata>(encoded);
   if (!metadata || !validate_name("stream", metadata->configuration.stream) ||
       (metadata->configuration.term != Term{} &&
        !validate_configuration(metadata->configuration)) ||
-      !validate_slots(metadata->slot_table.slots)) {
+      !validate_slots(metadata->slot_table.slots) || !validate_offload_state(metadata->offload) ||
+      (metadata->pending && !validate_offload_state(metadata->pending->offload))) {
     return make_error(ErrorCode::kCorruption, "stream metadata of size={} is malformed",
                       encoded.size());
   }
@@ -129,7 +130,9 @@ void MetadataStore::release_saves() {
 }
 
 void MetadataStore::write_metadata(Callback<void> on_durable) {
-  metadata_.version = has_orphans_ ? StreamMetadata::kOrphanVersion : StreamMetadata::kVersion;
+  const bool is_extended = has_orphans_ || !metadata_.offload.runs.empty() ||
+                           (metadata_.pending && !metadata_.pending->offload.runs.empty());
+  metadata_.version = is_extended ? StreamMetadata::kVersionOf040 : StreamMetadata::kVersion;
   if (std::string encoded = encode_struct(metadata_); encoded != log_->get_metadata()) {
     log_->put_metadata(std::move(encoded));
   }

@@ -6,6 +6,7 @@
 
 #include "journal/journal.h"
 #include "protocol/archive_state.h"
+#include "protocol/offload_state.h"
 #include "witness/retention/slot_table.h"
 
 namespace walwitness {
@@ -33,7 +34,8 @@ struct SynchronizedTerm {
   std::vector<Slot> slots;
   std::string adapter_metadata;
   ArchiveState archive;
-  WALWITNESS_FIELDS(term, end_lsn, slots, adapter_metadata, archive)
+  OffloadState offload;
+  WALWITNESS_FIELDS(term, end_lsn, slots, adapter_metadata, archive, offload)
 };
 
 /// Bounds the metadata of a stream with many repaired ranges.
@@ -53,8 +55,9 @@ struct StreamMetadata {
   /// Also the version of the runs' metadata. Stored metadata of kMinVersion has the same fields.
   static constexpr uint32_t kMinVersion = 2;
   static constexpr uint32_t kVersion = 3;
-  /// Replaces kVersion while the stream has orphaned log, which release 0.3.0 would delete.
-  static constexpr uint32_t kOrphanVersion = 4;
+  /// Replaces kVersion while release 0.3.0 must refuse the stream. It would delete orphaned log,
+  /// and take offloaded log for lost.
+  static constexpr uint32_t kVersionOf040 = 4;
   uint32_t version = kVersion;
   /// The newest configuration applied. Every stored byte follows its history.
   Configuration configuration;
@@ -84,13 +87,16 @@ struct StreamMetadata {
   std::string witness_name;
   /// See SealResponse::is_end_uncertain. Lasts until the next synchronization.
   bool is_end_uncertain = false;
+  OffloadState offload;
+  /// The witness needs no object that ends at or below it, and uploads none. It never falls.
+  Lsn offload_floor_lsn;
 
   /// Returns true if a later revision of the current term may list this witness.
   bool is_joining() const { return pending && pending->term == configuration.term; }
   WALWITNESS_FIELDS(version, configuration, promised_term, deleted_term, created_term,
                     is_synchronized, pending, is_log_complete, commit_lsn, slot_table,
                     adapter_metadata, runs, prepared_removals, is_primary_asynchronous, archive,
-                    has_final_slots, witness_name, is_end_uncertain)
+                    has_final_slots, witness_name, is_end_uncertain, offload, offload_floor_lsn)
 };
 
 /// Fails with kUnsupportedVersion or kCorruption.

@@ -16,6 +16,23 @@ TEST(StreamMetadataTest, RefusesVersionWhoseRunsHaveNoHistory) {
   EXPECT_EQ(metadata.error().code, ErrorCode::kUnsupportedVersion);
 }
 
+TEST(StreamMetadataTest, RoundTripsAndValidatesOffloadedRunsAndFloor) {
+  const OffloadState offload{7, {{Term{1}, Lsn{10}, Lsn{20}, Lsn{20}}}};
+  StreamMetadata metadata{.configuration = {.stream = "ledger"},
+                          .pending = SynchronizedTerm{.offload = offload},
+                          .offload = offload,
+                          .offload_floor_lsn = Lsn{9}};
+  const Result<StreamMetadata> copy = decode_stream_metadata(encode_struct(metadata));
+  ASSERT_TRUE(copy);
+  EXPECT_EQ(copy->offload, offload);
+  EXPECT_EQ(copy->pending->offload, offload);
+  EXPECT_EQ(copy->offload_floor_lsn, Lsn{9});
+  metadata.pending->offload.store_id = 0;
+  const Result<StreamMetadata> malformed = decode_stream_metadata(encode_struct(metadata));
+  ASSERT_FALSE(malformed);
+  EXPECT_EQ(malformed.error().code, ErrorCode::kCorruption);
+}
+
 TEST(RunMetadataTest, LogCopiedAtCreationEndsAtTheFirstTimeline) {
   const std::string run = encode_run_metadata({}, Lsn{10});
   EXPECT_EQ(find_run_divergence(run, Lsn{10}, {}), kMaxLsn);

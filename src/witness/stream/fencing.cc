@@ -103,6 +103,7 @@ Status validate_request(const Seal& request) {
 Status validate_request(const Synchronize& request) {
   RETURN_IF_ERROR(validate_stored_configuration(request.base));
   RETURN_IF_ERROR(validate_slots(request.slots));
+  RETURN_IF_ERROR(validate_offload_state(request.offload));
   if (request.term < request.base.term || request.term == Term{} ||
       request.start_lsn > request.end_lsn || request.end_lsn > kMaxStreamLsn) {
     return make_error(

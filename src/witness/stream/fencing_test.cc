@@ -102,6 +102,8 @@ TEST_F(FencingTest, LargestAcceptedStateFitsTheMetadataLimit) {
   metadata_.slot_table.slots = slots;
   metadata_.adapter_metadata = adapter_metadata;
   metadata_.pending = {Term{4}, Lsn{}, slots, adapter_metadata};
+  metadata_.offload.runs.resize(OffloadState::kMaxRunCount);
+  metadata_.pending->offload = metadata_.offload;
   metadata_.runs.archives.resize(kMaxArchiveRunCount + 1);
   EXPECT_LT(encode_struct(metadata_).size(), LogStore::kMaxMetadataBytes - 8 * kKiB);
 }
@@ -110,7 +112,7 @@ TEST_F(FencingTest, DecodesOnlyValidMetadataOfKnownVersion) {
   const std::string encoded = encode_struct(metadata_);
   EXPECT_EQ(encode_struct(*decode_stream_metadata(encoded)), encoded);
   EXPECT_EQ(decode_stream_metadata(encoded.substr(0, 30)).error().code, ErrorCode::kCorruption);
-  metadata_.version = StreamMetadata::kOrphanVersion + 1;
+  metadata_.version = StreamMetadata::kVersionOf040 + 1;
   EXPECT_EQ(decode_stream_metadata(encode_struct(metadata_)).error().code,
             ErrorCode::kUnsupportedVersion);
 }

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/offload_state.h"
+#include "registry/schema.h"
+
+namespace walwitness {
+
+/// Followed by a stream name; the value is an OffloadRecord. Written by the leading controller.
+inline const std::string kOffloadKeyPrefix = "/walwitness/offload/";
+
+/// What must outlive a witness that has offloaded log. A stream uploads only while it has one.
+struct OffloadRecord {
+  SystemId system_id;
+  /// The active term of the owner that reported the values.
+  Term term;
+  /// Objects that end at or below it may be deleted. It never falls, and is kMaxLsn for a deleted
+  /// stream.
+  Lsn floor_lsn;
+  OffloadState offload;
+  std::vector<Slot> slots;
+  WALWITNESS_FIELDS(system_id, term, floor_lsn, offload, slots)
+  bool operator==(const OffloadRecord&) const = default;
+};
+
+}  // namespace walwitness
