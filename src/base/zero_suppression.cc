@@ -1,0 +1,116 @@
+#include "base/zero_suppression.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+namespace walwitness {
+namespace {
+
+/// The bytes of the plain data and of the nonzero bytes that are processed. The first is a multiple
+/// of 8.
+struct Progress {
+  size_t plain_bytes = 0;
+  size_t nonzero_bytes = 0;
+};
+
+#ifdef __x86_64__
+/// For each byte of a bitmap, the control of a byte shuffle that packs or unpacks its 8 bytes.
+constexpr std::array<uint64_t, 256> create_shuffle_controls(bool is_packing) {
+  constexpr uint64_t kZeroSelector = 0x80;
+  std::array<uint64_t, 256> controls{};
+  for (unsigned bits = 0; bits < controls.size(); ++bits) {
+    for (uint64_t index = 0, rank = 0; index < 8; ++index) {
+      if ((bits >> index & 1) != 0) {
+        controls[bits] |= is_packing ? index << 8 * rank : rank << 8 * index;
+        ++rank;
+      } else if (!is_packing) {
+        controls[bits] |= kZeroSelector << 8 * index;
+      }
+    }
+  }
+  return controls;
+}
+constexpr std::array kPackControls = create_shuffle_controls(true);
+constexpr std::array kUnpackControls = create_shuffle_controls(false);
+
+[[gnu::target("sse4.2")]] void shuffle_word(const char* source, uint64_t control, char* target) {
+  _mm_storeu_si64(target, _mm_shuffle_epi8(_mm_loadu_si64(source),
+                                           _mm_cvtsi64_si128(static_cast<int64_t>(control))));
+}
+
+[[gnu::target("sse4.2")]] Progress pack_vectors(std::string_view plain, char* bitmap,
+                                                char* nonzero) {
+  Progress progress;
+  for (; progress.plain_bytes + 16 <= plain.size(); progress.plain_bytes += 16) {
+    const char* source = plain.data() + progress.plain_bytes;
+    const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(source));
+    const auto bits =
+        static_cast<uint16_t>(~_mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_setzero_si128())));
+    std::memcpy(bitmap + progress.plain_bytes / 8, &bits, sizeof bits);
+    char* target = nonzero + progress.nonzero_bytes;
+    shuffle_word(source, kPackControls[bits & 0xffU], target);
+    shuffle_word(source + 8, kPackControls[bits >> 8U], target + std::popcount(bits & 0xffU));
+    progress.nonzero_bytes += std::popcount(uint32_t{bits});
+  }
+  return progress;
+}
+
+[[gnu::target("sse4.2")]] Progress unpack_vectors(const char* bitmap, std::string_view nonzero,
+                                                  std::span<char> plain) {
+  Progress progress;
+  for (; progress.plain_bytes + 8 <= plain.size() && progress.nonzero_bytes + 8 <= nonzero.size();
+       progress.plain_bytes += 8) {
+    const uint32_t bits = static_cast<uint8_t>(bitmap[progress.plain_bytes / 8]);
+    shuffle_word(nonzero.data() + progress.nonzero_bytes, kUnpackControls[bits],
+                 plain.data() + progress.plain_bytes);
+    progress.nonzero_bytes += std::popcount(bits);
+  }
+  return progress;
+}
+#endif
+
+}  // namespace
+
+size_t suppress_zeros(std::string_view plain, char* target) {
+  char* const nonzero = target + get_bitmap_bytes(plain.size());
+  Progress progress;
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("sse4.2")) progress = pack_vectors(plain, target, nonzero);
+#endif
+  for (; progress.plain_bytes < plain.size(); progress.plain_bytes += 8) {
+    unsigned bits = 0;
+    for (size_t shift = 0; shift < 8 && progress.plain_bytes + shift < plain.size(); ++shift) {
+      const char byte = plain[progress.plain_bytes + shift];
+      const unsigned bit = byte != 0 ? 1 : 0;
+      bits |= bit << shift;
+      nonzero[progress.nonzero_bytes] = byte;
+      progress.nonzero_bytes += bit;
+    }
+    target[progress.plain_bytes / 8] = static_cast<char>(bits);
+  }
+  return nonzero + progress.nonzero_bytes - target;
+}
+
+bool restore_zeros(std::string_view encoded, std::span<char> plain) {
+  if (encoded.size() < get_bitmap_bytes(plain.size())) return false;
+  std::string_view nonzero = encoded;
+  nonzero.remove_prefix(get_bitmap_bytes(plain.size()));
+  Progress progress;
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("sse4.2")) progress = unpack_vectors(encoded.data(), nonzero, plain);
+#endif
+  for (size_t index = progress.plain_bytes; index < plain.size(); ++index) {
+    const bool is_nonzero = (static_cast<uint8_t>(encoded[index / 8]) >> index % 8 & 1) != 0;
+    if (is_nonzero && progress.nonzero_bytes == nonzero.size()) return false;
+    plain[index] = is_nonzero ? nonzero[progress.nonzero_bytes++] : '\0';
+  }
+  return true;
+}
+
+}  // namespace walwitness
