@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "cli/operator_runner.h"
+#include "operator/status_format.h"
 
 namespace walwitness {
 namespace {
@@ -21,6 +22,55 @@ void add_promote_command(CLI::App& program) {
                    "missing. First make sure that an unreachable primary is stopped");
   set_operator_action(command, [request](Operator& commands, Callback<void> on_done) {
     commands.promote(*request, print_configuration(std::move(on_done)));
+  });
+}
+
+/// Prints one line per stream, and fails if one of them is not evacuated.
+Status print_evacuations(const std::vector<StreamEvacuation>& evacuations, bool is_dry_run) {
+  size_t failure_count = 0;
+  for (const StreamEvacuation& entry : evacuations) {
+    if (!entry.status) continue;
+    fmt::print("stream={} former_primary={} primary={} log_host={} loss={}\n", entry.stream,
+               entry.former_primary, entry.primary, entry.log_host,
+               entry.data_loss.empty() ? "none" : replace_control_characters(entry.data_loss));
+  }
+  for (const StreamEvacuation& entry : evacuations) {
+    if (entry.status) continue;
+    ++failure_count;
+    fmt::print("stream={} former_primary={} error={}\n", entry.stream, entry.former_primary,
+               replace_control_characters(entry.status.error().message));
+  }
+  if (failure_count == 0) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "{} of {} streams {} not evacuated; standard output lists the causes",
+                    failure_count, evacuations.size(), is_dry_run ? "would be" : "are");
+}
+
+void add_evacuate_command(CLI::App& program) {
+  CLI::App& command = *program.add_subcommand(
+      "evacuate", "Promote a replica elsewhere for every stream whose primary is in a zone");
+  auto request = std::make_shared<EvacuateRequest>();
+  command.add_option("--zone", request->zone, "The zone that the primaries leave")
+      ->type_name("ZONE");
+  command
+      .add_option(
+          "--to-zone", request->target_zone,
+          "The zone of the new primaries. Alone, it selects every stream with a replica there")
+      ->type_name("ZONE");
+  command
+      .add_option("--concurrency", request->concurrency,
+                  "The most streams at once. Default: 128 that still commit, and 1024 that do not")
+      ->check(CLI::Range(1, 4096));
+  command.add_flag("--dry-run", request->is_dry_run,
+                   "Show each stream's target and what would be lost, and change nothing");
+  command.add_flag("--allow-data-loss", request->allow_data_loss,
+                   "Give up commits of the streams that cannot continue otherwise. First make sure "
+                   "that their unreachable primaries are stopped");
+  set_operator_action(command, [request](Operator& commands, Callback<void> on_done) {
+    commands.evacuate(*request, [request, on_done = std::move(on_done)](const auto& evacuations) {
+      on_done(evacuations ? print_evacuations(*evacuations, request->is_dry_run)
+                          : make_error(evacuations.error()));
+    });
   });
 }
 
@@ -75,6 +125,7 @@ void add_registry_command(CLI::App& program) {
 
 void add_reconfiguration_commands(CLI::App& program) {
   add_promote_command(program);
+  add_evacuate_command(program);
   add_move_command(program);
   add_drain_command(program);
   add_registry_command(program);

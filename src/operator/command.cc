@@ -43,7 +43,7 @@ void Command::run_after(Duration delay) {
 }
 
 void Command::read_cluster(ClusterState& cluster, const std::vector<std::string>& prefixes,
-                           Callback<void> on_done) {
+                           Callback<void> on_done, Registry::Match match) {
   // Counts the outstanding reads, and is 0 after an error.
   const auto remaining_count = std::make_shared<size_t>(prefixes.size());
   auto on_read = [=, this, &cluster](const Result<std::vector<RegistryEntry>>& entries) {
@@ -61,7 +61,7 @@ void Command::read_cluster(ClusterState& cluster, const std::vector<std::string>
     if (--*remaining_count == 0) on_done({});
   };
   for (const std::string& prefix : prefixes) {
-    context_.registry.read(prefix, Registry::Match::kPrefix, lifetime_.guard(on_read));
+    context_.registry.read(prefix, match, lifetime_.guard(on_read));
   }
 }
 

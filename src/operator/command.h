@@ -28,7 +28,7 @@ class Command {
   /// Reads the keys that start with each of `prefixes` into `cluster`. Keys that do not decode are
   /// reported and skipped.
   void read_cluster(ClusterState& cluster, const std::vector<std::string>& prefixes,
-                    Callback<void> on_done);
+                    Callback<void> on_done, Registry::Match match = Registry::Match::kPrefix);
   /// Adds or removes a mirror until the stream has its witness_count. A failure is only reported,
   /// because a controller tries again. `on_done` receives the newest known configuration.
   void match_witness_count(Configuration active, std::function<void(Configuration)> on_done);

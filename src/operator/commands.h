@@ -27,6 +27,9 @@ CommandPointer start_wait_for_replica(const ControlContext& context, const Opera
 
 CommandPointer start_promote(const ControlContext& context, const OperatorOptions& options,
                              PromoteRequest request, Callback<Configuration> on_done);
+CommandPointer start_evacuate(const ControlContext& context, const OperatorOptions& options,
+                              EvacuateRequest request,
+                              Callback<std::vector<StreamEvacuation>> on_done);
 CommandPointer start_move(const ControlContext& context, const OperatorOptions& options,
                           std::string stream, std::string host, bool takes_new_term,
                           Callback<Configuration> on_done);

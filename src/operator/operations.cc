@@ -40,6 +40,9 @@ class OperatorImpl final : public Operator {
   void promote(PromoteRequest request, Callback<Configuration> on_done) override {
     start_command(start_promote, std::move(on_done), std::move(request));
   }
+  void evacuate(EvacuateRequest request, Callback<std::vector<StreamEvacuation>> on_done) override {
+    start_command(start_evacuate, std::move(on_done), std::move(request));
+  }
   void move_stream(std::string stream, std::string host, Callback<Configuration> on_done) override {
     start_command(start_move, std::move(on_done), std::move(stream), std::move(host),
                   /*takes_new_term=*/false);

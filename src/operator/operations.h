@@ -61,6 +61,32 @@ struct PromoteRequest {
   bool allow_data_loss = false;
 };
 
+/// At least one of zone, failure_domain and target_zone is set.
+struct EvacuateRequest {
+  std::string zone;
+  /// NAME or ZONE/NAME.
+  std::string failure_domain;
+  /// Alone, it selects every stream that has a replica in this zone and its primary in another.
+  std::string target_zone;
+  /// The most streams that are reconfigured at once. 0 selects the defaults.
+  size_t concurrency = 0;
+  bool is_dry_run = false;
+  /// Applies only to a stream that cannot continue on any node with all its commits.
+  bool allow_data_loss = false;
+};
+
+/// What an evacuation has done with one stream, or in a dry run would do.
+struct StreamEvacuation {
+  std::string stream;
+  std::string former_primary;
+  /// Both are empty if `status` is an error.
+  std::string primary;
+  std::string log_host;
+  /// Empty, or what the promotion gives up.
+  std::string data_loss;
+  Status status;
+};
+
 struct ReplicaRequest {
   std::string stream;
   std::string replica;
@@ -89,6 +115,11 @@ class Operator {
   virtual void wait_for_replica(ReplicaRequest request, Callback<void> on_done) = 0;
 
   virtual void promote(PromoteRequest request, Callback<Configuration> on_done) = 0;
+  /// Promotes a replica of each stream whose primary is in a zone or a failure domain. Passes on
+  /// one entry per stream, sorted by name. Fails only if the request is invalid or no stream was
+  /// tried.
+  virtual void evacuate(EvacuateRequest request,
+                        Callback<std::vector<StreamEvacuation>> on_done) = 0;
   /// Makes `host` the owner. Within the term that pauses no commit. It takes a new term if the
   /// stream does not serve, or if no controller leads.
   virtual void move_stream(std::string stream, std::string host,

@@ -15,6 +15,7 @@ struct ProgramOptions {
   BatchOptions batch;
   SimulationOptions simulation;
   FleetOptions fleet;
+  size_t evacuation_concurrency = 0;
   bool prints_coverage = false;
   bool uses_postgres = false;
 };
@@ -74,6 +75,12 @@ void add_options(CLI::App& program) {
           ->add_option("--fleet", options->fleet.stream_count,
                        "Measures the control plane with this many streams of PostgreSQL")
           ->check(CLI::Range(1, 99999));
+  const CLI::Option* evacuate =
+      program
+          .add_option(
+              "--evacuate", options->evacuation_concurrency,
+              "Time 'walwitness evacuate' with this --concurrency instead; 0 is its default")
+          ->needs(fleet);
   program.add_option("--controller-cores", options->fleet.controller_core_count)
       ->check(CLI::Range(1, 1024))
       ->needs(fleet);
@@ -112,7 +119,9 @@ void add_options(CLI::App& program) {
       ->excludes("--two-witnesses");
   program.add_flag("--coverage", options->prints_coverage,
                    "Prints how often each fault, error and log statement occurred");
-  set_action(program, [options, seed, fleet] {
+  set_action(program, [options, seed, fleet, evacuate] {
+    if (evacuate->count() > 0)
+      return report_evacuation(options->fleet, options->evacuation_concurrency);
     if (fleet->count() > 0) return report_fleet(options->fleet);
     return seed->count() > 0 ? run_one_seed(*options) : run_seed_range(*options);
   });

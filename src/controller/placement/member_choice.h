@@ -43,6 +43,9 @@ struct ReconfigurationRequest {
   bool may_use_unready = false;
   /// Nodes that are not contacted, so that nothing waits for their timeout.
   std::set<std::string> unreachable_nodes;
+  /// Every other database node and listed witness must answer its probe, so that an override drops
+  /// no log only because an answer is late.
+  bool requires_answers = false;
   /// Nodes that become neither the primary nor the witness.
   std::set<std::string> excluded_nodes;
   /// Excluded candidates whose copy has failed, and that a later attempt uses with the log that

@@ -31,6 +31,21 @@ Status check_releases(const ClusterState& cluster, const Configuration& base,
   return {};
 }
 
+/// Fails if the probe of a database node or a listed witness outside `unreachable_nodes` has
+/// failed.
+Status check_answers(const Configuration& base, const StatusSnapshot& snapshot,
+                     const std::set<std::string>& unreachable_nodes) {
+  for (const std::vector<Member>& members : {list_database_nodes(base), list_witnesses(base)}) {
+    for (const Member& member : members) {
+      const Error* error = snapshot.find_error(member.name);
+      if (!error || unreachable_nodes.contains(member.name)) continue;
+      return make_error(ErrorCode::kUnavailable, "{} may have more log, but did not answer: {}",
+                        member.name, error->message);
+    }
+  }
+  return {};
+}
+
 /// Fails if `outcome` drops commits although the active members could continue with all of them.
 Status check_members_lose_nothing(const Configuration& base, const SealResponses& responses,
                                   const std::string& candidate, const SealOutcome& outcome) {
@@ -181,6 +196,10 @@ void Attempt::choose_next_members() {
   if (!record_status) return fail(record_status.error());
   if (const Status status = check_releases(cluster_, base_, snapshot_); !status) {
     return fail(status.error());
+  }
+  if (request_.requires_answers) {
+    const Status status = check_answers(base_, snapshot_, request_.unreachable_nodes);
+    if (!status) return fail(status.error());
   }
   if (may_be_switchover()) {
     const Status status =
@@ -409,7 +428,12 @@ void Attempt::apply_event(const event::TermClaimed& event) {
 void Attempt::fence_next_claim() {
   std::vector<PendingConfiguration>& claims = record_.superseded_claims;
   std::erase_if(claims, [&](const PendingConfiguration& claim) {
-    return fenced_nodes_.contains(claim.primary) || fenced_nodes_.contains(claim.witness);
+    // The override would waive the claim after the timeouts of both seals.
+    const bool is_waived = request_.policy.allow_data_loss &&
+                           request_.unreachable_nodes.contains(claim.primary) &&
+                           request_.unreachable_nodes.contains(claim.witness);
+    return is_waived || fenced_nodes_.contains(claim.primary) ||
+           fenced_nodes_.contains(claim.witness);
   });
   if (claims.empty()) return start_seal();
   enter_step(Step::kFence);

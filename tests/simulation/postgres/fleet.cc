@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "postgres/adapter.h"
 #include "postgres_control/postgres_driver.h"
+#include "protocol/override_term.h"
 #include "protocol/protection.h"
 #include "tests/simulation/postgres/deployment.h"
 
@@ -160,7 +161,8 @@ void Fleet::handle_registry_change(const RegistryEntry& entry) {
   Stream& stream = streams_.at(active.stream);
   const Term previous_term = std::exchange(stream.active, active).term;
   if (active.term == previous_term) return;
-  stream.oracle.record_activation(active.term, /*allows_data_loss=*/false);
+  stream.oracle.record_activation(active.term,
+                                  /*allows_data_loss=*/get_override_term(active) == active.term);
   if (previous_term != Term{}) return;
   // The part of 'postgres attach' that follows the first activation.
   for (Database& database : stream.databases) {

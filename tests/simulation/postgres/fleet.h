@@ -2,6 +2,7 @@
 
 #include "controller/controller.h"
 #include "controller/database/node_client.h"
+#include "operator/operations.h"
 #include "tests/simulation/postgres/cost_model.h"
 #include "tests/simulation/postgres/server.h"
 
@@ -43,6 +44,11 @@ class Fleet {
   /// A stream without one within `timeout` is omitted.
   std::vector<Duration> lose_primaries(size_t count, Duration timeout);
   std::vector<Duration> lose_log_host(Duration timeout);
+  /// Cuts off the power of every machine in the home zone, including the controller's.
+  void lose_home_zone();
+  /// Runs the command in the east zone. Returns the sorted times until each stream's first commit
+  /// on another primary, followed by the duration of the command.
+  std::vector<Duration> evacuate(const EvacuateRequest& request, Duration timeout);
   /// Replaces the controller by one without connections, after `delay`.
   void replace_controller(Duration delay);
   std::string get_violation() const { return report_.get_result().violation; }
@@ -87,5 +93,7 @@ class Fleet {
 
 /// Runs each case on one fleet, and prints a table.
 Status report_fleet(const FleetOptions& options);
+/// Evacuates the home zone of one fleet, and of another after that zone's loss.
+Status report_evacuation(const FleetOptions& options, size_t concurrency);
 
 }  // namespace walwitness::simulation

@@ -43,4 +43,23 @@ Status report_fleet(const FleetOptions& options) {
   return violation.empty() ? Status{} : make_error(ErrorCode::kDataLoss, "{}", violation);
 }
 
+Status report_evacuation(const FleetOptions& options, size_t concurrency) {
+  for (const bool is_zone_lost : {false, true}) {
+    Fleet fleet(options);
+    fleet.wait_for_protection(kTimeout);
+    if (is_zone_lost) fleet.lose_home_zone();
+    std::vector<Duration> durations = fleet.evacuate(
+        {.zone = "home", .concurrency = concurrency, .allow_data_loss = is_zone_lost},
+        5 * kTimeout);
+    const std::string name =
+        fmt::format("{}, the command takes {}", is_zone_lost ? "after the zone's loss" : "planned",
+                    format_duration(durations.back()));
+    durations.pop_back();
+    print_durations(name, durations);
+    const std::string violation = fleet.get_violation();
+    if (!violation.empty()) return make_error(ErrorCode::kDataLoss, "{}", violation);
+  }
+  return {};
+}
+
 }  // namespace walwitness::simulation

@@ -42,5 +42,17 @@ TEST_F(FleetTest, ReplacesEveryPrimaryAlthoughTheControllerIsLostMidway) {
   EXPECT_EQ(fleet_.lose_primaries(kStreamCount, 12s).size(), kStreamCount);
 }
 
+TEST_F(FleetTest, EvacuatesAZone) {
+  const std::vector<Duration> durations = fleet_.evacuate({.zone = "home"}, 15s);
+  EXPECT_EQ(durations.size(), kStreamCount + 1);
+}
+
+TEST_F(FleetTest, EvacuatesALostZone) {
+  fleet_.lose_home_zone();
+  const std::vector<Duration> durations =
+      fleet_.evacuate({.zone = "home", .allow_data_loss = true}, 10s);
+  EXPECT_EQ(durations.size(), kStreamCount + 1);
+}
+
 }  // namespace
 }  // namespace walwitness::simulation

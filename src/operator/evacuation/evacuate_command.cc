@@ -1,0 +1,306 @@
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/logging.h"
+#include "base/units.h"
+#include "controller/scheduler.h"
+#include "operator/commands.h"
+#include "operator/evacuation/evacuation_plan.h"
+#include "operator/evacuation/node_survey.h"
+#include "operator/reconfigure_command.h"
+#include "protocol/override_term.h"
+
+namespace walwitness {
+namespace {
+
+/// The defaults of EvacuateRequest::concurrency. journal/evacuation.md has the measurements.
+constexpr size_t kPlannedConcurrency = 128;
+constexpr size_t kFailoverConcurrency = 1024;
+/// A lost site can return. No override starts on an older survey.
+constexpr Duration kSurveyValidity = std::chrono::seconds(10);
+/// A stream whose failure has paused no commit gets this many passes.
+constexpr int kMaxPassCount = 2;
+
+/// Promotes a replica of one stream, and waits until it serves.
+class StreamCommand final : public ReconfigureCommand {
+ public:
+  /// `request` applies only to the `surveyed` members. Any others get one that loses nothing.
+  StreamCommand(const ControlContext& context, const OperatorOptions& options,
+                ClusterState& cluster, const EvacuationScope& scope, Configuration surveyed,
+                ReconfigurationRequest request, Callback<Configuration> on_done)
+      : ReconfigureCommand(context, options, surveyed.stream, std::move(on_done), &cluster),
+        scope_(scope),
+        surveyed_(std::move(surveyed)),
+        request_(std::move(request)) {}
+
+ private:
+  bool is_goal_reached(const Configuration&, const Configuration& active) const override {
+    return scope_.is_target(active.primary.name);
+  }
+
+  bool awaits_primary() const override { return true; }
+
+  Result<ReconfigurationRequest> make_request(const StreamRecord& record) const override {
+    if (is_same_configuration(record.active, surveyed_)) return request_;
+    return scope_.make_request(record.active);
+  }
+
+  const EvacuationScope& scope_;
+  const Configuration surveyed_;
+  const ReconfigurationRequest request_;
+};
+
+/// Works in passes. Each reads the registry, surveys the nodes, and reconfigures the streams that
+/// have no final result. A later pass is needed only after a failure, or if a survey has expired.
+class EvacuateCommand final : public Command {
+ public:
+  EvacuateCommand(const ControlContext& context, const OperatorOptions& options,
+                  EvacuateRequest request, Callback<std::vector<StreamEvacuation>> on_done)
+      : Command(context, options),
+        request_(std::move(request)),
+        on_done_(std::move(on_done)),
+        stream_options_(options),
+        scheduler_(context.loop, make_limits()),
+        start_time_(context.loop.get_time()) {
+    stream_options_.on_progress = [](const std::string& line) { log_debug("evacuate: {}", line); };
+  }
+
+  void run() override {
+    survey_.reset();
+    cluster_ = {};
+    read_cluster(cluster_, {kRootKeyPrefix}, [this](Status status) {
+      if (status) status = cluster_.check_no_rollback();
+      if (status) status = start_survey();
+      if (status) return;
+      streams_.empty() ? retry_or_fail(status.error(), on_done_) : finish();
+    });
+  }
+
+ private:
+  struct Stream {
+    StreamEvacuation result;
+    int pass_count = 0;
+    bool is_final = false;
+    std::unique_ptr<Scheduler::Ticket> ticket;
+    CommandPointer command;
+  };
+
+  SchedulerLimits make_limits() const {
+    const auto make_limit = [this](size_t default_count) {
+      const size_t count = request_.concurrency == 0 ? default_count : request_.concurrency;
+      return ClassLimits{.total = {0, count}, .per_machine = {0, count}};
+    };
+    SchedulerLimits limits;
+    limits[static_cast<size_t>(WorkClass::kFailover)] = make_limit(kFailoverConcurrency);
+    limits[static_cast<size_t>(WorkClass::kPlanned)] = make_limit(kPlannedConcurrency);
+    return limits;
+  }
+
+  Status start_survey() {
+    ASSIGN_OR_RETURN(scope_, EvacuationScope::create(request_, cluster_));
+    std::vector<Configuration> surveyed;
+    for (const auto& [name, stored] : cluster_.get_streams()) {
+      const Configuration& active = stored.record.active;
+      const bool is_open = streams_.contains(name)
+                               ? !streams_.at(name).is_final
+                               : !stored.record.is_deleted && scope_->selects_stream(active);
+      if (!is_open) continue;
+      streams_.try_emplace(name, Stream{{name, active.primary.name}});
+      if (get_operable_stream(cluster_, context_.nodes, name)) surveyed.push_back(active);
+    }
+    survey_ = std::make_unique<NodeSurvey>(context_, cluster_, std::move(surveyed),
+                                           request_.is_dry_run, [this] { start_pass(); });
+    return {};
+  }
+
+  /// An interrupted run can have activated a term whose primary has not been told.
+  void add_unfinished_streams() {
+    for (const auto& [name, stored] : cluster_.get_streams()) {
+      const Configuration& active = stored.record.active;
+      if (!stored.record.is_deleted &&
+          stored.record.activation_cause == get_cause_name(Cause::kPromote) &&
+          scope_->is_evacuated(active) && !survey_->is_committing(active)) {
+        streams_.try_emplace(name, Stream{{name, active.primary.name}});
+      }
+    }
+  }
+
+  void start_pass() {
+    survey_time_ = context_.loop.get_time();
+    unreachable_nodes_ = survey_->list_unreachable_nodes();
+    if (!request_.is_dry_run) add_unfinished_streams();
+    report_progress(fmt::format("{} streams to evacuate; {} nodes do not answer",
+                                streams_.size() - final_count_, unreachable_nodes_.size()));
+    // Keeps the pass open while streams end inside this loop.
+    open_count_ = 1;
+    std::vector<std::pair<WorkClass, std::string>> queue;
+    for (const auto& [name, stream] : streams_) {
+      if (stream.is_final) continue;
+      ++open_count_;
+      const StoredStream* stored = cluster_.find_stream(name);
+      const bool is_committing = stored && survey_->is_committing(stored->record.active);
+      queue.emplace_back(is_committing ? WorkClass::kPlanned : WorkClass::kFailover, name);
+    }
+    std::ranges::sort(queue);
+    for (const auto& [work_class, name] : queue) {
+      Stream& stream = streams_.at(name);
+      stream.ticket =
+          scheduler_.request_ticket(work_class, {}, [this, &stream] { start_stream(stream); });
+      if (stream.ticket->is_granted()) start_stream(stream);
+    }
+    close_stream();
+  }
+
+  void start_stream(Stream& stream) {
+    const Result<StoredStream> stored =
+        get_operable_stream(cluster_, context_.nodes, stream.result.stream);
+    if (!stored) return end_stream(stream, make_error(stored.error()));
+    const Configuration& active = stored->record.active;
+    const Result<ReconfigurationRequest> request = plan_stream(active, stream.result);
+    if (!request) return end_stream(stream, make_error(request.error()));
+    if (request_.is_dry_run) return end_stream(stream, {});
+    if (request->policy.allow_data_loss && has_survey_expired()) {
+      stream.result.status = make_error(ErrorCode::kUnavailable, "it was not tried");
+      stream.ticket.reset();
+      return close_stream();
+    }
+    auto on_done = [this, &stream, first = stored->record](const Result<Configuration>& next) {
+      handle_result(stream, first, next);
+    };
+    stream.command = std::make_unique<StreamCommand>(context_, stream_options_, cluster_, *scope_,
+                                                     active, *request, std::move(on_done));
+  }
+
+  bool has_survey_expired() const {
+    return context_.loop.get_time() - survey_time_ > kSurveyValidity;
+  }
+
+  /// Stores the predicted members and loss in `result`, if the survey has probed the stream's
+  /// nodes.
+  Result<ReconfigurationRequest> plan_stream(const Configuration& active,
+                                             StreamEvacuation& result) {
+    ASSIGN_OR_RETURN(ReconfigurationRequest request, scope_->make_request(active));
+    const StatusSnapshot snapshot = survey_->build_snapshot(active);
+    for (const auto& [name, host] : cluster_.get_hosts()) {
+      if (unreachable_nodes_.contains(name)) request.unreachable_nodes.insert(name);
+    }
+    for (const auto& [name, status] : snapshot.databases) {
+      if (!status) request.unreachable_nodes.insert(name);
+    }
+    const bool is_probed = snapshot.databases.size() == active.replicas.size() + 1;
+    if (!is_probed && request_.is_dry_run) {
+      return make_error(ErrorCode::kUnavailable, "not all of its database nodes answer in time");
+    }
+    if (!is_probed || scope_->is_target(active.primary.name)) return request;
+    const Result<EvacuationPlan> plan = plan_evacuation(request, active, snapshot, cluster_);
+    // The attempt has newer answers, and is repeated while its error is transient.
+    if (!plan)
+      return request_.is_dry_run ? make_error(plan.error())
+                                 : Result<ReconfigurationRequest>(request);
+    if (plan->request.policy.allow_data_loss && !request_.allow_data_loss) {
+      return make_error(
+          ErrorCode::kDataLoss, "{}; --allow-data-loss would promote {} and give up {}",
+          describe_unreachable_nodes(active), plan->choice.primary.name, plan->data_loss);
+    }
+    result.primary = plan->choice.primary.name;
+    result.log_host = plan->choice.witness.name;
+    result.data_loss = plan->data_loss;
+    if (request_.is_dry_run) cluster_.reserve_host(active.stream, result.log_host);
+    return plan->request;
+  }
+
+  std::string describe_unreachable_nodes(const Configuration& active) const {
+    std::vector<std::string> names;
+    for (const std::vector<Member>& members :
+         {list_database_nodes(active), list_witnesses(active)}) {
+      for (const Member& member : members) {
+        if (unreachable_nodes_.contains(member.name)) names.push_back(member.name);
+      }
+    }
+    return fmt::format("no node can continue with all commits, and [{}] do not answer",
+                       fmt::join(names, ", "));
+  }
+
+  void handle_result(Stream& stream, const StreamRecord& first, const Result<Configuration>& next) {
+    StreamEvacuation& result = stream.result;
+    const StoredStream* stored = cluster_.find_stream(result.stream);
+    const Configuration& active = next ? *next : stored ? stored->record.active : first.active;
+    const Term override_term = get_override_term(active);
+    const auto timeline = std::ranges::find(active.history, override_term, &Timeline::term);
+    const bool is_forced = override_term > first.active.term && timeline != active.history.end();
+    result.data_loss = is_forced ? describe_lost_commits(active.database, timeline->start_lsn) : "";
+    if (next) {
+      result.primary = next->primary.name;
+      result.log_host = next->witness.name;
+      return end_stream(stream, {});
+    }
+    Error error = next.error();
+    if (is_forced) error.message += "; the promotion has given up " + result.data_loss;
+    // After a claim, each further try would pause commits again.
+    const bool has_claimed = stored && stored->record.claimed_term != first.claimed_term &&
+                             error.code != ErrorCode::kConflict;
+    if (has_claimed || is_forced) stream.pass_count = kMaxPassCount;
+    end_stream(stream, make_error(std::move(error)));
+  }
+
+  void end_stream(Stream& stream, const Status& status) {
+    StreamEvacuation& result = stream.result;
+    result.status = status;
+    if (!status) result.primary = result.log_host = "";
+    stream.is_final = status || request_.is_dry_run || !is_transient(status.error()) ||
+                      ++stream.pass_count >= kMaxPassCount;
+    final_count_ += stream.is_final;
+    if (!request_.is_dry_run) {
+      report_progress(fmt::format(
+          "{} of {} after {}: stream {}: {}", final_count_, streams_.size(),
+          format_duration(context_.loop.get_time() - start_time_), result.stream,
+          status ? result.primary + " serves"
+                 : (stream.is_final ? "failed: " : "will be retried: ") + status.error().message));
+    }
+    stream.ticket.reset();
+    close_stream();
+  }
+
+  /// The pass ends in a later event, because the caller can be one of its commands.
+  void close_stream() {
+    if (--open_count_ > 0) return;
+    context_.loop.defer(lifetime_.guard([this] {
+      for (auto& [name, stream] : streams_) stream.command.reset();
+      final_count_ == streams_.size() ? finish() : run_after({});
+    }));
+  }
+
+  void finish() {
+    std::vector<StreamEvacuation> results;
+    results.reserve(streams_.size());
+    for (const auto& [name, stream] : streams_) results.push_back(stream.result);
+    std::exchange(on_done_, {})(std::move(results));
+  }
+
+  const EvacuateRequest request_;
+  Callback<std::vector<StreamEvacuation>> on_done_;
+  /// Without the progress of single steps.
+  OperatorOptions stream_options_;
+  ClusterState cluster_;
+  std::optional<EvacuationScope> scope_;
+  Scheduler scheduler_;
+  const TimePoint start_time_;
+  std::unique_ptr<NodeSurvey> survey_;
+  TimePoint survey_time_;
+  std::set<std::string> unreachable_nodes_;
+  std::map<std::string, Stream> streams_;
+  size_t final_count_ = 0;
+  /// The streams that wait or run in this pass.
+  size_t open_count_ = 0;
+};
+
+}  // namespace
+
+CommandPointer start_evacuate(const ControlContext& context, const OperatorOptions& options,
+                              EvacuateRequest request,
+                              Callback<std::vector<StreamEvacuation>> on_done) {
+  return std::make_unique<EvacuateCommand>(context, options, std::move(request),
+                                           std::move(on_done));
+}
+
+}  // namespace walwitness

@@ -1,0 +1,121 @@
+#include "operator/evacuation/evacuation_plan.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "protocol/position_format.h"
+
+namespace walwitness {
+namespace {
+
+Status check_zone_exists(const ClusterState& cluster, const std::string& zone) {
+  if (zone.empty()) return {};
+  RETURN_IF_ERROR(validate_name("zone", zone));
+  std::set<std::string> zones;
+  for (const auto& [name, node] : cluster.get_nodes()) zones.insert(node.zone);
+  if (zones.contains(zone)) return {};
+  return make_error(ErrorCode::kNotFound, "no node is registered in zone {}; the zones are [{}]",
+                    zone, fmt::join(zones, ", "));
+}
+
+/// Returns true if the stream can continue with all its commits on some node, or will be able to
+/// once it has a log host.
+bool has_lossless_continuation(const Configuration& active, const StatusSnapshot& snapshot,
+                               const ClusterState& cluster) {
+  if (is_primary_serving(active, snapshot)) return true;
+  const ReconfigurationRequest request{
+      .assignments = {{active.primary.name, ""}}, .may_promote = true, .may_place = true};
+  return choose_members(request, active, snapshot, cluster).has_value();
+}
+
+std::string describe_predicted_loss(const Configuration& active, const StatusSnapshot& snapshot,
+                                    const std::string& primary) {
+  const SealPolicy policy{.allow_data_loss = true};
+  const Lsn known_end_lsn =
+      predict_log_end(active, snapshot, policy).value_or(SealOutcome{}).end_lsn;
+  const std::map<std::string, AvailableLog> ranges = list_log_ranges(active, snapshot);
+  const Lsn end_lsn =
+      std::min(known_end_lsn, find_reachable_end(ranges.at(primary).end_lsn, ranges));
+  std::string text = describe_lost_commits(active.database, end_lsn);
+  if (end_lsn < known_end_lsn)
+    text += fmt::format(", at least {} bytes of log", known_end_lsn - end_lsn);
+  const std::string& promotion_loss = snapshot.find_database(primary)->promotion_loss;
+  return promotion_loss.empty() ? text : text + "; " + promotion_loss;
+}
+
+}  // namespace
+
+Result<EvacuationScope> EvacuationScope::create(const EvacuateRequest& request,
+                                                const ClusterState& cluster) {
+  EvacuationScope scope(cluster);
+  scope.zone_ = request.zone;
+  scope.target_zone_ = request.target_zone;
+  if (scope.zone_.empty() && scope.target_zone_.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "pass --zone or --to-zone");
+  }
+  RETURN_IF_ERROR(check_zone_exists(cluster, scope.zone_));
+  RETURN_IF_ERROR(check_zone_exists(cluster, scope.target_zone_));
+  if (scope.zone_ == scope.target_zone_) {
+    return make_error(ErrorCode::kInvalidArgument, "--zone and --to-zone are both {}", scope.zone_);
+  }
+  return scope;
+}
+
+bool EvacuationScope::contains_node(const std::string& node) const {
+  return !zone_.empty() && cluster_->get_zone(node) == zone_;
+}
+
+bool EvacuationScope::is_target(const std::string& node) const {
+  return !contains_node(node) && (target_zone_.empty() || cluster_->get_zone(node) == target_zone_);
+}
+
+bool EvacuationScope::selects_stream(const Configuration& active) const {
+  if (!zone_.empty()) return contains_node(active.primary.name);
+  return !is_target(active.primary.name) &&
+         std::ranges::any_of(active.replicas,
+                             [this](const Member& replica) { return is_target(replica.name); });
+}
+
+bool EvacuationScope::is_evacuated(const Configuration& active) const {
+  return is_target(active.primary.name) &&
+         std::ranges::any_of(active.replicas, [this](const Member& replica) {
+           return zone_.empty() ? !is_target(replica.name) : contains_node(replica.name);
+         });
+}
+
+Result<ReconfigurationRequest> EvacuationScope::make_request(const Configuration& active) const {
+  ReconfigurationRequest request{.cause = Cause::kPromote, .may_promote = true, .may_place = true};
+  request.event_cause = "evacuate";
+  for (const Member& node : list_database_nodes(active)) {
+    if (!is_target(node.name)) request.excluded_nodes.insert(node.name);
+  }
+  if (request.excluded_nodes.size() > active.replicas.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "it has no replica {}",
+                      target_zone_.empty() ? "elsewhere" : "to promote in zone " + target_zone_);
+  }
+  for (const auto& [name, host] : cluster_->get_hosts()) {
+    if (contains_node(name)) request.excluded_nodes.insert(name);
+  }
+  return request;
+}
+
+Result<EvacuationPlan> plan_evacuation(ReconfigurationRequest request, const Configuration& active,
+                                       const StatusSnapshot& snapshot,
+                                       const ClusterState& cluster) {
+  Result<MemberChoice> choice = choose_members(request, active, snapshot, cluster);
+  if (choice)
+    return EvacuationPlan{request, *choice,
+                          snapshot.find_database(choice->primary.name)->promotion_loss};
+  if (has_lossless_continuation(active, snapshot, cluster)) return make_error(choice.error());
+  request.policy.allow_data_loss = request.requires_answers = true;
+  choice = choose_members(request, active, snapshot, cluster);
+  if (!choice) return make_error(choice.error());
+  return EvacuationPlan{request, *choice,
+                        describe_predicted_loss(active, snapshot, choice->primary.name)};
+}
+
+std::string describe_lost_commits(DatabaseKind database, Lsn start_lsn) {
+  return fmt::format("any commits after lsn={}", format_position(database, start_lsn));
+}
+
+}  // namespace walwitness

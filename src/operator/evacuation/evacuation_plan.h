@@ -1,0 +1,51 @@
+#pragma once
+
+#include "controller/placement/member_choice.h"
+#include "operator/operations.h"
+
+/// Decides what an evacuation does with each stream. Performs no I/O.
+namespace walwitness {
+
+/// The nodes that an evacuation leaves, and those that it may promote.
+class EvacuationScope {
+ public:
+  /// Fails if `request` is contradictory, or names a zone or a domain without a registered node.
+  /// `cluster` outlives the scope.
+  static Result<EvacuationScope> create(const EvacuateRequest& request,
+                                        const ClusterState& cluster);
+
+  /// Returns true if `node` is in the zone or the domain that is evacuated.
+  bool contains_node(const std::string& node) const;
+  bool is_target(const std::string& node) const;
+  /// Returns true if the stream's primary must change.
+  bool selects_stream(const Configuration& active) const;
+  /// Returns true if an earlier evacuation of this scope can have activated the stream's term.
+  bool is_evacuated(const Configuration& active) const;
+
+  /// Returns the request for a promotion that loses nothing, or why no replica is a target.
+  Result<ReconfigurationRequest> make_request(const Configuration& active) const;
+
+ private:
+  explicit EvacuationScope(const ClusterState& cluster) : cluster_(&cluster) {}
+
+  const ClusterState* cluster_;
+  std::string zone_;
+  std::string target_zone_;
+};
+
+struct EvacuationPlan {
+  ReconfigurationRequest request;
+  MemberChoice choice;
+  /// See StreamEvacuation.
+  std::string data_loss;
+};
+
+/// Returns the members that `request` would choose, given a `snapshot` with an entry for each node.
+/// The plan's request allows data loss only if no node at all could continue the stream without it.
+Result<EvacuationPlan> plan_evacuation(ReconfigurationRequest request, const Configuration& active,
+                                       const StatusSnapshot& snapshot, const ClusterState& cluster);
+
+/// Describes the loss of a forced promotion whose term starts at `start_lsn`.
+std::string describe_lost_commits(DatabaseKind database, Lsn start_lsn);
+
+}  // namespace walwitness
