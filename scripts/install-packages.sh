@@ -6,10 +6,11 @@ declare -A group_packages=(
   [build]="g++ make cmake ninja-build ccache mold pkg-config python3 libexpected-dev
     libfmt-dev libspdlog-dev libcli11-dev libtomlplusplus-dev nlohmann-json3-dev libisal-dev
     libssl-dev liblz4-dev libzstd-dev libcurl4-openssl-dev libpq-dev zlib1g-dev libgtest-dev
-    libgmock-dev libjemalloc-dev postgresql-server-dev-15 etcd-server openssl dpkg-dev file"
+    libgmock-dev libjemalloc-dev postgresql-server-dev-15 etcd-server openssl dpkg-dev file
+    libexpat1-dev"
   [test]="etcd-client postgresql-15 redis-tools python3-redis python3-pytest python3-pytest-xdist
     python3-pytest-timeout python3-psycopg spin prometheus git patroni python3-etcd haproxy
-    pgbouncer pgbackrest iproute2 python3-idna"
+    pgbouncer pgbackrest iproute2 python3-idna curl"
   [postgres]="postgresql-15 python3-psycopg"
   [benchmark]="fio postgresql-15 python3-psycopg redis-tools"
   [lint]="clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev flake8 mypy shellcheck"

@@ -1,1 +1,3 @@
-add_component(object_store DEPENDS walwitness_base PkgConfig::ZSTD)
+add_component(object_store
+              DEPENDS walwitness_io CURL::libcurl EXPAT::EXPAT nlohmann_json::nlohmann_json
+                      OpenSSL::Crypto PkgConfig::ZSTD)

@@ -6,21 +6,15 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
-#include "base/result_testing.h"
 #include "object_store/object_codec.h"
 #include "object_store/store_marker.h"
+#include "object_store/store_testing.h"
 
 namespace walwitness {
 namespace {
 
 ObjectId create_id(uint64_t log_bytes) {
   return {0xc1, "orders", SystemId{0x5d}, Term{3}, Lsn{0x1000000}, Lsn{0x1000000 + log_bytes}};
-}
-
-std::string join_parts(const std::vector<Bytes>& parts) {
-  std::string text;
-  for (const Bytes& part : parts) text += part.view();
-  return text;
 }
 
 std::string encode_log(const std::vector<Bytes>& log, BlockCompression compression) {

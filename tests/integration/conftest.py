@@ -1,3 +1,4 @@
+import contextlib
 import os
 import re
 import tempfile
@@ -10,8 +11,17 @@ pytest.register_assert_rewrite("lab", "postgres_lab", "postgres_stream", "worklo
 from lab import Lab  # noqa: E402
 from postgres_lab import PostgresLab, PostgresWorkload  # noqa: E402
 from postgres_stream import PostgresStream  # noqa: E402
+from s3_server import S3_PROGRAM, S3Server  # noqa: E402
 from walwitness_lab.postgres_programs import give_to_server_user  # noqa: E402
 from workload import Workload  # noqa: E402
+
+
+def pytest_configure():
+    """No program of a test may use the developer's AWS account, or a metadata service."""
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        del os.environ[name]
+    os.environ["AWS_CONFIG_FILE"] = os.environ["AWS_SHARED_CREDENTIALS_FILE"] = os.devnull
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 
 
 def pytest_xdist_auto_num_workers():
@@ -61,6 +71,17 @@ def start_workload(start_lab):
     yield start
     for workload in workloads:
         workload.stop_threads()
+
+
+@pytest.fixture
+def start_s3_server(tmp_path_factory):
+    """Starts an S3Server. Skips the test without WALWITNESS_S3_SERVER."""
+    if not S3_PROGRAM:
+        pytest.skip("WALWITNESS_S3_SERVER is not set")
+    with contextlib.ExitStack() as servers:
+        yield lambda has_tls=False: servers.enter_context(
+            S3Server(tmp_path_factory.mktemp("s3"), has_tls)
+        )
 
 
 @pytest.fixture
