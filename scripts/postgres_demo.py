@@ -1,4 +1,4 @@
-"""Fails over a PostgreSQL lab under load, and verifies every acknowledged transaction."""
+"""Fails over a PostgreSQL lab under load, verifies every commit, and then loads one log host."""
 
 import contextlib
 import itertools
@@ -21,6 +21,9 @@ FIRST_PRIMARY = "stream-0-home"
 CLIENT_COUNT = 4
 PHASE_SECONDS = 3
 TIMEOUT_SECONDS = 120
+# The synthetic nodes share the machine with the log host.
+RATE_PER_CORE = 5_000
+MAX_RATE = 400_000
 
 
 @dataclass
@@ -52,9 +55,11 @@ class Demo:
         )
 
     def start_cluster(self) -> None:
-        self.run_lab("up", "--database=postgres")
+        self.run_lab("up", "--database=postgres", "--tls")
         status = json.loads(self.run_lab("status", "--json"))
         os.environ["WALWITNESS_ETCD"] = status["etcd"]
+        for name, path in status["tls"].items():
+            os.environ[f"WALWITNESS_TLS_{name.upper()}"] = path
         for node in status["nodes"]:
             if node["stream"] == STREAM:
                 self.ports[node["name"]] = node["address"].rpartition(":")[2]
@@ -117,10 +122,32 @@ def wait_until(is_done: Callable[[], bool], description: str) -> None:
     sys.exit(f"FAILED: {TIMEOUT_SECONDS} s passed before {description}")
 
 
+def run_log_host_load() -> None:
+    """Lets 40 synthetic primaries commit through one log host, at a rate that suits the machine."""
+    rate = min(RATE_PER_CORE * len(os.sched_getaffinity(0)), MAX_RATE)
+    print(f"\nOffering one log host {rate} commits/s from 40 synthetic primaries", flush=True)
+    with tempfile.TemporaryDirectory(prefix="walwitness-demo-", dir="/var/tmp") as directory:
+        wal_path = f"{directory}/wal"
+        subprocess.run(["scripts/generate-pgbench-wal.sh", wal_path], check=True)
+        output = subprocess.check_output(
+            ["walwitness-bench", "witness", "--json", "--tls", f"--directory={directory}",
+             f"--postgres-wal={wal_path}", f"--rate={rate}", "--duration=5s",
+             "--witness-flags=--capacity 4GiB"],
+            env={name: value for name, value in os.environ.items() if "WALWITNESS" not in name},
+        )
+    report = json.loads(output)
+    print(f"{report['commits_per_s']:.0f} commits/s ({report['mb_per_s']:.0f} MB/s) over TLS on",
+          f"{report['witness_cpu_cores']:.1f} cores, verified by 80 synthetic standbys")
+    print(f"Latency: p50 {report['p50_us'] / 1000:.2f} ms,",
+          f"p99 of the worst stream {report['worst_stream_p99_us'] / 1000:.2f} ms")
+    print(f"Bytes sent to a standby per byte of WAL: {report['replica_bytes_per_log_byte']:.2f}")
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory(prefix="walwitness-demo-") as directory:
         demo = Demo(directory)
-        print("Starting a PostgreSQL primary, its witness and two standbys 30 ms away", flush=True)
+        print("Starting a PostgreSQL primary, its witness and two standbys 30 ms away, with TLS",
+              flush=True)
         try:
             demo.start_cluster()
             demo.run_failover()
@@ -128,6 +155,7 @@ def main() -> None:
         finally:
             with contextlib.suppress(subprocess.CalledProcessError):
                 demo.run_lab("down")
+    run_log_host_load()
 
 
 if __name__ == "__main__":
