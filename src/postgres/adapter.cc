@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 #include <list>
+#include <map>
+#include <mutex>
 
 #include "base/check.h"
 #include "postgres/login_file_monitor.h"
@@ -21,10 +23,12 @@ constexpr size_t kMaxHostSessionCount = 4096;
 class PostgresStreamAdapter final : public StreamAdapter {
  public:
   PostgresStreamAdapter(AdapterStream& stream, AdapterOptions options,
-                        std::shared_ptr<std::atomic<size_t>> host_session_count)
+                        std::shared_ptr<std::atomic<size_t>> host_session_count,
+                        std::shared_ptr<WalCompressor> compressor)
       : stream_(stream),
         options_(std::move(options)),
         host_session_count_(std::move(host_session_count)),
+        compressor_(std::move(compressor)),
         cluster_(stream) {}
   ~PostgresStreamAdapter() override { *host_session_count_ -= sessions_.size(); }
 
@@ -57,7 +61,7 @@ class PostgresStreamAdapter final : public StreamAdapter {
       if (replaced != sessions_.end()) replaced->close(status.error());
     }
     ++*host_session_count_;
-    sessions_.emplace_back(cluster_, std::move(client)).handle_state_change();
+    sessions_.emplace_back(cluster_, std::move(client), compressor_).handle_state_change();
   }
 
   void handle_state_change() override {
@@ -124,6 +128,7 @@ class PostgresStreamAdapter final : public StreamAdapter {
   AdapterStream& stream_;
   const AdapterOptions options_;
   const std::shared_ptr<std::atomic<size_t>> host_session_count_;
+  const std::shared_ptr<WalCompressor> compressor_;
   ClusterView cluster_;
   std::unique_ptr<PrimaryLink> link_;
   std::list<StandbySession> sessions_;
@@ -172,10 +177,21 @@ class PostgresAdapter final : public Adapter {
   }
 
   std::unique_ptr<StreamAdapter> create_stream_adapter(AdapterStream& stream) const override {
-    return std::make_unique<PostgresStreamAdapter>(stream, options_, session_count_);
+    EventLoop* forwarder_loop = stream.find_forwarder_loop();
+    return std::make_unique<PostgresStreamAdapter>(
+        stream, options_, session_count_,
+        get_compressor(forwarder_loop ? *forwarder_loop : stream.get_loop()));
   }
 
  private:
+  /// Thread-safe.
+  std::shared_ptr<WalCompressor> get_compressor(EventLoop& loop) const {
+    const std::lock_guard lock(compressors_mutex_);
+    std::shared_ptr<WalCompressor>& compressor = compressors_[&loop];
+    if (!compressor) compressor = std::make_shared<WalCompressor>(loop);
+    return compressor;
+  }
+
   void start_handshake(AdapterHost& host, std::unique_ptr<Connection> connection) {
     const size_t limit =
         get_connection_limit(host.get_control_loop(), options_.max_handshake_count, 8);
@@ -195,6 +211,8 @@ class PostgresAdapter final : public Adapter {
   const AdapterOptions options_;
   const std::shared_ptr<std::atomic<size_t>> session_count_ =
       std::make_shared<std::atomic<size_t>>();
+  mutable std::mutex compressors_mutex_;
+  mutable std::map<const EventLoop*, std::shared_ptr<WalCompressor>> compressors_;
   std::unique_ptr<UserTable> users_;
   std::optional<LoginFileMonitor> login_files_;
   std::list<std::unique_ptr<ClientHandshake>> handshakes_;

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
 #include <memory>
 
 #include "postgres/wire.h"
@@ -19,15 +18,16 @@ class CompressedWalTest : public testing::Test {
   }
   /// Returns the XLogData, or the error.
   std::string decompress_body(const std::string& body) {
-    const DecompressionResult result = decompress_wal_data(*context_, body, *output_);
-    return result.error ? result.error : std::string(output_->data(), result.body_bytes);
+    const auto [size, error] =
+        decompressor_->decompress_body(body, *frame_context_, *stream_context_);
+    return error ? error : std::string(decompressor_->get_output(), size);
   }
 
   const std::string fields_ = "start___end_____time____";
-  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{ZSTD_createDCtx(),
-                                                                      ZSTD_freeDCtx};
-  const std::unique_ptr<std::array<char, kMaxDecompressedBodyBytes>> output_ =
-      std::make_unique<std::array<char, kMaxDecompressedBodyBytes>>();
+  const std::shared_ptr<ZSTD_DCtx> frame_context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
+  const std::shared_ptr<ZSTD_DCtx> stream_context_{WalDecompressor::create_stream_context(),
+                                                   ZSTD_freeDCtx};
+  const std::unique_ptr<WalDecompressor> decompressor_ = std::make_unique<WalDecompressor>();
 };
 
 TEST_F(CompressedWalTest, KeepsTheHeaderAndRestoresTheWalUpToTheLimit) {
@@ -44,12 +44,39 @@ TEST_F(CompressedWalTest, RefusesWalAboveTheLimit) {
 
 TEST_F(CompressedWalTest, RefusesAMissingTruncatedOrForeignFrame) {
   const std::string frame = compress_wal(std::string(8192, 'x'));
-  EXPECT_EQ(decompress_body("z"), "The message has no zstd frame");
-  EXPECT_EQ(decompress_body("z" + fields_), "The message has no zstd frame");
+  EXPECT_EQ(decompress_body("z"), "The message has no content");
+  EXPECT_EQ(decompress_body("z" + fields_), "The message has no content");
   EXPECT_EQ(decompress_body("z" + fields_ + frame.substr(0, frame.size() - 1)),
             "Src size is incorrect");
   EXPECT_EQ(decompress_body("z" + fields_ + "this is not a zstd frame"),
             "Unknown frame descriptor");
+}
+
+TEST_F(CompressedWalTest, RestoresTheDocumentedLz4Message) {
+  using namespace std::string_literals;
+  EXPECT_EQ(decompress_body("l" + fields_ + "\0\0\0\x09\x50\x05\x01xyz"s),
+            "w" + fields_ + "x\0y\0\0\0\0\0z"s);
+}
+
+TEST_F(CompressedWalTest, RefusesAnInvalidLz4Message) {
+  const auto decompress_lz4 = [&](uint32_t wal_bytes, std::string_view block) {
+    return decompress_body("l" + fields_ +
+                           FieldWriter().write_integer(wal_bytes).write_bytes(block).take_output());
+  };
+  EXPECT_EQ(decompress_lz4(1, "\x20\x01x"), "w" + fields_ + "x");
+  EXPECT_EQ(decompress_lz4(1, ""), "The message has no LZ4 block");
+  EXPECT_EQ(decompress_lz4(1, "\x30\x01x"), "The LZ4 block is invalid");
+  EXPECT_EQ(decompress_lz4(2, "\x20\x03x"), "The LZ4 block holds less WAL than the message states");
+  EXPECT_EQ(decompress_lz4(kMaxCompressedWalBytes + 1, "\x20\x01x"),
+            "The WAL exceeds the limit of a message");
+}
+
+TEST_F(CompressedWalTest, RefusesAStreamThatEndsOrHasALargeWindow) {
+  EXPECT_EQ(decompress_body("s" + fields_ + compress_wal("x")),
+            "The connection's zstd frame has ended");
+  EXPECT_EQ(
+      decompress_body("s" + fields_ + compress_wal(std::string(2 * kMaxCompressedWalBytes, 'x'))),
+      "Frame requires too much memory for decoding");
 }
 
 TEST(StoredWalDataTest, AcceptsOnlyTheExactLengthAndASizeWithinTheLimit) {

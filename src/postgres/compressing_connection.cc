@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "postgres/compressed_wal.h"
-#include "postgres/wal_compressor.h"
 #include "postgres/wire.h"
 
 namespace walwitness::postgres {
@@ -28,9 +27,11 @@ Bytes encode_size_and_digest(const std::vector<Bytes>& parts) {
 
 class CompressingConnection final : public Connection {
  public:
-  CompressingConnection(EventLoop& loop, std::unique_ptr<Connection> connection,
-                        SentByteCount sent_bytes)
-      : loop_(&loop), connection_(std::move(connection)), sent_bytes_(std::move(sent_bytes)) {}
+  CompressingConnection(std::shared_ptr<WalCompressor> compressor,
+                        std::unique_ptr<Connection> connection, SentByteCount sent_bytes)
+      : compressor_(std::move(compressor)),
+        connection_(std::move(connection)),
+        sent_bytes_(std::move(sent_bytes)) {}
 
   void send(Bytes data) override {
     while (!data.empty()) {
@@ -52,7 +53,6 @@ class CompressingConnection final : public Connection {
   void send_copy(std::string_view data) override { send(Bytes(std::string(data))); }
 
   void move_to(EventLoop& target, Task on_moved) override {
-    loop_ = &target;
     connection_->move_to(target, std::move(on_moved));
   }
 
@@ -80,13 +80,13 @@ class CompressingConnection final : public Connection {
   }
 
   void encode_wal_data() {
-    thread_local WalCompressor compressor;
     if (header_[kFramingBytes] == kStoredWalDataType) {
       replace_wal(kStoredWalDataType, encode_size_and_digest(parts_));
     } else if (header_[kFramingBytes] != kWalDataType) {
       return;
-    } else if (Bytes frame = compressor.compress_wal(*loop_, parts_); !frame.empty()) {
-      replace_wal(kCompressedWalDataType, std::move(frame));
+    } else if (CompressedWal wal = compressor_->compress_wal(parts_, stream_context_);
+               !wal.content.empty()) {
+      replace_wal(wal.type, std::move(wal.content));
     }
     *sent_bytes_ += get_message_bytes();
   }
@@ -97,7 +97,8 @@ class CompressingConnection final : public Connection {
     parts_ = {std::move(content)};
   }
 
-  EventLoop* loop_;
+  const std::shared_ptr<WalCompressor> compressor_;
+  ZstdContext stream_context_{nullptr, ZSTD_freeCCtx};
   const std::unique_ptr<Connection> connection_;
   const SentByteCount sent_bytes_;
   /// The current message: up to kMaxHeaderBytes, and the rest.
@@ -108,10 +109,10 @@ class CompressingConnection final : public Connection {
 
 }  // namespace
 
-std::unique_ptr<Connection> compress_connection(EventLoop& loop,
+std::unique_ptr<Connection> compress_connection(std::shared_ptr<WalCompressor> compressor,
                                                 std::unique_ptr<Connection> connection,
                                                 SentByteCount sent_bytes) {
-  return std::make_unique<CompressingConnection>(loop, std::move(connection),
+  return std::make_unique<CompressingConnection>(std::move(compressor), std::move(connection),
                                                  std::move(sent_bytes));
 }
 

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "walwitness/event_loop.h"
+#include "postgres/wal_compressor.h"
 
 namespace walwitness::postgres {
 
@@ -12,10 +12,10 @@ namespace walwitness::postgres {
 using SentByteCount = std::shared_ptr<std::atomic<uint64_t>>;
 
 /// Returns a connection that compresses the XLogData among the server's messages that are sent on
-/// it, on whichever loop it has moved to, and adds their size to `sent_bytes`. `connection` belongs
-/// to `loop`, and its output so far ends with a complete message. XLogData that is sent with
-/// kStoredWalDataType has its WAL replaced by the size and the digest.
-std::unique_ptr<Connection> compress_connection(EventLoop& loop,
+/// it, and adds their size to `sent_bytes`. It must send on the loop of `compressor`. The output of
+/// `connection` so far ends with a complete message. XLogData that is sent with kStoredWalDataType
+/// has its WAL replaced by the size and the digest.
+std::unique_ptr<Connection> compress_connection(std::shared_ptr<WalCompressor> compressor,
                                                 std::unique_ptr<Connection> connection,
                                                 SentByteCount sent_bytes);
 

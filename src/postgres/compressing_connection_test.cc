@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <random>
 
 #include "postgres/compressed_wal.h"
@@ -33,22 +34,25 @@ class CompressingConnectionTest : public testing::Test {
       client_->set_handlers({.on_data = [this](const Bytes& data) { received_ += data.view(); },
                              .on_closed = [](const Error&) {}});
     });
-    server_ = compress_connection(loop_, loop_.get_network().connect("host:1"), sent_bytes_);
+    server_ = compress_connection(compressor_, loop_.get_network().connect("host:1"), sent_bytes_);
     server_->set_handlers({.on_data = [](const Bytes&) {}, .on_closed = [](const Error&) {}});
   }
 
   /// Returns what the client has received, with each message decompressed.
   std::string receive_messages() {
     world_.run_for(10s);
-    const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                       ZSTD_freeDCtx);
-    const auto output = std::make_unique<std::array<char, kMaxDecompressedBodyBytes>>();
+    const std::shared_ptr<ZSTD_DCtx> frame_context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+    const std::shared_ptr<ZSTD_DCtx> stream_context(WalDecompressor::create_stream_context(),
+                                                    ZSTD_freeDCtx);
+    const auto decompressor = std::make_unique<WalDecompressor>();
     std::string messages;
     for (FieldReader reader(received_); reader.is_valid() && !reader.is_complete();) {
       const auto type = static_cast<char>(reader.read_integer<uint8_t>());
       std::string_view body = reader.read_bytes(reader.read_integer<uint32_t>() - 4);
-      if (type == 'd' && body.starts_with(kCompressedWalDataType)) {
-        body = {output->data(), decompress_wal_data(*context, body, *output).body_bytes};
+      if (type == 'd' && is_compressed_wal_data(body)) {
+        ++message_counts_[body[0]];
+        body = {decompressor->get_output(),
+                decompressor->decompress_body(body, *frame_context, *stream_context).size};
       }
       messages += encode_message(type, body);
     }
@@ -57,11 +61,14 @@ class CompressingConnectionTest : public testing::Test {
 
   simulation::World world_;
   EventLoop& loop_ = world_.add_machine("host").start_process().get_loop();
+  const std::shared_ptr<WalCompressor> compressor_ = std::make_shared<WalCompressor>(loop_);
   const SentByteCount sent_bytes_ = std::make_shared<std::atomic<uint64_t>>();
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Connection> server_;
   std::unique_ptr<Connection> client_;
   std::string received_;
+  /// By the type of a compressed message.
+  std::map<char, int> message_counts_;
 };
 
 TEST_F(CompressingConnectionTest, RestoresEveryMessageHoweverTheOutputIsCut) {
@@ -90,27 +97,47 @@ TEST_F(CompressingConnectionTest, SendsIncompressibleWalUnchangedAndCountsBothKi
 }
 
 TEST_F(CompressingConnectionTest, CompressesEqualWalOnceAndNeverConfusesOtherWal) {
-  WalCompressor compressor;
+  ZstdContext stream(nullptr, ZSTD_freeCCtx);
+  const auto compress_wal = [&](const std::vector<Bytes>& parts) {
+    return compressor_->compress_wal(parts, stream).content;
+  };
   std::string wal = make_wal(5000, 1);
-  const Bytes frame = compressor.compress_wal(loop_, std::array{Bytes(wal)});
-  const std::array parts{Bytes(wal.substr(0, 7)), Bytes(wal.substr(7))};
+  const Bytes frame = compress_wal({Bytes(wal)});
   ASSERT_FALSE(frame.empty());
-  EXPECT_EQ(static_cast<const void*>(compressor.compress_wal(loop_, parts).data()), frame.data());
+  EXPECT_EQ(static_cast<const void*>(
+                compress_wal({Bytes(wal.substr(0, 7)), Bytes(wal.substr(7))}).data()),
+            frame.data());
   wal.back() ^= 1;
-  EXPECT_NE(compressor.compress_wal(loop_, std::array{Bytes(wal)}).view(), frame.view());
+  EXPECT_NE(compress_wal({Bytes(wal)}).view(), frame.view());
 }
 
-TEST_F(CompressingConnectionTest, LimitsTheCompressionInOneIteration) {
-  constexpr size_t kSize = WalCompressor::kMaxBytesPerIteration / 4;
-  WalCompressor compressor;
-  const auto is_compressed = [&](uint32_t seed) {
-    return !compressor.compress_wal(loop_, std::array{Bytes(make_wal(kSize, seed))}).empty();
+TEST_F(CompressingConnectionTest, CompressesASmallMessageWithTheEarlierOnesAsHistory) {
+  const std::string message = encode_wal_message(make_wal(1000, 1, /*alphabet_size=*/256));
+  std::string expected;
+  for (int index = 0; index < 100; ++index) expected += message;
+  server_->send_copy(expected);
+  EXPECT_TRUE(receive_messages() == expected);
+  EXPECT_EQ(message_counts_[kZstdStreamWalDataType], 100);
+  EXPECT_LT(received_.size(), expected.size() / 10);
+}
+
+TEST_F(CompressingConnectionTest, ChangesToLz4DuringABurstAndBackAfterIt) {
+  std::string expected;
+  const auto send_wal = [&](size_t size, uint32_t seed) {
+    const std::string message = encode_wal_message(make_wal(size, seed, /*alphabet_size=*/2));
+    server_->send_copy(message);
+    expected += message;
   };
-  for (uint32_t seed = 0; seed < 4; ++seed) EXPECT_TRUE(is_compressed(seed));
-  EXPECT_FALSE(is_compressed(4));
-  EXPECT_TRUE(is_compressed(3));
-  world_.run_for(1ms);
-  EXPECT_TRUE(is_compressed(4));
+  send_wal(1000, 0);
+  for (uint32_t seed = 1; seed <= 12; ++seed) send_wal(128 * kKiB + seed, seed);
+  send_wal(1001, 13);
+  world_.run_for(1s);
+  send_wal(1002, 14);
+  EXPECT_TRUE(receive_messages() == expected);
+  const std::map<char, int> expected_counts = {
+      {kZstdStreamWalDataType, 2}, {kZstdWalDataType, 8}, {kLz4WalDataType, 5}};
+  EXPECT_EQ(message_counts_, expected_counts);
+  EXPECT_LT(received_.size(), expected.size() / 4);
 }
 
 }  // namespace

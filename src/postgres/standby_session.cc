@@ -7,7 +7,8 @@
 
 namespace walwitness::postgres {
 
-StandbySession::StandbySession(ClusterView& cluster, std::unique_ptr<Client> client)
+StandbySession::StandbySession(ClusterView& cluster, std::unique_ptr<Client> client,
+                               const std::shared_ptr<WalCompressor>& compressor)
     : cluster_(cluster),
       stream_(cluster.get_stream()),
       client_(std::move(client)),
@@ -15,7 +16,7 @@ StandbySession::StandbySession(ClusterView& cluster, std::unique_ptr<Client> cli
       term_request_index_(cluster.request_term_check()) {
   if (client_->accepts_compression) {
     client_->connection =
-        compress_connection(stream_.get_loop(), std::move(client_->connection), sent_bytes_);
+        compress_connection(compressor, std::move(client_->connection), sent_bytes_);
   }
   if (EventLoop* forwarder_loop = stream_.find_forwarder_loop()) {
     client_->connection =

@@ -17,7 +17,9 @@ class StandbySession {
   /// Slot synchronization sleeps for up to 30 s between its queries.
   static constexpr Duration kSqlSilenceTimeout = std::chrono::seconds(90);
 
-  StandbySession(ClusterView& cluster, std::unique_ptr<Client> client);
+  /// `compressor` is that of the stream's forwarder loop, or without one, of the stream's loop.
+  StandbySession(ClusterView& cluster, std::unique_ptr<Client> client,
+                 const std::shared_ptr<WalCompressor>& compressor);
 
   /// Called when the session is new, and whenever the stream's role or configuration changes.
   void handle_state_change();

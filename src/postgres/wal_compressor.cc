@@ -4,13 +4,20 @@
 
 #include "base/check.h"
 #include "postgres/compressed_wal.h"
+#include "postgres/wire.h"
 
 namespace walwitness::postgres {
 namespace {
 
 /// See journal/wal-compression.md for the other levels.
-constexpr int kCompressionLevel = 1;
+constexpr int kZstdLevel = 1;
+/// With kStreamWindowLog, a connection's context takes 150 KB.
+constexpr int kStreamHashLog = 12;
+/// LZ4 then searches no matches, and only copies its input.
+constexpr int kMaxLz4Acceleration = 65537;
 constexpr size_t kMaxBlockCount = 64;
+/// Twice the send queue of a session, by which the standbys of a stream can be apart.
+constexpr size_t kMaxCachedBytes = 2 * kMiB;
 
 bool has_content(std::span<const Bytes> parts, std::string_view content) {
   for (const Bytes& part : parts) {
@@ -20,47 +27,88 @@ bool has_content(std::span<const Bytes> parts, std::string_view content) {
   return content.empty();
 }
 
+char* reserve_bytes(std::string& buffer, size_t size) {
+  buffer.resize(std::max(buffer.size(), size));
+  return buffer.data();
+}
+
+size_t check_zstd_result(size_t result) {
+  CHECK(ZSTD_isError(result) == 0, "cannot compress WAL: {}", ZSTD_getErrorName(result));
+  return result;
+}
+
 }  // namespace
 
-Bytes WalCompressor::compress_wal(EventLoop& loop, std::span<const Bytes> parts) {
+CompressedWal WalCompressor::compress_wal(std::span<const Bytes> parts, ZstdContext& stream) {
   size_t size = 0;
   for (const Bytes& part : parts) size += part.size();
+  if (size > kMaxCompressedWalBytes) return {};
   const auto cached = std::ranges::find_if(blocks_, [&](const Block& block) {
     return block.wal.size() == size && has_content(parts, block.wal);
   });
-  if (cached != blocks_.end()) return cached->frame;
-  if (size > kMaxCompressedWalBytes || !try_charge_iteration(loop, size)) return {};
+  if (cached != blocks_.end()) return cached->compressed;
 
-  while (blocks_.size() >= kMaxBlockCount || cached_bytes_ + size > kMaxBytesPerIteration) {
+  const TimePoint start_time = loop_.get_time();
+  const WalCodec codec = policy_.choose_codec(size, start_time);
+  std::string wal;
+  wal.reserve(size);
+  for (const Bytes& part : parts) wal += part.view();
+  if (codec == WalCodec::kZstd && size < kMinIndependentBytes) {
+    return {kZstdStreamWalDataType, Bytes(std::string(continue_stream(wal, stream)))};
+  }
+  const std::string_view content =
+      codec == WalCodec::kZstd
+          ? compress_with_zstd(wal)
+          : compress_with_lz4(wal, codec == WalCodec::kLz4 ? 1 : kMaxLz4Acceleration);
+  const char type = codec == WalCodec::kZstd ? kZstdWalDataType : kLz4WalDataType;
+  add_block(
+      {std::move(wal), {type, content.size() < size ? Bytes(std::string(content)) : Bytes()}});
+  policy_.record_compression(loop_.get_time() - start_time);
+  return blocks_.front().compressed;
+}
+
+void WalCompressor::add_block(Block block) {
+  cached_bytes_ += block.wal.size();
+  blocks_.push_front(std::move(block));
+  while (blocks_.size() > kMaxBlockCount || cached_bytes_ > kMaxCachedBytes) {
     cached_bytes_ -= blocks_.back().wal.size();
     blocks_.pop_back();
   }
-  cached_bytes_ += size;
-  Block& block = blocks_.emplace_front();
-  block.wal.reserve(size);
-  for (const Bytes& part : parts) block.wal += part.view();
-  block.frame = create_frame(block.wal);
-  return block.frame;
 }
 
-bool WalCompressor::try_charge_iteration(EventLoop& loop, size_t size) {
-  std::shared_ptr<size_t> byte_count = iteration_bytes_.lock();
-  if (!byte_count) {
-    iteration_bytes_ = byte_count = std::make_shared<size_t>();
-    loop.defer([byte_count] {});
+std::string_view WalCompressor::compress_with_zstd(std::string_view wal) {
+  char* const output = reserve_bytes(output_, ZSTD_compressBound(wal.size()));
+  return {output, check_zstd_result(ZSTD_compressCCtx(context_.get(), output, output_.size(),
+                                                      wal.data(), wal.size(), kZstdLevel))};
+}
+
+std::string_view WalCompressor::compress_with_lz4(std::string_view wal, int acceleration) {
+  char* const suppressed =
+      reserve_bytes(suppressed_wal_, get_bitmap_bytes(wal.size()) + wal.size());
+  const auto suppressed_bytes = static_cast<int>(suppress_zeros(wal, suppressed));
+  const int max_block_bytes = LZ4_compressBound(suppressed_bytes);
+  const std::string size_field =
+      FieldWriter().write_integer(static_cast<uint32_t>(wal.size())).take_output();
+  char* const output = reserve_bytes(output_, size_field.size() + max_block_bytes);
+  const int block_bytes = LZ4_compress_fast(suppressed, std::ranges::copy(size_field, output).out,
+                                            suppressed_bytes, max_block_bytes, acceleration);
+  CHECK(block_bytes > 0, "LZ4 cannot compress size={}", suppressed_bytes);
+  return {output, size_field.size() + block_bytes};
+}
+
+std::string_view WalCompressor::continue_stream(std::string_view wal, ZstdContext& stream) {
+  if (!stream) {
+    stream.reset(ZSTD_createCCtx());
+    ZSTD_CCtx_setParameter(stream.get(), ZSTD_c_compressionLevel, kZstdLevel);
+    ZSTD_CCtx_setParameter(stream.get(), ZSTD_c_windowLog, kStreamWindowLog);
+    ZSTD_CCtx_setParameter(stream.get(), ZSTD_c_hashLog, kStreamHashLog);
   }
-  if (*byte_count + size > kMaxBytesPerIteration) return false;
-  *byte_count += size;
-  return true;
-}
-
-Bytes WalCompressor::create_frame(std::string_view wal) {
-  output_.resize(std::max(output_.size(), ZSTD_compressBound(wal.size())));
-  const size_t size = ZSTD_compressCCtx(context_.get(), output_.data(), output_.size(), wal.data(),
-                                        wal.size(), kCompressionLevel);
-  CHECK(ZSTD_isError(size) == 0, "cannot compress size={}: {}", wal.size(),
-        ZSTD_getErrorName(size));
-  return size < wal.size() ? Bytes(output_.substr(0, size)) : Bytes();
+  ZSTD_inBuffer input{wal.data(), wal.size(), 0};
+  ZSTD_outBuffer output{reserve_bytes(output_, 2 * kMinIndependentBytes), output_.size(), 0};
+  const size_t unflushed_bytes =
+      check_zstd_result(ZSTD_compressStream2(stream.get(), &output, &input, ZSTD_e_flush));
+  CHECK(unflushed_bytes == 0, "zstd kept {} bytes of size={}", unflushed_bytes, wal.size());
+  return {output_.data(), output.pos};
 }
 
 }  // namespace walwitness::postgres

@@ -7,42 +7,56 @@
 #include <span>
 #include <string>
 
+#include "postgres/compression_policy.h"
 #include "walwitness/event_loop.h"
 
 namespace walwitness::postgres {
 
+/// What replaces the WAL of an XLogData message; see postgres/compressed_wal.h.
+struct CompressedWal {
+  char type = 0;
+  /// Empty if the WAL should be sent uncompressed.
+  Bytes content;
+};
+
+using ZstdContext = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
+
 /// Compresses WAL for all sessions of one loop. Not thread-safe.
 ///
-/// The current standbys of a stream get the same messages at the same time, so the latest frames
+/// The current standbys of a stream get the same messages at the same time, so the latest results
 /// are kept. They are found by their content, which needs no knowledge of streams or histories.
 class WalCompressor {
  public:
-  /// An overloaded loop gets more input per iteration, and sends the excess uncompressed. So
-  /// an iteration is delayed by at most the time for this many bytes.
-  static constexpr size_t kMaxBytesPerIteration = 2 * kMiB;
+  /// A smaller message compresses poorly by itself, so it continues its connection's zstd stream.
+  static constexpr size_t kMinIndependentBytes = 4 * kKiB;
 
-  /// Returns one zstd frame of the concatenated `parts`, or empty bytes if they should be sent
-  /// uncompressed.
-  Bytes compress_wal(EventLoop& loop, std::span<const Bytes> parts);
+  /// The methods are called on `loop`.
+  explicit WalCompressor(EventLoop& loop) : loop_(loop) {}
+
+  /// Compresses the concatenated `parts`. `stream` belongs to the connection and is null at first.
+  /// Every result must be sent on that connection, in order.
+  CompressedWal compress_wal(std::span<const Bytes> parts, ZstdContext& stream);
 
  private:
   struct Block {
     std::string wal;
-    Bytes frame;
+    CompressedWal compressed;
   };
 
-  /// Returns false if `size` more bytes would exceed kMaxBytesPerIteration.
-  bool try_charge_iteration(EventLoop& loop, size_t size);
-  Bytes create_frame(std::string_view wal);
+  /// These three return a part of output_.
+  std::string_view compress_with_zstd(std::string_view wal);
+  std::string_view compress_with_lz4(std::string_view wal, int acceleration);
+  std::string_view continue_stream(std::string_view wal, ZstdContext& stream);
+  void add_block(Block block);
 
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context_{ZSTD_createCCtx(),
-                                                                      ZSTD_freeCCtx};
+  EventLoop& loop_;
+  CompressionPolicy policy_;
+  const ZstdContext context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
+  std::string suppressed_wal_;
   std::string output_;
   /// Newest first.
   std::deque<Block> blocks_;
   size_t cached_bytes_ = 0;
-  /// Expires at the end of the loop's iteration.
-  std::weak_ptr<size_t> iteration_bytes_;
 };
 
 }  // namespace walwitness::postgres

@@ -51,7 +51,7 @@ void WalDownload::start_timeline() {
 }
 
 void WalDownload::handle_message(std::string_view body) {
-  if (handlers_->decompress_wal && body.starts_with(kCompressedWalDataType)) {
+  if (handlers_->decompress_wal && is_compressed_wal_data(body)) {
     Result<WalData> wal = handlers_->decompress_wal(body);
     return wal ? handle_wal(std::move(*wal)) : end_download(wal.error());
   }

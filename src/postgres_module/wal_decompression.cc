@@ -16,8 +16,9 @@ namespace {
 const WalReceiverFunctionsType* next_functions = nullptr;
 WalReceiverFunctionsType functions;
 /// Set only in a WAL receiver that has asked for compression.
-ZSTD_DCtx* context = nullptr;
-char decompressed_body[postgres::kMaxDecompressedBodyBytes];
+ZSTD_DCtx* frame_context = nullptr;
+ZSTD_DCtx* stream_context = nullptr;
+constinit postgres::WalDecompressor decompressor;
 /// In shared memory, and used by one WAL receiver at a time: the previous one found that its
 /// segment differs from the witness's, so this one asks for all of the segment.
 bool* has_different_segment = nullptr;
@@ -25,14 +26,16 @@ bool* has_different_segment = nullptr;
 /// libpq takes `options` from the environment unless primary_conninfo has them. A WAL receiver
 /// connects once, and starts no other program.
 void request_compression() {
-  context = ZSTD_createDCtx();
+  frame_context = ZSTD_createDCtx();
+  stream_context = postgres::WalDecompressor::create_stream_context();
   const char* options = std::getenv("PGOPTIONS");
   const char* value = psprintf("%s %s", options ? options : "", postgres::kCompressionOption);
   if (!std::exchange(*has_different_segment, false)) {
     value = psprintf("%s %s" UINT64_FORMAT, value, postgres::kStoredEndOption,
                      GetXLogReplayRecPtr(nullptr));
   }
-  if (context == nullptr || setenv("PGOPTIONS", value, /*replace=*/1) != 0) {
+  if (frame_context == nullptr || stream_context == nullptr ||
+      setenv("PGOPTIONS", value, /*replace=*/1) != 0) {
     ereport(ERROR, errcode(ERRCODE_OUT_OF_MEMORY), errmsg("out of memory"));
   }
 }
@@ -72,7 +75,8 @@ bool read_stored_wal(TimeLineID timeline, const postgres::StoredWalData& stored,
 /// A new timeline's first segment begins with the WAL of the timeline that was last replayed.
 size_t restore_stored_wal(std::string_view body) {
   const postgres::StoredWalData stored = postgres::parse_stored_wal_data(body);
-  char* wal = decompressed_body + postgres::kWalDataHeaderBytes;
+  char* const output = decompressor.get_output();
+  char* wal = output + postgres::kWalDataHeaderBytes;
   TimeLineID replayed_timeline = 0;
   GetXLogReplayRecPtr(&replayed_timeline);
   if (stored.size == 0 || !(read_stored_wal(replayed_timeline, stored, wal) ||
@@ -84,29 +88,29 @@ size_t restore_stored_wal(std::string_view body) {
                static_cast<uint32>(stored.begin_lsn >> 32), static_cast<uint32>(stored.begin_lsn)),
         errdetail("The next connection receives the whole segment."));
   }
-  memcpy(decompressed_body, body.data(), postgres::kWalDataHeaderBytes);
-  decompressed_body[0] = postgres::kWalDataType;
+  memcpy(output, body.data(), postgres::kWalDataHeaderBytes);
+  output[0] = postgres::kWalDataType;
   return postgres::kWalDataHeaderBytes + stored.size;
 }
 
 size_t decompress_wal(std::string_view body) {
   const postgres::DecompressionResult result =
-      postgres::decompress_wal_data(*context, body, decompressed_body);
+      decompressor.decompress_body(body, *frame_context, *stream_context);
   if (result.error != nullptr) {
     ereport(ERROR, errcode(ERRCODE_PROTOCOL_VIOLATION),
             errmsg("could not decompress a WAL message of %zu bytes from the witness", body.size()),
             errdetail("%s.", result.error));
   }
-  return result.body_bytes;
+  return result.size;
 }
 
 int receive_message(WalReceiverConn* connection, char** body, pgsocket* socket) {
   const int body_bytes = (next_functions->walrcv_receive)(connection, body, socket);
-  if (context == nullptr || body_bytes <= 0) return body_bytes;
+  if (frame_context == nullptr || body_bytes <= 0) return body_bytes;
   const std::string_view received(*body, static_cast<size_t>(body_bytes));
   const bool is_stored = received.front() == postgres::kStoredWalDataType;
-  if (!is_stored && received.front() != postgres::kCompressedWalDataType) return body_bytes;
-  *body = decompressed_body;
+  if (!is_stored && !postgres::is_compressed_wal_data(received)) return body_bytes;
+  *body = decompressor.get_output();
   return static_cast<int>(is_stored ? restore_stored_wal(received) : decompress_wal(received));
 }
 

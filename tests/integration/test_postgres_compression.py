@@ -15,7 +15,7 @@ from postgres_stream import (
 )
 from test_monitoring import fetch_metrics
 
-COMPRESSION_OPTION = "-c walwitness_receiver.compression=zstd"
+COMPRESSION_OPTION = "-c walwitness_receiver.compression=on"
 PREFIX_BYTES = 900_000
 MISMATCH_TEXT = "differs from the witness's"
 

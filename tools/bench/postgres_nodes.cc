@@ -26,13 +26,12 @@ Result<std::unique_ptr<PostgresServer>> create_server(EventLoop& loop,
 }
 
 /// The result is valid until this thread's next call.
-Result<postgres::WalData> decompress_wal(std::string_view body) {
-  using Output = std::array<char, postgres::kMaxDecompressedBodyBytes>;
-  thread_local const auto output = std::make_shared<Output>();
-  thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  const auto [body_bytes, error] = postgres::decompress_wal_data(*context, body, *output);
+Result<postgres::WalData> decompress_wal(std::string_view body, ZSTD_DCtx& stream_context) {
+  thread_local const auto decompressor = std::make_shared<postgres::WalDecompressor>();
+  thread_local const std::shared_ptr<ZSTD_DCtx> frame_context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  const auto [size, error] = decompressor->decompress_body(body, *frame_context, stream_context);
   if (error) return make_error(ErrorCode::kProtocolError, "cannot decompress WAL: {}", error);
-  const Bytes message(std::shared_ptr<const char>(output, output->data()), body_bytes);
+  const Bytes message(std::shared_ptr<const char>(decompressor, decompressor->get_output()), size);
   const Lsn begin_lsn{postgres::FieldReader(body.substr(1)).read_integer<uint64_t>()};
   return postgres::WalData{begin_lsn, message.slice(postgres::kWalDataHeaderBytes)};
 }
@@ -116,6 +115,8 @@ class PostgresStandby final : public SyntheticReplica {
                            {"sslmode", options_.tls ? "require" : "disable"},
                            {"sslcert", options_.tls_files.certificate_file},
                            {"sslkey", options_.tls_files.key_file}}});
+    const std::shared_ptr<ZSTD_DCtx> stream_context(
+        postgres::WalDecompressor::create_stream_context(), ZSTD_freeDCtx);
     download_.emplace(
         *connection_,
         postgres::ClusterMetadata{.segment_bytes = WalGenerator::kSegmentBytes, .timeline = 1},
@@ -125,7 +126,10 @@ class PostgresStandby final : public SyntheticReplica {
             .on_wal = [this](const postgres::WalData& wal) { receive_wal(wal.data.view()); },
             .on_keepalive = [this](const postgres::Keepalive&) { schedule_status(); },
             .on_ended = [this](const Error& error) { handle_end(error); },
-            .decompress_wal = decompress_wal});
+            .decompress_wal =
+                [stream_context](std::string_view body) {
+                  return decompress_wal(body, *stream_context);
+                }});
   }
 
   void close_session() override {
