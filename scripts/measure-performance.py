@@ -143,6 +143,7 @@ def collect_latency_figures(report: dict[str, Any]) -> Figures:
         "p99": find_highest_latency(busy_groups, "worst_stream_p99_us"),
         "win": find_highest_latency(groups, "worst_window_p99_us"),
         "fail": report["failed_commits"] or None,
+        "timedout": sum(group.get("late_commits_per_s", 0) for group in groups) / 1000 or None,
     }
     if figures["win"] is None:
         # Release 0.1.0 has windows only per group.
@@ -162,6 +163,9 @@ def collect_figures(report: dict[str, Any], errors: str) -> Figures:
     figures["rss"] = report["witness_rss_mb"]
     figures["bench"] = report["bench_cpu_cores"]
     figures["late"] = find_highest_latency([report], "send_delay_p99_us")
+    if "compressed WAL" in report["labels"]:
+        figures["sent"] = report.get("replica_bytes_per_log_byte")
+        figures["lag"] = find_highest_latency([report], "replica_lag_p99_us")
     if "both witnesses on one device" in report["labels"]:
         figures["gap"] = find_highest_latency([report], "longest_commit_gap_us")
     if "trials" in report:

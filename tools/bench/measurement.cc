@@ -24,6 +24,7 @@ void CommitStatistics::merge(const CommitStatistics& other) {
   failed_count += other.failed_count;
   completed_count += other.completed_count;
   completed_bytes += other.completed_bytes;
+  late_count += other.late_count;
 }
 
 Duration CommitStatistics::get_latency(double quantile) const {
@@ -53,10 +54,10 @@ void StreamMeter::record_commit(TimePoint scheduled_time, TimePoint time, uint64
   if (time != last_commit_time_) record_gap(time);
   last_commit_time_ = time;
   gap_begin_time_ = outstanding_count_ > 0 ? std::optional(time) : std::nullopt;
-  if (is_late || !schedule_.is_measured(time)) return;
+  if (!schedule_.is_measured(time)) return;
   for (CommitStatistics* statistics : {&statistics_, &get_window(time)}) {
-    ++statistics->completed_count;
-    statistics->completed_bytes += byte_count;
+    ++(is_late ? statistics->late_count : statistics->completed_count);
+    if (!is_late) statistics->completed_bytes += byte_count;
   }
 }
 

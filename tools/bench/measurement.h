@@ -38,6 +38,8 @@ struct CommitStatistics {
   uint64_t failed_count = 0;
   uint64_t completed_count = 0;
   uint64_t completed_bytes = 0;
+  /// Commits that were acknowledged after the timeout. They count as failed, not as completed.
+  uint64_t late_count = 0;
 };
 
 /// The length of the windows in which each stream's p99 is judged. The last one of a run also

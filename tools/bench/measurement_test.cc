@@ -43,6 +43,15 @@ TEST_F(WorstWindowTest, FindsStallThatOtherStreamsAndWindowsHide) {
   EXPECT_EQ(measurement_.find_worst_window(nullptr).start_offset, 4s);
 }
 
+TEST_F(WorstWindowTest, CommitAfterTheTimeoutIsLateAndFailed) {
+  record_commits(0, 0s, 2, workload_.timing.commit_timeout);
+  record_commits(0, 0s, 3, workload_.timing.commit_timeout + 1ns);
+  const CommitStatistics& statistics = measurement_.get_meter(0).get_statistics();
+  EXPECT_EQ(statistics.completed_count, 2);
+  EXPECT_EQ(statistics.late_count, 3);
+  EXPECT_EQ(statistics.failed_count, 3);
+}
+
 TEST_F(WorstWindowTest, QuietStreamsCountAsOne) {
   record_commits(0, 0s, 10000, 10ns);
   record_commits(1, 0s, 1, 90ns);

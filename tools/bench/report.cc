@@ -22,6 +22,7 @@ void add_commit_figures(const CommitStatistics& statistics, Duration duration, J
   output["p99_us"] = convert_to_microseconds(statistics.get_latency(0.99));
   output["p999_us"] = convert_to_microseconds(statistics.get_latency(0.999));
   output["failed_commits"] = statistics.failed_count;
+  output["late_commits_per_s"] = round_figure(static_cast<double>(statistics.late_count) / seconds);
 }
 
 /// Adds the figures of one group's streams, or of all streams.

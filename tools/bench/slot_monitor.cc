@@ -24,10 +24,11 @@ uint64_t find_lag_bytes(const HostStatus& status, const std::string& stream_name
 
 void SlotMonitor::record_status(HostStatus status, Duration offset) {
   peak_live_ratio_ = std::max(peak_live_ratio_, compute_live_ratio(status));
-  broken_slot_count_ = 0;
+  broken_slot_count_ = sent_bytes_ = 0;
   for (const StreamStatus& stream : status.streams) {
     if (!stream.stream.starts_with(stream_prefix_)) continue;
     for (const SlotStatus& slot : stream.slots) {
+      sent_bytes_ += slot.sent_bytes;
       if (slot.slot.state != SlotState::kBroken) continue;
       ++broken_slot_count_;
       if (first_break_offset_) continue;

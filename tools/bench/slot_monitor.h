@@ -16,10 +16,13 @@ class SlotMonitor {
   void record_status(HostStatus status, Duration offset);
   /// Adds `broken_slots`, `peak_live_ratio` and the `first_break_*` fields of docs/benchmarking.md.
   void add_figures(Json& report) const;
+  /// Returns the sum over all replicas in the last status.
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
 
  private:
   std::string stream_prefix_;
   uint64_t broken_slot_count_ = 0;
+  uint64_t sent_bytes_ = 0;
   double peak_live_ratio_ = 0;
   /// The last sample before the first one with a broken slot.
   HostStatus intact_status_;

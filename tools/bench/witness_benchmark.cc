@@ -147,18 +147,21 @@ class WitnessBenchmark {
                  ? take_node(create_postgres_standby(loop, stream, index, *postgres))
                  : create_native_replica(loop, stream, stream.configuration.replicas[index].name);
     };
-    nodes_.replicas.emplace(std::span(harness_.worker_loops).subspan(options_.primary_thread_count),
-                            get_replica_count(), create_replica);
+    nodes_.replicas.emplace(
+        std::span(harness_.worker_loops).subspan(options_.count_primary_loops()),
+        get_replica_count(), create_replica);
     return status;
   }
 
   std::vector<EventLoop*> list_primary_loops() const {
-    const std::span<EventLoop* const> loops = harness_.worker_loops;
-    const size_t count =
-        options_.bulk_stream_count == 0 ? options_.primary_thread_count : streams_.size();
-    std::vector<EventLoop*> primary_loops(count, loops.back());
-    for (size_t index = 0; index < count - options_.bulk_stream_count; ++index) {
-      primary_loops[index] = loops[index % options_.primary_thread_count];
+    const std::vector<std::string>& names = options_.isolated_group_names;
+    std::vector<EventLoop*> primary_loops;
+    for (const SyntheticStream& stream : streams_) {
+      const auto name = std::ranges::find(names, stream.load.group->name);
+      const size_t index = name == names.end()
+                               ? primary_loops.size() % options_.primary_thread_count
+                               : options_.primary_thread_count + (name - names.begin());
+      primary_loops.push_back(harness_.worker_loops[index]);
     }
     return primary_loops;
   }
@@ -280,6 +283,8 @@ class WitnessBenchmark {
       payload_bytes += primary.get_committed_payload_bytes();
     });
     report["compression_ratio"] = divide(payload_bytes, sum_committed_bytes());
+    report["replica_bytes_per_log_byte"] =
+        divide(slot_monitor_.get_sent_bytes(), sum_committed_bytes() * options_.replica_count);
     report["disk_bytes_per_log_byte"] =
         divide(facts_.witness_usage.value_or(ProcessUsage{}).written_bytes, measured_log_bytes_);
   }

@@ -26,14 +26,16 @@ struct WitnessBenchmarkOptions {
   Duration max_replica_lag{};
   /// How long replicas may take, after the load, to receive the rest of the log.
   Duration catch_up_timeout = std::chrono::seconds(60);
-  /// Of the harness's worker loops. The others run the replicas.
+  /// The harness's worker loops are these, then one per isolated group, and then the replicas'.
   size_t primary_thread_count = 0;
-  /// The last streams of the workload. Their primaries run with replicas on the last worker loop,
-  /// so that generating large records delays no other primary.
-  size_t bulk_stream_count = 0;
+  /// The primaries of each such group have a thread to themselves, so that only the log host lets
+  /// them delay other groups, or be delayed.
+  std::vector<std::string> isolated_group_names;
   /// Adds the tables `phases` and `threads`. Requires a traced log host.
   bool reports_phases = false;
   std::vector<std::string> labels;
+
+  size_t count_primary_loops() const { return primary_thread_count + isolated_group_names.size(); }
 };
 
 /// Creates new streams on `hosts`, of which the first is their owner, runs the workload on them and

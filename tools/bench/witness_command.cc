@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "base/units.h"
 #include "program/runtime.h"
+#include "program/thread_scheduling.h"
 #include "replication/record_format.h"
 #include "tools/bench/commands.h"
 #include "tools/bench/witness_benchmark.h"
@@ -33,7 +34,7 @@ struct WitnessOptions : LoadOptions {
                    .sizes = {{kMiB}}};
   std::string witness_flags;
   std::string wal_path;
-  bool compresses_wal = false;
+  bool compresses_wal = true;
   bool uses_generated_tls = false;
 };
 
@@ -171,11 +172,15 @@ Status load_postgres_options(WitnessOptions& options) {
   return {};
 }
 
-/// Tells the threads apart in the table of --phases and in a profile.
-void name_threads(const Harness& harness, size_t primary_count, size_t replica_count) {
-  for (size_t index = primary_count; index < harness.worker_loops.size(); ++index) {
+/// Real standbys and logins take no core from a primary, so their threads must preempt none. The
+/// names tell the threads apart in the table of --phases and in a profile.
+void prepare_threads(const Harness& harness, size_t primary_count, size_t replica_count) {
+  for (size_t index = 0; index < harness.worker_loops.size(); ++index) {
+    EventLoop& loop = *harness.worker_loops[index];
+    loop.post(index < primary_count ? request_short_time_slice : request_batch_scheduling);
+    if (index < primary_count) continue;
     const char* name = index < primary_count + replica_count ? "replica" : "login";
-    harness.worker_loops[index]->post([name] { pthread_setname_np(pthread_self(), name); });
+    loop.post([name] { pthread_setname_np(pthread_self(), name); });
   }
 }
 
@@ -185,7 +190,9 @@ Status run_witness(WitnessOptions& options) {
   benchmark.replica_count = options.replica_count;
   benchmark.max_replica_lag = options.max_replica_lag;
   benchmark.workload.groups = list_groups(options, options.group.rate);
-  benchmark.bulk_stream_count = options.bulk_group.stream_count;
+  for (const Group* group : {&options.idle_group, &options.bulk_group}) {
+    if (group->stream_count > 0) benchmark.isolated_group_names.push_back(group->name);
+  }
   options.host.is_traced = benchmark.reports_phases;
   RETURN_IF_ERROR(validate_options(options));
   std::unique_ptr<TemporaryDirectory> certificate_directory;
@@ -203,7 +210,7 @@ Status run_witness(WitnessOptions& options) {
   const std::string prefix = benchmark.stream_prefix;
   const auto coordinate = [&](Harness& harness) -> Status {
     benchmark.labels = list_labels(options);
-    name_threads(harness, benchmark.primary_thread_count, replica_thread_count);
+    prepare_threads(harness, benchmark.count_primary_loops(), replica_thread_count);
     if (benchmark.postgres) {
       std::vector<EventLoop*>& loops = harness.worker_loops;
       benchmark.postgres->login_loops.assign(loops.end() - kLoginThreadCount, loops.end());
@@ -226,7 +233,7 @@ Status run_witness(WitnessOptions& options) {
   };
   const size_t login_thread_count = benchmark.postgres ? kLoginThreadCount : 0;
   return run_harness(options.runtime,
-                     benchmark.primary_thread_count + replica_thread_count + login_thread_count,
+                     benchmark.count_primary_loops() + replica_thread_count + login_thread_count,
                      coordinate);
 }
 
@@ -322,8 +329,8 @@ void add_witness_command(CLI::App& program) {
                   "Speak PostgreSQL's protocol, with the records in this file of WAL segments")
       ->excludes("--address", "--payload", "--compression");
   command
-      .add_flag("--compress-wal", options->compresses_wal,
-                "The standbys ask for compressed WAL, as the module does")
+      .add_flag("!--no-compress-wal", options->compresses_wal,
+                "The standbys do not ask for compressed WAL, like one without the module")
       ->needs("--postgres-wal");
   command.add_option("--idle-streams", options->idle_group.stream_count, "Further, quiet streams");
   command.add_option("--idle-rate", options->idle_stream_rate, "Commits per second of each");
