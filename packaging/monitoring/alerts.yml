@@ -83,6 +83,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The WAL archive of stream {{ $labels.stream }} has a gap, or a promotion would leave one"
+      - alert: WalwitnessOverrideUsed
+        expr: max by (stream) (walwitness_controller_stream_override_timestamp_seconds > 0) > time() - 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "An operator has overridden a safety check of stream {{ $labels.stream }}; see walwitness history"
       - alert: WalwitnessOrphanedLog
         expr: sum by (stream) (walwitness_stream_orphaned_bytes) > 0
         labels: {severity: warning}

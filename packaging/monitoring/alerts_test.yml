@@ -13,6 +13,8 @@ tests:
         values: 1x54 stale
       - series: walwitness_controller_stream_term{instance="c",stream="s",cause="primary_failed"}
         values: _x55 2x15
+      - series: walwitness_controller_stream_override_timestamp_seconds{instance="c",stream="s"}
+        values: 0x29 1800x70
       - series: walwitness_controller_stream_witnesses{instance="c",stream="s"}
         values: 2x29 1x30
       - series: walwitness_controller_stream_configured_witnesses{instance="c",stream="s"}
@@ -101,6 +103,7 @@ tests:
           - {labels: '{alertname="WalwitnessStreamThrottled"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNotPromotable"}', value: 1}
           - {labels: '{alertname="WalwitnessArchiveIncomplete"}', value: 1}
+          - {labels: '{alertname="WalwitnessOverrideUsed"}', value: 1}
           - {labels: '{alertname="WalwitnessOrphanedLog"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaDisconnected"}', value: 1}
           - {labels: '{alertname="WalwitnessReplicaNearCap"}', value: 1}
@@ -121,6 +124,9 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertname="WalwitnessFailover"})
         eval_time: 69m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="WalwitnessOverrideUsed"})
+        eval_time: 91m
         exp_samples: []
     alert_rule_test:
       - alertname: WalwitnessNoLeader

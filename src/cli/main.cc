@@ -12,6 +12,7 @@ int main(int argument_count, char** arguments) {
                        add_replica_commands(program);
                        add_postgres_commands(program);
                        add_status_command(program);
+                       add_history_command(program);
                        add_reconfiguration_commands(program);
                        add_certificate_command(program);
                        add_access_command(program);

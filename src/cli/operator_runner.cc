@@ -1,8 +1,12 @@
 #include "cli/operator_runner.h"
 
 #include <fmt/format.h>
+#include <pwd.h>
+#include <unistd.h>
 
 #include "base/check.h"
+#include "io/socket_address.h"
+#include "io/tls_context.h"
 #include "operator/status_format.h"
 #include "postgres_control/commands/cluster_client.h"
 #include "postgres_control/postgres_driver.h"
@@ -11,6 +15,15 @@ namespace walwitness {
 namespace {
 
 using RuntimeAction = std::function<Status(Runtime&, Registry&, const OperatorOptions&)>;
+
+/// Returns the common name of the certificate, or USER@HOST without one.
+std::string get_actor(const Runtime& runtime) {
+  if (runtime.get_tls_context()) return runtime.get_tls_context()->pin_common_name();
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs yet.
+  const passwd* user = getpwuid(getuid());
+  return fmt::format("{}@{}", user ? user->pw_name : std::to_string(getuid()),
+                     get_local_host_name());
+}
 
 void set_runtime_action(CLI::App& command, RuntimeAction action) {
   auto runtime_options = std::make_shared<RuntimeOptions>();
@@ -25,6 +38,7 @@ void set_runtime_action(CLI::App& command, RuntimeAction action) {
     ASSIGN_OR_RETURN(const auto runtime, Runtime::create(*runtime_options));
     ASSIGN_OR_RETURN(Registry* const registry, runtime->get_registry());
     options->reconfiguration.driver_factories = get_driver_factories(*registry);
+    options->reconfiguration.actor = get_actor(*runtime);
     return action(*runtime, *registry, *options);
   });
 }

@@ -4,6 +4,7 @@
 #include "base/units.h"
 #include "controller/detection/host_monitor.h"
 #include "controller/detection/stream_supervisor.h"
+#include "controller/events/event_recorder.h"
 #include "controller/leadership/cluster_record_writer.h"
 #include "controller/leadership/continuity_monitor.h"
 #include "controller/leadership/leader_election.h"
@@ -59,6 +60,11 @@ class ControllerImpl final : public Controller {
         tick_timer_(loop.create_timer([this] { handle_tick(); })) {
     // Most failovers then end before their first heartbeat, which every log host would receive.
     options_.reconfiguration.heartbeat_interval = options.reconfiguration.pending_timeout / 2;
+    if (options_.reconfiguration.actor.empty()) {
+      options_.reconfiguration.actor = "controller:" + options.name;
+    }
+    options_.reconfiguration.list_stored_events =
+        std::bind_front(&EventRecorder::list_stored_events, &event_recorder_);
     registry.start_monitoring();
     // One watch, so that a stream is never seen before the nodes that it names.
     watch_ = registry.watch(kRootKeyPrefix, Registry::Match::kPrefix,
@@ -87,7 +93,8 @@ class ControllerImpl final : public Controller {
       const Configuration& active = stream->record.active;
       streams.push_back({name, active.term, find_activation_cause(stream->record),
                          failures == supervision_.failure_counts.end() ? 0 : failures->second,
-                         list_counted_witnesses(active).size(), active.witness_count});
+                         list_counted_witnesses(active).size(), active.witness_count,
+                         event_recorder_.get_override_time(name)});
     }
     return streams;
   }
@@ -112,6 +119,7 @@ class ControllerImpl final : public Controller {
         have_nodes_changed = true;
         handle_node_change(entry.key.substr(kNodeKeyPrefix.size()));
       }
+      event_recorder_.apply_entry(entry);
     }
     if (have_nodes_changed) update_monitors();
     review_rollback();
@@ -199,6 +207,7 @@ class ControllerImpl final : public Controller {
       if (!stream || supervisor == supervisors_.end()) continue;
       if (!find_witness(stream->record.active, host)) continue;
       if (status) supervisor->second->record_report(*stream, host, request_time, reports[name]);
+      if (reports[name]) event_recorder_.record_report(request_time, *reports[name]);
       if (supervisor->second->review_stream(*stream)) unsettled_streams_.insert(name);
     }
   }
@@ -239,6 +248,10 @@ class ControllerImpl final : public Controller {
       unsettled_streams_.insert(streams.begin(), streams.end());
     }
     review_unsettled_streams();
+    if (!is_rolled_back_) {
+      event_recorder_.write_events(
+          {is_leader_, supervision_.scheduler.count_running(WorkClass::kFailover) > 0});
+    }
     if (on_stopped_ && (!election_.is_holding_key() || loop_.get_time() >= *stop_deadline_)) {
       std::exchange(on_stopped_, {})();
     }
@@ -307,6 +320,7 @@ class ControllerImpl final : public Controller {
   LeaderElection election_;
   ClusterRecordWriter cluster_record_writer_{supervision_.context, cluster_};
   ContinuityMonitor continuity_monitor_{supervision_.context, cluster_, supervision_.may_act};
+  EventRecorder event_recorder_{supervision_.context, cluster_};
   LeaderMonitor leader_monitor_{supervision_.times};
   std::map<std::string, std::unique_ptr<HostMonitor>> monitors_;
   std::map<std::string, std::unique_ptr<StreamSupervisor>> supervisors_;

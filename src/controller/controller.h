@@ -63,6 +63,8 @@ struct StreamStatistics {
   uint64_t failure_count = 0;
   uint64_t counted_witness_count = 0;
   uint64_t configured_witness_count = 0;
+  /// Since 1970: when the last override was used, or 0.
+  Duration override_time{};
 };
 
 /// Detects failures and reconfigures streams while it holds the leader lease. Keeps no state of its

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "registry/event_log.h"
 
 namespace walwitness {
 namespace {
@@ -12,11 +13,12 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 StreamUpdate::StreamUpdate(const ControlContext& context, const std::string& stream,
                            std::optional<StoredStream> known, Edit edit,
-                           Callback<StoredStream> on_done)
+                           Callback<StoredStream> on_done, ChangeOrigin origin)
     : context_(context),
       key_(kStreamKeyPrefix + stream),
       edit_(std::move(edit)),
       on_done_(std::move(on_done)),
+      origin_(std::move(origin)),
       should_read_reports_(!known),
       store_id_(context.registry.get_store_id()),
       deadline_(context.loop.get_time() + context.options.registry_timeout),
@@ -74,12 +76,14 @@ void StreamUpdate::edit_record(StoredStream stream, std::string value) {
     return finish(make_error(ErrorCode::kDataLoss, "{}", describe_rollback(reason)));
   }
   store_id_ = store_id;
+  const StreamRecord before = stream.record;
   const Result<bool> is_changed = edit_(stream);
   if (!is_changed) return finish(make_error(is_changed.error()));
   if (!*is_changed) return finish(std::move(stream));
   if (const Status status = validate_configuration(stream.record.active); !status) {
     return finish(make_error(status.error()));
   }
+  update_events(before, stream.record);
   RegistryWrite request{key_, encode_record(stream.record), stream.revision};
   if (stream.revision != 0) request.expected_value = std::move(value);
   auto on_written = [this, record = std::move(stream.record)](const Result<int64_t>& revision) {
@@ -87,6 +91,22 @@ void StreamUpdate::edit_record(StoredStream stream, std::string value) {
     finish(StoredStream{record, *revision});
   };
   context_.registry.write(std::move(request), lifetime_.guard(std::move(on_written)));
+}
+
+void StreamUpdate::update_events(const StreamRecord& before, StreamRecord& record) const {
+  // An edit that replaces the whole record must not drop them.
+  EventLog events = before.recent_events;
+  if (!events.empty() && context_.options.list_stored_events) {
+    const EventLog stored_events = context_.options.list_stored_events(record.active.stream);
+    std::erase_if(events,
+                  [&](const StreamEvent& event) { return find_event(stored_events, event); });
+  }
+  if (std::optional<StreamEvent> event = describe_change(before, record, origin_)) {
+    event->time = std::chrono::floor<std::chrono::milliseconds>(context_.loop.get_unix_time());
+    event->actor = context_.options.actor;
+    events.push_back(std::move(*event));
+  }
+  record.recent_events = merge_events({}, events, kMaxRecentEventCount);
 }
 
 void StreamUpdate::retry_update(const Error& error) {

@@ -4,6 +4,7 @@
 
 #include "controller/cluster_state.h"
 #include "controller/control_context.h"
+#include "controller/events/change_description.h"
 
 namespace walwitness {
 
@@ -17,14 +18,17 @@ class StreamUpdate {
 
   /// `known` saves the first read. Without it, the update fails with kDataLoss while a rollback of
   /// the registry is reported. `on_done` receives the record as it is stored, and may destroy the
-  /// update. After kTimeout the change may still take effect.
+  /// update. After kTimeout the change may still take effect. The write adds the change's
+  /// StreamEvent to the record.
   StreamUpdate(const ControlContext& context, const std::string& stream,
-               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done);
+               std::optional<StoredStream> known, Edit edit, Callback<StoredStream> on_done,
+               ChangeOrigin origin = {});
 
  private:
   void read_record();
   /// `value` is the key's value that `stream` was decoded from.
   void edit_record(StoredStream stream, std::string value);
+  void update_events(const StreamRecord& before, StreamRecord& record) const;
   void retry_update(const Error& error);
   void finish(Result<StoredStream> result);
 
@@ -32,6 +36,7 @@ class StreamUpdate {
   std::string key_;
   Edit edit_;
   Callback<StoredStream> on_done_;
+  ChangeOrigin origin_;
   /// True until one read has found no report of a rollback.
   bool should_read_reports_;
   /// See Registry::get_store_id. Of the store for which the update was decided.

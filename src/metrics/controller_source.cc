@@ -62,6 +62,10 @@ MonitoringSource create_controller_source(const Controller& controller, Registry
       writer.add_counter("controller_stream_failures_total",
                          "Reconfigurations of the stream that were refused or failed.",
                          stream.failure_count, {{"stream", stream.stream}});
+      writer.add_gauge("controller_stream_override_timestamp_seconds",
+                       "When an override was last used on the stream, or 0.",
+                       std::chrono::floor<std::chrono::seconds>(stream.override_time).count(),
+                       {{"stream", stream.stream}});
       writer.add_gauge("controller_stream_witnesses", "Log hosts through which the stream commits.",
                        stream.counted_witness_count, {{"stream", stream.stream}});
       writer.add_gauge("controller_stream_configured_witnesses", "The stream's --witnesses.",

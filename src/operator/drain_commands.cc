@@ -173,7 +173,8 @@ class DrainCommand final : public Command {
     updates_.push_back(std::make_unique<StreamUpdate>(
         context_, checked.stream, stream, make_configuration_edit(checked.stream, prune),
         discard_value<StoredStream>(
-            [this, name = checked.stream](const Status& status) { end_stream(name, status); })));
+            [this, name = checked.stream](const Status& status) { end_stream(name, status); }),
+        ChangeOrigin{"drain"}));
   }
 
   void end_stream(const std::string& name, const Status& status) {

@@ -34,15 +34,17 @@ class EditCommand : public Command {
   virtual void handle_stream(const StoredStream& stream) = 0;
   virtual void handle_edit(const Configuration& active) { finish(active); }
 
-  void start_edit(const StoredStream& stream, std::function<Result<bool>(Configuration&)> change) {
+  void start_edit(const StoredStream& stream, ChangeOrigin origin,
+                  std::function<Result<bool>(Configuration&)> change) {
     auto on_updated = [this](const Result<StoredStream>& updated) {
       if (!updated) return fail(updated.error());
       const Configuration& active = updated->record.active;
       notification_ =
           std::make_unique<Notification>(context_, active, [this, active] { handle_edit(active); });
     };
-    update_ = std::make_unique<StreamUpdate>(
-        context_, name_, stream, make_configuration_edit(name_, std::move(change)), on_updated);
+    update_ = std::make_unique<StreamUpdate>(context_, name_, stream,
+                                             make_configuration_edit(name_, std::move(change)),
+                                             on_updated, std::move(origin));
   }
 
   Error describe_non_replica(const Configuration& active, const std::string& node) const {
@@ -81,7 +83,7 @@ class SetStreamCommand final : public RequestCommand<SetStreamRequest> {
   using RequestCommand::RequestCommand;
 
   void handle_stream(const StoredStream& stream) override {
-    start_edit(stream, [this](Configuration& active) { return apply_request(active); });
+    start_edit(stream, {"set"}, [this](Configuration& active) { return apply_request(active); });
   }
 
   void handle_edit(const Configuration& active) override {
@@ -121,15 +123,16 @@ class AddReplicaCommand final : public RequestCommand<ReplicaRequest> {
   void handle_stream(const StoredStream& stream) override {
     const Result<Member> replica = get_registered_member(cluster_, name_, request_.replica);
     if (!replica) return fail(replica.error());
-    start_edit(stream, [this, replica = *replica](Configuration& active) -> Result<bool> {
-      if (replica.name == active.primary.name) {
-        return make_error(ErrorCode::kInvalidArgument, "{} is the primary of stream {}",
-                          replica.name, name_);
-      }
-      if (find_member(active.replicas, replica.name)) return false;
-      active.replicas.push_back(replica);
-      return true;
-    });
+    start_edit(stream, {"add_replica"},
+               [this, replica = *replica](Configuration& active) -> Result<bool> {
+                 if (replica.name == active.primary.name) {
+                   return make_error(ErrorCode::kInvalidArgument, "{} is the primary of stream {}",
+                                     replica.name, name_);
+                 }
+                 if (find_member(active.replicas, replica.name)) return false;
+                 active.replicas.push_back(replica);
+                 return true;
+               });
   }
 };
 
@@ -159,8 +162,11 @@ class RemoveReplicaCommand final : public RequestCommand<ReplicaRequest> {
       set_priority(active, replica, kDefaultPriority);
       return true;
     };
-    if (request_.force || !checked.require_replica) return start_edit(stream, remove_replica);
-    prepare_removal(checked, [=, this] { start_edit(stream, remove_replica); });
+    const ChangeOrigin origin{"remove_replica",
+                              request_.force && checked.require_replica ? "force" : ""};
+    if (request_.force || !checked.require_replica)
+      return start_edit(stream, origin, remove_replica);
+    prepare_removal(checked, [=, this] { start_edit(stream, origin, remove_replica); });
   }
 
   /// The witness decides, and keeps its decision valid for as long as the edit can succeed.
@@ -223,9 +229,11 @@ class DeleteStreamCommand final : public Command {
       return true;
     };
     update_ = std::make_unique<StreamUpdate>(
-        context_, name_, std::nullopt, delete_record, [this](const Result<StoredStream>& stream) {
+        context_, name_, std::nullopt, delete_record,
+        [this](const Result<StoredStream>& stream) {
           stream ? std::exchange(on_done_, {})({}) : retry_or_fail(stream.error(), on_done_);
-        });
+        },
+        ChangeOrigin{"delete"});
   }
 
  private:

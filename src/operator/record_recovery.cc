@@ -301,7 +301,10 @@ void RecordRecovery::write_node_records() {
 
 void RecordRecovery::write_record(const StreamRecord& record) {
   auto replace_record = [this, record](StoredStream& stream) -> Result<bool> {
-    if (encode_record(stream.record) == encode_record(record)) return false;
+    // The write adds an event.
+    StreamRecord expected = record;
+    expected.recent_events = stream.record.recent_events;
+    if (encode_record(stream.record) == encode_record(expected)) return false;
     if (stream.revision != stored_.revision) {
       return make_error(ErrorCode::kConflict, "the record changed during its recovery");
     }
@@ -309,9 +312,11 @@ void RecordRecovery::write_record(const StreamRecord& record) {
     return true;
   };
   update_ = std::make_unique<StreamUpdate>(
-      context_, name_, stored_, replace_record, [this](const Result<StoredStream>& stream) {
+      context_, name_, stored_, replace_record,
+      [this](const Result<StoredStream>& stream) {
         stream ? finish(describe_record(stream->record)) : finish(make_error(stream.error()));
-      });
+      },
+      ChangeOrigin{"recover", ignored_nodes_.empty() ? "" : "ignore"});
 }
 
 std::string RecordRecovery::describe_record(const StreamRecord& record) const {

@@ -13,26 +13,6 @@ namespace {
 
 using Row = std::vector<std::string>;
 
-/// Returns nothing if `rows` has only the header.
-std::string format_table(const std::vector<Row>& rows) {
-  if (rows.size() == 1) return "";
-  std::vector<size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (size_t index = 0; index < row.size(); ++index) {
-      widths[index] = std::max(widths[index], row[index].size());
-    }
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t index = 0; index < row.size(); ++index) {
-      const size_t width = index + 1 == row.size() ? 0 : widths[index] + 2;
-      text += fmt::format("{:{}}", replace_control_characters(row[index]), width);
-    }
-    text += '\n';
-  }
-  return text + '\n';
-}
-
 std::string format_known_size(bool is_known, uint64_t byte_count) {
   return is_known ? format_size(byte_count) : "?";
 }
@@ -177,6 +157,25 @@ std::vector<std::string> list_notes(const ClusterStatus& status) {
 }
 
 }  // namespace
+
+std::string format_table(const std::vector<Row>& rows) {
+  if (rows.size() == 1) return "";
+  std::vector<size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (size_t index = 0; index < row.size(); ++index) {
+      widths[index] = std::max(widths[index], row[index].size());
+    }
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t index = 0; index < row.size(); ++index) {
+      const size_t width = index + 1 == row.size() ? 0 : widths[index] + 2;
+      text += fmt::format("{:{}}", replace_control_characters(row[index]), width);
+    }
+    text += '\n';
+  }
+  return text + '\n';
+}
 
 std::string replace_control_characters(std::string text) {
   std::ranges::replace_if(

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "registry/event_log.h"
 #include "registry/json_parser.h"
 #include "registry/offload_record.h"
 
@@ -38,17 +39,11 @@ void visit_fields(Struct& value, Visit visit) {
 }
 
 template <typename T>
-concept IsOptional = requires(T value) {
-  value.has_value();
-};
+concept IsOptional = requires(T value) { value.has_value(); };
 template <typename T>
-concept IsTagged = requires(T integer) {
-  integer.value + 1;
-};
+concept IsTagged = requires(T integer) { integer.value + 1; };
 template <typename T>
-concept IsStructList = HasFields<typename T::value_type> && requires(T list) {
-  list.front();
-};
+concept IsStructList = HasFields<typename T::value_type> && requires(T list) { list.front(); };
 
 template <typename T>
 Json convert_to_json(const T& value) {
@@ -168,6 +163,7 @@ INSTANTIATE_RECORD_CODEC(ControllerRecord);
 INSTANTIATE_RECORD_CODEC(ClusterRecord);
 INSTANTIATE_RECORD_CODEC(RollbackRecord);
 INSTANTIATE_RECORD_CODEC(OffloadRecord);
+INSTANTIATE_RECORD_CODEC(HistoryRecord);
 
 std::string describe_rollback(const std::string& reason) {
   return fmt::format(

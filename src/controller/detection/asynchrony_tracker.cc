@@ -87,8 +87,9 @@ void AsynchronyTracker::start_update(const std::string& stream, StreamUpdate::Ed
     if (updated) supervision_.cluster.store_stream(*updated);
     update_.reset();
   };
-  update_ = std::make_unique<StreamUpdate>(supervision_.context, stream, std::nullopt,
-                                           std::move(edit), std::move(on_updated));
+  update_ =
+      std::make_unique<StreamUpdate>(supervision_.context, stream, std::nullopt, std::move(edit),
+                                     std::move(on_updated), ChangeOrigin{"maintenance"});
 }
 
 }  // namespace walwitness

@@ -28,10 +28,11 @@ class FailoverPolicyTest : public ClusterTest {
     world_.run_for(15s);
     return get_active().primary.name;
   }
+  /// Without the events, which name the settings that were changed.
   std::string read_record_text() {
-    return world_.get_registry_server()
-        .read(kStreamKeyPrefix + "s0", Registry::Match::kKey)[0]
-        .value;
+    StreamRecord record = get_record();
+    record.recent_events.clear();
+    return encode_record(record);
   }
 };
 

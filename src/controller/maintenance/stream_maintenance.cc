@@ -179,7 +179,7 @@ void StreamMaintenance::start_edit(const StoredStream& stream, Configuration edi
   };
   update_ = std::make_unique<StreamUpdate>(
       context, name, stream, make_configuration_edit(name, std::move(replace_configuration)),
-      std::move(on_updated));
+      std::move(on_updated), ChangeOrigin{"maintenance"});
 }
 
 }  // namespace walwitness

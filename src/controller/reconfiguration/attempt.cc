@@ -625,7 +625,8 @@ void Attempt::start_activation() {
   next_.history = plan_history(next_, witness_request_.slots, options_.history_limits);
   actions_.emplace_back(action::ActivateTerm{
       next_, choice_.is_placement_temporary,
-      fmt::format("cause={} [{}]", get_cause_name(request_.cause), result_.step_durations)});
+      fmt::format("cause={} [{}]", get_cause_name(request_.cause), result_.step_durations),
+      !outcome_.data_loss.empty()});
 }
 
 void Attempt::apply_event(const event::TermActivated& event) {

@@ -74,6 +74,7 @@ struct ActivateTerm {
   Configuration next;
   bool is_placement_temporary = false;
   std::string summary;
+  bool may_lose_commits = false;
 };
 /// MembersNotified.
 struct NotifyMembers {

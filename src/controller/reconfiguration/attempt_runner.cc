@@ -12,10 +12,12 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 
 AttemptRunner::AttemptRunner(const ControlContext& context, ClusterState& cluster,
                              StoredStream stream, std::unique_ptr<Procedure> procedure,
-                             ProgressHandler on_progress, ResultHandler on_done)
+                             ChangeOrigin origin, ProgressHandler on_progress,
+                             ResultHandler on_done)
     : context_(context),
       cluster_(cluster),
       stream_(std::move(stream)),
+      origin_(std::move(origin)),
       on_progress_(std::move(on_progress)),
       on_done_(std::move(on_done)),
       procedure_(std::move(procedure)),
@@ -216,7 +218,9 @@ void AttemptRunner::execute_action(const action::CopyLog& action) {
 }
 
 void AttemptRunner::execute_action(const action::ActivateTerm& action) {
-  claim_->activate(action.next, action.is_placement_temporary, action.summary,
+  ChangeOrigin origin = origin_;
+  origin.may_lose_commits = action.may_lose_commits;
+  claim_->activate(action.next, action.is_placement_temporary, action.summary, std::move(origin),
                    make_callback<event::TermActivated>());
 }
 
@@ -250,7 +254,8 @@ void AttemptRunner::execute_action(const action::EditRecord& action) {
   };
   update_ = std::make_unique<StreamUpdate>(
       context_, stream_.record.active.stream, stream_,
-      [edit = action.edit](StoredStream& stream) { return edit(stream.record); }, on_updated);
+      [edit = action.edit](StoredStream& stream) { return edit(stream.record); }, on_updated,
+      origin_);
 }
 
 void AttemptRunner::execute_action(const action::FencePrimary& action) {

@@ -15,8 +15,8 @@ class AttemptRunner {
   using ResultHandler = std::function<void(AttemptResult result, StoredStream stream)>;
 
   AttemptRunner(const ControlContext& context, ClusterState& cluster, StoredStream stream,
-                std::unique_ptr<Procedure> procedure, ProgressHandler on_progress,
-                ResultHandler on_done);
+                std::unique_ptr<Procedure> procedure, ChangeOrigin origin,
+                ProgressHandler on_progress, ResultHandler on_done);
   ~AttemptRunner();
 
  private:
@@ -56,6 +56,7 @@ class AttemptRunner {
   ControlContext context_;
   ClusterState& cluster_;
   StoredStream stream_;
+  ChangeOrigin origin_;
   ProgressHandler on_progress_;
   ResultHandler on_done_;
   std::unique_ptr<Procedure> procedure_;

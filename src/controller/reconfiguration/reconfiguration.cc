@@ -11,6 +11,14 @@ namespace {
 
 constexpr size_t kMaxFailedHostCount = 3;
 
+ChangeOrigin describe_origin(const ReconfigurationRequest& request) {
+  ChangeOrigin origin{request.event_cause};
+  if (origin.cause.empty()) origin.cause = get_cause_name(request.cause);
+  if (request.policy.trust_disk) origin.override_flag = "trust-disk";
+  if (request.policy.allow_data_loss) origin.override_flag = "allow-data-loss";
+  return origin;
+}
+
 }  // namespace
 
 Reconfiguration::Reconfiguration(const ControlContext& context, ClusterState& cluster,
@@ -33,9 +41,9 @@ void Reconfiguration::start_change(StoredStream stream) {
   auto change = std::make_unique<WitnessChange>(
       context_.options, cluster_, stream.record, std::move(request),
       context_.loop.generate_random() | 1, context_.loop.get_time());
-  runner_ = std::make_unique<AttemptRunner>(context_, cluster_, std::move(stream),
-                                            std::move(change), on_progress_,
-                                            std::bind_front(&Reconfiguration::handle_change, this));
+  runner_ = std::make_unique<AttemptRunner>(
+      context_, cluster_, std::move(stream), std::move(change), describe_origin(request_),
+      on_progress_, std::bind_front(&Reconfiguration::handle_change, this));
 }
 
 void Reconfiguration::handle_change(const AttemptResult& change, StoredStream stream) {
@@ -70,12 +78,13 @@ void Reconfiguration::handle_change(const AttemptResult& change, StoredStream st
 
 void Reconfiguration::start_attempt(StoredStream stream, ReconfigurationRequest request) {
   if (!policy_) policy_.emplace(stream.record, request);
+  ChangeOrigin origin = describe_origin(request);
   auto attempt = std::make_unique<Attempt>(
       context_.options, context_.nodes.get_driver(stream.record.active.database).get_rules(),
       cluster_, stream.record, std::move(request), context_.loop.generate_random() | 1,
       context_.loop.get_time());
   runner_ = std::make_unique<AttemptRunner>(
-      context_, cluster_, std::move(stream), std::move(attempt), on_progress_,
+      context_, cluster_, std::move(stream), std::move(attempt), std::move(origin), on_progress_,
       std::bind_front(&Reconfiguration::handle_attempt, this));
 }
 

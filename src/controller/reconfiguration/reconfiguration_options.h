@@ -8,6 +8,8 @@
 
 namespace walwitness {
 
+struct StreamEvent;
+
 inline constexpr Duration kDefaultFailureTimeout = std::chrono::seconds(1);
 
 /// Why a stream is reconfigured.
@@ -62,6 +64,8 @@ struct ReconfigurationOptions {
   HistoryLimits history_limits;
   /// The StreamEvent::actor of this process's changes.
   std::string actor;
+  /// Optional. Returns the events of a stream that its record need not keep.
+  std::function<std::vector<StreamEvent>(const std::string& stream)> list_stored_events;
   DriverFactories driver_factories;
 };
 

@@ -55,7 +55,7 @@ TermClaim::TermClaim(const ControlContext& context, StoredStream observed,
 }
 
 void TermClaim::activate(Configuration next, bool is_placement_temporary, std::string summary,
-                         Callback<void> on_done) {
+                         ChangeOrigin origin, Callback<void> on_done) {
   // A heartbeat in flight can still land. That costs a conflict and a read, nothing more.
   heartbeat_timer_->cancel();
   auto activate_term = [this, next = std::move(next), summary = std::move(summary),
@@ -73,7 +73,7 @@ void TermClaim::activate(Configuration next, bool is_placement_temporary, std::s
     record.activation_summary = summary;
     return true;
   };
-  start_update(std::move(activate_term), std::move(on_done));
+  start_update(std::move(activate_term), std::move(on_done), std::move(origin));
 }
 
 bool TermClaim::is_owned(const StreamRecord& record) const {
@@ -89,14 +89,15 @@ Error TermClaim::describe_conflict(const StreamRecord& record) const {
                       term_, record.active.term, record.active.revision, record.claimed_term)};
 }
 
-void TermClaim::start_update(StreamUpdate::Edit edit, Callback<void> on_done) {
+void TermClaim::start_update(StreamUpdate::Edit edit, Callback<void> on_done, ChangeOrigin origin) {
   auto on_updated = [this, on_done = std::move(on_done)](Result<StoredStream> stream) {
     if (!stream) return on_done(make_error(stream.error()));
     stream_ = std::move(*stream);
     on_done({});
   };
-  update_ = std::make_unique<StreamUpdate>(context_, stream_.record.active.stream, stream_,
-                                           std::move(edit), std::move(on_updated));
+  update_ =
+      std::make_unique<StreamUpdate>(context_, stream_.record.active.stream, stream_,
+                                     std::move(edit), std::move(on_updated), std::move(origin));
 }
 
 void TermClaim::write_heartbeat() {

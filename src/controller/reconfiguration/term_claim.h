@@ -22,12 +22,12 @@ class TermClaim {
 
   /// Fails with kConflict if the claim was lost.
   void activate(Configuration next, bool is_placement_temporary, std::string summary,
-                Callback<void> on_done);
+                ChangeOrigin origin, Callback<void> on_done);
 
  private:
   bool is_owned(const StreamRecord& record) const;
   Error describe_conflict(const StreamRecord& record) const;
-  void start_update(StreamUpdate::Edit edit, Callback<void> on_done);
+  void start_update(StreamUpdate::Edit edit, Callback<void> on_done, ChangeOrigin origin = {});
   void write_heartbeat();
 
   ControlContext context_;

@@ -1,0 +1,38 @@
+# The history of a stream
+
+## Problem
+
+After the drill of a site's loss, nothing showed who had promoted 400 streams with `--allow-data-loss`, or that commits had been given up. The stream
+record had only the cause of its active term.
+
+The constraints were: no added round trip in a failover, one comparison and one write per etcd transaction (`--max-txn-ops 1`), no new grant during an
+upgrade, and processes of 0.3.0 that rewrite a stream record without the fields that they do not know.
+
+## Where an event is written
+
+| Option | Why not, or why |
+|---|---|
+| A key per event, written by the actor after its change | A crash between the two writes loses exactly the override that matters, and a failover of 400 streams gets 400 more writes while it runs |
+| All events in the stream record | Atomic, but every claim, heartbeat and activation then sends 100 events to every log host, and one command of 0.3.0 erases them |
+| Controllers derive events from their watch | They cannot know the actor, and see nothing while they are down |
+| **The event in the record, by the change's own compare-and-swap; controllers copy it to `history/STREAM` later** | Chosen. `StreamUpdate` is the only writer of stream records, so no change can omit its event |
+
+A controller's write drops the stored events from the record, so a failover's record carries one or two. A command does not know what is stored, and keeps 16.
+
+The copy is a union by (term, revision) under a compare-and-swap, so any controller may write it. The leader waits 1 s, or up to 15 s while a failover runs, and has four writes
+in flight. A standby waits 15 s, which covers a leader of 0.3.0. For a change by 0.3.0, the third option is the fallback.
+
+## The size of the key
+
+A key outside `/walwitness/` would need a new grant for the controllers, which is a manual step of the upgrade. Inside it, every log host, `status` and `evacuate` read all
+history keys. 100 events are about 22 kB of JSON by my estimate, or 9 MB for 400 streams. As one zstd frame in base64, 100 failovers with random times and positions
+take under 4 KiB (a unit test asserts that), which is about the size of the 100 timelines that the stream record already has. The cost is that `etcdctl` cannot show them.
+
+## The pause
+
+My first plan was to let the attempt measure from its seal to the members' answers. That is exact for a switchover and wrong for everything else: it omits the detection, failed
+attempts, the wait for an operator, and PostgreSQL's promotion after the answer. It also needs a second write by a command that is about to exit.
+
+Controllers already poll every witness. `PauseMeter` takes the time between the last report that showed a term able to commit and the first that shows a later one, and subtracts
+the primary's silence from the former. It is one rule for all causes and actors, also for those of 0.3.0. Its error is up to two polls, 0.4 s, which is large for a switchover of 0.1 s.
+The unit tests compare it with the pause that simulated clients saw: in a failover, a switchover and a site's loss.
