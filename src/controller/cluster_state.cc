@@ -63,8 +63,21 @@ Status ClusterState::apply_entry(const RegistryEntry& entry) {
     }
     ASSIGN_OR_RETURN(StoredStream stream, decode_stream_entry(entry));
     store_stream(std::move(stream));
+  } else if (entry.key.starts_with(kOffloadKeyPrefix)) {
+    const std::string name = entry.key.substr(kOffloadKeyPrefix.size());
+    if (is_deleted) {
+      offload_records_.erase(name);
+      return {};
+    }
+    ASSIGN_OR_RETURN(OffloadRecord record, decode_entry<OffloadRecord>(entry));
+    offload_records_[name] = std::move(record);
   }
   return {};
+}
+
+const OffloadRecord* ClusterState::find_offload_record(const std::string& stream) const {
+  const auto entry = offload_records_.find(stream);
+  return entry == offload_records_.end() ? nullptr : &entry->second;
 }
 
 void ClusterState::store_stream(StoredStream stream, const StoredStream* replaced) {

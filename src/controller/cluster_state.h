@@ -7,6 +7,7 @@
 
 #include "protocol/status_messages.h"
 #include "registry/mark_rules.h"
+#include "registry/offload_record.h"
 
 namespace walwitness {
 
@@ -49,7 +50,8 @@ struct HostState {
 class ClusterState {
  public:
   /// Applies a changed or deleted key. An error leaves the state unchanged. Ignores other keys
-  /// than those of the cluster, controllers, streams, nodes, drains and reports of a rollback.
+  /// than those of the cluster, controllers, streams, nodes, drains, offloaded log and reports of
+  /// a rollback.
   Status apply_entry(const RegistryEntry& entry);
   /// Ignores a record that is older than the stored one, unless that equals `replaced`.
   void store_stream(StoredStream stream, const StoredStream* replaced = nullptr);
@@ -64,6 +66,8 @@ class ClusterState {
 
   /// Returns nullptr for an unknown or deleted stream.
   const StoredStream* find_stream(const std::string& name) const;
+  /// Returns nullptr without one. It can be a former stream's; see is_record_of_stream.
+  const OffloadRecord* find_offload_record(const std::string& stream) const;
   const NodeRecord* find_node(const std::string& name) const;
   /// Returns an empty string for a node that has not registered.
   std::string get_zone(const std::string& node) const;
@@ -127,6 +131,7 @@ class ClusterState {
 
   std::map<std::string, StoredStream> streams_;
   std::map<std::string, NodeRecord> nodes_;
+  std::map<std::string, OffloadRecord> offload_records_;
   std::map<std::string, HostState> hosts_;
   /// Each of hosts_ is in one of these, unless it has a loopback address.
   std::multimap<std::string, std::string, std::less<>> hosts_by_machine_;

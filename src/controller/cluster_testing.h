@@ -62,7 +62,7 @@ class ClusterTest : public testing::Test {
   void start_host(const std::string& name, int port = 1, const std::string& machine = "") {
     simulation::Process& process = start_process(name, machine);
     EventLoop* loop = &process.get_loop();
-    const WitnessOptions options{
+    WitnessOptions options{
         .name = name,
         .zone = get_zone(name),
         .listen_address = fmt::format("{}:{}", machine.empty() ? name : machine, port),
@@ -71,6 +71,7 @@ class ClusterTest : public testing::Test {
         .journal = {.capacity_bytes = host_capacity_bytes_, .spare_bytes = kMiB},
         .max_write_rate = max_write_rate_,
         .stream = {.slot_save_bytes = 16 * kKiB}};
+    if (configure_host_) configure_host_(options, process);
     process.own(create_witness({loop, {loop}, {loop}}, &process.get_registry(), options,
                                [](const Status& status) { EXPECT_TRUE(status); })
                     .value());
@@ -201,6 +202,7 @@ class ClusterTest : public testing::Test {
   simulation::World world_;
   uint64_t max_write_rate_ = kDefaultMaxWriteRate;
   uint64_t host_capacity_bytes_ = 256 * kMiB;
+  std::function<void(WitnessOptions&, simulation::Process&)> configure_host_;
   std::vector<const simulation::Machine*> machines_;
   std::map<std::string, simulation::Process*> processes_;
   std::map<std::string, TestStream> streams_;

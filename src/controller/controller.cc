@@ -9,6 +9,7 @@
 #include "controller/leadership/continuity_monitor.h"
 #include "controller/leadership/leader_election.h"
 #include "controller/leadership/leader_monitor.h"
+#include "controller/maintenance/offload_recorder.h"
 #include "controller/readiness/readiness_monitor.h"
 
 namespace walwitness {
@@ -197,6 +198,7 @@ class ControllerImpl final : public Controller {
       for (const StreamStatus& stream : status->streams) reports[stream.stream] = &stream;
       if (readiness_monitor_) readiness_monitor_->record_host_status(*status);
       leader_monitor_.record_status(loop_.get_time(), *status);
+      if (supervision_.may_act) offload_recorder_.record_host_status(*status);
       supervision_.disk_monitor.record_status(loop_.get_time(), *status);
     }
     // A review can end a reservation on this host.
@@ -321,6 +323,8 @@ class ControllerImpl final : public Controller {
   ClusterRecordWriter cluster_record_writer_{supervision_.context, cluster_};
   ContinuityMonitor continuity_monitor_{supervision_.context, cluster_, supervision_.may_act};
   EventRecorder event_recorder_{supervision_.context, cluster_};
+  OffloadRecorder offload_recorder_{supervision_.context, cluster_,
+                                    options_.offload_record_interval};
   LeaderMonitor leader_monitor_{supervision_.times};
   std::map<std::string, std::unique_ptr<HostMonitor>> monitors_;
   std::map<std::string, std::unique_ptr<StreamSupervisor>> supervisors_;

@@ -26,6 +26,8 @@ struct ControllerOptions {
   size_t max_reconfiguration_count = 1024;
   /// Limits concurrent probes, edits and notifications, each kind separately.
   size_t max_request_count = 1024;
+  /// How often a stream's offloaded runs, slots and floor are written to the registry.
+  Duration offload_record_interval = std::chrono::seconds(10);
   ReconfigurationOptions reconfiguration;
 };
 

@@ -13,13 +13,19 @@ struct OffloadRecord {
   SystemId system_id;
   /// The active term of the owner that reported the values.
   Term term;
-  /// Objects that end at or below it may be deleted. It never falls, and is kMaxLsn for a deleted
-  /// stream.
+  /// Objects that end at or below it may be deleted. Controllers only raise it. All objects of a
+  /// deleted stream may be deleted.
   Lsn floor_lsn;
   OffloadState offload;
   std::vector<Slot> slots;
   WALWITNESS_FIELDS(system_id, term, floor_lsn, offload, slots)
   bool operator==(const OffloadRecord&) const = default;
 };
+
+/// Returns false for the record of a former stream of the same name, and of a later term.
+inline bool is_record_of_stream(const OffloadRecord& record, const Configuration& configuration) {
+  return record.system_id == configuration.system_id && !configuration.history.empty() &&
+         configuration.history.front().term <= record.term && record.term <= configuration.term;
+}
 
 }  // namespace walwitness

@@ -1,2 +1,3 @@
-add_component(witness DEPENDS walwitness_journal walwitness_registry walwitness_replication
+add_component(witness DEPENDS walwitness_journal walwitness_object_store walwitness_registry
+              walwitness_replication
               TEST_DEPENDS walwitness_environment walwitness_io)

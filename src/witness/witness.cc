@@ -51,11 +51,15 @@ class LogHost final : public Witness, private AdapterHost {
       : loop_(*loops.control),
         registry_(registry),
         options_(std::move(options)),
-        directory_(loops, options_, adapters_),
+        offload_host_{options_.object_store},
+        directory_(loops, options_, adapters_, offload_host_),
         mark_store_(loop_, options_.data_directories),
         mark_service_(loop_, registry, mark_store_, options_.name),
         watermark_keeper_(loop_, registry, mark_service_, options_),
-        registry_follower_(options_.name, directory_) {}
+        store_monitor_(loop_, offload_host_, options_.stream.store_probe_interval),
+        object_collector_(loop_, offload_host_, options_.name,
+                          options_.stream.object_sweep_interval),
+        registry_follower_(options_.name, directory_, store_monitor_, object_collector_) {}
 
   ~LogHost() override {
     stop_listening();
@@ -114,6 +118,7 @@ class LogHost final : public Witness, private AdapterHost {
   Registry* registry_;
   WitnessOptions options_;
   AdapterMap adapters_;
+  OffloadHost offload_host_;
   StreamDirectory directory_;
   ClusterBinding cluster_binding_{loop_, options_.data_directories};
   /// Exists while the start waits for the registry's cluster_id.
@@ -132,6 +137,8 @@ class LogHost final : public Witness, private AdapterHost {
   std::string address_;
   std::string client_address_;
   std::unique_ptr<NodeRegistration> registration_;
+  StoreMonitor store_monitor_;
+  ObjectCollector object_collector_;
   RegistryFollower registry_follower_;
   std::optional<ReadinessResponder> readiness_responder_;
   std::optional<ReadinessStore> readiness_store_;
@@ -283,8 +290,9 @@ void LogHost::discard_orphans(const Identity& identity, const DiscardOrphanedLog
   if (status) status = check_running();
   if (status) status = validate_name("stream", request.stream);
   if (!status) return reply(make_error(status.error()));
-  directory_.discard_orphans(request.stream, [reply](uint64_t byte_count) {
-    reply(DiscardOrphanedLogResponse{byte_count});
+  const uint64_t offloaded_bytes = object_collector_.discard_orphans(request.stream);
+  directory_.discard_orphans(request.stream, [reply, offloaded_bytes](uint64_t byte_count) {
+    reply(DiscardOrphanedLogResponse{byte_count + offloaded_bytes});
   });
 }
 
@@ -481,17 +489,20 @@ void LogHost::transfer_session(const std::string& stream, DatabaseKind database,
 void LogHost::collect_status(const std::string& stream, Callback<WitnessMetrics> on_done) {
   if (const Status status = check_running(); !status) return on_done(make_error(status.error()));
   const std::vector<StreamStatus> missing = registry_follower_.list_missing_streams(stream);
-  directory_.collect_status(stream,
-                            lifetime_.guard([this, missing, on_done](WitnessMetrics metrics) {
-                              std::vector<StreamStatus>& streams = metrics.status.streams;
-                              streams.insert(streams.end(), missing.begin(), missing.end());
-                              std::ranges::sort(streams, {}, &StreamStatus::stream);
-                              if (readiness_store_) {
-                                for (StreamStatus& status : streams)
-                                  readiness_store_->fill_status(status);
-                              }
-                              on_done(std::move(metrics));
-                            }));
+  directory_.collect_status(
+      stream, lifetime_.guard([this, stream, missing, on_done](WitnessMetrics metrics) {
+        metrics.status.object_store_id = offload_host_.store_id;
+        metrics.status.object_store_error = store_monitor_.get_error();
+        std::ranges::move(object_collector_.list_orphans(stream),
+                          std::back_inserter(metrics.status.orphans));
+        std::vector<StreamStatus>& streams = metrics.status.streams;
+        streams.insert(streams.end(), missing.begin(), missing.end());
+        std::ranges::sort(streams, {}, &StreamStatus::stream);
+        if (readiness_store_) {
+          for (StreamStatus& status : streams) readiness_store_->fill_status(status);
+        }
+        on_done(std::move(metrics));
+      }));
 }
 
 void LogHost::collect_metrics(Callback<WitnessMetrics> on_done) {

@@ -13,6 +13,7 @@
 namespace walwitness {
 
 class Adapter;
+class ObjectStore;
 
 struct WitnessOptions {
   std::string name;
@@ -33,6 +34,8 @@ struct WitnessOptions {
   StreamOptions stream;
   /// Adapters in addition to the native one.
   std::vector<std::shared_ptr<Adapter>> adapters;
+  /// Optional. Takes the log that replicas lag, and must outlive the witness. Needs a registry.
+  ObjectStore* object_store = nullptr;
 };
 
 /// One loop may fill several roles.

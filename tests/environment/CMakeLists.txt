@@ -1,1 +1,1 @@
-add_component(environment DEPENDS walwitness_base)
+add_component(environment DEPENDS walwitness_base walwitness_object_store)

@@ -20,4 +20,14 @@ add_test(NAME Simulator.PostgresSeparateMarkers
          COMMAND walwitness-simulator --postgres --separate-markers --seeds 1..50 --jobs 1)
 add_test(NAME Simulator.PostgresReturningWitnesses
          COMMAND walwitness-simulator --postgres --returning-witnesses --seeds 1..50 --jobs 1)
+foreach(first_seed 1 51 101)
+  math(EXPR last_seed "${first_seed} + 49")
+  add_test(NAME Simulator.ObjectStoreSeeds${first_seed}To${last_seed}
+           COMMAND walwitness-simulator --object-store --seeds ${first_seed}..${last_seed} --jobs 1)
+  if(WALWITNESS_SANITIZE)
+    break()
+  endif()
+endforeach()
+add_test(NAME Simulator.PostgresObjectStore
+         COMMAND walwitness-simulator --postgres --object-store --seeds 1..50 --jobs 1)
 add_test(NAME Simulator.MutationsApply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_mutations.py --dry-run)

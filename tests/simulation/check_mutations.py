@@ -93,6 +93,7 @@ def find_failure(
     command += ["--separate-markers"] * name.endswith("_empty_record")
     command += ["--returning-witnesses"] * name.endswith("_orphan")
     command += ["--short-history"] * name.endswith("_history")
+    command += ["--object-store"] * ("offload_" in name)
     command += ["--reuse-hosts"] * (name == "witness_history_truncation")
     result = subprocess.run(command, capture_output=True, text=True, errors="replace")
     failures = re.findall(r"^seed (\d+) failed: (.*)$", result.stdout, re.MULTILINE)

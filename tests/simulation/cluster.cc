@@ -129,6 +129,7 @@ void Cluster::start_node(Node& node) {
     if (node.type == NodeType::kController) {
       ControllerOptions options = scenario_.controller;
       options.name = node.get_name();
+      if (store) store->configure_controller(options);
       node.program->controller =
           create_controller(node.process->get_loop(), node.process->get_registry(), options);
     }
@@ -141,6 +142,7 @@ Status Cluster::start_witness(Node& node) {
   options.name = node.get_name();
   options.zone = get_zone_name(node);
   options.listen_address = node.get_name() + std::string(kPeerPort);
+  if (store) store->configure_witness(options, *node.process);
   WitnessLoops loops{.control = &node.process->get_loop()};
   const auto add_loop = [&] {
     return scenario_.is_witness_loop_shared ? loops.control : &node.process->add_loop();

@@ -6,6 +6,7 @@
 #include "registry/schema.h"
 #include "tests/simulation/report.h"
 #include "tests/simulation/scenario.h"
+#include "tests/simulation/simulated_store.h"
 #include "tools/checker/stream_history.h"
 
 namespace walwitness::simulation {
@@ -114,6 +115,8 @@ class Cluster {
 
   /// The operator has started a promotion with an override.
   bool has_forced_promotion = false;
+  /// Optional. Set before the first process starts.
+  SimulatedStore* store = nullptr;
 
  private:
   Node& add_node(NodeType type, const std::string& name, size_t zone_index);

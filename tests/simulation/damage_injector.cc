@@ -137,6 +137,12 @@ void DamageInjector::resync_replica(Node& node, Duration) {
   console_.resync_replica(node, [this] { exposure_time_ = world_.get_time(); });
 }
 
+bool DamageInjector::begin_object_loss() {
+  if (!begin_damage(*cluster_.list_nodes(NodeType::kWitness).front(), "lost objects")) return false;
+  exposure_time_ = world_.get_time();
+  return true;
+}
+
 bool DamageInjector::are_streams_active() const {
   const std::vector<Stream*> streams = cluster_.list_live_streams();
   return streams.size() == cluster_.get_scenario().stream_count &&

@@ -22,6 +22,9 @@ class DamageInjector {
   /// The machine stays off until replace_lost_machine.
   void destroy_machine(Node& node, Duration duration);
   void resync_replica(Node& node, Duration duration);
+  /// Returns false if the promises would not cover the loss of objects now. That counts as damage
+  /// to a log host.
+  bool begin_object_loss();
   /// Restores an earlier image of the registry. The operator recovers it after twice `duration`.
   void roll_back_registry(Duration duration);
   /// Keeps an image for roll_back_registry, if every stream is active.

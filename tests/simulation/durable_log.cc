@@ -32,7 +32,10 @@ DurableLog read_witness_log(EventLoop& loop, Journal& journal, const std::string
     for (const RunId run_id : metadata->runs.archives) {
       runs.push_back(make_log_id(get_stream_id(log_id), run_id));
     }
-    const DurableLog log = read_runs(loop, journal, runs);
+    DurableLog log = read_runs(loop, journal, runs);
+    // The OffloadOracle checks that their objects exist.
+    for (const OffloadedRun& run : metadata->offload.runs)
+      log.ranges.emplace(run.begin_lsn, run.end_lsn);
     copies.emplace(CopyRank(*metadata, log.end_lsn), log);
   }
   return copies.empty() ? DurableLog{} : copies.rbegin()->second;

@@ -55,11 +55,12 @@ Status run_seed_range(ProgramOptions options) {
              result.failures.size(), result.cpu_seconds / static_cast<double>(result.seed_count));
   if (result.failures.empty()) return {};
   return make_error(ErrorCode::kDataLoss,
-                    "replay the first failure with --seed {} --trace{}{}{}{}{}{}",
+                    "replay the first failure with --seed {} --trace{}{}{}{}{}{}{}",
                     result.failures.begin()->first, options.uses_postgres ? " --postgres" : "",
                     options.simulation.uses_two_witnesses ? " --two-witnesses" : "",
                     options.simulation.has_separate_markers ? " --separate-markers" : "",
                     options.simulation.has_short_history ? " --short-history" : "",
+                    options.simulation.uses_object_store ? " --object-store" : "",
                     options.simulation.reuses_hosts ? " --reuse-hosts" : "",
                     options.simulation.has_returning_witnesses ? " --returning-witnesses" : "");
 }
@@ -117,6 +118,8 @@ void add_options(CLI::App& program) {
                 "Moves one stream with slow disks between the few log hosts of one zone")
       ->excludes("--postgres")
       ->excludes("--two-witnesses");
+  program.add_flag("--object-store", options->simulation.uses_object_store,
+                   "Offloads lagging log to a store that is slow, fails and loses objects");
   program.add_flag("--coverage", options->prints_coverage,
                    "Prints how often each fault, error and log statement occurred");
   set_action(program, [options, seed, fleet, evacuate] {

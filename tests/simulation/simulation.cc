@@ -23,7 +23,9 @@ constexpr Duration kRateInterval = 60s;
 class Simulation {
  public:
   Simulation(uint64_t seed, SimulationOptions options)
-      : options_(options), world_(seed), report_(world_, options.is_tracing) {}
+      : options_(options), world_(seed), report_(world_, options.is_tracing) {
+    if (options.uses_object_store) add_store();
+  }
   ~Simulation() {
     // The components hold callbacks into the members below.
     for (Node& node : cluster_.get_nodes()) node.machine.lose_power();
@@ -42,12 +44,16 @@ class Simulation {
       for (Node& node : cluster_.get_nodes()) node.machine.lose_power();
       recover_cluster();
     }
+    if (store_) check_commits_without_store();
     report_.add_trace("phase: quiescence");
     for (Workload* workload : workloads_) workload->start_probing();
     wait_for_streams("no_progress", create_progress_check());
     for (const auto& workload : workloads_) workload->stop();
     world_.run_for(kPollInterval);
     wait_for_streams("no_convergence", std::bind_front(&Simulation::find_difference, this));
+    if (store_)
+      wait_for_streams("leaked_object",
+                       [this](const Stream&) { return store_->get_oracle().find_leak(); });
     if (!report_.has_violation()) {
       for (const auto& workload : workloads_) workload->check_history();
       check_disk_usage();
@@ -59,9 +65,53 @@ class Simulation {
   /// Returns what the stream still lacks, or an empty string.
   using StreamCheck = std::function<std::string(const Stream&)>;
 
+  void add_store() {
+    cluster_.store = &store_.emplace(world_, report_, /*typical_log_bytes=*/512 * kKiB);
+    OffloadOracle& oracle = store_->get_oracle();
+    // Rules 1 and 7: an object, like what a replica is sent, is committed and is the true log.
+    oracle.on_upload = [this](const ObjectId& id, std::string_view log) {
+      oracle_.observe_forwarding(*cluster_.find_stream(id.system_id), id.begin_lsn, log);
+    };
+    oracle.find_replica_lsn = [this](const std::string& replica) -> std::optional<Lsn> {
+      const Node& node = *cluster_.find_node(replica);
+      if (!node.get_database() || node.damage_time != TimePoint{}) return std::nullopt;
+      const DatabaseNodeStatus status = node.get_database()->get_status();
+      return status.role == NodeRole::kReplica ? std::optional(status.flush_lsn) : std::nullopt;
+    };
+    check_offloading_hosts();
+  }
+
+  void check_offloading_hosts() {
+    for (const Node* host : cluster_.list_nodes(NodeType::kWitness)) {
+      if (host->damage_time != TimePoint{} || !host->is_running() || !random_.draw_bool(0.3))
+        continue;
+      store_->get_oracle().check_disk(host->machine, scenario_.witness.data_directories.front());
+    }
+    world_.schedule(5 * kPollInterval, [this] { check_offloading_hosts(); });
+  }
+
+  /// Rule 4: commits continue while a replica lags and no upload succeeds.
+  void check_commits_without_store() {
+    report_.add_trace("phase: no upload succeeds");
+    store_->get_server().options.are_puts_blocked = true;
+    std::vector<Node*> stopped_nodes;
+    for (const Stream* stream : cluster_.list_live_streams()) {
+      if (report_.has_violation() || stream->record.active.replicas.size() < 2) continue;
+      Node& node = *stopped_nodes.emplace_back(cluster_.list_members(*stream).back());
+      node.restart_time = world_.get_time() + 3s;
+      if (node.is_running()) node.process->crash();
+    }
+    for (int round = 0; round < 2 && !stopped_nodes.empty(); ++round) {
+      world_.run_for(1s);
+      wait_for_streams("commit_waits_for_store", create_progress_check());
+    }
+    store_->stop_faults();
+  }
+
   void run_faults() {
     report_.add_trace("phase: faults");
     faults_.start();
+    if (store_) store_->start_faults([this] { return damage_.begin_object_loss(); });
     const TimePoint deadline = world_.get_time() + scenario_.fault_phase_duration;
     while (world_.get_time() < deadline && !report_.has_violation()) {
       world_.run_for(kStatisticsInterval);
@@ -69,6 +119,7 @@ class Simulation {
     }
     report_.add_trace("phase: recovery");
     faults_.heal();
+    if (store_) store_->stop_faults();
   }
 
   void recover_cluster() {
@@ -286,6 +337,7 @@ class Simulation {
   FaultInjector faults_{cluster_, console_, damage_};
   LogOracle oracle_{cluster_, std::bind_front(&FaultInjector::handle_edit, &faults_)};
   WireMonitor monitor_{cluster_, oracle_, std::bind_front(&FaultInjector::handle_step, &faults_)};
+  std::optional<SimulatedStore> store_;
 };
 
 }  // namespace

@@ -15,6 +15,8 @@ struct SimulationOptions {
   bool reuses_hosts = false;
   /// Witnesses that are lost with a PostgreSQL primary return with their disks after the override.
   bool has_returning_witnesses = false;
+  /// The log hosts offload lagging log to a store that has faults of its own.
+  bool uses_object_store = false;
 };
 
 /// Runs the whole system under the workload and faults that `seed` determines, and checks it.

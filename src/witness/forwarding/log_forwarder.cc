@@ -54,9 +54,9 @@ void LogForwarder::close_readers_without_slot() {
   }
 }
 
-void LogForwarder::update(const StreamLimits& limits) {
+void LogForwarder::update(const StreamLimits& limits, Lsn hold_lsn) {
   notify_readers(limits);
-  trim_tail(limits);
+  trim_tail(limits, hold_lsn);
 }
 
 void LogForwarder::notify_readers(const StreamLimits& limits) {
@@ -72,7 +72,7 @@ void LogForwarder::notify_readers(const StreamLimits& limits) {
   for (auto reader = readers_.begin(); reader != readers_.end();) (*reader++)->notify_if_readable();
 }
 
-void LogForwarder::trim_tail(const StreamLimits& limits) {
+void LogForwarder::trim_tail(const StreamLimits& limits, Lsn hold_lsn) {
   const uint64_t end_offset = tail_.get_end_lsn().value;
   const Lsn min_lsn{end_offset - std::min(end_offset, limits.tail_bytes)};
   Lsn start_lsn = std::max(context_.get_commit_lsn(), min_lsn);
@@ -80,7 +80,7 @@ void LogForwarder::trim_tail(const StreamLimits& limits) {
     // A reader below min_lsn reads from disk, so the tail keeps nothing for it.
     if (reader->get_next_lsn() >= min_lsn) start_lsn = std::min(start_lsn, reader->get_next_lsn());
   }
-  tail_.release(start_lsn);
+  tail_.release(std::min(start_lsn, hold_lsn));
 }
 
 }  // namespace walwitness

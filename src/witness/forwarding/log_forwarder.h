@@ -33,8 +33,9 @@ class LogForwarder {
   void add_sent_bytes(const std::string& replica, uint64_t size) { sent_bytes_[replica] += size; }
   uint64_t get_sent_bytes(const std::string& replica) const;
 
-  /// Notifies the readers of committed log, and drops the log that they no longer need.
-  void update(const StreamLimits& limits);
+  /// Notifies the readers of committed log, and drops the log that they no longer need,
+  /// except from `hold_lsn` on.
+  void update(const StreamLimits& limits, Lsn hold_lsn);
   /// The newest log, from the slowest reader, bounded by StreamLimits::tail_bytes.
   LogQueue& get_tail() { return tail_; }
   const LogQueue& get_tail() const { return tail_; }
@@ -42,7 +43,7 @@ class LogForwarder {
 
  private:
   void notify_readers(const StreamLimits& limits);
-  void trim_tail(const StreamLimits& limits);
+  void trim_tail(const StreamLimits& limits, Lsn hold_lsn);
 
   StreamContext context_;
   Handlers handlers_;

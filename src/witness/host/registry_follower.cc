@@ -21,7 +21,8 @@ void RegistryFollower::receive_entries(ClusterBinding& binding,
     if (entry.key == kClusterKey) {
       registry_cluster_id_ = decode_cluster_entry(entry).cluster_id;
       is_relevant = true;
-    } else if (entry.key.starts_with(kStreamKeyPrefix)) {
+    } else if (entry.key.starts_with(kStreamKeyPrefix) ||
+               entry.key.starts_with(kOffloadKeyPrefix)) {
       deferred_entries_[entry.key] = entry;
       is_relevant = true;
     }
@@ -30,7 +31,10 @@ void RegistryFollower::receive_entries(ClusterBinding& binding,
   const Status status = binding.check_cluster(registry_cluster_id_);
   if (status) binding.join_cluster(registry_cluster_id_);
   if (binding.get_cluster_id() == registry_cluster_id_) {
-    for (const auto& [key, entry] : std::exchange(deferred_entries_, {})) apply_entry(entry);
+    for (const auto& [key, entry] : std::exchange(deferred_entries_, {})) {
+      key.starts_with(kOffloadKeyPrefix) ? apply_offload_entry(entry) : apply_entry(entry);
+    }
+    store_monitor_.set_cluster(registry_cluster_id_, !has_offloaded_log());
   }
   rollback_detector_->set_cluster_id_missing(binding.get_cluster_id() != 0 &&
                                              registry_cluster_id_ == 0);
@@ -66,12 +70,40 @@ void RegistryFollower::apply_entry(const RegistryEntry& entry) {
   forward_record(name);
 }
 
+void RegistryFollower::apply_offload_entry(const RegistryEntry& entry) {
+  const std::string name = entry.key.substr(kOffloadKeyPrefix.size());
+  offload_records_.erase(name);
+  if (entry.revision != 0) {
+    Result<OffloadRecord> record = decode_record<OffloadRecord>(entry.value);
+    if (record) {
+      offload_records_[name] = std::make_shared<const OffloadRecord>(std::move(*record));
+    } else {
+      log_warning("ignoring registry key {}: {}", entry.key, record.error());
+    }
+  }
+  forward_record(name);
+}
+
+bool RegistryFollower::has_offloaded_log() const {
+  return std::ranges::any_of(offload_records_, [this](const auto& entry) {
+    if (entry.second->offload.runs.empty()) return false;
+    const auto stream = records_.find(entry.first);
+    return stream != records_.end() && !stream->second->is_deleted &&
+           is_record_of_stream(*entry.second, stream->second->active);
+  });
+}
+
 void RegistryFollower::forward_record(const std::string& name) {
   const std::shared_ptr<const StreamRecord> record =
       records_.contains(name) ? records_.at(name) : nullptr;
+  const std::shared_ptr<const OffloadRecord> offload_record =
+      offload_records_.contains(name) ? offload_records_.at(name) : nullptr;
+  object_collector_.set_records(name, record, offload_record);
   missing_streams_.erase(name);
   if (const StreamDirectory::Location* location = directory_.find_location(name)) {
-    directory_.post_to_stream(*location, [record](Stream& stream) { stream.apply_record(record); });
+    directory_.post_to_stream(*location, [record, offload_record](Stream& stream) {
+      stream.apply_record(record, offload_record);
+    });
   } else if (record && !record->is_deleted && find_witness(record->active, witness_name_)) {
     missing_streams_.insert(name);
   }

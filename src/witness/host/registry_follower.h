@@ -4,15 +4,21 @@
 #include "witness/host/cluster_binding.h"
 #include "witness/host/rollback_detector.h"
 #include "witness/host/stream_directory.h"
+#include "witness/offload/object_collector.h"
+#include "witness/offload/store_monitor.h"
 
 namespace walwitness {
 
-/// Watches the stream records in the registry, and passes each to its stream. Used only on the
-/// control loop.
+/// Watches the stream and offload records in the registry, and passes each to its stream. Used only
+/// on the control loop.
 class RegistryFollower {
  public:
-  RegistryFollower(std::string witness_name, StreamDirectory& directory)
-      : witness_name_(std::move(witness_name)), directory_(directory) {}
+  RegistryFollower(std::string witness_name, StreamDirectory& directory,
+                   StoreMonitor& store_monitor, ObjectCollector& object_collector)
+      : witness_name_(std::move(witness_name)),
+        directory_(directory),
+        store_monitor_(store_monitor),
+        object_collector_(object_collector) {}
 
   /// Also raises `marks` to the records, and reports those that are rolled back. Records are
   /// followed only while the registry has the cluster_id of `binding`. `on_checked` receives the
@@ -21,7 +27,7 @@ class RegistryFollower {
                       ClusterBinding& binding, Callback<void> on_checked);
   void stop_watching();
 
-  /// Passes the latest record of stream `name`, or its absence, to the stream.
+  /// Passes the latest records of stream `name`, or their absence, to the stream.
   void forward_record(const std::string& name);
   /// Returns a stale status for each stream whose record names this witness, and which it does not
   /// have. Reports only `stream` unless it is empty.
@@ -37,13 +43,20 @@ class RegistryFollower {
  private:
   void receive_entries(ClusterBinding& binding, const std::vector<RegistryEntry>& entries);
   void apply_entry(const RegistryEntry& entry);
+  void apply_offload_entry(const RegistryEntry& entry);
+  /// Returns true if a stream has runs, which a new marker of the store would disown.
+  bool has_offloaded_log() const;
 
   std::string witness_name_;
   StreamDirectory& directory_;
+  StoreMonitor& store_monitor_;
+  ObjectCollector& object_collector_;
+  std::map<std::string, std::shared_ptr<const OffloadRecord>> offload_records_;
   std::map<std::string, std::shared_ptr<const StreamRecord>> records_;
   std::map<std::string, std::shared_ptr<const StreamRecord>> newest_records_;
   uint64_t registry_cluster_id_ = 0;
-  /// By key: the changes of stream records that have not been applied.
+  /// By key: the changes of records that have not been applied. Offload records sort first, so a
+  /// stream never sees its new owner before an earlier floor.
   std::map<std::string, RegistryEntry> deferred_entries_;
   /// nullopt before the first listing.
   std::optional<bool> is_own_cluster_;

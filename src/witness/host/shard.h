@@ -19,8 +19,9 @@ struct StreamKey {
 class Shard {
  public:
   Shard(EventLoop& loop, EventLoop* forwarder_loop, const std::string& witness_name,
-        const StreamOptions& options, const AdapterMap& adapters)
-      : context_{loop, forwarder_loop, witness_name, options, adapters} {}
+        const StreamOptions& options, const AdapterMap& adapters, OffloadHost& offload_host)
+      : context_{loop,    forwarder_loop, witness_name,
+                 options, adapters,       {loop, offload_host, options}} {}
 
   EventLoop& get_loop() { return context_.loop; }
   /// Returns a task that does nothing once the shard is destroyed.

@@ -38,7 +38,7 @@ Status check_log_owner(const std::string& directory, const std::string& witness_
 }  // namespace
 
 StreamDirectory::StreamDirectory(const WitnessLoops& loops, const WitnessOptions& options,
-                                 const AdapterMap& adapters)
+                                 const AdapterMap& adapters, OffloadHost& offload_host)
     : loops_(loops),
       options_(options),
       shard_stream_counts_(loops.shards.size()),
@@ -53,7 +53,7 @@ StreamDirectory::StreamDirectory(const WitnessLoops& loops, const WitnessOptions
     const std::vector<EventLoop*>& forwarders = loops.forwarders;
     EventLoop* forwarder =
         forwarders.empty() ? nullptr : forwarders[shards_.size() % forwarders.size()];
-    shards_.emplace_back(*loop, forwarder, options.name, options.stream, adapters);
+    shards_.emplace_back(*loop, forwarder, options.name, options.stream, adapters, offload_host);
   }
 }
 

@@ -20,7 +20,7 @@ class StreamDirectory {
   };
 
   StreamDirectory(const WitnessLoops& loops, const WitnessOptions& options,
-                  const AdapterMap& adapters);
+                  const AdapterMap& adapters, OffloadHost& offload_host);
 
   /// Opens the journals, one options struct per device, and then starts the streams in them.
   void recover(const std::vector<JournalOptions>& journal_options, Callback<void> on_done);

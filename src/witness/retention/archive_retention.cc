@@ -66,8 +66,10 @@ void ArchiveRetention::apply_progress(const ArchiveState& report) {
   state_.archived_lsn = lsn;
 }
 
-void ArchiveRetention::enforce_cap(Lsn commit_lsn, uint64_t cap_bytes) {
-  if (!state_.archived_lsn) return;
+void ArchiveRetention::enforce_cap(Lsn commit_lsn, const StreamLimits& limits) {
+  const LagLimit limit = limits.get_lag_limit(state_.retained_lsn);
+  if (!state_.archived_lsn || commit_lsn <= limit.get_end_lsn()) return;
+  const uint64_t cap_bytes = limit.cap_bytes;
   const Lsn limit_lsn{commit_lsn - Lsn{cap_bytes}};
   if (state_.retained_lsn <= *state_.archived_lsn && *state_.archived_lsn < limit_lsn) {
     log_warning("stream {}: the unarchived log from lsn={} exceeds cap_bytes={}",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/archive_messages.h"
+#include "witness/retention/host_cap.h"
 #include "witness/stream/stream_context.h"
 
 namespace walwitness {
@@ -15,7 +16,7 @@ class ArchiveRetention {
   /// Returns the first position to keep or backfill, or kMaxLsn.
   Lsn get_needed_lsn() const { return state_.archived_lsn ? state_.retained_lsn : kMaxLsn; }
   void apply_update(const UpdateArchive& request, Callback<EmptyResponse> on_done);
-  void enforce_cap(Lsn commit_lsn, uint64_t cap_bytes);
+  void enforce_cap(Lsn commit_lsn, const StreamLimits& limits);
   /// Stops needing the log at `lsn`, which no source can supply. A source can have the rest of the
   /// missing range, so that is skipped too only if `error` has lasted for the backfill's timeout.
   void skip_missing_log(Lsn lsn, const Error& error);

@@ -20,6 +20,14 @@ struct DeviceUsage {
   size_t host_stream_count = 0;
 };
 
+/// Limits a stream's log to `cap_bytes` beyond `base_lsn`.
+struct LagLimit {
+  Lsn base_lsn;
+  uint64_t cap_bytes = 0;
+
+  Lsn get_end_lsn() const { return base_lsn + cap_bytes; }
+};
+
 struct StreamLimits {
   /// The lag at which a slot breaks, or its stream waits.
   uint64_t cap_bytes = 0;
@@ -35,6 +43,17 @@ struct StreamLimits {
   uint64_t tail_bytes = 0;
   /// Slot progress after which the slots are saved and log is released.
   uint64_t save_bytes = 0;
+  /// The lag below this position is in the object store, and so does not count against the host
+  /// cap. 0 if there is none.
+  Lsn offloaded_lsn;
+  /// cap_bytes and resync_cap_bytes before the host cap applies.
+  uint64_t stream_cap_bytes = 0;
+  uint64_t resync_stream_cap_bytes = 0;
+
+  /// Returns the lower of the two limits that a reader at `lsn` sets.
+  LagLimit get_lag_limit(Lsn lsn, bool is_resyncing = false) const;
+  /// Returns true if a reader at `lsn` has used at most half of each.
+  bool is_within_half_cap(Lsn lsn, Lsn commit_lsn) const;
 };
 
 /// Returns the log that a stream which stores `stored_bytes` now may store in total.
@@ -42,7 +61,8 @@ uint64_t compute_host_cap(const DeviceUsage& device, uint64_t stored_bytes);
 
 /// `configured_cap_bytes` is Configuration::retention_cap_bytes.
 StreamLimits compute_stream_limits(const StreamOptions& options, const DeviceUsage& device,
-                                   uint64_t stored_bytes, uint64_t configured_cap_bytes);
+                                   uint64_t stored_bytes, uint64_t configured_cap_bytes,
+                                   bool has_object_store = false);
 
 /// Returns true if a record may continue past its stream's cap without filling the device.
 bool has_space_past_cap(const DeviceUsage& device);

@@ -22,7 +22,7 @@ SlotSet RetentionPolicy::find_current_slots(const SlotTable& table,
   for (size_t index = 0; index < table.slots.size(); ++index) {
     const Slot& slot = table.slots[index];
     current[index] = slot.state == SlotState::kActive && input.connected_slots[index] &&
-                     input.commit_lsn - slot.flush_lsn <= input.limits.cap_bytes / 2;
+                     input.limits.is_within_half_cap(slot.flush_lsn, input.commit_lsn);
   }
   return current;
 }
@@ -36,12 +36,12 @@ RetentionDecision RetentionPolicy::evaluate(const SlotTable& table,
   for (size_t index = 0; index < table.slots.size(); ++index) {
     const Slot& slot = table.slots[index];
     if (slot.state == SlotState::kBroken) continue;
-    const uint64_t cap_bytes = get_slot_cap(table, slot, input.limits);
+    const auto [base_lsn, cap_bytes] = get_slot_limit(table, slot, input.limits);
     const bool has_substitute = SlotSet(usable).reset(index).any() || input.stranded_slots[index];
     if (input.is_sealed || (input.require_replica && !has_substitute) ||
         is_protected_by_resync(table, slot, input)) {
-      if (slot.flush_lsn + cap_bytes < floor_lsn_ + cap_bytes_) {
-        floor_lsn_ = slot.flush_lsn;
+      if (base_lsn + cap_bytes < floor_lsn_ + cap_bytes_) {
+        floor_lsn_ = base_lsn;
         cap_bytes_ = cap_bytes;
         decision.limiting_slot = index;
       }
@@ -49,10 +49,14 @@ RetentionDecision RetentionPolicy::evaluate(const SlotTable& table,
     }
     const bool awaits_large_record =
         input.connected_slots[index] && slot.flush_lsn < large_record_end_lsn_;
-    const uint64_t lag_bytes = subtract_saturating(input.commit_lsn - slot.flush_lsn,
-                                                   awaits_large_record ? large_record_bytes_ : 0);
-    decision.evictable_slots[index] = lag_bytes > input.limits.guaranteed_bytes;
-    decision.slots_to_break[index] = lag_bytes > cap_bytes;
+    const auto get_lag = [&](Lsn lsn) {
+      return subtract_saturating(input.commit_lsn - lsn,
+                                 awaits_large_record ? large_record_bytes_ : 0);
+    };
+    decision.evictable_slots[index] =
+        get_lag(std::max(slot.flush_lsn, input.limits.offloaded_lsn)) >
+        input.limits.guaranteed_bytes;
+    decision.slots_to_break[index] = get_lag(base_lsn) > cap_bytes;
   }
   decision.is_near_cap = input.write_lsn >= get_soft_limit();
   decision.limit_lsn = std::clamp(paced_lsn_, get_soft_limit(), floor_lsn_ + cap_bytes_);
@@ -86,9 +90,9 @@ void RetentionPolicy::clear_finished_resyncs(SlotTable& table, const RetentionPo
   }
 }
 
-uint64_t RetentionPolicy::get_slot_cap(const SlotTable& table, const Slot& slot,
-                                       const StreamLimits& limits) {
-  return table.get_resync_count(slot.replica) > 0 ? limits.resync_cap_bytes : limits.cap_bytes;
+LagLimit RetentionPolicy::get_slot_limit(const SlotTable& table, const Slot& slot,
+                                         const StreamLimits& limits) {
+  return limits.get_lag_limit(slot.flush_lsn, table.get_resync_count(slot.replica) > 0);
 }
 
 /// Each time the slot of a resync breaks, the next attempts throttle the stream for twice as long.
@@ -105,7 +109,8 @@ bool RetentionPolicy::is_protected_by_resync(const SlotTable& table, const Slot&
   const bool is_pinned_again =
       slot.state == SlotState::kResyncing && slot.flush_lsn != throttle.pinned_lsn;
   if (throttle.resync_count != resync_count || is_pinned_again) {
-    if (input.write_lsn - slot.flush_lsn < input.limits.resync_cap_bytes / 4 * 3) return true;
+    const LagLimit limit = get_slot_limit(table, slot, input.limits);
+    if (input.write_lsn - limit.base_lsn < limit.cap_bytes / 4 * 3) return true;
     const uint32_t doublings = std::min(resync_count - 2, kMaxResyncThrottleDoublings);
     throttle = {resync_count, slot.flush_lsn,
                 input.now + options_.resync_throttle_duration * (1 << doublings)};

@@ -64,8 +64,8 @@ class RetentionPolicy {
   static SlotSet find_usable_slots(const SlotTable& table, const RetentionPolicyInput& input);
   /// Forgets the resync attempts of replicas that have caught up.
   static void clear_finished_resyncs(SlotTable& table, const RetentionPolicyInput& input);
-  static uint64_t get_slot_cap(const SlotTable& table, const Slot& slot,
-                               const StreamLimits& limits);
+  static LagLimit get_slot_limit(const SlotTable& table, const Slot& slot,
+                                 const StreamLimits& limits);
 
  private:
   struct ResyncThrottle {

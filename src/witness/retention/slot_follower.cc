@@ -41,7 +41,8 @@ void SlotFollower::request_table() {
   client_->call(GetSlotTable{configuration.stream, configuration.system_id, configuration.term},
                 kSessionTimeout, [this](Result<GetSlotTableResponse> table) {
                   is_settled_ = false;
-                  if (table && is_following() && validate_slots(table->slots))
+                  if (table && is_following() && validate_slots(table->slots) &&
+                      validate_offload_state(table->offload))
                     copy_table(std::move(*table));
                 });
 }
@@ -71,6 +72,7 @@ void SlotFollower::copy_table(GetSlotTableResponse table) {
   std::erase_if(metadata.prepared_removals,
                 [&](const std::string& replica) { return !slot_table.find_slot(replica); });
   metadata.archive = std::move(table.archive);
+  context_.log.get_offloaded_log().add_runs(table.offload);
   connected_replicas_ = std::move(table.connected_replicas);
   answer_time_ = context_.shard.loop.get_time();
   owner_commit_lsn_ = table.commit_lsn;

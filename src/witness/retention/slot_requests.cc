@@ -145,7 +145,8 @@ void SlotRequests::report_table(Callback<GetSlotTableResponse> on_done) {
                              .prepared_removals = metadata.prepared_removals,
                              .archive = metadata.archive,
                              .adapter_metadata = metadata.adapter_metadata,
-                             .commit_lsn = context_.get_commit_lsn()};
+                             .commit_lsn = context_.get_commit_lsn(),
+                             .offload = metadata.offload};
   for (const Slot& slot : slot_table_.slots) {
     if (slots_.is_connected(slot)) table.connected_replicas.push_back(slot.replica);
   }

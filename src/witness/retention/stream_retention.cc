@@ -6,27 +6,30 @@
 
 namespace walwitness {
 
-StreamRetention::StreamRetention(StreamContext context, SlotTracker& slots)
+StreamRetention::StreamRetention(StreamContext context, SlotTracker& slots,
+                                 const StreamOffloader& offloader)
     : context_(context),
       slot_table_(context.metadata.slot_table),
       slots_(slots),
+      offloader_(offloader),
       policy_(context.shard.options),
       archive_(context),
-      backfill_(context, {.list_needed_lsns =
-                              [this] {
-                                std::vector<Lsn> needed_lsns = slots_.list_needed_lsns();
-                                needed_lsns.push_back(archive_.get_needed_lsn());
-                                return needed_lsns;
-                              },
-                          .on_unavailable =
-                              [this](Lsn lsn, const Error& error) {
-                                slots_.break_slots_below(lsn, error);
-                                archive_.skip_missing_log(lsn, error);
-                              },
-                          .is_awaited =
-                              [this](const std::string& replica) {
-                                return slots_.is_awaited_source(replica);
-                              }}),
+      backfill_(
+          context,
+          {.list_needed_lsns =
+               [this] {
+                 std::vector<Lsn> needed_lsns = slots_.list_needed_lsns();
+                 needed_lsns.push_back(archive_.get_needed_lsn());
+                 return needed_lsns;
+               },
+           .on_unavailable =
+               [this](Lsn lsn, const Error& error) {
+                 if (offloader_.is_searching() && error.code == ErrorCode::kLogNotRetained) return;
+                 slots_.break_slots_below(lsn, error);
+                 archive_.skip_missing_log(lsn, error);
+               },
+           .is_awaited =
+               [this](const std::string& replica) { return slots_.is_awaited_source(replica); }}),
       save_time_(context.shard.loop.get_time()) {}
 
 Lsn StreamRetention::get_cap_lsn() const {
@@ -37,6 +40,16 @@ Lsn StreamRetention::get_cap_lsn() const {
     cap_lsn = std::max(cap_lsn, slot.flush_lsn + get_slot_cap(slot));
   }
   return cap_lsn;
+}
+
+uint64_t StreamRetention::get_expected_cap(const Slot* slot) const {
+  if (!context_.is_mirror() && offloader_.is_working()) {
+    const bool is_resyncing = slot && slot_table_.get_resync_count(slot->replica) > 0;
+    return is_resyncing ? limits_.resync_stream_cap_bytes : limits_.stream_cap_bytes;
+  }
+  if (slot) return get_slot_cap(*slot);
+  const Lsn lsn = slots_.get_floor_lsn();
+  return limits_.get_lag_limit(lsn).get_end_lsn() - lsn;
 }
 
 RetentionPolicyInput StreamRetention::make_policy_input() const {
@@ -79,7 +92,11 @@ Lsn StreamRetention::apply_policy(Lsn record_end_lsn) {
   const DeviceUsage usage = context_.device.get_usage();
   context_.device.report_usage(usage);
   limits_ = compute_stream_limits(context_.shard.options, usage, context_.log.get_stored_bytes(),
-                                  configuration.retention_cap_bytes);
+                                  configuration.retention_cap_bytes,
+                                  context_.log.get_offloaded_log().has_store());
+  limits_.offloaded_lsn = offloader_.get_offloaded_lsn();
+  limits_.stream_cap_bytes += context_.adapter.get_unverified_bytes();
+  limits_.resync_stream_cap_bytes += context_.adapter.get_unverified_bytes();
   for (uint64_t* cap_bytes : {&limits_.cap_bytes, &limits_.resync_cap_bytes}) {
     *cap_bytes =
         std::min(*cap_bytes + context_.adapter.get_unverified_bytes(), limits_.host_cap_bytes);
@@ -158,6 +175,12 @@ void StreamRetention::update_retention_class(TimePoint now) {
     if (!evictable_slots_[index]) unevictable_lsn = std::min(unevictable_lsn, slot.flush_lsn);
     sample.has_disconnected_slot |= !slots_.is_connected(slot);
   }
+  if (offloader_.is_working()) {
+    // The new log stays on the device only until it is uploaded, however far a replica lags.
+    sample.needed_lsn = std::max(sample.needed_lsn, limits_.offloaded_lsn);
+    sample.slot_lsn = sample.commit_lsn;
+    sample.has_disconnected_slot = false;
+  }
   sample.is_evictable = unevictable_lsn - sample.slot_lsn > sample.commit_lsn - unevictable_lsn;
   context_.log.find_head()->set_retention_class(lifetime_estimator_.classify(sample));
 }
@@ -174,8 +197,13 @@ void StreamRetention::release_log() {
       durable_lsn = std::min(durable_lsn, slot.flush_lsn);
   }
   durable_lsn = std::min(durable_lsn, slots_.get_unreported_lsn(limits_.cap_bytes));
-  archive_.enforce_cap(context_.get_commit_lsn(), limits_.cap_bytes);
-  context_.log.release(std::min(get_needed_lsn(), context_.adapter.get_retained_lsn(durable_lsn)));
+  archive_.enforce_cap(context_.get_commit_lsn(), limits_);
+  const Lsn needed_lsn = std::min(get_needed_lsn(), context_.adapter.get_retained_lsn(durable_lsn));
+  context_.log.release(needed_lsn);
+  // A mirror keeps the owner's runs also for the slots that exceed its own cap.
+  OffloadedLog& offloaded = context_.log.get_offloaded_log();
+  if (!context_.is_mirror() && (offloaded.has_store() || offloaded.find_record()))
+    offloaded.raise_floor(needed_lsn);
 }
 
 void StreamRetention::update_backfill() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "witness/offload/stream_offloader.h"
 #include "witness/retention/archive_retention.h"
 #include "witness/retention/retention_policy.h"
 #include "witness/retention/slot_tracker.h"
@@ -18,7 +19,7 @@ class StreamRetention {
     std::string replica;
   };
 
-  StreamRetention(StreamContext context, SlotTracker& slots);
+  StreamRetention(StreamContext context, SlotTracker& slots, const StreamOffloader& offloader);
 
   /// Breaks the slots that are past their cap. Returns the position up to which the writer may
   /// append.
@@ -41,9 +42,16 @@ class StreamRetention {
   Lsn get_needed_lsn() const { return std::min(slots_.get_floor_lsn(), archive_.get_needed_lsn()); }
   /// See Acknowledge::cap_lsn. kMaxLsn if no replica is required, otherwise 0 if none is active.
   Lsn get_cap_lsn() const;
-  uint64_t get_slot_cap(const Slot& slot) const {
-    return RetentionPolicy::get_slot_cap(slot_table_, slot, limits_);
+  LagLimit get_slot_limit(const Slot& slot) const {
+    return RetentionPolicy::get_slot_limit(slot_table_, slot, limits_);
   }
+  /// Returns the lag that the limit permits now.
+  uint64_t get_slot_cap(const Slot& slot) const {
+    return get_slot_limit(slot).get_end_lsn() - slot.flush_lsn;
+  }
+  /// Returns the lag at which `slot`, or else the lowest one, will reach its cap. While the
+  /// offloading works, that is the stream cap.
+  uint64_t get_expected_cap(const Slot* slot) const;
   const StreamLimits& get_limits() const { return limits_; }
   /// Returns the last time that a cap limited the writer.
   const std::optional<Throttle>& get_last_throttle() const { return last_throttle_; }
@@ -63,6 +71,7 @@ class StreamRetention {
   StreamContext context_;
   SlotTable& slot_table_;
   SlotTracker& slots_;
+  const StreamOffloader& offloader_;
   RetentionPolicy policy_;
   StreamLimits limits_;
   SlotSet evictable_slots_;

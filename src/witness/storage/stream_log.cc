@@ -13,14 +13,16 @@ constexpr Duration kMaxDamageRetryDelay = std::chrono::seconds(30);
 
 }  // namespace
 
-StreamLog::StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, MetadataStore& store,
-                     const std::vector<RunId>& recovered_runs, Handlers handlers)
-    : loop_(loop),
+StreamLog::StreamLog(OffloadContext& offload, Journal& journal, StreamId stream_id,
+                     MetadataStore& store, const std::vector<RunId>& recovered_runs,
+                     Handlers handlers)
+    : loop_(offload.loop),
       journal_(journal),
       stream_id_(stream_id),
       metadata_store_(store),
       run_list_(store.get_metadata().runs),
-      handlers_(std::move(handlers)) {
+      handlers_(std::move(handlers)),
+      offloaded_(offload, store) {
   const RunList listed = std::exchange(run_list_, {});
   RecoveredLogs logs;
   for (const RunId run_id : recovered_runs) logs[run_id] = open_log(run_id);
@@ -193,6 +195,12 @@ Lsn StreamLog::get_start_lsn() const {
       start_lsn = run.get_start_lsn();
       is_extended = true;
     }
+    if (start_lsn == Lsn{}) break;
+    if (const OffloadedRun* run =
+            find_offloaded_run(offloaded_.get_runs(), Lsn{start_lsn.value - 1})) {
+      start_lsn = run->begin_lsn;
+      is_extended = true;
+    }
   }
   return start_lsn;
 }
@@ -219,6 +227,15 @@ std::optional<StreamLog::Extent> StreamLog::find_extent(Lsn lsn) const {
 }
 
 std::optional<LsnRange> StreamLog::find_gap(LsnRange range) const {
+  const OffloadedRuns& runs = offloaded_.get_runs();
+  std::optional<LsnRange> gap = find_local_gap(range);
+  while (gap && find_offloaded_run(runs, gap->begin_lsn))
+    gap = find_local_gap({skip_offloaded_log(runs, gap->begin_lsn), range.end_lsn});
+  if (gap) gap->end_lsn = std::min(gap->end_lsn, find_next_run_start(runs, gap->begin_lsn));
+  return gap;
+}
+
+std::optional<LsnRange> StreamLog::find_local_gap(LsnRange range) const {
   while (range.begin_lsn < range.end_lsn) {
     const std::optional<Extent> extent = find_extent(range.begin_lsn);
     if (!extent) break;
@@ -263,20 +280,24 @@ void StreamLog::drop_partial_record() {
 
 void StreamLog::truncate(Lsn end_lsn) {
   cancel_fetch();
+  offloaded_.truncate(end_lsn);
   for (auto entry = runs_.begin(); entry != runs_.end();) truncate_run((entry++)->first, end_lsn);
 }
 
 void StreamLog::clear() {
   cancel_fetch();
+  offloaded_.clear();
   while (!runs_.empty()) remove_run(runs_.begin()->first);
 }
 
-void StreamLog::release(Lsn start_lsn) {
+void StreamLog::release(Lsn needed_lsn) {
   for (auto entry = runs_.begin(); entry != runs_.end();) {
     auto& [run_id, run] = *entry++;
     LogStore& store = *run.store;
+    const Lsn start_lsn = offloaded_.skip_durable_log(std::max(needed_lsn, run.get_start_lsn()));
     if (&store != head_ && &store != fetch_target_ &&
-        run_id != metadata_store_.get_durable_head() && run.get_write_lsn() <= start_lsn) {
+        run_id != metadata_store_.get_durable_head() && run.get_write_lsn() <= start_lsn &&
+        (start_lsn <= needed_lsn || start_lsn > run.get_start_lsn())) {
       remove_run(run_id);
     } else if (start_lsn > run.get_start_lsn()) {
       store.release(
@@ -313,6 +334,8 @@ void StreamLog::finish_flush(const Status& status) {
 void StreamLog::read(Lsn begin_lsn, size_t max_bytes, ReadPriority priority,
                      Callback<Bytes> on_done) {
   const std::optional<Extent> extent = find_extent(begin_lsn);
+  if (!extent && find_offloaded_run(offloaded_.get_runs(), begin_lsn))
+    return offloaded_.read(begin_lsn, max_bytes, std::move(on_done));
   if (!extent) {
     const auto error = make_error(ErrorCode::kLogNotRetained,
                                   "stream {}: lsn={} is damaged or outside the stored log [{}, {})",

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replication/log_fetcher.h"
+#include "witness/offload/offloaded_log.h"
 #include "witness/storage/orphan_set.h"
 
 namespace walwitness {
@@ -25,6 +26,8 @@ struct LsnRange {
 /// can be of different terms. Each run therefore records the history before it takes bytes of it.
 ///
 /// A run that an OrphanRecord pins is never the head, and counts only below the record's fork_lsn.
+///
+/// Offloaded log counts as stored, except in get_stored_bytes, find_local_gap and is_empty.
 class StreamLog {
  public:
   struct Handlers {
@@ -37,7 +40,7 @@ class StreamLog {
   /// Opens the runs that `store` lists and deletes the other `recovered_runs`, except orphaned log.
   /// Truncates each run where its history diverges from the stream's. Keeps the list up to date in
   /// memory; fetch saves it.
-  StreamLog(EventLoop& loop, Journal& journal, StreamId stream_id, MetadataStore& store,
+  StreamLog(OffloadContext& offload, Journal& journal, StreamId stream_id, MetadataStore& store,
             const std::vector<RunId>& recovered_runs, Handlers handlers);
 
   bool is_empty() const { return runs_.empty(); }
@@ -50,6 +53,9 @@ class StreamLog {
   uint64_t get_stored_bytes() const;
   /// Returns the first part of `range` that is missing, damaged or not durable.
   std::optional<LsnRange> find_gap(LsnRange range) const;
+  /// Does the same for the device alone.
+  std::optional<LsnRange> find_local_gap(LsnRange range) const;
+  OffloadedLog& get_offloaded_log() { return offloaded_; }
 
   /// Starts an empty head run. The previous one becomes an archive run. Saves wait until the new
   /// one is durable, so that a crash recovers one of the two as the head.
@@ -69,7 +75,8 @@ class StreamLog {
   void discard_orphans();
   /// Discards every run. Cancels a fetch.
   void clear();
-  void release(Lsn start_lsn);
+  /// Frees the device's log below `needed_lsn`, and each run's durably offloaded start.
+  void release(Lsn needed_lsn);
   /// Completes when all earlier changes to the remaining runs are durable.
   void flush(Callback<void> on_done);
 
@@ -150,6 +157,7 @@ class StreamLog {
   RunList& run_list_;
   Handlers handlers_;
   OrphanSet orphans_{journal_, metadata_store_};
+  OffloadedLog offloaded_;
   std::map<RunId, Run> runs_;
   RetainedLog* head_ = nullptr;
   LogStore* fetch_target_ = nullptr;

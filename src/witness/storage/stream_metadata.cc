@@ -113,7 +113,9 @@ MetadataStore::MetadataStore(std::unique_ptr<LogStore> log, StreamMetadata metad
       on_saved_(std::move(on_saved)),
       durable_slots_(metadata_.slot_table.slots),
       durable_commit_lsn_(metadata_.commit_lsn),
-      durable_head_(metadata_.runs.head) {
+      durable_head_(metadata_.runs.head),
+      durable_offload_(metadata_.offload),
+      durable_floor_lsn_(metadata_.offload_floor_lsn) {
   log_->set_handlers({.on_flushed = [] {}, .on_failed = std::move(on_failed)});
 }
 
@@ -137,13 +139,16 @@ void MetadataStore::write_metadata(Callback<void> on_durable) {
     log_->put_metadata(std::move(encoded));
   }
   log_->flush([this, slots = metadata_.slot_table.slots, commit_lsn = metadata_.commit_lsn,
-               head = metadata_.runs.head,
+               head = metadata_.runs.head, offload = metadata_.offload,
+               floor_lsn = metadata_.offload_floor_lsn,
                on_durable = std::move(on_durable)](const Status& status) mutable {
     --pending_save_count_;
     if (status) {
       durable_slots_ = std::move(slots);
       durable_commit_lsn_ = commit_lsn;
       durable_head_ = head;
+      durable_offload_ = std::move(offload);
+      durable_floor_lsn_ = floor_lsn;
       on_saved_();
     }
     if (on_durable) on_durable(status);

@@ -163,6 +163,8 @@ class MetadataStore {
   const std::vector<Slot>& get_durable_slots() const { return durable_slots_; }
   Lsn get_durable_commit_lsn() const { return durable_commit_lsn_; }
   std::optional<RunId> get_durable_head() const { return durable_head_; }
+  const OffloadState& get_durable_offload() const { return durable_offload_; }
+  Lsn get_durable_floor_lsn() const { return durable_floor_lsn_; }
   bool is_saving() const { return pending_save_count_ > 0; }
 
   /// `on_durable` is optional.
@@ -182,6 +184,8 @@ class MetadataStore {
   std::vector<Slot> durable_slots_;
   Lsn durable_commit_lsn_;
   std::optional<RunId> durable_head_;
+  OffloadState durable_offload_;
+  Lsn durable_floor_lsn_;
   size_t pending_save_count_ = 0;
   size_t hold_count_ = 0;
   bool has_orphans_ = false;

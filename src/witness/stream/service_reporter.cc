@@ -63,8 +63,12 @@ std::string ServiceReporter::describe_throttle() const {
   const auto& throttle = retention_.get_last_throttle();
   if (!throttle || context_.shard.loop.get_time() - throttle->time > kRateInterval) return {};
   const StreamLimits& limits = retention_.get_limits();
-  const std::string_view cap_name = limits.cap_bytes < limits.host_cap_bytes ? "stream" : "host";
   const Slot* slot = slot_table_.find_slot(throttle->replica);
+  const bool is_offloaded = slot && slot->flush_lsn < limits.offloaded_lsn;
+  const bool is_stream_cap = is_offloaded
+                                 ? retention_.get_slot_limit(*slot).base_lsn == slot->flush_lsn
+                                 : limits.cap_bytes < limits.host_cap_bytes;
+  const std::string_view cap_name = is_stream_cap ? "stream" : "host";
   if (!slot) {
     return fmt::format("the uncommitted log is near the {} cap of {}", cap_name,
                        format_size(limits.cap_bytes));
@@ -90,6 +94,13 @@ std::string ServiceReporter::describe_missing_protection() const {
                        gap->begin_lsn, gap->end_lsn,
                        error ? "; " + error->message.substr(0, kMaxCauseBytes) : "");
   }
+  if (const auto range = context_.log.find_local_gap({*best_lsn, context_.log.get_end_lsn()})) {
+    if (const Status status = context_.log.get_offloaded_log().check_readable(); !status) {
+      return fmt::format(
+          "every replica needs the offloaded log from lsn={}, which is unreadable: {}",
+          range->begin_lsn, status.error().message.substr(0, kMaxCauseBytes));
+    }
+  }
   return context_.adapter.get_unprotected_reason();
 }
 
@@ -109,7 +120,7 @@ void ServiceReporter::fill_status(StreamStatus& status) const {
   status.is_backfilling =
       context_.log.find_gap({needed_lsn, context_.get_commit_lsn()}).has_value();
   status.archive = context_.metadata.archive;
-  status.effective_cap_bytes = retention_.get_limits().cap_bytes;
+  status.effective_cap_bytes = retention_.get_expected_cap(nullptr);
   status.host_cap_bytes = retention_.get_limits().host_cap_bytes;
   status.ingest_bytes_per_second = rates_.ingest_bytes_per_second;
   status.throttle_reason = describe_throttle();
@@ -133,7 +144,7 @@ void ServiceReporter::fill_status(StreamStatus& status) const {
     }
     if (slot.state == SlotState::kBroken) continue;
     entry.headroom_bytes =
-        slot.flush_lsn + retention_.get_slot_cap(slot) - context_.get_commit_lsn();
+        slot.flush_lsn + retention_.get_expected_cap(&slot) - context_.get_commit_lsn();
     if (const auto rate = rates_.lag_bytes_per_second.find(slot.replica);
         rate != rates_.lag_bytes_per_second.end()) {
       entry.headroom_duration = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(

@@ -30,7 +30,7 @@ Stream::Stream(ShardContext& shard, Device& device, StreamId stream_id,
           std::move(metadata_log), std::move(metadata), [this] { handle_saved(); },
           [this](const Error& error) { handle_device_failure(error); }),
       metadata_(store_.get_metadata()),
-      log_(shard.loop, *device.journal, stream_id, store_, recovered_runs,
+      log_(shard.offload, *device.journal, stream_id, store_, recovered_runs,
            {.on_flushed =
                 [this] {
                   if (service_) service_->update();
@@ -286,6 +286,7 @@ void Stream::handle_tick(TimePoint now) {
   if (service_) service_->handle_tick(now);
   adapter_->handle_tick(now);
   if (!device_failure_) log_.retry_damaged_ranges(now);
+  log_.get_offloaded_log().handle_tick(now);
   collect_retired_log(now);
 }
 
@@ -369,6 +370,8 @@ std::optional<StreamStatus> Stream::get_status() const {
     const Slot* durable = find_slot(store_.get_durable_slots(), slot.replica);
     status.slots.push_back({durable && durable->state != slot.state ? *durable : slot});
   }
+  status.offload = store_.get_durable_offload();
+  status.offloaded_bytes = count_offloaded_bytes(status.offload.runs);
   status.is_mirror = find_member(configuration.mirrors, identity_.name) != nullptr;
   if (service_) service_->fill_status(status);
   if (role_ == WitnessRole::kStale) {

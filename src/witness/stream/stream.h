@@ -42,7 +42,9 @@ class Stream final : public AdapterStream {
   void synchronize(Synchronize request, Callback<SynchronizeResponse> reply);
   void apply_configuration(ApplyConfiguration request, Callback<EmptyResponse> reply);
   void report_configuration(GetConfiguration request, Callback<GetConfigurationResponse> reply);
-  void apply_record(std::shared_ptr<const StreamRecord> record);
+  /// Either can be null.
+  void apply_record(std::shared_ptr<const StreamRecord> record,
+                    std::shared_ptr<const OffloadRecord> offload_record);
   /// A request that has not started is dropped once `caller_token` has expired.
   void serve_log(ReadLog request, Callback<ReadLogResponse> reply,
                  std::weak_ptr<void> caller_token);

@@ -18,6 +18,7 @@ struct ShardContext {
   const std::string& witness_name;
   const StreamOptions& options;
   const AdapterMap& adapters;
+  OffloadContext offload;
   Histogram acknowledge_latency_ns;
 };
 

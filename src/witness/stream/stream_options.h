@@ -30,6 +30,22 @@ struct StreamOptions {
   Duration backfill_timeout = std::chrono::hours(1);
   /// The log of a retired stream is deleted after it was unlisted and unused for this long.
   Duration retired_grace_period = std::chrono::seconds(30);
+
+  // The rest applies with an object store. See docs/object-store.md.
+
+  /// kObjectGridBytes, on which all hosts must agree. Only tests set another value.
+  uint64_t object_bytes = 16 * kMiB;
+  /// Log is uploaded while a slot lags by more than this, or than a quarter of the cap.
+  uint64_t offload_lag_bytes = 32 * kMiB;
+  /// The default stream cap. Two hours at 60 MB/s stay below the 3/4 at which throttling begins.
+  uint64_t offload_cap_bytes = 600 * kGiB;
+  /// Host-wide memory for the objects that are being uploaded. As much again can hold the log of
+  /// the next objects.
+  uint64_t upload_budget_bytes = kGiB;
+  uint64_t download_budget_bytes = 3 * kGiB / 2;
+  /// How often the store's marker is read, and a stream's objects are listed to find leaked ones.
+  Duration store_probe_interval = std::chrono::seconds(10);
+  Duration object_sweep_interval = std::chrono::hours(1);
 };
 
 }  // namespace walwitness

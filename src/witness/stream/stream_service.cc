@@ -28,6 +28,7 @@ StreamService::StreamService(StreamContext context)
   ++context_.device.stream_count;
   ++context_.device.host_stream_count;
   update();
+  offloader_.handle_tick(retention_.get_limits());
   retention_.update_backfill();
   follower_.apply_revision();
 }
@@ -79,6 +80,7 @@ Status StreamService::skip_log(Lsn start_lsn) {
 
 void StreamService::fill_status(StreamStatus& status) const {
   reporter_.fill_status(status);
+  offloader_.fill_status(status);
   status.flush_lsn = acknowledger_.get_durable_end_lsn();
   status.commit_lsn = std::min(status.commit_lsn, status.flush_lsn);
   if (context_.is_mirror()) status.slot_revision = follower_.get_durable_revision();
@@ -98,7 +100,7 @@ void StreamService::update() {
         std::max(context_.metadata.commit_lsn, context_.log.get_end_lsn());
   }
   acknowledger_.update();
-  forwarder_.update(retention_.get_limits());
+  forwarder_.update(retention_.get_limits(), offloader_.update(retention_.get_limits()));
   retention_.save_advanced_slots();
   follower_.handle_progress(retention_.get_limits().save_bytes);
 }
@@ -128,6 +130,7 @@ void StreamService::handle_tick(TimePoint now) {
     retention_.advance_throttle(writer->get_progress().limit_lsn, elapsed);
   }
   update();
+  offloader_.handle_tick(retention_.get_limits());
   retention_.handle_tick(now);
   reporter_.sample_rates(now);
 }

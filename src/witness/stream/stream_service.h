@@ -43,7 +43,8 @@ class StreamService {
   LogForwarder forwarder_;
   SlotFollower follower_{context_, [this] { schedule_update(); }};
   SlotTracker slots_{context_, forwarder_, follower_};
-  StreamRetention retention_{context_, slots_};
+  StreamOffloader offloader_{context_, slots_, forwarder_.get_tail()};
+  StreamRetention retention_{context_, slots_, offloader_};
   Acknowledger acknowledger_{context_, slots_, retention_, forwarder_.get_tail(),
                              [this] { schedule_update(); }};
   SlotRequests slot_requests_{context_, slots_, retention_, forwarder_};

@@ -88,7 +88,8 @@ Result<SealResponse> Stream::make_seal_response(const Seal& request, Lsn record_
                       .archive = metadata_.archive,
                       .tail_start_lsn = has_tail ? gap->end_lsn : Lsn{},
                       .tail_end_lsn = has_tail ? log_.get_end_lsn() : Lsn{},
-                      .is_end_uncertain = metadata_.is_end_uncertain};
+                      .is_end_uncertain = metadata_.is_end_uncertain,
+                      .offload = metadata_.offload};
 }
 
 void Stream::synchronize(Synchronize request, Callback<SynchronizeResponse> reply) {
@@ -188,7 +189,9 @@ void Stream::report_configuration(GetConfiguration, Callback<GetConfigurationRes
   reply(std::move(response));
 }
 
-void Stream::apply_record(std::shared_ptr<const StreamRecord> record) {
+void Stream::apply_record(std::shared_ptr<const StreamRecord> record,
+                          std::shared_ptr<const OffloadRecord> offload_record) {
+  log_.get_offloaded_log().set_records(record, std::move(offload_record));
   record_ = std::move(record);
   if (!record_ || device_failure_) return;
   if (record_->is_deleted) {

@@ -30,22 +30,36 @@ bool Synchronizer::copies_first_log_of_term() const {
   return context_.log.get_end_lsn() <= term_start_lsn && request_.end_lsn > term_start_lsn;
 }
 
+Lsn Synchronizer::adopt_offloaded_log() {
+  OffloadedLog& offloaded = context_.log.get_offloaded_log();
+  offloaded.adopt_record(request_.end_lsn);
+  offloaded.add_runs(request_.offload, request_.end_lsn);
+  const Lsn commit_lsn = std::min(request_.commit_lsn, request_.end_lsn);
+  const Lsn copy_lsn = std::max(request_.start_lsn, context_.log.get_end_lsn());
+  const bool saves_copy = std::ranges::any_of(offloaded.get_runs(), [&](const OffloadedRun& run) {
+    return std::max(run.begin_lsn, copy_lsn) < std::min(run.end_lsn, commit_lsn);
+  });
+  // The head run must start at a record boundary, which the end of an object is not.
+  return saves_copy ? commit_lsn : request_.start_lsn;
+}
+
 void Synchronizer::prepare_log(bool is_log_current) {
   StreamMetadata& metadata = context_.metadata;
   StreamLog& log = context_.log;
   if (metadata.pending && metadata.pending->term != request_.term) metadata.pending.reset();
   if (is_fencing()) log.truncate(request_.end_lsn);
+  const Lsn head_lsn = adopt_offloaded_log();
   // Beside another witness, a short log is no sign of a lost one, and a later seal needs it intact.
   const bool may_lag = !metadata.configuration.mirrors.empty() && metadata.is_log_complete &&
                        find_witness(metadata.configuration, context_.shard.witness_name);
-  if (!log.find_head() || (log.get_end_lsn() < request_.start_lsn && !is_log_current && !may_lag)) {
+  if (!log.find_head() || (log.get_end_lsn() < head_lsn && !is_log_current && !may_lag)) {
     if (request_.is_joining || metadata.is_joining()) {
-      context_.skip_log(request_.start_lsn);
+      context_.skip_log(head_lsn);
     } else {
       metadata.is_log_complete = false;
-      log.start_head(request_.start_lsn);
+      log.start_head(head_lsn);
     }
-  } else if (const Lsn skip_lsn = std::min(request_.start_lsn, request_.commit_lsn);
+  } else if (const Lsn skip_lsn = std::min(head_lsn, request_.commit_lsn);
              log.get_end_lsn() < skip_lsn && may_lag) {
     // The sources may have released the log at which a lagging witness stopped.
     context_.skip_log(skip_lsn);

@@ -33,6 +33,8 @@ class Synchronizer {
 
   bool is_fencing() const { return request_.term > request_.base.term; }
   bool copies_first_log_of_term() const;
+  /// Returns the position at which a new head run would start, so that no offloaded log is copied.
+  Lsn adopt_offloaded_log();
   void prepare_log(bool is_log_current);
   void copy_next_gap();
   void save_result();

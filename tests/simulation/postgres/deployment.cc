@@ -55,7 +55,8 @@ ServerSettings make_standby_settings(const Configuration& active, const std::str
   return settings;
 }
 
-Deployment::Deployment(World& seed_world, Report& seed_report, bool uses_two_witnesses)
+Deployment::Deployment(World& seed_world, Report& seed_report, bool uses_two_witnesses,
+                       bool uses_object_store)
     : world(seed_world),
       report(seed_report),
       operator_process(world.add_machine("operator").start_process()) {
@@ -72,6 +73,7 @@ Deployment::Deployment(World& seed_world, Report& seed_report, bool uses_two_wit
   add_databases(zone_count);
   world.get_registry_server().on_change =
       std::bind_front(&Deployment::handle_registry_change, this);
+  if (uses_object_store) store.emplace(world, report, /*typical_log_bytes=*/kWalSegmentBytes / 4);
   supervise_nodes();
   create_stream(uses_two_witnesses || random.draw_bool() ? 2 : 1);
 }
@@ -228,9 +230,10 @@ void Deployment::start_node(PostgresNode& node) {
   } else if (node.type == kController) {
     controller_options_.name = node.get_name();
     controller_options_.reconfiguration = make_options(process);
+    if (store) store->configure_controller(controller_options_);
     process.own(create_controller(loop, process.get_registry(), controller_options_));
   } else {
-    const WitnessOptions options{
+    WitnessOptions options{
         .name = node.get_name(),
         .zone = node.zone,
         .listen_address = node.get_name() + ":7000",
@@ -240,6 +243,7 @@ void Deployment::start_node(PostgresNode& node) {
                     .segment_bytes = 256 * kKiB,
                     .spare_bytes = 256 * kKiB},
         .adapters = {postgres::create_adapter({node.get_name() + std::string(kPostgresPort)})}};
+    if (store) store->configure_witness(options, process);
     auto on_status = [this, &process](const Status& status) {
       if (!status) world.schedule({}, [&process] { process.crash(); });
     };

@@ -4,6 +4,7 @@
 #include "controller/database/node_client.h"
 #include "operator/operations.h"
 #include "tests/simulation/postgres/server.h"
+#include "tests/simulation/simulated_store.h"
 #include "witness/witness.h"
 
 namespace walwitness::simulation {
@@ -39,7 +40,7 @@ struct PostgresNode {
 /// One stream on the production witnesses, controllers and commands, with models of PostgreSQL.
 class Deployment {
  public:
-  Deployment(World& world, Report& report, bool uses_two_witnesses);
+  Deployment(World& world, Report& report, bool uses_two_witnesses, bool uses_object_store = false);
   ~Deployment();
 
   /// Returns nullptr for an unknown name.
@@ -68,6 +69,7 @@ class Deployment {
   /// Runs the operator's commands and the agents' requests.
   Process& operator_process;
   NodeClient* witnesses = nullptr;
+  std::optional<SimulatedStore> store;
 
  private:
   PostgresNode& add_node(PostgresNode::Type type, const std::string& name, size_t zone_index);

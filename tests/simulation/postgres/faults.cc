@@ -20,6 +20,13 @@ PostgresFaults::PostgresFaults(Deployment& deployment, bool has_returning_witnes
 void PostgresFaults::start() {
   is_running_ = true;
   schedule_fault();
+  if (deployment_.store) {
+    deployment_.store->start_faults([this] {
+      if (!is_running_ || !has_recovered()) return false;
+      damage_row_ = deployment_.oracle.get_newest_row();
+      return true;
+    });
+  }
   deployment_.on_record_changed = [this] {
     if (!random_.draw_bool(trigger_probability_)) return;
     const Duration max_delay = random_.draw_element({5ms, 30ms, 300ms});

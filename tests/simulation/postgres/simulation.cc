@@ -23,7 +23,7 @@ class PostgresSimulation {
   PostgresSimulation(uint64_t seed, SimulationOptions options)
       : world_(seed),
         report_(world_, options.is_tracing),
-        deployment_(world_, report_, options.uses_two_witnesses),
+        deployment_(world_, report_, options.uses_two_witnesses, options.uses_object_store),
         has_separate_markers_(options.has_separate_markers),
         faults_(deployment_, options.has_returning_witnesses) {
     for (PostgresNode* node : deployment_.list_nodes(kDatabase)) {
@@ -35,6 +35,7 @@ class PostgresSimulation {
     wait_until("no_progress",
                [&] { return deployment_.record.active.term == Term{} ? "no term" : ""; });
     write_rows();
+    if (deployment_.store) check_offloading_hosts();
     assist_stream();
     wait_for_commit();
     wait_until("no_progress", [&] {
@@ -47,6 +48,7 @@ class PostgresSimulation {
     wait_until("", [&] { return world_.get_time() < deadline ? "the faults continue" : ""; });
     report_.add_trace("phase: recovery");
     faults_.stop();
+    if (deployment_.store) deployment_.store->stop_faults();
     wait_for_commit();
     wait_until("no_convergence",
                [&, row = deployment_.oracle.get_newest_row()] { return find_lagging_node(row); });
@@ -70,6 +72,13 @@ class PostgresSimulation {
       if (random_.draw_bool(0.01)) server->create_checkpoint();
     }
     world_.schedule(random_.draw_duration({{}, write_interval_}), [this] { write_rows(); });
+  }
+
+  void check_offloading_hosts() {
+    for (const Member& witness : list_witnesses(deployment_.record.active))
+      deployment_.store->get_oracle().check_disk(deployment_.find_node(witness.name)->machine,
+                                                 "/data");
+    world_.schedule(10 * kPollInterval, [this] { check_offloading_hosts(); });
   }
 
   /// Acts only in the cases in which a controller waits by design.

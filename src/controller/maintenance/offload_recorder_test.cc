@@ -1,0 +1,80 @@
+#include "controller/offload_testing.h"
+
+namespace walwitness {
+namespace {
+
+TEST_F(OffloadClusterTest, RecordsRunsAndSlotsAndFreesTheObjectsAfterACatchUp) {
+  offload_backlog();
+  const OffloadRecord record = get_offload_record();
+  EXPECT_EQ(record.term, get_active().term);
+  EXPECT_EQ(record.slots.size(), 2);
+  EXPECT_LE(record.floor_lsn, get_node("west").node->get_status().flush_lsn);
+
+  expect_catch_up_without_resync();
+  EXPECT_TRUE(wait_until([&] { return get_offload_record().offload.runs.empty(); }));
+  EXPECT_TRUE(wait_until([&] { return server_.objects.size() == 1; }));
+}
+
+TEST_F(OffloadClusterTest, WritesOnceForAStreamWithoutABacklog) {
+  const int64_t revision = read_offload_entry().revision;
+  world_.run_for(30s);
+  EXPECT_EQ(read_offload_entry().revision, revision);
+  EXPECT_EQ(server_.objects.size(), 1);
+}
+
+TEST_F(OffloadClusterTest, PermitsNoUploadWhileAHostOfThePreviousReleaseIsRegistered) {
+  NodeRecord host{.name = "host-west-9",
+                  .kind = NodeKind::kWitness,
+                  .zone = "west",
+                  .address = "host-west-9:1"};
+  host.feature_level = kFeatureLevelOf030;
+  simulation::RegistryServer& registry = world_.get_registry_server();
+  ASSERT_TRUE(registry.write({kNodeKeyPrefix + host.name, encode_record(host)}));
+  ASSERT_TRUE(registry.write({kOffloadKeyPrefix + "s0", std::nullopt}));
+  get_node("west").process->pause();
+  world_.run_for(1500ms);
+  EXPECT_EQ(server_.objects.size(), 1);
+
+  host.feature_level = kFeatureLevelOf040;
+  ASSERT_TRUE(registry.write({kNodeKeyPrefix + host.name, encode_record(host)}));
+  EXPECT_TRUE(wait_until([&] { return server_.objects.size() > 10; }));
+}
+
+TEST_F(OffloadClusterTest, FloorWaitsForAMirror) {
+  ASSERT_TRUE(run_command<Configuration>(&Operator::set_stream,
+                                         SetStreamRequest{.stream = "s0", .witness_count = 2}));
+  ASSERT_TRUE(wait_until([&] { return list_counted_witnesses(get_active()).size() == 2; }));
+  offload_backlog();
+  // The mirror keeps committing, but no longer learns that the replica advances.
+  partition(get_active().witness.name, get_active().mirrors.at(0).name);
+  const Lsn floor_lsn = get_node("west").node->get_status().flush_lsn;
+  expect_catch_up_without_resync();
+  world_.run_for(3 * controller_options_.offload_record_interval);
+  EXPECT_LE(get_offload_record().floor_lsn, floor_lsn);
+}
+
+TEST_F(OffloadClusterTest, BacklogSurvivesAMove) {
+  offload_backlog();
+  ASSERT_TRUE(move_stream("host-home-1"));
+  replace_disk("host-home-0");
+  expect_catch_up_without_resync();
+}
+
+TEST_F(OffloadClusterTest, BacklogSurvivesTheLossOfItsHost) {
+  offload_backlog();
+  replace_disk("host-home-0");
+  ASSERT_TRUE(wait_until([&] { return get_active().witness.name == "host-home-1"; }));
+  world_.run_for(5s);
+  expect_catch_up_without_resync();
+}
+
+TEST_F(OffloadClusterTest, BacklogSurvivesAFailover) {
+  offload_backlog();
+  get_node("home").crash();
+  ASSERT_TRUE(wait_until([&] { return get_active().primary.name == "s0-east"; }));
+  replace_disk("host-home-0");
+  expect_catch_up_without_resync();
+}
+
+}  // namespace
+}  // namespace walwitness
