@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "tools/bench/catch_up_report.h"
 #include "tools/bench/native_nodes.h"
+#include "tools/bench/record_publisher.h"
 #include "tools/bench/slot_monitor.h"
 #include "tools/bench/synthetic_nodes.h"
 #include "tools/bench/thread_times.h"
@@ -35,6 +36,9 @@ class WitnessBenchmark {
 
   Result<Json> run() {
     RETURN_IF_ERROR(connect_streams());
+    std::jthread record_updater;
+    if (harness_.registry)
+      record_updater = std::jthread(std::bind_front(&RecordPublisher::run_updates, &publisher_));
     RETURN_IF_ERROR(preload_offline_streams());
     start_load();
     {
@@ -42,6 +46,7 @@ class WitnessBenchmark {
       RETURN_IF_ERROR(observe_load());
       RETURN_IF_ERROR(finish_load());
     }
+    record_updater = {};
     // It would otherwise report the loss of each node.
     for (const auto& host : hosts_) host->stop_process();
     Json report = build_report(*measurement_, facts_);
@@ -79,6 +84,7 @@ class WitnessBenchmark {
         host_.create_streams(configurations, options_.postgres ? WalGenerator::kBeginLsn : Lsn{}));
     for (const auto& mirror : hosts_.subspan(1))
       RETURN_IF_ERROR(mirror->join_streams(configurations, host_));
+    if (harness_.registry) RETURN_IF_ERROR(publisher_.publish_streams(configurations));
     nodes_.primaries->visit(&SyntheticPrimary::connect);
     nodes_.replicas->visit(&SyntheticReplica::connect);
     for (const auto& host : hosts_) RETURN_IF_ERROR(host->wait_for_sessions(configurations));
@@ -324,6 +330,7 @@ class WitnessBenchmark {
   const std::vector<PayloadPool> payloads_;
   RunFacts facts_;
   SlotMonitor slot_monitor_;
+  RecordPublisher publisher_{harness_, host_};
   ThreadTimes start_thread_times_;
   ThreadTimes end_thread_times_;
   uint64_t measured_log_bytes_ = 0;

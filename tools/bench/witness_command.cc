@@ -33,6 +33,7 @@ struct WitnessOptions : LoadOptions {
                    .concurrency = 32,
                    .sizes = {{kMiB}}};
   std::string witness_flags;
+  std::string etcd_url;
   std::string wal_path;
   bool compresses_wal = true;
   bool uses_generated_tls = false;
@@ -203,6 +204,12 @@ Status run_witness(WitnessOptions& options) {
   if (!options.wal_path.empty()) RETURN_IF_ERROR(load_postgres_options(options));
   add_witness_arguments(options);
   options.runtime.etcd_urls.clear();
+  if (!options.etcd_url.empty()) {
+    options.runtime.etcd_urls = {options.etcd_url};
+    options.runtime.is_insecure = true;
+    options.host.arguments.insert(options.host.arguments.end(),
+                                  {"--etcd", options.etcd_url, "--insecure"});
+  }
   const size_t stream_count = list_streams(benchmark.workload).size();
   benchmark.primary_thread_count = choose_thread_count(options.thread_count, stream_count);
   const size_t replica_thread_count = choose_thread_count(
@@ -261,7 +268,12 @@ void add_host_options(CLI::App& command, WitnessOptions& options) {
       ->excludes("--restart-at");
   add_size_option(command, "--stream-cap", options.group.cap_bytes, "Retention cap per stream");
   add_runtime_options(command, options.runtime);
+  // WALWITNESS_ETCD may name a cluster's registry, which this command would overwrite.
   command.remove_option(command.get_option("--etcd"));
+  command
+      .add_option("--scratch-etcd", options.etcd_url,
+                  "URL of an empty etcd without access control, for a witness with --object-store")
+      ->excludes(address);
   add_duration_option(command, "--poll-duration", options.runtime.poll_duration,
                       "How long a load thread polls before it sleeps");
 }
