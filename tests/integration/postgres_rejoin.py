@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from lab import PROGRAM_DIRECTORY, STREAM, TIMEOUT_SECONDS, CommandError
+from lab import HOME_NODE, PROGRAM_DIRECTORY, STREAM, TIMEOUT_SECONDS, CommandError
 from postgres_lab import PostgresLab
 from standalone_postgres import POSTGRES_DIRECTORY, SERVER_USER_ARGUMENTS
 
@@ -24,6 +24,20 @@ def run_as_server_user(*arguments: str | Path, directory: Path = Path("/")) -> s
     if result.returncode != 0:
         raise CommandError(f"exit_status={result.returncode}: {result.stderr}")
     return result.stderr
+
+
+def fail_over(lab: PostgresLab) -> str:
+    """Kills HOME_NODE, and returns the new primary once the other standby is connected, if there is
+    one. Before that, a rejoin would rewind a copy of the data."""
+    lab.kill_nodes(HOME_NODE)
+    primary = lab.wait_for_new_primary(HOME_NODE)
+    lab.wait_for_stream(
+        "the other standby is connected",
+        lambda entry: all(
+            replica["is_connected"] for replica in entry["replicas"] if replica["name"] != HOME_NODE
+        ),
+    )
+    return primary
 
 
 def run_rejoin(

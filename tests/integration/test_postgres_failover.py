@@ -18,6 +18,7 @@ from lab import (
     wait_until,
 )
 from postgres_lab import PostgresLab, retry_sql
+from postgres_rejoin import fail_over
 
 
 def partition_standbys(lab, workload):
@@ -345,8 +346,7 @@ def test_rejoin_refuses_to_replace_what_it_cannot_restore(start_postgres):
 def test_interrupted_rejoin_restores_the_nodes_own_settings(start_postgres):
     lab, workload = start_postgres()
     lab.alter_system(HOME_NODE, "work_mem", "7MB")
-    lab.kill_nodes(HOME_NODE)
-    primary = lab.wait_for_new_primary(HOME_NODE)
+    primary = fail_over(lab)
     # pg_rewind cannot remove this file, so it fails after it has replaced others.
     directory = lab.get_data_directory(HOME_NODE)
     (directory / "pg_logical/extra").mkdir()

@@ -6,18 +6,13 @@ import pytest
 
 from lab import EAST_NODE, HOME_NODE, STREAM, WEST_NODE, CommandError, wait_until
 from postgres_lab import retry_sql
-from postgres_rejoin import PROGRAM_NAMES, run_as_server_user, run_rejoin, wrap_programs
+from postgres_rejoin import fail_over, PROGRAM_NAMES, run_as_server_user, run_rejoin, wrap_programs
 from postgres_stream import choose_address, choose_host
 from standalone_postgres import MODULE_PATH, POSTGRES_DIRECTORY
 from walwitness_lab.postgres_programs import give_to_server_user
 
 KILL_REJOIN = "kill -KILL $PPID"
 ROW_COUNT = 5000
-
-
-def fail_over(lab):
-    lab.kill_nodes(HOME_NODE)
-    return lab.wait_for_new_primary(HOME_NODE)
 
 
 def hash_files(*directories):
