@@ -163,6 +163,7 @@ void ClusterState::record_host_status(const std::string& host, const Result<Host
       status && state.failure.empty() ? HostState::Health::kUsable : HostState::Health::kUnusable;
   if (!status) return;
   state.cluster_id = status->cluster_id;
+  state.readable_store_id = status->object_store_error.empty() ? status->object_store_id : 0;
   state.usable_bytes = status->usable_bytes + status->missing_bytes;
   state.live_bytes = status->live_bytes + status->missing_bytes;
   state.has_hung_reads = status->has_hung_reads;

@@ -44,6 +44,8 @@ struct HostState {
   uint64_t write_rate = 0;
   /// See HostStatus::cluster_id. nullopt until the host has answered.
   std::optional<uint64_t> cluster_id;
+  /// HostStatus::object_store_id, or 0 while the host fails to read that store.
+  uint64_t readable_store_id = 0;
 };
 
 /// The decoded registry, with what is known about each log host. Performs no I/O.

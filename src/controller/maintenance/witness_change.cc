@@ -196,7 +196,8 @@ void WitnessChange::apply_event(const event::SlotTableRead& event) {
                       .adapter_metadata = event.table->adapter_metadata,
                       .commit_lsn = commit_lsn,
                       .archive = event.table->archive,
-                      .is_joining = true};
+                      .is_joining = true,
+                      .offload = event.table->offload};
   for (const Member& host : list_log_hosts(base_)) {
     if (host.name != joining_host_->name && snapshot_.find_witness(host.name)) {
       request.witness_sources.push_back(host);

@@ -4,6 +4,7 @@
 
 #include "controller/maintenance/witness_rules.h"
 #include "controller/placement/placement.h"
+#include "controller/placement/store_access.h"
 
 namespace walwitness {
 
@@ -44,6 +45,7 @@ void LoadBalancer::plan_move(const ClusterState& cluster, const HostState& sourc
                              list_conflicting_hosts(cluster, *active, source.node->name)};
     for (const auto& [name, host] : cluster.get_hosts()) {
       if (!host.node || host.node->zone != request.zone || host.is_unstable ||
+          !can_read_offloaded_log(host, find_offloaded_log(cluster, active->stream)) ||
           compute_write_share(host, active->stream, write_rate) > kMaxTargetShare) {
         request.excluded_hosts.insert(name);
       }

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "controller/placement/store_access.h"
 #include "protocol/colocation.h"
 
 namespace walwitness {
@@ -40,7 +41,8 @@ double compute_load(const HostState& host, const std::string& stream, uint64_t w
 }
 
 /// Lower is better.
-auto rank_host(const HostState& host, const PlacementRequest& request, uint64_t write_rate) {
+auto rank_host(const HostState& host, const PlacementRequest& request, uint64_t write_rate,
+               const OffloadRecord* offloaded_log) {
   const NodeRecord& node = *host.node;
   // Coarse, so that processes that ask at different times agree on the order.
   const uint64_t used_tenths = host.live_bytes / std::max<uint64_t>(host.usable_bytes / 10, 1);
@@ -53,6 +55,7 @@ auto rank_host(const HostState& host, const PlacementRequest& request, uint64_t 
   // checksum alone is linear, and would order the hosts alike for many streams.
   const uint64_t hash = compute_checksum(request.stream + node.name) * 0x9E3779B97F4A7C15;
   return std::tuple(request.avoided_hosts.contains(node.name) || would_be_slow,
+                    !can_read_offloaded_log(host, offloaded_log),
                     node.name != request.checked_host || write_share > 1, node.zone != request.zone,
                     host.is_unstable, node.name != request.current_host,
                     used_tenths >= kNearlyFullTenths,
@@ -61,9 +64,10 @@ auto rank_host(const HostState& host, const PlacementRequest& request, uint64_t 
 }
 
 Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& request,
-                                 uint64_t write_rate = 0) {
+                                 uint64_t write_rate = 0,
+                                 const OffloadRecord* offloaded_log = nullptr) {
   const HostState* best = nullptr;
-  decltype(rank_host(*best, request, write_rate)) best_rank;
+  decltype(rank_host(*best, request, write_rate, offloaded_log)) best_rank;
   std::string blocking_reasons;
   size_t refused_count = 0;
   for (const auto& [name, host] : hosts) {
@@ -72,7 +76,7 @@ Result<std::string> choose_among(const Hosts& hosts, const PlacementRequest& req
                                             ? "is excluded"
                                             : find_blocking_reason(host, request.stream);
     if (blocking_reason.empty()) {
-      const auto rank = rank_host(host, request, write_rate);
+      const auto rank = rank_host(host, request, write_rate, offloaded_log);
       if (!best || rank < best_rank) {
         best = &host;
         best_rank = rank;
@@ -153,7 +157,8 @@ Status check_separate_machines(const ClusterState& cluster, const std::string& h
 }
 
 Result<std::string> choose_host(const ClusterState& cluster, const PlacementRequest& request) {
-  return choose_among(cluster.get_hosts(), request, cluster.get_write_rate(request.stream));
+  return choose_among(cluster.get_hosts(), request, cluster.get_write_rate(request.stream),
+                      find_offloaded_log(cluster, request.stream));
 }
 
 Result<std::string> choose_first_host(const ClusterState& cluster, const std::string& stream) {

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "controller/maintenance/witness_rules.h"
 #include "controller/placement/placement.h"
+#include "controller/placement/store_access.h"
 #include "controller/readiness/machine_loss.h"
 #include "protocol/colocation.h"
 #include "protocol/failover_policy.h"
@@ -197,6 +198,8 @@ std::string ReadinessMonitor::describe_stream_problem(const StreamRecord& record
         record.pending->primary, record.pending->witness);
   }
   if (std::string problem = describe_witness_problem(active, host); !problem.empty())
+    return problem;
+  if (std::string problem = describe_store_problem(cluster_, active); !problem.empty())
     return problem;
   if (std::ranges::binary_search(cluster_.get_cluster_record().unconfirmed_streams,
                                  active.stream)) {

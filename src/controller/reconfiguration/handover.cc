@@ -48,7 +48,28 @@ std::string choose_adapter_metadata(const SealedLog& log) {
   return report ? report->adapter_metadata : "";
 }
 
-/// Returns nullopt if no member knows the node's position.
+/// The new witness adds the recorded runs by itself, and drops those outside the history.
+OffloadState choose_offloaded_log(const SealedLog& log) {
+  for (const Member& witness : list_witnesses(log.base)) {
+    const auto entry = log.responses.find(witness.name);
+    if (entry != log.responses.end() && !entry->second.offload.runs.empty()) {
+      return entry->second.offload;
+    }
+  }
+  return log.snapshot.offload_record ? log.snapshot.offload_record->offload : OffloadState{};
+}
+
+std::optional<Slot> find_slot_of(const std::vector<Slot>& slots, const std::string& name) {
+  const auto slot = std::ranges::find(slots, name, &Slot::replica);
+  return slot == slots.end() ? std::nullopt : std::optional(*slot);
+}
+
+std::optional<Slot> find_recorded_slot(const SealedLog& log, const std::string& name) {
+  const std::optional<OffloadRecord>& record = log.snapshot.offload_record;
+  return record ? find_slot_of(record->slots, name) : std::nullopt;
+}
+
+/// Returns nullopt if neither a member nor the registry knows the node's position.
 std::optional<Slot> find_reported_slot(const SealedLog& log, const std::string& name) {
   if (name == log.base.primary.name) {
     const auto response = log.responses.find(name);
@@ -57,15 +78,27 @@ std::optional<Slot> find_reported_slot(const SealedLog& log, const std::string& 
     return Slot{name, {}, std::min(log.outcome.commit_lsn, response->second.flush_lsn)};
   }
   const SealResponse* report = find_newest_report(log, &SealResponse::slots);
-  if (!report) return std::nullopt;
-  const auto slot = std::ranges::find(report->slots, name, &Slot::replica);
-  return slot == report->slots.end() ? std::nullopt : std::optional(*slot);
+  std::optional<Slot> slot = report ? find_slot_of(report->slots, name) : std::nullopt;
+  // A replica that is recorded as broken can have resynced since, and be the last usable one.
+  const std::optional<Slot> recorded = find_recorded_slot(log, name);
+  if (!recorded || recorded->state != SlotState::kActive) return slot;
+  if (!report) return recorded;
+  // The log below the recorded position may be deleted.
+  if (slot && slot->state == SlotState::kActive &&
+      !has_current_log(log.base.witness, log.responses)) {
+    slot->flush_lsn = std::max(slot->flush_lsn, recorded->flush_lsn);
+  }
+  return slot;
 }
 
 /// A replica with an old or empty disk can be far below its slot. The sealed positions cannot show
 /// that, because every node has advanced and released log since the snapshot.
 bool can_catch_up(const SealedLog& log, Lsn probed_lsn) {
-  const std::map<std::string, AvailableLog> ranges = list_log_ranges(log.base, log.snapshot);
+  std::map<std::string, AvailableLog> ranges = list_log_ranges(log.base, log.snapshot);
+  for (const OffloadedRun& run : choose_offloaded_log(log).runs) {
+    // No node has such a name.
+    ranges[fmt::format("/{}", run.begin_lsn)] = {run.begin_lsn, run.end_lsn};
+  }
   const Lsn reachable_lsn = find_reachable_end(probed_lsn, ranges);
   return std::ranges::all_of(
       ranges, [&](const auto& entry) { return entry.second.end_lsn <= reachable_lsn; });
@@ -164,11 +197,17 @@ Synchronize plan_synchronization(const SealedLog& log, const std::string& primar
   for (const std::string& replica : unknown_replicas) {
     // A replica that did not answer may need all that the sealed members retain.
     const bool has_answered = log.snapshot.find_database(replica) != nullptr;
-    request.slots.push_back(
-        {replica, SlotState::kResyncing, has_answered ? request.start_lsn : retained_lsn});
+    Lsn pinned_lsn = has_answered ? request.start_lsn : retained_lsn;
+    // A base backup that is being taken needs the offloaded log from its pin.
+    const std::optional<Slot> recorded = find_recorded_slot(log, replica);
+    if (recorded && recorded->state == SlotState::kResyncing) {
+      pinned_lsn = std::min(pinned_lsn, recorded->flush_lsn);
+    }
+    request.slots.push_back({replica, SlotState::kResyncing, pinned_lsn});
   }
   request.adapter_metadata = choose_adapter_metadata(log);
   request.archive = choose_archive_state(log);
+  request.offload = choose_offloaded_log(log);
   return request;
 }
 

@@ -51,6 +51,62 @@ TEST_F(HandoverTest, SlotsComeFromThePrimaryIfTheWitnessRestarted) {
   EXPECT_EQ(plan("home").slots, responses_["home"].slots);
 }
 
+class OffloadHandoverTest : public HandoverTest {
+ protected:
+  OffloadHandoverTest() {
+    responses_["home"] = make_seal_response(1000);
+    responses_["home"].start_lsn = Lsn{600};
+    get_witness().offload = make_offloaded_log(700);
+    snapshot_.offload_record = {.offload = make_offloaded_log(600),
+                                .slots = {make_slot("east", 750), make_slot("west", 200)}};
+  }
+
+  static OffloadState make_offloaded_log(uint64_t end_lsn) {
+    return {7, {{Term{1}, Lsn{100}, Lsn{end_lsn}, Lsn{end_lsn}}}};
+  }
+  void destroy_witness() { responses_.erase("host-home-0"); }
+};
+
+TEST_F(OffloadHandoverTest, SealedWitnessSupersedesTheRecord) {
+  get_witness().slots[0] = make_slot("east", 150);
+  EXPECT_EQ(plan("home").offload, make_offloaded_log(700));
+  EXPECT_EQ(plan("home").slots, get_witness().slots);
+}
+
+TEST_F(OffloadHandoverTest, RecordReplacesADestroyedWitness) {
+  destroy_witness();
+  EXPECT_EQ(plan("home").offload, make_offloaded_log(600));
+  EXPECT_EQ(plan("home").slots, snapshot_.offload_record->slots);
+}
+
+TEST_F(OffloadHandoverTest, RecordRaisesOnlyTheActiveSlotsOfThePrimarysReport) {
+  destroy_witness();
+  responses_["home"].slots = {make_slot("east", 800), make_slot("west", 150)};
+  EXPECT_THAT(plan("home").slots, ElementsAre(make_slot("east", 800), make_slot("west", 200)));
+  responses_["home"].slots[1].state = SlotState::kBroken;
+  EXPECT_EQ(plan("home").slots, responses_["home"].slots);
+}
+
+TEST_F(OffloadHandoverTest, RecordedResyncKeepsItsPinAndRecordedBreakIsNotFinal) {
+  destroy_witness();
+  snapshot_.offload_record->slots = {make_slot("east", 150, SlotState::kBroken),
+                                     make_slot("west", 200, SlotState::kResyncing)};
+  EXPECT_THAT(plan("home").slots, ElementsAre(make_slot("east", 600, SlotState::kResyncing),
+                                              make_slot("west", 200, SlotState::kResyncing)));
+}
+
+TEST_F(OffloadHandoverTest, UnreportedReplicaCatchesUpFromTheRecordedRuns) {
+  destroy_witness();
+  snapshot_.offload_record->slots.clear();
+  DatabaseStatus primary = make_database_status("home", 1000);
+  primary.start_lsn = Lsn{600};
+  snapshot_.databases.emplace("home", primary);
+  snapshot_.databases.emplace("west", make_database_status("west", 200));
+  EXPECT_EQ(plan("home").slots.front(), make_slot("west", 200));
+  snapshot_.offload_record.reset();
+  EXPECT_EQ(plan("home").slots.back().state, SlotState::kResyncing);
+}
+
 TEST_F(HandoverTest, MetadataComesFromThePrimaryIfTheWitnessHasNoLogOfTheTerm) {
   responses_["home"] = make_seal_response(1000);
   responses_["home"].adapter_metadata = "primary";

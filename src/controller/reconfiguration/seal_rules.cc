@@ -268,6 +268,7 @@ SealResponse predict_witness_response(const Member& witness,
   SealResponse response{status->incarnation, !has_unusable_device(witness, *status),
                         status->start_lsn, status->flush_lsn, status->commit_lsn};
   for (const SlotStatus& slot : status->slots) response.slots.push_back(slot.slot);
+  response.offload = status->offload;
   return response;
 }
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "controller/placement/store_access.h"
+#include "protocol/override_term.h"
+
 namespace walwitness {
 
 StatusCollector::StatusCollector(const ControlContext& context, ClusterState& cluster,
@@ -28,6 +31,10 @@ StatusCollector::StatusCollector(const ControlContext& context, ClusterState& cl
     const NodeRecord* node = cluster.find_node(replica.name);
     if (node && node->log_report) snapshot_.log_reports[replica.name] = *node->log_report;
   }
+
+  // After an override, a recorded position can lie in log that the history has dropped.
+  const OffloadRecord* record = find_offloaded_log(cluster, base.stream);
+  if (record && record->term >= get_override_term(base)) snapshot_.offload_record = *record;
 
   std::vector<Member> witnesses = base.previous_witnesses;
   std::erase_if(witnesses, [&](const Member& witness) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "protocol/status_messages.h"
-#include "registry/schema.h"
+#include "registry/offload_record.h"
 
 namespace walwitness {
 
@@ -17,6 +17,8 @@ struct StatusSnapshot {
   std::map<std::string, Result<std::optional<StreamStatus>>> witnesses;
   /// From the replicas' node records.
   std::map<std::string, LogReport> log_reports;
+  /// From the registry, if it has runs. Its values are those of some seconds ago.
+  std::optional<OffloadRecord> offload_record;
 
   /// Both return nullptr unless the node answered with a status of the stream.
   const DatabaseStatus* find_database(const std::string& name) const;
